@@ -1,0 +1,284 @@
+//! Kafka's record batch (format 2), the unit that is appended, replicated, stored and fetched.
+//! Only its fixed header is read here; the records stay as the producer encoded them.
+
+use std::ops::Deref;
+
+use bytes::{BufMut, Bytes};
+
+use crate::{LeaderEpoch, Offset, crc32c};
+
+const LENGTH: usize = 8;
+const LEADER_EPOCH: usize = 12;
+const MAGIC: usize = 16;
+const CHECKSUM: usize = 17;
+/// The checksum covers everything from here on, so a leader can number a batch without redoing it.
+const ATTRIBUTES: usize = 21;
+const LAST_OFFSET_DELTA: usize = 23;
+const BASE_TIMESTAMP: usize = 27;
+const MAX_TIMESTAMP: usize = 35;
+const PRODUCER_ID: usize = 43;
+const PRODUCER_EPOCH: usize = 51;
+const BASE_SEQUENCE: usize = 53;
+const RECORD_COUNT: usize = 57;
+
+const LOG_APPEND_TIME: u8 = 1 << 3;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum BatchError {
+    #[error("the record batch is cut short, or its length is wrong")]
+    Length,
+    #[error("only record format 2 is supported")]
+    Format,
+    #[error("the record batch's checksum is wrong")]
+    Checksum,
+    #[error("the record batch's offsets make no sense")]
+    Offsets,
+}
+
+/// Where a batch stands among those of its idempotent producer.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Sequence {
+    pub producer: i64,
+    pub epoch: i16,
+    pub first: i32,
+    pub last: i32,
+}
+
+/// The first 61 bytes of a batch.
+#[derive(Clone, Copy)]
+pub struct BatchHeader<'a>(&'a [u8; BatchHeader::SIZE]);
+
+impl<'a> BatchHeader<'a> {
+    pub const SIZE: usize = 61;
+
+    /// Checks all but the checksum, which needs the whole batch.
+    pub fn read(bytes: &'a [u8]) -> Result<Self, BatchError> {
+        if bytes.get(MAGIC).is_some_and(|&magic| magic != 2) {
+            return Err(BatchError::Format);
+        }
+        let header = Self(bytes.first_chunk().ok_or(BatchError::Length)?);
+        if header.i32(LENGTH) < (Self::SIZE - LEADER_EPOCH) as i32 {
+            return Err(BatchError::Length);
+        }
+        let delta = header.i32(LAST_OFFSET_DELTA);
+        if delta < 0 || header.base_offset().checked_add(i64::from(delta) + 1).is_none() {
+            return Err(BatchError::Offsets);
+        }
+        Ok(header)
+    }
+
+    /// Of the whole batch, header included.
+    pub fn size(self) -> usize {
+        self.i32(LENGTH) as usize + LEADER_EPOCH
+    }
+
+    pub fn base_offset(self) -> Offset {
+        i64::from_be_bytes(self.field(0))
+    }
+
+    /// The offset after the last record.
+    pub fn end_offset(self) -> Offset {
+        self.base_offset() + i64::from(self.i32(LAST_OFFSET_DELTA)) + 1
+    }
+
+    pub fn leader_epoch(self) -> LeaderEpoch {
+        LeaderEpoch(self.i32(LEADER_EPOCH))
+    }
+
+    pub fn attributes(self) -> i16 {
+        i16::from_be_bytes(self.field(ATTRIBUTES))
+    }
+
+    pub fn has_log_append_time(self) -> bool {
+        self.attributes() & i16::from(LOG_APPEND_TIME) != 0
+    }
+
+    pub fn base_timestamp(self) -> i64 {
+        i64::from_be_bytes(self.field(BASE_TIMESTAMP))
+    }
+
+    pub fn max_timestamp(self) -> i64 {
+        i64::from_be_bytes(self.field(MAX_TIMESTAMP))
+    }
+
+    pub fn record_count(self) -> i32 {
+        self.i32(RECORD_COUNT)
+    }
+
+    /// `None` unless the producer is idempotent.
+    pub fn sequence(self) -> Option<Sequence> {
+        let producer = i64::from_be_bytes(self.field(PRODUCER_ID));
+        let first = self.i32(BASE_SEQUENCE);
+        (producer >= 0).then(|| Sequence {
+            producer,
+            epoch: i16::from_be_bytes(self.field(PRODUCER_EPOCH)),
+            first,
+            // Sequences wrap from the largest i32 to zero.
+            last: first.wrapping_add(self.i32(LAST_OFFSET_DELTA)) & i32::MAX,
+        })
+    }
+
+    fn i32(self, at: usize) -> i32 {
+        i32::from_be_bytes(self.field(at))
+    }
+
+    fn field<const N: usize>(self, at: usize) -> [u8; N] {
+        *self.0[at..].first_chunk().expect("fields lie inside the header")
+    }
+}
+
+/// The size of the batch that `bytes` start with, if it is whole and its checksum is right.
+fn verified_size(bytes: &[u8]) -> Result<usize, BatchError> {
+    let header = BatchHeader::read(bytes)?;
+    let covered = bytes.get(ATTRIBUTES..header.size()).ok_or(BatchError::Length)?;
+    if crc32c(covered) != u32::from_be_bytes(header.field(CHECKSUM)) {
+        return Err(BatchError::Checksum);
+    }
+    Ok(header.size())
+}
+
+fn header_of(batch: &[u8]) -> BatchHeader<'_> {
+    BatchHeader(batch.first_chunk().expect("a batch holds its header"))
+}
+
+/// A whole, verified batch that has its place in a log. Clones share the bytes.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Batch(Bytes);
+
+impl Batch {
+    /// Takes one batch off the front of `bytes`, whose memory it shares.
+    pub fn split_from(bytes: &mut Bytes) -> Result<Self, BatchError> {
+        Ok(Self(bytes.split_to(verified_size(bytes)?)))
+    }
+
+    /// Copies the batch at the front of `bytes`, so that keeping it does not pin a large buffer.
+    pub fn copy_from(bytes: &[u8]) -> Result<Self, BatchError> {
+        Ok(Self(Bytes::copy_from_slice(&bytes[..verified_size(bytes)?])))
+    }
+
+    pub fn header(&self) -> BatchHeader<'_> {
+        header_of(&self.0)
+    }
+
+    pub fn bytes(&self) -> &Bytes {
+        &self.0
+    }
+}
+
+impl Deref for Batch {
+    type Target = [u8];
+
+    fn deref(&self) -> &[u8] {
+        &self.0
+    }
+}
+
+/// A whole, verified batch that no leader has numbered yet.
+#[derive(Clone, Debug)]
+pub struct NewBatch(Vec<u8>);
+
+impl NewBatch {
+    /// Copies the batch at the front of `bytes`.
+    pub fn copy_from(bytes: &[u8]) -> Result<Self, BatchError> {
+        Ok(Self(bytes[..verified_size(bytes)?].to_vec()))
+    }
+
+    /// Wraps `count` records that are already encoded, and not compressed.
+    pub fn wrap(records: &[u8], count: i32, timestamp: i64, sequence: Option<Sequence>) -> Self {
+        assert!(count > 0, "a batch holds a record");
+        let mut bytes = Vec::with_capacity(BatchHeader::SIZE + records.len());
+        bytes.put_i64(0);
+        bytes.put_i32((BatchHeader::SIZE - LEADER_EPOCH + records.len()) as i32);
+        bytes.put_i32(-1);
+        bytes.put_u8(2);
+        bytes.put_u32(0);
+        bytes.put_i16(0);
+        bytes.put_i32(count - 1);
+        bytes.put_i64(timestamp);
+        bytes.put_i64(timestamp);
+        bytes.put_i64(sequence.map_or(-1, |sequence| sequence.producer));
+        bytes.put_i16(sequence.map_or(-1, |sequence| sequence.epoch));
+        bytes.put_i32(sequence.map_or(-1, |sequence| sequence.first));
+        bytes.put_i32(count);
+        bytes.put_slice(records);
+        let mut batch = Self(bytes);
+        batch.seal();
+        batch
+    }
+
+    pub fn header(&self) -> BatchHeader<'_> {
+        header_of(&self.0)
+    }
+
+    /// Gives every record the broker's time in place of the producer's.
+    pub fn set_log_append_time(&mut self, unix_ms: i64) {
+        self.0[ATTRIBUTES + 1] |= LOG_APPEND_TIME;
+        self.set_max_timestamp(unix_ms);
+    }
+
+    pub fn set_max_timestamp(&mut self, unix_ms: i64) {
+        self.put(MAX_TIMESTAMP, &unix_ms.to_be_bytes());
+        self.seal();
+    }
+
+    pub fn place(mut self, base_offset: Offset, epoch: LeaderEpoch) -> Batch {
+        self.put(0, &base_offset.to_be_bytes());
+        self.put(LEADER_EPOCH, &epoch.0.to_be_bytes());
+        Batch(self.0.into())
+    }
+
+    fn seal(&mut self) {
+        self.put(CHECKSUM, &crc32c(&self.0[ATTRIBUTES..]).to_be_bytes());
+    }
+
+    fn put(&mut self, at: usize, field: &[u8]) {
+        self.0[at..at + field.len()].copy_from_slice(field);
+    }
+}
+
+impl Deref for NewBatch {
+    type Target = [u8];
+
+    fn deref(&self) -> &[u8] {
+        &self.0
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn placed(sequence: Option<Sequence>) -> Batch {
+        NewBatch::wrap(b"three records", 3, 99, sequence).place(10, LeaderEpoch(4))
+    }
+
+    #[test]
+    fn placing_a_batch_keeps_its_checksum() {
+        let batch = Batch::copy_from(&placed(None)).unwrap();
+        let header = batch.header();
+        assert_eq!(
+            (header.base_offset(), header.end_offset(), header.leader_epoch()),
+            (10, 13, LeaderEpoch(4))
+        );
+        assert_eq!(header.sequence(), None);
+    }
+
+    #[test]
+    fn sequences_wrap_to_zero() {
+        let sequence = Sequence { producer: 7, epoch: 1, first: i32::MAX - 1, last: 0 };
+        assert_eq!(placed(Some(sequence)).header().sequence(), Some(sequence));
+    }
+
+    #[test]
+    fn every_cut_and_every_covered_flip_is_refused() {
+        let batch = placed(None);
+        for end in 0..batch.len() {
+            assert!(Batch::copy_from(&batch[..end]).is_err());
+        }
+        for at in MAGIC..batch.len() {
+            let mut damaged = batch.to_vec();
+            damaged[at] ^= 1;
+            assert!(Batch::copy_from(&damaged).is_err());
+        }
+    }
+}

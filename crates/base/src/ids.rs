@@ -1,0 +1,70 @@
+//! Identities, each a type of its own so that one cannot stand in for another.
+
+use std::fmt;
+use std::net::SocketAddr;
+
+use serde::{Deserialize, Serialize};
+
+macro_rules! id {
+    ($(#[$doc:meta])* $name:ident($inner:ty)) => {
+        $(#[$doc])*
+        #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+        pub struct $name(pub $inner);
+
+        impl fmt::Display for $name {
+            fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+                self.0.fmt(f)
+            }
+        }
+    };
+}
+
+id! {
+    /// Chosen by the operator, and never negative.
+    BrokerId(i32)
+}
+id! {
+    /// Drawn at random when a cluster is founded.
+    ClusterId(uuid::Uuid)
+}
+id! {
+    /// One run of a broker's process. Drawn at random, because a counter would roll back with its disk.
+    Incarnation(u64)
+}
+id! {
+    /// Counts the topics ever created, so a deleted topic's id never returns.
+    TopicId(u32)
+}
+id! {
+    /// Grows whenever a partition's leader changes, also to or from none.
+    LeaderEpoch(i32)
+}
+
+impl LeaderEpoch {
+    pub fn next(self) -> Self {
+        Self(self.0 + 1)
+    }
+}
+
+/// A record's position in its partition. The end of a log is the offset after its last record.
+pub type Offset = i64;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct PartitionId {
+    pub topic: TopicId,
+    pub index: u32,
+}
+
+impl fmt::Display for PartitionId {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{}-{}", self.topic, self.index)
+    }
+}
+
+/// The process that a peer's message came from, and where it takes answers.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Sender {
+    pub id: BrokerId,
+    pub incarnation: Incarnation,
+    pub address: SocketAddr,
+}

@@ -1,0 +1,18 @@
+//! The words that every part of Shoal shares: identities, time, and record batches.
+
+mod batch;
+mod frame;
+mod ids;
+mod retention;
+mod time;
+
+pub use batch::{Batch, BatchError, BatchHeader, NewBatch, Sequence};
+pub use frame::{Frame, Undecodable, decode, encode};
+pub use ids::{BrokerId, ClusterId, Incarnation, LeaderEpoch, Offset, PartitionId, Sender, TopicId};
+pub use retention::Retention;
+pub use time::{Moment, Now, earliest};
+
+/// The checksum of Kafka's record batches, and of everything that Shoal stores.
+pub fn crc32c(bytes: &[u8]) -> u32 {
+    crc_fast::crc32_iscsi(bytes)
+}

@@ -1,0 +1,38 @@
+//! What a log may forget.
+
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Retention {
+    /// Whether old segments are deleted once they pass `max_age` or `max_bytes`.
+    pub delete: bool,
+    pub max_age: Option<Duration>,
+    pub max_bytes: Option<u64>,
+    /// Whether a record may go once a later one has the same key.
+    pub compact: bool,
+    /// How long a record is safe from compaction.
+    pub compaction_lag: Duration,
+    /// How long a tombstone outlives the values that it replaced.
+    pub tombstone_life: Duration,
+    pub segment_bytes: u64,
+    pub segment_age: Duration,
+}
+
+impl Default for Retention {
+    /// Kafka's defaults.
+    fn default() -> Self {
+        const DAY: Duration = Duration::from_secs(24 * 60 * 60);
+        Self {
+            delete: true,
+            max_age: Some(7 * DAY),
+            max_bytes: None,
+            compact: false,
+            compaction_lag: Duration::ZERO,
+            tombstone_life: DAY,
+            segment_bytes: 1 << 30,
+            segment_age: 7 * DAY,
+        }
+    }
+}

@@ -1,0 +1,32 @@
+//! The few things that Shoal asks of a disk, so that a simulated one can stand in for the real one.
+//!
+//! Calls block. State machines never make them: they hand out jobs, and a driver runs those where
+//! blocking does no harm.
+
+use std::io;
+use std::sync::Arc;
+
+/// One flat folder of files.
+pub trait Disk: Send + Sync {
+    /// Creates the file if it is missing.
+    fn open(&self, name: &str) -> io::Result<Arc<dyn File>>;
+    /// Names in order.
+    fn list(&self) -> io::Result<Vec<String>>;
+    /// Replaces `to` if it exists.
+    fn rename(&self, from: &str, to: &str) -> io::Result<()>;
+    fn remove(&self, name: &str) -> io::Result<()>;
+    /// Until this returns, a power cut may undo any creation, renaming or removal.
+    fn sync_names(&self) -> io::Result<()>;
+    fn free_bytes(&self) -> io::Result<u64>;
+}
+
+pub trait File: Send + Sync {
+    fn size(&self) -> io::Result<u64>;
+    /// Fills all of `into`, or fails.
+    fn read_at(&self, position: u64, into: &mut [u8]) -> io::Result<()>;
+    fn write_at(&self, position: u64, bytes: &[u8]) -> io::Result<()>;
+    fn resize(&self, size: u64) -> io::Result<()>;
+    /// Until this returns, a power cut may drop or tear any write. After it fails, nothing is known
+    /// about the file, and trying again proves nothing.
+    fn sync(&self) -> io::Result<()>;
+}

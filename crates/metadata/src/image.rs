@@ -1,0 +1,170 @@
+//! The state that a prefix of the metadata log builds.
+
+use std::sync::Arc;
+
+use imbl::{OrdMap, Vector};
+use serde::{Deserialize, Serialize};
+use shoal_base::{BrokerId, ClusterId, Incarnation, PartitionId, TopicId};
+use uuid::Uuid;
+
+use crate::{Broker, Delta, Duty, Event, Partition, Record, Settings, Topic, TopicConfig};
+
+const EVENTS_KEPT: usize = 500;
+
+/// A clone costs a few pointers and shares all that does not change afterwards, so threads pass images
+/// to each other, and the controller tries its decisions on a copy.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Image {
+    pub cluster: ClusterId,
+    /// Of the last log entry applied.
+    pub index: u64,
+    brokers: OrdMap<BrokerId, Arc<Broker>>,
+    topics: OrdMap<TopicId, Arc<Topic>>,
+    topics_by_name: OrdMap<String, TopicId>,
+    topics_by_uuid: OrdMap<Uuid, TopicId>,
+    settings: Arc<Settings>,
+    events: Vector<Event>,
+    registrations: u32,
+    next_topic: TopicId,
+}
+
+impl Image {
+    pub fn new(cluster: ClusterId) -> Self {
+        Self { cluster, ..Self::default() }
+    }
+
+    pub fn broker(&self, id: BrokerId) -> Option<&Broker> {
+        self.brokers.get(&id).map(Arc::as_ref)
+    }
+
+    pub fn brokers(&self) -> impl Iterator<Item = &Broker> {
+        self.brokers.values().map(Arc::as_ref)
+    }
+
+    pub fn is_live(&self, id: BrokerId) -> bool {
+        self.broker(id).is_some_and(Broker::is_live)
+    }
+
+    /// Whether this is the broker's newest registered run.
+    pub fn is_current(&self, id: BrokerId, incarnation: Incarnation) -> bool {
+        self.broker(id).is_some_and(|broker| broker.incarnation() == incarnation)
+    }
+
+    pub fn topic(&self, id: TopicId) -> Option<&Topic> {
+        self.topics.get(&id).map(Arc::as_ref)
+    }
+
+    pub fn topic_named(&self, name: &str) -> Option<&Topic> {
+        self.topic(*self.topics_by_name.get(name)?)
+    }
+
+    pub fn topic_with_uuid(&self, uuid: Uuid) -> Option<&Topic> {
+        self.topic(*self.topics_by_uuid.get(&uuid)?)
+    }
+
+    pub fn topics(&self) -> impl Iterator<Item = &Topic> {
+        self.topics.values().map(Arc::as_ref)
+    }
+
+    pub fn next_topic_id(&self) -> TopicId {
+        self.next_topic
+    }
+
+    pub fn partition(&self, id: PartitionId) -> Option<&Partition> {
+        self.topic(id.topic)?.partitions.get(id.index as usize)
+    }
+
+    pub fn partitions(&self) -> impl Iterator<Item = (PartitionId, &Partition)> {
+        self.topics().flat_map(Topic::partitions)
+    }
+
+    pub fn settings(&self) -> &Settings {
+        &self.settings
+    }
+
+    /// The newest decisions, oldest first.
+    pub fn events(&self) -> impl DoubleEndedIterator<Item = &Event> {
+        self.events.iter()
+    }
+
+    /// A record about something that does not exist changes nothing, on every broker alike.
+    pub fn apply(&mut self, record: Record, delta: &mut Delta) {
+        match record {
+            Record::BrokerRegistered(registration) => {
+                let id = registration.id;
+                let draining = self.broker(id).is_some_and(|before| before.draining);
+                self.registrations += 1;
+                let ordinal = self.registrations;
+                let broker = Broker { registration: *registration, ordinal, duty: Duty::Serving, draining };
+                self.brokers.insert(id, Arc::new(broker));
+                delta.brokers.push(id);
+            }
+            Record::DutyChanged(id, duty) => {
+                self.edit_broker(id, |broker| broker.duty = duty);
+                delta.brokers.push(id);
+            }
+            Record::DrainingChanged(id, draining) => {
+                self.edit_broker(id, |broker| broker.draining = draining);
+                delta.brokers.push(id);
+            }
+            Record::BrokerRemoved(id) => {
+                self.brokers.remove(&id);
+                delta.brokers.push(id);
+            }
+            Record::TopicCreated { id, uuid, name } => {
+                self.topics_by_name.insert(name.clone(), id);
+                self.topics_by_uuid.insert(uuid, id);
+                let (config, partitions, floors) = (TopicConfig::default(), Vector::new(), OrdMap::new());
+                self.topics.insert(id, Arc::new(Topic { id, uuid, name, config, partitions, floors }));
+                self.next_topic = TopicId(id.0.saturating_add(1));
+                delta.topics.push(id);
+            }
+            Record::TopicConfigured(id, config) => {
+                self.edit_topic(id, |topic| topic.config = *config);
+                delta.topics.push(id);
+            }
+            Record::TopicDeleted(id) => {
+                if let Some(topic) = self.topics.remove(&id) {
+                    self.topics_by_name.remove(&topic.name);
+                    self.topics_by_uuid.remove(&topic.uuid);
+                }
+                delta.topics.push(id);
+            }
+            Record::PartitionsAdded(id, partitions) => {
+                self.edit_topic(id, |topic| topic.partitions.extend(partitions));
+                delta.topics.push(id);
+            }
+            Record::PartitionChanged(id, changed) => {
+                self.edit_topic(id.topic, |topic| {
+                    if let Some(partition) = topic.partitions.get_mut(id.index as usize) {
+                        *partition = changed;
+                    }
+                });
+                delta.partitions.push(id);
+            }
+            Record::FloorRaised(id, floor) => {
+                self.edit_topic(id.topic, |topic| _ = topic.floors.insert(id.index, floor));
+                delta.partitions.push(id);
+            }
+            Record::SettingsChanged(settings) => self.settings = settings.into(),
+            Record::Noted(event) => {
+                self.events.push_back(event);
+                if self.events.len() > EVENTS_KEPT {
+                    self.events.pop_front();
+                }
+            }
+        }
+    }
+
+    fn edit_broker(&mut self, id: BrokerId, edit: impl FnOnce(&mut Broker)) {
+        if let Some(broker) = self.brokers.get_mut(&id) {
+            edit(Arc::make_mut(broker));
+        }
+    }
+
+    fn edit_topic(&mut self, id: TopicId, edit: impl FnOnce(&mut Topic)) {
+        if let Some(topic) = self.topics.get_mut(&id) {
+            edit(Arc::make_mut(topic));
+        }
+    }
+}

@@ -1,0 +1,28 @@
+//! What the cluster has agreed on.
+//!
+//! A broker sends the controller a [`Request`]. The controller decides, and its decision is a list of
+//! [`Record`]s. Every broker applies the same records in the same order to its [`Image`], and reads its
+//! new roles from the [`Delta`]. Nothing else ever changes an image.
+
+mod broker;
+mod config;
+mod delta;
+mod event;
+mod image;
+mod partition;
+mod record;
+mod request;
+mod topic;
+
+pub use broker::{Broker, Duty, Endpoint, Registration};
+pub use config::{Settings, TopicConfig};
+pub use delta::Delta;
+pub use event::Event;
+pub use image::Image;
+pub use partition::{Motion, Partition, Replica, Standing};
+pub use record::Record;
+pub use request::{
+    Admin, InSyncProposal, LogReport, NewPartitions, QuorumStatus, Refusal, RefusalKind, Reply, Request,
+    VoterStatus,
+};
+pub use topic::Topic;

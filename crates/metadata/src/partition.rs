@@ -1,0 +1,75 @@
+//! Who holds a partition, who may be believed about it, and who leads it.
+
+use serde::{Deserialize, Serialize};
+use shoal_base::{BrokerId, LeaderEpoch};
+use smallvec::SmallVec;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Standing {
+    /// In sync: it holds every acknowledged write.
+    Trusted,
+    /// In sync on record, but it has restarted or found damage since a leader vouched for it.
+    Suspect,
+    /// Not in sync. Writes do not wait for it.
+    Behind,
+}
+
+/// A replica's part in a reassignment.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Motion {
+    Staying,
+    Arriving,
+    Leaving,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Replica {
+    pub broker: BrokerId,
+    pub standing: Standing,
+    pub motion: Motion,
+}
+
+impl Replica {
+    pub fn is_in_sync(&self) -> bool {
+        self.standing != Standing::Behind
+    }
+}
+
+/// Every broker keeps one of these for every partition of the cluster, so it is small and flat.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Partition {
+    /// The preferred leader comes first.
+    pub replicas: SmallVec<[Replica; 3]>,
+    /// Always a trusted replica.
+    pub leader: Option<BrokerId>,
+    pub epoch: LeaderEpoch,
+    /// Grows with every change, so that a request made from an older view can be told.
+    pub version: u32,
+}
+
+impl Partition {
+    /// Every replica of an empty partition holds all of it.
+    pub fn new(brokers: impl IntoIterator<Item = BrokerId>) -> Self {
+        let replica = |broker| Replica { broker, standing: Standing::Trusted, motion: Motion::Staying };
+        let replicas: SmallVec<_> = brokers.into_iter().map(replica).collect();
+        let leader = replicas.first().map(|first: &Replica| first.broker);
+        Self { replicas, leader, epoch: LeaderEpoch(0), version: 0 }
+    }
+
+    pub fn replica(&self, broker: BrokerId) -> Option<&Replica> {
+        self.replicas.iter().find(|replica| replica.broker == broker)
+    }
+
+    pub fn brokers(&self) -> impl Iterator<Item = BrokerId> + '_ {
+        self.replicas.iter().map(|replica| replica.broker)
+    }
+
+    pub fn in_sync(&self) -> impl Iterator<Item = BrokerId> + '_ {
+        self.replicas.iter().filter(|replica| replica.is_in_sync()).map(|replica| replica.broker)
+    }
+
+    /// The fewest replicas that must hold a write: two, unless the partition has a single copy.
+    pub fn least_in_sync(&self) -> usize {
+        self.replicas.iter().filter(|replica| replica.motion != Motion::Arriving).count().clamp(1, 2)
+    }
+}

@@ -1,0 +1,29 @@
+//! The facts that the metadata log is made of. A record says what is now so, never how to work it out,
+//! so brokers of different versions build the same image. New kinds go at the end.
+
+use serde::{Deserialize, Serialize};
+use shoal_base::{BrokerId, Offset, PartitionId, TopicId};
+use uuid::Uuid;
+
+use crate::{Duty, Event, Partition, Registration, Settings, TopicConfig};
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Record {
+    /// It serves from now on.
+    BrokerRegistered(Box<Registration>),
+    DutyChanged(BrokerId, Duty),
+    DrainingChanged(BrokerId, bool),
+    BrokerRemoved(BrokerId),
+    TopicCreated {
+        id: TopicId,
+        uuid: Uuid,
+        name: String,
+    },
+    TopicConfigured(TopicId, Box<TopicConfig>),
+    TopicDeleted(TopicId),
+    PartitionsAdded(TopicId, Vec<Partition>),
+    PartitionChanged(PartitionId, Partition),
+    FloorRaised(PartitionId, Offset),
+    SettingsChanged(Box<Settings>),
+    Noted(Event),
+}

@@ -1,0 +1,163 @@
+//! What brokers ask of the controller.
+//!
+//! A broker's own requests get no reply: it repeats them until its image shows the outcome, so a lost
+//! message or a new controller needs no special case. Only [`Admin`] requests, which a client waits for,
+//! are answered.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+use shoal_base::{BrokerId, Incarnation, LeaderEpoch, Offset, PartitionId, TopicId};
+use smallvec::SmallVec;
+
+use crate::Registration;
+
+/// All but `Register` count only from the sender's current incarnation.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Request {
+    /// `replaces` keeps a delayed request of a dead process from unseating its successor.
+    Register {
+        registration: Registration,
+        replaces: Option<Incarnation>,
+    },
+    /// The sender is fenced or full on record, and well again.
+    Return,
+    DiskFull,
+    /// The sender is about to exit.
+    HandOver,
+    ChangeInSync(Vec<InSyncProposal>),
+    /// The sender leads these, but reaches no second replica.
+    Resign(Vec<(PartitionId, LeaderEpoch)>),
+    ReportLogs(Vec<LogReport>),
+    /// The sender's synced copy of these can no longer be read whole.
+    ReportDamage(Vec<PartitionId>),
+}
+
+/// A leader's wish for a new in-sync set, whose members it vouches for.
+///
+/// If `version` is the partition's, the controller raises it whether or not it grants the wish. Once the
+/// leader sees a newer version, it therefore knows that the proposal can no longer take effect.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct InSyncProposal {
+    pub partition: PartitionId,
+    pub version: u32,
+    /// The leader is among them.
+    pub members: SmallVec<[(BrokerId, Incarnation); 3]>,
+}
+
+/// How far an in-sync replica's synced log reaches, told during a leaderless epoch.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LogReport {
+    pub partition: PartitionId,
+    pub epoch: LeaderEpoch,
+    /// The last epoch whose start this log has reached.
+    pub stamp: Option<LeaderEpoch>,
+    pub end: Offset,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum NewPartitions {
+    /// The controller places them. `None` is the cluster's default.
+    Placed {
+        count: Option<u32>,
+        copies: Option<u16>,
+    },
+    Assigned(Vec<Vec<BrokerId>>),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Admin {
+    CreateTopic {
+        name: String,
+        partitions: NewPartitions,
+        config: BTreeMap<String, String>,
+    },
+    DeleteTopic(TopicId),
+    /// Grows a topic to `total` partitions.
+    AddPartitions {
+        topic: TopicId,
+        total: u32,
+        assigned: Option<Vec<Vec<BrokerId>>>,
+    },
+    /// A value of `None` restores the default; `replace` restores all that are not named.
+    ConfigureTopic {
+        topic: TopicId,
+        changes: BTreeMap<String, Option<String>>,
+        replace: bool,
+    },
+    ConfigureCluster {
+        changes: BTreeMap<String, Option<String>>,
+        replace: bool,
+    },
+    /// From the partition's leader, who has checked the offset against its high watermark.
+    DeleteRecords {
+        partition: PartitionId,
+        before: Offset,
+    },
+    /// `None` cancels a reassignment.
+    Reassign {
+        partition: PartitionId,
+        replicas: Option<Vec<BrokerId>>,
+    },
+    ElectPreferred(PartitionId),
+    Drain {
+        broker: BrokerId,
+        cancel: bool,
+    },
+    /// The operator's override: lead with what is left, though acknowledged writes may be missing.
+    ElectUnvouched(PartitionId),
+    /// Answers as the request would, and changes nothing.
+    Rehearse(Box<Admin>),
+}
+
+/// On success, the log index from which images show the outcome.
+pub type Reply = Result<u64, Refusal>;
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+#[error("{message}")]
+pub struct Refusal {
+    pub kind: RefusalKind,
+    /// One sentence for a person, which says what to do.
+    pub message: String,
+}
+
+impl Refusal {
+    pub fn new(kind: RefusalKind, message: impl Into<String>) -> Self {
+        Self { kind, message: message.into() }
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum RefusalKind {
+    /// No controller answered in time. The request may still take effect.
+    NoController,
+    TopicExists,
+    UnknownTopic,
+    UnknownBroker,
+    InvalidName,
+    InvalidPartitions,
+    InvalidCopies,
+    InvalidAssignment,
+    InvalidConfig,
+    InvalidRequest,
+    NoReassignment,
+    ElectionNotNeeded,
+    PreferredUnavailable,
+}
+
+/// The metadata quorum as one broker sees it.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct QuorumStatus {
+    /// `None` while this broker is in touch with no controller.
+    pub controller: Option<BrokerId>,
+    pub term: u64,
+    pub committed: u64,
+    pub voters: Vec<VoterStatus>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct VoterStatus {
+    pub id: BrokerId,
+    /// How far its log is known to reach.
+    pub log_end: Option<u64>,
+}

@@ -1,0 +1,26 @@
+//! A topic and its partitions.
+
+use imbl::{OrdMap, Vector};
+use serde::{Deserialize, Serialize};
+use shoal_base::{Offset, PartitionId, TopicId};
+use uuid::Uuid;
+
+use crate::{Partition, TopicConfig};
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Topic {
+    pub id: TopicId,
+    /// The id that clients see.
+    pub uuid: Uuid,
+    pub name: String,
+    pub config: TopicConfig,
+    pub partitions: Vector<Partition>,
+    /// By partition index: records before this offset were deleted on request.
+    pub floors: OrdMap<u32, Offset>,
+}
+
+impl Topic {
+    pub fn partitions(&self) -> impl Iterator<Item = (PartitionId, &Partition)> {
+        (0..).map(|index| PartitionId { topic: self.id, index }).zip(&self.partitions)
+    }
+}
