@@ -1,0 +1,115 @@
+//! The calls that several of our programs make, in plain types.
+
+use kafka_protocol::messages::create_topics_request::{CreatableTopic, CreatableTopicConfig};
+use kafka_protocol::messages::delete_topics_request::DeleteTopicState;
+use kafka_protocol::messages::describe_quorum_request::{PartitionData, TopicData};
+use kafka_protocol::messages::list_offsets_request::{ListOffsetsPartition, ListOffsetsTopic};
+use kafka_protocol::messages::{
+    BrokerId, CreateTopicsRequest, DeleteTopicsRequest, DescribeQuorumRequest, InitProducerIdRequest,
+    ListOffsetsRequest, ProducerId, TopicName,
+};
+use kafka_protocol::protocol::StrBytes;
+
+use crate::{Client, Error, Result, Target, check};
+
+const METADATA_TOPIC: &str = "__cluster_metadata";
+const LATEST_TIMESTAMP: i64 = -1;
+const NOT_A_REPLICA: BrokerId = BrokerId(-1);
+
+#[derive(Clone, Debug)]
+pub struct NewTopic {
+    pub name: String,
+    pub partitions: i32,
+    pub copies: i16,
+    pub settings: Vec<(String, String)>,
+}
+
+impl Client {
+    pub async fn create_topic(&self, topic: &NewTopic) -> Result<()> {
+        let setting = |(name, value): &(String, String)| {
+            CreatableTopicConfig::default()
+                .with_name(name.clone().into())
+                .with_value(Some(value.clone().into()))
+        };
+        let topic = CreatableTopic::default()
+            .with_name(topic_name(&topic.name))
+            .with_num_partitions(topic.partitions)
+            .with_replication_factor(topic.copies)
+            .with_configs(topic.settings.iter().map(setting).collect());
+        let request =
+            CreateTopicsRequest::default().with_topics(vec![topic]).with_timeout_ms(self.timeout_ms());
+        self.call(Target::Controller, &request, |response| {
+            let topic = only(&response.topics)?;
+            check(topic.error_code, topic.error_message.as_deref())
+        })
+        .await
+    }
+
+    pub async fn delete_topic(&self, name: &str) -> Result<()> {
+        let request = DeleteTopicsRequest::default()
+            .with_topics(vec![DeleteTopicState::default().with_name(Some(topic_name(name)))])
+            .with_timeout_ms(self.timeout_ms());
+        self.call(Target::Controller, &request, |response| {
+            let topic = only(&response.responses)?;
+            match check(topic.error_code, topic.error_message.as_deref()) {
+                // Retriable by the protocol's table, but from the controller it is final.
+                Err(error)
+                    if error.code() == Some(kafka_protocol::ResponseError::UnknownTopicOrPartition) =>
+                {
+                    Ok(Err(error))
+                }
+                outcome => outcome.map(Ok),
+            }
+        })
+        .await?
+    }
+
+    /// The offset after a partition's last committed record.
+    pub async fn end_offset(&self, topic: &str, partition: i32) -> Result<i64> {
+        let wanted =
+            ListOffsetsPartition::default().with_partition_index(partition).with_timestamp(LATEST_TIMESTAMP);
+        let request = ListOffsetsRequest::default().with_replica_id(NOT_A_REPLICA).with_topics(vec![
+            ListOffsetsTopic::default().with_name(topic_name(topic)).with_partitions(vec![wanted]),
+        ]);
+        self.call(Target::Leader(topic, partition), &request, |response| {
+            let partition = only(&only(&response.topics)?.partitions)?;
+            check(partition.error_code, None).map(|()| partition.offset)
+        })
+        .await
+    }
+
+    /// The id and epoch of a new idempotent producer.
+    pub async fn new_producer(&self) -> Result<(ProducerId, i16)> {
+        let request = InitProducerIdRequest::default().with_transactional_id(None);
+        self.call(Target::Any, &request, |response| {
+            check(response.error_code, None).map(|()| (response.producer_id, response.producer_epoch))
+        })
+        .await
+    }
+
+    /// The leader of the metadata quorum. Metadata's `controller_id` may name any broker that forwards to it.
+    pub async fn quorum_leader(&self) -> Result<BrokerId> {
+        let log = TopicData::default()
+            .with_topic_name(topic_name(METADATA_TOPIC))
+            .with_partitions(vec![PartitionData::default()]);
+        self.call(Target::Any, &DescribeQuorumRequest::default().with_topics(vec![log]), |response| {
+            check(response.error_code, response.error_message.as_deref())?;
+            let quorum = only(&only(&response.topics)?.partitions)?;
+            check(quorum.error_code, quorum.error_message.as_deref())?;
+            Some(quorum.leader_id).filter(|id| id.0 >= 0).ok_or(Error::NoRoute)
+        })
+        .await
+    }
+
+    fn timeout_ms(&self) -> i32 {
+        self.config().request_timeout.as_millis().try_into().unwrap_or(i32::MAX)
+    }
+}
+
+pub(crate) fn topic_name(name: &str) -> TopicName {
+    TopicName(StrBytes::from_string(name.to_owned()))
+}
+
+fn only<T>(answers: &[T]) -> Result<&T> {
+    answers.first().ok_or_else(|| Error::missing("what was asked for"))
+}

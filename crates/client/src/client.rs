@@ -1,0 +1,168 @@
+//! Calls on a cluster: find the broker that a request is for, and try again until it answers.
+
+use std::collections::HashMap;
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::{Arc, Mutex};
+
+use kafka_protocol::messages::metadata_request::MetadataRequestTopic;
+use kafka_protocol::messages::{BrokerId, MetadataRequest, MetadataResponse};
+use kafka_protocol::protocol::Request;
+use tokio::time::{Instant, sleep, timeout};
+
+use crate::admin::topic_name;
+use crate::metadata::Cache;
+use crate::{Config, Connection, Error, Result, Topic, check};
+
+/// The broker that a request is for.
+#[derive(Clone, Copy, Debug)]
+pub enum Target<'a> {
+    Any,
+    Broker(BrokerId),
+    Controller,
+    /// The leader of a topic's partition.
+    Leader(&'a str, i32),
+}
+
+/// Cheap to clone: clones share their knowledge and their connections.
+#[derive(Clone)]
+pub struct Client(Arc<Shared>);
+
+struct Shared {
+    config: Config,
+    cache: Mutex<Cache>,
+    /// At most one for each address, with no request outstanding.
+    idle: Mutex<HashMap<String, Connection>>,
+    /// Takes [`Target::Any`] round the brokers, so that a retry never meets the same dead one.
+    turn: AtomicUsize,
+}
+
+impl Client {
+    pub fn new(config: Config) -> Self {
+        Self(Arc::new(Shared { config, cache: Mutex::default(), idle: Mutex::default(), turn: 0.into() }))
+    }
+
+    pub fn config(&self) -> &Config {
+        &self.0.config
+    }
+
+    /// Sends `request` until `read` accepts the response, or fails in a way that no retry would mend.
+    ///
+    /// Kafka puts error codes in a different place in every response, so finding them is left to `read`.
+    pub async fn call<R: Request, T>(
+        &self,
+        target: Target<'_>,
+        request: &R,
+        read: impl Fn(R::Response) -> Result<T>,
+    ) -> Result<T> {
+        let give_up = Instant::now() + self.config().patience;
+        let mut doubt = !matches!(target, Target::Any) && self.address(target).is_none();
+        loop {
+            let attempt = async {
+                if doubt {
+                    self.locate(target).await?;
+                }
+                read(self.call_once(target, request).await?)
+            };
+            match attempt.await {
+                Err(error) if error.is_retriable() && Instant::now() < give_up => doubt = true,
+                outcome => return outcome,
+            }
+            sleep(self.config().retry_backoff).await;
+        }
+    }
+
+    /// One attempt, on what the cache says now.
+    pub async fn call_once<R: Request>(&self, target: Target<'_>, request: &R) -> Result<R::Response> {
+        let address = self.address(target).ok_or(Error::NoRoute)?;
+        let idle = self.0.idle.lock().unwrap().remove(&address);
+        let mut connection = match idle {
+            Some(connection) => connection,
+            None => Connection::open(&address, self.config()).await?,
+        };
+        let call = timeout(self.config().request_timeout, connection.call(request));
+        let response = call.await.map_err(|_| Error::TimedOut)??;
+        self.0.idle.lock().unwrap().insert(address, connection);
+        Ok(response)
+    }
+
+    /// A connection of the caller's own.
+    pub async fn connect(&self, target: Target<'_>) -> Result<Connection> {
+        Connection::open(&self.address(target).ok_or(Error::NoRoute)?, self.config()).await
+    }
+
+    /// Some broker's view of the named topics, or of all. It also goes into the cache.
+    pub async fn metadata(&self, topics: Option<&[String]>) -> Result<MetadataResponse> {
+        self.call(Target::Any, &metadata_request(topics), |response| Ok(self.absorb(response))).await
+    }
+
+    /// Looks a topic up, waiting for it if it has only just been created.
+    pub async fn topic(&self, name: &str) -> Result<Arc<Topic>> {
+        self.call(Target::Any, &metadata_request(Some(&[name.to_owned()])), |response| {
+            self.absorb(response).topics.iter().try_for_each(|topic| check(topic.error_code, None))?;
+            self.0.cache.lock().unwrap().topics.get(name).cloned().ok_or_else(|| Error::missing("the topic"))
+        })
+        .await
+    }
+
+    /// Takes an address that came with a hint to a new leader (KIP-951).
+    pub fn learn_address(&self, broker: BrokerId, host: &str, port: i32) {
+        self.0.cache.lock().unwrap().learn_address(broker, host, port);
+    }
+
+    /// Looks up the topics marked stale, for ever. No look-up waits for another, as any may meet a silent broker.
+    pub async fn keep_fresh(self) {
+        loop {
+            sleep(self.config().retry_backoff).await;
+            let stale = self.0.cache.lock().unwrap().take_stale();
+            if !stale.is_empty() {
+                let client = self.clone();
+                tokio::spawn(async move { client.refresh(&stale).await });
+            }
+        }
+    }
+
+    async fn locate(&self, target: Target<'_>) -> Result<()> {
+        match target {
+            Target::Any => Ok(()),
+            Target::Broker(_) | Target::Controller => self.refresh(&[]).await,
+            Target::Leader(topic, _) => self.refresh(&[topic.to_owned()]).await,
+        }
+    }
+
+    async fn refresh(&self, topics: &[String]) -> Result<()> {
+        self.absorb(self.call_once(Target::Any, &metadata_request(Some(topics))).await?);
+        Ok(())
+    }
+
+    fn absorb(&self, response: MetadataResponse) -> MetadataResponse {
+        self.0.cache.lock().unwrap().absorb(&response);
+        response
+    }
+
+    fn address(&self, target: Target) -> Option<String> {
+        let cache = self.0.cache.lock().unwrap();
+        let broker = match target {
+            Target::Broker(id) => id,
+            Target::Controller => cache.controller?,
+            Target::Leader(topic, partition) => cache.topics.get(topic)?.leader(partition)?,
+            Target::Any => return self.next_in_turn(&cache),
+        };
+        cache.addresses.get(&broker).cloned()
+    }
+
+    fn next_in_turn(&self, cache: &Cache) -> Option<String> {
+        let turn = self.0.turn.fetch_add(1, Relaxed);
+        match cache.addresses.len() {
+            0 => self.config().bootstrap.iter().cycle().nth(turn).cloned(),
+            known => cache.addresses.values().nth(turn % known).cloned(),
+        }
+    }
+}
+
+fn metadata_request(topics: Option<&[String]>) -> MetadataRequest {
+    let topic = |name: &String| MetadataRequestTopic::default().with_name(Some(topic_name(name)));
+    MetadataRequest::default()
+        .with_topics(topics.map(|names| names.iter().map(topic).collect()))
+        .with_allow_auto_topic_creation(false)
+}

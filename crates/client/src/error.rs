@@ -1,0 +1,53 @@
+//! What can go wrong with a call, and which of it is worth another try.
+
+use std::io;
+
+use kafka_protocol::ResponseError;
+
+pub type Result<T> = std::result::Result<T, Error>;
+
+#[derive(Debug, thiserror::Error)]
+pub enum Error {
+    #[error("cannot connect to {address} ({cause})")]
+    Unreachable { address: String, cause: io::Error },
+    #[error("the connection broke ({0})")]
+    Disconnected(io::Error),
+    #[error("the broker did not answer in time")]
+    TimedOut,
+    #[error("no broker is known to take this request")]
+    NoRoute,
+    #[error("the broker speaks no version of API {0} that this client does")]
+    Unsupported(i16),
+    #[error("a message does not follow the Kafka protocol ({0:#})")]
+    Protocol(anyhow::Error),
+    #[error("{}", message.clone().unwrap_or_else(|| format!("the broker answered {code}")))]
+    Refused { code: ResponseError, message: Option<String> },
+}
+
+impl Error {
+    pub fn is_retriable(&self) -> bool {
+        match self {
+            Self::Unreachable { .. } | Self::Disconnected(_) | Self::TimedOut | Self::NoRoute => true,
+            Self::Unsupported(_) | Self::Protocol(_) => false,
+            Self::Refused { code, .. } => code.is_retriable(),
+        }
+    }
+
+    /// The Kafka error, if a broker sent one.
+    pub fn code(&self) -> Option<ResponseError> {
+        match self {
+            Self::Refused { code, .. } => Some(*code),
+            _ => None,
+        }
+    }
+
+    pub(crate) fn missing(what: &str) -> Self {
+        Self::Protocol(anyhow::anyhow!("the answer lacks {what}"))
+    }
+}
+
+/// Turns a response's error code, and the message beside it, into a result.
+pub fn check(code: i16, message: Option<&str>) -> Result<()> {
+    let Some(code) = ResponseError::try_from_code(code) else { return Ok(()) };
+    Err(Error::Refused { code, message: message.filter(|text| !text.is_empty()).map(str::to_owned) })
+}

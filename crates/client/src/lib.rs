@@ -1,0 +1,44 @@
+//! A small Kafka client, for the command line, the load generator and tests.
+//!
+//! A [`Connection`] pipelines typed requests to one broker. A [`Client`] knows the cluster: it keeps
+//! the brokers' addresses and each [`Topic`]'s leaders, and retries a call until the right broker answers.
+//! It knows nothing of Shoal, and works as well against Apache Kafka.
+
+mod admin;
+mod client;
+mod connection;
+mod error;
+mod metadata;
+
+use std::time::Duration;
+
+pub use admin::NewTopic;
+pub use client::{Client, Target};
+pub use connection::Connection;
+pub use error::{Error, Result, check};
+pub use kafka_protocol::messages::BrokerId;
+pub use metadata::Topic;
+
+#[derive(Clone, Debug)]
+pub struct Config {
+    /// `HOST:PORT` of any brokers. One live one is enough.
+    pub bootstrap: Vec<String>,
+    pub connect_timeout: Duration,
+    /// How long one attempt waits for its answer.
+    pub request_timeout: Duration,
+    pub retry_backoff: Duration,
+    /// How long a call goes on retrying.
+    pub patience: Duration,
+}
+
+impl Config {
+    pub fn new(bootstrap: Vec<String>) -> Self {
+        Self {
+            bootstrap,
+            connect_timeout: Duration::from_secs(1),
+            request_timeout: Duration::from_secs(10),
+            retry_backoff: Duration::from_millis(50),
+            patience: Duration::from_secs(30),
+        }
+    }
+}
