@@ -3,13 +3,23 @@
 //! Calls block. State machines never make them: they hand out jobs, and a driver runs those where
 //! blocking does no harm.
 
+mod blocks;
+mod folder;
+mod memory;
+
 use std::io;
 use std::sync::Arc;
+
+pub use blocks::{BLOCK, Blocks};
+pub use folder::FolderDisk;
+pub use memory::MemoryDisk;
 
 /// One flat folder of files.
 pub trait Disk: Send + Sync {
     /// Creates the file if it is missing.
     fn open(&self, name: &str) -> io::Result<Arc<dyn File>>;
+    /// Fails with `NotFound` if the file is missing.
+    fn open_existing(&self, name: &str) -> io::Result<Arc<dyn File>>;
     /// Names in order.
     fn list(&self) -> io::Result<Vec<String>>;
     /// Replaces `to` if it exists.
@@ -29,4 +39,19 @@ pub trait File: Send + Sync {
     /// Until this returns, a power cut may drop or tear any write. After it fails, nothing is known
     /// about the file, and trying again proves nothing.
     fn sync(&self) -> io::Result<()>;
+
+    /// Writes at a multiple of [`BLOCK`] and syncs what it wrote, as cheaply as the disk can.
+    fn write_through(&self, position: u64, blocks: &Blocks) -> io::Result<()> {
+        self.write_at(position, blocks)?;
+        self.sync()
+    }
+
+    /// Sends what was written on its way to the device, so that a later sync has little to wait for.
+    /// It promises nothing.
+    fn start_sync(&self) {}
+}
+
+/// Whether the error only says that there is no room, and so may pass.
+pub fn is_full(error: &io::Error) -> bool {
+    matches!(error.kind(), io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded)
 }

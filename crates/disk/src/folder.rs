@@ -1,0 +1,198 @@
+//! A real folder, with its most recently used files kept open.
+
+use std::collections::HashMap;
+use std::fs::{self, OpenOptions};
+use std::io;
+use std::mem::MaybeUninit;
+use std::os::fd::AsRawFd;
+use std::os::unix::fs::FileExt;
+use std::path::{Path, PathBuf};
+use std::sync::{Arc, Mutex, MutexGuard, OnceLock};
+
+use crate::{Blocks, Disk, File};
+
+/// A broker may hold far more segments than it may have descriptors.
+const MOST_OPEN: usize = 256;
+
+pub struct FolderDisk {
+    path: PathBuf,
+    folder: fs::File,
+    open: Mutex<OpenFiles>,
+}
+
+/// The lock around this is never held across a system call, so one slow file delays no other.
+#[derive(Default)]
+struct OpenFiles {
+    /// Each with the tick of its last use.
+    files: HashMap<String, (Arc<FolderFile>, u64)>,
+    tick: u64,
+    /// Counts renamings and removals: a file opened across one may no longer bear its name.
+    name_changes: u64,
+}
+
+impl FolderDisk {
+    /// Creates the folder, durably, if it is missing.
+    pub fn new(path: impl Into<PathBuf>) -> io::Result<Self> {
+        let path = std::path::absolute(path.into())?;
+        create_folder(&path)?;
+        Ok(Self { folder: fs::File::open(&path)?, path, open: Mutex::default() })
+    }
+
+    fn open_files(&self) -> MutexGuard<'_, OpenFiles> {
+        self.open.lock().expect("nothing panics under this lock")
+    }
+
+    fn get(&self, name: &str, create: bool) -> io::Result<Arc<dyn File>> {
+        let mut open = self.open_files();
+        open.tick += 1;
+        let (tick, name_changes) = (open.tick, open.name_changes);
+        if let Some((file, used)) = open.files.get_mut(name) {
+            *used = tick;
+            return Ok(file.clone());
+        }
+        drop(open);
+
+        let file = OpenOptions::new().read(true).write(true).create(create).open(self.path.join(name))?;
+        let file = Arc::new(FolderFile { file, direct: OnceLock::new() });
+        let _evicted = self.open_files().keep(name, file.clone(), name_changes);
+        Ok(file)
+    }
+
+    fn forget(&self, name: &str) {
+        let mut open = self.open_files();
+        open.name_changes += 1;
+        let _closed_after_unlocking = open.files.remove(name);
+        drop(open);
+    }
+}
+
+impl OpenFiles {
+    fn keep(&mut self, name: &str, file: Arc<FolderFile>, name_changes: u64) -> Option<Arc<FolderFile>> {
+        if name_changes != self.name_changes {
+            return None;
+        }
+        self.files.insert(name.to_owned(), (file, self.tick));
+        if self.files.len() <= MOST_OPEN {
+            return None;
+        }
+        let coldest = self.files.iter().min_by_key(|(_, (_, used))| *used)?.0.clone();
+        self.files.remove(&coldest).map(|(file, _)| file)
+    }
+}
+
+fn create_folder(path: &Path) -> io::Result<()> {
+    let Some(parent) = path.parent().filter(|_| !path.is_dir()) else { return Ok(()) };
+    create_folder(parent)?;
+    fs::create_dir_all(path)?;
+    fs::File::open(parent)?.sync_all()
+}
+
+impl Disk for FolderDisk {
+    fn open(&self, name: &str) -> io::Result<Arc<dyn File>> {
+        self.get(name, true)
+    }
+
+    fn open_existing(&self, name: &str) -> io::Result<Arc<dyn File>> {
+        self.get(name, false)
+    }
+
+    fn list(&self) -> io::Result<Vec<String>> {
+        let mut names = Vec::new();
+        for entry in fs::read_dir(&self.path)? {
+            let entry = entry?;
+            if !entry.file_type()?.is_dir() {
+                names.extend(entry.file_name().into_string());
+            }
+        }
+        names.sort();
+        Ok(names)
+    }
+
+    fn rename(&self, from: &str, to: &str) -> io::Result<()> {
+        let renamed = fs::rename(self.path.join(from), self.path.join(to));
+        self.forget(from);
+        self.forget(to);
+        renamed
+    }
+
+    fn remove(&self, name: &str) -> io::Result<()> {
+        let removed = fs::remove_file(self.path.join(name));
+        self.forget(name);
+        removed
+    }
+
+    fn sync_names(&self) -> io::Result<()> {
+        self.folder.sync_all()
+    }
+
+    #[allow(clippy::useless_conversion, reason = "the fields' widths differ between platforms")]
+    fn free_bytes(&self) -> io::Result<u64> {
+        let mut stats = MaybeUninit::<libc::statvfs>::uninit();
+        // SAFETY: the descriptor is open, and `stats` has room for the answer.
+        if unsafe { libc::fstatvfs(self.folder.as_raw_fd(), stats.as_mut_ptr()) } != 0 {
+            return Err(io::Error::last_os_error());
+        }
+        // SAFETY: the call succeeded, so it filled `stats`.
+        let stats = unsafe { stats.assume_init() };
+        Ok(u64::from(stats.f_bavail).saturating_mul(stats.f_frsize))
+    }
+}
+
+struct FolderFile {
+    file: fs::File,
+    /// The same file opened for direct, synchronous writes, if its file system has them.
+    direct: OnceLock<Option<fs::File>>,
+}
+
+#[cfg(target_os = "linux")]
+fn reopen_direct(file: &fs::File) -> Option<fs::File> {
+    use std::os::unix::fs::OpenOptionsExt;
+    let same_file = format!("/proc/self/fd/{}", file.as_raw_fd());
+    OpenOptions::new().write(true).custom_flags(libc::O_DIRECT | libc::O_DSYNC).open(same_file).ok()
+}
+
+#[cfg(not(target_os = "linux"))]
+fn reopen_direct(_: &fs::File) -> Option<fs::File> {
+    None
+}
+
+impl File for FolderFile {
+    fn size(&self) -> io::Result<u64> {
+        Ok(self.file.metadata()?.len())
+    }
+
+    fn read_at(&self, position: u64, into: &mut [u8]) -> io::Result<()> {
+        self.file.read_exact_at(into, position)
+    }
+
+    fn write_at(&self, position: u64, bytes: &[u8]) -> io::Result<()> {
+        self.file.write_all_at(bytes, position)
+    }
+
+    fn resize(&self, size: u64) -> io::Result<()> {
+        self.file.set_len(size)
+    }
+
+    fn sync(&self) -> io::Result<()> {
+        self.file.sync_data()
+    }
+
+    fn write_through(&self, position: u64, blocks: &Blocks) -> io::Result<()> {
+        if let Some(direct) = self.direct.get_or_init(|| reopen_direct(&self.file)) {
+            match direct.write_all_at(blocks, position) {
+                // The device wants a coarser alignment, and refused before it tried to write.
+                Err(error) if error.kind() == io::ErrorKind::InvalidInput => {}
+                outcome => return outcome,
+            }
+        }
+        self.write_at(position, blocks)?;
+        self.sync()
+    }
+
+    #[cfg(target_os = "linux")]
+    fn start_sync(&self) {
+        // SAFETY: the descriptor is open, and the call touches no memory of ours. It does not wait, so
+        // it leaves any error for `sync` to report.
+        unsafe { libc::sync_file_range(self.file.as_raw_fd(), 0, 0, libc::SYNC_FILE_RANGE_WRITE) };
+    }
+}

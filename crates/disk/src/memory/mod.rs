@@ -1,0 +1,303 @@
+//! A disk in memory that can lose power, fill up, fail and rot, for tests and the simulator.
+//!
+//! A crash of the process needs no call: drop whatever used the disk, and its unsynced writes stay
+//! visible, and at risk, as they do in a page cache.
+
+mod inode;
+
+use std::collections::BTreeMap;
+use std::io;
+use std::ops::Range;
+use std::sync::{Arc, Mutex, MutexGuard};
+
+use rand::rngs::SmallRng;
+use rand::{Rng, SeedableRng};
+
+use self::inode::{Change, Inode};
+use crate::{Disk, File};
+
+/// Clones are the same disk. For another with the same contents, see [`MemoryDisk::copy`].
+#[derive(Clone, Default)]
+pub struct MemoryDisk(Arc<Mutex<State>>);
+
+type Names = BTreeMap<String, u64>;
+
+#[derive(Clone, Default)]
+struct State {
+    inodes: BTreeMap<u64, Inode>,
+    next_inode: u64,
+    names: Names,
+    durable_names: Names,
+    unsynced_names: Vec<NameChange>,
+    /// The inode of each open handle, which keeps a removed file readable.
+    handles: Vec<u64>,
+    capacity: Option<u64>,
+    calls: u64,
+    failing_calls: Range<u64>,
+    failing_syncs: bool,
+}
+
+/// A creation has no `from`, and a removal no `to`.
+#[derive(Clone)]
+struct NameChange {
+    inode: u64,
+    from: Option<String>,
+    to: Option<String>,
+}
+
+impl NameChange {
+    fn apply(&self, names: &mut Names) {
+        if let Some(from) = &self.from {
+            names.remove(from);
+        }
+        if let Some(to) = &self.to {
+            names.retain(|_, inode| *inode != self.inode);
+            names.insert(to.clone(), self.inode);
+        }
+    }
+}
+
+impl MemoryDisk {
+    pub fn new() -> Self {
+        Self::default()
+    }
+
+    /// An independent disk in the same state, unsynced writes included. The two share unchanged pages.
+    pub fn copy(&self) -> Self {
+        Self(Arc::new(Mutex::new(State { handles: Vec::new(), ..self.state().clone() })))
+    }
+
+    /// Keeps, drops or tears each unsynced write, and keeps or undoes each unsynced change of name.
+    /// Returns how many of them did not survive whole.
+    pub fn cut_power(&self, seed: u64) -> usize {
+        let mut rng = SmallRng::seed_from_u64(seed);
+        let state = &mut *self.state();
+        let mut lost = state.inodes.values_mut().map(|inode| inode.cut_power(&mut rng)).sum();
+        for change in state.unsynced_names.drain(..) {
+            match rng.random() {
+                true => change.apply(&mut state.durable_names),
+                false => lost += 1,
+            }
+        }
+        state.names = state.durable_names.clone();
+        lost
+    }
+
+    /// While this is on, every sync fails, and the writes that it covered can never become durable.
+    pub fn fail_syncs(&self, failing: bool) {
+        self.state().failing_syncs = failing;
+    }
+
+    /// How many calls this disk and its files have had.
+    pub fn calls(&self) -> u64 {
+        self.state().calls
+    }
+
+    /// Fails the calls with these numbers. An endless range stops the disk in the middle of a job.
+    pub fn fail_calls(&self, calls: Range<u64>) {
+        self.state().failing_calls = calls;
+    }
+
+    /// Files cannot grow beyond this in all. Without a capacity there is always a terabyte free.
+    pub fn set_capacity(&self, bytes: Option<u64>) {
+        self.state().capacity = bytes;
+    }
+
+    pub fn used_bytes(&self) -> u64 {
+        self.state().used_bytes()
+    }
+
+    /// Names and sizes. Looking is not a call, and cannot fail.
+    pub fn files(&self) -> Vec<(String, u64)> {
+        let state = self.state();
+        let size = |inode| state.inodes[inode].visible.size() as u64;
+        state.names.iter().map(|(name, inode)| (name.clone(), size(inode))).collect()
+    }
+
+    /// Flips one bit of a file for good, counting from its first.
+    pub fn flip_bit(&self, name: &str, bit: u64) {
+        let mut state = self.state();
+        let inode = state.named(name);
+        let (at, mut byte) = ((bit / 8) as usize, [0]);
+        inode.visible.read(at, &mut byte);
+        inode.damage(&Change::Write { at, bytes: [byte[0] ^ (1 << (bit % 8))].into() });
+    }
+
+    /// Cuts a file short for good.
+    pub fn truncate(&self, name: &str, size: u64) {
+        self.state().named(name).damage(&Change::Resize(size as usize));
+    }
+
+    fn state(&self) -> MutexGuard<'_, State> {
+        self.0.lock().unwrap_or_else(|poisoned| poisoned.into_inner())
+    }
+
+    fn call(&self) -> io::Result<MutexGuard<'_, State>> {
+        let mut state = self.state();
+        state.count_call()?;
+        Ok(state)
+    }
+
+    fn handle(&self, state: &mut State, name: &str) -> io::Result<Arc<dyn File>> {
+        let inode = state.find(name)?;
+        state.handles.push(inode);
+        Ok(Arc::new(MemoryFile { disk: self.clone(), inode }))
+    }
+}
+
+impl State {
+    fn count_call(&mut self) -> io::Result<()> {
+        self.calls += 1;
+        match self.failing_calls.contains(&(self.calls - 1)) {
+            true => Err(io::Error::other("the simulated disk failed")),
+            false => Ok(()),
+        }
+    }
+
+    fn count_sync(&mut self) -> io::Result<()> {
+        self.count_call()?;
+        if self.failing_syncs { Err(io::Error::other("the simulated sync failed")) } else { Ok(()) }
+    }
+
+    fn find(&self, name: &str) -> io::Result<u64> {
+        self.names.get(name).copied().ok_or(io::ErrorKind::NotFound.into())
+    }
+
+    fn named(&mut self, name: &str) -> &mut Inode {
+        self.inode(self.names[name])
+    }
+
+    fn inode(&mut self, inode: u64) -> &mut Inode {
+        self.inodes.get_mut(&inode).expect("an inode outlives its names and handles")
+    }
+
+    fn change_name(&mut self, inode: u64, from: Option<&str>, to: Option<&str>) {
+        let change = NameChange { inode, from: from.map(str::to_owned), to: to.map(str::to_owned) };
+        change.apply(&mut self.names);
+        self.unsynced_names.push(change);
+    }
+
+    fn used_bytes(&self) -> u64 {
+        self.names.values().map(|inode| self.inodes[inode].visible.size() as u64).sum()
+    }
+
+    fn free_bytes(&self) -> u64 {
+        self.capacity.map_or(1 << 40, |capacity| capacity.saturating_sub(self.used_bytes()))
+    }
+
+    fn largest_size(&self, inode: u64) -> usize {
+        self.inodes[&inode].visible.size() + self.free_bytes() as usize
+    }
+}
+
+impl Disk for MemoryDisk {
+    fn open(&self, name: &str) -> io::Result<Arc<dyn File>> {
+        let mut state = self.call()?;
+        if !state.names.contains_key(name) {
+            state.next_inode += 1;
+            let inode = state.next_inode;
+            state.inodes.insert(inode, Inode::default());
+            state.change_name(inode, None, Some(name));
+        }
+        self.handle(&mut state, name)
+    }
+
+    fn open_existing(&self, name: &str) -> io::Result<Arc<dyn File>> {
+        self.handle(&mut *self.call()?, name)
+    }
+
+    fn list(&self) -> io::Result<Vec<String>> {
+        Ok(self.call()?.names.keys().cloned().collect())
+    }
+
+    fn rename(&self, from: &str, to: &str) -> io::Result<()> {
+        let mut state = self.call()?;
+        let inode = state.find(from)?;
+        state.change_name(inode, Some(from), Some(to));
+        Ok(())
+    }
+
+    fn remove(&self, name: &str) -> io::Result<()> {
+        let mut state = self.call()?;
+        let inode = state.find(name)?;
+        state.change_name(inode, Some(name), None);
+        Ok(())
+    }
+
+    fn sync_names(&self) -> io::Result<()> {
+        let state = &mut *self.state();
+        state.count_sync()?;
+        state.unsynced_names.clear();
+        state.durable_names = state.names.clone();
+        let mut live: Vec<u64> = state.names.values().chain(&state.handles).copied().collect();
+        live.sort_unstable();
+        state.inodes.retain(|inode, _| live.binary_search(inode).is_ok());
+        Ok(())
+    }
+
+    fn free_bytes(&self) -> io::Result<u64> {
+        Ok(self.call()?.free_bytes())
+    }
+}
+
+struct MemoryFile {
+    disk: MemoryDisk,
+    inode: u64,
+}
+
+impl File for MemoryFile {
+    fn size(&self) -> io::Result<u64> {
+        Ok(self.disk.call()?.inode(self.inode).visible.size() as u64)
+    }
+
+    fn read_at(&self, position: u64, into: &mut [u8]) -> io::Result<()> {
+        let mut state = self.disk.call()?;
+        let contents = &state.inode(self.inode).visible;
+        if position.saturating_add(into.len() as u64) > contents.size() as u64 {
+            return Err(io::ErrorKind::UnexpectedEof.into());
+        }
+        contents.read(position as usize, into);
+        Ok(())
+    }
+
+    /// On a full disk, writes as much as fits before it fails.
+    fn write_at(&self, position: u64, bytes: &[u8]) -> io::Result<()> {
+        let mut state = self.disk.call()?;
+        let at = position as usize;
+        let fits = bytes.len().min(state.largest_size(self.inode).saturating_sub(at));
+        if fits > 0 {
+            state.inode(self.inode).change(Change::Write { at, bytes: bytes[..fits].into() });
+        }
+        if fits < bytes.len() { Err(io::ErrorKind::StorageFull.into()) } else { Ok(()) }
+    }
+
+    fn resize(&self, size: u64) -> io::Result<()> {
+        let mut state = self.disk.call()?;
+        if size as usize > state.largest_size(self.inode) {
+            return Err(io::ErrorKind::StorageFull.into());
+        }
+        state.inode(self.inode).change(Change::Resize(size as usize));
+        Ok(())
+    }
+
+    fn sync(&self) -> io::Result<()> {
+        let mut state = self.disk.state();
+        let outcome = state.count_sync();
+        match outcome {
+            Ok(()) => state.inode(self.inode).sync(),
+            // A disk that has stopped for good never began this sync.
+            Err(_) if state.failing_calls.end == u64::MAX => {}
+            Err(_) => state.inode(self.inode).fail_sync(),
+        }
+        outcome
+    }
+}
+
+impl Drop for MemoryFile {
+    fn drop(&mut self) {
+        let handles = &mut self.disk.state().handles;
+        if let Some(at) = handles.iter().position(|&inode| inode == self.inode) {
+            handles.swap_remove(at);
+        }
+    }
+}

@@ -1,0 +1,101 @@
+//! Both disks keep one contract, and the simulated one's faults do what they say.
+
+use std::collections::BTreeSet;
+use std::io::ErrorKind;
+
+use shoal_disk::{BLOCK, Blocks, Disk, FolderDisk, MemoryDisk, is_full};
+
+fn contents(disk: &dyn Disk, name: &str) -> Vec<u8> {
+    let file = disk.open_existing(name).unwrap();
+    let mut bytes = vec![0; file.size().unwrap() as usize];
+    file.read_at(0, &mut bytes).unwrap();
+    bytes
+}
+
+fn holding(bytes: &[u8]) -> MemoryDisk {
+    let disk = MemoryDisk::new();
+    let file = disk.open("a").unwrap();
+    file.write_at(0, bytes).unwrap();
+    file.sync().unwrap();
+    disk.sync_names().unwrap();
+    disk
+}
+
+#[test]
+fn both_disks_keep_the_contract() {
+    let folder = tempfile::tempdir().unwrap();
+    let real = FolderDisk::new(folder.path().join("made/here")).unwrap();
+    for disk in [&real as &dyn Disk, &MemoryDisk::new()] {
+        assert_eq!(disk.open_existing("a").err().unwrap().kind(), ErrorKind::NotFound);
+        let (a, b) = (disk.open("a").unwrap(), disk.open("b").unwrap());
+        a.write_at(2, b"xyz").unwrap();
+        a.resize(3).unwrap();
+        a.resize(4).unwrap();
+        assert!(a.read_at(1, &mut [0; 4]).is_err());
+        let mut blocks = Blocks::zeroed(1);
+        blocks[0] = 7;
+        b.write_through(BLOCK as u64, &blocks).unwrap();
+        assert_eq!(contents(disk, "b")[BLOCK..], *blocks);
+
+        disk.rename("a", "b").unwrap();
+        disk.sync_names().unwrap();
+        assert_eq!(disk.list().unwrap(), ["b"]);
+        assert_eq!(contents(disk, "b"), b"\0\0x\0");
+        assert_eq!(b.size().unwrap(), 2 * BLOCK as u64);
+        disk.remove("b").unwrap();
+        assert_eq!(disk.open("b").unwrap().size().unwrap(), 0);
+        assert!(disk.free_bytes().unwrap() > 0);
+    }
+}
+
+#[test]
+fn a_power_cut_keeps_drops_or_tears_only_what_is_unsynced() {
+    let disk = holding(&[1; 1536]);
+    disk.open("a").unwrap().write_at(512, &[2; 1024]).unwrap();
+    disk.rename("a", "b").unwrap();
+    let outcomes: BTreeSet<_> = (0..200)
+        .map(|seed| {
+            let disk = disk.copy();
+            disk.cut_power(seed);
+            let name = disk.list().unwrap().concat();
+            let bytes = contents(&disk, &name);
+            assert_eq!(bytes[..512], [1; 512]);
+            (name, bytes[512], bytes[1024])
+        })
+        .collect();
+    assert_eq!(outcomes.len(), 8);
+}
+
+#[test]
+fn a_second_sync_does_not_save_what_a_failed_one_lost() {
+    let disk = holding(b"old");
+    let file = disk.open("a").unwrap();
+    file.write_at(0, b"new").unwrap();
+    disk.fail_syncs(true);
+    assert!(file.sync().is_err());
+    disk.fail_syncs(false);
+    file.sync().unwrap();
+    assert_eq!(contents(&disk, "a"), b"new");
+    disk.cut_power(0);
+    assert_eq!(contents(&disk, "a"), b"old");
+}
+
+#[test]
+fn a_full_disk_still_takes_overwrites() {
+    let disk = holding(b"abcd");
+    disk.set_capacity(Some(5));
+    let file = disk.open("a").unwrap();
+    assert!(is_full(&file.write_at(4, b"ef").unwrap_err()));
+    file.write_at(0, b"A").unwrap();
+    assert_eq!(contents(&disk, "a"), b"Abcde");
+}
+
+#[test]
+fn damage_outlasts_a_power_cut_and_spares_copies() {
+    let disk = holding(b"abcd");
+    let copy = disk.copy();
+    disk.flip_bit("a", 5);
+    disk.truncate("a", 2);
+    disk.cut_power(0);
+    assert_eq!((contents(&disk, "a"), contents(&copy, "a")), (b"Ab".to_vec(), b"abcd".to_vec()));
+}
