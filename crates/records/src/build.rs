@@ -1,0 +1,80 @@
+//! Making batches: new ones from records, and thinner ones from those that compaction has sifted.
+
+use shoal_base::{Batch, BatchHeader, NewBatch, Sequence, crc32c};
+
+use crate::{Codec, Record, RecordError, Records, varint};
+
+#[derive(Debug, Default)]
+pub struct BatchBuilder {
+    records: Vec<u8>,
+    scratch: Vec<u8>,
+    count: i32,
+    first_timestamp: i64,
+    max_timestamp: i64,
+}
+
+impl BatchBuilder {
+    pub fn push(&mut self, timestamp: i64, key: Option<&[u8]>, value: Option<&[u8]>) {
+        if self.is_empty() {
+            (self.first_timestamp, self.max_timestamp) = (timestamp, timestamp);
+        }
+        self.max_timestamp = self.max_timestamp.max(timestamp);
+        let record = &mut self.scratch;
+        record.clear();
+        record.push(0); // attributes
+        varint::put(record, timestamp.wrapping_sub(self.first_timestamp));
+        varint::put(record, self.count.into());
+        varint::put_bytes(record, key);
+        varint::put_bytes(record, value);
+        varint::put(record, 0); // headers
+        varint::put_bytes(&mut self.records, Some(record));
+        self.count += 1;
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.count == 0
+    }
+
+    /// Of the batch, before any compression.
+    pub fn size(&self) -> usize {
+        BatchHeader::SIZE + self.records.len()
+    }
+
+    /// Panics unless a record was pushed.
+    pub fn finish(self, codec: Codec, sequence: Option<Sequence>) -> NewBatch {
+        let mut blank = NewBatch::wrap(&[], self.count, self.first_timestamp, sequence);
+        blank.set_max_timestamp(self.max_timestamp);
+        NewBatch::copy_from(&refill(&blank, codec, &self.records, self.count)).expect("it was just sealed")
+    }
+}
+
+/// The batch with only the records that `keep` wants. It still spans the same offsets and sequences,
+/// even when no record is left, so consumers step over it and its producer stays known.
+pub fn retain(batch: &Batch, mut keep: impl FnMut(&Record<'_>) -> bool) -> Result<Batch, RecordError> {
+    let mut records = Records::of(batch)?;
+    let (mut kept, mut count) = (Vec::new(), 0);
+    while let Some(record) = records.next_record()? {
+        if keep(&record) {
+            varint::put_bytes(&mut kept, Some(record.encoded));
+            count += 1;
+        }
+    }
+    if count == batch.header().record_count() {
+        return Ok(batch.clone());
+    }
+    let codec = if count == 0 { Codec::None } else { Codec::of(batch.header())? };
+    Ok(Batch::copy_from(&refill(batch, codec, &kept, count))?)
+}
+
+/// A batch with the header of `model` and other records.
+fn refill(model: &[u8], codec: Codec, records: &[u8], count: i32) -> Vec<u8> {
+    let mut bytes = model[..BatchHeader::SIZE].to_vec();
+    codec.deflate(records, &mut bytes).expect("compressing into memory cannot fail");
+    let length = bytes.len() as i32 - 12;
+    bytes[8..12].copy_from_slice(&length.to_be_bytes());
+    bytes[22] = bytes[22] & !Codec::MASK as u8 | codec as u8;
+    bytes[57..61].copy_from_slice(&count.to_be_bytes());
+    let checksum = crc32c(&bytes[21..]);
+    bytes[17..21].copy_from_slice(&checksum.to_be_bytes());
+    bytes
+}

@@ -1,0 +1,102 @@
+//! Kafka's four compression formats, each as a stream, so that a reader can stop a bomb part way.
+
+use std::io::{self, Cursor, Read, Write};
+
+use shoal_base::BatchHeader;
+
+use crate::{MAX_INFLATED_BYTES, RecordError};
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum Codec {
+    #[default]
+    None,
+    Gzip,
+    Snappy,
+    Lz4,
+    Zstd,
+}
+
+impl Codec {
+    pub const ALL: [Self; 5] = [Self::None, Self::Gzip, Self::Snappy, Self::Lz4, Self::Zstd];
+    pub(crate) const MASK: i16 = 0b111;
+
+    pub fn of(header: BatchHeader<'_>) -> Result<Self, RecordError> {
+        Self::ALL.get((header.attributes() & Self::MASK) as usize).copied().ok_or(RecordError::UnknownCodec)
+    }
+
+    pub(crate) fn inflate<'a>(self, packed: &'a [u8]) -> io::Result<Box<dyn Read + 'a>> {
+        Ok(match self {
+            Self::None => Box::new(packed),
+            Self::Gzip => Box::new(flate2::bufread::MultiGzDecoder::new(packed)),
+            Self::Snappy => Box::new(Snappy::new(packed)?),
+            Self::Lz4 => Box::new(lz4_flex::frame::FrameDecoder::new(packed)),
+            Self::Zstd => Box::new(zstd::stream::read::Decoder::with_buffer(packed)?),
+        })
+    }
+
+    pub(crate) fn deflate(self, plain: &[u8], out: &mut Vec<u8>) -> io::Result<()> {
+        match self {
+            Self::None => out.write_all(plain),
+            Self::Gzip => {
+                let mut encoder = flate2::write::GzEncoder::new(out, flate2::Compression::default());
+                encoder.write_all(plain)?;
+                encoder.try_finish()
+            }
+            Self::Snappy => {
+                out.extend_from_slice(XERIAL_HEADER);
+                for block in plain.chunks(32 << 10) {
+                    let packed = snap::raw::Encoder::new().compress_vec(block)?;
+                    out.extend_from_slice(&(packed.len() as u32).to_be_bytes());
+                    out.extend_from_slice(&packed);
+                }
+                Ok(())
+            }
+            Self::Lz4 => {
+                let mut encoder = lz4_flex::frame::FrameEncoder::new(out);
+                encoder.write_all(plain)?;
+                Ok(encoder.try_finish()?)
+            }
+            Self::Zstd => out.write_all(&zstd::bulk::compress(plain, zstd::DEFAULT_COMPRESSION_LEVEL)?),
+        }
+    }
+}
+
+/// Eight bytes of magic, then a version and the oldest version that can read it.
+const XERIAL_HEADER: &[u8; 16] = b"\x82SNAPPY\0\0\0\0\x01\0\0\0\x01";
+
+/// Java frames snappy blocks as the xerial library does; librdkafka sends one bare block.
+struct Snappy<'a> {
+    block: Cursor<Vec<u8>>,
+    framed: &'a [u8],
+}
+
+impl<'a> Snappy<'a> {
+    fn new(packed: &'a [u8]) -> io::Result<Self> {
+        Ok(match packed.split_at_checked(XERIAL_HEADER.len()) {
+            Some((header, framed)) if header[..8] == XERIAL_HEADER[..8] => {
+                Self { block: Cursor::default(), framed }
+            }
+            _ => Self { block: Self::block(packed)?, framed: &[] },
+        })
+    }
+
+    fn block(packed: &[u8]) -> io::Result<Cursor<Vec<u8>>> {
+        // Snappy's best is a copy of 64 bytes in 3, so a block that claims more is lying.
+        if snap::raw::decompress_len(packed)? > (packed.len() * 22).min(MAX_INFLATED_BYTES) {
+            return Err(io::ErrorKind::InvalidData.into());
+        }
+        Ok(Cursor::new(snap::raw::Decoder::new().decompress_vec(packed)?))
+    }
+}
+
+impl Read for Snappy<'_> {
+    fn read(&mut self, out: &mut [u8]) -> io::Result<usize> {
+        while self.block.position() == self.block.get_ref().len() as u64 && !self.framed.is_empty() {
+            let mut size = [0; 4];
+            self.framed.read_exact(&mut size)?;
+            let packed = self.framed.split_off(..u32::from_be_bytes(size) as usize);
+            self.block = Self::block(packed.ok_or(io::ErrorKind::UnexpectedEof)?)?;
+        }
+        self.block.read(out)
+    }
+}

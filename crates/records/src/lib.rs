@@ -1,0 +1,27 @@
+//! The records inside a batch. Most of Shoal moves batches without opening them; this crate is for the
+//! few places that must look: checking what a producer sent, compacting, and finding a time.
+
+mod build;
+mod codec;
+mod read;
+mod validate;
+mod varint;
+
+pub use build::{BatchBuilder, retain};
+pub use codec::Codec;
+pub use read::{MAX_INFLATED_BYTES, Record, Records};
+pub use validate::{Validated, validate};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum RecordError {
+    #[error(transparent)]
+    Batch(#[from] shoal_base::BatchError),
+    #[error("the batch names an unknown compression codec")]
+    UnknownCodec,
+    #[error("the batch cannot be decompressed")]
+    Compression,
+    #[error("the batch decompresses to too many bytes")]
+    TooLarge,
+    #[error("{0}")]
+    Invalid(&'static str),
+}

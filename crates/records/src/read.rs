@@ -1,0 +1,142 @@
+//! Reading a batch's records one at a time. Plain records are borrowed from the batch, and compressed
+//! ones from a window that is little larger than the largest of them.
+
+use std::io::Read;
+
+use shoal_base::{BatchError, BatchHeader, Offset};
+
+use crate::{Codec, RecordError, varint};
+
+/// No batch may decompress to more.
+pub const MAX_INFLATED_BYTES: usize = 64 << 20;
+
+const READ_AHEAD: usize = 16 << 10;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Record<'a> {
+    pub offset: Offset,
+    /// As a consumer sees it, so the broker's time if the batch carries that.
+    pub timestamp: i64,
+    pub key: Option<&'a [u8]>,
+    /// `None` is a tombstone.
+    pub value: Option<&'a [u8]>,
+    /// The whole record after its length, headers included.
+    pub(crate) encoded: &'a [u8],
+}
+
+/// Not an `Iterator`, because each record may borrow from the reader itself.
+pub struct Records<'a> {
+    header: BatchHeader<'a>,
+    left: u32,
+    source: Source<'a>,
+}
+
+enum Source<'a> {
+    Plain(&'a [u8]),
+    Packed(Window<'a>),
+}
+
+impl<'a> Records<'a> {
+    pub fn of(batch: &'a [u8]) -> Result<Self, RecordError> {
+        Self::within(batch, MAX_INFLATED_BYTES)
+    }
+
+    pub(crate) fn within(batch: &'a [u8], limit: usize) -> Result<Self, RecordError> {
+        let header = BatchHeader::read(batch)?;
+        let body = batch.get(BatchHeader::SIZE..header.size()).ok_or(BatchError::Length)?;
+        let left = u32::try_from(header.record_count()).map_err(|_| BatchError::Offsets)?;
+        let source = match Codec::of(header)? {
+            Codec::None => Source::Plain(body),
+            codec => {
+                let stream = codec.inflate(body).map_err(|_| RecordError::Compression)?;
+                Source::Packed(Window { stream, bytes: Vec::new(), consumed: 0, inflated: 0, limit })
+            }
+        };
+        Ok(Self { header, left, source })
+    }
+
+    /// `None` once the batch has held exactly the records that its header counts.
+    pub fn next_record(&mut self) -> Result<Option<Record<'_>>, RecordError> {
+        let encoded = match &mut self.source {
+            Source::Plain([]) => None,
+            Source::Plain(bytes) => Some(varint::take_bytes(bytes)?.unwrap_or_default()),
+            Source::Packed(window) => window.next_encoded()?,
+        };
+        match (encoded, self.left) {
+            (None, 0) => Ok(None),
+            (Some(encoded), 1..) => {
+                self.left -= 1;
+                decode(self.header, encoded).map(Some)
+            }
+            _ => Err(RecordError::Invalid("the batch does not hold as many records as it says")),
+        }
+    }
+
+    /// The bytes decompressed so far.
+    pub(crate) fn inflated(&self) -> usize {
+        match &self.source {
+            Source::Plain(_) => 0,
+            Source::Packed(window) => window.inflated,
+        }
+    }
+}
+
+fn decode<'a>(header: BatchHeader<'_>, encoded: &'a [u8]) -> Result<Record<'a>, RecordError> {
+    const MALFORMED: RecordError = RecordError::Invalid("a record is malformed");
+    let (_attributes, mut rest) = encoded.split_first().ok_or(MALFORMED)?;
+    let created = header.base_timestamp().wrapping_add(varint::take(&mut rest)?);
+    let offset = header.base_offset().checked_add(varint::take(&mut rest)?).ok_or(MALFORMED)?;
+    let key = varint::take_bytes(&mut rest)?;
+    let value = varint::take_bytes(&mut rest)?;
+    for _ in 0..u32::try_from(varint::take(&mut rest)?).map_err(|_| MALFORMED)? {
+        let _name = varint::take_bytes(&mut rest)?.ok_or(MALFORMED)?;
+        let _value = varint::take_bytes(&mut rest)?;
+    }
+    if !rest.is_empty() {
+        return Err(MALFORMED);
+    }
+    let timestamp = if header.has_log_append_time() { header.max_timestamp() } else { created };
+    Ok(Record { offset, timestamp, key, value, encoded })
+}
+
+struct Window<'a> {
+    stream: Box<dyn Read + 'a>,
+    bytes: Vec<u8>,
+    /// Of `bytes`, by records already returned.
+    consumed: usize,
+    inflated: usize,
+    limit: usize,
+}
+
+impl Window<'_> {
+    fn next_encoded(&mut self) -> Result<Option<&[u8]>, RecordError> {
+        let mut start = self.fill(varint::MAX_SIZE)?;
+        if start.is_empty() {
+            return Ok(None);
+        }
+        let length = varint::take(&mut start)?.clamp(0, MAX_INFLATED_BYTES as i64) as usize;
+        self.fill(varint::MAX_SIZE + length)?;
+        let mut rest = &self.bytes[self.consumed..];
+        let encoded = varint::take_bytes(&mut rest)?.unwrap_or_default();
+        self.consumed = self.bytes.len() - rest.len();
+        Ok(Some(encoded))
+    }
+
+    /// The unread bytes: at least `wanted`, unless the stream has ended. Memory grows with what the
+    /// stream gives, never with what a length claims.
+    fn fill(&mut self, wanted: usize) -> Result<&[u8], RecordError> {
+        if self.bytes.len() - self.consumed < wanted {
+            self.bytes.drain(..self.consumed);
+            self.consumed = 0;
+            let step = wanted.max(READ_AHEAD).min(self.limit.saturating_sub(self.inflated) + 1);
+            let before = self.bytes.len();
+            let outcome = self.stream.by_ref().take(step as u64).read_to_end(&mut self.bytes);
+            self.inflated += self.bytes.len() - before;
+            outcome.map_err(|_| RecordError::Compression)?;
+            if self.inflated > self.limit {
+                return Err(RecordError::TooLarge);
+            }
+        }
+        Ok(&self.bytes[self.consumed..])
+    }
+}

@@ -1,0 +1,61 @@
+//! What a producer's batch must be before it may enter a log. Every consumer will have to read it, and
+//! offsets stay dense only if its header tells the truth.
+
+use shoal_base::{BatchError, BatchHeader, NewBatch};
+
+use crate::{Codec, MAX_INFLATED_BYTES, RecordError, Records};
+
+#[derive(Clone, Debug)]
+pub struct Validated {
+    pub batch: NewBatch,
+    /// A compacted topic takes no record without a key.
+    pub all_keyed: bool,
+}
+
+/// Checks and copies the one batch that `bytes` must be. What it decompresses comes out of `allowance`,
+/// which the batches of a request share, so that many small bombs cost no more than one.
+pub fn validate(bytes: &[u8], allowance: &mut usize) -> Result<Validated, RecordError> {
+    let mut batch = NewBatch::copy_from(bytes)?;
+    if batch.len() != bytes.len() {
+        return Err(RecordError::Invalid("a request may hold only one batch for each partition"));
+    }
+    check_header(batch.header())?;
+    let mut records = Records::within(bytes, MAX_INFLATED_BYTES.min(*allowance))?;
+    let survey = survey(batch.header(), &mut records);
+    *allowance = allowance.saturating_sub(records.inflated());
+    let (max_timestamp, all_keyed) = survey?;
+    // Some clients leave this field out. Kafka fills it in too, as retention and look-ups depend on it.
+    if max_timestamp != batch.header().max_timestamp() {
+        batch.set_max_timestamp(max_timestamp);
+    }
+    Ok(Validated { batch, all_keyed })
+}
+
+fn check_header(header: BatchHeader<'_>) -> Result<(), RecordError> {
+    if header.attributes() & !Codec::MASK != 0 {
+        return Err(RecordError::Invalid(
+            "a producer may not send transactional or control batches, nor set the broker's time",
+        ));
+    }
+    if i64::from(header.record_count()) != header.end_offset() - header.base_offset() {
+        return Err(BatchError::Offsets.into());
+    }
+    if header.sequence().is_some_and(|sequence| sequence.first < 0 || sequence.epoch < 0) {
+        return Err(RecordError::Invalid("an idempotent producer's sequence and epoch may not be negative"));
+    }
+    Ok(())
+}
+
+/// The latest timestamp, and whether every record has a key.
+fn survey(header: BatchHeader<'_>, records: &mut Records<'_>) -> Result<(i64, bool), RecordError> {
+    let (mut expected, mut max_timestamp, mut all_keyed) = (header.base_offset(), -1, true);
+    while let Some(record) = records.next_record()? {
+        if record.offset != expected {
+            return Err(BatchError::Offsets.into());
+        }
+        expected += 1;
+        max_timestamp = max_timestamp.max(record.timestamp);
+        all_keyed &= record.key.is_some();
+    }
+    Ok((max_timestamp, all_keyed))
+}
