@@ -1,0 +1,11 @@
+//! Model checks of the rules that let Shoal survive a disk that forgets.
+//!
+//! These are models of the design, and share no code with the broker; the simulator tests the code.
+//! Each can be run with one rule switched off, to show that the rule is needed and that the check can fail.
+
+mod list;
+pub mod replicas;
+mod verdict;
+pub mod voters;
+
+pub use verdict::Verdict;

@@ -1,0 +1,157 @@
+//! What a broker does, as leader or follower, on the metadata it has applied.
+
+use super::state::{Leading, Reign, Set, Stamped, State, brokers};
+use super::{Replicas, Rule};
+
+const SETS_OF_TWO_OR_MORE: [Set; 4] =
+    [[true, true, true], [true, true, false], [true, false, true], [false, true, true]];
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Step {
+    ApplyMetadata,
+    Sync,
+    Write,
+    RaiseWatermark(u8),
+    Propose(Set),
+    HearRefusal,
+    /// One write to the follower's log: a truncation, a record or the stamp. A crash may fall between any two.
+    Follow(Stamped),
+    ReportUnasked,
+}
+
+impl Replicas {
+    pub(super) fn broker_steps(&self, state: &State, broker: usize, mut offer: impl FnMut(Step)) {
+        let me = &state.brokers[broker];
+        if state.lags(broker) {
+            offer(Step::ApplyMetadata);
+        }
+        if me.written != me.synced {
+            offer(Step::Sync);
+        }
+        if let Some(leading) = &me.leading {
+            self.leader_steps(state, broker, leading, &mut offer);
+        } else if let Some(reign) = self.followed_by(state, broker) {
+            offer(Step::Follow(next_write(me.written, &state.reigns[reign])));
+        }
+        if !self.keeps(Rule::ReportsAreOfTheEpoch) && state.may_report(broker) {
+            offer(Step::ReportUnasked);
+        }
+    }
+
+    fn leader_steps(&self, state: &State, leader: usize, leading: &Leading, offer: &mut impl FnMut(Step)) {
+        let view = state.view_of(leader);
+        let reign = state.reigns[state.reign_of(leader).expect("a leader has a reign")];
+        if state.used.writes < self.writes {
+            offer(Step::Write);
+        }
+
+        let holds = |broker: usize, end: u8, needs_stamp: Rule| {
+            leading.progress[broker]
+                .is_some_and(|it| it.end >= end && (it.stamped || !self.keeps(needs_stamp)))
+        };
+        let is_awaited = |&broker: &usize| {
+            view.is_trusted(broker)
+                || view.is_member(broker) && self.keeps(Rule::WatermarkAwaitsSuspects)
+                || leading.proposed.is_some_and(|set| set[broker])
+                    && self.keeps(Rule::WatermarkAwaitsProposed)
+        };
+        let awaited = brokers().filter(is_awaited);
+        for end in reign.watermark + 1..=reign.log.end() {
+            if awaited.clone().count() >= 2
+                && awaited.clone().all(|b| holds(b, end, Rule::WatermarkAwaitsStamps))
+            {
+                offer(Step::RaiseWatermark(end));
+            }
+        }
+
+        if leading.proposed.is_some() {
+            offer(Step::HearRefusal);
+        } else if state.used.set_changes < self.set_changes {
+            let bar = if self.keeps(Rule::JoiningNeedsTheWatermark) { reign.watermark } else { 0 };
+            for set in SETS_OF_TWO_OR_MORE.into_iter().filter(|set| set[leader]) {
+                let is_news = brokers().any(|b| if set[b] { !view.is_trusted(b) } else { view.is_member(b) });
+                if is_news && brokers().all(|b| !set[b] || holds(b, bar, Rule::JoiningNeedsTheStamp)) {
+                    offer(Step::Propose(set));
+                }
+            }
+        }
+    }
+
+    /// The reign whose appends `broker` takes.
+    pub(super) fn followed_by(&self, state: &State, broker: usize) -> Option<usize> {
+        let may_follow = state.is_registered(broker) || !self.keeps(Rule::FollowingAwaitsRegistration);
+        let is_follower = !state.brokers[broker].damaged && !state.view_of(broker).is_led_by(broker);
+        state.reign_of(broker).filter(|_| may_follow && is_follower)
+    }
+
+    pub(super) fn broker_takes(&self, state: &mut State, broker: usize, step: Step) {
+        let (view, latest, reign) = (state.view_of(broker), state.latest(), state.reign_of(broker));
+        let me = &mut state.brokers[broker];
+        match (step, &mut me.leading, reign) {
+            (Step::ApplyMetadata, ..) => self.apply_next_view(state, broker),
+            (Step::Sync, ..) => me.synced = me.written,
+            (Step::Follow(written), ..) => me.written = written,
+            (Step::ReportUnasked, ..) => self.report(state, broker),
+            (Step::Write, _, Some(reign)) => {
+                me.written.log.push(view.epoch);
+                state.reigns[reign].log = me.written.log;
+                state.used.writes += 1;
+            }
+            (Step::RaiseWatermark(end), _, Some(reign)) => state.reigns[reign].watermark = end,
+            (Step::Propose(set), Some(leading), _) => {
+                leading.proposed = Some(set);
+                if self.would_accept(set, &view, &latest) {
+                    state.proposal = Some(set);
+                }
+            }
+            (Step::HearRefusal, Some(leading), _) if view.version == latest.version => {
+                leading.proposed = None;
+                state.proposal = state.proposal.filter(|_| !self.keeps(Rule::RefusalIsFinal));
+            }
+            // A refusal at a later version says nothing of whether an earlier copy was accepted.
+            (Step::HearRefusal, ..) => {}
+            _ => unreachable!("only a leader is offered {step:?}"),
+        }
+    }
+
+    pub(super) fn report(&self, state: &mut State, broker: usize) {
+        let me = &state.brokers[broker];
+        let last_epoch = me.synced.log.last().copied().unwrap_or(0);
+        let rank = if self.keeps(Rule::ReportsRankByStamp) { me.synced.stamp } else { last_epoch };
+        state.reports[broker] = Some((rank, me.synced.log.agreement(&me.written.log)));
+    }
+
+    pub(super) fn apply_next_view(&self, state: &mut State, broker: usize) {
+        let old = state.view_of(broker);
+        state.brokers[broker].applied += 1;
+        let (new, is_registered) = (state.view_of(broker), state.is_registered(broker));
+        let me = &mut state.brokers[broker];
+
+        me.leading = me.leading.filter(|_| new.epoch == old.epoch);
+        if let Some(leading) = &mut me.leading {
+            leading.proposed = leading.proposed.filter(|_| new.version == old.version);
+            for restarted in brokers().filter(|&b| new.incarnations[b] != old.incarnations[b]) {
+                leading.progress[restarted].take_if(|_| self.keeps(Rule::ProgressIsOfAnIncarnation));
+            }
+        } else if new.is_led_by(broker) && is_registered && !me.damaged {
+            me.leading = Some(Leading::default());
+            me.written.stamp = new.epoch;
+            let log = me.written.log;
+            state.reigns.push(Reign { epoch: new.epoch, start: log.end(), log, watermark: 0 });
+            state.reigns.sort_by_key(|reign| reign.epoch);
+        }
+    }
+}
+
+/// The next thing that a follower of `reign` writes; nothing new if it is level.
+fn next_write(mut mine: Stamped, reign: &Reign) -> Stamped {
+    let agreed = mine.log.agreement(&reign.log);
+    if agreed < mine.log.end() {
+        mine.log = mine.log.prefix(agreed);
+    } else if agreed >= reign.start && mine.stamp != reign.epoch {
+        mine.stamp = reign.epoch;
+    } else {
+        mine.log = reign.log.prefix(agreed + 1);
+    }
+    mine
+}

@@ -1,0 +1,124 @@
+//! What the controller may commit. Each step adds one view to the metadata log.
+
+use super::state::{Set, Standing, State, View, brokers};
+use super::{Replicas, Rule};
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Step {
+    Register(usize),
+    RecordDamage(usize),
+    Drop(usize),
+    Accept(Set),
+    BeginLeaderlessEpoch,
+    ElectTrusted(usize),
+    ElectByReports(usize),
+}
+
+impl Replicas {
+    pub(super) fn controller_steps(&self, state: &State, mut offer: impl FnMut(Step)) {
+        let view = state.latest();
+        let may_elect = state.used.elections < self.elections;
+        let may_change_set = state.used.set_changes < self.set_changes;
+        if let Some(set) = state.proposal.filter(|_| may_change_set) {
+            offer(Step::Accept(set));
+        }
+        if may_elect && view.leader.is_some() {
+            offer(Step::BeginLeaderlessEpoch);
+        }
+        for (broker, it) in state.brokers.iter().enumerate() {
+            if view.incarnations[broker] != it.incarnation {
+                offer(Step::Register(broker));
+            }
+            if view.damages[broker] != it.damages {
+                offer(Step::RecordDamage(broker));
+            }
+            let two_remain = brokers().all(|other| other == broker || view.is_trusted(other));
+            if may_change_set && view.is_member(broker) && !view.is_led_by(broker) && two_remain {
+                offer(Step::Drop(broker));
+            }
+            if may_elect && view.is_trusted(broker) && !view.is_led_by(broker) {
+                offer(Step::ElectTrusted(broker));
+            }
+            if may_elect && view.leader.is_none() && !view.is_trusted(broker) && self.wins(state, broker) {
+                offer(Step::ElectByReports(broker));
+            }
+        }
+    }
+
+    /// A third report may be late, so beating any one other is enough, and a tie may go either way.
+    fn wins(&self, state: &State, broker: usize) -> bool {
+        let report = |b: usize| state.reports[b].filter(|_| state.latest().is_member(b));
+        let Some(mine) = report(broker) else { return false };
+        let mut others = brokers().filter(|&other| other != broker).filter_map(report);
+        others.any(|theirs| mine >= theirs) || !self.keeps(Rule::ElectionTakesTwoReports)
+    }
+
+    /// Whether a proposal made on the view `then` passes the controller's checks on the view `now`.
+    pub(super) fn would_accept(&self, set: Set, then: &View, now: &View) -> bool {
+        let same_members = brokers().all(|b| !set[b] || then.incarnations[b] == now.incarnations[b]);
+        then.epoch == now.epoch
+            && (then.version == now.version || !self.keeps(Rule::ProposalsNameTheVersion))
+            && (same_members || !self.keeps(Rule::ProposalsNameIncarnations))
+    }
+
+    pub(super) fn controller_takes(&self, state: &mut State, step: Step) {
+        let old = state.latest();
+        let mut new = old;
+        match step {
+            Step::Register(broker) => {
+                new.incarnations[broker] = state.brokers[broker].incarnation;
+                state.reports[broker].take_if(|_| self.keeps(Rule::ReportsAreOfAnIncarnation));
+                if self.keeps(Rule::EveryStartIsSuspect) {
+                    new.suspect(broker);
+                }
+                if old.is_led_by(broker) && self.keeps(Rule::RestartEndsTheEpoch) {
+                    new.begin_epoch(None);
+                }
+            }
+            Step::RecordDamage(broker) => {
+                new.damages[broker] = state.brokers[broker].damages;
+                new.suspect(broker);
+                new.version += 1;
+                if old.is_led_by(broker) || self.keeps(Rule::DamageEndsTheEpoch) {
+                    new.begin_epoch(old.leader.filter(|_| !old.is_led_by(broker)));
+                }
+            }
+            Step::Drop(broker) => {
+                new.standings[broker] = Standing::Behind;
+                state.used.set_changes += 1;
+            }
+            Step::Accept(set) => {
+                new.standings = set.map(|is_in| if is_in { Standing::Trusted } else { Standing::Behind });
+                state.proposal = None;
+                state.used.set_changes += 1;
+            }
+            Step::BeginLeaderlessEpoch => new.begin_epoch(None),
+            Step::ElectTrusted(broker) | Step::ElectByReports(broker) => {
+                new.standings[broker] = Standing::Trusted;
+                new.begin_epoch(Some(broker as u8));
+                state.used.elections += 1;
+            }
+        }
+        if (new.epoch, new.standings) != (old.epoch, old.standings) {
+            new.version = old.version + 1;
+        }
+        if new.epoch != old.epoch && self.keeps(Rule::ReportsAreOfTheEpoch) {
+            state.reports = [None; 3];
+        }
+        state.proposal = state.proposal.filter(|&set| self.would_accept(set, &old, &new));
+        state.views.push(new);
+    }
+}
+
+impl View {
+    fn suspect(&mut self, broker: usize) {
+        if self.is_trusted(broker) {
+            self.standings[broker] = Standing::Suspect;
+        }
+    }
+
+    fn begin_epoch(&mut self, leader: Option<u8>) {
+        self.epoch += 1;
+        self.leader = leader;
+    }
+}

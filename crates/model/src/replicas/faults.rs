@@ -1,0 +1,96 @@
+//! What can befall a broker's disk, and what "one forgetful disk at a time" means.
+
+use super::state::{Stamped, Standing, State, brokers};
+use super::{Replicas, Rule};
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Step {
+    Crash,
+    RollBack(Stamped),
+    FindDamage,
+    CutDamage { end: u8 },
+}
+
+impl Replicas {
+    pub(super) fn fault_steps(&self, state: &State, broker: usize, mut offer: impl FnMut(Step)) {
+        let (me, view) = (&state.brokers[broker], state.view_of(broker));
+        if state.used.crashes < self.crashes {
+            offer(Step::Crash);
+        }
+        let may_forget = brokers().all(|other| other == broker || !state.brokers[other].forgetful);
+        if may_forget && state.used.rollbacks < self.rollbacks {
+            earlier_disks(state, view.epoch, |disk| offer(Step::RollBack(disk)));
+        }
+        if may_forget && state.used.damages < self.damages && !me.damaged && !me.synced.log.is_empty() {
+            offer(Step::FindDamage);
+        }
+
+        let (is_recorded, is_behind) = (view.damages[broker] == me.damages, !view.is_member(broker));
+        let may_cut = match self.without {
+            Some(Rule::CutAwaitsItsRecord) => is_behind,
+            Some(Rule::DamageEndsTheEpoch) => is_behind && is_recorded,
+            _ => is_recorded,
+        };
+        if me.damaged && may_cut {
+            (0..me.written.log.end().max(1)).for_each(|end| offer(Step::CutDamage { end }));
+        }
+    }
+
+    pub(super) fn fault_strikes(&self, state: &mut State, broker: usize, step: Step) {
+        let me = &mut state.brokers[broker];
+        me.leading = None;
+        match step {
+            Step::Crash => {
+                me.incarnation += 1;
+                state.used.crashes += 1;
+            }
+            Step::RollBack(disk) => {
+                me.incarnation += 1;
+                (me.synced, me.forgetful) = (disk, true);
+                // Its copy of the metadata goes back too.
+                me.applied = 0;
+                state.used.rollbacks += 1;
+            }
+            Step::FindDamage => {
+                me.damages += 1;
+                (me.damaged, me.forgetful) = (true, true);
+                state.used.damages += 1;
+                return;
+            }
+            Step::CutDamage { end } => {
+                let stamp = if self.keeps(Rule::CutClearsTheStamp) { 0 } else { me.written.stamp };
+                (me.synced, me.damaged) = (Stamped { stamp, log: me.written.log.prefix(end) }, false);
+            }
+        }
+        me.written = me.synced;
+    }
+
+    /// A disk is forgetful until the controller has recorded its restart or its damage, and after that for as
+    /// long as it is Suspect: until it is vouched for, wins an election by reports, or is dropped.
+    pub(super) fn end_forgetfulness(&self, state: &mut State) {
+        let view = state.latest();
+        for (broker, it) in state.brokers.iter_mut().enumerate() {
+            let is_recorded =
+                view.incarnations[broker] == it.incarnation && view.damages[broker] == it.damages;
+            let is_suspect =
+                view.standings[broker] == Standing::Suspect && self.keeps(Rule::ForgetfulWhileSuspect);
+            it.forgetful &= !is_recorded || is_suspect;
+        }
+    }
+}
+
+/// Every disk that a replica could have had up to `epoch`, whether or not this one did: part of some leader's
+/// log, with no stamp, or with an earlier leader's and as much of that one's start as no truncation took.
+fn earlier_disks(state: &State, epoch: u8, mut offer: impl FnMut(Stamped)) {
+    let reigns = &state.reigns[..state.reigns.partition_point(|reign| reign.epoch <= epoch)];
+    for (place, first) in reigns.iter().enumerate() {
+        (0..=first.log.end()).for_each(|end| offer(Stamped { stamp: 0, log: first.log.prefix(end) }));
+        let mut kept = first.start;
+        for later in &reigns[place..] {
+            kept = kept.min(first.log.agreement(&later.log));
+            for end in kept..=later.log.end() {
+                offer(Stamped { stamp: first.epoch, log: later.log.prefix(end) });
+            }
+        }
+    }
+}

@@ -1,0 +1,178 @@
+//! What the brokers and the controller hold, and what must be true of it.
+
+use std::array;
+use std::ops::Range;
+
+use crate::list::List;
+
+pub fn brokers() -> Range<usize> {
+    0..3
+}
+
+/// A record is named by the epoch it was written in, and its offset.
+pub type Log = List<u8, 3>;
+
+/// Whether each broker is in the set.
+pub type Set = [bool; 3];
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+pub enum Standing {
+    Trusted,
+    Suspect,
+    #[default]
+    Behind,
+}
+
+/// The metadata at one place in its log.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+pub struct View {
+    pub epoch: u8,
+    pub version: u8,
+    pub leader: Option<u8>,
+    pub standings: [Standing; 3],
+    pub incarnations: [u8; 3],
+    /// How many of each broker's damages have been recorded.
+    pub damages: [u8; 3],
+}
+
+/// A replica's log, with the last epoch whose start it has reached.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+pub struct Stamped {
+    pub stamp: u8,
+    pub log: Log,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+pub struct Broker {
+    pub incarnation: u8,
+    /// Its place in `State::views`.
+    pub applied: u8,
+    pub written: Stamped,
+    pub synced: Stamped,
+    pub leading: Option<Leading>,
+    pub damages: u8,
+    /// It has found damage and not yet cut it off. Meanwhile it neither leads, follows nor reports.
+    pub damaged: bool,
+    /// It lost synced writes, and the cluster has not yet made up for that. No rule may read this.
+    pub forgetful: bool,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+pub struct Leading {
+    pub progress: [Option<Progress>; 3],
+    pub proposed: Option<Set>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct Progress {
+    pub end: u8,
+    pub stamped: bool,
+}
+
+/// All that one leader has written and committed.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+pub struct Reign {
+    pub epoch: u8,
+    pub start: u8,
+    pub log: Log,
+    /// Starts at zero. One heard from the last leader could only make joining harder.
+    pub watermark: u8,
+}
+
+/// How much of each bound has been used.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+pub struct Used {
+    pub writes: u8,
+    pub elections: u8,
+    pub set_changes: u8,
+    pub crashes: u8,
+    pub rollbacks: u8,
+    pub damages: u8,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+pub struct State {
+    pub brokers: [Broker; 3],
+    /// From the oldest that a broker stands at to the controller's own.
+    pub views: List<View, 12>,
+    pub reigns: List<Reign, 6>,
+    /// A proposal on its way that the controller would accept.
+    pub proposal: Option<Set>,
+    /// Each member's (stamp, end).
+    pub reports: [Option<(u8, u8)>; 3],
+    pub used: Used,
+}
+
+impl View {
+    pub fn is_member(&self, broker: usize) -> bool {
+        self.standings[broker] != Standing::Behind
+    }
+
+    pub fn is_trusted(&self, broker: usize) -> bool {
+        self.standings[broker] == Standing::Trusted
+    }
+
+    pub fn is_led_by(&self, broker: usize) -> bool {
+        self.leader == Some(broker as u8)
+    }
+}
+
+impl State {
+    pub fn first(members: usize) -> Self {
+        let mut state = Self::default();
+        let standings = array::from_fn(|b| if b < members { Standing::Trusted } else { Standing::Behind });
+        state.views.push(View { epoch: 1, leader: Some(0), standings, ..View::default() });
+        state.reigns.push(Reign { epoch: 1, ..Reign::default() });
+        for broker in &mut state.brokers {
+            (broker.written.stamp, broker.synced.stamp) = (1, 1);
+        }
+        let progress = [Some(Progress { end: 0, stamped: true }); 3];
+        state.brokers[0].leading = Some(Leading { progress, proposed: None });
+        state
+    }
+
+    pub fn latest(&self) -> View {
+        self.views[self.views.len() - 1]
+    }
+
+    pub fn view_of(&self, broker: usize) -> View {
+        self.views[self.brokers[broker].applied as usize]
+    }
+
+    pub fn lags(&self, broker: usize) -> bool {
+        self.brokers[broker].applied + 1 < self.views.end()
+    }
+
+    pub fn is_registered(&self, broker: usize) -> bool {
+        self.view_of(broker).incarnations[broker] == self.brokers[broker].incarnation
+    }
+
+    /// Whether the controller would take a report from `broker`.
+    pub fn may_report(&self, broker: usize) -> bool {
+        let me = &self.brokers[broker];
+        self.is_registered(broker) && self.latest().incarnations[broker] == me.incarnation && !me.damaged
+    }
+
+    /// Whether some broker leads an epoch that has ended, or has yet to learn that it leads.
+    pub fn has_a_lagging_leader(&self) -> bool {
+        brokers().filter(|&broker| self.lags(broker)).any(|broker| {
+            self.views[self.brokers[broker].applied as usize..].iter().any(|view| view.is_led_by(broker))
+        })
+    }
+
+    /// The place in `reigns` of the epoch that `broker` is at, once its leader has begun.
+    pub fn reign_of(&self, broker: usize) -> Option<usize> {
+        self.reigns.iter().position(|reign| reign.epoch == self.view_of(broker).epoch)
+    }
+
+    pub fn has_one_leader_an_epoch(&self) -> bool {
+        self.reigns.windows(2).all(|pair| pair[0].epoch != pair[1].epoch)
+    }
+
+    pub fn leaders_hold_what_was_committed(&self) -> bool {
+        self.reigns.iter().enumerate().all(|(place, old)| {
+            let committed = old.log.prefix(old.watermark);
+            self.reigns[place + 1..].iter().all(|new| new.log.starts_with(&committed))
+        })
+    }
+}

@@ -1,0 +1,112 @@
+//! Raft among voters of which one at a time may come back with an old or an empty disk.
+//!
+//! There is no bag of messages. A campaign, and the reign it may become, stays in the state for good, so its
+//! requests can arrive at any time, in any order, twice or never, even after their sender has restarted. A
+//! reply counts as soon as it is sent and is never taken back while its campaign runs, which is the worst that a delay can do.
+//! A voter syncs before it replies, so a write lost in a crash is a request that never arrived; a leader
+//! sends entries before it syncs them, so it appends to its own disk as it does to any other.
+
+mod recovery;
+mod state;
+mod steps;
+
+use stateright::{Model, Property};
+
+use crate::Verdict;
+use state::State;
+use steps::Step;
+
+/// A rule that can be switched off.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Rule {
+    /// A suspect's vote counts only towards a majority plus one.
+    SuspectVotesCountLess,
+    /// So does a suspect candidate's vote for itself.
+    OwnVoteIsSuspectToo,
+    /// So does a suspect's acknowledgement.
+    SuspectAcksCountLess,
+    /// A vote is for one incarnation of the candidate, and is not repeated for the next.
+    VoteIsForAnIncarnation,
+    /// A candidate ignores votes that were sent to its earlier incarnations.
+    RepliesNameTheirRecipient,
+    /// A heartbeat's commit index rests only on what its recipient's present incarnation acknowledged.
+    ProgressIsOfAnIncarnation,
+    /// An incarnation's name is random: a counter on the disk would roll back with it.
+    IncarnationsNeverRepeat,
+    /// A voter is suspect until its registration has committed...
+    TrustAwaitsTheCommit,
+    /// ...and a leader has told it so through Raft, with the entry in its own log.
+    TrustAwaitsTheOwnLog,
+    /// A suspect does vote, or nobody could lead after a blackout.
+    SuspectsStillVote,
+    /// The assumption: no disk forgets while the last that did is still suspect...
+    ForgetfulWhileSuspect,
+    /// ...or while a leader or candidate that it has left behind still counts its replies.
+    ForgetfulWhileRivalsRemain,
+}
+
+/// The model, and how far to explore it. It begins with voter 0 elected in term 1 by a bare majority.
+#[derive(Clone, Copy, Debug)]
+pub struct Voters {
+    pub voters: usize,
+    /// Campaigns after the first.
+    pub campaigns: u8,
+    pub entries: u8,
+    /// Restarts with the disk intact.
+    pub crashes: u8,
+    /// Restarts with an old or an empty disk.
+    pub rollbacks: u8,
+    /// Whether to try a recovery from every state as well, which is slow.
+    pub tries_recovery: bool,
+    pub without: Option<Rule>,
+}
+
+impl Voters {
+    pub fn check(self, threads: usize) -> Verdict {
+        Verdict::of(self, threads)
+    }
+
+    fn keeps(&self, rule: Rule) -> bool {
+        self.without != Some(rule)
+    }
+
+    fn majority(&self) -> usize {
+        self.voters / 2 + 1
+    }
+
+    fn is_quorum(&self, trusted: usize, all: usize) -> bool {
+        trusted >= self.majority() || all >= self.voters.min(self.majority() + 1)
+    }
+}
+
+impl Model for Voters {
+    type State = State;
+    type Action = Step;
+
+    fn init_states(&self) -> Vec<State> {
+        vec![State::first(self)]
+    }
+
+    fn actions(&self, state: &State, steps: &mut Vec<Step>) {
+        self.possible_steps(state, steps);
+    }
+
+    fn next_state(&self, state: &State, step: Step) -> Option<State> {
+        Some(self.take(*state, step))
+    }
+
+    fn properties(&self) -> Vec<Property<Self>> {
+        vec![
+            Property::always("one leader a term", |_, state: &State| state.has_one_leader_a_term()),
+            Property::always("leaders hold what was committed", |_, state: &State| {
+                state.leaders_hold_what_was_committed()
+            }),
+            Property::always("voters apply only what was committed", |model, state: &State| {
+                state.heartbeats_are_true(model)
+            }),
+            Property::always("a majority plus one can recover", |model: &Self, state| {
+                !model.tries_recovery || model.can_recover(state)
+            }),
+        ]
+    }
+}

@@ -1,0 +1,140 @@
+//! What the voters hold, and what must be true of it.
+
+use std::hash::{Hash, Hasher};
+
+use super::{Rule, Voters};
+use crate::list::List;
+
+const MAX_CAMPAIGNS: usize = 4;
+
+pub type Log = List<Entry, 4>;
+
+/// Any entry may be the registration of any voter that started before it was written.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct Entry {
+    pub term: u8,
+    /// How many restarts had happened when it was written.
+    pub written_after: u8,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct Voter {
+    pub term: u8,
+    /// The campaign it voted for in `term`.
+    pub vote: Option<u8>,
+    pub log: Log,
+    /// How many restarts had happened once it had started.
+    pub incarnation: u8,
+    pub trusted: bool,
+    /// It lost synced writes and the cluster has not yet made up for that. No rule may read this.
+    pub forgetful: bool,
+    /// The campaign that it still runs, as candidate or leader.
+    pub runs: Option<u8>,
+    pub parts: [Part; MAX_CAMPAIGNS],
+}
+
+/// What a voter has said to one campaign, in any of its incarnations.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct Part {
+    pub is_candidate: bool,
+    pub voted: bool,
+    pub voted_trusted: bool,
+    pub acked: u8,
+    pub acked_trusted: u8,
+    /// What the leader believes that it holds.
+    pub matched: u8,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+pub struct Campaign {
+    pub term: u8,
+    pub log: Log,
+    pub won: bool,
+    pub committed: u8,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+pub struct State {
+    pub voters: List<Voter, 5>,
+    pub campaigns: List<Campaign, MAX_CAMPAIGNS>,
+    pub entries: u8,
+    pub crashes: u8,
+    pub rollbacks: u8,
+}
+
+/// Nothing refers to a voter by its place, so states that differ only in their order are explored once.
+impl Hash for State {
+    fn hash<H: Hasher>(&self, hasher: &mut H) {
+        let mut voters = self.voters;
+        voters.sort_unstable();
+        (voters, self.campaigns, self.entries, self.crashes, self.rollbacks).hash(hasher);
+    }
+}
+
+impl State {
+    pub fn first(model: &Voters) -> Self {
+        let mut state = Self::default();
+        state.campaigns.push(Campaign { term: 1, won: true, ..Campaign::default() });
+        for place in 0..model.voters {
+            let mut voter = Voter { trusted: true, ..Voter::default() };
+            if place < model.majority() {
+                (voter.term, voter.vote) = (1, Some(0));
+                voter.parts[0] = Part { voted: true, voted_trusted: true, ..Part::default() };
+            }
+            state.voters.push(voter);
+        }
+        state.voters[0].runs = Some(0);
+        state.voters[0].parts[0].is_candidate = true;
+        state
+    }
+
+    pub fn restarts(&self) -> u8 {
+        self.crashes + self.rollbacks
+    }
+
+    pub fn reigns(&self) -> impl Iterator<Item = (usize, &Campaign)> {
+        self.campaigns.iter().enumerate().filter(|(_, campaign)| campaign.won)
+    }
+
+    /// What leaders of terms up to `term` have committed.
+    pub fn committed_by(&self, term: u8) -> Log {
+        let reigns = self.reigns().filter(|(_, reign)| reign.term <= term);
+        let logs = reigns.map(|(_, reign)| reign.log.prefix(reign.committed));
+        logs.max_by_key(Log::end).unwrap_or_default()
+    }
+
+    pub fn unused_term(&self) -> u8 {
+        self.campaigns.iter().map(|campaign| campaign.term).max().unwrap_or(0) + 1
+    }
+
+    pub fn is_run(&self, campaign: usize) -> bool {
+        self.voters.iter().any(|voter| voter.runs == Some(campaign as u8))
+    }
+
+    pub fn count(&self, campaign: usize, counts: impl Fn(&Part) -> bool) -> usize {
+        self.voters.iter().filter(|voter| counts(&voter.parts[campaign])).count()
+    }
+
+    pub fn has_one_leader_a_term(&self) -> bool {
+        self.reigns().all(|(i, a)| self.reigns().all(|(j, b)| i == j || a.term != b.term))
+    }
+
+    pub fn leaders_hold_what_was_committed(&self) -> bool {
+        self.reigns().all(|(_, old)| {
+            let committed = old.log.prefix(old.committed);
+            self.reigns().all(|(_, new)| new.term <= old.term || new.log.starts_with(&committed))
+        })
+    }
+
+    /// A heartbeat tells a voter to commit its own log, unchecked, as far as the leader thinks it matches.
+    pub fn heartbeats_are_true(&self, model: &Voters) -> bool {
+        self.reigns().all(|(campaign, reign)| {
+            self.voters.iter().filter(|voter| voter.term <= reign.term).all(|voter| {
+                let part = voter.parts[campaign];
+                let held =
+                    if model.keeps(Rule::ProgressIsOfAnIncarnation) { part.matched } else { part.acked };
+                voter.log.starts_with(&reign.log.prefix(held.min(reign.committed)))
+            })
+        })
+    }
+}

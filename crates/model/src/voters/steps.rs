@@ -1,0 +1,219 @@
+//! What can happen to the voters next.
+
+use super::state::{Campaign, Entry, Log, State, Voter};
+use super::{Rule, Voters};
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Step {
+    Campaign { voter: usize, term: u8 },
+    Vote { voter: usize, campaign: usize },
+    Write { campaign: usize },
+    Append { voter: usize, campaign: usize, end: u8 },
+    Crash { voter: usize },
+    RollBack { voter: usize, log: Log },
+}
+
+impl Voters {
+    pub(super) fn possible_steps(&self, state: &State, steps: &mut Vec<Step>) {
+        for (voter, me) in state.voters.iter().enumerate() {
+            if state.campaigns.end() <= self.campaigns {
+                steps.extend((me.term + 1..=state.unused_term()).map(|term| Step::Campaign { voter, term }));
+            }
+            for (campaign, it) in state.campaigns.iter().enumerate().filter(|(_, it)| it.term >= me.term) {
+                if it.won {
+                    steps.extend((1..=it.log.end()).map(|end| Step::Append { voter, campaign, end }));
+                    if me.runs == Some(campaign as u8) && state.entries < self.entries {
+                        steps.push(Step::Write { campaign });
+                    }
+                } else if self.would_vote(state, me, campaign) {
+                    steps.push(Step::Vote { voter, campaign });
+                }
+            }
+            if state.crashes < self.crashes {
+                steps.push(Step::Crash { voter });
+            }
+            if self.may_roll_back(state, voter) {
+                // Any log that it could ever have held, whether or not it did.
+                for (_, reign) in state.reigns().filter(|(_, reign)| reign.term <= me.term) {
+                    let logs = (0..=reign.log.end()).map(|end| reign.log.prefix(end));
+                    steps.extend(logs.map(|log| Step::RollBack { voter, log }));
+                }
+            }
+        }
+    }
+
+    pub(super) fn would_vote(&self, state: &State, me: &Voter, campaign: usize) -> bool {
+        let it = &state.campaigns[campaign];
+        let same_candidate = |other: u8| {
+            state
+                .voters
+                .iter()
+                .any(|v| v.parts[campaign].is_candidate && v.parts[other as usize].is_candidate)
+        };
+        let is_free = it.term > me.term
+            || me.vote.is_none_or(|vote| !self.keeps(Rule::VoteIsForAnIncarnation) && same_candidate(vote));
+        // A vote for a campaign that nobody runs any more could only hold the voter back.
+        let abstains = !me.trusted && !self.keeps(Rule::SuspectsStillVote);
+        state.is_run(campaign) && !abstains && is_free && rank(&it.log) >= rank(&me.log)
+    }
+
+    fn may_roll_back(&self, state: &State, voter: usize) -> bool {
+        let alone = state.voters.iter().enumerate().all(|(other, it)| other == voter || !it.forgetful);
+        state.rollbacks < self.rollbacks && (alone || !self.keeps(Rule::ForgetfulWhileSuspect))
+    }
+
+    pub(super) fn take(&self, mut state: State, step: Step) -> State {
+        match step {
+            Step::Campaign { voter, term } => self.campaign(&mut state, voter, term),
+            Step::Vote { voter, campaign } => self.vote(&mut state, voter, campaign),
+            Step::Write { campaign } => {
+                let entry = Entry { term: state.campaigns[campaign].term, written_after: state.restarts() };
+                state.campaigns[campaign].log.push(entry);
+                state.entries += 1;
+            }
+            Step::Append { voter, campaign, end } => self.append(&mut state, voter, campaign, end),
+            Step::Crash { voter } => {
+                state.crashes += 1;
+                self.restart(&mut state, voter);
+            }
+            Step::RollBack { voter, log } => {
+                // The lowest term that fits the log, and no vote, leave it free to do the most harm.
+                let me = &mut state.voters[voter];
+                (me.term, me.vote, me.log, me.forgetful) = (rank(&log).0, None, log, true);
+                state.rollbacks += 1;
+                self.restart(&mut state, voter);
+            }
+        }
+        self.trust_the_registered(&mut state);
+        self.forget_what_cannot_matter(&mut state);
+        state
+    }
+
+    fn campaign(&self, state: &mut State, voter: usize, term: u8) {
+        let campaign = state.campaigns.len();
+        state.campaigns.push(Campaign { term, log: state.voters[voter].log, ..Campaign::default() });
+        if !self.keeps(Rule::RepliesNameTheirRecipient) {
+            let mine = state.voters[voter].parts;
+            for earlier in (0..campaign).filter(|&c| mine[c].is_candidate && state.campaigns[c].term == term)
+            {
+                for (_, other) in state.voters.iter_mut().enumerate().filter(|(other, _)| *other != voter) {
+                    other.parts[campaign].voted |= other.parts[earlier].voted;
+                }
+            }
+        }
+        let me = &mut state.voters[voter];
+        (me.term, me.runs) = (term, Some(campaign as u8));
+        me.parts[campaign].is_candidate = true;
+        me.parts[campaign].voted_trusted = !self.keeps(Rule::OwnVoteIsSuspectToo);
+        self.vote(state, voter, campaign);
+    }
+
+    fn vote(&self, state: &mut State, voter: usize, campaign: usize) {
+        let me = &mut state.voters[voter];
+        me.hear_of(state.campaigns[campaign].term);
+        me.vote = Some(campaign as u8);
+        let part = &mut me.parts[campaign];
+        part.voted = true;
+        part.voted_trusted |= me.trusted || !(self.keeps(Rule::SuspectVotesCountLess) || part.is_candidate);
+
+        let trusted = state.count(campaign, |part| part.voted_trusted);
+        state.campaigns[campaign].won = self.is_quorum(trusted, state.count(campaign, |part| part.voted));
+    }
+
+    fn append(&self, state: &mut State, voter: usize, campaign: usize, end: u8) {
+        let reign = state.campaigns[campaign];
+        let me = &mut state.voters[voter];
+        me.hear_of(reign.term);
+        me.runs = me.runs.filter(|&mine| mine as usize == campaign);
+        if !me.log.starts_with(&reign.log.prefix(end)) {
+            me.log = reign.log.prefix(end);
+        }
+        let part = &mut me.parts[campaign];
+        part.matched = part.matched.max(end);
+        part.acked = part.acked.max(end);
+        if me.trusted || !self.keeps(Rule::SuspectAcksCountLess) {
+            part.acked_trusted = part.acked_trusted.max(end);
+        }
+
+        if !state.is_run(campaign) {
+            return;
+        }
+        for end in (reign.committed + 1..=end).filter(|&end| reign.log[end as usize - 1].term == reign.term) {
+            let trusted = state.count(campaign, |part| part.acked_trusted >= end);
+            if self.is_quorum(trusted, state.count(campaign, |part| part.acked >= end)) {
+                state.campaigns[campaign].committed = end;
+            }
+        }
+    }
+
+    fn restart(&self, state: &mut State, voter: usize) {
+        let restarts = state.restarts();
+        let me = &mut state.voters[voter];
+        (me.trusted, me.runs) = (false, None);
+        me.parts.iter_mut().for_each(|part| part.matched = 0);
+        if self.keeps(Rule::IncarnationsNeverRepeat) {
+            me.incarnation = restarts;
+        }
+    }
+
+    /// Trust comes as early as the rules allow, since a trusted voter can do all that a suspect can.
+    fn trust_the_registered(&self, state: &mut State) {
+        for voter in 0..self.voters {
+            let me = &state.voters[voter];
+            let known = match self.without {
+                Some(Rule::TrustAwaitsTheCommit) => me.log,
+                Some(Rule::TrustAwaitsTheOwnLog) => state.committed_by(u8::MAX),
+                _ => me.log.prefix(me.log.agreement(&state.committed_by(me.term))),
+            };
+            let trusted = me.trusted || known.iter().any(|entry| entry.written_after >= me.incarnation);
+            let rival_remains = self.keeps(Rule::ForgetfulWhileRivalsRemain)
+                && state.voters.iter().filter_map(|other| other.runs).any(|campaign| {
+                    let it = &state.campaigns[campaign as usize];
+                    (it.term, it.won) < (me.term, true)
+                });
+            let me = &mut state.voters[voter];
+            me.trusted = trusted;
+            me.forgetful &= !trusted || rival_remains;
+        }
+    }
+
+    /// Makes states that differ only in their past equal. The weakened rules that read the past keep it.
+    fn forget_what_cannot_matter(&self, state: &mut State) {
+        if !self.keeps(Rule::VoteIsForAnIncarnation) || !self.keeps(Rule::RepliesNameTheirRecipient) {
+            return;
+        }
+        for campaign in 0..state.campaigns.len() {
+            let is_run = state.is_run(campaign);
+            let it = &mut state.campaigns[campaign];
+            if is_run && !it.won {
+                continue;
+            }
+            if !it.won {
+                *it = Campaign { term: it.term, ..Campaign::default() };
+            }
+            for part in state.voters.iter_mut().map(|voter| &mut voter.parts[campaign]) {
+                (part.is_candidate, part.voted, part.voted_trusted) = (false, false, false);
+                part.acked_trusted = part.acked_trusted.max(it.committed);
+                if !is_run {
+                    // Only heartbeats are left, and they speak only of what is committed.
+                    part.acked_trusted = 0;
+                    part.acked = part.acked.min(it.committed);
+                    part.matched = part.matched.min(it.committed);
+                }
+            }
+        }
+    }
+}
+
+impl Voter {
+    fn hear_of(&mut self, term: u8) {
+        if term > self.term {
+            (self.term, self.vote, self.runs) = (term, None, None);
+        }
+    }
+}
+
+/// Raft's order of logs.
+pub fn rank(log: &Log) -> (u8, u8) {
+    (log.last().map_or(0, |entry| entry.term), log.end())
+}

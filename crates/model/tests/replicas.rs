@@ -1,0 +1,75 @@
+//! The replicas' rules are enough, and none can go. Executions are numbered as in the design's section 8.
+
+mod table;
+
+use shoal_model::replicas::{Replicas, Rule};
+use table::{holds, needs};
+
+const ROLLBACK: Replicas = Replicas {
+    live: 3,
+    writes: 1,
+    elections: 1,
+    set_changes: 1,
+    crashes: 0,
+    rollbacks: 1,
+    damages: 0,
+    without: None,
+};
+const DAMAGE: Replicas = Replicas { rollbacks: 0, damages: 1, ..ROLLBACK };
+const CRASH_AND_ROLLBACK: Replicas = Replicas { set_changes: 0, crashes: 1, ..ROLLBACK };
+const TWO_ROLLBACKS: Replicas = Replicas { rollbacks: 2, ..ROLLBACK };
+const TWO_ELECTIONS: Replicas = Replicas { elections: 2, rollbacks: 0, ..ROLLBACK };
+const PAIR: Replicas = Replicas { live: 2, writes: 2, elections: 3, set_changes: 0, ..ROLLBACK };
+const CRASHING_PAIR: Replicas = Replicas { writes: 1, crashes: 1, ..PAIR };
+const DAMAGED_PAIR: Replicas = Replicas { rollbacks: 0, damages: 1, ..PAIR };
+
+holds! {
+    writes_survive_a_rollback: ROLLBACK;
+    writes_survive_damage: DAMAGE;
+    writes_survive_a_crash_and_a_rollback: CRASH_AND_ROLLBACK;
+    writes_survive_two_rollbacks_in_turn: TWO_ROLLBACKS;
+    writes_survive_two_elections_and_a_new_member: TWO_ELECTIONS;
+    a_pair_survives_a_rollback_and_three_elections: PAIR;
+    a_pair_survives_damage_and_three_elections: DAMAGED_PAIR;
+    #[ignore = "takes minutes"]
+    a_pair_survives_a_crash_as_well: CRASHING_PAIR;
+    #[ignore = "takes minutes"]
+    writes_survive_a_rollback_two_elections_and_a_new_member: Replicas { elections: 2, ..ROLLBACK };
+    #[ignore = "takes minutes"]
+    writes_survive_damage_two_elections_and_a_new_member: Replicas { elections: 2, ..DAMAGE };
+    #[ignore = "takes minutes"]
+    writes_survive_a_rollback_and_damage_in_turn: Replicas { damages: 1, ..ROLLBACK };
+    #[ignore = "takes minutes"]
+    writes_survive_a_crash_a_rollback_and_two_set_changes: Replicas { set_changes: 2, ..CRASH_AND_ROLLBACK };
+    #[ignore = "takes minutes"]
+    writes_survive_a_blackout: Replicas { crashes: 3, rollbacks: 0, ..CRASH_AND_ROLLBACK };
+}
+
+needs! {
+    /// Execution 1.
+    a_restored_disk_would_be_elected: EveryStartIsSuspect, ROLLBACK;
+    a_leader_would_begin_its_epoch_twice: RestartEndsTheEpoch, ROLLBACK;
+    /// Execution 2.
+    a_restored_broker_would_follow_a_deposed_leader: FollowingAwaitsRegistration, ROLLBACK;
+    old_acknowledgements_would_vouch_for_a_restored_disk: ProgressIsOfAnIncarnation, ROLLBACK;
+    a_crash_would_be_a_second_forgetful_disk: AcksAwaitTheSync, CRASH_AND_ROLLBACK;
+    a_holder_would_be_outranked_for_want_of_its_stamp: WatermarkAwaitsStamps, CRASHING_PAIR;
+    a_suspect_would_report_without_the_write: WatermarkAwaitsSuspects, CRASH_AND_ROLLBACK;
+    a_member_would_be_admitted_behind_the_leaders_back: WatermarkAwaitsProposed, ROLLBACK;
+    a_member_would_join_without_this_epochs_writes: JoiningNeedsTheWatermark, ROLLBACK;
+    /// Execution 6.
+    a_member_would_join_without_the_last_epochs_writes: JoiningNeedsTheStamp, TWO_ELECTIONS;
+    a_proposal_would_land_after_it_stopped_counting: ProposalsNameTheVersion, ROLLBACK;
+    a_proposal_would_admit_a_restored_disk: ProposalsNameIncarnations, ROLLBACK;
+    a_copy_of_a_refused_proposal_would_land: RefusalIsFinal, ROLLBACK;
+    a_restored_disk_would_win_alone: ElectionTakesTwoReports, ROLLBACK;
+    /// Execution 7.
+    an_old_report_would_lose: ReportsAreOfTheEpoch, ROLLBACK;
+    a_restored_disk_would_win_on_its_old_report: ReportsAreOfAnIncarnation, ROLLBACK;
+    /// Execution 5.
+    a_restored_disk_would_win_on_its_last_record: ReportsRankByStamp, PAIR;
+    old_acknowledgements_would_vouch_for_a_cut_log: DamageEndsTheEpoch, DAMAGE;
+    a_log_would_be_cut_after_its_admission: CutAwaitsItsRecord, DAMAGE;
+    a_cut_log_would_win_on_its_stamp: CutClearsTheStamp, DAMAGED_PAIR;
+    two_disks_at_once_are_too_many: ForgetfulWhileSuspect, TWO_ROLLBACKS;
+}
