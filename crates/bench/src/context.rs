@@ -1,0 +1,85 @@
+//! What the tasks of a run share: its clock, and the topics under test.
+
+use std::ops::Range;
+use std::sync::{Arc, Mutex, MutexGuard};
+use std::time::Duration;
+
+use shoal_client::Client;
+use tokio::time::Instant;
+
+use crate::history::Ledger;
+use crate::record::Seal;
+use crate::tally::Tally;
+use crate::{Plan, Stream};
+
+/// A time since the load began, or a length of time.
+pub type Micros = u64;
+
+pub fn micros(duration: Duration) -> Micros {
+    duration.as_micros() as Micros
+}
+
+#[derive(Clone)]
+pub struct Clock {
+    start: Instant,
+    /// Writes due in here are timed. None falls due after it.
+    pub window: Range<Micros>,
+}
+
+impl Clock {
+    pub fn start(plan: &Plan) -> Self {
+        Self { start: Instant::now(), window: micros(plan.warm_up)..micros(plan.warm_up + plan.measure) }
+    }
+
+    pub fn now(&self) -> Micros {
+        micros(self.start.elapsed())
+    }
+
+    pub fn instant(&self, time: Micros) -> Instant {
+        self.start + Duration::from_micros(time)
+    }
+}
+
+/// What the tasks of one thread share.
+pub struct Context {
+    pub client: Client,
+    pub clock: Clock,
+    pub delivery_timeout: Micros,
+    tally: Mutex<Tally>,
+}
+
+impl Context {
+    pub fn new(client: Client, clock: Clock, plan: &Plan) -> Self {
+        let tally = Mutex::new(Tally::new(clock.window.clone()));
+        Self { client, clock, delivery_timeout: micros(plan.delivery_timeout), tally }
+    }
+
+    pub fn tally(&self) -> MutexGuard<'_, Tally> {
+        self.tally.lock().unwrap()
+    }
+}
+
+/// A topic under test.
+pub struct Subject {
+    pub stream: Stream,
+    pub topic: Arc<shoal_client::Topic>,
+    pub producers: u32,
+    pub seals: Vec<Seal>,
+    ledgers: Vec<Mutex<Ledger>>,
+}
+
+impl Subject {
+    pub fn new(stream: Stream, topic: Arc<shoal_client::Topic>, producers: u32) -> Self {
+        let seals = (0..stream.partitions).map(|partition| Seal::new(&topic.name, partition)).collect();
+        let ledgers = (0..stream.partitions).map(|_| Mutex::new(Ledger::new(producers))).collect();
+        Self { stream, topic, producers, seals, ledgers }
+    }
+
+    pub fn partitions(&self) -> Range<usize> {
+        0..self.ledgers.len()
+    }
+
+    pub fn ledger(&self, partition: usize) -> MutexGuard<'_, Ledger> {
+        self.ledgers[partition].lock().unwrap()
+    }
+}

@@ -1,0 +1,127 @@
+//! What a run is to do.
+
+use std::num::NonZero;
+use std::ops::RangeInclusive;
+use std::str::FromStr;
+use std::time::{Duration, SystemTime};
+
+use anyhow::{Context, Result, ensure};
+
+use crate::record::LEAST_VALUE_BYTES;
+
+#[derive(Clone, Debug)]
+pub struct Plan {
+    /// `HOST:PORT` of any brokers.
+    pub bootstrap: Vec<String>,
+    pub streams: Vec<Stream>,
+    pub copies: i16,
+    /// Load that is checked but not timed. Its first half is a ramp.
+    pub warm_up: Duration,
+    pub measure: Duration,
+    /// When the warm-up begins, if not as soon as the topics are ready.
+    pub start_at: Option<SystemTime>,
+    pub share: Share,
+    /// How long a request may go unanswered before its connection is dropped and its writes are sent again.
+    pub request_timeout: Duration,
+    /// How long after it was due a write is given up, and counted as failed.
+    pub delivery_timeout: Duration,
+    pub threads: NonZero<usize>,
+    /// Whether to leave the topics behind. Those of a run that found a violation always stay.
+    pub keep_topics: bool,
+}
+
+/// Topics of one kind, and their producers. Each producer writes to one topic.
+#[derive(Clone, Debug)]
+pub struct Stream {
+    pub name: String,
+    pub topics: u32,
+    /// Of each topic.
+    pub partitions: u32,
+    pub producers: u32,
+    /// Records a second, from all producers together.
+    pub rate: f64,
+    pub value_bytes: RangeInclusive<u32>,
+    pub keys: u32,
+    /// The exponent of the keys' popularity. 0 makes them all alike.
+    pub zipf: f64,
+    pub linger: Duration,
+    /// A batch closes at this size, but always takes one record.
+    pub batch_bytes: u32,
+}
+
+/// One of several processes that divide a plan's topics between them.
+#[derive(Clone, Copy, Debug)]
+pub struct Share {
+    index: usize,
+    of: usize,
+}
+
+impl Plan {
+    pub fn new(bootstrap: Vec<String>, streams: Vec<Stream>) -> Self {
+        Self {
+            bootstrap,
+            streams,
+            copies: 3,
+            warm_up: Duration::from_secs(5),
+            measure: Duration::from_secs(30),
+            start_at: None,
+            share: Share { index: 0, of: 1 },
+            request_timeout: Duration::from_secs(1),
+            delivery_timeout: Duration::from_secs(120),
+            threads: std::thread::available_parallelism().unwrap_or(NonZero::<usize>::MIN),
+            keep_topics: false,
+        }
+    }
+
+    /// The topics of this share, each as its stream and its number within that.
+    pub(crate) fn topics(&self) -> impl Iterator<Item = (&Stream, u32)> {
+        let all = self.streams.iter().flat_map(|stream| (0..stream.topics).map(move |topic| (stream, topic)));
+        all.skip(self.share.index).step_by(self.share.of)
+    }
+
+    pub(crate) fn validate(&self) -> Result<()> {
+        self.streams.iter().try_for_each(Stream::validate)?;
+        ensure!(
+            self.topics().next().is_some(),
+            "this share has no topic; use at least as many topics as shares"
+        );
+        ensure!(!self.measure.is_zero(), "there is no time to measure in; give the run at least a second");
+        Ok(())
+    }
+}
+
+impl Stream {
+    pub(crate) fn producers_of(&self, topic: u32) -> u32 {
+        (self.producers - topic).div_ceil(self.topics)
+    }
+
+    fn validate(&self) -> Result<()> {
+        ensure!(
+            self.topics.min(self.partitions).min(self.keys) > 0,
+            "use at least one topic, partition and key"
+        );
+        ensure!(
+            self.producers >= self.topics,
+            "a topic has no producer; use at least as many producers as topics"
+        );
+        ensure!(self.rate.is_finite() && self.rate > 0.0, "the rate must be above 0");
+        ensure!(self.zipf.is_finite() && self.zipf >= 0.0, "the Zipf exponent must be 0 or more");
+        ensure!(!self.value_bytes.is_empty(), "give the smaller record size first");
+        ensure!(
+            *self.value_bytes.start() >= LEAST_VALUE_BYTES,
+            "records need at least {LEAST_VALUE_BYTES} bytes to carry what the check reads"
+        );
+        Ok(())
+    }
+}
+
+impl FromStr for Share {
+    type Err = anyhow::Error;
+
+    fn from_str(text: &str) -> Result<Self> {
+        let parse = || text.split_once('/').and_then(|(index, of)| index.parse().ok().zip(of.parse().ok()));
+        let (index, of) =
+            parse().filter(|(index, of)| index < of).context("write I/N, with I from 0 to N-1")?;
+        Ok(Self { index, of })
+    }
+}

@@ -1,0 +1,89 @@
+//! Reads every partition of a topic from its start, with one [`fetcher`] for each leader.
+
+mod fetcher;
+mod session;
+
+use std::sync::{Arc, Mutex, MutexGuard};
+
+use bytes::Bytes;
+use rustc_hash::FxHashSet;
+use shoal_base::{Batch, BatchError, BatchHeader};
+use tokio::task::JoinSet;
+
+use crate::context::{Context, Subject};
+use crate::history::Reading;
+use crate::record::RecordId;
+
+#[derive(Clone, Copy, PartialEq)]
+pub enum Purpose {
+    /// Follows the producers, and times how long each record took to arrive.
+    Tail,
+    Audit,
+}
+
+pub struct Reader {
+    context: Arc<Context>,
+    subject: Arc<Subject>,
+    purpose: Purpose,
+    readings: Vec<Mutex<Reading>>,
+}
+
+impl Reader {
+    pub fn new(context: Arc<Context>, subject: Arc<Subject>, purpose: Purpose) -> Arc<Self> {
+        let readings = subject.partitions().map(|_| Mutex::default()).collect();
+        Arc::new(Self { context, subject, purpose, readings })
+    }
+
+    pub fn reading(&self, partition: usize) -> MutexGuard<'_, Reading> {
+        self.readings[partition].lock().unwrap()
+    }
+
+    /// Reads until it is dropped.
+    pub async fn run(self: Arc<Self>) {
+        let (mut fetchers, mut brokers) = (JoinSet::new(), FxHashSet::default());
+        loop {
+            for partition in self.subject.partitions() {
+                match self.subject.topic.leader(partition as i32) {
+                    Some(leader) if brokers.insert(leader) => {
+                        drop(fetchers.spawn(fetcher::run(self.clone(), leader)))
+                    }
+                    Some(_) => {}
+                    None => self.subject.topic.mark_stale(),
+                }
+            }
+            tokio::time::sleep(self.context.client.config().retry_backoff).await;
+        }
+    }
+
+    fn take(&self, partition: usize, mut batches: Bytes) {
+        let reading = &mut *self.reading(partition);
+        loop {
+            match Batch::split_from(&mut batches) {
+                Ok(batch) => self.take_batch(partition, &batch, reading),
+                // A broker may cut the last batch short.
+                Err(BatchError::Length) => return,
+                Err(_) => {
+                    reading.push(reading.end(), RecordId::CORRUPT);
+                    return;
+                }
+            }
+        }
+    }
+
+    fn take_batch(&self, partition: usize, batch: &Batch, reading: &mut Reading) {
+        let (header, mut records) = (batch.header(), &batch[BatchHeader::SIZE..]);
+        let (mut tally, now) = (self.context.tally(), self.context.clock.now());
+        for nth in (0..i64::from(header.record_count())).take(batch.len()) {
+            let Some(found) = self.subject.seals[partition].decode(&mut records) else {
+                reading.push(header.base_offset().saturating_add(nth), RecordId::CORRUPT);
+                continue;
+            };
+            if reading.push(header.base_offset().saturating_add(found.offset_delta), found.id) {
+                match self.purpose {
+                    Purpose::Tail => tally.tailed(found.due, now),
+                    Purpose::Audit => tally.counts.checked += 1,
+                }
+            }
+        }
+    }
+}

@@ -1,0 +1,199 @@
+//! Leads a run through its phases. The work is on other threads; this one watches, and tells the caller.
+
+use std::sync::Arc;
+use std::thread::sleep;
+use std::time::{Duration, Instant, SystemTime};
+
+use anyhow::{Context as _, Result, ensure};
+use shoal_client::Client;
+use tokio::runtime::Handle;
+use tokio::task::JoinHandle;
+
+use crate::context::{Clock, Context, Subject};
+use crate::producer::Producer;
+use crate::reader::{Purpose, Reader};
+use crate::setup::{self, Prepared};
+use crate::tally::{Counts, Tally};
+use crate::workers::Workers;
+use crate::{Plan, Report, Violations, traffic};
+
+const TICK: Duration = Duration::from_millis(50);
+/// How long the tailing readers may take to catch up once the last write is answered.
+const TAIL_GRACE: Duration = Duration::from_secs(10);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Phase {
+    Preparing,
+    WarmingUp,
+    Measuring,
+    /// No more writes fall due, but some still wait.
+    Draining,
+    Checking,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub struct Progress {
+    pub phase: Phase,
+    /// Since the warm-up began.
+    pub elapsed: Duration,
+    pub counts: Counts,
+    /// The longest wait that ended since the last report of progress.
+    pub slowest: Duration,
+}
+
+/// Runs the load and its check. `watch` is called on this thread, many times a second, and may block.
+///
+/// An error means that the run could not be carried out. What the cluster did wrong is in the report.
+pub fn run(plan: &Plan, mut watch: impl FnMut(&Progress)) -> Result<Report> {
+    plan.validate()?;
+    let zero = Duration::ZERO;
+    watch(&Progress { phase: Phase::Preparing, elapsed: zero, counts: Counts::default(), slowest: zero });
+    let workers = Workers::start(plan.threads)?;
+    let (client, nonce) = (setup::client(plan), setup::nonce());
+    let home = &workers.handles[0];
+    let prepared = home.block_on(setup::prepare(plan, &client, nonce))?;
+    home.spawn(client.clone().keep_fresh());
+    if let Some(start) = plan.start_at {
+        let wait = start.duration_since(SystemTime::now()).ok();
+        sleep(wait.context("the start time passed before the topics were ready; choose a later one")?);
+    }
+
+    let clock = Clock::start(plan);
+    let context = || Arc::new(Context::new(client.clone(), clock.clone(), plan));
+    let threads = workers.handles.iter().map(|handle| (handle.clone(), context())).collect();
+    let mut run = Run { threads, clock, client, watch };
+
+    let tails = run.start_readers(&prepared, Purpose::Tail);
+    let feeds = run.start_producers(plan, &prepared, nonce);
+    run.await_answers(&feeds);
+    let tails = stop(tails);
+    let violations = run.check(&prepared, &tails)?;
+
+    if violations.is_empty() && !plan.keep_topics {
+        // Topics left behind are no reason to withhold the result.
+        let _ = home.block_on(delete_topics(&run.client, &prepared));
+    }
+    let mut tally = Tally::new(run.clock.window.clone());
+    run.threads.iter().for_each(|(_, context)| tally.absorb(&context.tally()));
+    Ok(Report::new(tally, plan.measure, violations))
+}
+
+struct Run<W> {
+    threads: Vec<(Handle, Arc<Context>)>,
+    clock: Clock,
+    client: Client,
+    watch: W,
+}
+
+/// One for each topic.
+type Readers = Vec<(Arc<Reader>, JoinHandle<()>)>;
+
+impl<W: FnMut(&Progress)> Run<W> {
+    fn start_readers(&self, prepared: &[Prepared], purpose: Purpose) -> Readers {
+        let start = |(topic, (handle, context)): (&Prepared, &(Handle, Arc<Context>))| {
+            let reader = Reader::new(context.clone(), topic.subject.clone(), purpose);
+            (reader.clone(), handle.spawn(reader.run()))
+        };
+        prepared.iter().zip(self.threads.iter().cycle()).map(start).collect()
+    }
+
+    /// Deals each stream's producers out to the threads, and starts a feed wherever some landed.
+    fn start_producers(&self, plan: &Plan, prepared: &[Prepared], nonce: u64) -> Vec<JoinHandle<()>> {
+        let mut feeds = Vec::new();
+        let mut turns = (0..self.threads.len()).rev().cycle();
+        for stream in &plan.streams {
+            let mut hands = vec![Vec::new(); self.threads.len()];
+            for topic in prepared.iter().filter(|topic| topic.subject.stream.name == stream.name) {
+                for ((index, &id), turn) in (0..).zip(&topic.producers).zip(&mut turns) {
+                    let context = self.threads[turn].1.clone();
+                    hands[turn].push(Arc::new(Producer::new(context, topic.subject.clone(), index, id)));
+                }
+            }
+            for (hand, (handle, context)) in hands.into_iter().zip(&self.threads) {
+                if !hand.is_empty() {
+                    let seed = nonce.wrapping_add(feeds.len() as u64);
+                    feeds.push(handle.spawn(traffic::feed(context.clone(), stream.clone(), hand, seed)));
+                }
+            }
+        }
+        feeds
+    }
+
+    /// Until every write has been acknowledged or has failed, and the readers have caught up.
+    fn await_answers(&mut self, feeds: &[JoinHandle<()>]) {
+        while self.clock.now() < self.clock.window.start {
+            self.tick(Phase::WarmingUp);
+        }
+        while self.clock.now() < self.clock.window.end || !feeds.iter().all(JoinHandle::is_finished) {
+            self.tick(Phase::Measuring);
+        }
+        while self.tick(Phase::Draining).waiting() > 0 {}
+        let answered = Instant::now();
+        while answered.elapsed() < TAIL_GRACE {
+            let counts = self.tick(Phase::Draining);
+            if counts.tailed >= counts.acknowledged {
+                break;
+            }
+        }
+    }
+
+    /// Reads every partition again, up to its end, and holds it against the history.
+    fn check(&mut self, prepared: &[Prepared], tails: &[Arc<Reader>]) -> Result<Violations> {
+        let audits = self.start_readers(prepared, Purpose::Audit);
+        for (Prepared { subject, .. }, (audit, _)) in prepared.iter().zip(&audits) {
+            self.await_end(subject, audit)?;
+        }
+        let mut violations = Violations::default();
+        for ((Prepared { subject, .. }, tail), audit) in prepared.iter().zip(tails).zip(stop(audits)) {
+            for partition in subject.partitions() {
+                let found =
+                    subject.ledger(partition).check(&tail.reading(partition), &audit.reading(partition));
+                violations.absorb(&format!("{} partition {partition}", subject.topic.name.as_str()), found);
+            }
+        }
+        Ok(violations)
+    }
+
+    fn await_end(&mut self, subject: &Subject, audit: &Reader) -> Result<()> {
+        let ends = self.threads[0].0.block_on(setup::end_offsets(&self.client, subject))?;
+        let (mut checked, mut last_progress) = (0, Instant::now());
+        while let Some(behind) = subject.partitions().find(|&it| audit.reading(it).end() < ends[it]) {
+            let counts = self.tick(Phase::Checking);
+            if counts.checked > checked {
+                (checked, last_progress) = (counts.checked, Instant::now());
+            }
+            ensure!(
+                last_progress.elapsed() < self.client.config().patience,
+                "the check cannot finish: partition {behind} of {} ends at {} but cannot be read past {}",
+                subject.topic.name.as_str(),
+                ends[behind],
+                audit.reading(behind).end(),
+            );
+        }
+        Ok(())
+    }
+
+    fn tick(&mut self, phase: Phase) -> Counts {
+        sleep(TICK);
+        let (mut counts, mut slowest) = (Counts::default(), 0);
+        for (_, context) in &self.threads {
+            let mut tally = context.tally();
+            counts.absorb(tally.counts);
+            slowest = slowest.max(std::mem::take(&mut tally.slowest));
+        }
+        let elapsed = Duration::from_micros(self.clock.now());
+        (self.watch)(&Progress { phase, elapsed, counts, slowest: Duration::from_micros(slowest) });
+        counts
+    }
+}
+
+fn stop(readers: Readers) -> Vec<Arc<Reader>> {
+    readers.into_iter().inspect(|(_, task)| task.abort()).map(|(reader, _)| reader).collect()
+}
+
+async fn delete_topics(client: &Client, prepared: &[Prepared]) -> shoal_client::Result<()> {
+    for topic in prepared {
+        client.delete_topic(&topic.subject.topic.name).await?;
+    }
+    Ok(())
+}

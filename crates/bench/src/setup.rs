@@ -1,0 +1,102 @@
+//! Before the load: makes its topics, waits for their leaders, and gets each producer an id.
+
+use std::sync::Arc;
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
+
+use anyhow::{Context, Result, ensure};
+use kafka_protocol::ResponseError;
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use shoal_client::{Client, Config, NewTopic};
+
+use crate::Plan;
+use crate::context::Subject;
+
+/// A wrong address should not take as long to report as a failover may take to end.
+const FIRST_CONTACT: Duration = Duration::from_secs(5);
+
+/// A topic that takes writes, and the id and epoch of each of its producers.
+pub struct Prepared {
+    pub subject: Arc<Subject>,
+    pub producers: Vec<(i64, i16)>,
+}
+
+pub fn client(plan: &Plan) -> Client {
+    Client::new(Config {
+        connect_timeout: plan.request_timeout / 3,
+        request_timeout: plan.request_timeout,
+        patience: Duration::from_secs(60),
+        ..Config::new(plan.bootstrap.clone())
+    })
+}
+
+/// A number that no other run, and no other share of this one, is likely to have.
+pub fn nonce() -> u64 {
+    let now = SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default();
+    now.as_nanos() as u64 ^ u64::from(std::process::id())
+}
+
+pub async fn prepare(plan: &Plan, client: &Client, nonce: u64) -> Result<Vec<Prepared>> {
+    let patient = |patience| Client::new(Config { patience, ..Config::new(plan.bootstrap.clone()) });
+    let cluster = patient(FIRST_CONTACT).metadata(Some(&[])).await;
+    let brokers =
+        cluster.context("no broker answers; check the address, or start some with `shoal up`")?.brokers;
+    allow_sockets(plan, brokers.len())?;
+
+    // Making a topic may take longer than a write is allowed to.
+    let admin = patient(client.config().patience);
+    let name = |stream: &str, topic| format!("{stream}-{topic}-{:08x}", nonce as u32);
+    for (stream, topic) in plan.topics() {
+        create(&admin, name(&stream.name, topic), stream.partitions, plan.copies).await?;
+    }
+
+    let mut prepared = Vec::new();
+    for (stream, topic) in plan.topics() {
+        let name = name(&stream.name, topic);
+        let routes = client.topic(&name).await.with_context(|| format!("cannot find topic {name}"))?;
+        let subject = Arc::new(Subject::new(stream.clone(), routes, stream.producers_of(topic)));
+        end_offsets(client, &subject).await?;
+        let mut producers = Vec::new();
+        for _ in 0..subject.producers {
+            let (id, epoch) = client.new_producer().await.context("cannot get a producer id")?;
+            producers.push((id.0, epoch));
+        }
+        prepared.push(Prepared { subject, producers });
+    }
+    Ok(prepared)
+}
+
+/// Waits until each partition has a leader that will tell.
+pub async fn end_offsets(client: &Client, subject: &Subject) -> Result<Vec<i64>> {
+    let (topic, mut ends) = (subject.topic.name.as_str(), Vec::new());
+    for partition in subject.partitions() {
+        let end = client.end_offset(topic, partition as i32).await;
+        ends.push(end.with_context(|| format!("partition {partition} of {topic} has no working leader"))?);
+    }
+    Ok(ends)
+}
+
+async fn create(admin: &Client, name: String, partitions: u32, copies: i16) -> Result<()> {
+    let settings = vec![("min.insync.replicas".to_owned(), copies.min(2).to_string())];
+    let topic = NewTopic { name, partitions: partitions.try_into()?, copies, settings };
+    match admin.create_topic(&topic).await {
+        // The name is ours alone, so an earlier try got through.
+        Err(error) if error.code() == Some(ResponseError::TopicAlreadyExists) => Ok(()),
+        outcome => outcome.with_context(|| format!("cannot create topic {}", topic.name)),
+    }
+}
+
+fn allow_sockets(plan: &Plan, brokers: usize) -> Result<()> {
+    let most = getrlimit(Resource::Nofile).maximum;
+    setrlimit(Resource::Nofile, Rlimit { current: most, maximum: most })?;
+    let brokers = brokers as u64;
+    let of_topics = plan.topics().map(|(stream, topic)| {
+        let producers_and_reader = u64::from(stream.producers_of(topic)) + 1;
+        producers_and_reader * brokers.min(stream.partitions.into())
+    });
+    let needed = of_topics.sum::<u64>() + 2 * brokers + 4 * plan.threads.get() as u64;
+    ensure!(
+        most.is_none_or(|most| needed < most),
+        "this load needs about {needed} sockets, more than a process may open; raise `ulimit -n` or run it in shares"
+    );
+    Ok(())
+}

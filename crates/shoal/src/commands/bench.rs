@@ -1,0 +1,177 @@
+//! `shoal bench`: load on any Kafka-protocol cluster, and a check of every record.
+
+use std::fs::File;
+use std::io::{IsTerminal, stderr};
+use std::num::NonZero;
+use std::ops::RangeInclusive;
+use std::path::PathBuf;
+use std::time::{Duration, UNIX_EPOCH};
+
+use anyhow::{Context, Result, ensure};
+use indicatif::{ProgressBar, ProgressStyle};
+use shoal_bench::{Phase, Plan, Progress, Report, Share, Stream};
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// Any brokers of the cluster
+    #[arg(long, value_name = "HOST:PORT,...", value_delimiter = ',', default_value = "127.0.0.1:9092")]
+    bootstrap: Vec<String>,
+    /// Records a second, from all producers together
+    #[arg(long, default_value_t = 10_000.0)]
+    rate: f64,
+    /// How long to measure
+    #[arg(long, default_value_t = 30)]
+    seconds: u32,
+    /// Load before that, checked but not timed
+    #[arg(long, value_name = "SECONDS", default_value_t = 5)]
+    warm_up: u32,
+    /// Also write the result here, with percentiles for every second
+    #[arg(long, value_name = "FILE")]
+    json: Option<PathBuf>,
+
+    /// Topics to create; each has one tailing reader
+    #[arg(long, help_heading = "Topics", default_value_t = 4)]
+    topics: u32,
+    /// Partitions of each topic
+    #[arg(long, help_heading = "Topics", default_value_t = 30)]
+    partitions: u32,
+    /// Copies of each partition
+    #[arg(long, help_heading = "Topics", default_value_t = 3)]
+    copies: i16,
+    /// Leave the topics behind, as a run that finds a violation always does
+    #[arg(long, help_heading = "Topics")]
+    keep_topics: bool,
+
+    /// Idempotent producers, each with its own connections and one topic
+    #[arg(long, help_heading = "Producers", default_value_t = 40)]
+    producers: u32,
+    /// Size of a record's value
+    #[arg(long, help_heading = "Producers", value_name = "LEAST[-MOST]", default_value = "120-360", value_parser = sizes)]
+    bytes: RangeInclusive<u32>,
+    /// Distinct keys; a key decides its record's partition
+    #[arg(long, help_heading = "Producers", default_value_t = 200_000)]
+    keys: u32,
+    /// Skew of the keys' popularity; 0 for none
+    #[arg(long, help_heading = "Producers", default_value_t = 0.9)]
+    zipf: f64,
+    /// How long a batch waits to fill
+    #[arg(long, help_heading = "Producers", default_value_t = 5)]
+    linger_ms: u32,
+    /// Size at which a batch is full; 1 sends every record alone
+    #[arg(long, help_heading = "Producers", default_value_t = 16_384)]
+    batch_bytes: u32,
+    /// How long to wait for an answer before trying again
+    #[arg(long, help_heading = "Producers", default_value_t = 1_000)]
+    request_timeout_ms: u32,
+    /// How long to go on trying before a write counts as failed
+    #[arg(long, help_heading = "Producers", default_value_t = 120_000)]
+    delivery_timeout_ms: u32,
+
+    /// Run only the I-th of N shares of the topics, counting from 0
+    #[arg(long, help_heading = "Machines", value_name = "I/N", default_value = "0/1")]
+    share: Share,
+    /// Begin the warm-up at this Unix time, so that all shares run together
+    #[arg(long, help_heading = "Machines", value_name = "SECONDS")]
+    start_at: Option<u32>,
+    /// Threads for the load [default: one for each core]
+    #[arg(long, help_heading = "Machines")]
+    threads: Option<NonZero<usize>>,
+}
+
+pub fn run(args: Args) -> Result<()> {
+    let create =
+        |path| File::create(path).with_context(|| format!("cannot write {path:?}; choose another --json"));
+    let json = args.json.as_ref().map(create).transpose()?;
+    let plan = args.plan();
+    let mut meter = Meter::new(plan.warm_up + plan.measure);
+    let outcome = shoal_bench::run(&plan, |progress| meter.show(progress));
+    meter.bar.finish_and_clear();
+    let report = outcome?;
+    if let Some(file) = json {
+        serde_json::to_writer(std::io::BufWriter::new(file), &report)?;
+    }
+    conclude(&report)
+}
+
+/// Prints a report, and fails unless it is clean.
+pub fn conclude(report: &Report) -> Result<()> {
+    println!("{report}");
+    ensure!(report.violations.is_empty(), "the cluster broke its promises");
+    ensure!(report.failed == 0, "{} writes failed", report.failed);
+    Ok(())
+}
+
+impl Args {
+    fn plan(self) -> Plan {
+        let seconds = |count: u32| Duration::from_secs(count.into());
+        let millis = |count: u32| Duration::from_millis(count.into());
+        let stream = Stream {
+            name: "bench".to_owned(),
+            topics: self.topics,
+            partitions: self.partitions,
+            producers: self.producers,
+            rate: self.rate,
+            value_bytes: self.bytes,
+            keys: self.keys,
+            zipf: self.zipf,
+            linger: millis(self.linger_ms),
+            batch_bytes: self.batch_bytes,
+        };
+        let usual = Plan::new(self.bootstrap, vec![stream]);
+        Plan {
+            copies: self.copies,
+            warm_up: seconds(self.warm_up),
+            measure: seconds(self.seconds),
+            start_at: self.start_at.map(|time| UNIX_EPOCH + seconds(time)),
+            share: self.share,
+            request_timeout: millis(self.request_timeout_ms),
+            delivery_timeout: millis(self.delivery_timeout_ms),
+            threads: self.threads.unwrap_or(usual.threads),
+            keep_topics: self.keep_topics,
+            ..usual
+        }
+    }
+}
+
+fn sizes(text: &str) -> Result<RangeInclusive<u32>> {
+    let (least, most) = text.split_once('-').unwrap_or((text, text));
+    Ok(least.parse()?..=most.parse()?)
+}
+
+/// A progress bar on a terminal, and elsewhere a line for each phase.
+struct Meter {
+    bar: ProgressBar,
+    phase: Option<Phase>,
+}
+
+impl Meter {
+    fn new(load: Duration) -> Self {
+        let style =
+            ProgressStyle::with_template("{prefix:>10} {bar:30} {msg}").expect("the template is valid");
+        Self { bar: ProgressBar::new(load.as_millis() as u64).with_style(style), phase: None }
+    }
+
+    fn show(&mut self, &Progress { phase, elapsed, counts, .. }: &Progress) {
+        if self.phase.replace(phase) != Some(phase) {
+            let name = match phase {
+                Phase::Preparing => "preparing",
+                Phase::WarmingUp => "warming up",
+                Phase::Measuring => "measuring",
+                Phase::Draining => "draining",
+                Phase::Checking => "checking",
+            };
+            self.bar.set_prefix(name);
+            if !stderr().is_terminal() {
+                eprintln!("{name}");
+            }
+        }
+        if phase == Phase::Checking {
+            self.bar.set_length(counts.acknowledged);
+            self.bar.set_position(counts.checked);
+        } else {
+            self.bar.set_position(elapsed.as_millis() as u64);
+        }
+        let (acknowledged, waiting, failed) = (counts.acknowledged, counts.waiting(), counts.failed);
+        self.bar.set_message(format!("{acknowledged} acknowledged, {waiting} waiting, {failed} failed"));
+    }
+}
