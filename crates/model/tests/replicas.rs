@@ -31,17 +31,17 @@ holds! {
     writes_survive_two_elections_and_a_new_member: TWO_ELECTIONS;
     a_pair_survives_a_rollback_and_three_elections: PAIR;
     a_pair_survives_damage_and_three_elections: DAMAGED_PAIR;
-    #[ignore = "takes minutes"]
+    #[ignore = "takes up to a few minutes"]
     a_pair_survives_a_crash_as_well: CRASHING_PAIR;
-    #[ignore = "takes minutes"]
+    #[ignore = "takes up to a few minutes"]
     writes_survive_a_rollback_two_elections_and_a_new_member: Replicas { elections: 2, ..ROLLBACK };
-    #[ignore = "takes minutes"]
+    #[ignore = "takes up to a few minutes"]
     writes_survive_damage_two_elections_and_a_new_member: Replicas { elections: 2, ..DAMAGE };
-    #[ignore = "takes minutes"]
+    #[ignore = "takes up to a few minutes"]
     writes_survive_a_rollback_and_damage_in_turn: Replicas { damages: 1, ..ROLLBACK };
-    #[ignore = "takes minutes"]
+    #[ignore = "takes up to a few minutes"]
     writes_survive_a_crash_a_rollback_and_two_set_changes: Replicas { set_changes: 2, ..CRASH_AND_ROLLBACK };
-    #[ignore = "takes minutes"]
+    #[ignore = "takes up to a few minutes"]
     writes_survive_a_blackout: Replicas { crashes: 3, rollbacks: 0, ..CRASH_AND_ROLLBACK };
 }
 
@@ -52,7 +52,7 @@ needs! {
     /// Execution 2.
     a_restored_broker_would_follow_a_deposed_leader: FollowingAwaitsRegistration, ROLLBACK;
     old_acknowledgements_would_vouch_for_a_restored_disk: ProgressIsOfAnIncarnation, ROLLBACK;
-    a_crash_would_be_a_second_forgetful_disk: AcksAwaitTheSync, CRASH_AND_ROLLBACK;
+    an_acknowledged_write_would_be_missing_from_a_report: AcksAwaitTheSync, CRASH_AND_ROLLBACK;
     a_holder_would_be_outranked_for_want_of_its_stamp: WatermarkAwaitsStamps, CRASHING_PAIR;
     a_suspect_would_report_without_the_write: WatermarkAwaitsSuspects, CRASH_AND_ROLLBACK;
     a_member_would_be_admitted_behind_the_leaders_back: WatermarkAwaitsProposed, ROLLBACK;

@@ -24,13 +24,13 @@ holds! {
     /// Execution 4.
     any_four_of_five_recover_from_a_blackout: BLACKOUT;
     three_voters_recover_from_crashes_and_a_rollback: Voters { voters: 3, campaigns: 1, crashes: 2, rollbacks: 1, ..BLACKOUT };
-    #[ignore = "takes minutes"]
+    #[ignore = "takes up to a few minutes"]
     three_voters_survive_a_crash_as_well: Voters { crashes: 1, ..THREE };
-    #[ignore = "takes minutes"]
+    #[ignore = "takes up to a few minutes"]
     three_voters_survive_three_campaigns: Voters { campaigns: 3, rollbacks: 1, ..THREE };
-    #[ignore = "takes minutes"]
+    #[ignore = "takes up to a few minutes"]
     five_voters_survive_with_two_entries: Voters { entries: 2, ..FIVE };
-    #[ignore = "takes minutes"]
+    #[ignore = "takes up to a few minutes"]
     five_voters_survive_two_rollbacks_among_rival_candidates: Voters { campaigns: 2, ..FIVE };
 }
 

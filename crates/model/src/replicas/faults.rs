@@ -2,6 +2,7 @@
 
 use super::state::{Stamped, Standing, State, brokers};
 use super::{Replicas, Rule};
+use crate::list::List;
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Step {
@@ -19,7 +20,12 @@ impl Replicas {
         }
         let may_forget = brokers().all(|other| other == broker || !state.brokers[other].forgetful);
         if may_forget && state.used.rollbacks < self.rollbacks {
-            earlier_disks(state, view.epoch, |disk| offer(Step::RollBack(disk)));
+            if self.without.is_some() {
+                offer(Step::RollBack(Stamped::default()));
+                me.backups.iter().for_each(|&disk| offer(Step::RollBack(disk)));
+            } else {
+                earlier_disks(state, view.epoch, |disk| offer(Step::RollBack(disk)));
+            }
         }
         if may_forget && state.used.damages < self.damages && !me.damaged && !me.synced.log.is_empty() {
             offer(Step::FindDamage);
@@ -63,6 +69,18 @@ impl Replicas {
             }
         }
         me.written = me.synced;
+    }
+
+    /// To show that a rule is needed, a disk must go back to what it really held. To show that the rules are
+    /// enough, it may go back to more than that, which is a harder test and needs no history in the state.
+    pub(super) fn take_backups(&self, state: &mut State) {
+        for it in &mut state.brokers {
+            if self.without.is_none() || state.used.rollbacks == self.rollbacks {
+                it.backups = List::default();
+            } else if !it.backups.contains(&it.synced) {
+                it.backups.push(it.synced);
+            }
+        }
     }
 
     /// A disk is forgetful until the controller has recorded its restart or its damage, and after that for as

@@ -103,7 +103,9 @@ impl Model for Replicas {
     type Action = Step;
 
     fn init_states(&self) -> Vec<State> {
-        (2..=self.live).map(State::first).collect()
+        let mut states: Vec<State> = (2..=self.live).map(State::first).collect();
+        states.iter_mut().for_each(|state| self.take_backups(state));
+        states
     }
 
     fn actions(&self, state: &State, steps: &mut Vec<Step>) {
@@ -127,6 +129,7 @@ impl Model for Replicas {
         }
         self.take_eager_steps(&mut state);
         self.end_forgetfulness(&mut state);
+        self.take_backups(&mut state);
         Some(state)
     }
 

@@ -49,6 +49,8 @@ pub struct Broker {
     pub applied: u8,
     pub written: Stamped,
     pub synced: Stamped,
+    /// What its disk has held. Kept only when a rule is off.
+    pub backups: List<Stamped, 16>,
     pub leading: Option<Leading>,
     pub damages: u8,
     /// It has found damage and not yet cut it off. Meanwhile it neither leads, follows nor reports.
