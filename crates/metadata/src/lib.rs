@@ -13,9 +13,10 @@ mod partition;
 mod record;
 mod request;
 mod topic;
+mod waiting;
 
 pub use broker::{Broker, Duty, Endpoint, Registration};
-pub use config::{Settings, TopicConfig};
+pub use config::{ConfigKey, ConfigKind, Settings, TopicConfig};
 pub use delta::Delta;
 pub use event::Event;
 pub use image::Image;

@@ -68,6 +68,16 @@ impl Partition {
         self.replicas.iter().filter(|replica| replica.is_in_sync()).map(|replica| replica.broker)
     }
 
+    /// Whether a reassignment is under way.
+    pub fn is_moving(&self) -> bool {
+        self.replicas.iter().any(|replica| replica.motion != Motion::Staying)
+    }
+
+    /// Where the copies will be once any reassignment is over.
+    pub fn destination(&self) -> impl Iterator<Item = BrokerId> + '_ {
+        self.replicas.iter().filter(|replica| replica.motion != Motion::Leaving).map(|replica| replica.broker)
+    }
+
     /// The fewest replicas that must hold a write: two, unless the partition has a single copy.
     pub fn least_in_sync(&self) -> usize {
         self.replicas.iter().filter(|replica| replica.motion != Motion::Arriving).count().clamp(1, 2)

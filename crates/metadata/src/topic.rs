@@ -20,6 +20,8 @@ pub struct Topic {
 }
 
 impl Topic {
+    pub const MOST_PARTITIONS: u32 = 200_000;
+
     pub fn partitions(&self) -> impl Iterator<Item = (PartitionId, &Partition)> {
         (0..).map(|index| PartitionId { topic: self.id, index }).zip(&self.partitions)
     }

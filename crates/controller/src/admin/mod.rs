@@ -1,0 +1,141 @@
+//! Requests that a client waits for. Each is checked whole before its first record, so a refusal leaves no
+//! trace.
+
+mod configs;
+mod partitions;
+mod topics;
+
+use rand::rngs::SmallRng;
+use shoal_base::{BrokerId, PartitionId, TopicId};
+use shoal_metadata::{Admin, Image, Partition, Record, Refusal, RefusalKind, Topic};
+
+use crate::draft::Draft;
+use crate::layout::Layout;
+use crate::recovery::Reports;
+use crate::words;
+
+type Answer<T = ()> = Result<T, Refusal>;
+
+/// Answers the admin requests of one decision.
+pub struct Desk<'a> {
+    reports: &'a Reports,
+    rng: &'a mut SmallRng,
+    /// Counted when first needed and then kept up, so that a batch of new topics costs one count.
+    layout: Option<Layout>,
+    /// Tools send these a partition at a time, and people want to read of them once.
+    reassigned: Vec<PartitionId>,
+    preferred: Vec<PartitionId>,
+    overridden: Vec<PartitionId>,
+}
+
+impl<'a> Desk<'a> {
+    pub fn new(reports: &'a Reports, rng: &'a mut SmallRng) -> Self {
+        let (reassigned, preferred, overridden) = Default::default();
+        Self { reports, rng, layout: None, reassigned, preferred, overridden }
+    }
+
+    pub fn answer(&mut self, draft: &mut Draft, admin: Admin) -> Answer {
+        if matches!(admin, Admin::DeleteTopic(_) | Admin::Reassign { .. } | Admin::Drain { .. }) {
+            self.layout = None;
+        }
+        match admin {
+            Admin::CreateTopic { name, partitions, config } => {
+                topics::create(draft, &mut self.layout, self.rng, name, partitions, config)
+            }
+            Admin::AddPartitions { topic, total, assigned } => {
+                topics::grow(draft, &mut self.layout, topic, total, assigned)
+            }
+            Admin::DeleteTopic(topic) => topics::delete(draft, topic),
+            Admin::ConfigureTopic { topic, changes, replace } => {
+                configs::topic(draft, topic, changes, replace)
+            }
+            Admin::ConfigureCluster { changes, replace } => configs::cluster(draft, changes, replace),
+            Admin::DeleteRecords { partition, before } => partitions::raise_floor(draft, partition, before),
+            Admin::Reassign { partition, replicas } => {
+                partitions::reassign(draft, partition, replicas).map(|()| self.reassigned.push(partition))
+            }
+            Admin::ElectPreferred(id) => {
+                partitions::elect_preferred(draft, id).map(|()| self.preferred.push(id))
+            }
+            Admin::ElectUnvouched(id) => {
+                partitions::elect_unvouched(draft, self.reports, id).map(|()| self.overridden.push(id))
+            }
+            Admin::Drain { broker, cancel } => drain(draft, broker, cancel),
+            Admin::Rehearse(admin) => {
+                draft.rehearse(|draft| Desk::new(self.reports, self.rng).answer(draft, *admin))
+            }
+        }
+    }
+
+    pub fn close(self, draft: &mut Draft) {
+        for (ids, deed) in [
+            (self.reassigned, "reassigned on request"),
+            (self.preferred, "given to the preferred leader on request"),
+            (self.overridden, "given a leader by an operator's override; acknowledged writes may be lost"),
+        ] {
+            if !ids.is_empty() {
+                draft.note(format!("{} {deed}", words::partitions(draft.image(), &ids)));
+            }
+        }
+    }
+}
+
+fn drain(draft: &mut Draft, id: BrokerId, cancel: bool) -> Answer {
+    let image = draft.image();
+    let Some(broker) = image.broker(id) else {
+        return refuse(RefusalKind::UnknownBroker, format!("The cluster has no broker {id}."));
+    };
+    if broker.draining != cancel {
+        return Ok(());
+    }
+    if cancel {
+        draft.push(Record::DrainingChanged(id, false));
+        draft.note(format!("broker {id} is no longer draining"));
+        return Ok(());
+    }
+    let held = || image.partitions().filter(|(_, partition)| partition.brokers().any(|holder| holder == id));
+    let needed = held().map(|(_, partition)| partition.destination().count()).max().unwrap_or(1);
+    let others = image.brokers().filter(|other| !other.draining && other.id() != id).count();
+    if others < needed {
+        let (others, needed) = (words::count(others, "broker"), words::count(needed, "copy"));
+        let message = format!("Draining broker {id} would leave {others} for {needed}; add a broker first.");
+        return refuse(RefusalKind::InvalidRequest, message);
+    }
+    let copies = words::count(held().count(), "copy");
+    draft.push(Record::DrainingChanged(id, true));
+    draft.note(format!("broker {id} is draining on request; {copies} to move"));
+    Ok(())
+}
+
+fn refuse<T>(kind: RefusalKind, message: impl Into<String>) -> Answer<T> {
+    Err(Refusal::new(kind, message))
+}
+
+fn find_topic(image: &Image, id: TopicId) -> Answer<&Topic> {
+    image.topic(id).ok_or_else(|| Refusal::new(RefusalKind::UnknownTopic, "The topic does not exist."))
+}
+
+fn find_partition(image: &Image, id: PartitionId) -> Answer<Partition> {
+    let topic = find_topic(image, id.topic)?;
+    let Some(partition) = image.partition(id) else {
+        return refuse(RefusalKind::UnknownTopic, format!("{} has no partition {}.", topic.name, id.index));
+    };
+    Ok(partition.clone())
+}
+
+/// Checks one partition's brokers as a person listed them.
+fn check_assignment(image: &Image, brokers: &[BrokerId]) -> Answer {
+    let invalid = |message| refuse(RefusalKind::InvalidAssignment, message);
+    if !(1..=topics::MOST_COPIES).contains(&brokers.len()) {
+        return invalid(format!("A partition needs from 1 to {} brokers.", topics::MOST_COPIES));
+    }
+    for (position, id) in brokers.iter().enumerate() {
+        if image.broker(*id).is_none() {
+            return invalid(format!("The cluster has no broker {id}."));
+        }
+        if brokers[..position].contains(id) {
+            return invalid(format!("Broker {id} is listed twice for one partition."));
+        }
+    }
+    Ok(())
+}

@@ -1,0 +1,66 @@
+//! An operator's requests about one partition.
+
+use std::cmp::Reverse;
+
+use shoal_base::{BrokerId, Offset, PartitionId};
+use shoal_metadata::{Partition, Record, RefusalKind, Standing};
+
+use super::{Answer, check_assignment, find_partition, find_topic, refuse};
+use crate::draft::Draft;
+use crate::recovery::{self, Reports};
+use crate::{leadership, reassignment};
+
+pub fn raise_floor(draft: &mut Draft, id: PartitionId, floor: Offset) -> Answer {
+    find_partition(draft.image(), id)?;
+    if floor > find_topic(draft.image(), id.topic)?.floors.get(&id.index).copied().unwrap_or(0) {
+        draft.push(Record::FloorRaised(id, floor));
+    }
+    Ok(())
+}
+
+pub fn reassign(draft: &mut Draft, id: PartitionId, destination: Option<Vec<BrokerId>>) -> Answer {
+    let before = find_partition(draft.image(), id)?;
+    let destination = match destination {
+        Some(brokers) => check_assignment(draft.image(), &brokers).map(|()| brokers)?,
+        None if before.is_moving() => reassignment::origin(&before),
+        None => return refuse(RefusalKind::NoReassignment, "The partition is not being reassigned."),
+    };
+    reassignment::begin(draft, id, &before, &destination);
+    Ok(())
+}
+
+pub fn elect_preferred(draft: &mut Draft, id: PartitionId) -> Answer {
+    let before = find_partition(draft.image(), id)?;
+    let first = before.replicas[0];
+    if before.leader == Some(first.broker) {
+        return refuse(RefusalKind::ElectionNotNeeded, "The preferred replica already leads.");
+    }
+    if first.standing != Standing::Trusted || !leadership::is_serving(draft.image(), first.broker) {
+        let message = format!("Broker {} is down, full or not in sync; try again later.", first.broker);
+        return refuse(RefusalKind::PreferredUnavailable, message);
+    }
+    draft.change(id, &before, Partition { leader: Some(first.broker), ..before.clone() });
+    Ok(())
+}
+
+pub fn elect_unvouched(draft: &mut Draft, reports: &Reports, id: PartitionId) -> Answer {
+    let image = draft.image();
+    let before = find_partition(image, id)?;
+    if before.leader.is_some() {
+        return refuse(RefusalKind::ElectionNotNeeded, "The partition has a leader.");
+    }
+    let live = before.replicas.iter().filter(|replica| image.is_live(replica.broker));
+    let Some(best) = live.min_by_key(|it| Reverse((it.is_in_sync(), reports.reach(image, id, it.broker))))
+    else {
+        return refuse(RefusalKind::PreferredUnavailable, "No replica of the partition is up; start one.");
+    };
+    // From here on the winner's log is the truth, and no other is known to match it.
+    let mut after = before.clone();
+    for replica in after.replicas.iter_mut().filter(|replica| replica.is_in_sync()) {
+        replica.standing = Standing::Suspect;
+    }
+    recovery::crown(&mut after, best.broker);
+    leadership::settle(draft, &mut after);
+    draft.change(id, &before, after);
+    Ok(())
+}

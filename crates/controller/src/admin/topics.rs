@@ -1,0 +1,179 @@
+//! Creating, growing and deleting topics.
+
+use std::collections::BTreeMap;
+
+use rand::Rng;
+use rand::rngs::SmallRng;
+use shoal_base::{BrokerId, TopicId};
+use shoal_metadata::{Duty, Image, NewPartitions, Partition, Record, RefusalKind, Topic, TopicConfig};
+
+use super::{Answer, check_assignment, find_topic, refuse};
+use crate::draft::Draft;
+use crate::layout::Layout;
+use crate::{leadership, placement, words};
+
+pub const MOST_COPIES: usize = 16;
+const DEFAULT_COPIES: usize = 3;
+const LONGEST_NAME: usize = 249;
+/// Every broker keeps all partitions' metadata in memory.
+const MOST_PARTITIONS_IN_CLUSTER: usize = 1_000_000;
+
+type Assignment = Vec<Vec<BrokerId>>;
+
+pub fn create(
+    draft: &mut Draft,
+    layout: &mut Option<Layout>,
+    rng: &mut SmallRng,
+    name: String,
+    partitions: NewPartitions,
+    config: BTreeMap<String, String>,
+) -> Answer {
+    let image = draft.image();
+    check_name(image, &name)?;
+    let config = TopicConfig::parse(config)?;
+    let assignment = assign(image, layout, None, partitions)?;
+
+    let id = image.next_topic_id();
+    let uuid = loop {
+        let uuid = uuid::Builder::from_random_bytes(rng.random()).into_uuid();
+        if image.topic_with_uuid(uuid).is_none() {
+            break uuid;
+        }
+    };
+    let size = words::count(assignment.len(), "partition");
+    let note = format!("topic {name} created with {size} of {}", words::count(assignment[0].len(), "copy"));
+    draft.push(Record::TopicCreated { id, uuid, name });
+    if !config.given.is_empty() {
+        draft.push(Record::TopicConfigured(id, Box::new(config)));
+    }
+    add(draft, id, assignment);
+    draft.note(note);
+    Ok(())
+}
+
+pub fn grow(
+    draft: &mut Draft,
+    layout: &mut Option<Layout>,
+    id: TopicId,
+    total: u32,
+    assigned: Option<Assignment>,
+) -> Answer {
+    let topic = find_topic(draft.image(), id)?;
+    let existing = topic.partitions.len() as u32;
+    if total <= existing {
+        let message = format!("{} already has {existing} partitions; ask for more than that.", topic.name);
+        return refuse(RefusalKind::InvalidPartitions, message);
+    }
+    let (count, copies) = (total - existing, topic.partitions[0].destination().count());
+    let partitions = match assigned {
+        None => NewPartitions::Placed { count: Some(count), copies: Some(copies as u16) },
+        Some(lists) if lists.len() == count as usize && lists[0].len() == copies => {
+            NewPartitions::Assigned(lists)
+        }
+        Some(_) => {
+            let message = format!("List {copies} brokers for each of the {count} new partitions.");
+            return refuse(RefusalKind::InvalidAssignment, message);
+        }
+    };
+    let assignment = assign(draft.image(), layout, Some(topic), partitions)?;
+    let note = format!("topic {} grew to {}", topic.name, words::count(total as usize, "partition"));
+    add(draft, id, assignment);
+    draft.note(note);
+    Ok(())
+}
+
+pub fn delete(draft: &mut Draft, id: TopicId) -> Answer {
+    let note = format!("topic {} deleted", find_topic(draft.image(), id)?.name);
+    draft.push(Record::TopicDeleted(id));
+    draft.note(note);
+    Ok(())
+}
+
+fn check_name(image: &Image, name: &str) -> Answer {
+    let is_legal = |c: char| c.is_ascii_alphanumeric() || matches!(c, '.' | '_' | '-');
+    if matches!(name, "" | "." | "..") || name.len() > LONGEST_NAME || !name.chars().all(is_legal) {
+        let message = format!(
+            "A topic's name is 1 to {LONGEST_NAME} ASCII letters, digits, '.', '_' and '-', and not \".\" or \"..\"."
+        );
+        return refuse(RefusalKind::InvalidName, message);
+    }
+    if image.topic_named(name).is_some() {
+        return refuse(RefusalKind::TopicExists, format!("Topic '{name}' already exists."));
+    }
+    Ok(())
+}
+
+fn assign(
+    image: &Image,
+    layout: &mut Option<Layout>,
+    growing: Option<&Topic>,
+    partitions: NewPartitions,
+) -> Answer<Assignment> {
+    match partitions {
+        NewPartitions::Placed { count, copies } => {
+            let count = count.unwrap_or(image.settings().default_partitions);
+            check_count(image, growing, count as usize)?;
+            let copies = choose_copies(image, copies)?;
+            Ok(placement::place(layout.get_or_insert_with(|| Layout::of(image)), growing, count, copies))
+        }
+        NewPartitions::Assigned(lists) => {
+            check_count(image, growing, lists.len())?;
+            for brokers in &lists {
+                check_assignment(image, brokers)?;
+                if brokers.len() != lists[0].len() {
+                    return refuse(
+                        RefusalKind::InvalidAssignment,
+                        "List as many brokers for every partition.",
+                    );
+                }
+                if !brokers.iter().any(|&broker| image.is_live(broker)) {
+                    return refuse(RefusalKind::InvalidAssignment, "List a live broker for every partition.");
+                }
+            }
+            *layout = None;
+            Ok(lists)
+        }
+    }
+}
+
+fn check_count(image: &Image, growing: Option<&Topic>, new: usize) -> Answer {
+    let invalid = |message| refuse(RefusalKind::InvalidPartitions, message);
+    if new == 0 || new + growing.map_or(0, |topic| topic.partitions.len()) > Topic::MOST_PARTITIONS as usize {
+        return invalid(format!("A topic has from 1 to {} partitions.", Topic::MOST_PARTITIONS));
+    }
+    if new + image.topics().map(|topic| topic.partitions.len()).sum::<usize>() > MOST_PARTITIONS_IN_CLUSTER {
+        return invalid(format!(
+            "A cluster has at most {MOST_PARTITIONS_IN_CLUSTER} partitions; delete a topic."
+        ));
+    }
+    Ok(())
+}
+
+/// Brokers that are down count, so that a topic made during an outage is whole after it.
+fn choose_copies(image: &Image, asked: Option<u16>) -> Answer<usize> {
+    let hosts = || image.brokers().filter(|broker| !broker.draining);
+    if !hosts().any(|broker| broker.duty == Duty::Serving) {
+        return refuse(
+            RefusalKind::InvalidCopies,
+            "No broker can take new partitions; add one, or free a disk.",
+        );
+    }
+    let most = hosts().take(MOST_COPIES).count();
+    let copies = asked.map_or(most.min(DEFAULT_COPIES), usize::from);
+    if !(1..=most).contains(&copies) {
+        let message =
+            format!("The replication factor must be from 1 to {most} in this cluster, not {copies}.");
+        return refuse(RefusalKind::InvalidCopies, message);
+    }
+    Ok(copies)
+}
+
+fn add(draft: &mut Draft, id: TopicId, assignment: Assignment) {
+    let settled = |brokers| {
+        let mut partition = Partition::new(brokers);
+        leadership::settle(draft, &mut partition);
+        partition
+    };
+    let partitions = assignment.into_iter().map(settled).collect();
+    draft.push(Record::PartitionsAdded(id, partitions));
+}

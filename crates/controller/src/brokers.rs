@@ -1,0 +1,126 @@
+//! Brokers coming and going. However many do so in one decision, the partitions are swept once, after all
+//! of them: so no dead broker is elected, and a thousand registrations cost one pass.
+
+use rustc_hash::FxHashSet;
+use shoal_base::{BrokerId, Incarnation, Sender};
+use shoal_metadata::{Broker, Duty, Image, Record, Registration, Request, Standing};
+
+use crate::draft::Draft;
+use crate::inbox::Verdict;
+use crate::leadership::{self, Tally};
+use crate::words;
+
+/// Returns those that were fenced.
+pub fn fence(draft: &mut Draft, verdicts: impl Iterator<Item = Verdict>) -> Vec<BrokerId> {
+    let (mut fenced, mut findings) = (Vec::new(), Vec::new());
+    for verdict in verdicts {
+        let earlier = fenced.len();
+        for (id, incarnation) in verdict.dead {
+            if draft.image().is_current(id, incarnation) && draft.image().is_live(id) {
+                draft.push(Record::DutyChanged(id, Duty::Fenced));
+                fenced.push(id);
+            }
+        }
+        if fenced.len() > earlier {
+            findings.push(format!("{} fenced: {}", words::brokers(&fenced[earlier..]), verdict.evidence));
+        }
+    }
+    if !fenced.is_empty() {
+        let tally = sweep(draft, &fenced.iter().copied().collect(), &FxHashSet::default());
+        draft.note(format!("{}{tally}", findings.join("; ")));
+    }
+    fenced
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Change {
+    Joined,
+    Restarted,
+    Returned,
+    Filled,
+    Stopped,
+}
+
+impl Change {
+    fn in_words(self) -> &'static str {
+        match self {
+            Self::Joined => "joined",
+            Self::Restarted => "restarted, and must be vouched for",
+            Self::Returned => "returned to service",
+            Self::Filled => "ran out of disk space",
+            Self::Stopped => "handed over in order to stop",
+        }
+    }
+}
+
+/// Decides on those of the requests that are about their sender as a whole.
+pub fn change_duties(draft: &mut Draft, requests: &[(Sender, Request)]) {
+    let mut changes = Vec::new();
+    for (from, request) in requests {
+        if let Some((change, record)) = judge(draft.image(), *from, request) {
+            draft.push(record);
+            changes.push((change, from.id));
+        }
+    }
+    if changes.is_empty() {
+        return;
+    }
+    let those = |wanted: fn(Change) -> bool| {
+        changes.iter().filter(|(change, _)| wanted(*change)).map(|&(_, broker)| broker).collect()
+    };
+    let tally =
+        sweep(draft, &those(|change| change != Change::Joined), &those(|change| change == Change::Restarted));
+
+    changes.sort_unstable();
+    let clauses = changes.chunk_by(|a, b| a.0 == b.0).map(|alike| {
+        let ids: Vec<_> = alike.iter().map(|&(_, broker)| broker).collect();
+        format!("{} {}", words::brokers(&ids), alike[0].0.in_words())
+    });
+    draft.note(format!("{}{tally}", clauses.collect::<Vec<_>>().join("; ")));
+}
+
+fn judge(image: &Image, from: Sender, request: &Request) -> Option<(Change, Record)> {
+    if let Request::Register { registration, replaces } = request {
+        return (registration.id == from.id).then(|| register(image, registration, *replaces))?;
+    }
+    let broker = image.broker(from.id).filter(|broker| broker.incarnation() == from.incarnation)?;
+    let (change, duty) = match (request, broker.duty) {
+        (Request::Return, Duty::Fenced | Duty::Full) => (Change::Returned, Duty::Serving),
+        (Request::DiskFull, Duty::Serving) => (Change::Filled, Duty::Full),
+        (Request::HandOver, Duty::Serving | Duty::Full | Duty::Fenced) => (Change::Stopped, Duty::Stopped),
+        _ => return None,
+    };
+    Some((change, Record::DutyChanged(from.id, duty)))
+}
+
+fn register(image: &Image, new: &Registration, replaces: Option<Incarnation>) -> Option<(Change, Record)> {
+    let registered = image.broker(new.id).map(Broker::incarnation);
+    let change = if registered.is_some() { Change::Restarted } else { Change::Joined };
+    (registered == replaces && registered != Some(new.incarnation))
+        .then(|| (change, Record::BrokerRegistered(Box::new(new.clone()))))
+}
+
+/// Settles every partition that has a `changed` broker in sync. The `restarted` are among those.
+fn sweep(draft: &mut Draft, changed: &FxHashSet<BrokerId>, restarted: &FxHashSet<BrokerId>) -> Tally {
+    let mut tally = Tally::default();
+    if changed.is_empty() {
+        return tally;
+    }
+    let image = draft.image().clone();
+    for (id, before) in image.partitions() {
+        if !before.in_sync().any(|broker| changed.contains(&broker)) {
+            continue;
+        }
+        let mut after = before.clone();
+        for replica in &mut after.replicas {
+            if replica.is_in_sync() && restarted.contains(&replica.broker) {
+                replica.standing = Standing::Suspect;
+            }
+        }
+        leadership::settle(draft, &mut after);
+        if after != *before {
+            tally.add(draft.change(id, before, after));
+        }
+    }
+    tally
+}

@@ -1,0 +1,88 @@
+//! What has piled up since the last decision, bounded.
+
+use std::collections::VecDeque;
+use std::mem;
+use std::time::Duration;
+
+use shoal_base::{BrokerId, Incarnation, Moment, Sender};
+use shoal_metadata::{Admin, Refusal, RefusalKind, Request};
+
+/// A controller that could not act on a verdict for longer may itself have been the one cut off.
+const VERDICT_LIFE: Duration = Duration::from_millis(500);
+const MOST_VERDICTS: usize = 1024;
+/// Counted in partitions named. Beyond it requests are dropped, and their senders repeat them.
+const MOST_REQUESTED: usize = 1_000_000;
+const MOST_ADMINS: usize = 250_000;
+
+pub struct Verdict {
+    pub at: Moment,
+    pub dead: Vec<(BrokerId, Incarnation)>,
+    pub evidence: String,
+}
+
+#[derive(Default)]
+pub struct Inbox {
+    verdicts: VecDeque<Verdict>,
+    requests: Vec<(Sender, Request)>,
+    requested: usize,
+    admins: VecDeque<(u64, Admin)>,
+    turned_away: Vec<u64>,
+}
+
+impl Inbox {
+    pub fn is_empty(&self) -> bool {
+        self.verdicts.is_empty() && self.requests.is_empty() && self.admins.is_empty()
+    }
+
+    pub fn add_verdict(&mut self, verdict: Verdict) {
+        if self.verdicts.len() == MOST_VERDICTS {
+            self.verdicts.pop_front();
+        }
+        self.verdicts.push_back(verdict);
+    }
+
+    pub fn take_verdicts(&mut self, now: Moment) -> impl Iterator<Item = Verdict> {
+        self.verdicts.drain(..).filter(move |verdict| now - verdict.at <= VERDICT_LIFE)
+    }
+
+    pub fn add_request(&mut self, from: Sender, request: Request) {
+        if self.requested >= MOST_REQUESTED {
+            return;
+        }
+        self.requested += 1 + match &request {
+            Request::ChangeInSync(proposals) => proposals.len(),
+            Request::Resign(led) => led.len(),
+            Request::ReportLogs(reports) => reports.len(),
+            Request::ReportDamage(damaged) => damaged.len(),
+            Request::Register { .. } | Request::Return | Request::DiskFull | Request::HandOver => 0,
+        };
+        self.requests.push((from, request));
+    }
+
+    /// A wish to return that was made before a verdict must not undo it.
+    pub fn forget_returns(&mut self, fenced: &[BrokerId]) {
+        self.requests.retain(|(from, request)| !(*request == Request::Return && fenced.contains(&from.id)));
+    }
+
+    pub fn take_requests(&mut self) -> Vec<(Sender, Request)> {
+        self.requested = 0;
+        mem::take(&mut self.requests)
+    }
+
+    pub fn add_admin(&mut self, token: u64, admin: Admin) {
+        if self.admins.len() < MOST_ADMINS {
+            self.admins.push_back((token, admin));
+        } else if self.turned_away.len() < MOST_ADMINS {
+            self.turned_away.push(token);
+        }
+    }
+
+    pub fn next_admin(&mut self) -> Option<(u64, Admin)> {
+        self.admins.pop_front()
+    }
+
+    pub fn take_turned_away(&mut self) -> Vec<(u64, Result<(), Refusal>)> {
+        let busy = || Refusal::new(RefusalKind::NoController, "The controller is too busy; try again.");
+        self.turned_away.drain(..).map(|token| (token, Err(busy()))).collect()
+    }
+}

@@ -1,0 +1,106 @@
+//! Where the copies are, counted: the one pass over all partitions that placing and repairing share.
+
+use rustc_hash::FxHashMap;
+use shoal_base::BrokerId;
+use shoal_metadata::{Duty, Image};
+use smallvec::SmallVec;
+
+/// The peers that a broker should share partitions with. Fewer make fuller replication batches and fewer
+/// fatal triples; more spread a dead broker's load wider.
+pub const SCATTER_WIDTH: usize = 20;
+
+/// An index into [`Layout::hosts`].
+pub type Seat = usize;
+/// A partition's hosts, the preferred leader first.
+pub type Seats = SmallVec<[Seat; 4]>;
+
+pub struct Host {
+    pub id: BrokerId,
+    pub rack: usize,
+    pub serving: bool,
+    pub draining: bool,
+    /// Moves under way count as done.
+    pub copies: u32,
+    /// The partitions that prefer it as their leader.
+    pub firsts: u32,
+    pub peers: Vec<Seat>,
+}
+
+pub struct Layout {
+    pub hosts: Vec<Host>,
+    /// The racks that have a broker which is not draining.
+    pub racks: usize,
+    seats: FxHashMap<BrokerId, Seat>,
+    /// For each pair of hosts, the partitions that both hold.
+    shared: Vec<u32>,
+}
+
+impl Layout {
+    pub fn of(image: &Image) -> Self {
+        let mut names = FxHashMap::default();
+        let mut hosts = Vec::new();
+        for broker in image.brokers() {
+            let unused = names.len();
+            let (rack, open) = names.entry(broker.rack()).or_insert((unused, false));
+            *open |= !broker.draining;
+            let (serving, draining) = (broker.duty == Duty::Serving, broker.draining);
+            let (copies, firsts, peers) = Default::default();
+            hosts.push(Host { id: broker.id(), rack: *rack, serving, draining, copies, firsts, peers });
+        }
+        let mut layout = Self {
+            racks: names.values().filter(|(_, open)| *open).count(),
+            seats: hosts.iter().enumerate().map(|(seat, host)| (host.id, seat)).collect(),
+            shared: vec![0; hosts.len() * hosts.len()],
+            hosts,
+        };
+        for (_, partition) in image.partitions() {
+            layout.add(&layout.seats(partition.destination()));
+        }
+        layout
+    }
+
+    pub fn seats(&self, brokers: impl IntoIterator<Item = BrokerId>) -> Seats {
+        brokers.into_iter().filter_map(|broker| self.seats.get(&broker).copied()).collect()
+    }
+
+    pub fn brokers(&self, seats: &[Seat]) -> Vec<BrokerId> {
+        seats.iter().map(|&seat| self.hosts[seat].id).collect()
+    }
+
+    pub fn add(&mut self, seats: &[Seat]) {
+        let width = self.hosts.len();
+        for (position, &seat) in seats.iter().enumerate() {
+            let host = &mut self.hosts[seat];
+            host.copies += 1;
+            host.firsts += u32::from(position == 0);
+            for &peer in seats.iter().filter(|&&peer| peer != seat) {
+                let shared = &mut self.shared[seat * width + peer];
+                if *shared == 0 {
+                    host.peers.push(peer);
+                }
+                *shared += 1;
+            }
+        }
+    }
+
+    /// The partitions that the candidate already shares with each of the `group`, summed.
+    pub fn shared_with(&self, candidate: Seat, group: &[Seat]) -> u32 {
+        group.iter().map(|&member| self.shared[member * self.hosts.len() + candidate]).sum()
+    }
+
+    /// How many of the `group` are in the candidate's rack.
+    pub fn rack_mates(&self, candidate: Seat, group: &[Seat]) -> usize {
+        group.iter().filter(|&&member| self.hosts[member].rack == self.hosts[candidate].rack).count()
+    }
+
+    pub fn has_enough_peers(&self, seat: Seat) -> bool {
+        self.hosts[seat].peers.len() >= SCATTER_WIDTH
+    }
+
+    /// How many new pairs the candidate would form in the `group` between hosts that both have enough peers.
+    pub fn needless_pairs(&self, candidate: Seat, group: &[Seat]) -> usize {
+        let is_needless =
+            |member| self.has_enough_peers(member) && self.shared_with(candidate, &[member]) == 0;
+        if self.has_enough_peers(candidate) { group.iter().filter(|&&it| is_needless(it)).count() } else { 0 }
+    }
+}

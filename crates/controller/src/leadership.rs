@@ -1,0 +1,104 @@
+//! What follows for a partition from the state of its brokers: who leads, and who leaves the in-sync set.
+
+use std::fmt;
+
+use shoal_base::BrokerId;
+use shoal_metadata::{Duty, Image, Motion, Partition, Replica, Standing};
+
+use crate::draft::{Draft, Lead};
+use crate::{reassignment, words};
+
+/// Restores the rule that a leader is live and trusted, then lets go of whatever replicas it safely can.
+pub fn settle(draft: &Draft, partition: &mut Partition) {
+    reassignment::complete(draft.image(), partition);
+    elect(draft, partition);
+    // After a blackout the members that would remain only look live. If one of them never came back, the
+    // member dropped here would be missed as the second witness. Leaders, who hear them, may still shrink.
+    if !draft.history.is_after_blackout(draft.now()) {
+        shrink(draft.image(), partition);
+    }
+}
+
+pub fn can_lead(image: &Image, replica: &Replica) -> bool {
+    replica.standing == Standing::Trusted && image.is_live(replica.broker)
+}
+
+pub fn is_serving(image: &Image, broker: BrokerId) -> bool {
+    image.broker(broker).is_some_and(|broker| broker.duty == Duty::Serving)
+}
+
+/// The best leader among the `allowed` brokers. Counting what each has gained spreads a dead broker's load.
+pub fn successor(
+    draft: &Draft,
+    partition: &Partition,
+    allowed: impl Fn(BrokerId) -> bool,
+) -> Option<BrokerId> {
+    let trusted = partition.replicas.iter().filter(|replica| replica.standing == Standing::Trusted);
+    let ranked = trusted.filter(|replica| allowed(replica.broker)).filter_map(|replica| {
+        let broker = draft.image().broker(replica.broker).filter(|broker| broker.is_live())?;
+        let shunned = draft.now() < draft.history.shunned_until(replica.broker);
+        let departing = broker.draining || replica.motion == Motion::Leaving;
+        Some(((broker.duty == Duty::Full, shunned, departing, draft.gained(replica.broker)), replica.broker))
+    });
+    ranked.min_by_key(|(rank, _)| *rank).map(|(_, broker)| broker)
+}
+
+fn elect(draft: &Draft, partition: &mut Partition) {
+    let image = draft.image();
+    let sitting = partition.leader.and_then(|leader| partition.replica(leader));
+    let sitting = sitting.filter(|replica| can_lead(image, replica)).map(|replica| replica.broker);
+    partition.leader = match sitting {
+        Some(leader) if is_serving(image, leader) => sitting,
+        Some(_) => successor(draft, partition, |broker| is_serving(image, broker)).or(sitting),
+        None => successor(draft, partition, |_| true),
+    };
+}
+
+/// Drops the members that writes would wait for in vain, while enough live and trusted ones remain. A
+/// suspect that serves is its leader's to vouch for or to drop.
+fn shrink(image: &Image, partition: &mut Partition) {
+    let able = partition.replicas.iter().filter(|replica| can_lead(image, replica)).count();
+    let Some(mut spare) = able.checked_sub(partition.least_in_sync()) else { return };
+    for replica in &mut partition.replicas {
+        if !replica.is_in_sync()
+            || partition.leader == Some(replica.broker)
+            || is_serving(image, replica.broker)
+        {
+            continue;
+        }
+        if can_lead(image, replica) {
+            let Some(fewer) = spare.checked_sub(1) else { continue };
+            spare = fewer;
+        }
+        replica.standing = Standing::Behind;
+    }
+}
+
+/// What a decision did to leaders, as the end of an event's sentence.
+#[derive(Default)]
+pub struct Tally {
+    moved: usize,
+    lost: usize,
+}
+
+impl Tally {
+    pub fn add(&mut self, lead: Lead) {
+        match lead {
+            Lead::Kept => {}
+            Lead::Moved => self.moved += 1,
+            Lead::Lost => self.lost += 1,
+        }
+    }
+}
+
+impl fmt::Display for Tally {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        if self.moved > 0 {
+            write!(f, "; {} moved", words::count(self.moved, "leader"))?;
+        }
+        if self.lost > 0 {
+            write!(f, "; {} left without a leader", words::count(self.lost, "partition"))?;
+        }
+        Ok(())
+    }
+}

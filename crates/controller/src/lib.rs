@@ -1,0 +1,131 @@
+//! The cluster's decisions.
+//!
+//! A [`Controller`] lives on the Raft leader, for one term. Requests and verdicts pile up in it while a
+//! commit is in flight, and [`Controller::decide`] turns the pile into the records of the next one. Each
+//! decision is a small function over a draft of the image, so it sees the decisions before it.
+//!
+//! All that safety rests on is in the image. What the controller remembers besides only paces it, and a
+//! successor that starts from nothing is merely more patient.
+
+mod admin;
+mod brokers;
+mod draft;
+mod history;
+mod in_sync;
+mod inbox;
+mod layout;
+mod leadership;
+mod placement;
+mod reassignment;
+mod recovery;
+mod resignation;
+mod voters;
+mod words;
+
+use rand::SeedableRng;
+use rand::rngs::SmallRng;
+use shoal_base::{BrokerId, Incarnation, Moment, Now, Sender};
+use shoal_metadata::{Admin, Image, Record, Refusal, Request};
+
+use crate::admin::Desk;
+use crate::draft::Draft;
+use crate::history::History;
+use crate::inbox::{Inbox, Verdict};
+use crate::recovery::Reports;
+use crate::resignation::Resignations;
+
+/// Admin requests wait for the next entry once one has this many records, so none holds up a verdict long.
+const RECORDS_WORTH_A_COMMIT: usize = 10_000;
+
+#[derive(Debug, Default)]
+pub struct Decision {
+    /// To be committed as one entry.
+    pub records: Vec<Record>,
+    /// By the tokens of [`Controller::handle_admin`]. To be sent once the records have committed.
+    pub replies: Vec<(u64, Result<(), Refusal>)>,
+}
+
+pub struct Controller {
+    inbox: Inbox,
+    history: History,
+    reports: Reports,
+    resignations: Resignations,
+    rng: SmallRng,
+}
+
+impl Controller {
+    pub fn new(me: BrokerId, seed: u64, now: Now) -> Self {
+        Self {
+            inbox: Inbox::default(),
+            history: History::new(me, now.at),
+            reports: Reports::default(),
+            resignations: Resignations::default(),
+            rng: SmallRng::seed_from_u64(seed),
+        }
+    }
+
+    pub fn handle_request(&mut self, _now: Now, from: Sender, request: Request) {
+        self.inbox.add_request(from, request);
+    }
+
+    pub fn handle_admin(&mut self, _now: Now, token: u64, admin: Admin) {
+        self.inbox.add_admin(token, admin);
+    }
+
+    /// The verdict is dropped unless it is decided on while fresh.
+    pub fn handle_verdict(&mut self, now: Now, dead: Vec<(BrokerId, Incarnation)>, evidence: String) {
+        self.inbox.add_verdict(Verdict { at: now.at, dead, evidence });
+    }
+
+    /// To be called whenever a proposal is possible, with an image that holds every earlier decision.
+    pub fn decide(&mut self, now: Now, image: &Image) -> Decision {
+        if self.inbox.is_empty() {
+            return Decision::default();
+        }
+        let mut draft = Draft::new(now, image, &mut self.history);
+
+        // Writers are waiting for this entry, so it carries nothing else.
+        let fenced = brokers::fence(&mut draft, self.inbox.take_verdicts(now.at));
+        if !fenced.is_empty() {
+            self.inbox.forget_returns(&fenced);
+            return Decision { records: draft.into_records(), replies: Vec::new() };
+        }
+
+        let requests = self.inbox.take_requests();
+        brokers::change_duties(&mut draft, &requests);
+        for (from, request) in requests {
+            if !draft.image().is_current(from.id, from.incarnation) {
+                continue;
+            }
+            match request {
+                Request::ChangeInSync(proposals) => in_sync::change(&mut draft, from.id, &proposals),
+                Request::Resign(led) => self.resignations.hear(&mut draft, from.id, &led),
+                Request::ReportLogs(reports) => self.reports.hear(draft.image(), from, &reports),
+                Request::ReportDamage(damaged) => in_sync::distrust(&mut draft, from.id, &damaged),
+                Request::Register { .. } | Request::Return | Request::DiskFull | Request::HandOver => {}
+            }
+        }
+        self.reports.hold_elections(&mut draft);
+
+        let mut replies = self.inbox.take_turned_away();
+        let mut desk = Desk::new(&self.reports, &mut self.rng);
+        while draft.len() < RECORDS_WORTH_A_COMMIT
+            && let Some((token, admin)) = self.inbox.next_admin()
+        {
+            replies.push((token, desk.answer(&mut draft, admin)));
+        }
+        desk.close(&mut draft);
+
+        Decision { records: draft.into_records(), replies }
+    }
+
+    /// The voters that the metadata quorum should move to, in order of id.
+    pub fn choose_voters(&self, now: Now, image: &Image, current: &[BrokerId]) -> Vec<BrokerId> {
+        voters::choose(now.at, image, &self.history, current)
+    }
+
+    /// When [`Self::decide`] next has work without being asked. It matters only while a proposal is possible.
+    pub fn deadline(&self) -> Option<Moment> {
+        None
+    }
+}

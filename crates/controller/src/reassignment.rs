@@ -1,0 +1,46 @@
+//! Moving a partition's copies: the new ones arrive first, and the old ones leave once they can be spared.
+
+use shoal_base::{BrokerId, PartitionId};
+use shoal_metadata::{Image, Motion, Partition, Replica, Standing};
+
+use crate::draft::Draft;
+use crate::leadership;
+
+/// Heads for `destination`, in place of any move under way. To cancel is to head for where it began.
+pub fn begin(draft: &mut Draft, id: PartitionId, before: &Partition, destination: &[BrokerId]) {
+    let wanted = destination.iter().map(|&broker| match before.replica(broker) {
+        Some(&replica) if replica.motion == Motion::Arriving => replica,
+        Some(&replica) => Replica { motion: Motion::Staying, ..replica },
+        None => Replica { broker, standing: Standing::Behind, motion: Motion::Arriving },
+    });
+    // An arrival that is already in sync may be one of the two that hold a write, so it leaves as any other.
+    let unwanted = (before.replicas.iter())
+        .filter(|replica| !destination.contains(&replica.broker))
+        .filter(|replica| replica.motion != Motion::Arriving || replica.is_in_sync())
+        .map(|&replica| Replica { motion: Motion::Leaving, ..replica });
+    let mut after = Partition { replicas: wanted.chain(unwanted).collect(), ..*before };
+    leadership::settle(draft, &mut after);
+    if after != *before {
+        draft.change(id, before, after);
+    }
+}
+
+pub fn origin(partition: &Partition) -> Vec<BrokerId> {
+    let original = partition.replicas.iter().filter(|replica| replica.motion != Motion::Arriving);
+    original.map(|replica| replica.broker).collect()
+}
+
+/// Ends a move whose arrivals are trusted and whose destination can take writes. The leader may have left.
+pub fn complete(image: &Image, partition: &mut Partition) {
+    if !partition.is_moving() {
+        return;
+    }
+    let remaining = || partition.replicas.iter().filter(|replica| replica.motion != Motion::Leaving);
+    let arrived = remaining().all(|it| it.motion == Motion::Staying || it.standing == Standing::Trusted);
+    let able = remaining().filter(|replica| leadership::can_lead(image, replica)).count();
+    if arrived && able >= remaining().count().min(2) {
+        partition.replicas.retain(|replica| replica.motion != Motion::Leaving);
+        partition.replicas.iter_mut().for_each(|replica| replica.motion = Motion::Staying);
+        partition.replicas.shrink_to_fit();
+    }
+}

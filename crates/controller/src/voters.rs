@@ -1,0 +1,71 @@
+//! Which brokers should hold the metadata quorum.
+//!
+//! Seats are filled in order of claim, and no rack gets more than its quota. The quota counts racks that
+//! are down, so their absence never hands another a majority.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use shoal_base::{BrokerId, Moment};
+use shoal_metadata::{Broker, Duty, Image};
+
+use crate::history::History;
+
+/// Longer than a restart takes.
+const REPLACE_AFTER: Duration = Duration::from_secs(10);
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Claim {
+    Controller,
+    Voter,
+    BrieflyDown,
+    Newcomer,
+    /// Draining or long down. It keeps its seat only if nobody else may take it.
+    Placeholder,
+}
+
+pub fn choose(now: Moment, image: &Image, history: &History, current: &[BrokerId]) -> Vec<BrokerId> {
+    let is_recent = |id| now - history.unchanged_since(id) < REPLACE_AFTER;
+    let claim = |broker: &Broker| match current.contains(&broker.id()) {
+        false => (broker.duty == Duty::Serving && !broker.draining).then_some(Claim::Newcomer),
+        true if broker.draining => Some(Claim::Placeholder),
+        true if broker.id() == history.me => Some(Claim::Controller),
+        true if broker.is_live() => Some(Claim::Voter),
+        true if is_recent(broker.id()) => Some(Claim::BrieflyDown),
+        true => Some(Claim::Placeholder),
+    };
+    let claims: Vec<_> = image.brokers().filter_map(|broker| Some((claim(broker)?, broker))).collect();
+
+    let mut racks = BTreeMap::<_, usize>::new();
+    for broker in image.brokers().filter(|broker| !broker.draining) {
+        *racks.entry(broker.rack()).or_default() += 1;
+    }
+    let fits =
+        |seats: usize, quota: usize| racks.values().map(|&size| size.min(quota)).sum::<usize>() >= seats;
+    // Three voters that survive any rack's loss are better than five that do not.
+    let plans = [(5, 2), (3, 1), (5, 3), (5, 5), (3, 2), (3, 3), (2, 2), (1, 1)];
+    let mut possible = plans.into_iter().filter(|&(seats, quota)| fits(seats, quota));
+    let chosen = possible.find_map(|(seats, quota)| fill(&claims, seats, quota));
+
+    let founders_are_registering = current.iter().any(|&id| image.broker(id).is_none() && is_recent(id));
+    let can_commit =
+        |voters: &Vec<_>| 2 * voters.iter().filter(|&&id| image.is_live(id)).count() > voters.len();
+    let chosen = chosen.filter(|voters| can_commit(voters) && !founders_are_registering);
+    let mut voters = chosen.unwrap_or_else(|| current.to_vec());
+    voters.sort_unstable();
+    voters
+}
+
+fn fill(claims: &[(Claim, &Broker)], seats: usize, quota: usize) -> Option<Vec<BrokerId>> {
+    let mut chosen: Vec<&Broker> = Vec::new();
+    while chosen.len() < seats {
+        let rack_mates =
+            |broker: &Broker| chosen.iter().filter(|other| other.rack() == broker.rack()).count();
+        let open = claims.iter().filter(|(_, broker)| {
+            rack_mates(broker) < quota && chosen.iter().all(|other| other.id() != broker.id())
+        });
+        let (_, next) = open.min_by_key(|(claim, broker)| (*claim, rack_mates(broker)))?;
+        chosen.push(next);
+    }
+    Some(chosen.into_iter().map(Broker::id).collect())
+}

@@ -1,0 +1,38 @@
+//! Numbers and lists as people read them in events.
+
+use shoal_base::{BrokerId, PartitionId};
+use shoal_metadata::Image;
+
+/// "1 leader", "13,333 leaders".
+pub fn count(n: usize, noun: &str) -> String {
+    let mut digits = n.to_string();
+    for comma in (1..digits.len()).rev().skip(2).step_by(3) {
+        digits.insert(comma, ',');
+    }
+    match (n, noun.strip_suffix('y')) {
+        (1, _) => format!("1 {noun}"),
+        (_, Some(stem)) => format!("{digits} {stem}ies"),
+        (_, None) => format!("{digits} {noun}s"),
+    }
+}
+
+/// "broker 4", "brokers 1, 4, 7", "brokers 1, 4, 7, 10, 13, 16 and 94 more".
+pub fn brokers(ids: &[BrokerId]) -> String {
+    const NAMED: usize = 6;
+    let named = ids.iter().take(NAMED).map(BrokerId::to_string).collect::<Vec<_>>().join(", ");
+    match ids.len() {
+        1 => format!("broker {named}"),
+        n if n <= NAMED => format!("brokers {named}"),
+        n => format!("brokers {named} and {} more", n - NAMED),
+    }
+}
+
+/// "orders-7", "orders-7 and 2 more partitions".
+pub fn partitions(image: &Image, ids: &[PartitionId]) -> String {
+    let Some(first) = ids.first() else { return "no partition".to_owned() };
+    let topic = image.topic(first.topic).map_or("a deleted topic", |topic| &topic.name);
+    match ids.len() {
+        1 => format!("{topic}-{}", first.index),
+        n => format!("{topic}-{} and {}", first.index, count(n - 1, "more partition")),
+    }
+}

@@ -1,0 +1,131 @@
+//! Configuration as tables. One row gives a key's name, default, meaning and parser, so what is accepted,
+//! what is listed to clients and what is documented cannot drift apart.
+
+mod settings;
+mod topic;
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+pub use settings::Settings;
+pub use topic::TopicConfig;
+
+use crate::{Refusal, RefusalKind};
+
+/// Every broker keeps every value, and none that makes sense is longer.
+const LONGEST_VALUE: usize = 1024;
+
+/// The types that Kafka's clients know a value by.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum ConfigKind {
+    Boolean,
+    Text,
+    Int,
+    Long,
+    Double,
+    List,
+}
+
+pub struct ConfigKey<T> {
+    pub name: &'static str,
+    pub kind: ConfigKind,
+    pub default: &'static str,
+    pub doc: &'static str,
+    set: fn(&mut T, &str) -> Parsed<()>,
+}
+
+/// The error says what was expected instead.
+type Parsed<T> = Result<T, String>;
+
+fn set_all<T>(
+    target: &mut T,
+    keys: &[ConfigKey<T>],
+    given: &BTreeMap<String, String>,
+) -> Result<(), Refusal> {
+    let refuse = |message| Refusal::new(RefusalKind::InvalidConfig, message);
+    for (name, value) in given {
+        let Some(key) = keys.iter().find(|key| key.name == name) else {
+            return Err(refuse(format!("Shoal has no config named {name:.100}; leave it out.")));
+        };
+        if value.len() > LONGEST_VALUE {
+            return Err(refuse(format!("{name} must be at most {LONGEST_VALUE} bytes long.")));
+        }
+        (key.set)(target, value.trim())
+            .map_err(|expected| refuse(format!("{name} must be {expected}, not \"{value}\".")))?;
+    }
+    Ok(())
+}
+
+fn boolean(value: &str) -> Parsed<bool> {
+    value.to_ascii_lowercase().parse().map_err(|_| "true or false".to_owned())
+}
+
+fn between(value: &str, least: u64, most: u64) -> Parsed<u64> {
+    let number = value.parse().ok().filter(|number| (least..=most).contains(number));
+    number.ok_or_else(|| format!("a whole number from {least} to {most}"))
+}
+
+fn at_least(value: &str, least: u64) -> Parsed<u64> {
+    between(value, least, i64::MAX as u64).map_err(|_| format!("a whole number of at least {least}"))
+}
+
+fn millis(value: &str, least: u64) -> Parsed<Duration> {
+    at_least(value, least).map(Duration::from_millis)
+}
+
+/// Kafka writes "no limit" as -1.
+fn limit(value: &str) -> Parsed<Option<u64>> {
+    match value {
+        "-1" => Ok(None),
+        _ => at_least(value, 0).map(Some).map_err(|number| format!("{number}, or -1 for no limit")),
+    }
+}
+
+fn one_of(value: &str, choices: &[&str]) -> Parsed<()> {
+    if choices.contains(&value) { Ok(()) } else { Err(choices.join(" or ")) }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn defaults<T>(keys: &[ConfigKey<T>]) -> BTreeMap<String, String> {
+        keys.iter().map(|key| (key.name.to_owned(), key.default.to_owned())).collect()
+    }
+
+    fn topic(name: &str, value: &str) -> Result<TopicConfig, Refusal> {
+        TopicConfig::parse([(name.to_owned(), value.to_owned())].into())
+    }
+
+    #[test]
+    fn the_listed_defaults_are_the_real_ones() {
+        let topic = TopicConfig::parse(defaults(TopicConfig::KEYS)).unwrap();
+        assert_eq!(TopicConfig { given: BTreeMap::new(), ..topic }, TopicConfig::default());
+        let settings = Settings::parse(defaults(Settings::KEYS)).unwrap();
+        assert_eq!(Settings { given: BTreeMap::new(), ..settings }, Settings::default());
+    }
+
+    #[test]
+    fn values_take_effect() {
+        let both = topic("cleanup.policy", "compact, delete").unwrap().retention;
+        assert!(both.compact && both.delete);
+        assert!(!topic("cleanup.policy", "compact").unwrap().retention.delete);
+        assert_eq!(topic("retention.ms", "-1").unwrap().retention.max_age, None);
+        assert!(topic("message.timestamp.type", "LogAppendTime").unwrap().log_append_time);
+    }
+
+    #[test]
+    fn what_would_not_be_honoured_is_refused() {
+        for (name, value) in [
+            ("unclean.leader.election.enable", "true"),
+            ("compression.type", "zstd"),
+            ("remote.storage.enable", "true"),
+            ("retention.ms", "-2"),
+            ("min.insync.replicas", "0"),
+            ("retention.minutes", "5"),
+        ] {
+            let refusal = topic(name, value).unwrap_err();
+            assert!(refusal.message.contains(name), "{refusal}");
+        }
+    }
+}

@@ -1,0 +1,111 @@
+//! The settings of the whole cluster.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+
+use super::ConfigKind::{Boolean, Int, Long};
+use super::{ConfigKey, at_least, between, boolean, millis, set_all};
+use crate::{Refusal, Topic};
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Settings {
+    /// What the operator set. The other fields follow from it, as [`Settings::KEYS`] describes.
+    pub given: BTreeMap<String, String>,
+    pub writes_need_controller: bool,
+    pub rack_shortcut: bool,
+    pub rebuild_bytes_per_second: u64,
+    pub rebuild_after: Duration,
+    pub balance_leaders: bool,
+    pub balance_copies: bool,
+    pub auto_create_topics: bool,
+    pub default_partitions: u32,
+}
+
+impl Default for Settings {
+    fn default() -> Self {
+        Self {
+            given: BTreeMap::new(),
+            writes_need_controller: false,
+            rack_shortcut: true,
+            rebuild_bytes_per_second: 64 << 20,
+            rebuild_after: Duration::from_secs(300),
+            balance_leaders: true,
+            balance_copies: true,
+            auto_create_topics: false,
+            default_partitions: 1,
+        }
+    }
+}
+
+impl Settings {
+    pub fn parse(given: BTreeMap<String, String>) -> Result<Self, Refusal> {
+        let mut settings = Self::default();
+        set_all(&mut settings, Self::KEYS, &given)?;
+        Ok(Self { given, ..settings })
+    }
+
+    pub const KEYS: &[ConfigKey<Self>] = &[
+        ConfigKey {
+            name: "auto.create.topics.enable",
+            kind: Boolean,
+            default: "false",
+            doc: "Create a topic when a client first asks for it.",
+            set: |settings, value| boolean(value).map(|on| settings.auto_create_topics = on),
+        },
+        ConfigKey {
+            name: "num.partitions",
+            kind: Int,
+            default: "1",
+            doc: "The partitions of a topic that is created without a count.",
+            set: |settings, value| {
+                between(value, 1, Topic::MOST_PARTITIONS.into())
+                    .map(|count| settings.default_partitions = count as u32)
+            },
+        },
+        ConfigKey {
+            name: "auto.leader.rebalance.enable",
+            kind: Boolean,
+            default: "true",
+            doc: "Give leadership back to a partition's first replica once that is in sync and steady.",
+            set: |settings, value| boolean(value).map(|on| settings.balance_leaders = on),
+        },
+        ConfigKey {
+            name: "auto.replica.rebalance.enable",
+            kind: Boolean,
+            default: "true",
+            doc: "Move copies so that brokers hold even shares and racks are respected. Turn it off to keep \
+                  assignments made by hand.",
+            set: |settings, value| boolean(value).map(|on| settings.balance_copies = on),
+        },
+        ConfigKey {
+            name: "rebuild.after.ms",
+            kind: Long,
+            default: "300000",
+            doc: "How long a broker may be down before its copies are rebuilt on others.",
+            set: |settings, value| millis(value, 0).map(|wait| settings.rebuild_after = wait),
+        },
+        ConfigKey {
+            name: "rebuild.bytes.per.second",
+            kind: Long,
+            default: "67108864",
+            doc: "What a broker may send each second to replicas that are being rebuilt or moved.",
+            set: |settings, value| at_least(value, 1024).map(|rate| settings.rebuild_bytes_per_second = rate),
+        },
+        ConfigKey {
+            name: "rack.shortcut.enable",
+            kind: Boolean,
+            default: "true",
+            doc: "Fence a rack that falls silent sooner than a single machine.",
+            set: |settings, value| boolean(value).map(|on| settings.rack_shortcut = on),
+        },
+        ConfigKey {
+            name: "writes.need.controller",
+            kind: Boolean,
+            default: "false",
+            doc: "Refuse every write while no controller is reachable, also where all replicas still agree.",
+            set: |settings, value| boolean(value).map(|on| settings.writes_need_controller = on),
+        },
+    ];
+}

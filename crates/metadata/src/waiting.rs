@@ -1,0 +1,28 @@
+//! Why a partition has no leader, in words for an operator.
+
+use shoal_base::BrokerId;
+
+use crate::{Image, Partition};
+
+impl Image {
+    /// `None` if the partition has a leader.
+    pub fn waiting_for(&self, partition: &Partition) -> Option<String> {
+        if partition.leader.is_some() {
+            return None;
+        }
+        let (up, down): (Vec<_>, Vec<_>) = partition.in_sync().partition(|&broker| self.is_live(broker));
+        Some(if up.len() >= partition.least_in_sync() {
+            format!("waiting to hear how far the log reaches on {}", list(&up, "and"))
+        } else if up.is_empty() {
+            format!("waiting for {} to return: no in-sync replica is up", list(&down, "or"))
+        } else {
+            let (down, up) = (list(&down, "or"), list(&up, "and"));
+            format!("waiting for {down} to return: {up} has restarted or found damage, and may lack writes")
+        })
+    }
+}
+
+fn list(brokers: &[BrokerId], joint: &str) -> String {
+    let names: Vec<_> = brokers.iter().map(|broker| format!("broker {broker}")).collect();
+    names.join(&format!(" {joint} "))
+}
