@@ -41,6 +41,11 @@ impl Image {
         self.brokers.values().map(Arc::as_ref)
     }
 
+    /// A quick test that no broker changed between two images. It may miss that none did.
+    pub fn shares_brokers_with(&self, other: &Image) -> bool {
+        self.brokers.ptr_eq(&other.brokers)
+    }
+
     pub fn is_live(&self, id: BrokerId) -> bool {
         self.broker(id).is_some_and(Broker::is_live)
     }

@@ -1,0 +1,67 @@
+//! Weighing the witnesses' word. Every voter collects it, and the controller acts on it.
+//!
+//! A verdict takes the fresh word of a majority of the voters, and no fresh word against. So a cut between
+//! two racks fences neither, since the third speaks for both; and a controller that was isolated finds
+//! nobody to second what it saw.
+
+use std::collections::BTreeMap;
+
+use shoal_base::{BrokerId, Incarnation, Moment};
+
+use crate::message::{Grade, Ordinal, RackGrade, Report};
+
+/// Each other voter's latest report.
+#[derive(Default)]
+pub struct Testimony {
+    latest: BTreeMap<BrokerId, Statement>,
+}
+
+struct Statement {
+    run: Incarnation,
+    /// By our own clock, from the ping that it echoes.
+    fresh_until: Moment,
+    report: Report,
+}
+
+impl Testimony {
+    pub fn record(&mut self, witness: BrokerId, run: Incarnation, fresh_until: Moment, report: Report) {
+        let held = self.latest.get(&witness);
+        if held.is_none_or(|held| held.run != run || held.report.written <= report.written) {
+            self.latest.insert(witness, Statement { run, fresh_until, report });
+        }
+    }
+
+    pub fn keep_only(&mut self, voters: &[BrokerId]) {
+        self.latest.retain(|witness, _| voters.contains(witness));
+    }
+
+    pub fn fresh(&self, now: Moment) -> impl Iterator<Item = (BrokerId, &Report)> {
+        self.latest.iter().filter(move |(_, it)| now < it.fresh_until).map(|(&id, it)| (id, &it.report))
+    }
+}
+
+/// The fresh reports, our own among them, each with its witness's rack.
+pub struct Jury<'a> {
+    pub reports: Vec<(&'a str, &'a Report)>,
+    pub majority: usize,
+}
+
+impl Jury<'_> {
+    pub fn condemns_broker(&self, ordinal: Ordinal) -> bool {
+        let grades = || self.reports.iter().filter_map(|(_, report)| report.grade(ordinal));
+        grades().filter(|grade| grade.condemns()).count() >= self.majority
+            && grades().all(|grade| grade != Grade::Well)
+    }
+
+    pub fn condemns_rack(&self, name: &str, members: &[BrokerId]) -> bool {
+        let mut seen_dark_from = Vec::new();
+        for &(rack, report) in self.reports.iter().filter(|&&(rack, _)| rack != name) {
+            match report.rack_grade(|id| members.binary_search(&id).is_ok()) {
+                Some(RackGrade::Dark) => seen_dark_from.push(rack),
+                Some(RackGrade::Quiet) => {}
+                None => return false,
+            }
+        }
+        seen_dark_from.len() >= self.majority && seen_dark_from.iter().any(|&rack| rack != seen_dark_from[0])
+    }
+}

@@ -1,0 +1,56 @@
+//! Who is alive, and how sure we are.
+//!
+//! One time-out cannot be both quick and calm, so this crate grades its evidence. A machine's kernel
+//! answers a bare TCP connect, a *knock*, whatever its broker is doing:
+//!
+//! | pings           | knocks                     | it means                    | verdict after |
+//! |-----------------|----------------------------|-----------------------------|---------------|
+//! | unanswered      | refused                    | the process is gone         | no wait       |
+//! | unanswered      | ignored by a whole rack    | power, or a switch          | 200 ms        |
+//! | unanswered      | accepted, or ignored by one| a stall, until it is not    | 3 s           |
+//! | "my disk hangs" |                            | likewise                    | 3 s           |
+//!
+//! Every broker runs SWIM (`gossip`) and passes its suspicions to the voters (`hints`). Each voter is a
+//! `witness`: it keeps a `watch` on every broker and on every `rack`, and tells the other voters what it
+//! sees. Whichever of them is the controller weighs that word (`jury`), so a new controller starts with
+//! the evidence in hand. Only a promise of time depends on any of this: a wrong verdict moves leaders,
+//! and loses nothing.
+
+mod gossip;
+mod hints;
+mod jury;
+mod membership;
+mod message;
+mod rack;
+mod round_trip;
+mod timing;
+mod watch;
+mod witness;
+
+use std::net::SocketAddr;
+
+use shoal_base::{BrokerId, Incarnation, Sender};
+
+pub use membership::Membership;
+pub use message::Message;
+
+/// A kernel's answer to a bare TCP connect. Only a reset is a refusal: an unreachable host is silence.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Knock {
+    Accepted,
+    Refused,
+}
+
+#[derive(Clone, Debug)]
+pub enum Output {
+    /// One datagram.
+    Send { to: SocketAddr, message: Message },
+    /// Connect to this peer port, report what its kernel says, and hang up.
+    Knock(SocketAddr),
+    /// Enough evidence to hold an election or to find another source of metadata, but not to fence.
+    Lost(BrokerId),
+    /// This peer has applied more of the metadata log than we have.
+    NewerIndex { index: u64, at: Sender },
+    /// Only at the controller. Repeated while it holds and the image shows them live.
+    Verdict { dead: Vec<(BrokerId, Incarnation)>, evidence: String },
+}

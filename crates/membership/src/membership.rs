@@ -1,0 +1,192 @@
+//! One broker's part: it gossips, answers pings, passes hints on, and is a witness while it is a voter.
+
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use shoal_base::{BrokerId, Moment, Now, Sender, earliest};
+use shoal_metadata::{Duty, Image};
+
+use crate::gossip::Gossip;
+use crate::hints::Hints;
+use crate::message::{Body, IDS_PER_MESSAGE, Outbox};
+use crate::timing::{STALL_OF_NOTE, ms};
+use crate::witness::Witness;
+use crate::{Knock, Message, Output};
+
+/// How soon we repeat that a peer is ahead of us.
+const NEWER_INDEX_REPEAT: Duration = ms(100);
+/// Pongs beyond this many between two polls are dropped, as the network might have.
+const MOST_REPLIES: usize = 4096;
+
+pub struct Membership {
+    me: Sender,
+    seed: u64,
+    image: Image,
+    voters: Vec<BrokerId>,
+    stall: Duration,
+    /// From our registration on, which gives us a name to gossip under.
+    gossip: Option<Gossip>,
+    witness: Option<Witness>,
+    hints: Hints,
+    /// What the next poll sends, and whom it reports lost.
+    replies: Vec<(SocketAddr, Body)>,
+    lost: Vec<BrokerId>,
+    /// The peer that is furthest ahead of us, and the last index that we reported as such.
+    ahead: Option<(u64, Sender)>,
+    reported_ahead: (u64, Moment),
+}
+
+impl Membership {
+    pub fn new(me: Sender, seed: u64, now: Now) -> Self {
+        Self {
+            me,
+            seed,
+            image: Image::default(),
+            voters: Vec::new(),
+            stall: Duration::ZERO,
+            gossip: None,
+            witness: None,
+            hints: Hints::default(),
+            replies: Vec::new(),
+            lost: Vec::new(),
+            ahead: None,
+            reported_ahead: (0, now.at),
+        }
+    }
+
+    pub fn handle_roster(
+        &mut self,
+        now: Now,
+        image: &Image,
+        voters: &[BrokerId],
+        controller: Option<BrokerId>,
+    ) {
+        let before = std::mem::replace(&mut self.image, image.clone());
+        voters.clone_into(&mut self.voters);
+        if voters.contains(&self.me.id) {
+            let witness = self.witness.get_or_insert_with(|| Witness::new(self.me, self.seed, now.at));
+            witness.handle_roster(now.at, image, voters, controller);
+        } else {
+            self.witness = None;
+        }
+        if image.shares_brokers_with(&before) {
+            return;
+        }
+        if let Some(me) = image.broker(self.me.id).filter(|it| it.incarnation() == self.me.incarnation) {
+            self.gossip.get_or_insert_with(|| Gossip::new(me, self.seed)).introduce(image);
+        }
+        self.spread_fences(&before);
+    }
+
+    /// A broker that gets its metadata from a dead one would hear of that death last. So the live voters
+    /// share out the cluster, and each tells its share.
+    fn spread_fences(&mut self, before: &Image) {
+        let image = &self.image;
+        let heralds: Vec<_> = self.voters.iter().filter(|&&id| image.is_live(id)).collect();
+        let Some(place) = heralds.iter().position(|&&id| id == self.me.id) else { return };
+        let fenced = image.brokers().filter(|it| it.duty == Duty::Fenced && before.is_live(it.id()));
+        let fenced: Vec<_> = fenced.map(|broker| broker.id()).collect();
+        let audience = image.brokers().filter(|it| it.is_live() && !self.voters.contains(&it.id()));
+        for broker in audience.skip(place).step_by(heralds.len()) {
+            let news = fenced.chunks(IDS_PER_MESSAGE).map(|ids| Body::Fenced(ids.to_vec()));
+            self.replies.extend(news.map(|body| (broker.registration.peer_address, body)));
+        }
+    }
+
+    pub fn handle_message(&mut self, now: Now, from: Sender, message: Message) {
+        let is_ahead = message.index > self.image.index;
+        if is_ahead && self.ahead.is_none_or(|(index, _)| message.index > index) {
+            self.ahead = Some((message.index, from));
+        }
+        if let Some(witness) = &mut self.witness {
+            witness.handle_voice(from.id);
+        }
+        let mine = self.me.incarnation;
+        match (message.body, &mut self.witness) {
+            (Body::Swim(packet), _) => self.gossip.iter_mut().for_each(|it| it.handle_packet(&packet)),
+            (Body::Ping(echo), witness) if self.replies.len() < MOST_REPLIES => {
+                let report = witness.as_mut().and_then(|witness| witness.handle_ping(from.id, echo));
+                self.replies.push((from.address, Body::Pong { echo, stall: self.stall, report }));
+            }
+            (Body::Pong { echo, stall, report }, Some(witness)) if echo.incarnation == mine => {
+                witness.handle_pong(now.at, from, echo.at, stall);
+                if let Some(report) = report {
+                    witness.handle_report(now.at, from, echo.at, report);
+                }
+            }
+            (Body::Report { echo, report }, Some(witness)) if echo.incarnation == mine => {
+                witness.handle_report(now.at, from, echo.at, report);
+            }
+            (Body::Hint(ids), Some(witness)) => {
+                ids.into_iter().for_each(|id| witness.handle_hint(now.at, id))
+            }
+            (Body::Fenced(ids), None) if is_ahead => {
+                self.lost.extend(ids.into_iter().filter(|&id| self.image.is_live(id)));
+            }
+            // Meant for an earlier run of ours, or for a role that we do not have.
+            _ => {}
+        }
+    }
+
+    pub fn handle_knock(&mut self, now: Now, address: SocketAddr, knock: Knock) {
+        if let Some(witness) = &mut self.witness {
+            witness.handle_knock(now.at, address, knock);
+        }
+    }
+
+    /// A link to this broker broke or went quiet: have the witnesses look at once.
+    pub fn handle_hint(&mut self, now: Now, id: BrokerId) {
+        if self.image.is_live(id) {
+            self.hints.add(now.at, id);
+            if let Some(witness) = &mut self.witness {
+                witness.handle_hint(now.at, id);
+            }
+        }
+    }
+
+    /// How long our own disk or data loop has been stuck, or zero. While it is stuck, say so a few times a second.
+    pub fn set_stall(&mut self, now: Now, stall: Duration) {
+        self.stall = stall;
+        if stall >= STALL_OF_NOTE {
+            self.handle_hint(now, self.me.id);
+        }
+    }
+
+    /// At the controller: may this fenced broker return?
+    pub fn vouches_for(&self, now: Now, id: BrokerId) -> bool {
+        if id == self.me.id {
+            return self.stall < STALL_OF_NOTE;
+        }
+        self.witness.as_ref().is_some_and(|witness| witness.vouches_for(now.at, id))
+    }
+
+    pub fn poll(&mut self, now: Now, outputs: &mut Vec<Output>) {
+        let outbox = &mut Outbox { index: self.image.index, outputs };
+        self.replies.drain(..).for_each(|(to, body)| outbox.send(to, body));
+        self.lost.drain(..).for_each(|id| outbox.push(Output::Lost(id)));
+        if let Some((index, at)) = self.ahead.take().filter(|&(index, _)| index > self.image.index) {
+            let (reported, when) = self.reported_ahead;
+            if index > reported || now.at - when >= NEWER_INDEX_REPEAT {
+                self.reported_ahead = (index, now.at);
+                outbox.push(Output::NewerIndex { index, at });
+            }
+        }
+        for suspect in self.gossip.as_mut().map(|gossip| gossip.poll(now.at, outbox)).unwrap_or_default() {
+            self.handle_hint(now, suspect);
+        }
+        if let Some(ids) = self.hints.take(now.at) {
+            let others = self.voters.iter().filter(|&&id| id != self.me.id);
+            for voter in others.filter_map(|&id| self.image.broker(id)) {
+                outbox.send(voter.registration.peer_address, Body::Hint(ids.clone()));
+            }
+        }
+        if let Some(witness) = &mut self.witness {
+            witness.poll(now.at, outbox);
+        }
+    }
+
+    pub fn deadline(&self) -> Option<Moment> {
+        let gossip = self.gossip.as_ref().and_then(Gossip::deadline);
+        earliest([gossip, self.hints.deadline(), self.witness.as_ref().map(Witness::deadline)])
+    }
+}

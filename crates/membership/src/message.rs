@@ -1,0 +1,136 @@
+//! What brokers tell each other about life and death, one datagram at a time.
+
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use shoal_base::{BrokerId, Incarnation, Moment};
+
+use crate::Output;
+
+/// What the variable part of a message may take, so that the whole stays under 1,200 bytes.
+pub const PAYLOAD_BYTES: usize = 1100;
+/// An id encodes to five bytes at most.
+pub const IDS_PER_MESSAGE: usize = PAYLOAD_BYTES / 5;
+
+/// Names one run of one broker in a byte or three: see `Broker::ordinal`.
+pub type Ordinal = u32;
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Message {
+    /// Of the last metadata entry that the sender applied.
+    pub(crate) index: u64,
+    pub(crate) body: Body,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Body {
+    Swim(Vec<u8>),
+    /// To the voters: look at these.
+    Hint(Vec<BrokerId>),
+    Ping(Stamp),
+    /// Between voters it carries a report.
+    Pong {
+        echo: Stamp,
+        stall: Duration,
+        report: Option<Report>,
+    },
+    /// A report that cannot wait for the next ping. It echoes the last one.
+    Report {
+        echo: Stamp,
+        report: Report,
+    },
+    /// These have just been fenced, so do not wait for them to pass that on.
+    Fenced(Vec<BrokerId>),
+}
+
+/// A clock reading, which only the process that took it can read. Whatever echoes it is younger.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Stamp {
+    pub incarnation: Incarnation,
+    pub at: Moment,
+}
+
+/// All that a witness finds worth saying. It replaces the witness's earlier reports.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Report {
+    /// By the witness's clock, and only to put its reports in order.
+    pub written: Moment,
+    /// In order of ordinal.
+    pub brokers: Vec<(Ordinal, Grade)>,
+    /// Each rack is named by its live broker of the lowest id. A rack that is not listed answers.
+    pub racks: Vec<(BrokerId, RackGrade)>,
+}
+
+impl Report {
+    pub fn grade(&self, ordinal: Ordinal) -> Option<Grade> {
+        let found = self.brokers.binary_search_by_key(&ordinal, |&(ordinal, _)| ordinal);
+        found.ok().map(|at| self.brokers[at].1)
+    }
+
+    pub fn rack_grade(&self, is_in_rack: impl Fn(BrokerId) -> bool) -> Option<RackGrade> {
+        self.racks.iter().find(|&&(member, _)| is_in_rack(member)).map(|&(_, grade)| grade)
+    }
+
+    /// Keeps the weightiest word that fits a datagram. The rest gets its turn once those are fenced.
+    pub fn new(
+        written: Moment,
+        mut brokers: Vec<(Ordinal, Grade)>,
+        mut racks: Vec<(BrokerId, RackGrade)>,
+    ) -> Self {
+        racks.truncate(8);
+        brokers.sort_unstable_by_key(|&(ordinal, grade)| (grade, ordinal));
+        let mut bytes = racks.len() * 6;
+        brokers.retain(|&(ordinal, _)| {
+            bytes += 2 + ordinal.max(1).ilog2() as usize / 7;
+            bytes <= PAYLOAD_BYTES
+        });
+        brokers.sort_unstable();
+        Self { written, brokers, racks }
+    }
+}
+
+/// What a witness makes of one broker, weightiest first.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Grade {
+    /// Another witness doubts it, but it answers us. This is a veto.
+    Well,
+    /// Its port refuses connections, or another process answers in its place.
+    Gone,
+    /// It has not answered for the long wait.
+    Silent,
+    /// It has said for the long wait that it is stuck.
+    Hung,
+    /// Too early to say, but the others should start their clocks.
+    Doubted,
+}
+
+impl Grade {
+    pub fn condemns(self) -> bool {
+        matches!(self, Self::Gone | Self::Silent | Self::Hung)
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum RackGrade {
+    /// Nothing comes from it, but it is too early to say more.
+    Quiet,
+    /// Not even a kernel has answered for the rack's wait.
+    Dark,
+}
+
+/// Collects one poll's outputs, and puts our metadata index on every message.
+pub struct Outbox<'a> {
+    pub index: u64,
+    pub outputs: &'a mut Vec<Output>,
+}
+
+impl Outbox<'_> {
+    pub fn send(&mut self, to: SocketAddr, body: Body) {
+        self.push(Output::Send { to, message: Message { index: self.index, body } });
+    }
+
+    pub fn push(&mut self, output: Output) {
+        self.outputs.push(output);
+    }
+}

@@ -1,0 +1,23 @@
+//! The waits that more than one part must agree on. The rack's wait is a cluster setting.
+
+use std::time::Duration;
+
+use shoal_base::Moment;
+
+pub const fn ms(millis: u64) -> Duration {
+    Duration::from_millis(millis)
+}
+
+/// How often a witness pings each other voter, and one broker of each rack.
+pub const BEAT: Duration = ms(20);
+
+/// A stall must clearly outlast 2 s before it costs a broker its leadership.
+pub const LONG_WAIT: Duration = ms(3000);
+
+/// A disk that has been stuck for this long is worth the witnesses' attention.
+pub const STALL_OF_NOTE: Duration = ms(500);
+
+/// Whether something last done at `last`, if ever, may be done again.
+pub fn is_due(last: Option<Moment>, gap: Duration, now: Moment) -> bool {
+    last.is_none_or(|last| now - last >= gap)
+}

@@ -1,0 +1,277 @@
+//! What one witness knows of one run of one broker, and when to ask it again.
+//!
+//! Silence counts from a question that got no answer, never from the last answer: a broker that nobody
+//! asked owes nothing.
+
+use std::time::Duration;
+
+use shoal_base::{Incarnation, Moment, Sender};
+use shoal_metadata::{Broker, Duty};
+
+use crate::Knock;
+use crate::message::{Grade, Ordinal};
+use crate::timing::{BEAT, LONG_WAIT, STALL_OF_NOTE, is_due, ms};
+
+/// Silence that a few lost datagrams do not explain.
+const NOTABLE_SILENCE: Duration = ms(100);
+/// How often a broker is pinged that answers, but is stuck, fenced or doubted by others.
+const FOLLOW_UP: Duration = ms(100);
+/// A restarted broker's registration does all that a fence would, so it gets time for one.
+const TIME_TO_REGISTER: Duration = ms(1500);
+/// How long a fenced broker must be well before it returns. It doubles with each relapse.
+const PROBATION: Duration = ms(500);
+const MOST_DOUBLINGS: u32 = 6;
+const RELAPSES_FORGOTTEN: Duration = Duration::from_secs(300);
+
+pub struct Watch {
+    pub broker: Sender,
+    pub ordinal: Ordinal,
+    pub duty: Duty,
+    pub is_voter: bool,
+    pinged: Option<Moment>,
+    answer: Option<Answer>,
+    doubt: Option<Doubt>,
+    /// When other witnesses began to doubt it, and when they last said so.
+    rumour: Option<(Moment, Moment)>,
+    /// Pings sent before this lay in a stalled process's queue, and say nothing about the network.
+    woke: Moment,
+    relapses: u32,
+    fenced: Option<Moment>,
+}
+
+/// The last pong, and what the pongs before it add up to.
+#[derive(Clone, Copy)]
+struct Answer {
+    at: Moment,
+    /// Of what it reports, the part that we saw go by: a pause of its whole process is not its disk's fault.
+    stuck_for: Duration,
+    /// Since when a process other than the registered one has been answering.
+    replaced: Option<Moment>,
+    well_since: Moment,
+}
+
+/// A question that is still open.
+#[derive(Default)]
+struct Doubt {
+    since: Moment,
+    /// Somebody saw its link break, so knock without waiting, and trust no pong to an older ping.
+    hinted: Option<Moment>,
+    pings: u32,
+    knocked: Option<Moment>,
+    accepted: u32,
+    refused: bool,
+    /// The first of the knocks that its kernel has not answered, and their number.
+    ignored: Option<(Moment, u32)>,
+}
+
+/// How hard a witness may press.
+#[derive(Clone, Copy)]
+pub struct Pace {
+    /// A ping is overdue after this.
+    pub patience: Duration,
+    /// The least gap between repeats, which grows with the number of brokers in doubt.
+    pub least_gap: Duration,
+}
+
+impl Watch {
+    pub fn new(broker: &Broker) -> Self {
+        Self {
+            broker: broker.registration.sender(),
+            ordinal: broker.ordinal,
+            duty: broker.duty,
+            is_voter: false,
+            pinged: None,
+            answer: None,
+            doubt: None,
+            rumour: None,
+            woke: Moment::START,
+            relapses: 0,
+            fenced: None,
+        }
+    }
+
+    pub fn is_live(&self) -> bool {
+        matches!(self.duty, Duty::Serving | Duty::Full)
+    }
+
+    pub fn set_duty(&mut self, now: Moment, duty: Duty) {
+        match (std::mem::replace(&mut self.duty, duty), duty) {
+            (Duty::Fenced, Duty::Fenced) => {}
+            (Duty::Fenced, _) => self.doubt = None,
+            (_, Duty::Fenced) => {
+                let is_relapse = !is_due(self.fenced.replace(now), RELAPSES_FORGOTTEN, now);
+                self.relapses = if is_relapse { self.relapses + 1 } else { 0 };
+            }
+            _ => {}
+        }
+    }
+
+    /// Opens a question, unless one is open.
+    pub fn ask(&mut self, now: Moment) {
+        self.doubt.get_or_insert(Doubt { since: now, ..Doubt::default() });
+    }
+
+    pub fn handle_hint(&mut self, now: Moment) {
+        let doubt = self.doubt.get_or_insert(Doubt { since: now, ..Doubt::default() });
+        // Every peer of a stalled broker hints at it, and each knock takes a place in its accept queue.
+        if is_due(doubt.hinted, ms(500), now) {
+            doubt.hinted = Some(now);
+            (doubt.pings, doubt.knocked) = (0, None);
+        }
+    }
+
+    pub fn handle_rumour(&mut self, now: Moment, grade: Grade) {
+        let began = self.rumour_began(now);
+        self.rumour = Some((began.unwrap_or(now), now));
+        if grade == Grade::Gone && (began.is_none() || is_due(self.pinged, FOLLOW_UP, now)) {
+            self.handle_hint(now);
+        }
+    }
+
+    /// Returns whether the pong measures the network's round trip.
+    pub fn handle_pong(&mut self, now: Moment, from: Incarnation, pinged: Moment, stall: Duration) -> bool {
+        let doubt = self.doubt.take_if(|doubt| doubt.hinted.is_none() || pinged >= doubt.since);
+        if doubt.as_ref().is_some_and(|doubt| doubt.accepted > 0) {
+            self.woke = now;
+        }
+        let lapsed = doubt.is_some_and(|doubt| now - doubt.since > STALL_OF_NOTE);
+        let before = self.answer;
+        let seen = before.map_or(Duration::ZERO, |it| it.stuck_for + (now - it.at).min(FOLLOW_UP * 3));
+        let stuck_for = stall.min(seen.max(STALL_OF_NOTE));
+        let is_replaced = from != self.broker.incarnation;
+        let stayed_well = !lapsed && !is_replaced && stuck_for < STALL_OF_NOTE;
+        self.answer = Some(Answer {
+            at: now,
+            stuck_for,
+            replaced: is_replaced.then(|| before.and_then(|it| it.replaced).unwrap_or(now)),
+            well_since: before.filter(|_| stayed_well).map_or(now, |it| it.well_since),
+        });
+        pinged >= self.woke
+    }
+
+    pub fn handle_knock(&mut self, knock: Knock) {
+        if let Some(doubt) = self.doubt.as_mut().filter(|doubt| doubt.knocked.is_some()) {
+            doubt.ignored = None;
+            doubt.refused = knock == Knock::Refused;
+            doubt.accepted += u32::from(knock == Knock::Accepted);
+        }
+    }
+
+    /// Takes a time in which we could not have heard an answer off every clock.
+    pub fn excuse(&mut self, now: Moment, blind: Duration) {
+        if let Some(doubt) = &mut self.doubt {
+            doubt.since = (doubt.since + blind).min(now);
+            doubt.ignored = doubt.ignored.map(|(first, count)| ((first + blind).min(now), count));
+        }
+    }
+
+    /// After a long blindness, old silence still counts, but not enough to condemn without asking anew.
+    pub fn reopen(&mut self, now: Moment) {
+        if let Some(doubt) = &mut self.doubt {
+            let excess = (now - doubt.since).saturating_sub(LONG_WAIT - ms(500));
+            *doubt = Doubt { since: doubt.since + excess, ..Doubt::default() };
+        }
+    }
+
+    /// Whether to ping now. Voters are pinged on the beat as well, by `ask`.
+    pub fn take_ping(&mut self, now: Moment, pace: Pace) -> bool {
+        if self.needs_follow_up(now) && is_due(self.pinged, FOLLOW_UP.max(pace.least_gap), now) {
+            self.ask(now);
+        }
+        let is_live = self.is_live();
+        let Some(doubt) = &mut self.doubt else { return false };
+        let backed_off = BEAT * (1 + doubt.pings / 16);
+        let gap = match (self.is_voter, is_live) {
+            (true, _) => backed_off.min(FOLLOW_UP),
+            (false, true) => backed_off.min(FOLLOW_UP * 2).max(pace.least_gap).max(pace.patience),
+            (false, false) => (backed_off * 8).min(ms(1000)),
+        };
+        let is_time = doubt.pings == 0 || is_due(self.pinged, gap, now);
+        if is_time {
+            doubt.pings = doubt.pings.saturating_add(1);
+            self.pinged = Some(now);
+        }
+        is_time
+    }
+
+    /// Whether to knock now. Each acceptance doubles the gap, so a stall of seconds draws about ten knocks.
+    pub fn take_knock(&mut self, now: Moment, pace: Pace) -> bool {
+        let is_live = self.is_live();
+        let Some(doubt) = self.doubt.as_mut().filter(|_| is_live) else { return false };
+        let gap = match doubt.ignored {
+            Some((_, count)) => BEAT * (1 << (count / 4).min(6)),
+            None if doubt.refused => FOLLOW_UP * 2,
+            None => ms(2) * (1 << doubt.accepted.min(9)),
+        };
+        let is_overdue = doubt.hinted.is_some() || now - doubt.since >= pace.patience;
+        let is_time = is_overdue && is_due(doubt.knocked, gap.max(pace.least_gap), now);
+        if is_time {
+            doubt.knocked = Some(now);
+            let (first, count) = doubt.ignored.unwrap_or((now, 0));
+            doubt.ignored = Some((first, count.saturating_add(1)));
+        }
+        is_time
+    }
+
+    fn needs_follow_up(&self, now: Moment) -> bool {
+        self.duty == Duty::Fenced
+            || self.rumour_began(now).is_some()
+            || self.is_live() && (self.stuck_for() >= STALL_OF_NOTE || self.replaced_for(now).is_some())
+    }
+
+    fn rumour_began(&self, now: Moment) -> Option<Moment> {
+        self.rumour.filter(|&(_, last)| now - last < FOLLOW_UP * 3).map(|(began, _)| began)
+    }
+
+    fn replaced_for(&self, now: Moment) -> Option<Duration> {
+        self.answer?.replaced.map(|since| now - since)
+    }
+
+    pub fn answered(&self) -> Option<Moment> {
+        self.answer.map(|answer| answer.at)
+    }
+
+    pub fn silence(&self, now: Moment) -> Duration {
+        self.doubt.as_ref().map_or(Duration::ZERO, |doubt| now - doubt.since)
+    }
+
+    pub fn stuck_for(&self) -> Duration {
+        self.answer.map_or(Duration::ZERO, |answer| answer.stuck_for)
+    }
+
+    pub fn is_refused(&self) -> bool {
+        self.doubt.as_ref().is_some_and(|doubt| doubt.refused)
+    }
+
+    pub fn is_knocked_at(&self) -> bool {
+        self.is_live() && self.doubt.as_ref().is_some_and(|doubt| doubt.knocked.is_some())
+    }
+
+    /// For how long its kernel has ignored our knocks, and how many.
+    pub fn ignored_knocks(&self, now: Moment) -> (Duration, u32) {
+        let ignored = self.doubt.as_ref().and_then(|doubt| doubt.ignored);
+        ignored.map_or((Duration::ZERO, 0), |(first, count)| (now - first, count))
+    }
+
+    /// None while there is nothing to tell.
+    pub fn grade(&self, now: Moment, round_trip: Duration) -> Option<Grade> {
+        let silence = self.silence(now).saturating_sub(round_trip);
+        let replaced_for = self.replaced_for(now);
+        if self.is_refused() || replaced_for.is_some_and(|time| time >= TIME_TO_REGISTER) {
+            Some(Grade::Gone)
+        } else if silence >= LONG_WAIT {
+            Some(Grade::Silent)
+        } else if self.stuck_for() >= LONG_WAIT {
+            Some(Grade::Hung)
+        } else if silence >= NOTABLE_SILENCE || self.stuck_for() >= STALL_OF_NOTE || replaced_for.is_some() {
+            Some(Grade::Doubted)
+        } else {
+            (self.answered()? > self.rumour_began(now)?).then_some(Grade::Well)
+        }
+    }
+
+    pub fn has_served_probation(&self, now: Moment) -> bool {
+        let probation = PROBATION * (1 << self.relapses.min(MOST_DOUBLINGS));
+        self.silence(now) < STALL_OF_NOTE && self.answer.is_some_and(|it| it.at - it.well_since >= probation)
+    }
+}

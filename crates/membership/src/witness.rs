@@ -1,0 +1,268 @@
+//! A voter's work as a witness: ask, listen, and tell the other voters.
+//!
+//! A witness counts only the time in which it could have heard an answer. While it is stalled itself, or
+//! out of touch with a majority of the voters, its clocks stand still.
+
+mod findings;
+
+use std::collections::BTreeMap;
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use shoal_base::{BrokerId, Moment, Sender};
+use shoal_metadata::Image;
+
+use crate::jury::Testimony;
+use crate::message::{Body, Grade, Outbox, Report, Stamp};
+use crate::rack::Rack;
+use crate::timing::{BEAT, ms};
+use crate::watch::{Pace, Watch};
+use crate::{Knock, Output};
+
+/// While a young doubt is open, the clocks are read this often instead of once a beat.
+const ALERT_BEAT: Duration = ms(4);
+/// A report, or a voter's pong, is fresh for this long and two round trips.
+const FRESH: Duration = ms(120);
+/// After this long without sight, what we saw before must be seen again.
+const LONG_BLINDNESS: Duration = ms(500);
+
+pub struct Witness {
+    me: Sender,
+    seed: u64,
+    image: Image,
+    voters: Vec<BrokerId>,
+    controller: Option<BrokerId>,
+    /// Every registered broker but us.
+    watches: BTreeMap<BrokerId, Watch>,
+    racks: BTreeMap<String, Rack>,
+    testimony: Testimony,
+    report: Report,
+    /// Each other voter's last ping, for our reports to echo.
+    echoes: BTreeMap<BrokerId, Stamp>,
+    announced: findings::Announced,
+    next_beat: Moment,
+    next_review: Moment,
+    reviewed: Moment,
+    /// The end of our own last stall.
+    woke: Moment,
+    blind_for: Duration,
+    sighted_for: Duration,
+}
+
+impl Witness {
+    pub fn new(me: Sender, seed: u64, now: Moment) -> Self {
+        Self {
+            me,
+            seed,
+            image: Image::default(),
+            voters: Vec::new(),
+            controller: None,
+            watches: BTreeMap::new(),
+            racks: BTreeMap::new(),
+            testimony: Testimony::default(),
+            report: Report::default(),
+            echoes: BTreeMap::new(),
+            announced: findings::Announced::default(),
+            next_beat: now,
+            next_review: now,
+            reviewed: now,
+            woke: now,
+            blind_for: Duration::ZERO,
+            sighted_for: Duration::ZERO,
+        }
+    }
+
+    pub fn handle_roster(
+        &mut self,
+        now: Moment,
+        image: &Image,
+        voters: &[BrokerId],
+        controller: Option<BrokerId>,
+    ) {
+        let is_same = image.shares_brokers_with(&self.image) && voters == self.voters;
+        self.image = image.clone();
+        if !is_same || controller != self.controller {
+            self.controller = controller;
+            self.next_review = now;
+        }
+        if is_same {
+            return;
+        }
+        self.voters = voters.to_vec();
+        self.testimony.keep_only(voters);
+        self.echoes.retain(|id, _| voters.contains(id));
+        self.watches.retain(|&id, watch| image.broker(id).is_some_and(|it| it.ordinal == watch.ordinal));
+        self.racks.values_mut().for_each(|rack| rack.members.clear());
+        for broker in image.brokers().filter(|broker| broker.id() != self.me.id) {
+            let watch = self.watches.entry(broker.id()).or_insert_with(|| Watch::new(broker));
+            watch.set_duty(now, broker.duty);
+            watch.is_voter = voters.contains(&broker.id());
+            if broker.is_live() {
+                // Witnesses start their rounds at different brokers, so that together they find a failure sooner.
+                let fresh = || Rack::starting_at(self.seed as usize >> 1);
+                self.racks.entry(broker.rack().to_owned()).or_insert_with(fresh).members.push(broker.id());
+            }
+        }
+        self.racks.retain(|_, rack| !rack.members.is_empty());
+        let my_rack = rack_of(image, self.me.id);
+        for (name, rack) in &mut self.racks {
+            let machine = |id| self.watches[id].broker.address.ip();
+            let has_several_machines = rack.members.iter().any(|id| machine(id) != machine(&rack.members[0]));
+            rack.can_go_dark = has_several_machines && name != my_rack;
+        }
+    }
+
+    /// Any message at all shows that its sender's rack has power.
+    pub fn handle_voice(&mut self, from: BrokerId) {
+        if let Some(rack) = self.racks.get_mut(rack_of(&self.image, from)) {
+            rack.handle_voice();
+        }
+    }
+
+    /// Returns the report that the pong should carry.
+    pub fn handle_ping(&mut self, from: BrokerId, stamp: Stamp) -> Option<Report> {
+        self.voters.contains(&from).then(|| {
+            self.echoes.insert(from, stamp);
+            self.report.clone()
+        })
+    }
+
+    pub fn handle_pong(&mut self, now: Moment, from: Sender, pinged: Moment, stall: Duration) {
+        let Some(watch) = self.watches.get_mut(&from.id) else { return };
+        if watch.is_knocked_at() {
+            self.next_review = now;
+        }
+        if watch.handle_pong(now, from.incarnation, pinged, stall)
+            && pinged >= self.woke
+            && now - self.reviewed <= BEAT * 2
+            && let Some(rack) = self.racks.get_mut(rack_of(&self.image, from.id))
+        {
+            rack.round_trip.sample(now - pinged);
+        }
+    }
+
+    pub fn handle_report(&mut self, now: Moment, from: Sender, pinged: Moment, report: Report) {
+        let fresh_until = pinged + FRESH + self.round_trip(from.id) * 2;
+        if now >= fresh_until || !self.voters.contains(&from.id) {
+            return;
+        }
+        if !report.brokers.is_empty() || !report.racks.is_empty() {
+            for watch in self.watches.values_mut().filter(|watch| watch.is_live()) {
+                if let Some(grade) = report.grade(watch.ordinal).filter(|&grade| grade != Grade::Well) {
+                    watch.handle_rumour(now, grade);
+                }
+            }
+            self.next_review = now;
+        }
+        self.testimony.record(from.id, from.incarnation, fresh_until, report);
+    }
+
+    pub fn handle_hint(&mut self, now: Moment, id: BrokerId) {
+        if let Some(watch) = self.watches.get_mut(&id).filter(|watch| watch.is_live()) {
+            watch.handle_hint(now);
+            self.next_review = now;
+        }
+    }
+
+    pub fn handle_knock(&mut self, now: Moment, address: SocketAddr, knock: Knock) {
+        for watch in self.watches.values_mut().filter(|watch| watch.broker.address == address) {
+            watch.handle_knock(knock);
+            self.next_review = now;
+        }
+    }
+
+    pub fn vouches_for(&self, now: Moment, id: BrokerId) -> bool {
+        self.watches.get(&id).is_some_and(|watch| watch.has_served_probation(now))
+    }
+
+    pub fn poll(&mut self, now: Moment, outbox: &mut Outbox) {
+        if now < self.next_review {
+            return;
+        }
+        self.discount_blindness(now);
+        if now >= self.next_beat {
+            self.next_beat = now + BEAT;
+            self.ask_sentinels(now);
+        }
+        self.probe(now, outbox);
+        self.testify(now, outbox);
+        self.announce_lost_voters(now, outbox);
+        self.announce_verdict(now, outbox);
+        let is_alert = self.watches.values().any(|it| it.is_knocked_at() && it.silence(now) < ms(500));
+        self.next_review = if is_alert { self.next_beat.min(now + ALERT_BEAT) } else { self.next_beat };
+    }
+
+    pub fn deadline(&self) -> Moment {
+        self.next_review
+    }
+
+    fn discount_blindness(&mut self, now: Moment) {
+        let elapsed = now - std::mem::replace(&mut self.reviewed, now);
+        let stalled = elapsed.saturating_sub(BEAT * 2);
+        if !stalled.is_zero() {
+            self.woke = now;
+        }
+        let blind = if self.is_in_touch(now) { stalled } else { elapsed };
+        if !blind.is_zero() {
+            self.watches.values_mut().for_each(|watch| watch.excuse(now, blind));
+            self.racks.values_mut().for_each(|rack| rack.excuse(now, blind));
+        }
+        self.blind_for += blind;
+        self.sighted_for += elapsed - blind;
+        if blind < elapsed && std::mem::take(&mut self.blind_for) >= LONG_BLINDNESS {
+            self.watches.values_mut().for_each(|watch| watch.reopen(now));
+            self.racks.values_mut().for_each(Rack::handle_voice);
+        }
+    }
+
+    fn is_in_touch(&self, now: Moment) -> bool {
+        let is_heard = |&&id: &&BrokerId| {
+            let answered = self.watches.get(&id).and_then(Watch::answered);
+            answered.is_some_and(|at| now - at < FRESH + self.round_trip(id) * 2)
+        };
+        1 + self.voters.iter().filter(is_heard).count() >= self.majority()
+    }
+
+    fn ask_sentinels(&mut self, now: Moment) {
+        let sentinels = self.racks.values_mut().flat_map(|rack| rack.take_sentinels(now));
+        for id in sentinels.chain(&self.voters) {
+            if let Some(watch) = self.watches.get_mut(id) {
+                watch.ask(now);
+            }
+        }
+    }
+
+    fn probe(&mut self, now: Moment, outbox: &mut Outbox) {
+        let in_doubt = self.watches.values().filter(|watch| watch.is_knocked_at()).count();
+        let least_gap = (BEAT * (in_doubt / 8) as u32).min(ms(250));
+        let stamp = Stamp { incarnation: self.me.incarnation, at: now };
+        let patience = self.longest_round_trip().max(BEAT);
+        for watch in self.watches.values_mut() {
+            // The voters are few, and the election waits for news of them.
+            let pace = Pace { patience, least_gap: if watch.is_voter { Duration::ZERO } else { least_gap } };
+            if watch.take_ping(now, pace) {
+                outbox.send(watch.broker.address, Body::Ping(stamp));
+            }
+            if watch.take_knock(now, pace) {
+                outbox.push(Output::Knock(watch.broker.address));
+            }
+        }
+    }
+
+    fn majority(&self) -> usize {
+        self.voters.len() / 2 + 1
+    }
+
+    fn round_trip(&self, id: BrokerId) -> Duration {
+        let rack = self.racks.get(rack_of(&self.image, id));
+        rack.map_or_else(|| self.longest_round_trip(), |rack| rack.round_trip.bound())
+    }
+
+    fn longest_round_trip(&self) -> Duration {
+        self.racks.values().map(|rack| rack.round_trip.bound()).max().unwrap_or_default()
+    }
+}
+
+fn rack_of(image: &Image, id: BrokerId) -> &str {
+    image.broker(id).map_or("", |broker| broker.rack())
+}

@@ -1,0 +1,147 @@
+//! What a witness concludes, in rising order of proof: a report for the other voters, a lost voter for
+//! the election, and at the controller a verdict.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use shoal_base::{BrokerId, Incarnation, Moment};
+
+use super::{Witness, rack_of};
+use crate::Output;
+use crate::jury::Jury;
+use crate::message::{Body, Grade, Outbox, RackGrade, Report};
+use crate::timing::{is_due, ms};
+use crate::watch::Watch;
+
+// A needless election moves no partition leader, so these are short: the new controller should be in
+// office by the time that the rack's wait ends.
+const VOTER_DARK: Duration = ms(100);
+const VOTER_STALLED: Duration = ms(1000);
+const LOST_REPEAT: Duration = ms(500);
+const VERDICT_REPEAT: Duration = ms(100);
+
+/// After a blackout, brokers start a moment apart. One that we have never heard gets that moment.
+const TIME_TO_START: Duration = ms(1500);
+
+/// What has been said already, and when.
+#[derive(Default)]
+pub struct Announced {
+    lost: BTreeMap<BrokerId, Moment>,
+    /// Whom we took for the controller at the time.
+    controller: Option<BrokerId>,
+    dead: Vec<(BrokerId, Incarnation)>,
+    verdict: Option<Moment>,
+}
+
+impl Witness {
+    /// Rewrites our report, and sends it at once if it could tip a verdict.
+    pub(super) fn testify(&mut self, now: Moment, outbox: &mut Outbox) {
+        let is_starting = self.sighted_for < TIME_TO_START;
+        let may_judge = |watch: &&Watch| watch.is_live() && !(is_starting && watch.answered().is_none());
+        let round_trip = self.longest_round_trip();
+        let brokers = self.watches.values().filter(may_judge);
+        let brokers = brokers.filter_map(|watch| Some((watch.ordinal, watch.grade(now, round_trip)?)));
+
+        let settings = self.image.settings();
+        let wait = settings.rack_silence;
+        let racks = self.racks.values().filter(|_| settings.rack_shortcut);
+        let racks = racks.filter(|rack| rack.members.iter().any(|id| may_judge(&&self.watches[id])));
+        let racks = racks.filter_map(|rack| Some((rack.members[0], rack.grade(now, wait, &self.watches)?)));
+
+        let report = Report::new(now, brokers.collect(), racks.collect());
+        let condemned = |report: &Report, ordinal| report.grade(ordinal).is_some_and(Grade::condemns);
+        let is_news =
+            report.brokers.iter().any(|&(it, grade)| grade.condemns() && !condemned(&self.report, it))
+                || report.racks.iter().any(|it| it.1 == RackGrade::Dark && !self.report.racks.contains(it));
+        self.report = report;
+        if is_news {
+            for (id, &echo) in &self.echoes {
+                if let Some(watch) = self.watches.get(id) {
+                    outbox.send(watch.broker.address, Body::Report { echo, report: self.report.clone() });
+                }
+            }
+        }
+    }
+
+    pub(super) fn announce_lost_voters(&mut self, now: Moment, outbox: &mut Outbox) {
+        let is_lost = |id: BrokerId, dark: Duration| {
+            self.watches.get(&id).is_some_and(|watch| {
+                let wait = dark + self.round_trip(id);
+                let (ignored_for, knocks) = watch.ignored_knocks(now);
+                watch.is_refused()
+                    || watch.silence(now) >= wait && ignored_for >= wait / 2 && knocks >= 2
+                    || watch.silence(now).max(watch.stuck_for()) >= VOTER_STALLED
+            })
+        };
+        // The controller comes last, and its loss lowers the bar: the election must not wait for its rack-mates.
+        let controller = self.controller.filter(|&id| is_lost(id, VOTER_DARK));
+        let dark = if controller.is_some() { VOTER_DARK / 2 } else { VOTER_DARK };
+        let others = self.voters.iter().copied().filter(|&id| Some(id) != controller && is_lost(id, dark));
+        let lost: Vec<_> = others.chain(controller).collect();
+
+        let announced = &mut self.announced;
+        let took_office = self.controller.filter(|_| announced.controller != self.controller);
+        announced.controller = self.controller;
+        announced
+            .lost
+            .retain(|id, at| lost.contains(id) && now - *at < LOST_REPEAT && Some(*id) != took_office);
+        for id in lost {
+            announced.lost.entry(id).or_insert_with(|| {
+                outbox.push(Output::Lost(id));
+                now
+            });
+        }
+    }
+
+    pub(super) fn announce_verdict(&mut self, now: Moment, outbox: &mut Outbox) {
+        if self.controller != Some(self.me.id) {
+            return;
+        }
+        let Some((dead, evidence)) = self.verdict(now) else { return };
+        let announced = &mut self.announced;
+        let is_news = dead.iter().any(|broker| announced.dead.binary_search(broker).is_err());
+        if is_news || is_due(announced.verdict, VERDICT_REPEAT, now) {
+            (announced.dead, announced.verdict) = (dead.clone(), Some(now));
+            outbox.push(Output::Verdict { dead, evidence });
+        }
+    }
+
+    fn verdict(&self, now: Moment) -> Option<(Vec<(BrokerId, Incarnation)>, String)> {
+        if self.report.brokers.is_empty() && self.report.racks.is_empty() {
+            return None;
+        }
+        let reports = self.testimony.fresh(now).chain([(self.me.id, &self.report)]);
+        let reports = reports.map(|(witness, report)| (rack_of(&self.image, witness), report)).collect();
+        let jury = Jury { reports, majority: self.majority() };
+
+        let mut dead = Vec::new();
+        let mut evidence = Vec::new();
+        // Two dark racks are more likely our own trouble than theirs.
+        let mut dark = self.report.racks.iter().filter(|&&(_, grade)| grade == RackGrade::Dark);
+        if let (Some(&(member, _)), None) = (dark.next(), dark.next()) {
+            let name = rack_of(&self.image, member);
+            let members = &self.racks[name].members;
+            if jury.condemns_rack(name, members) {
+                dead.extend(members.iter().map(|id| (*id, self.watches[id].broker.incarnation)));
+                evidence.push(format!("rack {name} fell silent, even to TCP"));
+            }
+        }
+        for watch in self.watches.values() {
+            let reason = match self.report.grade(watch.ordinal) {
+                Some(Grade::Gone) => "the process is gone",
+                Some(Grade::Silent) => "no answer for 3 s",
+                Some(Grade::Hung) => "stuck on its disk or its data for 3 s",
+                Some(Grade::Well | Grade::Doubted) | None => continue,
+            };
+            if jury.condemns_broker(watch.ordinal) {
+                dead.push((watch.broker.id, watch.broker.incarnation));
+                if !evidence.iter().any(|given| given == reason) {
+                    evidence.push(reason.to_owned());
+                }
+            }
+        }
+        dead.sort_unstable();
+        dead.dedup();
+        (!dead.is_empty()).then(|| (dead, evidence.join("; ")))
+    }
+}
