@@ -27,4 +27,5 @@ pub use history::{Finding, Violation, Violations};
 pub use plan::{Plan, Share, Stream};
 pub use report::{Report, Waits};
 pub use run::{Phase, Progress, run};
+pub use shoal_records::Codec;
 pub use tally::Counts;

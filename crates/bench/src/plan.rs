@@ -6,6 +6,7 @@ use std::str::FromStr;
 use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, Result, ensure};
+use shoal_records::Codec;
 
 use crate::record::LEAST_VALUE_BYTES;
 
@@ -33,6 +34,7 @@ pub struct Plan {
 /// Topics of one kind, and their producers. Each producer writes to one topic.
 #[derive(Clone, Debug)]
 pub struct Stream {
+    /// Different for each stream of a plan.
     pub name: String,
     pub topics: u32,
     /// Of each topic.
@@ -47,6 +49,7 @@ pub struct Stream {
     pub linger: Duration,
     /// A batch closes at this size, but always takes one record.
     pub batch_bytes: u32,
+    pub compression: Codec,
 }
 
 /// One of several processes that divide a plan's topics between them.

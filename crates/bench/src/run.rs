@@ -41,13 +41,14 @@ pub struct Progress {
     pub slowest: Duration,
 }
 
-/// Runs the load and its check. `watch` is called on this thread, many times a second, and may block.
+/// Runs the load and its check. `watch` is called on this thread, many times a second, and may block,
+/// or end the run with an error.
 ///
 /// An error means that the run could not be carried out. What the cluster did wrong is in the report.
-pub fn run(plan: &Plan, mut watch: impl FnMut(&Progress)) -> Result<Report> {
+pub fn run(plan: &Plan, mut watch: impl FnMut(&Progress) -> Result<()>) -> Result<Report> {
     plan.validate()?;
     let zero = Duration::ZERO;
-    watch(&Progress { phase: Phase::Preparing, elapsed: zero, counts: Counts::default(), slowest: zero });
+    watch(&Progress { phase: Phase::Preparing, elapsed: zero, counts: Counts::default(), slowest: zero })?;
     let workers = Workers::start(plan.threads)?;
     let (client, nonce) = (setup::client(plan), setup::nonce());
     let home = &workers.handles[0];
@@ -65,7 +66,7 @@ pub fn run(plan: &Plan, mut watch: impl FnMut(&Progress)) -> Result<Report> {
 
     let tails = run.start_readers(&prepared, Purpose::Tail);
     let feeds = run.start_producers(plan, &prepared, nonce);
-    run.await_answers(&feeds);
+    run.await_answers(&feeds)?;
     let tails = stop(tails);
     let violations = run.check(&prepared, &tails)?;
 
@@ -88,7 +89,7 @@ struct Run<W> {
 /// One for each topic.
 type Readers = Vec<(Arc<Reader>, JoinHandle<()>)>;
 
-impl<W: FnMut(&Progress)> Run<W> {
+impl<W: FnMut(&Progress) -> Result<()>> Run<W> {
     fn start_readers(&self, prepared: &[Prepared], purpose: Purpose) -> Readers {
         let start = |(topic, (handle, context)): (&Prepared, &(Handle, Arc<Context>))| {
             let reader = Reader::new(context.clone(), topic.subject.clone(), purpose);
@@ -120,21 +121,22 @@ impl<W: FnMut(&Progress)> Run<W> {
     }
 
     /// Until every write has been acknowledged or has failed, and the readers have caught up.
-    fn await_answers(&mut self, feeds: &[JoinHandle<()>]) {
+    fn await_answers(&mut self, feeds: &[JoinHandle<()>]) -> Result<()> {
         while self.clock.now() < self.clock.window.start {
-            self.tick(Phase::WarmingUp);
+            self.tick(Phase::WarmingUp)?;
         }
         while self.clock.now() < self.clock.window.end || !feeds.iter().all(JoinHandle::is_finished) {
-            self.tick(Phase::Measuring);
+            self.tick(Phase::Measuring)?;
         }
-        while self.tick(Phase::Draining).waiting() > 0 {}
+        while self.tick(Phase::Draining)?.waiting() > 0 {}
         let answered = Instant::now();
         while answered.elapsed() < TAIL_GRACE {
-            let counts = self.tick(Phase::Draining);
+            let counts = self.tick(Phase::Draining)?;
             if counts.tailed >= counts.acknowledged {
                 break;
             }
         }
+        Ok(())
     }
 
     /// Reads every partition again, up to its end, and holds it against the history.
@@ -158,7 +160,7 @@ impl<W: FnMut(&Progress)> Run<W> {
         let ends = self.threads[0].0.block_on(setup::end_offsets(&self.client, subject))?;
         let (mut checked, mut last_progress) = (0, Instant::now());
         while let Some(behind) = subject.partitions().find(|&it| audit.reading(it).end() < ends[it]) {
-            let counts = self.tick(Phase::Checking);
+            let counts = self.tick(Phase::Checking)?;
             if counts.checked > checked {
                 (checked, last_progress) = (counts.checked, Instant::now());
             }
@@ -173,7 +175,7 @@ impl<W: FnMut(&Progress)> Run<W> {
         Ok(())
     }
 
-    fn tick(&mut self, phase: Phase) -> Counts {
+    fn tick(&mut self, phase: Phase) -> Result<Counts> {
         sleep(TICK);
         let (mut counts, mut slowest) = (Counts::default(), 0);
         for (_, context) in &self.threads {
@@ -182,8 +184,8 @@ impl<W: FnMut(&Progress)> Run<W> {
             slowest = slowest.max(std::mem::take(&mut tally.slowest));
         }
         let elapsed = Duration::from_micros(self.clock.now());
-        (self.watch)(&Progress { phase, elapsed, counts, slowest: Duration::from_micros(slowest) });
-        counts
+        (self.watch)(&Progress { phase, elapsed, counts, slowest: Duration::from_micros(slowest) })?;
+        Ok(counts)
     }
 }
 

@@ -5,6 +5,7 @@ mod commands;
 use std::process::ExitCode;
 
 use clap::Parser;
+use clap::error::ErrorKind::DisplayHelpOnMissingArgumentOrSubcommand;
 
 /// A replicated, partitioned message log that speaks the Kafka protocol.
 #[derive(Parser)]
@@ -21,6 +22,21 @@ fn main() -> ExitCode {
             eprintln!("error: {error:#}");
             ExitCode::FAILURE
         }
-        Err(usage) => usage.exit(),
+        Err(help) if !help.use_stderr() || help.kind() == DisplayHelpOnMissingArgumentOrSubcommand => {
+            help.exit()
+        }
+        Err(mistake) => {
+            eprintln!("{}", in_one_sentence(&mistake));
+            ExitCode::from(2)
+        }
     }
+}
+
+/// The parser's complaint and its tips, without the usage that it would print after them.
+fn in_one_sentence(mistake: &clap::Error) -> String {
+    let text = mistake.to_string();
+    let paragraphs =
+        text.split("\n\n").map(|paragraph| paragraph.split_whitespace().collect::<Vec<_>>().join(" "));
+    let said: Vec<_> = paragraphs.filter(|it| it.starts_with("error: ") || it.starts_with("tip: ")).collect();
+    format!("{}; add --help to see the choices", said.join("; ").replace("tip: ", ""))
 }

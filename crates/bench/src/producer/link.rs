@@ -1,6 +1,7 @@
 //! The task behind one producer's connection to one broker: sends what is ready, and hands back the answers.
 
 use std::collections::VecDeque;
+use std::convert::Infallible;
 use std::pin::pin;
 use std::sync::Arc;
 use std::time::{SystemTime, UNIX_EPOCH};
@@ -8,8 +9,9 @@ use std::time::{SystemTime, UNIX_EPOCH};
 use bytes::Bytes;
 use kafka_protocol::messages::produce_request::{PartitionProduceData, TopicProduceData};
 use kafka_protocol::messages::{ProduceRequest, ProduceResponse};
-use shoal_base::{LeaderEpoch, NewBatch, Sequence};
+use shoal_base::{LeaderEpoch, Sequence};
 use shoal_client::{BrokerId, Connection, Error, Target};
+use shoal_records::BatchBuilder;
 use smallvec::SmallVec;
 use tokio::sync::Notify;
 use tokio::time::{sleep, sleep_until};
@@ -67,7 +69,7 @@ impl Link {
         }
     }
 
-    async fn serve(&mut self, mut connection: Connection) -> Result<std::convert::Infallible, Error> {
+    async fn serve(&mut self, mut connection: Connection) -> Result<Infallible, Error> {
         let clock = self.producer.context.clock.clone();
         loop {
             let now = clock.now();
@@ -131,17 +133,17 @@ impl Link {
     }
 
     fn encode(&self, partition: usize, ticket: Ticket, batch: &Batch) -> Bytes {
-        let records = self.producer.subject.seals[partition].encode(self.producer.id(ticket), &batch.writes);
-        let wrapped = |sequence: u32| (sequence & i32::MAX as u32) as i32;
-        let sequence = Sequence {
-            producer: self.producer.kafka_id,
-            epoch: batch.epoch,
-            first: wrapped(batch.sequence),
-            last: wrapped(batch.sequence + ticket.count - 1),
-        };
+        let Producer { subject, kafka_id, .. } = &*self.producer;
         let unix_ms = SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default().as_millis() as i64;
-        let batch = NewBatch::wrap(&records, ticket.count as i32, unix_ms, Some(sequence));
-        batch.place(0, LeaderEpoch(-1)).bytes().clone()
+        let (mut builder, mut value) = (BatchBuilder::default(), Vec::new());
+        for (nth, write) in (0..).zip(&batch.writes) {
+            subject.seals[partition].make_value(self.producer.id(ticket).plus(nth), write, &mut value);
+            builder.push(unix_ms, Some(&write.key.to_be_bytes()), Some(&value));
+        }
+        let wrapped = |sequence: u32| (sequence & i32::MAX as u32) as i32;
+        let (first, last) = (wrapped(batch.sequence), wrapped(batch.sequence + ticket.count - 1));
+        let sequence = Sequence { producer: *kafka_id, epoch: batch.epoch, first, last };
+        builder.finish(subject.stream.compression, Some(sequence)).place(0, LeaderEpoch(-1)).bytes().clone()
     }
 
     fn deliver(&mut self, response: &ProduceResponse) {

@@ -7,7 +7,8 @@ use std::sync::{Arc, Mutex, MutexGuard};
 
 use bytes::Bytes;
 use rustc_hash::FxHashSet;
-use shoal_base::{Batch, BatchError, BatchHeader};
+use shoal_base::{Batch, BatchError};
+use shoal_records::{RecordError, Records};
 use tokio::task::JoinSet;
 
 use crate::context::{Context, Subject};
@@ -59,10 +60,11 @@ impl Reader {
         let reading = &mut *self.reading(partition);
         loop {
             match Batch::split_from(&mut batches) {
-                Ok(batch) => self.take_batch(partition, &batch, reading),
                 // A broker may cut the last batch short.
                 Err(BatchError::Length) => return,
-                Err(_) => {
+                Ok(batch) if self.take_batch(partition, &batch, reading).is_ok() => {}
+                // Step over one offset, so that the next fetch gets further.
+                _ => {
                     reading.push(reading.end(), RecordId::CORRUPT);
                     return;
                 }
@@ -70,20 +72,19 @@ impl Reader {
         }
     }
 
-    fn take_batch(&self, partition: usize, batch: &Batch, reading: &mut Reading) {
-        let (header, mut records) = (batch.header(), &batch[BatchHeader::SIZE..]);
+    fn take_batch(&self, partition: usize, batch: &Batch, reading: &mut Reading) -> Result<(), RecordError> {
         let (mut tally, now) = (self.context.tally(), self.context.clock.now());
-        for nth in (0..i64::from(header.record_count())).take(batch.len()) {
-            let Some(found) = self.subject.seals[partition].decode(&mut records) else {
-                reading.push(header.base_offset().saturating_add(nth), RecordId::CORRUPT);
-                continue;
-            };
-            if reading.push(header.base_offset().saturating_add(found.offset_delta), found.id) {
+        let mut records = Records::of(batch)?;
+        while let Some(record) = records.next_record()? {
+            let opened = self.subject.seals[partition].open(record.key, record.value);
+            let (id, due) = opened.unwrap_or((RecordId::CORRUPT, now));
+            if reading.push(record.offset, id) {
                 match self.purpose {
-                    Purpose::Tail => tally.tailed(found.due, now),
+                    Purpose::Tail => tally.tailed(due, now),
                     Purpose::Audit => tally.counts.checked += 1,
                 }
             }
         }
+        Ok(())
     }
 }

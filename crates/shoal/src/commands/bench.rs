@@ -9,7 +9,7 @@ use std::time::{Duration, UNIX_EPOCH};
 
 use anyhow::{Context, Result, ensure};
 use indicatif::{ProgressBar, ProgressStyle};
-use shoal_bench::{Phase, Plan, Progress, Report, Share, Stream};
+use shoal_bench::{Codec, Phase, Plan, Progress, Report, Share, Stream};
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -60,6 +60,9 @@ pub struct Args {
     /// Size at which a batch is full; 1 sends every record alone
     #[arg(long, help_heading = "Producers", default_value_t = 16_384)]
     batch_bytes: u32,
+    /// none, gzip, snappy, lz4 or zstd
+    #[arg(long, help_heading = "Producers", value_name = "CODEC", default_value = "none", value_parser = codec)]
+    compression: Codec,
     /// How long to wait for an answer before trying again
     #[arg(long, help_heading = "Producers", default_value_t = 1_000)]
     request_timeout_ms: u32,
@@ -84,7 +87,10 @@ pub fn run(args: Args) -> Result<()> {
     let json = args.json.as_ref().map(create).transpose()?;
     let plan = args.plan();
     let mut meter = Meter::new(plan.warm_up + plan.measure);
-    let outcome = shoal_bench::run(&plan, |progress| meter.show(progress));
+    let outcome = shoal_bench::run(&plan, |progress| {
+        meter.show(progress);
+        Ok(())
+    });
     meter.bar.finish_and_clear();
     let report = outcome?;
     if let Some(file) = json {
@@ -116,6 +122,7 @@ impl Args {
             zipf: self.zipf,
             linger: millis(self.linger_ms),
             batch_bytes: self.batch_bytes,
+            compression: self.compression,
         };
         let usual = Plan::new(self.bootstrap, vec![stream]);
         Plan {
@@ -136,6 +143,11 @@ impl Args {
 fn sizes(text: &str) -> Result<RangeInclusive<u32>> {
     let (least, most) = text.split_once('-').unwrap_or((text, text));
     Ok(least.parse()?..=most.parse()?)
+}
+
+fn codec(name: &str) -> Result<Codec> {
+    let named = |codec: &Codec| format!("{codec:?}").eq_ignore_ascii_case(name);
+    Codec::ALL.into_iter().find(named).context("use none, gzip, snappy, lz4 or zstd")
 }
 
 /// A progress bar on a terminal, and elsewhere a line for each phase.

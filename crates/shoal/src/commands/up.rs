@@ -1,0 +1,55 @@
+//! `shoal up`: a whole cluster on this machine, each broker a process of its own.
+
+use std::net::SocketAddr;
+use std::path::PathBuf;
+use std::thread::sleep;
+use std::time::Duration;
+
+use anyhow::Result;
+use shoal_local::{Interrupt, Layout, LocalCluster};
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// How many brokers to run
+    #[arg(long, default_value_t = 3)]
+    brokers: u16,
+    /// How many racks to spread them over
+    #[arg(long, default_value_t = 3)]
+    racks: u16,
+    /// Where the brokers keep their data, from one run to the next
+    #[arg(long, value_name = "DIR", default_value = "shoal-data")]
+    data_dir: PathBuf,
+    /// The first broker's address; each broker takes two ports, counting up from here
+    #[arg(long, value_name = "IP:PORT", default_value = "127.0.0.1:9092")]
+    listen: SocketAddr,
+}
+
+pub fn run(Args { brokers, racks, data_dir, listen }: Args) -> Result<()> {
+    let program = std::env::current_exe()?;
+    let layout = Layout { program, folder: data_dir, brokers, racks, first_address: listen };
+    let mut cluster = LocalCluster::start(layout)?;
+    let interrupt = Interrupt::catch()?;
+    introduce(cluster.layout());
+    while !interrupt.happened() {
+        // The others go on: killing a broker is a fair thing to try.
+        if let Err(news) = cluster.check_alive() {
+            println!("{news}");
+        }
+        sleep(Duration::from_millis(100));
+    }
+    println!("\nStopping. The data stays in {}.", cluster.layout().folder.display());
+    cluster.stop();
+    Ok(())
+}
+
+fn introduce(layout: &Layout) {
+    println!("{:<8}{:<8}{:<24}log", "broker", "rack", "address");
+    for broker in 0..layout.brokers {
+        let (rack, address, log) = (layout.rack(broker), layout.address(broker), layout.log(broker));
+        println!("{broker:<8}{rack:<8}{address:<24}{}", log.display());
+    }
+    let bootstrap = layout.bootstrap().join(",");
+    println!("\nThe cluster is up. Connect any Kafka client to {bootstrap}, or try");
+    println!("  shoal bench --bootstrap {} --copies {}", layout.address(0), layout.brokers.min(3));
+    println!("Ctrl-C stops it.");
+}

@@ -1,0 +1,67 @@
+//! The project's chores, run as `cargo xtask`.
+
+mod tools;
+
+use std::env;
+use std::path::Path;
+use std::process::{Command, ExitCode};
+
+use anyhow::{Context, Result, bail, ensure};
+
+const USAGE: &str = "\
+name a task:
+  cargo xtask test [ARGS]      fetch what the tests need, then check format and lints, and run them all
+  cargo xtask yardstick ARGS   measure Shoal beside Apache Kafka (see yardstick/README.md)";
+
+fn main() -> ExitCode {
+    let arguments: Vec<_> = env::args().skip(1).collect();
+    perform(&arguments).unwrap_or_else(|error| {
+        eprintln!("error: {error:#}");
+        ExitCode::FAILURE
+    })
+}
+
+fn perform(arguments: &[String]) -> Result<ExitCode> {
+    match arguments.split_first() {
+        Some((task, rest)) if task == "test" => test(rest).map(|()| ExitCode::SUCCESS),
+        Some((task, rest)) if task == "yardstick" => yardstick(rest),
+        _ => bail!(USAGE),
+    }
+}
+
+fn test(arguments: &[String]) -> Result<()> {
+    tools::install(tools::FOR_TESTS)?;
+    tools::fetch_java_client()?;
+    run(&mut cargo("fmt --all --check"))?;
+    run(&mut cargo("clippy --workspace --all-targets --locked -- --deny warnings"))?;
+    run(cargo("test --workspace --locked --no-fail-fast").args(arguments))
+}
+
+/// Builds `target/release/shoal` first, and ends with the yardstick's own exit code.
+fn yardstick(arguments: &[String]) -> Result<ExitCode> {
+    tools::install(tools::FOR_YARDSTICK)?;
+    run(&mut cargo("build --release --locked --package shoal"))?;
+    let status = Command::new(root().join("yardstick/yardstick")).args(arguments).status()?;
+    Ok(status.code().map_or(ExitCode::FAILURE, |code| ExitCode::from(code as u8)))
+}
+
+fn root() -> &'static Path {
+    Path::new(env!("CARGO_MANIFEST_DIR")).parent().expect("xtask lies in the repository")
+}
+
+fn cargo(arguments: &str) -> Command {
+    let mut command = Command::new(env!("CARGO"));
+    command.args(arguments.split(' ')).current_dir(root());
+    command
+}
+
+fn run(command: &mut Command) -> Result<()> {
+    let program = Path::new(command.get_program()).file_name().unwrap_or_default();
+    let words: Vec<_> =
+        [program].into_iter().chain(command.get_args()).map(|word| word.to_string_lossy()).collect();
+    let line = words.join(" ");
+    eprintln!("$ {line}");
+    let status = command.status().with_context(|| format!("cannot run `{line}`"))?;
+    ensure!(status.success(), "`{line}` failed");
+    Ok(())
+}
