@@ -1,0 +1,282 @@
+//! When to stand, and whom to vote for.
+//!
+//! Silence alone starts an election after a second, and a voter that still hears its leader ignores trial
+//! ballots (Raft's pre-vote), so one confused voter unseats nobody. Evidence that the leader is gone ends
+//! that loyalty and starts a *hurry*, in which voters stand within milliseconds. What keeps them from
+//! splitting the vote is rank: in a hurry a voter answers a worse candidate by standing itself, and makes
+//! way for a better one. The newer log is better, and then the lower id.
+
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BTreeSet};
+use std::mem;
+use std::time::Duration;
+
+use raft::StateRole;
+use rand::rngs::SmallRng;
+use rand::{Rng, SeedableRng};
+use shoal_base::{BrokerId, Incarnation, Moment, Sender};
+
+use super::Consensus;
+use super::counting::is_enough;
+use super::translate::raft_id;
+use crate::listed;
+use crate::log::Position;
+use crate::message::Rpc;
+
+/// Of a leader, before the first in rank stands.
+const SILENCE: Duration = Duration::from_millis(1000);
+/// Shorter than `SILENCE`, so that the first to stand finds the others free.
+const LOYALTY: Duration = Duration::from_millis(800);
+const CALM_STAGGER: Duration = Duration::from_millis(100);
+const CALM_RETRY: Duration = Duration::from_millis(150);
+
+/// Rank rules only this long, because the best voter may be one that cannot win.
+const HURRY: Duration = Duration::from_millis(1000);
+const HURRIED_STAGGER: Duration = Duration::from_millis(3);
+const HURRIED_RETRY: Duration = Duration::from_millis(15);
+const MAKE_WAY: Duration = Duration::from_millis(40);
+/// A heartbeat that comes this soon after the evidence may have been sent before the leader died.
+const LAST_WORDS: Duration = Duration::from_millis(150);
+
+/// What a real ballot gets for its syncs. It doubles with each that fails, to suit slow disks and links.
+const BALLOT: Duration = Duration::from_millis(150);
+const MOST_DOUBLINGS: u32 = 4;
+
+pub struct Election {
+    /// Of this term.
+    leader: Option<Sender>,
+    loyal_until: Moment,
+    hurried_since: Option<Moment>,
+    stand_at: Moment,
+    /// Somebody's ballot is under way, and we do not disturb it.
+    quiet_until: Moment,
+    terms_without_leader: u32,
+    /// Those who voted for us in the ballot under way, and whether each was trusted when it did.
+    votes: BTreeMap<BrokerId, bool>,
+    /// The run that got our vote in this term. If we have restarted since, we no longer know.
+    voted_for: Option<Incarnation>,
+    /// The leader has asked us to succeed it.
+    pub invited: bool,
+    pub lost: BTreeSet<BrokerId>,
+    rng: SmallRng,
+}
+
+impl Election {
+    pub fn new(seed: u64, now: Moment) -> Self {
+        Self {
+            leader: None,
+            loyal_until: now,
+            hurried_since: None,
+            stand_at: now,
+            quiet_until: now,
+            terms_without_leader: 0,
+            votes: BTreeMap::new(),
+            voted_for: None,
+            invited: false,
+            lost: BTreeSet::new(),
+            rng: SmallRng::seed_from_u64(seed),
+        }
+    }
+
+    pub fn deadline(&self) -> Moment {
+        self.stand_at.max(self.quiet_until)
+    }
+
+    pub fn begin_term(&mut self, now: Moment) {
+        (self.leader, self.voted_for, self.invited) = (None, None, false);
+        self.votes.clear();
+        self.loyal_until = now;
+        self.stand_at = now;
+        self.quiet_until = now + self.jittered(BALLOT * (1 << self.terms_without_leader.min(MOST_DOUBLINGS)));
+        self.terms_without_leader += 1;
+    }
+
+    pub fn note_elected(&mut self) {
+        (self.terms_without_leader, self.hurried_since) = (0, None);
+    }
+
+    /// A new voter gives the leader a moment to reach it.
+    pub fn await_leader(&mut self, now: Moment) {
+        self.stand_at = now + self.jittered(CALM_RETRY);
+    }
+
+    pub fn excuse_silence(&mut self, now: Moment) {
+        if self.leader.is_some() && self.hurried_since.is_none() {
+            self.stand_at = self.stand_at.max(now + self.jittered(SILENCE / 2));
+        }
+    }
+
+    fn is_hurried(&self, now: Moment) -> bool {
+        self.hurried_since.is_some_and(|since| now - since < HURRY)
+    }
+
+    fn jittered(&mut self, least: Duration) -> Duration {
+        self.rng.random_range(least..least * 3 / 2)
+    }
+}
+
+impl Consensus {
+    pub fn handle_lost(&mut self, now: Moment, id: BrokerId) {
+        if !self.voters.contains(&id) || id == self.me.id {
+            return;
+        }
+        self.election.lost.insert(id);
+        if self.election.leader.map_or(self.raft.vote == raft_id(id), |leader| leader.id == id) {
+            self.election.quiet_until = now;
+            self.hurry(now);
+        }
+    }
+
+    /// A leader that has restarted is gone, and a voter that has returned may be the one we lacked.
+    pub(super) fn notice_new_run(&mut self, now: Moment, run: Sender) {
+        if self.election.leader.is_none_or(|leader| leader.id == run.id && leader != run) {
+            self.hurry(now);
+        }
+    }
+
+    pub(super) fn hurry(&mut self, now: Moment) {
+        if !self.election.is_hurried(now) {
+            self.election.hurried_since = Some(now);
+            self.election.loyal_until = now;
+            self.election.stand_at = now + HURRIED_STAGGER * self.rank();
+        }
+    }
+
+    pub(super) fn follow(&mut self, now: Moment, leader: Sender) {
+        let known = self.election.leader.replace(leader) == Some(leader);
+        self.election.votes.clear();
+        if known && self.election.hurried_since.is_some_and(|since| now - since < LAST_WORDS) {
+            return;
+        }
+        self.election.note_elected();
+        self.election.loyal_until = now + LOYALTY;
+        self.election.quiet_until = now;
+        self.election.stand_at = now + SILENCE + CALM_STAGGER * self.rank();
+    }
+
+    /// How many voters should get their turn before us.
+    fn rank(&self) -> u32 {
+        let leader = self.election.leader.map(|leader| leader.id);
+        let may_stand = |id: &&BrokerId| !self.election.lost.contains(id) && Some(**id) != leader;
+        self.voters.iter().filter(may_stand).filter(|id| **id < self.me.id).count() as u32
+    }
+
+    pub(super) fn consider_candidate(
+        &mut self,
+        now: Moment,
+        from: Sender,
+        term: u64,
+        trial: bool,
+        log_end: Position,
+    ) {
+        let request = Rpc::AskVote { trial, log_end };
+        if !trial {
+            // Raft repeats its vote for the same id. But a candidate that has rolled back could then win
+            // one term twice, and write two different entries at one position.
+            let repeated = term == self.raft.term && self.raft.vote == raft_id(from.id);
+            if !repeated || self.election.voted_for == Some(from.incarnation) {
+                self.step(now, from.id, term, &request);
+                if term == self.raft.term && self.raft.vote == raft_id(from.id) {
+                    self.election.voted_for = Some(from.incarnation);
+                }
+            }
+            return;
+        }
+        if self.leadership.is_some() || now < self.election.loyal_until {
+            return;
+        }
+        if self.election.is_hurried(now) && term > self.raft.term {
+            if self.is_willing(now) && (self.log().end(), Reverse(self.me.id)) > (log_end, Reverse(from.id)) {
+                self.election.stand_at = now;
+                return;
+            }
+            if self.raft.state == StateRole::PreCandidate {
+                self.withdraw(now);
+            }
+            self.election.quiet_until = self.election.quiet_until.max(now + MAKE_WAY);
+        }
+        self.step(now, from.id, term, &request);
+    }
+
+    /// The term that our ballot is about, and whether it is a trial.
+    fn ballot(&self) -> Option<(u64, bool)> {
+        match self.raft.state {
+            StateRole::PreCandidate => Some((self.raft.term + 1, true)),
+            StateRole::Candidate => Some((self.raft.term, false)),
+            StateRole::Follower | StateRole::Leader => None,
+        }
+    }
+
+    pub(super) fn count_vote(&mut self, from: BrokerId, term: u64, trial: bool, trusted: bool) {
+        if self.ballot() == Some((term, trial)) {
+            self.election.votes.insert(from, trusted);
+        }
+    }
+
+    pub(super) fn withdraw(&mut self, now: Moment) {
+        if self.ballot().is_some() {
+            self.election.votes.clear();
+            self.drive(now, |raft| raft.become_follower(raft.term, raft::INVALID_ID));
+        }
+    }
+
+    pub(super) fn poll_election(&mut self, now: Moment) {
+        let alone = self.voters.len() == 1;
+        // A lone voter wins as it stands, and raft-rs insists that a winner's log is synced.
+        let able = if alone { self.writer.is_clean() } else { self.is_willing(now) };
+        self.close_ballot(now);
+        if mem::take(&mut self.election.invited) && able && self.leadership.is_none() {
+            self.drive(now, |raft| raft.campaign(raft::CAMPAIGN_ELECTION));
+        }
+        if now < self.election.deadline() || self.leadership.is_some() {
+            return;
+        }
+        let hurried = self.election.is_hurried(now);
+        self.election.stand_at =
+            now + self.election.jittered(if hurried { HURRIED_RETRY } else { CALM_RETRY });
+        let own_vote_unsynced = self.raft.state == StateRole::Candidate && !self.writer.is_clean();
+        if able && !own_vote_unsynced {
+            // Hurried retries may come faster than their answers, so they add up to one ballot.
+            if !hurried || self.raft.state != StateRole::PreCandidate {
+                self.election.votes.clear();
+            }
+            self.drive(now, |raft| raft.campaign(raft::CAMPAIGN_PRE_ELECTION));
+        }
+    }
+
+    /// raft-rs would win on a bare majority, so it is shown the votes only once they are enough.
+    fn close_ballot(&mut self, now: Moment) {
+        let Some((term, trial)) = self.ballot() else { return };
+        let votes = self.election.votes.values().copied().chain([self.is_trusted()]);
+        if is_enough(self.voters.len(), votes) && (trial || self.writer.is_clean()) {
+            for voter in mem::take(&mut self.election.votes).into_keys() {
+                self.step(now, voter, term, &Rpc::Vote { trial, granted: true });
+            }
+        }
+    }
+
+    /// Why this voter sees no election succeed.
+    pub fn obstacle(&self, now: Moment) -> String {
+        let is_near = |id: &BrokerId| {
+            *id == self.me.id || self.peers.get(id).is_some_and(|it| now - it.heard < SILENCE)
+        };
+        let (near, missing): (Vec<_>, Vec<_>) = self.voters.iter().copied().partition(is_near);
+        if is_enough(self.voters.len(), near.iter().map(|id| self.trusts(*id))) {
+            return format!("the voters (brokers {}) to elect a controller", listed(&self.voters));
+        }
+        let why = if near.len() > self.voters.len() / 2 {
+            let suspects = listed(near.iter().filter(|id| !self.trusts(**id)));
+            format!(
+                "some that answer ({suspects}) have restarted, and too few others can vouch for their disks"
+            )
+        } else {
+            format!("only {} of {} voters answer", near.len(), self.voters.len())
+        };
+        format!(
+            "voters {} to return, because {why}; if they never will, restart one surviving voter with \
+             --take-over {}, which loses any decision that only the missing ones hold",
+            listed(missing),
+            self.raft.term,
+        )
+    }
+}

@@ -1,0 +1,233 @@
+//! The Raft leader's chores: heartbeats, the commit index, moving the voters, and leaving in time.
+
+use std::collections::BTreeMap;
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use raft::{Progress, eraftpb};
+use shoal_base::{BrokerId, Moment, Sender};
+
+use super::counting::{held_by_enough, is_enough};
+use super::translate::raft_id;
+use super::{APPENDS_IN_FLIGHT, Consensus};
+use crate::state::{Change, Seat, State, pack};
+
+const HEARTBEAT: Duration = Duration::from_millis(100);
+/// A voter or a newcomer that answered this lately is taken to be there.
+const LATELY: Duration = Duration::from_millis(400);
+/// A leader that too few have answered for this long steps down (Raft's check-quorum).
+const ABANDONED: Duration = Duration::from_millis(1500);
+/// Proposals pause this long for each attempt to hand over, so that the successor's log stays whole.
+const HANDOVER_PAUSE: Duration = Duration::from_millis(200);
+const HANDOVER_RETRY: Duration = Duration::from_millis(500);
+
+#[derive(Default)]
+pub struct Leadership {
+    /// Silence from before this is held against nobody.
+    listening_since: Moment,
+    next_heartbeat: Moment,
+    answered: BTreeMap<BrokerId, Moment>,
+    wanted: Vec<BrokerId>,
+    /// Wanted brokers that are not voters yet, and when each last showed that it had caught up.
+    caught_up: BTreeMap<BrokerId, Moment>,
+    next_call: Moment,
+    paused_until: Option<Moment>,
+    next_handover: Moment,
+    handovers: usize,
+}
+
+impl Leadership {
+    pub fn deadline(&self) -> Moment {
+        self.next_heartbeat
+    }
+
+    pub fn excuse_silence(&mut self, now: Moment) {
+        self.listening_since = now;
+    }
+
+    fn has_heard(&self, now: Moment, id: BrokerId, within: Duration) -> bool {
+        self.answered.get(&id).is_some_and(|at| now - *at < within)
+    }
+}
+
+impl Consensus {
+    pub fn leading(&self) -> Option<u64> {
+        self.leadership.as_ref().map(|_| self.raft.term)
+    }
+
+    pub fn can_propose(&self) -> bool {
+        self.leadership.as_ref().is_some_and(|leadership| leadership.paused_until.is_none())
+            && self.raft.raft_log.applied == self.log().end().index
+    }
+
+    pub fn propose(&mut self, now: Moment, change: &Change) -> u64 {
+        assert!(self.can_propose(), "one decision is in flight at a time, and only the leader's");
+        let entry = eraftpb::Entry { data: pack(change), ..Default::default() };
+        self.drive(now, |raft| {
+            assert!(raft.append_entry(&mut [entry]), "we set no limit on uncommitted entries");
+            raft.bcast_append();
+        });
+        self.log().end().index
+    }
+
+    /// How far a voter's log is known to reach.
+    pub fn reach_of(&self, id: BrokerId) -> Option<u64> {
+        if id == self.me.id {
+            return Some(self.log().end().index);
+        }
+        self.leadership.as_ref()?;
+        Some(self.raft.prs().get(raft_id(id))?.matched).filter(|matched| *matched > 0)
+    }
+
+    /// Whether we lead, and enough voters have just said so.
+    pub fn is_confirmed(&self, now: Moment) -> bool {
+        self.is_followed(now, &self.voters, LATELY)
+    }
+
+    fn is_followed(&self, now: Moment, voters: &[BrokerId], within: Duration) -> bool {
+        let Some(leadership) = &self.leadership else { return false };
+        let present =
+            voters.iter().filter(|id| **id == self.me.id || leadership.has_heard(now, **id, within));
+        is_enough(voters.len(), present.map(|id| self.trusts(*id)))
+    }
+
+    /// Replaces the commit index that raft-rs has worked out from a bare majority.
+    pub(super) fn lead(&mut self, now: Moment) {
+        if self.leadership.is_none() {
+            tracing::info!(term = self.raft.term, "elected controller");
+            self.election.note_elected();
+            let next_heartbeat = now + HEARTBEAT;
+            self.leadership =
+                Some(Leadership { listening_since: now, next_heartbeat, ..Leadership::default() });
+        }
+        let matched = |id| self.raft.prs().get(raft_id(id)).map_or(0, |progress| progress.matched);
+        let held: Vec<_> = self.voters.iter().map(|id| (matched(*id), self.trusts(*id))).collect();
+        let held = self.log().position(held_by_enough(&held));
+        self.raft.raft_log.committed = self.committed;
+        if let Some(held) = held.filter(|held| held.term == self.raft.term && held.index > self.committed) {
+            self.raft.raft_log.committed = held.index;
+            self.leaders_commit = held.index;
+            self.raft.bcast_append();
+        }
+    }
+
+    /// Forgets what an earlier run of this voter acknowledged.
+    pub(super) fn probe_afresh(&mut self, now: Moment, id: BrokerId) {
+        let fresh = Progress::new(self.log().end().index + 1, APPENDS_IN_FLIGHT);
+        self.drive(now, |raft| {
+            *raft.mut_prs().get_mut(raft_id(id)).expect("peers are voters") = fresh;
+            raft.send_append(raft_id(id));
+        });
+    }
+
+    pub(super) fn note_answer(&mut self, now: Moment, from: BrokerId) {
+        let Some(leadership) = &mut self.leadership else { return };
+        leadership.answered.insert(from, now);
+        // One that needs entries we have dropped pulls a snapshot, so keep looking for it at our end.
+        let (base, end) = (self.log().base().index, self.log().end().index);
+        if let Some(progress) = self.raft.mut_prs().get_mut(raft_id(from)).filter(|it| it.next_idx <= base) {
+            progress.become_probe();
+            progress.next_idx = end + 1;
+        }
+    }
+
+    pub(super) fn poll_leadership(&mut self, now: Moment, state: &State) {
+        let Some(leadership) = &mut self.leadership else { return };
+        leadership.paused_until.take_if(|until| *until <= now);
+        let has_listened = now - leadership.listening_since >= ABANDONED;
+        if now >= leadership.next_heartbeat {
+            leadership.next_heartbeat = now + HEARTBEAT;
+            self.drive(now, |raft| raft.ping());
+        }
+        if has_listened && !self.is_followed(now, &self.voters, ABANDONED) {
+            return self.drive(now, |raft| raft.become_follower(raft.term, raft::INVALID_ID));
+        }
+        if !self.is_willing(now) {
+            self.hand_over(now);
+        } else if self.can_propose() {
+            self.move_voters(now, state);
+        }
+    }
+
+    /// With nobody to take it, we keep the office: a poor controller is better than none.
+    fn hand_over(&mut self, now: Moment) {
+        let Some(leadership) = self.leadership.as_ref().filter(|it| now >= it.next_handover) else { return };
+        let is_fit = |id: &BrokerId| {
+            self.peers[id].willing
+                && leadership.has_heard(now, *id, LATELY)
+                && self.reach_of(*id) == Some(self.log().end().index)
+        };
+        let mut fit: Vec<_> = self.peers.keys().copied().filter(is_fit).collect();
+        fit.sort_by_key(|id| !leadership.wanted.contains(id));
+        let Some(&successor) = fit.get(leadership.handovers % fit.len().max(1)) else { return };
+
+        let leadership = self.leadership.as_mut().expect("we lead");
+        leadership.handovers += 1;
+        leadership.paused_until = Some(now + HANDOVER_PAUSE);
+        leadership.next_handover = now + HANDOVER_RETRY;
+        self.drive(now, |raft| raft.send_timeout_now(raft_id(successor)));
+    }
+
+    pub fn want_voters(&mut self, wanted: Vec<BrokerId>) {
+        if let Some(leadership) = &mut self.leadership {
+            leadership.caught_up.retain(|id, _| wanted.contains(id));
+            leadership.wanted = wanted;
+        }
+    }
+
+    /// Wanted brokers whose progress it is time to ask about.
+    pub fn newcomers_to_call(&mut self, now: Moment, state: &State) -> Vec<SocketAddr> {
+        let Some(leadership) = self.leadership.as_mut().filter(|it| now >= it.next_call) else {
+            return Vec::new();
+        };
+        let newcomers = leadership.wanted.iter().filter(|id| !self.voters.contains(id));
+        let addresses: Vec<_> = newcomers.filter_map(|id| state.address_of(*id)).collect();
+        if !addresses.is_empty() {
+            leadership.next_call = now + HEARTBEAT;
+        }
+        addresses
+    }
+
+    /// A newcomer has caught up if it is registered, and entries that we still hold take it the rest of the way.
+    pub fn note_progress(&mut self, now: Moment, from: Sender, applied: u64, state: &State) {
+        if let Some(leadership) = &mut self.leadership
+            && leadership.wanted.contains(&from.id)
+            && applied >= self.raft.store().base().index
+            && state.image.is_current(from.id, from.incarnation)
+        {
+            leadership.caught_up.insert(from.id, now);
+        }
+    }
+
+    /// One step towards the wanted voters. Nobody leaves before its replacement is in; the silent leave
+    /// first, and we last.
+    fn move_voters(&mut self, now: Moment, state: &State) {
+        let Some(leadership) = &self.leadership else { return };
+        let wanted = &leadership.wanted;
+        let is_ready = |id: &&BrokerId| leadership.caught_up.get(id).is_some_and(|at| now - *at < LATELY);
+        let newcomer = wanted.iter().filter(|id| !self.voters.contains(id)).find(is_ready);
+        let unwanted = self.voters.iter().copied().filter(|id| !wanted.contains(id));
+        let leaver = unwanted.min_by_key(|id| (*id == self.me.id, leadership.has_heard(now, *id, LATELY)));
+
+        let mut seats = state.voters.clone();
+        if let Some(leaver) = leaver.filter(|_| !wanted.is_empty() && seats.len() > wanted.len())
+            && (leaver != self.me.id || newcomer.is_none())
+        {
+            if leaver == self.me.id {
+                return self.hand_over(now);
+            }
+            seats.retain(|seat| seat.id != leaver);
+            if !self.is_followed(now, &seats.iter().map(|seat| seat.id).collect::<Vec<_>>(), LATELY) {
+                return;
+            }
+        } else if let Some(&id) = newcomer.filter(|_| self.is_confirmed(now))
+            && let Some(address) = state.address_of(id)
+        {
+            seats.push(Seat { id, address });
+        } else {
+            return;
+        }
+        tracing::info!(voters = crate::listed(seats.iter().map(|seat| seat.id)), "changing the voters");
+        self.propose(now, &Change::Voters(seats));
+    }
+}

@@ -1,0 +1,286 @@
+//! Raft, from raft-rs, which compares and repairs logs and keeps terms and votes.
+//!
+//! Three things are ours. Time: the library is never ticked, so its unseeded timeouts are never read
+//! (`election`, `leading`). Counting: votes reach it only once they are enough, and its commit index is held
+//! back to what enough voters have (`counting`). And runs: whatever we believe of a peer's log belongs to one
+//! incarnation of that peer.
+//!
+//! Every broker has an instance. On one that is not a voter it only holds committed entries (`learning`).
+
+mod counting;
+mod election;
+mod leading;
+mod learning;
+mod translate;
+
+use std::collections::BTreeMap;
+use std::mem;
+use std::net::SocketAddr;
+
+use raft::{Raft, StateRole};
+use shoal_base::{BrokerId, Moment, Sender, earliest};
+
+use self::election::Election;
+use self::leading::Leadership;
+use self::translate::{broker_id, from_raft, raft_id, to_raft};
+use crate::log::{Log, Position, Run};
+use crate::message::{Envelope, Rpc};
+use crate::state::State;
+use crate::store::{Done, Job, Promise, Stored, Ticket, Writer};
+
+const APPENDS_IN_FLIGHT: usize = 64;
+
+pub struct Consensus {
+    me: Sender,
+    raft: Raft<Log>,
+    /// As of the last entry applied.
+    voters: Vec<BrokerId>,
+    peers: BTreeMap<BrokerId, Peer>,
+    /// The commit index by our counting, which raft-rs's own is set back to.
+    committed: u64,
+    /// The highest commit index that a Raft leader has given this run, or that we reached as one.
+    leaders_commit: u64,
+    /// An index from which our log holds our committed registration, and the write that makes it durable.
+    registered: Option<(u64, Ticket)>,
+    aside: bool,
+    election: Election,
+    leadership: Option<Leadership>,
+    pub writer: Writer,
+    /// Each waits for the write that makes it true.
+    outbox: Vec<(Ticket, BrokerId, Envelope)>,
+}
+
+/// The run of another voter that we heard from last.
+struct Peer {
+    sender: Sender,
+    heard: Moment,
+    trusted: bool,
+    willing: bool,
+}
+
+impl Consensus {
+    pub fn new(me: Sender, stored: Stored, writer: Writer, seed: u64, now: Moment) -> (Self, State) {
+        let Stored { state, log, promise } = stored;
+        let mut consensus = Self {
+            me,
+            raft: learning::instance(me.id, log, promise),
+            voters: Vec::new(),
+            peers: BTreeMap::new(),
+            committed: promise.committed,
+            leaders_commit: 0,
+            registered: None,
+            aside: false,
+            election: Election::new(seed, now),
+            leadership: None,
+            writer,
+            outbox: Vec::new(),
+        };
+        consensus.seat(state.voter_ids());
+        consensus.hurry(now);
+        (consensus, state)
+    }
+
+    pub fn log(&self) -> &Log {
+        self.raft.store()
+    }
+
+    pub fn term(&self) -> u64 {
+        self.raft.term
+    }
+
+    pub fn committed(&self) -> u64 {
+        self.committed
+    }
+
+    pub fn is_voter(&self) -> bool {
+        self.voters.contains(&self.me.id)
+    }
+
+    /// Returns what it was before.
+    pub fn step_aside(&mut self, aside: bool) -> bool {
+        mem::replace(&mut self.aside, aside)
+    }
+
+    fn is_trusted(&self) -> bool {
+        self.registered
+            .is_some_and(|(index, ticket)| index <= self.leaders_commit && self.writer.has_synced(ticket))
+    }
+
+    fn trusts(&self, id: BrokerId) -> bool {
+        if id == self.me.id {
+            self.is_trusted()
+        } else {
+            self.peers.get(&id).is_some_and(|peer| peer.trusted)
+        }
+    }
+
+    fn is_willing(&self, now: Moment) -> bool {
+        !self.aside && !self.writer.is_stuck(now)
+    }
+
+    fn promise(&self) -> Promise {
+        Promise { term: self.raft.term, vote: broker_id(self.raft.vote), committed: self.committed }
+    }
+
+    pub fn enter_term(&mut self, now: Moment, term: u64) {
+        if term > self.raft.term {
+            self.drive(now, |raft| raft.become_follower(term, raft::INVALID_ID));
+        }
+    }
+
+    /// Any message at all tells us which run of a voter is speaking, and which term has begun.
+    pub fn hear(&mut self, now: Moment, from: Sender, term: u64) {
+        self.enter_term(now, term);
+        if !self.is_voter() || !self.voters.contains(&from.id) {
+            return;
+        }
+        self.election.lost.remove(&from.id);
+        if let Some(peer) = self.peers.get_mut(&from.id).filter(|peer| peer.sender == from) {
+            peer.heard = now;
+            return;
+        }
+        self.peers.insert(from.id, Peer { sender: from, heard: now, trusted: false, willing: false });
+        if self.leadership.is_some() {
+            self.probe_afresh(now, from.id);
+        } else {
+            self.notice_new_run(now, from);
+        }
+    }
+
+    /// Call `hear` first. Returns false if the sender is mistaken about who we are, and should be told.
+    pub fn handle(&mut self, now: Moment, from: Sender, envelope: Envelope) -> bool {
+        let Envelope { to, trusted, willing, term, rpc } = envelope;
+        let for_this_run = to == Some(self.me.incarnation) || matches!(rpc, Rpc::AskVote { .. });
+        let peer = self.peers.get_mut(&from.id);
+        let Some(peer) = peer.filter(|_| for_this_run) else { return false };
+        peer.trusted |= trusted;
+        peer.willing = willing;
+
+        let (current, end) = (term == self.raft.term, self.log().end().index);
+        match rpc {
+            Rpc::AskVote { trial, log_end } => self.consider_candidate(now, from, term, trial, log_end),
+            Rpc::Vote { trial, granted: true } => self.count_vote(from.id, term, trial, trusted),
+            Rpc::StandNow if current => self.election.invited = true,
+            // A refusal tells us no more than its news did.
+            Rpc::Vote { .. } | Rpc::StandNow => {}
+            Rpc::Heartbeat { commit: index } | Rpc::Appended { through: index } if index > end => {}
+            Rpc::Append { commit, .. } | Rpc::Heartbeat { commit } => {
+                self.step(now, from.id, term, &rpc);
+                if self.raft.leader_id == raft_id(from.id) && self.raft.term == term {
+                    self.leaders_commit = self.leaders_commit.max(commit);
+                    self.follow(now, from);
+                }
+            }
+            Rpc::Appended { .. } | Rpc::AppendRefused { .. } | Rpc::HeartbeatHeard => {
+                if current {
+                    self.note_answer(now, from.id);
+                    self.step(now, from.id, term, &rpc);
+                }
+            }
+        }
+        true
+    }
+
+    pub fn handle_done(&mut self, now: Moment, done: Done) -> Result<(), String> {
+        if let Some(Position { term, index }) = self.writer.handle_done(now, done)? {
+            self.drive(now, |raft| raft.on_persist_entries(index, term));
+        }
+        Ok(())
+    }
+
+    /// `state` must have every committed entry applied, so that nobody stands among outdated voters.
+    pub fn poll(&mut self, now: Moment, state: &State) {
+        if self.is_voter() && self.leadership.is_none() {
+            self.poll_election(now);
+        }
+        self.poll_leadership(now, state);
+    }
+
+    /// After we were stalled ourselves, the others' silence proves nothing.
+    pub fn excuse_silence(&mut self, now: Moment) {
+        self.election.excuse_silence(now);
+        if let Some(leadership) = &mut self.leadership {
+            leadership.excuse_silence(now);
+        }
+    }
+
+    pub fn next_job(&mut self, now: Moment, state: &State) -> Option<Job> {
+        let promise = self.promise();
+        self.writer.next_job(now, state, self.raft.store(), promise)
+    }
+
+    pub fn take_messages(&mut self, state: &State) -> Vec<(SocketAddr, Envelope)> {
+        let address = |id| self.peers.get(&id).map(|peer| peer.sender.address).or(state.address_of(id));
+        let ready = self.outbox.extract_if(.., |(ticket, ..)| self.writer.has_synced(*ticket));
+        ready.filter_map(|(_, to, envelope)| Some((address(to)?, envelope))).collect()
+    }
+
+    pub fn deadline(&self) -> Option<Moment> {
+        let role = match &self.leadership {
+            Some(leadership) => Some(leadership.deadline()),
+            None => self.is_voter().then(|| self.election.deadline()),
+        };
+        earliest([role, self.writer.deadline()])
+    }
+
+    fn step(&mut self, now: Moment, from: BrokerId, term: u64, rpc: &Rpc) {
+        // Only proposals can fail.
+        self.drive(now, |raft| _ = raft.step(to_raft(from, term, rpc)));
+    }
+
+    /// Every call that may change raft-rs's state goes through here, where its effects are collected.
+    fn drive(&mut self, now: Moment, call: impl FnOnce(&mut Raft<Log>)) {
+        let (term, vote) = (self.raft.term, self.raft.vote);
+        call(&mut self.raft);
+
+        let appended_after = self.keep_new_entries();
+        if self.is_voter() && (appended_after.is_some() || (term, vote) != (self.raft.term, self.raft.vote)) {
+            self.writer.note_change(appended_after);
+        }
+        if term != self.raft.term {
+            self.election.begin_term(now);
+        }
+        if self.raft.state == StateRole::Leader {
+            self.lead(now);
+        } else if self.leadership.take().is_some() {
+            tracing::info!(term, "no longer the controller");
+        }
+        self.committed = self.raft.raft_log.committed;
+        for message in mem::take(&mut self.raft.msgs) {
+            self.post(now, message);
+        }
+    }
+
+    /// Returns the index that they follow.
+    fn keep_new_entries(&mut self) -> Option<u64> {
+        let entries = self.raft.raft_log.unstable_entries();
+        let after = entries.first()?.index - 1;
+        let run = Run::from_raft(self.log().position(after).expect("raft-rs leaves no gaps"), entries);
+        let end = run.end();
+        self.raft.mut_store().splice(run);
+        self.raft.raft_log.stable_entries(end.index, end.term);
+        Some(after)
+    }
+
+    fn post(&mut self, now: Moment, mut message: raft::eraftpb::Message) {
+        let to = broker_id(message.to).expect("raft-rs writes only to those we named");
+        message.commit = message.commit.min(self.committed);
+        let rpc = from_raft(&message);
+        // Only promises wait for the disk. A candidate asks, and a leader sends, while its own disk syncs.
+        let is_promise = matches!(rpc, Rpc::Appended { .. } | Rpc::Vote { trial: false, granted: true });
+        let ticket = if is_promise { self.writer.ticket() } else { Ticket::default() };
+        if is_promise {
+            // The newer of two like promises says it all, which bounds the queue behind a hung disk.
+            let kind = mem::discriminant(&rpc);
+            self.outbox.retain(|(at, id, old)| (*at, *id, mem::discriminant(&old.rpc)) != (ticket, to, kind));
+        }
+        let envelope = Envelope {
+            to: self.peers.get(&to).map(|peer| peer.sender.incarnation),
+            trusted: self.is_trusted(),
+            willing: self.is_willing(now),
+            term: message.term,
+            rpc,
+        };
+        self.outbox.push((ticket, to, envelope));
+    }
+}

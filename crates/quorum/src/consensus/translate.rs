@@ -1,0 +1,64 @@
+//! Between our messages and raft-rs's. Its protobuf parser never sees a peer's bytes, and a peer can name
+//! only the kinds and fields that we use.
+
+use raft::eraftpb::{Message, MessageType};
+use shoal_base::BrokerId;
+
+use crate::log::{Position, Run};
+use crate::message::Rpc;
+
+/// raft-rs keeps zero for "nobody".
+pub fn raft_id(id: BrokerId) -> u64 {
+    u64::from(id.0.cast_unsigned()) + 1
+}
+
+pub fn broker_id(raft_id: u64) -> Option<BrokerId> {
+    Some(BrokerId(u32::try_from(raft_id.checked_sub(1)?).ok()?.cast_signed()))
+}
+
+pub fn from_raft(message: &Message) -> Rpc {
+    use MessageType::*;
+    let position = Position { term: message.log_term, index: message.index };
+    match message.msg_type {
+        MsgAppend => Rpc::Append { run: Run::from_raft(position, &message.entries), commit: message.commit },
+        MsgAppendResponse if message.reject => Rpc::AppendRefused {
+            after: message.index,
+            hint: Position { index: message.reject_hint, ..position },
+        },
+        MsgAppendResponse => Rpc::Appended { through: message.index },
+        MsgHeartbeat => Rpc::Heartbeat { commit: message.commit },
+        MsgHeartbeatResponse => Rpc::HeartbeatHeard,
+        MsgRequestPreVote => Rpc::AskVote { trial: true, log_end: position },
+        MsgRequestVote => Rpc::AskVote { trial: false, log_end: position },
+        MsgRequestPreVoteResponse => Rpc::Vote { trial: true, granted: !message.reject },
+        MsgRequestVoteResponse => Rpc::Vote { trial: false, granted: !message.reject },
+        MsgTimeoutNow => Rpc::StandNow,
+        other => unreachable!("nothing that we ask of raft-rs makes it send {other:?}"),
+    }
+}
+
+pub fn to_raft(from: BrokerId, term: u64, rpc: &Rpc) -> Message {
+    use MessageType::*;
+    let of = |msg_type| Message { msg_type, from: raft_id(from), term, ..Message::default() };
+    let at = |msg_type, at: Position| Message { index: at.index, log_term: at.term, ..of(msg_type) };
+    match *rpc {
+        Rpc::Append { ref run, commit } => {
+            Message { entries: run.to_raft().into(), commit, ..at(MsgAppend, run.after) }
+        }
+        Rpc::Appended { through } => Message { index: through, ..of(MsgAppendResponse) },
+        Rpc::AppendRefused { after, hint } => {
+            let refusal = at(MsgAppendResponse, Position { index: after, ..hint });
+            Message { reject: true, reject_hint: hint.index, ..refusal }
+        }
+        Rpc::Heartbeat { commit } => Message { commit, ..of(MsgHeartbeat) },
+        Rpc::HeartbeatHeard => of(MsgHeartbeatResponse),
+        Rpc::AskVote { trial, log_end } => {
+            at(if trial { MsgRequestPreVote } else { MsgRequestVote }, log_end)
+        }
+        Rpc::Vote { trial, granted } => Message {
+            reject: !granted,
+            ..of(if trial { MsgRequestPreVoteResponse } else { MsgRequestVoteResponse })
+        },
+        Rpc::StandNow => of(MsgTimeoutNow),
+    }
+}

@@ -1,0 +1,58 @@
+//! The metadata log: one order of decisions, which every broker applies.
+//!
+//! - `founding` gets a broker with an empty folder into a cluster, making one if there is none.
+//! - `consensus` is Raft among a few voters, with stricter counting for those that have restarted.
+//! - `spread` carries committed entries to everybody else, and to voters that have fallen behind.
+//! - `store` keeps a voter's log, and every broker's identity, on disk.
+//! - `member` passes events between those three, and [`Quorum`] is the face of it all.
+//!
+//! What the records mean is not this crate's business, with one exception: a voter is believed once the
+//! log shows the registration of its present run.
+
+mod consensus;
+mod founding;
+mod log;
+mod member;
+mod message;
+mod quorum;
+mod spread;
+mod state;
+mod store;
+
+use std::net::SocketAddr;
+
+use shoal_base::{ClusterId, Sender};
+
+pub use message::Message;
+pub use quorum::Quorum;
+pub use store::{Done, Job, StartError};
+
+#[derive(Clone, Debug)]
+pub struct Config {
+    pub me: Sender,
+    pub rack: String,
+    pub join: Vec<SocketAddr>,
+    /// Belong to this cluster only, and never found one.
+    pub pinned: Option<ClusterId>,
+    /// The operator's override: if no controller appears and the term is still no newer than this, become
+    /// the only voter. Decisions that this broker cannot find are lost. Naming the term makes the
+    /// override work once, so a flag that is left in place does no harm.
+    pub take_over: Option<u64>,
+    pub seed: u64,
+}
+
+#[derive(Debug)]
+pub enum Output {
+    Send {
+        to: SocketAddr,
+        message: Message,
+    },
+    Disk(Job),
+    /// The broker must exit with this sentence.
+    Fatal(String),
+}
+
+/// "a, b, c", for sentences that people read.
+fn listed<T: ToString>(items: impl IntoIterator<Item = T>) -> String {
+    items.into_iter().map(|item| item.to_string()).collect::<Vec<_>>().join(", ")
+}

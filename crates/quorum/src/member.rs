@@ -1,0 +1,288 @@
+//! A broker that knows its cluster: it applies what is committed, and passes events between the parts.
+
+use std::mem;
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use shoal_base::{BrokerId, ClusterId, Moment, Sender, earliest};
+use shoal_metadata::Delta;
+
+use crate::consensus::Consensus;
+use crate::message::{Body, LARGEST_COUNT, Message, News};
+use crate::spread::{Calling, CatchUp, Pulses, Relay};
+use crate::state::{Seat, State, Unreadable, unpack};
+use crate::store::{Stored, Writer};
+use crate::{Config, Output, listed};
+
+/// A poll that comes this late means that we were stalled ourselves.
+const OWN_STALL: Duration = Duration::from_millis(300);
+/// Before taking over, a broker gathers what its peers have applied, and gives an election its chance.
+const TAKE_OVER_AFTER: Duration = Duration::from_secs(3);
+/// A take-over leaps past any term or index that the lost voters can have reached. Whoever returns is then
+/// merely far behind, and is given a snapshot.
+const TERM_LEAP: u64 = 1_000_000;
+const INDEX_LEAP: u64 = 1_000_000_000;
+
+pub struct Member {
+    me: Sender,
+    pub state: State,
+    pub delta: Option<Delta>,
+    pub consensus: Consensus,
+    relay: Relay,
+    catch_up: CatchUp,
+    pulses: Pulses,
+    calling: Calling,
+    /// When, and up to which term.
+    take_over: Option<(Moment, u64)>,
+    outbox: Vec<(SocketAddr, Body)>,
+}
+
+impl Member {
+    pub fn new(config: &Config, stored: Stored, writer: Writer, now: Moment) -> Self {
+        let (consensus, state) = Consensus::new(config.me, stored, writer, config.seed, now);
+        Self {
+            me: config.me,
+            state,
+            delta: None,
+            consensus,
+            relay: Relay::default(),
+            catch_up: CatchUp::default(),
+            pulses: Pulses::default(),
+            calling: Calling::new(config.me, &config.join, !config.seed, now),
+            take_over: config.take_over.map(|term| (now + TAKE_OVER_AFTER, term)),
+            outbox: Vec::new(),
+        }
+    }
+
+    pub fn controller(&self, now: Moment) -> Option<Sender> {
+        let heard_of = || Some(self.pulses.current(now)?.0.controller).filter(|it| it.id != self.me.id);
+        self.consensus.leading().map(|_| self.me).or_else(heard_of)
+    }
+
+    pub fn waiting_for(&self, now: Moment) -> Option<String> {
+        if self.controller(now).is_some() {
+            None
+        } else if self.consensus.is_voter() {
+            Some(self.consensus.obstacle(now))
+        } else if self.state.voters.is_empty() {
+            let contacts = listed(&self.consensus.writer.identity().contacts);
+            Some(format!("a member of cluster {} to answer at {contacts}", self.state.image.cluster))
+        } else {
+            Some(format!("word of a controller from the voters (brokers {})", listed(self.state.voter_ids())))
+        }
+    }
+
+    pub fn handle_stranger(
+        &mut self,
+        from: Sender,
+        cluster: Option<ClusterId>,
+        body: Body,
+    ) -> Result<(), String> {
+        match (body, cluster) {
+            (Body::Call { .. }, None) => self.outbox.push((from.address, Body::Beacon)),
+            (Body::Call { dialed }, Some(_)) => self.outbox.push((from.address, Body::Foreign { dialed })),
+            (Body::Foreign { dialed }, Some(theirs)) if self.calling.note_foreign(dialed) => {
+                return Err(format!(
+                    "the data folder belongs to cluster {}, but the --join addresses answer for cluster {theirs}; \
+                     pass an empty --data-dir or correct --join",
+                    self.state.image.cluster
+                ));
+            }
+            _ => {}
+        }
+        Ok(())
+    }
+
+    pub fn handle(&mut self, now: Moment, from: Sender, Message { news, body }: Message) {
+        if from.id == self.me.id {
+            return;
+        }
+        self.calling.note_member();
+        self.consensus.hear(now, from, news.term);
+        self.consensus.note_progress(now, from, news.applied, &self.state);
+        if let Some((pulse, good_for)) = news.pulse.filter(|(pulse, _)| pulse.term <= news.term) {
+            self.pulses.hear(now, pulse, good_for);
+        }
+        let mut expect_push = self.is_in_tree() || self.consensus.is_voter();
+        match body {
+            Body::Beacon | Body::Unfounded { .. } | Body::Foreign { .. } => {}
+            Body::Call { .. } => self.outbox.push((from.address, Body::Beacon)),
+            Body::Pull => {
+                let answer = self.relay.answer_pull(news.applied, &self.state, self.consensus.log());
+                self.outbox.push((from.address, answer));
+            }
+            Body::Committed(run) => {
+                let fits = self.consensus.learn(now, run);
+                if fits {
+                    self.catch_up.note_delivery(from.id);
+                }
+                expect_push &= fits;
+            }
+            Body::Snapshot(packed) => {
+                self.catch_up.note_delivery(from.id);
+                if let Some(snapshot) = unpack(&packed).ok().filter(|it| self.is_plausible(it, news.term)) {
+                    self.install(now, snapshot);
+                }
+                expect_push = false;
+            }
+            Body::Raft(envelope) => {
+                if !self.consensus.handle(now, from, envelope) {
+                    self.outbox.push((from.address, Body::Beacon));
+                }
+            }
+        }
+        self.note_ahead(now, from, news.applied, expect_push);
+    }
+
+    pub fn handle_newer_index(&mut self, now: Moment, index: u64, at: Sender) {
+        self.note_ahead(now, at, index, self.is_in_tree());
+    }
+
+    pub fn handle_lost(&mut self, now: Moment, id: BrokerId) {
+        self.consensus.handle_lost(now, id);
+        self.catch_up.handle_lost(now, id);
+        self.pulses.handle_lost(now, id);
+    }
+
+    fn note_ahead(&mut self, now: Moment, peer: Sender, index: u64, expect_push: bool) {
+        if index > self.consensus.committed() && self.consensus.leading().is_none() {
+            self.catch_up.note_ahead(now, peer, index, expect_push);
+        }
+    }
+
+    fn is_in_tree(&self) -> bool {
+        self.state.image.is_live(self.me.id) && self.state.image.is_current(self.me.id, self.me.incarnation)
+    }
+
+    fn is_plausible(&self, snapshot: &State, term: u64) -> bool {
+        snapshot.image.cluster == self.state.image.cluster
+            && snapshot.index() < LARGEST_COUNT
+            && (1..=term).contains(&snapshot.term)
+            && !snapshot.voters.is_empty()
+    }
+
+    fn install(&mut self, now: Moment, snapshot: State) {
+        if self.consensus.restart_from(now, &snapshot) {
+            self.state = snapshot;
+            self.note_applied(now, Delta::everything(), true);
+        }
+    }
+
+    /// Applies what the folder held.
+    pub fn start(&mut self, now: Moment) -> Result<(), String> {
+        if self.state.index() > 0 {
+            self.apply(now)?;
+            self.note_applied(now, Delta::everything(), true);
+        }
+        Ok(())
+    }
+
+    /// Waits for no disk: an entry that is committed is durable on enough others.
+    fn apply(&mut self, now: Moment) -> Result<(), String> {
+        if self.state.index() == self.consensus.committed() {
+            return Ok(());
+        }
+        let (mut delta, voters) = (Delta::default(), self.state.voters.clone());
+        for index in self.state.index() + 1..=self.consensus.committed() {
+            let entry = self.consensus.log().entry(index).expect("only applied entries are dropped");
+            self.state.apply(entry.term, &entry.data, &mut delta).map_err(|Unreadable| {
+                format!("metadata entry {index} was written by a newer Shoal; upgrade this broker")
+            })?;
+        }
+        let roster_changed = !delta.brokers.is_empty() || voters != self.state.voters;
+        self.note_applied(now, delta, roster_changed);
+        Ok(())
+    }
+
+    fn note_applied(&mut self, now: Moment, delta: Delta, roster_changed: bool) {
+        self.consensus.note_applied(now, &self.state);
+        if roster_changed {
+            self.relay.take_place(&self.state, self.me.id);
+            self.consensus.writer.set_contacts(self.calling.contacts(&self.state));
+        }
+        match &mut self.delta {
+            Some(untaken) => untaken.extend(delta),
+            None => self.delta = Some(delta),
+        }
+    }
+
+    fn take_over(&mut self, now: Moment) -> Result<(), String> {
+        let Some((_, term)) = self.take_over.take_if(|(at, _)| *at <= now) else { return Ok(()) };
+        if self.controller(now).is_some() || self.consensus.term() > term || self.state.index() == 0 {
+            tracing::warn!(
+                "not taking over: the cluster has moved on, or this broker has none of its metadata"
+            );
+            return Ok(());
+        }
+        // Our uncommitted tail may have been committed without our knowing, so it is kept.
+        let log = self.consensus.log();
+        let whole = log.run(self.state.index(), log.end().index).expect("only applied entries are dropped");
+        self.consensus.learn(now, whole);
+        self.apply(now)?;
+        tracing::warn!(
+            kept = self.state.index(),
+            "taking over as the only voter; any later decision is lost"
+        );
+
+        let mut state = self.state.clone();
+        state.term = self.consensus.term() + TERM_LEAP;
+        state.image.index += INDEX_LEAP;
+        state.voters = vec![Seat { id: self.me.id, address: self.me.address }];
+        self.consensus.enter_term(now, state.term);
+        self.install(now, state);
+        Ok(())
+    }
+
+    /// `expected` is when this poll was due.
+    pub fn poll(
+        &mut self,
+        now: Moment,
+        expected: Option<Moment>,
+        out: &mut Vec<Output>,
+    ) -> Result<(), String> {
+        if expected.is_some_and(|expected| now - expected > OWN_STALL) {
+            self.consensus.excuse_silence(now);
+        }
+        self.apply(now)?;
+        self.take_over(now)?;
+        self.consensus.poll(now, &self.state);
+        if let Some(term) = self.consensus.leading() {
+            self.pulses.beat(now, self.me, term, self.consensus.is_confirmed(now));
+        }
+        out.extend(self.consensus.next_job(now, &self.state).map(Output::Disk));
+        self.spread(now);
+
+        let (term, applied) = (self.consensus.term(), self.state.index());
+        let news = News { term, applied, pulse: self.pulses.current(now) };
+        let raft = self.consensus.take_messages(&self.state).into_iter().map(|(to, it)| (to, Body::Raft(it)));
+        let messages = raft.chain(mem::take(&mut self.outbox));
+        out.extend(messages.map(|(to, body)| Output::Send { to, message: Message { news, body } }));
+        Ok(())
+    }
+
+    fn spread(&mut self, now: Moment) {
+        let needy = self.catch_up.give_up(now) || !self.is_in_tree() || now >= self.pulses.overdue_at();
+        let needy = needy && self.consensus.leading().is_none();
+        let Self { state, consensus, outbox, .. } = self;
+        self.relay.push(state, consensus.log(), self.pulses.take_unrelayed(), outbox);
+        consensus.trim(state.index());
+        outbox.extend(self.catch_up.poll(now, state.index()).map(|source| (source, Body::Pull)));
+        self.calling.ask(now, needy, state, &consensus.writer.identity().contacts, outbox);
+        self.calling.remind(now, state, outbox);
+        outbox.extend(
+            consensus.newcomers_to_call(now, state).into_iter().map(|dialed| (dialed, Body::Call { dialed })),
+        );
+    }
+
+    pub fn deadline(&self) -> Option<Moment> {
+        let expects_pulse = !self.calling.is_asking() && self.consensus.leading().is_none();
+        earliest([
+            (self.consensus.committed() > self.state.index()).then_some(Moment::START),
+            self.consensus.deadline(),
+            self.catch_up.deadline(),
+            self.calling.deadline(),
+            expects_pulse.then(|| self.pulses.overdue_at()),
+            self.take_over.map(|(at, _)| at),
+        ])
+    }
+}

@@ -1,0 +1,106 @@
+//! What brokers say to each other about the log. Any of it may be lost, late, doubled or reordered.
+
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use shoal_base::{Incarnation, Sender};
+
+use crate::log::{Position, Run};
+
+/// No honest term or index comes near this, and below it arithmetic cannot overflow.
+pub const LARGEST_COUNT: u64 = 1 << 62;
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Message {
+    pub(crate) news: News,
+    pub(crate) body: Body,
+}
+
+/// Rides on every message, so that whoever talks to anybody finds out what it has missed.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct News {
+    /// At least the term in which entry `applied` was committed.
+    pub term: u64,
+    pub applied: u64,
+    /// The newest that the sender has seen, and how much longer it is good for.
+    pub pulse: Option<(Pulse, Duration)>,
+}
+
+/// A controller's word that a majority still follows it.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Pulse {
+    pub controller: Sender,
+    pub term: u64,
+    pub count: u64,
+}
+
+/// `dialed` is echoed in answers, because an address on a join list need not be the advertised one.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Body {
+    /// Only the news.
+    Beacon,
+    /// Asks for a beacon.
+    Call {
+        dialed: SocketAddr,
+    },
+    /// Answers a call: the sender knows of no cluster.
+    Unfounded {
+        dialed: SocketAddr,
+        rack: String,
+    },
+    /// Answers a call: the sender belongs to another cluster.
+    Foreign {
+        dialed: SocketAddr,
+    },
+    /// Asks for what follows the sender's `applied`.
+    Pull,
+    Committed(Run),
+    Snapshot(Bytes),
+    Raft(Envelope),
+}
+
+/// A Raft message, with what it takes to count voters that may have forgotten.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Envelope {
+    /// The run that this is meant for. What was true of one run's log need not be true of the next's.
+    pub to: Option<Incarnation>,
+    /// The sender's synced log holds the committed registration of its present run.
+    pub trusted: bool,
+    /// The sender would lead if asked.
+    pub willing: bool,
+    pub term: u64,
+    pub rpc: Rpc,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Rpc {
+    Append { run: Run, commit: u64 },
+    Appended { through: u64 },
+    AppendRefused { after: u64, hint: Position },
+    Heartbeat { commit: u64 },
+    HeartbeatHeard,
+    AskVote { trial: bool, log_end: Position },
+    Vote { trial: bool, granted: bool },
+    StandNow,
+}
+
+impl Message {
+    pub(crate) fn is_plausible(&self) -> bool {
+        let fits = |run: &Run, term| run.after.index < LARGEST_COUNT && run.is_possible_in(term);
+        let body = match &self.body {
+            Body::Committed(run) => fits(run, self.news.term),
+            Body::Raft(Envelope { term, rpc, .. }) => {
+                (1..LARGEST_COUNT).contains(term)
+                    && match rpc {
+                        Rpc::Append { run, .. } => fits(run, *term),
+                        Rpc::AppendRefused { hint, .. } => hint.index < LARGEST_COUNT,
+                        _ => true,
+                    }
+            }
+            _ => true,
+        };
+        body && self.news.term < LARGEST_COUNT && self.news.applied < LARGEST_COUNT
+    }
+}

@@ -1,0 +1,253 @@
+//! The crate's face: a broker that is first outside any cluster, then stores its membership, then is a member.
+
+use std::time::Duration;
+
+use shoal_base::{BrokerId, ClusterId, Moment, Now, Sender};
+use shoal_disk::Disk;
+use shoal_metadata::{Delta, Image, QuorumStatus, Record, VoterStatus};
+
+use crate::founding::Founding;
+use crate::member::Member;
+use crate::state::{Change, State};
+use crate::store::{self, Found, Identity, Stored, Writer};
+use crate::{Config, Done, Message, Output, StartError};
+
+pub struct Quorum {
+    config: Config,
+    stage: Stage,
+    blank: Image,
+    /// Of the last poll.
+    now: Moment,
+    /// When the last poll wanted the next.
+    next_poll: Option<Moment>,
+    has_input: bool,
+    outbox: Vec<Output>,
+}
+
+enum Stage {
+    Outside(Box<Founding>),
+    /// It says nothing of its cluster until a power cut can no longer make it forget.
+    Storing(Box<Member>),
+    Member(Box<Member>),
+    /// It has told the driver to exit, and takes no further part.
+    Failed(Box<Image>),
+}
+
+impl Quorum {
+    pub fn recover(config: Config, disk: &dyn Disk, now: Now) -> Result<Self, StartError> {
+        let outside =
+            |was_member| Stage::Outside(Box::new(Founding::new(config.clone(), was_member, now.at)));
+        let stage = match store::recover(&config, disk)? {
+            Found::Nothing => outside(false),
+            Found::Ruins => outside(true),
+            Found::Member(found) => Stage::Member(Box::new(Member::new(&config, found.0, found.1, now.at))),
+        };
+        let (blank, outbox) = (Image::default(), Vec::new());
+        let mut quorum = Self { config, stage, blank, now: now.at, next_poll: None, has_input: true, outbox };
+        quorum.attempt(|member| member.start(now.at));
+        Ok(quorum)
+    }
+
+    /// `None` until the broker has founded or joined one.
+    pub fn cluster(&self) -> Option<ClusterId> {
+        matches!(self.stage, Stage::Member(_) | Stage::Failed(_)).then(|| self.image().cluster)
+    }
+
+    pub fn image(&self) -> &Image {
+        match &self.stage {
+            Stage::Member(member) => &member.state.image,
+            Stage::Failed(image) => image,
+            Stage::Outside(_) | Stage::Storing(_) => &self.blank,
+        }
+    }
+
+    /// `Some` if the image has moved since this was last taken.
+    pub fn take_delta(&mut self) -> Option<Delta> {
+        let Stage::Member(member) = &mut self.stage else { return None };
+        member.delta.take()
+    }
+
+    /// Our best guess at the Raft leader, which may be ourselves.
+    pub fn controller(&self) -> Option<Sender> {
+        self.member()?.controller(self.now)
+    }
+
+    pub fn voters(&self) -> Vec<BrokerId> {
+        self.member().map(|member| member.state.voter_ids()).unwrap_or_default()
+    }
+
+    pub fn status(&self, now: Now) -> QuorumStatus {
+        let Some(member) = self.member() else { return QuorumStatus::default() };
+        let voter = |id| VoterStatus { id, log_end: member.consensus.reach_of(id) };
+        QuorumStatus {
+            controller: member.controller(now.at).map(|controller| controller.id),
+            term: member.consensus.term(),
+            committed: member.state.index(),
+            voters: self.voters().into_iter().map(voter).collect(),
+        }
+    }
+
+    /// A sentence for the operator, while the broker cannot found, join or elect.
+    pub fn waiting_for(&self) -> Option<String> {
+        let awaited = match &self.stage {
+            Stage::Outside(founding) => Some(founding.waiting_for(self.now)),
+            Stage::Storing(member) | Stage::Member(member) if member.consensus.writer.is_full() => {
+                Some("free space on the disk of its data folder".to_owned())
+            }
+            Stage::Storing(_) => Some("its disk to store the cluster's id".to_owned()),
+            Stage::Member(member) => member.waiting_for(self.now),
+            Stage::Failed(_) => None,
+        };
+        awaited.map(|awaited| format!("waiting for {awaited}"))
+    }
+
+    /// Our term, while we are the Raft leader.
+    pub fn leading(&self) -> Option<u64> {
+        self.member()?.consensus.leading()
+    }
+
+    /// Whether we lead and the image is the whole log, so that a decision made on it is sound.
+    pub fn can_propose(&self) -> bool {
+        self.member().is_some_and(|member| member.consensus.can_propose())
+    }
+
+    /// Appends one atomic entry, and returns its index. It has taken effect if we still lead in the same term
+    /// when the image reaches that index. Panics unless [`Self::can_propose`].
+    pub fn propose(&mut self, now: Now, records: Vec<Record>) -> u64 {
+        self.input().expect("only the leader proposes").consensus.propose(now.at, &Change::Records(records))
+    }
+
+    /// While we lead, moves towards these voters one at a time, taking in only brokers that have caught up.
+    pub fn want_voters(&mut self, voters: Vec<BrokerId>) {
+        if let Some(member) = self.input() {
+            member.consensus.want_voters(voters);
+        }
+    }
+
+    pub fn handle_message(
+        &mut self,
+        now: Now,
+        from: Sender,
+        their_cluster: Option<ClusterId>,
+        message: Message,
+    ) {
+        if !message.is_plausible() {
+            return;
+        }
+        self.has_input = true;
+        if let Stage::Outside(founding) = &mut self.stage {
+            match their_cluster {
+                None => founding.handle(now.at, from, message.body, &mut self.outbox),
+                Some(cluster) if founding.accepts(cluster) => {
+                    self.enter(now.at, State::blank(cluster), Some(from))
+                }
+                Some(_) => {}
+            }
+        } else if their_cluster != self.cluster() {
+            self.attempt(|member| member.handle_stranger(from, their_cluster, message.body));
+        } else if let Some(member) = self.input() {
+            member.handle(now.at, from, message);
+        }
+    }
+
+    pub fn handle_done(&mut self, now: Now, done: Done) {
+        self.has_input = true;
+        let (Stage::Storing(member) | Stage::Member(member)) = &mut self.stage else { return };
+        if let Err(reason) = member.consensus.handle_done(now.at, done) {
+            return self.fail(reason);
+        }
+        self.stage = match std::mem::replace(&mut self.stage, Stage::Failed(Box::default())) {
+            Stage::Storing(member) if member.consensus.writer.has_written() => Stage::Member(member),
+            unchanged => unchanged,
+        };
+    }
+
+    /// There is evidence that this broker is gone. If it is the controller, an election starts at once.
+    pub fn handle_lost(&mut self, now: Now, id: BrokerId) {
+        if let Some(member) = self.input() {
+            member.handle_lost(now.at, id);
+        }
+    }
+
+    /// Gossip says that `at` has applied the log up to `index`.
+    pub fn handle_newer_index(&mut self, now: Now, index: u64, at: Sender) {
+        if let Some(member) = self.input() {
+            member.handle_newer_index(now.at, index, at);
+        }
+    }
+
+    /// While true, passes leadership on if anybody will have it, and does not stand.
+    pub fn step_aside(&mut self, _now: Now, aside: bool) {
+        if let Stage::Storing(member) | Stage::Member(member) = &mut self.stage {
+            self.has_input |= member.consensus.step_aside(aside) != aside;
+        }
+    }
+
+    /// The age of the disk job in flight.
+    pub fn stalled_for(&self, now: Now) -> Duration {
+        self.member().map_or(Duration::ZERO, |member| member.consensus.writer.stalled_for(now.at))
+    }
+
+    pub fn poll(&mut self, now: Now, out: &mut Vec<Output>) {
+        let (now, expected) = (now.at, self.next_poll);
+        if let Stage::Outside(founding) = &mut self.stage
+            && let Some(founded) = founding.poll(now, out)
+        {
+            self.enter(now, founded, None);
+        }
+        if let Stage::Storing(member) = &mut self.stage {
+            out.extend(member.consensus.next_job(now, &member.state).map(Output::Disk));
+        }
+        self.attempt(|member| member.poll(now, expected, out));
+        out.append(&mut self.outbox);
+
+        (self.now, self.has_input) = (now, false);
+        self.next_poll = match &self.stage {
+            Stage::Outside(founding) => Some(founding.deadline()),
+            Stage::Storing(member) => member.consensus.writer.deadline(),
+            Stage::Member(member) => member.deadline().map(|deadline| deadline.max(now)),
+            Stage::Failed(_) => None,
+        };
+    }
+
+    pub fn deadline(&self) -> Option<Moment> {
+        if self.has_input { Some(self.now) } else { self.next_poll }
+    }
+
+    fn member(&self) -> Option<&Member> {
+        if let Stage::Member(member) = &self.stage { Some(member) } else { None }
+    }
+
+    /// The member, about to be told something that calls for a poll.
+    fn input(&mut self) -> Option<&mut Member> {
+        self.has_input = true;
+        if let Stage::Member(member) = &mut self.stage { Some(member) } else { None }
+    }
+
+    fn attempt(&mut self, action: impl FnOnce(&mut Member) -> Result<(), String>) {
+        if let Some(Err(reason)) = self.input().map(action) {
+            self.fail(reason);
+        }
+    }
+
+    fn fail(&mut self, reason: String) {
+        self.stage = Stage::Failed(Box::new(self.image().clone()));
+        self.outbox.push(Output::Fatal(reason));
+    }
+
+    /// Joins through a member, or else founds.
+    fn enter(&mut self, now: Moment, state: State, through: Option<Sender>) {
+        let (cluster, contacts) =
+            (state.image.cluster, through.iter().map(|member| member.address).collect());
+        let mut writer = Writer::new(Identity { broker: self.config.me.id, cluster, contacts }, true, 0);
+        if through.is_none() {
+            writer.note_new_log();
+        }
+        tracing::info!(%cluster, "{} a cluster", if through.is_none() { "founding" } else { "joining" });
+        let mut member = Member::new(&self.config, Stored::at(state), writer, now);
+        member.start(now).expect("there is no entry to apply yet");
+        self.stage = Stage::Storing(Box::new(member));
+        // Answers that we know of no cluster are no longer true.
+        self.outbox.clear();
+    }
+}

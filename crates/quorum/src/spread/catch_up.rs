@@ -1,0 +1,76 @@
+//! The taking side: when to stop waiting for a push, and whom to pull from.
+
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use shoal_base::{BrokerId, Moment, Sender};
+
+/// News of an entry may outrun the entry by this much before the parent is taken to be stalled.
+const PUSH_PATIENCE: Duration = Duration::from_millis(50);
+/// Doubles with each pull that goes unanswered, so that a large snapshot on a slow link is not asked for
+/// over and over.
+const PULL_PATIENCE: Duration = Duration::from_millis(200);
+const MOST_DOUBLINGS: u32 = 3;
+
+#[derive(Default)]
+pub struct CatchUp {
+    /// The last peer that said it was ahead of us, and how far.
+    source: Option<(Sender, u64)>,
+    /// Pull at that moment, unless that index has been applied.
+    due: Option<(Moment, u64)>,
+    /// Whom we are pulling from, and until when we wait.
+    pulling: Option<(BrokerId, Moment)>,
+    unanswered: u32,
+}
+
+impl CatchUp {
+    /// `peer` has applied more than we have. Only a push that is under way is worth waiting for.
+    pub fn note_ahead(&mut self, now: Moment, peer: Sender, index: u64, expect_push: bool) {
+        self.source = Some((peer, index));
+        let at = if expect_push { now + PUSH_PATIENCE } else { now };
+        if self.due.is_none_or(|(due, _)| at < due) {
+            self.due = Some((at, index));
+        }
+    }
+
+    pub fn note_delivery(&mut self, from: BrokerId) {
+        if self.pulling.take_if(|(source, _)| *source == from).is_some() {
+            self.unanswered = 0;
+        }
+    }
+
+    pub fn handle_lost(&mut self, now: Moment, id: BrokerId) {
+        if let Some((_, until)) = self.pulling.as_mut().filter(|(source, _)| *source == id) {
+            *until = now;
+        }
+    }
+
+    /// Whether a pull has just failed, so that another source should be found.
+    pub fn give_up(&mut self, now: Moment) -> bool {
+        let Some((silent, _)) = self.pulling.take_if(|(_, until)| *until <= now) else { return false };
+        self.unanswered += 1;
+        self.source.take_if(|(source, _)| source.id == silent);
+        true
+    }
+
+    /// Returns whom to pull from now.
+    pub fn poll(&mut self, now: Moment, applied: u64) -> Option<SocketAddr> {
+        self.source.take_if(|(_, index)| *index <= applied);
+        let Some((source, newest)) = self.source else {
+            self.due = None;
+            return None;
+        };
+        self.due.take_if(|(_, index)| *index <= applied);
+        let (at, _) = *self.due.get_or_insert((now + PUSH_PATIENCE, newest));
+        if now < at || self.pulling.is_some() {
+            return None;
+        }
+        (self.source, self.due) = (None, None);
+        self.pulling = Some((source.id, now + PULL_PATIENCE * (1 << self.unanswered.min(MOST_DOUBLINGS))));
+        Some(source.address)
+    }
+
+    pub fn deadline(&self) -> Option<Moment> {
+        self.pulling.map(|(_, until)| until).or(self.due.map(|(at, _)| at))
+    }
+}

@@ -1,0 +1,68 @@
+//! Who the controller is, and whether there still is one.
+//!
+//! While a majority answers it, the controller counts a pulse each second. Only a higher count renews a
+//! broker's belief in it, so brokers that are cut off together cannot keep each other's belief alive.
+
+use std::mem;
+use std::time::Duration;
+
+use shoal_base::{BrokerId, Moment, Sender};
+
+use crate::message::Pulse;
+
+const EVERY: Duration = Duration::from_millis(1000);
+/// After this a broker starts asking around.
+const OVERDUE: Duration = Duration::from_millis(1500);
+/// Outlasts a stall of two seconds that begins just before a pulse.
+const LASTS: Duration = Duration::from_millis(3500);
+
+#[derive(Default)]
+pub struct Pulses {
+    newest: Option<Pulse>,
+    overdue_at: Moment,
+    expires_at: Moment,
+    next_own: Moment,
+    unrelayed: bool,
+}
+
+impl Pulses {
+    pub fn hear(&mut self, now: Moment, pulse: Pulse, good_for: Duration) {
+        if self.newest.is_none_or(|known| (pulse.term, pulse.count) > (known.term, known.count)) {
+            let good_for = good_for.min(LASTS);
+            self.newest = Some(pulse);
+            self.expires_at = now + good_for;
+            self.overdue_at = now + good_for.saturating_sub(LASTS - OVERDUE);
+            self.unrelayed = true;
+        }
+    }
+
+    /// At the controller. Its election is proof enough for a term's first pulse.
+    pub fn beat(&mut self, now: Moment, controller: Sender, term: u64, confirmed: bool) {
+        let count = match self.newest.filter(|last| last.term == term) {
+            None => 0,
+            Some(last) if confirmed && now >= self.next_own => last.count.saturating_add(1),
+            Some(_) => return,
+        };
+        self.next_own = now + EVERY;
+        self.hear(now, Pulse { controller, term, count }, LASTS);
+    }
+
+    pub fn handle_lost(&mut self, now: Moment, id: BrokerId) {
+        if self.newest.is_some_and(|pulse| pulse.controller.id == id) {
+            self.overdue_at = self.overdue_at.min(now);
+        }
+    }
+
+    pub fn take_unrelayed(&mut self) -> bool {
+        mem::take(&mut self.unrelayed)
+    }
+
+    /// The newest pulse, and how much longer it is good for.
+    pub fn current(&self, now: Moment) -> Option<(Pulse, Duration)> {
+        self.newest.filter(|_| now < self.expires_at).map(|pulse| (pulse, self.expires_at - now))
+    }
+
+    pub fn overdue_at(&self) -> Moment {
+        self.overdue_at
+    }
+}

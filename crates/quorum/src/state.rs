@@ -1,0 +1,100 @@
+//! What an entry says, and the state that a prefix of the entries builds.
+
+use std::net::SocketAddr;
+
+use bytes::Bytes;
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+use shoal_base::{BrokerId, ClusterId};
+use shoal_metadata::{Delta, Image, Record};
+
+/// No LZ4 block expands by more than this, so a larger claim is refused before anything is allocated.
+const GREATEST_EXPANSION: usize = 255;
+const LARGEST_UNPACKED: usize = 1 << 30;
+
+/// A voter, and where to find it until it registers.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Seat {
+    pub id: BrokerId,
+    pub address: SocketAddr,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub enum Change {
+    Records(Vec<Record>),
+    /// Differs from the voters before it by one.
+    Voters(Vec<Seat>),
+}
+
+/// Packed, this is a snapshot.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct State {
+    pub image: Image,
+    /// Of the entry at `image.index`.
+    pub term: u64,
+    pub voters: Vec<Seat>,
+}
+
+#[derive(Debug)]
+pub struct Unreadable;
+
+impl State {
+    /// A broker that knows which cluster it belongs to, and nothing more.
+    pub fn blank(cluster: ClusterId) -> Self {
+        Self { image: Image::new(cluster), term: 0, voters: Vec::new() }
+    }
+
+    /// A cluster's first state. No entry leads to it, so every other broker starts from a snapshot.
+    pub fn founded(cluster: ClusterId, voters: Vec<Seat>) -> Self {
+        let mut image = Image::new(cluster);
+        image.index = 1;
+        Self { image, term: 1, voters }
+    }
+
+    pub fn index(&self) -> u64 {
+        self.image.index
+    }
+
+    pub fn voter_ids(&self) -> Vec<BrokerId> {
+        self.voters.iter().map(|seat| seat.id).collect()
+    }
+
+    pub fn voter_addresses(&self) -> impl Iterator<Item = SocketAddr> {
+        self.voters.iter().filter_map(|seat| self.address_of(seat.id))
+    }
+
+    pub fn address_of(&self, id: BrokerId) -> Option<SocketAddr> {
+        let registered = self.image.broker(id).map(|broker| broker.registration.peer_address);
+        registered.or_else(|| Some(self.voters.iter().find(|seat| seat.id == id)?.address))
+    }
+
+    /// Applies the next entry. A new Raft leader's first entry is empty.
+    pub fn apply(&mut self, term: u64, data: &[u8], delta: &mut Delta) -> Result<(), Unreadable> {
+        if !data.is_empty() {
+            match unpack(data)? {
+                Change::Records(records) => records.into_iter().for_each(|it| self.image.apply(it, delta)),
+                Change::Voters(voters) if voters.is_empty() => return Err(Unreadable),
+                Change::Voters(voters) => self.voters = voters,
+            }
+        }
+        self.image.index += 1;
+        self.term = term;
+        Ok(())
+    }
+}
+
+/// An entry is packed once, by its proposer, and stored and relayed as it is.
+pub fn pack(value: &impl Serialize) -> Bytes {
+    let mut packed = lz4_flex::compress_prepend_size(&shoal_base::encode(value));
+    packed.shrink_to_fit();
+    packed.into()
+}
+
+pub fn unpack<T: DeserializeOwned>(packed: &[u8]) -> Result<T, Unreadable> {
+    let (size, block) = lz4_flex::block::uncompressed_size(packed).map_err(|_| Unreadable)?;
+    if size > block.len().saturating_mul(GREATEST_EXPANSION).min(LARGEST_UNPACKED) {
+        return Err(Unreadable);
+    }
+    let plain = lz4_flex::decompress(block, size).map_err(|_| Unreadable)?;
+    shoal_base::decode(&plain).map_err(|_| Unreadable)
+}

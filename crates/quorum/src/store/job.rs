@@ -1,0 +1,95 @@
+//! The blocking half of a write. Snapshots are packed here too, off the thread that runs elections.
+
+use std::io;
+
+use shoal_base::encode;
+use shoal_disk::Disk;
+
+use super::{IDENTITY, Identity, LOG, Step, frames};
+use crate::state::{State, pack};
+
+#[derive(Debug)]
+pub struct Job(pub(super) Box<Writes>);
+
+#[derive(Debug)]
+pub(super) struct Writes {
+    pub identity: Identity,
+    pub identity_changed: bool,
+    pub log: Option<(Place, Step)>,
+}
+
+#[derive(Debug)]
+pub(super) enum Place {
+    At(u64),
+    /// In a new file, after this snapshot.
+    After(Box<State>),
+}
+
+#[derive(Debug)]
+pub struct Done {
+    pub(super) job: Job,
+    /// The log file's new length, if it was written.
+    pub(super) outcome: Result<Option<u64>, Failure>,
+}
+
+#[derive(Debug)]
+pub(super) enum Failure {
+    /// The same job may be run again.
+    Full,
+    Broken(io::Error),
+}
+
+impl From<io::Error> for Failure {
+    fn from(error: io::Error) -> Self {
+        if shoal_disk::is_full(&error) { Self::Full } else { Self::Broken(error) }
+    }
+}
+
+impl Job {
+    pub fn run(self, disk: &dyn Disk) -> Done {
+        Done { outcome: self.0.write(disk), job: self }
+    }
+}
+
+impl Writes {
+    fn write(&self, disk: &dyn Disk) -> Result<Option<u64>, Failure> {
+        let length = self.log.as_ref().map(|(place, step)| self.write_log(disk, place, step)).transpose()?;
+        if self.identity_changed {
+            let mut bytes = Vec::new();
+            frames::push(&mut bytes, &encode(&self.identity));
+            replace(disk, IDENTITY, &bytes.repeat(2))?;
+        }
+        Ok(length)
+    }
+
+    fn write_log(&self, disk: &dyn Disk, place: &Place, step: &Step) -> Result<u64, Failure> {
+        let mut bytes = Vec::new();
+        match place {
+            Place::At(position) => {
+                frames::push(&mut bytes, &encode(step));
+                let file = disk.open(LOG)?;
+                file.write_at(*position, &bytes)?;
+                file.sync().map_err(Failure::Broken)?;
+                Ok(position + bytes.len() as u64)
+            }
+            Place::After(snapshot) => {
+                frames::push(&mut bytes, &encode(&self.identity));
+                frames::push(&mut bytes, &pack(snapshot));
+                frames::push(&mut bytes, &encode(step));
+                replace(disk, LOG, &bytes)?;
+                Ok(bytes.len() as u64)
+            }
+        }
+    }
+}
+
+/// A power cut leaves the old file or the new one.
+fn replace(disk: &dyn Disk, name: &str, bytes: &[u8]) -> Result<(), Failure> {
+    let draft = format!("{name}.new");
+    let file = disk.open(&draft)?;
+    file.resize(0)?;
+    file.write_at(0, bytes)?;
+    file.sync().map_err(Failure::Broken)?;
+    disk.rename(&draft, name)?;
+    disk.sync_names().map_err(Failure::Broken)
+}

@@ -1,0 +1,142 @@
+//! Reading the folder at a start.
+//!
+//! The log is kept up to its first unsound frame. If that is a torn tail, nothing was promised on it. If it
+//! is damage, what remains is an old disk, which every voter is suspected of having anyway.
+
+use std::io;
+
+use shoal_base::{BrokerId, ClusterId, decode};
+use shoal_disk::Disk;
+
+use super::{IDENTITY, Identity, LOG, Step, Stored, Writer, frames};
+use crate::Config;
+use crate::state::{State, unpack};
+
+#[derive(Debug, thiserror::Error)]
+pub enum StartError {
+    #[error("cannot use the metadata folder ({0}); check the disk and the folder's permissions")]
+    Disk(#[from] io::Error),
+    #[error(
+        "the data folder was written by a newer Shoal (metadata format {0}); run that version or a later one"
+    )]
+    TooNew(u32),
+    #[error(
+        "the data folder belongs to broker {found}, not {given}; pass --id {found} or another --data-dir"
+    )]
+    OtherBroker { found: BrokerId, given: BrokerId },
+    #[error(
+        "the data folder belongs to cluster {found}, not {pinned}; pass another --data-dir or correct the pinned id"
+    )]
+    OtherCluster { found: ClusterId, pinned: ClusterId },
+    #[error(
+        "the data folder is empty and a pinned cluster is never founded anew; pass --join with a live member"
+    )]
+    NobodyToJoin,
+    #[error(
+        "the metadata in the data folder is destroyed and there is no peer to fetch it from; restore the folder, or pass --join with a live member"
+    )]
+    Destroyed,
+    #[error(
+        "the metadata log is damaged and this is the only voter; restore the folder, or pass --take-over {term} \
+         to go on without the decisions after entry {kept}"
+    )]
+    Damaged { term: u64, kept: u64 },
+}
+
+pub enum Found {
+    Nothing,
+    /// It has been in a cluster, so it must not found one, but no longer knows which.
+    Ruins,
+    Member(Box<(Stored, Writer)>),
+}
+
+pub fn recover(config: &Config, disk: &dyn Disk) -> Result<Found, StartError> {
+    let names = disk.list()?;
+    let read = |name| names.iter().any(|it| it == name).then(|| read_whole(disk, name)).transpose();
+    let (identity_file, log_file) = (read(IDENTITY)?, read(LOG)?);
+    let (filed, logged) = (identity_in(identity_file.as_deref())?, identity_in(log_file.as_deref())?);
+    let Some(identity) = filed.clone().or(logged) else {
+        return match (identity_file.or(log_file).is_some(), config.join.is_empty()) {
+            (true, true) => Err(StartError::Destroyed),
+            (true, false) => Ok(Found::Ruins),
+            (false, true) if config.pinned.is_some() => Err(StartError::NobodyToJoin),
+            (false, _) => Ok(Found::Nothing),
+        };
+    };
+    if identity.broker != config.me.id {
+        return Err(StartError::OtherBroker { found: identity.broker, given: config.me.id });
+    }
+    if let Some(pinned) = config.pinned.filter(|pinned| *pinned != identity.cluster) {
+        return Err(StartError::OtherCluster { found: identity.cluster, pinned });
+    }
+
+    let log_file = log_file.unwrap_or_default();
+    let mut rest = log_file.as_slice();
+    let stored = replay(&mut rest)?.filter(|stored| stored.state.image.cluster == identity.cluster);
+    let sound_bytes = stored.as_ref().map_or(0, |_| log_file.len() - rest.len()) as u64;
+    let is_alone = identity.contacts.iter().chain(&config.join).all(|address| *address == config.me.address);
+    match &stored {
+        None if is_alone => return Err(StartError::Destroyed),
+        None if log_file.is_empty() => {}
+        None => tracing::warn!("the metadata log is destroyed; fetching it from peers"),
+        Some(stored) => {
+            if frames::find(rest).is_some() {
+                let (term, kept) = (stored.promise.term, stored.log.end().index);
+                if is_alone && config.take_over.is_none_or(|given| given < term) {
+                    return Err(StartError::Damaged { term, kept });
+                }
+                tracing::warn!(kept, "the metadata log is damaged; keeping the entries before the damage");
+            }
+            // The last run may have died between a write and its sync, and we are about to vouch for it.
+            let file = disk.open(LOG)?;
+            file.resize(sound_bytes)?;
+            file.sync()?;
+            disk.sync_names()?;
+        }
+    }
+    let stored = stored.unwrap_or_else(|| Stored::at(State::blank(identity.cluster)));
+    Ok(Found::Member(Box::new((stored, Writer::new(identity, filed.is_none(), sound_bytes)))))
+}
+
+fn read_whole(disk: &dyn Disk, name: &str) -> io::Result<Vec<u8>> {
+    let file = disk.open(name)?;
+    let mut bytes = vec![0; file.size()? as usize];
+    file.read_at(0, &mut bytes)?;
+    Ok(bytes)
+}
+
+fn payload(frame: Option<frames::Frame<'_>>) -> Result<Option<&[u8]>, StartError> {
+    match frame {
+        Some(frame) if frame.version > frames::VERSION => Err(StartError::TooNew(frame.version)),
+        frame => Ok(frame.map(|frame| frame.payload)),
+    }
+}
+
+/// The file's first frame, or else its second half, where the identity file has its spare copy.
+fn identity_in(file: Option<&[u8]>) -> Result<Option<Identity>, StartError> {
+    let mut file = file.unwrap_or_default();
+    let mut spare = &file[file.len() / 2..];
+    let frame = frames::take(&mut file).or_else(|| frames::take(&mut spare));
+    Ok(payload(frame)?.and_then(|bytes| decode(bytes).ok()))
+}
+
+/// Leaves in `rest` what could not be used.
+fn replay(rest: &mut &[u8]) -> Result<Option<Stored>, StartError> {
+    let snapshot = payload(frames::take(rest))?.and(payload(frames::take(rest))?);
+    let Some(mut stored) = snapshot.and_then(|bytes| unpack(bytes).ok()).map(Stored::at) else {
+        return Ok(None);
+    };
+    loop {
+        let mut beyond = *rest;
+        let step = payload(frames::take(&mut beyond))?.and_then(|bytes| decode::<Step>(bytes).ok());
+        let fits = |Step { promise, run }: &Step| {
+            stored.log.position(run.after.index) == Some(run.after)
+                && run.is_possible_in(promise.term)
+                && (stored.promise.committed..=run.end().index).contains(&promise.committed)
+        };
+        let Some(Step { promise, run }) = step.filter(fits) else { return Ok(Some(stored)) };
+        stored.log.splice(run);
+        stored.promise = promise;
+        *rest = beyond;
+    }
+}

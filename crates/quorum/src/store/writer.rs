@@ -1,0 +1,173 @@
+//! What the disk lacks. One job is in flight, and the next takes everything that has changed meanwhile.
+
+use std::mem;
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use shoal_base::Moment;
+
+use super::job::{Failure, Place, Writes};
+use super::{Done, Identity, Job, Promise, Step};
+use crate::log::{Log, Position};
+use crate::state::State;
+
+/// The log file is rewritten once it is this much longer than twice its snapshot. That bounds both the
+/// replay at a start and the share of the writing that goes into snapshots.
+const SLACK_BYTES: u64 = 1 << 20;
+/// Longer than the stalls that are meant to change nothing.
+const HUNG: Duration = Duration::from_millis(2500);
+const RETRY_WHEN_FULL: Duration = Duration::from_millis(500);
+
+/// Counts jobs.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Ticket(u64);
+
+/// Ordered so that the greater need covers the lesser.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Need {
+    Nothing,
+    Step,
+    NewFile,
+}
+
+pub struct Writer {
+    identity: Identity,
+    identity_changed: bool,
+    need: Need,
+    /// Entries up to here are the same in memory as in the jobs handed out.
+    unchanged_through: u64,
+    file_bytes: u64,
+    rewrite_beyond: u64,
+    started: Ticket,
+    finished: Ticket,
+    running_since: Option<Moment>,
+    /// A job that found the disk full, and when to try it again.
+    refused: Option<(Job, Moment)>,
+    full: bool,
+}
+
+impl Writer {
+    pub fn new(identity: Identity, identity_changed: bool, file_bytes: u64) -> Self {
+        Self {
+            identity,
+            identity_changed,
+            need: Need::Nothing,
+            unchanged_through: u64::MAX,
+            file_bytes,
+            rewrite_beyond: SLACK_BYTES,
+            started: Ticket(0),
+            finished: Ticket(0),
+            running_since: None,
+            refused: None,
+            full: false,
+        }
+    }
+
+    pub fn identity(&self) -> &Identity {
+        &self.identity
+    }
+
+    pub fn set_contacts(&mut self, contacts: Vec<SocketAddr>) {
+        self.identity_changed |= contacts != self.identity.contacts;
+        self.identity.contacts = contacts;
+    }
+
+    /// The term or the vote has changed, or entries were put in after some index.
+    pub fn note_change(&mut self, appended_after: Option<u64>) {
+        self.need = self.need.max(Need::Step);
+        self.unchanged_through = self.unchanged_through.min(appended_after.unwrap_or(u64::MAX));
+    }
+
+    pub fn note_new_log(&mut self) {
+        self.need = Need::NewFile;
+    }
+
+    /// The job after which every change to the log so far is durable.
+    pub fn ticket(&self) -> Ticket {
+        Ticket(self.started.0 + u64::from(self.need != Need::Nothing))
+    }
+
+    pub fn has_synced(&self, ticket: Ticket) -> bool {
+        self.finished >= ticket
+    }
+
+    pub fn is_clean(&self) -> bool {
+        self.has_synced(self.ticket())
+    }
+
+    pub fn has_written(&self) -> bool {
+        self.finished > Ticket(0)
+    }
+
+    pub fn stalled_for(&self, now: Moment) -> Duration {
+        self.running_since.map_or(Duration::ZERO, |since| now - since)
+    }
+
+    pub fn is_full(&self) -> bool {
+        self.full
+    }
+
+    pub fn is_stuck(&self, now: Moment) -> bool {
+        self.full || self.stalled_for(now) >= HUNG
+    }
+
+    pub fn deadline(&self) -> Option<Moment> {
+        self.refused.as_ref().map(|(_, at)| *at)
+    }
+
+    pub fn next_job(&mut self, now: Moment, state: &State, log: &Log, promise: Promise) -> Option<Job> {
+        let job = if self.started > self.finished {
+            self.refused.take_if(|(_, at)| *at <= now)?.0
+        } else {
+            let log = self.next_log_write(state, log, promise);
+            let identity_changed = mem::take(&mut self.identity_changed);
+            if log.is_none() && !identity_changed {
+                return None;
+            }
+            self.started.0 += 1;
+            Job(Box::new(Writes { identity: self.identity.clone(), identity_changed, log }))
+        };
+        self.running_since = Some(now);
+        Some(job)
+    }
+
+    fn next_log_write(&mut self, state: &State, log: &Log, promise: Promise) -> Option<(Place, Step)> {
+        let end = log.end().index;
+        let after = mem::replace(&mut self.unchanged_through, u64::MAX).min(end);
+        // A rewrite that is merely due lets a waiting entry go first, unless entries never stop coming.
+        let (place, after) = match mem::replace(&mut self.need, Need::Nothing) {
+            Need::Nothing if self.file_bytes <= self.rewrite_beyond => return None,
+            Need::Step if after >= log.base().index && self.file_bytes <= 2 * self.rewrite_beyond => {
+                (Place::At(self.file_bytes), after)
+            }
+            _ => (Place::After(Box::new(state.clone())), state.index()),
+        };
+        Some((place, Step { promise, run: log.run(after, end).expect("the log reaches back that far") }))
+    }
+
+    /// Returns where the synced log now ends, if it was written.
+    pub fn handle_done(&mut self, now: Moment, done: Done) -> Result<Option<Position>, String> {
+        self.running_since = None;
+        self.full = matches!(done.outcome, Err(Failure::Full));
+        match done.outcome {
+            Ok(file_bytes) => {
+                self.finished = self.started;
+                let Some(((place, step), file_bytes)) = done.job.0.log.zip(file_bytes) else {
+                    return Ok(None);
+                };
+                self.file_bytes = file_bytes;
+                if matches!(place, Place::After(_)) {
+                    self.rewrite_beyond = 2 * file_bytes + SLACK_BYTES;
+                }
+                Ok(Some(step.run.end()))
+            }
+            Err(Failure::Full) => {
+                self.refused = Some((done.job, now + RETRY_WHEN_FULL));
+                Ok(None)
+            }
+            Err(Failure::Broken(error)) => Err(format!(
+                "the disk failed while storing metadata ({error}); repair or replace it, then start the broker again"
+            )),
+        }
+    }
+}
