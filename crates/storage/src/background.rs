@@ -1,0 +1,168 @@
+//! Disk work that no writer waits for: filling segments, taking checkpoints, and removing files.
+//!
+//! It goes out in short rounds, one at a time, so that a checkpoint's many syncs never keep batches
+//! waiting in memory for long. A round that finds no room comes back, and goes on where it stopped.
+
+use std::collections::{BTreeSet, VecDeque};
+use std::io::ErrorKind;
+use std::mem;
+use std::time::Duration;
+
+use shoal_base::Moment;
+use shoal_disk::Disk;
+
+use crate::checkpoint::{self, Checkpoint};
+use crate::job::Trouble;
+use crate::segment::{FileId, Piece};
+
+const CHECKPOINT_STEPS_A_ROUND: usize = 16;
+const RETRY: Duration = Duration::from_millis(500);
+
+enum Step {
+    Write(Piece),
+    Remove(FileId),
+    Sync(String),
+    SyncNames,
+    /// Holds the checkpoint until it is encoded, and then the copies that are still to be written.
+    Save {
+        checkpoint: Option<Box<Checkpoint>>,
+        bytes: Vec<u8>,
+        copies: Vec<usize>,
+    },
+}
+
+#[derive(Default)]
+pub(crate) struct Background {
+    /// The next round.
+    steps: VecDeque<Step>,
+    /// What is left of the checkpoint in progress.
+    checkpoint: VecDeque<Step>,
+    /// Files written since the last checkpoint began.
+    unsynced: BTreeSet<String>,
+    /// Which copy of the checkpoint to overwrite first.
+    first_copy: usize,
+    in_flight: bool,
+    retry_at: Option<Moment>,
+}
+
+impl Background {
+    pub fn new(first_copy: usize) -> Self {
+        Self { first_copy, ..Self::default() }
+    }
+
+    pub fn is_in_flight(&self) -> bool {
+        self.in_flight
+    }
+
+    /// Whether every piece handed in so far can be read.
+    pub fn is_caught_up(&self) -> bool {
+        !self.in_flight && self.retry_at.is_none()
+    }
+
+    pub fn has_checkpoint_steps(&self) -> bool {
+        !self.checkpoint.is_empty()
+    }
+
+    /// Whether the last round found no room.
+    pub fn is_stuck(&self) -> bool {
+        self.retry_at.is_some()
+    }
+
+    pub fn deadline(&self) -> Option<Moment> {
+        self.retry_at.filter(|_| !self.in_flight)
+    }
+
+    pub fn write(&mut self, piece: Piece) {
+        self.unsynced.insert(piece.file.log_name());
+        if piece.wants_index_synced() {
+            self.unsynced.insert(piece.file.index_name());
+        }
+        self.steps.push_back(Step::Write(piece));
+    }
+
+    /// Goes ahead of all else, which may be waiting for the room.
+    pub fn remove(&mut self, file: FileId) {
+        self.steps.retain(|step| !matches!(step, Step::Write(piece) if piece.file == file));
+        self.steps.push_front(Step::Remove(file));
+    }
+
+    /// The checkpoint must name no piece that has not been handed in.
+    pub fn begin_checkpoint(&mut self, checkpoint: Checkpoint) {
+        let copies = vec![1 - self.first_copy, self.first_copy];
+        let save = Step::Save { checkpoint: Some(Box::new(checkpoint)), bytes: Vec::new(), copies };
+        let syncs = mem::take(&mut self.unsynced).into_iter().map(Step::Sync);
+        self.checkpoint = syncs.chain([Step::SyncNames, save]).collect();
+    }
+
+    /// Every round measures the free space, and `even_if_empty` asks for one that does nothing else.
+    pub fn poll(&mut self, now: Moment, even_if_empty: bool) -> Option<Box<Round>> {
+        if self.in_flight || self.retry_at.is_some_and(|at| now < at) {
+            return None;
+        }
+        if !self.is_stuck() {
+            self.steps.extend(self.checkpoint.drain(..self.checkpoint.len().min(CHECKPOINT_STEPS_A_ROUND)));
+        }
+        self.in_flight = even_if_empty || self.is_stuck() || !self.steps.is_empty();
+        let steps = mem::take(&mut self.steps);
+        self.in_flight.then(|| Box::new(Round { steps, free_bytes: None, trouble: None }))
+    }
+
+    pub fn handle_done(&mut self, now: Moment, round: Round) -> Result<(), Trouble> {
+        self.in_flight = false;
+        self.steps = round.steps;
+        self.retry_at = round.trouble.is_some().then_some(now + RETRY);
+        round.trouble.map_or(Ok(()), Err)
+    }
+}
+
+pub(crate) struct Round {
+    /// Those not done yet.
+    steps: VecDeque<Step>,
+    pub free_bytes: Option<u64>,
+    trouble: Option<Trouble>,
+}
+
+impl Round {
+    pub fn run(&mut self, disk: &dyn Disk) {
+        let mut buffer = Vec::new();
+        while let Some(step) = self.steps.front_mut() {
+            self.trouble = step.run(disk, &mut buffer).err();
+            if self.trouble.is_some() {
+                break;
+            }
+            self.steps.pop_front();
+        }
+        self.free_bytes = disk.free_bytes().ok();
+    }
+}
+
+impl Step {
+    fn run(&mut self, disk: &dyn Disk, buffer: &mut Vec<u8>) -> Result<(), Trouble> {
+        let unless_gone = |error: std::io::Error| match error.kind() {
+            ErrorKind::NotFound => Ok(()),
+            _ => Err(Trouble::Passing(error)),
+        };
+        match self {
+            Self::Write(piece) => piece.write(disk, buffer),
+            Self::Remove(file) => {
+                disk.remove(&file.index_name()).or_else(unless_gone)?;
+                disk.remove(&file.log_name()).or_else(unless_gone)
+            }
+            Self::Sync(name) => match disk.open_existing(name) {
+                Ok(file) => file.sync().map_err(Trouble::Fatal),
+                Err(error) => unless_gone(error),
+            },
+            Self::SyncNames => disk.sync_names().map_err(Trouble::Fatal),
+            Self::Save { checkpoint, bytes, copies } => {
+                if let Some(checkpoint) = checkpoint.take() {
+                    *bytes = checkpoint.encode();
+                }
+                while let Some(&copy) = copies.last() {
+                    checkpoint::write_copy(disk, copy, bytes)?;
+                    copies.pop();
+                }
+                Ok(())
+            }
+        }
+    }
+}

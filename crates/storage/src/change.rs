@@ -1,0 +1,51 @@
+//! What the journal records. A live store and a recovering one apply the very same changes.
+
+use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
+use shoal_base::{Batch, LeaderEpoch, Offset, PartitionId};
+
+use crate::log::Forgotten;
+
+pub(crate) type Entry = (PartitionId, Change);
+
+#[derive(Serialize, Deserialize)]
+pub(crate) enum Change {
+    /// `committed` rides along, so that recovery knows nearly all of it at no cost.
+    Append {
+        batch: Stored,
+        unix_ms: i64,
+        committed: Offset,
+    },
+    Truncate {
+        to: Offset,
+    },
+    Stamp(Option<LeaderEpoch>),
+    RaiseStart(Offset),
+    Restart {
+        start: Offset,
+        forgotten: Forgotten,
+    },
+    Remove,
+}
+
+impl Change {
+    /// Roughly what it takes to hold this in memory.
+    pub fn weight(&self) -> u64 {
+        let batch = if let Self::Append { batch, .. } = self { batch.0.len() } else { 0 };
+        (size_of::<Entry>() + batch) as u64
+    }
+}
+
+/// A batch inside the journal or a checkpoint.
+pub(crate) struct Stored(pub Batch);
+
+impl Serialize for Stored {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        serializer.serialize_bytes(&self.0)
+    }
+}
+
+impl<'de> Deserialize<'de> for Stored {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        Batch::copy_from(<&[u8]>::deserialize(deserializer)?).map(Self).map_err(de::Error::custom)
+    }
+}

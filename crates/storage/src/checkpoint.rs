@@ -1,0 +1,84 @@
+//! The state of every log at one place in the journal.
+//!
+//! It is kept twice. The copies are overwritten one after the other, so a power cut can tear only one,
+//! and a flipped bit costs nothing.
+
+use std::io;
+
+use serde::{Deserialize, Serialize};
+use shoal_base::{PartitionId, crc32c};
+use shoal_disk::Disk;
+
+use crate::job::Trouble;
+use crate::journal::Mark;
+use crate::log::SavedLog;
+
+const COPIES: [&str; 2] = ["checkpoint-0", "checkpoint-1"];
+const FORMAT: u8 = 1;
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Checkpoint {
+    /// Counts checkpoints.
+    pub number: u64,
+    pub replay_from: Mark,
+    pub next_file: u64,
+    pub logs: Vec<(PartitionId, SavedLog)>,
+}
+
+impl Checkpoint {
+    /// What a store with no checkpoint starts from.
+    pub const NONE: Self = Self { number: 0, replay_from: Mark::FIRST, next_file: 0, logs: Vec::new() };
+
+    /// A checksum, a length, and that many bytes: the format and the checkpoint.
+    pub fn encode(&self) -> Vec<u8> {
+        let mut bytes = vec![0; 8];
+        postcard::to_io(&(FORMAT, self), &mut bytes).expect("our own types always encode");
+        let len = u32::try_from(bytes.len() - 8).expect("a checkpoint is far smaller than memory");
+        bytes[4..8].copy_from_slice(&len.to_le_bytes());
+        let checksum = crc32c(&bytes[4..]);
+        bytes[..4].copy_from_slice(&checksum.to_le_bytes());
+        bytes
+    }
+
+    /// Finds the newest whole copy, makes it durable, and repairs the other from it. Also returns which
+    /// copy to overwrite first, which is never the only whole one.
+    pub fn recover(disk: &dyn Disk) -> io::Result<(Option<Self>, usize)> {
+        let copies = [read_copy(disk, 0)?, read_copy(disk, 1)?];
+        let number = |copy: usize| copies[copy].as_ref().map(|(checkpoint, _)| checkpoint.number);
+        let best = usize::from(number(1) > number(0));
+        let Some((checkpoint, bytes)) = copies.into_iter().nth(best).flatten() else { return Ok((None, 0)) };
+        for copy in [best, 1 - best] {
+            write_copy(disk, copy, &bytes).or_else(Trouble::unless_full)?;
+        }
+        Ok((Some(checkpoint), 1 - best))
+    }
+}
+
+pub(crate) fn write_copy(disk: &dyn Disk, copy: usize, bytes: &[u8]) -> Result<(), Trouble> {
+    let file = disk.open(COPIES[copy]).map_err(Trouble::Passing)?;
+    file.write_at(0, bytes).map_err(Trouble::of_write)?;
+    file.sync().map_err(Trouble::Fatal)
+}
+
+fn read_copy(disk: &dyn Disk, copy: usize) -> io::Result<Option<(Checkpoint, Vec<u8>)>> {
+    let file = disk.open(COPIES[copy])?;
+    let mut bytes = vec![0; file.size()? as usize];
+    file.read_at(0, &mut bytes)?;
+    let Some(len) = verified_len(&bytes) else {
+        if !bytes.is_empty() {
+            tracing::error!("{} is torn or damaged", COPIES[copy]);
+        }
+        return Ok(None);
+    };
+    bytes.truncate(len);
+    match shoal_base::decode(&bytes[8..]) {
+        Ok((FORMAT, checkpoint)) => Ok(Some((checkpoint, bytes))),
+        _ => Err(io::Error::other("the checkpoint was written by another version of Shoal")),
+    }
+}
+
+fn verified_len(bytes: &[u8]) -> Option<usize> {
+    let (checksum, rest) = bytes.split_first_chunk()?;
+    let len = u32::from_le_bytes(*rest.first_chunk()?) as usize;
+    (crc32c(rest.get(..4 + len)?) == u32::from_le_bytes(*checksum)).then_some(8 + len)
+}

@@ -1,0 +1,83 @@
+//! Disk work, as the store hands it out and gets it back.
+
+use std::io;
+
+use shoal_disk::{Disk, is_full};
+
+use crate::{background, journal, reads};
+
+/// Lanes run side by side, so that a journal write never queues behind other work.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub enum Lane {
+    /// In order, one at a time.
+    Journal,
+    /// In order, one at a time.
+    Background,
+    /// In any order.
+    Read,
+}
+
+pub struct Job(pub(crate) Work);
+
+pub(crate) enum Work {
+    Journal(Box<journal::Write>),
+    Background(Box<background::Round>),
+    Read(Box<reads::Load>),
+}
+
+/// A job that has run, with its outcome inside.
+pub struct Done(pub(crate) Work);
+
+impl Job {
+    pub fn lane(&self) -> Lane {
+        match self.0 {
+            Work::Journal(_) => Lane::Journal,
+            Work::Background(_) => Lane::Background,
+            Work::Read(_) => Lane::Read,
+        }
+    }
+
+    /// Blocks.
+    pub fn run(mut self, disk: &dyn Disk) -> Done {
+        match &mut self.0 {
+            Work::Journal(write) => write.run(disk),
+            Work::Background(round) => round.run(disk),
+            Work::Read(load) => load.run(disk),
+        }
+        Done(self.0)
+    }
+}
+
+impl std::fmt::Debug for Job {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        write!(f, "Job({:?})", self.lane())
+    }
+}
+
+impl std::fmt::Debug for Done {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        f.write_str("Done")
+    }
+}
+
+#[derive(Debug)]
+pub(crate) enum Trouble {
+    /// Nothing is in doubt, as when there was no room or no descriptor. The work can be done again.
+    Passing(io::Error),
+    /// What the disk holds is unknown, and trying again would prove nothing.
+    Fatal(io::Error),
+}
+
+impl Trouble {
+    pub fn of_write(error: io::Error) -> Self {
+        if is_full(&error) { Self::Passing(error) } else { Self::Fatal(error) }
+    }
+
+    /// For recovery, which must get by on a full disk.
+    pub fn unless_full(self) -> io::Result<()> {
+        match self {
+            Self::Passing(error) if is_full(&error) => Ok(()),
+            Self::Passing(error) | Self::Fatal(error) => Err(error),
+        }
+    }
+}

@@ -1,0 +1,61 @@
+//! A frame is one group of changes, written to whole blocks that no other frame shares, so that a torn
+//! write cannot harm what was synced before it.
+//!
+//! *Every* block starts with the frame's header. Clients' bytes therefore never lie where a header is
+//! looked for, and whatever a recycled file held before has a number that is too low to replay.
+
+use shoal_base::crc32c;
+use shoal_disk::{BLOCK, Blocks};
+
+const HEADER: usize = 16;
+const PAYLOAD: usize = BLOCK - HEADER;
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) struct Header {
+    /// Counts frames from one, across both files and all restarts.
+    pub number: u64,
+    len: u32,
+    checksum: u32,
+}
+
+impl Header {
+    pub fn read(block: &[u8]) -> Self {
+        let bits = u128::from_le_bytes(*block.first_chunk().expect("a block holds a header"));
+        Self { number: bits as u64, len: (bits >> 64) as u32, checksum: (bits >> 96) as u32 }
+    }
+
+    fn to_bytes(self) -> [u8; HEADER] {
+        (u128::from(self.number) | u128::from(self.len) << 64 | u128::from(self.checksum) << 96).to_le_bytes()
+    }
+
+    pub fn frame_size(self) -> u64 {
+        size_for(self.len as usize)
+    }
+}
+
+pub(super) fn size_for(payload: usize) -> u64 {
+    (payload.div_ceil(PAYLOAD).max(1) * BLOCK) as u64
+}
+
+pub(super) fn encode(number: u64, payload: &[u8], blocks: &mut Blocks) {
+    let len = u32::try_from(payload.len()).expect("writers are held back long before this");
+    let header = Header { number, len, checksum: crc32c(payload) }.to_bytes();
+    blocks.prepare(payload.len() + payload.len().div_ceil(PAYLOAD) * HEADER);
+    for (block, part) in blocks.chunks_mut(BLOCK).zip(payload.chunks(PAYLOAD)) {
+        block[..HEADER].copy_from_slice(&header);
+        block[HEADER..][..part.len()].copy_from_slice(part);
+    }
+}
+
+/// The payload, if the frame is whole.
+pub(super) fn decode(frame: &[u8]) -> Option<Vec<u8>> {
+    let header = Header::read(frame);
+    let mut payload = Vec::with_capacity(header.len as usize);
+    for block in frame.chunks(BLOCK) {
+        if Header::read(block) != header {
+            return None;
+        }
+        payload.extend_from_slice(&block[HEADER..][..PAYLOAD.min(header.len as usize - payload.len())]);
+    }
+    (header.len > 0 && crc32c(&payload) == header.checksum).then_some(payload)
+}

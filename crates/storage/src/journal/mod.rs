@@ -1,0 +1,239 @@
+//! The write-ahead log. While one frame is being synced, all later changes gather for the next.
+//!
+//! Two files take turns: a checkpoint starts the other one from its beginning, and on finishing frees
+//! this one. They grow by writing zeros ahead and are then overwritten for ever, since a sync that
+//! changes no file size costs a third as much.
+
+mod frame;
+mod replay;
+
+use std::collections::VecDeque;
+use std::mem;
+use std::time::Duration;
+
+use postcard::experimental::serialized_size;
+use serde::{Deserialize, Serialize};
+use shoal_base::Moment;
+use shoal_disk::{Blocks, Disk};
+
+pub(crate) use self::replay::Replay;
+use crate::change::Entry;
+use crate::job::Trouble;
+
+const FILES: [&str; 2] = ["journal-0", "journal-1"];
+const RETRY: Duration = Duration::from_millis(100);
+const LARGEST_KEPT_BUFFER: usize = 4 << 20;
+
+/// A place in the order of changes.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Ticket(u64);
+
+/// Where a frame goes, and its number.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct Mark {
+    file: usize,
+    position: u64,
+    number: u64,
+}
+
+impl Mark {
+    pub const FIRST: Self = Self { file: 0, position: 0, number: 1 };
+
+    fn after(self, frame_size: u64) -> Self {
+        Self { position: self.position + frame_size, number: self.number + 1, ..self }
+    }
+
+    fn in_other_file(self) -> Self {
+        Self { file: 1 - self.file, position: 0, ..self }
+    }
+}
+
+struct Frame {
+    mark: Mark,
+    entries: Vec<Entry>,
+    weight: u64,
+    last: Ticket,
+}
+
+pub(crate) struct Journal {
+    next: Mark,
+    /// How much of each file has been written before.
+    prepared: [u64; 2],
+    /// Whether recovery could do without the file that `next` is not in.
+    other_is_free: bool,
+    /// Bytes of frames since the last checkpoint began.
+    length: u64,
+    gathering: Vec<Entry>,
+    gathered_weight: u64,
+    /// Closed early by a checkpoint, or back from a full disk.
+    waiting: VecDeque<Frame>,
+    /// Of all that is gathering, waiting or in flight.
+    weight: u64,
+    in_flight_since: Option<Moment>,
+    retry_at: Option<Moment>,
+    buffers: Buffers,
+    written: Ticket,
+    synced: Ticket,
+}
+
+#[derive(Default)]
+struct Buffers {
+    payload: Vec<u8>,
+    blocks: Blocks,
+}
+
+impl Journal {
+    pub fn new(next: Mark, prepared: [u64; 2], other_is_free: bool, length: u64) -> Self {
+        Self {
+            next,
+            prepared,
+            other_is_free,
+            length,
+            gathering: Vec::new(),
+            gathered_weight: 0,
+            waiting: VecDeque::new(),
+            weight: 0,
+            in_flight_since: None,
+            retry_at: None,
+            buffers: Buffers::default(),
+            written: Ticket::default(),
+            synced: Ticket::default(),
+        }
+    }
+
+    pub fn push(&mut self, entry: Entry) {
+        self.gathered_weight += entry.1.weight();
+        self.weight += entry.1.weight();
+        self.gathering.push(entry);
+        self.written.0 += 1;
+    }
+
+    pub fn written(&self) -> Ticket {
+        self.written
+    }
+
+    pub fn synced(&self) -> Ticket {
+        self.synced
+    }
+
+    pub fn length(&self) -> u64 {
+        self.length
+    }
+
+    pub fn unsynced_weight(&self) -> u64 {
+        self.weight
+    }
+
+    pub fn stalled_for(&self, now: Moment) -> Duration {
+        self.in_flight_since.map_or(Duration::ZERO, |since| now - since)
+    }
+
+    /// Whether the last write found no room.
+    pub fn is_stuck(&self) -> bool {
+        self.retry_at.is_some()
+    }
+
+    pub fn deadline(&self) -> Option<Moment> {
+        self.retry_at.filter(|_| self.in_flight_since.is_none())
+    }
+
+    /// Returns where a replay would go on from a checkpoint of the present state.
+    pub fn begin_checkpoint(&mut self) -> Mark {
+        self.close_frame();
+        if mem::take(&mut self.other_is_free) {
+            self.next = self.next.in_other_file();
+        }
+        self.length = 0;
+        self.next
+    }
+
+    /// The checkpoint holds every change up to `covered`, even those that found no room here.
+    pub fn finish_checkpoint(&mut self, covered: Ticket) {
+        self.other_is_free = true;
+        self.synced = self.synced.max(covered);
+    }
+
+    pub fn poll(&mut self, now: Moment, growth: u64) -> Option<Box<Write>> {
+        if self.in_flight_since.is_some() || self.retry_at.is_some_and(|at| now < at) {
+            return None;
+        }
+        while let Some(covered) = self.waiting.pop_front_if(|frame| frame.last <= self.synced) {
+            self.weight -= covered.weight;
+        }
+        if self.waiting.is_empty() {
+            self.close_frame();
+        }
+        let Some(frame) = self.waiting.pop_front() else {
+            self.retry_at = None;
+            return None;
+        };
+        self.in_flight_since = Some(now);
+        let (prepared, buffers) = (self.prepared[frame.mark.file], mem::take(&mut self.buffers));
+        Some(Box::new(Write { frame, prepared, growth, buffers, free_bytes: None, trouble: None }))
+    }
+
+    pub fn handle_done(&mut self, now: Moment, write: Write) -> Result<(), Trouble> {
+        self.in_flight_since = None;
+        self.prepared[write.frame.mark.file] = write.prepared;
+        if write.buffers.blocks.capacity() <= LARGEST_KEPT_BUFFER {
+            self.buffers = write.buffers;
+        }
+        if let Some(trouble) = write.trouble {
+            self.waiting.push_front(write.frame);
+            self.retry_at = Some(now + RETRY);
+            return Err(trouble);
+        }
+        self.retry_at = None;
+        self.weight -= write.frame.weight;
+        self.synced = self.synced.max(write.frame.last);
+        Ok(())
+    }
+
+    fn close_frame(&mut self) {
+        if self.gathering.is_empty() {
+            return;
+        }
+        let (entries, weight) = (mem::take(&mut self.gathering), mem::take(&mut self.gathered_weight));
+        let size = frame::size_for(serialized_size(&entries).expect("our own types always encode"));
+        self.waiting.push_back(Frame { mark: self.next, entries, weight, last: self.written });
+        self.next = self.next.after(size);
+        self.length += size;
+    }
+}
+
+/// The job that stores one frame.
+pub(crate) struct Write {
+    frame: Frame,
+    prepared: u64,
+    growth: u64,
+    buffers: Buffers,
+    /// Measured whenever the file grows.
+    pub free_bytes: Option<u64>,
+    trouble: Option<Trouble>,
+}
+
+impl Write {
+    pub fn run(&mut self, disk: &dyn Disk) {
+        self.trouble = self.store(disk).err();
+    }
+
+    fn store(&mut self, disk: &dyn Disk) -> Result<(), Trouble> {
+        let Buffers { payload, blocks } = &mut self.buffers;
+        let Mark { file, position, number } = self.frame.mark;
+        payload.clear();
+        postcard::to_io(&self.frame.entries, &mut *payload).expect("our own types always encode");
+        frame::encode(number, payload, blocks);
+
+        let file = disk.open_existing(FILES[file]).map_err(Trouble::Passing)?;
+        let end = position + blocks.len() as u64;
+        if end > self.prepared {
+            // Finding room is a step of its own, so that a full disk leaves no frame in doubt.
+            let ahead = self.prepared.clamp(self.growth / 4, self.growth);
+            let zeros = Blocks::zeroed((end + ahead - self.prepared) as usize);
+            file.write_through(self.prepared, &zeros).map_err(Trouble::of_write)?;
+            self.prepared += zeros.len() as u64;
+            self.free_bytes = disk.free_bytes().ok();
+        }
+        file.write_through(position, blocks).map_err(Trouble::Fatal)
+    }
+}

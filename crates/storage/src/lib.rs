@@ -1,0 +1,29 @@
+//! Many partition logs that share one sync.
+//!
+//! A change takes effect in memory and enters the *journal*, a write-ahead log whose one sync commits
+//! every partition. Batches wait in their log's *tail*, which also serves followers and tailing readers,
+//! until there are enough to be worth writing to a *segment*. Now and then a *checkpoint* syncs the
+//! segments and records the state of every log, which frees the journal before it for reuse.
+//!
+//! Recovery is the last checkpoint plus a prefix of the journal. That is always a state that the store
+//! once had, because bytes that a checkpoint names are never overwritten: segments only grow, and a
+//! truncation hides their end and starts another.
+//!
+//! [`Store`] never touches the disk after recovery. It hands out [`Job`]s, and hears how they went.
+
+mod background;
+mod change;
+mod checkpoint;
+mod job;
+mod journal;
+mod limits;
+mod log;
+mod reads;
+mod segment;
+mod store;
+
+pub use job::{Done, Job, Lane};
+pub use journal::Ticket;
+pub use limits::Limits;
+pub use log::{Forgotten, Log, SequenceCheck};
+pub use store::{Health, Lookup, Notice, Store};

@@ -1,0 +1,73 @@
+//! How much the store may hold. Each is a ceiling: a light load uses little of it.
+
+use std::time::Duration;
+
+const KB: u64 = 1 << 10;
+const MB: u64 = 1 << 20;
+
+#[derive(Clone, Copy, Debug)]
+pub struct Limits {
+    /// Memory for batches that no segment holds yet. More of it means fewer, larger writes.
+    pub(crate) unflushed: u64,
+    /// Memory for batches that segments already hold, kept for readers who are just behind.
+    pub(crate) cached: u64,
+    /// Memory for batches read back from segments.
+    pub(crate) loaded: u64,
+    /// How long cached and loaded batches stay.
+    pub(crate) linger: Duration,
+    /// Memory waiting for the disk, beyond which writers are held back.
+    pub(crate) backlog: u64,
+    /// The most that a journal file grows at once. The write that needs the room waits for it.
+    pub(crate) journal_growth: u64,
+    /// A journal this long gets a checkpoint at once, so this bounds the time that recovery takes.
+    pub(crate) long_journal: u64,
+    /// A journal shorter than this is not worth a checkpoint.
+    pub(crate) short_journal: u64,
+    /// How long a journal between the two waits for one.
+    pub(crate) checkpoint_delay: Duration,
+    /// The shortest tails ride in the checkpoint, up to this in all, so quiet logs need no file or sync.
+    pub(crate) carried: u64,
+    /// Bytes of a segment for each entry of its index.
+    pub(crate) index_interval: u64,
+    /// Free space, beyond what the batches in memory will need, below which the disk counts as full.
+    pub(crate) reserve: u64,
+}
+
+impl Default for Limits {
+    fn default() -> Self {
+        Self {
+            unflushed: 16 * MB,
+            cached: 32 * MB,
+            loaded: 16 * MB,
+            linger: Duration::from_secs(2),
+            backlog: 64 * MB,
+            journal_growth: MB,
+            long_journal: 256 * MB,
+            short_journal: MB,
+            checkpoint_delay: Duration::from_secs(30),
+            carried: 2 * MB,
+            index_interval: 64 * KB,
+            reserve: 8 * MB,
+        }
+    }
+}
+
+impl Limits {
+    /// So small that a few dozen records meet segments, indexes, checkpoints and cold reads. For tests.
+    pub fn tiny() -> Self {
+        Self {
+            unflushed: 2 * KB,
+            cached: KB,
+            loaded: 16 * KB,
+            linger: Duration::from_secs(1),
+            backlog: MB,
+            journal_growth: 16 * KB,
+            long_journal: 64 * KB,
+            short_journal: 16 * KB,
+            checkpoint_delay: Duration::from_secs(2),
+            carried: 512,
+            index_interval: 256,
+            reserve: 32 * KB,
+        }
+    }
+}

@@ -1,0 +1,230 @@
+//! One partition's log: its segments, its tail, and what is known about its records without reading them.
+
+mod epochs;
+mod producers;
+mod retention;
+mod tail;
+
+use serde::{Deserialize, Serialize};
+use shoal_base::{Batch, LeaderEpoch, Offset, Retention, Sequence};
+
+use self::epochs::Epochs;
+use self::producers::Producers;
+pub use self::producers::{Forgotten, SequenceCheck};
+use self::retention::later;
+use self::tail::Tail;
+use crate::change::{Change, Stored};
+use crate::segment::{FileId, Piece, Segment};
+
+#[derive(Default)]
+pub struct Log {
+    state: State,
+    pub(crate) tail: Tail,
+    /// Unknown after a restart until the log is opened, and nothing is deleted meanwhile.
+    pub(crate) retention: Option<Retention>,
+}
+
+/// `start <= committed <= end`.
+#[derive(Clone, Default, Serialize, Deserialize)]
+struct State {
+    start: Offset,
+    committed: Offset,
+    end: Offset,
+    stamp: Option<LeaderEpoch>,
+    /// Where the first known damage begins.
+    damage: Option<Offset>,
+    appended_ms: i64,
+    epochs: Epochs,
+    producers: Producers,
+    /// In order, each ending after `start`. The tail's unflushed batches follow the last.
+    segments: Vec<Segment>,
+}
+
+/// A log as a checkpoint holds it.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct SavedLog {
+    state: State,
+    unflushed: Vec<Stored>,
+}
+
+impl Log {
+    pub fn start(&self) -> Offset {
+        self.state.start
+    }
+
+    pub fn end(&self) -> Offset {
+        self.state.end
+    }
+
+    pub fn committed(&self) -> Offset {
+        self.state.committed
+    }
+
+    pub fn stamp(&self) -> Option<LeaderEpoch> {
+        self.state.stamp
+    }
+
+    pub fn last_epoch(&self) -> Option<LeaderEpoch> {
+        self.state.epochs.last()
+    }
+
+    /// The largest epoch up to `epoch` that has records, and where they end.
+    pub fn end_of_epoch(&self, epoch: LeaderEpoch) -> Option<(LeaderEpoch, Offset)> {
+        self.state.epochs.end_of(epoch, self.end())
+    }
+
+    /// Known from the record just before the start to the last.
+    pub fn epoch_at(&self, offset: Offset) -> Option<LeaderEpoch> {
+        self.state.epochs.at(offset).filter(|_| offset < self.end())
+    }
+
+    pub fn bytes(&self) -> u64 {
+        self.segments().iter().map(|segment| segment.size).sum::<u64>() + self.tail.unflushed_bytes()
+    }
+
+    /// Records that were cut off a segment still count until it goes.
+    pub fn max_timestamp(&self) -> Option<i64> {
+        let unflushed = self.tail.unflushed().map(|batch| batch.header().max_timestamp());
+        self.segments().iter().map(|segment| segment.max_timestamp).chain(unflushed).max()
+    }
+
+    pub fn is_damaged(&self) -> bool {
+        self.state.damage.is_some()
+    }
+
+    /// Which producers a log that starts at this log's start cannot know.
+    pub fn forgotten(&self) -> Forgotten {
+        self.state.producers.forgotten_from(self.start())
+    }
+
+    pub fn check_sequence(&self, sequence: Sequence) -> SequenceCheck {
+        self.state.producers.check(sequence)
+    }
+
+    pub(crate) fn segments(&self) -> &[Segment] {
+        &self.state.segments
+    }
+
+    pub(crate) fn damage(&self) -> Option<Offset> {
+        self.state.damage
+    }
+
+    pub(crate) fn appended_ms(&self) -> i64 {
+        self.state.appended_ms
+    }
+
+    pub(crate) fn note_damage(&mut self, at: Offset) {
+        self.state.damage = Some(self.state.damage.map_or(at, |known| known.min(at)));
+    }
+
+    /// Returns whether it moved.
+    pub(crate) fn commit(&mut self, high_watermark: Offset) -> bool {
+        let before = self.state.committed;
+        self.state.committed = high_watermark.clamp(before, self.state.end);
+        self.state.committed > before
+    }
+
+    /// Returns when to call again.
+    pub(crate) fn expire_producers(&mut self, unix_ms: i64) -> Option<i64> {
+        self.state.producers.expire(unix_ms)
+    }
+
+    /// Returns the segments that the change made useless.
+    pub(crate) fn apply(&mut self, change: &Change) -> Vec<Segment> {
+        match change {
+            Change::Append { batch, unix_ms, committed } => {
+                self.commit(*committed);
+                self.append(batch.0.clone(), *unix_ms);
+                Vec::new()
+            }
+            Change::Stamp(stamp) => {
+                self.state.stamp = *stamp;
+                Vec::new()
+            }
+            Change::Truncate { to } => self.truncate(*to),
+            Change::RaiseStart(start) => self.raise_start(*start),
+            Change::Restart { start, forgotten } => self.restart(*start, forgotten.clone()),
+            Change::Remove => self.restart(0, Forgotten::default()),
+        }
+    }
+
+    fn append(&mut self, batch: Batch, unix_ms: i64) {
+        let (state, header) = (&mut self.state, batch.header());
+        // An empty log may start in the middle of its first batch.
+        let lowest = if state.start == state.end { header.end_offset() - 1 } else { header.base_offset() };
+        assert!(lowest >= state.end, "a batch at {lowest} overlaps a log that ends at {}", state.end);
+        // A gap that compaction left counts as the new epoch's, since the old one may not have reached it.
+        state.epochs.note(header.leader_epoch(), state.end);
+        state.end = header.end_offset();
+        state.appended_ms = unix_ms;
+        state.producers.note(header, unix_ms, state.committed);
+        self.tail.push(batch);
+    }
+
+    fn truncate(&mut self, to: Offset) -> Vec<Segment> {
+        let state = &mut self.state;
+        (state.start, state.committed, state.end) = (state.start.min(to), state.committed.min(to), to);
+        state.damage = state.damage.filter(|&damage| damage.max(state.start) < to);
+        state.epochs.truncate(to);
+        state.producers.truncate(to);
+        self.tail.truncate(to);
+        let kept = state.segments.partition_point(|segment| segment.base.max(state.start) < to);
+        let useless = state.segments.split_off(kept);
+        if let Some(last) = state.segments.last_mut().filter(|last| last.end > to) {
+            (last.end, last.open) = (to, false);
+        }
+        useless
+    }
+
+    fn raise_start(&mut self, start: Offset) -> Vec<Segment> {
+        let state = &mut self.state;
+        (state.start, state.committed) = (start, state.committed.max(start));
+        state.epochs.raise_start(start);
+        self.tail.raise_start(start);
+        state.segments.drain(..state.segments.partition_point(|segment| segment.end <= start)).collect()
+    }
+
+    fn restart(&mut self, start: Offset, forgotten: Forgotten) -> Vec<Segment> {
+        let producers = Producers::starting_with(forgotten);
+        let empty = State { start, committed: start, end: start, producers, ..State::default() };
+        self.tail = Tail::starting_at(start);
+        std::mem::replace(&mut self.state, empty).segments
+    }
+
+    /// Gives every unflushed batch its place in a segment, and returns the writes that put it there.
+    pub(crate) fn flush(&mut self, index_interval: u64, mut new_file: impl FnMut() -> FileId) -> Vec<Piece> {
+        let Retention { segment_bytes, segment_age, .. } = self.retention.unwrap_or_default();
+        let State { segments, appended_ms, .. } = &mut self.state;
+        let mut pieces: Vec<Piece> = Vec::new();
+        for batch in self.tail.unflushed() {
+            if let Some(last) = segments.last_mut() {
+                last.open &= last.size + batch.len() as u64 <= segment_bytes
+                    && *appended_ms < later(last.created_ms, segment_age);
+            }
+            if segments.last().is_none_or(|last| !last.open) {
+                segments.push(Segment::new(new_file(), batch.header().base_offset(), *appended_ms));
+            }
+            let segment = segments.last_mut().expect("one was just made if need be");
+            if pieces.last().is_none_or(|piece| piece.file != segment.file) {
+                pieces.push(segment.begin_piece());
+            }
+            segment.push(batch.clone(), pieces.last_mut().expect("likewise"), index_interval);
+        }
+        self.tail.mark_flushed();
+        pieces
+    }
+
+    /// `None` for a log that opening would make anew.
+    pub(crate) fn save(&self) -> Option<SavedLog> {
+        (self.end() > 0 || self.stamp().is_some()).then(|| SavedLog {
+            state: self.state.clone(),
+            unflushed: self.tail.unflushed().cloned().map(Stored).collect(),
+        })
+    }
+
+    pub(crate) fn restore(SavedLog { state, unflushed }: SavedLog) -> Self {
+        let mut tail = Tail::starting_at(state.segments.last().map_or(state.start, |last| last.end));
+        unflushed.into_iter().for_each(|batch| tail.push(batch.0));
+        Self { state, tail, retention: None }
+    }
+}

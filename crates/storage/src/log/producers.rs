@@ -1,0 +1,157 @@
+//! What each idempotent producer last wrote, so that a retry is recognised and a gap is refused.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use rustc_hash::FxHashMap;
+use serde::{Deserialize, Serialize};
+use shoal_base::{BatchHeader, Offset, Sequence};
+
+/// As many batches as a Kafka producer may have in flight.
+const REMEMBERED: usize = 5;
+/// Kafka's default.
+const EXPIRY_MS: i64 = 24 * 60 * 60 * 1000;
+/// Beyond this many in one log, the half that has been silent longest expires early.
+const MOST_PRODUCERS: usize = 50_000;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum SequenceCheck {
+    Next,
+    Duplicate { base_offset: Offset, end_offset: Offset, max_timestamp: i64 },
+    OutOfOrder,
+    StaleEpoch,
+}
+
+/// The producers whose state a log may have lost. Any other that it does not know has never written to it.
+///
+/// The upper half of a producer id names who gave it out and the lower half grows with time, so the
+/// highest id lost from each giver says enough.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Forgotten(BTreeMap<u32, u32>);
+
+impl Forgotten {
+    fn add(&mut self, producer: i64) {
+        let highest = self.0.entry((producer >> 32) as u32).or_default();
+        *highest = (producer as u32).max(*highest);
+    }
+
+    fn covers(&self, producer: i64) -> bool {
+        self.0.get(&((producer >> 32) as u32)).is_some_and(|&highest| producer as u32 <= highest)
+    }
+}
+
+#[derive(Clone, Copy, Serialize, Deserialize)]
+struct Sent {
+    epoch: i16,
+    first: i32,
+    count: u32,
+    base_offset: Offset,
+    max_timestamp: i64,
+}
+
+impl Sent {
+    fn end_offset(&self) -> Offset {
+        self.base_offset + i64::from(self.count)
+    }
+
+    fn next_sequence(&self) -> i32 {
+        self.first.wrapping_add_unsigned(self.count) & i32::MAX
+    }
+}
+
+#[derive(Clone, Default, Serialize, Deserialize)]
+struct Producer {
+    /// Its uncommitted batches and five before them, so that no truncation leaves too few. Never empty.
+    sent: Vec<Sent>,
+    heard_ms: i64,
+}
+
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub(super) struct Producers {
+    /// Shared with a checkpoint while that is encoded, which so takes none of the writers' time.
+    known: Arc<FxHashMap<i64, Producer>>,
+    forgotten: Forgotten,
+    /// No producer has been silent since before this.
+    oldest_ms: Option<i64>,
+}
+
+impl Producers {
+    pub fn starting_with(forgotten: Forgotten) -> Self {
+        Self { forgotten, ..Self::default() }
+    }
+
+    pub fn check(&self, sequence: Sequence) -> SequenceCheck {
+        let next_if = |in_order| if in_order { SequenceCheck::Next } else { SequenceCheck::OutOfOrder };
+        let Some(Producer { sent, .. }) = self.known.get(&sequence.producer) else {
+            return next_if(sequence.first == 0 || self.forgotten.covers(sequence.producer));
+        };
+        let newest = sent.last().expect("a known producer has written");
+        if sequence.epoch < newest.epoch {
+            return SequenceCheck::StaleEpoch;
+        }
+        if sequence.epoch > newest.epoch {
+            return next_if(sequence.first == 0);
+        }
+        let asked = (sequence.epoch, sequence.first, sequence.last.wrapping_add(1) & i32::MAX);
+        let mut recent = sent.iter().rev().take(REMEMBERED);
+        match recent.find(|sent| (sent.epoch, sent.first, sent.next_sequence()) == asked) {
+            Some(original) => SequenceCheck::Duplicate {
+                base_offset: original.base_offset,
+                end_offset: original.end_offset(),
+                max_timestamp: original.max_timestamp,
+            },
+            None => next_if(sequence.first == newest.next_sequence()),
+        }
+    }
+
+    pub fn note(&mut self, header: BatchHeader<'_>, unix_ms: i64, committed: Offset) {
+        let Some(Sequence { producer, epoch, first, .. }) = header.sequence() else { return };
+        let Producer { sent, heard_ms } = Arc::make_mut(&mut self.known).entry(producer).or_default();
+        let settled = sent.partition_point(|sent| sent.end_offset() <= committed);
+        sent.drain(..settled.saturating_sub(REMEMBERED));
+        if sent.len() <= REMEMBERED {
+            sent.reserve_exact(1);
+        }
+        let (base_offset, max_timestamp) = (header.base_offset(), header.max_timestamp());
+        let count = (header.end_offset() - base_offset) as u32;
+        sent.push(Sent { epoch, first, count, base_offset, max_timestamp });
+        *heard_ms = unix_ms;
+        self.oldest_ms.get_or_insert(unix_ms);
+        if self.known.len() > MOST_PRODUCERS {
+            let mut ages: Vec<_> = self.known.iter().map(|(&id, known)| (known.heard_ms, id)).collect();
+            let median = *ages.select_nth_unstable(MOST_PRODUCERS / 2).1;
+            self.forget(|id, known| (known.heard_ms, id) < median);
+        }
+    }
+
+    pub fn truncate(&mut self, to: Offset) {
+        Arc::make_mut(&mut self.known).retain(|_, producer| {
+            producer.sent.retain(|sent| sent.end_offset() <= to);
+            !producer.sent.is_empty()
+        });
+    }
+
+    /// Returns when to call again. That is a little late, so that one pass finds many.
+    pub fn expire(&mut self, unix_ms: i64) -> Option<i64> {
+        let due = |oldest_ms: i64| oldest_ms + EXPIRY_MS + EXPIRY_MS / 24;
+        if due(self.oldest_ms?) <= unix_ms {
+            self.forget(|_, producer| producer.heard_ms + EXPIRY_MS <= unix_ms);
+        }
+        self.oldest_ms.map(due)
+    }
+
+    fn forget(&mut self, goes: impl Fn(i64, &Producer) -> bool) {
+        let known = Arc::make_mut(&mut self.known);
+        known.extract_if(|&id, producer| goes(id, producer)).for_each(|(id, _)| self.forgotten.add(id));
+        known.shrink_to_fit();
+        self.oldest_ms = known.values().map(|producer| producer.heard_ms).min();
+    }
+
+    /// What a log would lack if it had only the batches from `start` on.
+    pub fn forgotten_from(&self, start: Offset) -> Forgotten {
+        let mut forgotten = self.forgotten.clone();
+        let earlier = self.known.iter().filter(|(_, producer)| producer.sent[0].base_offset < start);
+        earlier.for_each(|(&id, _)| forgotten.add(id));
+        forgotten
+    }
+}

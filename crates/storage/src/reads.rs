@@ -1,0 +1,172 @@
+//! Reads of batches that have left memory. A few run at a time, and what they bring waits briefly in a
+//! buffer of its own, so that a replay of old data takes nothing from writers or tailing readers.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use shoal_base::{Batch, Moment, Offset, PartitionId, earliest};
+use shoal_disk::Disk;
+
+use crate::limits::Limits;
+use crate::segment::{FileId, READ_AHEAD, Scan, ScanError, Segment};
+
+const MOST_IN_FLIGHT: usize = 4;
+/// Others who ask of the same partition are told to ask again when one of these has loaded.
+const MOST_WANTED_OF_A_LOG: usize = 4;
+const MOST_CHUNKS: usize = 1024;
+const RETRY: Duration = Duration::from_millis(100);
+
+/// The batches of one segment that end after `from`, or only the first of them as late as `time`.
+#[derive(Clone, Copy)]
+pub(crate) struct Want {
+    /// Its end is lowered to where the tail begins.
+    pub segment: Segment,
+    pub from: Offset,
+    pub time: Option<i64>,
+}
+
+impl Want {
+    fn partition(&self) -> PartitionId {
+        self.segment.file.partition
+    }
+
+    fn key(&self) -> (FileId, Offset, Option<i64>) {
+        (self.segment.file, self.from, self.time)
+    }
+}
+
+/// All that was wanted, up to `until`.
+pub(crate) struct Chunk {
+    want: Want,
+    pub batches: Vec<Batch>,
+    pub until: Offset,
+    weight: u64,
+}
+
+#[derive(Default)]
+pub(crate) struct Reads {
+    wanted: VecDeque<Want>,
+    /// Each with its number. One that is no longer here when it is done has been overtaken.
+    loading: Vec<(u64, Want)>,
+    in_flight: usize,
+    issued: u64,
+    /// Each with its expiry, oldest first.
+    chunks: VecDeque<(Moment, Chunk)>,
+    weight: u64,
+    retry_at: Option<Moment>,
+}
+
+impl Reads {
+    pub fn find(&self, want: Want) -> Option<&Chunk> {
+        self.chunks.iter().rev().map(|(_, chunk)| chunk).find(|chunk| {
+            (chunk.want.segment.file, chunk.want.time) == (want.segment.file, want.time)
+                && (chunk.want.from..chunk.until).contains(&want.from)
+                && (want.time.is_none() || want.from == chunk.want.from)
+        })
+    }
+
+    pub fn ask(&mut self, want: Want) {
+        let asked = || self.wanted.iter().chain(self.loading.iter().map(|(_, want)| want));
+        let of_this_log = asked().filter(|other| other.partition() == want.partition()).count();
+        if of_this_log < MOST_WANTED_OF_A_LOG && asked().all(|other| other.key() != want.key()) {
+            self.wanted.push_back(want);
+        }
+    }
+
+    /// Drops all that is known of a log whose past has changed. Returns whether anyone was waiting.
+    pub fn forget(&mut self, id: PartitionId) -> bool {
+        let asked = self.wanted.len() + self.loading.len();
+        self.wanted.retain(|want| want.partition() != id);
+        self.loading.retain(|(_, want)| want.partition() != id);
+        self.chunks.retain(|(_, chunk)| chunk.want.partition() != id);
+        self.weight = self.chunks.iter().map(|(_, chunk)| chunk.weight).sum();
+        self.wanted.len() + self.loading.len() < asked
+    }
+
+    pub fn deadline(&self) -> Option<Moment> {
+        earliest([self.chunks.front().map(|&(expiry, _)| expiry), self.retry_at])
+    }
+
+    pub fn poll(&mut self, now: Moment, limits: &Limits) -> Option<Box<Load>> {
+        while let Some((_, chunk)) = self.chunks.pop_front_if(|(expiry, _)| *expiry <= now) {
+            self.weight -= chunk.weight;
+        }
+        self.retry_at.take_if(|at| *at <= now);
+        if self.in_flight == MOST_IN_FLIGHT || self.retry_at.is_some() {
+            return None;
+        }
+        // The more there are to load, the less each gets, so that they do not push each other out.
+        let share = limits.loaded / 2 / (self.wanted.len() + self.in_flight).max(8) as u64;
+        let want = self.wanted.pop_front()?;
+        self.issued += 1;
+        self.in_flight += 1;
+        self.loading.push((self.issued, want));
+        let chunk = Chunk { want, batches: Vec::new(), until: want.from, weight: 0 };
+        Some(Box::new(Load { number: self.issued, most_weight: share, chunk, error: None }))
+    }
+
+    /// Returns the file that was read and any damage in it, unless the read was overtaken.
+    pub fn handle_done(
+        &mut self,
+        now: Moment,
+        load: Load,
+        limits: &Limits,
+    ) -> Option<(FileId, Option<Offset>)> {
+        self.in_flight -= 1;
+        let at = self.loading.iter().position(|&(number, _)| number == load.number)?;
+        let file = self.loading.swap_remove(at).1.segment.file;
+        self.weight += load.chunk.weight;
+        // A round of reads may finish before anyone asks again, and each must last until then.
+        while self.chunks.len() >= MOST_IN_FLIGHT
+            && (self.weight > limits.loaded || self.chunks.len() >= MOST_CHUNKS)
+        {
+            self.weight -= self.chunks.pop_front().map_or(0, |(_, chunk)| chunk.weight);
+        }
+        self.chunks.push_back((now + limits.linger, load.chunk));
+        match load.error {
+            Some(ScanError::Damaged(at)) => return Some((file, Some(at))),
+            Some(ScanError::Passing(error)) => {
+                tracing::warn!("cannot read {} for now: {error}", file.log_name());
+                self.retry_at = Some(now + RETRY);
+            }
+            None => {}
+        }
+        Some((file, None))
+    }
+}
+
+/// The job that fills one chunk.
+pub(crate) struct Load {
+    number: u64,
+    most_weight: u64,
+    chunk: Chunk,
+    error: Option<ScanError>,
+}
+
+impl Load {
+    pub fn run(&mut self, disk: &dyn Disk) {
+        self.error = self.fill(disk).err();
+    }
+
+    fn fill(&mut self, disk: &dyn Disk) -> Result<(), ScanError> {
+        let chunk = &mut self.chunk;
+        let Want { segment, from, time } = chunk.want;
+        let min_timestamp = time.unwrap_or(i64::MIN);
+        let mut scan = Scan::new(disk, segment, from, min_timestamp)?;
+        chunk.until = scan.offset().max(from);
+        while let Some(batch) = scan.next()? {
+            chunk.until = scan.offset().max(from);
+            if scan.offset() > from && batch.header().max_timestamp() >= min_timestamp {
+                chunk.weight += (batch.len() + size_of::<Batch>()) as u64;
+                // A few small batches must not pin the whole of the scan's buffer.
+                let is_few = time.is_some() || chunk.weight < READ_AHEAD as u64 / 2;
+                chunk.batches.push(if is_few { Batch::copy_from(&batch).unwrap_or(batch) } else { batch });
+                if time.is_some() || chunk.weight >= self.most_weight {
+                    return Ok(());
+                }
+            }
+        }
+        chunk.until = segment.end;
+        Ok(())
+    }
+}

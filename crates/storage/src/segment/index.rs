@@ -1,0 +1,68 @@
+//! A segment's sparse index, searched where it lies so that it takes no memory.
+//! It is only a hint: a point that is missing or damaged is passed over.
+
+use bytes::{Buf, BufMut};
+use shoal_base::{Offset, crc32c};
+use shoal_disk::{Disk, File};
+
+use super::{FileId, Segment};
+use crate::job::Trouble;
+
+const POINT: usize = 28;
+
+/// A place between two batches.
+#[derive(Clone, Copy)]
+pub(super) struct Point {
+    /// Where the batches before it end.
+    pub offset: Offset,
+    pub position: u64,
+    /// Of the batches before it.
+    pub max_timestamp: i64,
+}
+
+fn checksum(file: FileId, fields: &[u8]) -> u32 {
+    crc32c(fields) ^ file.number as u32
+}
+
+pub(super) fn write(disk: &dyn Disk, file: FileId, first: u64, points: &[Point]) -> Result<(), Trouble> {
+    if points.is_empty() {
+        return Ok(());
+    }
+    let mut bytes = Vec::with_capacity(points.len() * POINT);
+    for point in points {
+        let at = bytes.len();
+        bytes.put_i64(point.offset);
+        bytes.put_u64(point.position);
+        bytes.put_i64(point.max_timestamp);
+        bytes.put_u32(checksum(file, &bytes[at..]));
+    }
+    let index = disk.open(&file.index_name()).map_err(Trouble::Passing)?;
+    index.write_at(first * POINT as u64, &bytes).map_err(Trouble::of_write)
+}
+
+fn read(index: &dyn File, file: FileId, slot: u64) -> Option<Point> {
+    let mut bytes = [0; POINT];
+    index.read_at(slot * POINT as u64, &mut bytes).ok()?;
+    let mut rest = &bytes[..];
+    let point = Point { offset: rest.get_i64(), position: rest.get_u64(), max_timestamp: rest.get_i64() };
+    (point.position > 0 && rest.get_u32() == checksum(file, &bytes[..POINT - 4])).then_some(point)
+}
+
+/// The last point that `fits`, which must hold for all points up to some place and for none after it.
+pub(super) fn search(disk: &dyn Disk, segment: &Segment, fits: impl Fn(Point) -> bool) -> Point {
+    let mut best = Point { offset: segment.base, position: 0, max_timestamp: i64::MIN };
+    if segment.index_points == 0 {
+        return best;
+    }
+    let Ok(index) = disk.open_existing(&segment.file.index_name()) else { return best };
+    let (mut low, mut high) = (0, segment.index_points.min(index.size().unwrap_or(0) / POINT as u64));
+    while low < high {
+        let middle = low.midpoint(high);
+        match (low..=middle).rev().find_map(|slot| Some((slot, read(&*index, segment.file, slot)?))) {
+            Some((slot, point)) if !fits(point) => high = slot,
+            Some((_, point)) => (best, low) = (point, middle + 1),
+            None => low = middle + 1,
+        }
+    }
+    best
+}

@@ -1,0 +1,145 @@
+//! A stretch of one log in a file that only grows, with a sparse index in a second file.
+//!
+//! Kafka's checksum leaves out a batch's offset, length and epoch, so each batch is stored behind a
+//! four-byte seal that covers those, and ties it to its file and position.
+
+mod index;
+mod scan;
+
+use serde::{Deserialize, Serialize};
+use shoal_base::{Batch, Offset, PartitionId, crc32c};
+use shoal_disk::Disk;
+
+use self::index::Point;
+pub(crate) use self::scan::{READ_AHEAD, Scan, ScanError};
+use crate::job::Trouble;
+
+const SEAL: usize = 4;
+/// A batch's header up to and including its own checksum.
+const SEALED: usize = 21;
+
+fn seal(file: FileId, position: u64, batch: &[u8]) -> [u8; SEAL] {
+    (crc32c(&batch[..SEALED]) ^ position as u32 ^ (file.number as u32).reverse_bits()).to_le_bytes()
+}
+
+/// Numbers are not used again while a file could still bear them.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) struct FileId {
+    pub partition: PartitionId,
+    pub number: u64,
+}
+
+impl FileId {
+    pub fn log_name(self) -> String {
+        format!("{}-{}.log", self.partition, self.number)
+    }
+
+    pub fn index_name(self) -> String {
+        format!("{}-{}.index", self.partition, self.number)
+    }
+
+    pub fn is_name(name: &str) -> bool {
+        name.starts_with(|first: char| first.is_ascii_digit())
+            && (name.ends_with(".log") || name.ends_with(".index"))
+    }
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct Segment {
+    pub file: FileId,
+    pub base: Offset,
+    /// A truncation lowers this, and so hides batches that the file still holds.
+    pub end: Offset,
+    pub size: u64,
+    /// Hidden batches count too.
+    pub max_timestamp: i64,
+    pub created_ms: i64,
+    pub index_points: u64,
+    /// Only the last segment can be open, and a truncation or a restart closes it.
+    #[serde(skip)]
+    pub open: bool,
+    #[serde(skip)]
+    last_point_at: u64,
+}
+
+impl Segment {
+    pub fn new(file: FileId, base: Offset, created_ms: i64) -> Self {
+        Self {
+            file,
+            base,
+            end: base,
+            size: 0,
+            max_timestamp: i64::MIN,
+            created_ms,
+            index_points: 0,
+            open: true,
+            last_point_at: 0,
+        }
+    }
+
+    /// The time that its age is counted from.
+    pub fn newest_ms(&self) -> i64 {
+        if self.max_timestamp >= 0 { self.max_timestamp } else { self.created_ms }
+    }
+
+    /// An empty write at the present end, for [`Segment::push`] to fill.
+    pub fn begin_piece(&self) -> Piece {
+        Piece {
+            file: self.file,
+            position: self.size,
+            batches: Vec::new(),
+            first_point: self.index_points,
+            points: Vec::new(),
+        }
+    }
+
+    pub fn push(&mut self, batch: Batch, piece: &mut Piece, index_interval: u64) {
+        let header = batch.header();
+        if self.size - self.last_point_at >= index_interval {
+            let point = Point { offset: self.end, position: self.size, max_timestamp: self.max_timestamp };
+            piece.points.push(point);
+            self.index_points += 1;
+            self.last_point_at = self.size;
+        }
+        self.end = header.end_offset();
+        self.max_timestamp = self.max_timestamp.max(header.max_timestamp());
+        self.size += (SEAL + batch.len()) as u64;
+        piece.batches.push(batch);
+    }
+}
+
+/// One write to the end of a segment.
+pub(crate) struct Piece {
+    pub file: FileId,
+    position: u64,
+    batches: Vec<Batch>,
+    first_point: u64,
+    points: Vec<Point>,
+}
+
+impl Piece {
+    pub fn size(&self) -> u64 {
+        self.batches.iter().map(|batch| (SEAL + batch.len()) as u64).sum()
+    }
+
+    /// Whether it is the index's turn to be synced. Losing its unsynced end only makes a few reads scan
+    /// further, which is not worth doubling the syncs of every checkpoint.
+    pub fn wants_index_synced(&self) -> bool {
+        const EVERY: u64 = 128;
+        self.first_point / EVERY != (self.first_point + self.points.len() as u64) / EVERY
+    }
+
+    pub fn write(&self, disk: &dyn Disk, bytes: &mut Vec<u8>) -> Result<(), Trouble> {
+        bytes.clear();
+        bytes.reserve(self.size() as usize);
+        for batch in &self.batches {
+            bytes.extend_from_slice(&seal(self.file, self.position + bytes.len() as u64, batch));
+            bytes.extend_from_slice(batch);
+        }
+        let file = disk.open(&self.file.log_name()).map_err(Trouble::Passing)?;
+        file.write_at(self.position, bytes).map_err(Trouble::of_write)?;
+        // A steady trickle to the device delays the journal less than a flood at each checkpoint.
+        file.start_sync();
+        index::write(disk, self.file, self.first_point, &self.points)
+    }
+}

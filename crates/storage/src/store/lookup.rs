@@ -1,0 +1,106 @@
+//! Finding batches: in the tail at once, or in a segment after a job has loaded them.
+
+use shoal_base::{Batch, Moment, Now, Offset, PartitionId};
+
+use super::{Notice, Store};
+use crate::reads::{Load, Want};
+use crate::segment::{FileId, Segment};
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Lookup<T> {
+    Found(T),
+    /// A [`Notice::Loaded`] will follow.
+    Loading,
+    Damaged,
+}
+
+impl Store {
+    /// Whole batches that end after `from` and no later than `before`: at least one if there is any, and
+    /// otherwise no more than `max_bytes`.
+    pub fn read(
+        &mut self,
+        _now: Now,
+        id: PartitionId,
+        from: Offset,
+        before: Offset,
+        max_bytes: usize,
+    ) -> Lookup<Vec<Batch>> {
+        self.look_up(id, from, before, None, |batches| {
+            let mut bytes = 0;
+            let fitting = batches.take_while(|batch| {
+                let is_first = bytes == 0;
+                bytes += batch.len();
+                is_first || bytes <= max_bytes
+            });
+            fitting.cloned().collect()
+        })
+    }
+
+    /// The first batch that ends no later than `before` and has a record as late as `unix_ms`.
+    pub fn find_time(
+        &mut self,
+        _now: Now,
+        id: PartitionId,
+        unix_ms: i64,
+        before: Offset,
+    ) -> Lookup<Option<Batch>> {
+        self.look_up(id, 0, before, Some(unix_ms), |batches| {
+            batches.filter(|batch| batch.header().max_timestamp() >= unix_ms).take(1).last().cloned()
+        })
+    }
+
+    /// Lets `pick` choose from the first stretch in memory that can hold the answer.
+    fn look_up<T: Default>(
+        &mut self,
+        id: PartitionId,
+        from: Offset,
+        before: Offset,
+        time: Option<i64>,
+        pick: impl FnOnce(&mut dyn Iterator<Item = &Batch>) -> T,
+    ) -> Lookup<T> {
+        let Some(log) = self.logs.get(&id) else { return Lookup::Found(T::default()) };
+        let is_visible = |batch: &&Batch| batch.header().end_offset() <= before;
+        let mut from = from.max(log.start());
+        while from < log.tail.from().min(before) {
+            let later = &log.segments()[log.segments().partition_point(|segment| segment.end <= from)..];
+            let segment = later.iter().find(|segment| time.is_none_or(|time| segment.max_timestamp >= time));
+            let Some(segment) = segment.filter(|segment| segment.base < log.tail.from()) else { break };
+            let mut segment: Segment = *segment;
+            segment.end = segment.end.min(log.tail.from());
+            if log.damage().is_some_and(|damage| damage <= from.max(segment.base)) {
+                return Lookup::Damaged;
+            }
+            let want = Want { segment, from, time };
+            let Some(chunk) = self.reads.find(want) else {
+                self.reads.ask(want);
+                return Lookup::Loading;
+            };
+            let passed = chunk.batches.partition_point(|batch| batch.header().end_offset() <= from);
+            if passed < chunk.batches.len() {
+                return Lookup::Found(pick(&mut chunk.batches[passed..].iter().take_while(is_visible)));
+            }
+            from = chunk.until;
+        }
+        Lookup::Found(pick(&mut log.tail.ending_after(from).take_while(is_visible)))
+    }
+
+    pub(super) fn finish_load(&mut self, now: Moment, load: Load) {
+        let Some((file, damage)) = self.reads.handle_done(now, load, &self.limits) else { return };
+        if let Some(at) = damage {
+            self.note_damage(file, at);
+        }
+        self.notices.push_back(Notice::Loaded(file.partition));
+    }
+
+    pub(super) fn note_damage(&mut self, file: FileId, at: Offset) {
+        let Some(log) = self.logs.get_mut(&file.partition) else { return };
+        // Retention may have removed the file under its reader.
+        if log.segments().iter().any(|segment| segment.file == file) {
+            tracing::error!("{} is damaged or missing from offset {at} on", file.log_name());
+            if !log.is_damaged() {
+                self.notices.push_back(Notice::Damaged(file.partition));
+            }
+            log.note_damage(at);
+        }
+    }
+}

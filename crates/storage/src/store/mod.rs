@@ -1,0 +1,221 @@
+//! The store's face: changes go in, and disk jobs come out.
+
+mod lookup;
+mod recovery;
+mod upkeep;
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use rustc_hash::FxHashMap;
+use shoal_base::{Batch, LeaderEpoch, Moment, Now, Offset, PartitionId, Retention, earliest};
+
+pub use self::lookup::Lookup;
+use self::upkeep::Upkeep;
+use crate::background::Background;
+use crate::change::{Change, Stored};
+use crate::job::{Done, Job, Trouble, Work};
+use crate::journal::{Journal, Ticket};
+use crate::limits::Limits;
+use crate::log::{Forgotten, Log};
+use crate::reads::Reads;
+use crate::segment::FileId;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Notice {
+    /// Whoever was told `Loading` should ask again.
+    Loaded(PartitionId),
+    Damaged(PartitionId),
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Health {
+    /// The age of the journal write in flight.
+    pub stalled_for: Duration,
+    /// Set early, while there is still room for what has been taken in.
+    pub full: bool,
+    /// A write or a sync failed. Nothing more will be stored until a restart.
+    pub failed: Option<String>,
+    /// Too much is waiting for the disk, and callers should hold back.
+    pub congested: bool,
+}
+
+/// Changes take effect in memory at once and enter the journal in the order of the calls. A crash keeps
+/// a prefix of that order. Changing a log that is not open is a bug, and panics.
+pub struct Store {
+    limits: Limits,
+    logs: FxHashMap<PartitionId, Log>,
+    journal: Journal,
+    background: Background,
+    reads: Reads,
+    upkeep: Upkeep,
+    notices: VecDeque<Notice>,
+    failed: Option<String>,
+}
+
+impl Store {
+    pub fn partitions(&self) -> impl Iterator<Item = PartitionId> {
+        self.logs.keys().copied()
+    }
+
+    pub fn log(&self, id: PartitionId) -> Option<&Log> {
+        self.logs.get(&id)
+    }
+
+    /// Creates the log in memory if it is missing, and sets its retention.
+    pub fn open(&mut self, id: PartitionId, retention: Retention) {
+        self.upkeep.touched |=
+            self.logs.entry(id).or_default().retention.replace(retention) != Some(retention);
+    }
+
+    pub fn remove(&mut self, id: PartitionId) {
+        if self.logs.contains_key(&id) {
+            self.record(id, Change::Remove);
+        }
+    }
+
+    /// The batch must not begin before the log's end, unless the log is empty and starts inside it.
+    /// It stays in memory for a while, so a small one should not share a large buffer.
+    pub fn append(&mut self, now: Now, id: PartitionId, batch: Batch) {
+        let committed = self.logs[&id].committed();
+        self.record(id, Change::Append { batch: Stored(batch), unix_ms: now.unix_ms, committed });
+    }
+
+    /// Drops the batches that end after `to`, and keeps the stamp. Unless it is the log's start, `to` must
+    /// not lie inside a batch that has left memory: the next read there would report damage.
+    pub fn truncate(&mut self, id: PartitionId, to: Offset) {
+        let log = &self.logs[&id];
+        if to >= log.end() {
+            return;
+        }
+        let first_dropped = log.tail.ending_after(to).next().map_or(to, |batch| batch.header().base_offset());
+        self.record(id, Change::Truncate { to: to.min(first_dropped.max(log.start())) });
+    }
+
+    /// Makes the log an empty one that starts at `start` and has no stamp.
+    pub fn restart_at(&mut self, id: PartitionId, start: Offset, forgotten: Forgotten) {
+        self.record(id, Change::Restart { start, forgotten });
+    }
+
+    pub fn stamp(&mut self, id: PartitionId, epoch: LeaderEpoch) {
+        if self.logs[&id].stamp() != Some(epoch) {
+            self.record(id, Change::Stamp(Some(epoch)));
+        }
+    }
+
+    /// Cuts the log before its first known damage, and clears its stamp.
+    pub fn discard_damage(&mut self, id: PartitionId) {
+        self.record(id, Change::Stamp(None));
+        let log = &self.logs[&id];
+        if let Some(damage) = log.damage() {
+            self.record(id, Change::Truncate { to: damage.max(log.start()) });
+        }
+    }
+
+    /// Only ever rises. Retention and compaction stay below it.
+    pub fn commit(&mut self, id: PartitionId, high_watermark: Offset) {
+        self.upkeep.touched |= self.logs.get_mut(&id).is_some_and(|log| log.commit(high_watermark));
+    }
+
+    /// No further than the log's end.
+    pub fn raise_start(&mut self, id: PartitionId, floor: Offset) {
+        if let Some(log) = self.logs.get(&id).filter(|log| floor.min(log.end()) > log.start()) {
+            self.record(id, Change::RaiseStart(floor.min(log.end())));
+        }
+    }
+
+    /// A change is durable once [`Store::synced`] has reached what this returned after it.
+    pub fn written(&self) -> Ticket {
+        self.journal.written()
+    }
+
+    pub fn synced(&self) -> Ticket {
+        self.journal.synced()
+    }
+
+    pub fn health(&self, now: Now) -> Health {
+        Health {
+            stalled_for: self.journal.stalled_for(now.at),
+            full: self.is_full(),
+            failed: self.failed.clone(),
+            congested: self.is_congested(),
+        }
+    }
+
+    pub fn next_notice(&mut self) -> Option<Notice> {
+        self.notices.pop_front()
+    }
+
+    pub fn handle_done(&mut self, now: Now, done: Done) {
+        let was_full = self.is_full();
+        let outcome = match done.0 {
+            Work::Journal(write) => {
+                self.upkeep.note_free_bytes(write.free_bytes);
+                self.journal.handle_done(now.at, *write)
+            }
+            Work::Background(round) => self.finish_round(now.at, *round),
+            Work::Read(load) => return self.finish_load(now.at, *load),
+        };
+        match outcome {
+            Err(Trouble::Fatal(error)) => {
+                tracing::error!("the disk failed, and nothing more will be stored on it: {error}");
+                self.failed.get_or_insert(error.to_string());
+            }
+            Err(Trouble::Passing(error)) if !was_full => tracing::warn!("the disk takes no writes: {error}"),
+            _ if self.is_full() && !was_full => tracing::warn!("the disk is nearly full"),
+            _ if was_full && !self.is_full() => tracing::info!("the disk has room again"),
+            _ => {}
+        }
+    }
+
+    pub fn poll(&mut self, now: Now, jobs: &mut Vec<Job>) {
+        while let Some(load) = self.reads.poll(now.at, &self.limits) {
+            jobs.push(Job(Work::Read(load)));
+        }
+        if self.failed.is_some() {
+            return;
+        }
+        self.sweep(now);
+        if let Some(write) = self.journal.poll(now.at, self.limits.journal_growth) {
+            jobs.push(Job(Work::Journal(write)));
+        }
+        jobs.extend(self.next_round(now).map(|round| Job(Work::Background(round))));
+    }
+
+    pub fn deadline(&self) -> Option<Moment> {
+        let writing = earliest([self.journal.deadline(), self.background.deadline(), self.upkeep_deadline()]);
+        earliest([self.reads.deadline(), writing.filter(|_| self.failed.is_none())])
+    }
+
+    fn record(&mut self, id: PartitionId, change: Change) {
+        let useless = self.apply(id, &change);
+        self.journal.push((id, change));
+        // Until the change is durable, recovery may still need these files.
+        self.upkeep.garbage.extend(useless.into_iter().map(|file| (self.journal.written(), file)));
+    }
+
+    /// Returns the files that the change made useless.
+    fn apply(&mut self, id: PartitionId, change: &Change) -> Vec<FileId> {
+        let log = self.logs.entry(id).or_default();
+        self.upkeep.unflushed -= log.tail.weight();
+        let useless = log.apply(change);
+        self.upkeep.unflushed += log.tail.weight();
+        match change {
+            Change::Append { .. } | Change::Stamp(_) => return Vec::new(),
+            Change::RaiseStart(_) => {}
+            Change::Truncate { .. } | Change::Restart { .. } => self.forget_past(id),
+            Change::Remove => {
+                self.forget_past(id);
+                self.logs.remove(&id);
+            }
+        }
+        useless.iter().map(|segment| segment.file).collect()
+    }
+
+    /// Drops all work that rests on what the log's segments held.
+    fn forget_past(&mut self, id: PartitionId) {
+        if self.reads.forget(id) {
+            self.notices.push_back(Notice::Loaded(id));
+        }
+    }
+}

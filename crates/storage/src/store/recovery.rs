@@ -1,0 +1,138 @@
+//! Starting from whatever a crash, a power cut or a bad disk left.
+//!
+//! | What is found | What is done |
+//! |---|---|
+//! | Segment files or ends that the checkpoint does not name | Removed: the journal has their batches |
+//! | A torn last frame | Dropped: it was never reported synced |
+//! | Damage earlier in the journal | The store goes back to just before it, and says so |
+//! | One bad copy of the checkpoint | Repaired from the other |
+//! | Two bad copies | Segments are set aside, and the store starts empty, and says so |
+//! | A short or missing segment | Its log is marked damaged from there |
+
+use std::collections::{BTreeSet, VecDeque};
+use std::io::{self, ErrorKind};
+
+use shoal_base::{Moment, Offset};
+use shoal_disk::Disk;
+
+use super::upkeep::Upkeep;
+use super::{Notice, Store};
+use crate::background::Background;
+use crate::checkpoint::Checkpoint;
+use crate::job::Trouble;
+use crate::journal::{Journal, Mark, Replay};
+use crate::limits::Limits;
+use crate::log::Log;
+use crate::reads::Reads;
+use crate::segment::{FileId, Scan, ScanError, Segment};
+
+impl Store {
+    /// Blocks. All that the store then holds is durable. It reads the checkpoint and the journal, and of
+    /// each segment only its size.
+    pub fn recover(disk: &dyn Disk) -> io::Result<Self> {
+        Self::recover_with(disk, Limits::default())
+    }
+
+    pub fn recover_with(disk: &dyn Disk, limits: Limits) -> io::Result<Self> {
+        let (checkpoint, first_copy) = Checkpoint::recover(disk)?;
+        let has_checkpoint = checkpoint.is_some();
+        let Checkpoint { number, replay_from, next_file, logs } = checkpoint.unwrap_or(Checkpoint::NONE);
+        let mut store = Self {
+            limits,
+            logs: logs.into_iter().map(|(id, saved)| (id, Log::restore(saved))).collect(),
+            journal: Journal::new(Mark::FIRST, [0; 2], false, 0),
+            background: Background::new(first_copy),
+            reads: Reads::default(),
+            upkeep: Upkeep::default(),
+            notices: VecDeque::new(),
+            failed: None,
+        };
+        (store.upkeep.checkpoints, store.upkeep.next_file) = (number, next_file);
+        store.upkeep.unflushed = store.logs.values().map(|log| log.tail.weight()).sum();
+
+        let mut replay = Replay::open(disk, replay_from)?;
+        let mut frame = replay.next_frame()?;
+        store.clear_strays(disk, has_checkpoint || frame.is_some())?;
+        let short = store.trim_segments(disk)?;
+        while let Some(entries) = frame {
+            for (id, change) in entries {
+                let useless = store.apply(id, &change);
+                store.upkeep.garbage.extend(useless.into_iter().map(|file| (store.journal.written(), file)));
+            }
+            store.flush_now(disk)?;
+            frame = replay.next_frame()?;
+        }
+        store.journal = replay.finish()?;
+
+        let damaged = store.logs.iter().filter(|(_, log)| log.is_damaged());
+        store.notices.extend(damaged.map(|(&id, _)| Notice::Damaged(id)));
+        for file in short {
+            store.inspect(disk, file)?;
+        }
+        store.upkeep.note_free_bytes(Some(disk.free_bytes()?));
+        Ok(store)
+    }
+
+    fn segments(&self) -> impl Iterator<Item = &Segment> {
+        self.logs.values().flat_map(Log::segments)
+    }
+
+    /// Clears away the segments that no log names. If the state is not `known`, they may be all that is
+    /// left of it.
+    fn clear_strays(&self, disk: &dyn Disk, known: bool) -> io::Result<()> {
+        let names = |segment: &Segment| [segment.file.log_name(), segment.file.index_name()];
+        let named: BTreeSet<String> = self.segments().flat_map(names).collect();
+        for name in disk.list()?.iter().filter(|name| FileId::is_name(name) && !named.contains(*name)) {
+            if known {
+                disk.remove(name)?;
+            } else {
+                tracing::error!("no checkpoint is left to say what {name} holds: it is now {name}.lost");
+                disk.rename(name, &format!("{name}.lost"))?;
+            }
+        }
+        disk.sync_names()
+    }
+
+    /// Cuts off what was written after the checkpoint, and returns the files that lack some of the rest.
+    fn trim_segments(&self, disk: &dyn Disk) -> io::Result<Vec<FileId>> {
+        let mut short = Vec::new();
+        for segment in self.segments() {
+            match disk.open_existing(&segment.file.log_name()).and_then(|file| Ok((file.size()?, file))) {
+                Ok((size, file)) if size > segment.size => file.resize(segment.size)?,
+                Ok((size, _)) if size == segment.size => {}
+                Err(error) if error.kind() != ErrorKind::NotFound => return Err(error),
+                _ => short.push(segment.file),
+            }
+        }
+        Ok(short)
+    }
+
+    /// Keeps a long journal from filling memory. On a full disk there is no such choice.
+    fn flush_now(&mut self, disk: &dyn Disk) -> io::Result<()> {
+        if self.background.is_caught_up() {
+            self.flush_if_crowded();
+        }
+        if let Some(mut round) = self.background.poll(Moment::START, false) {
+            round.run(disk);
+            self.finish_round(Moment::START, *round).or_else(Trouble::unless_full)?;
+            self.evict(Moment::START + self.limits.linger);
+        }
+        Ok(())
+    }
+
+    /// A short file is no damage if the journal has since dropped all that it lacks.
+    fn inspect(&mut self, disk: &dyn Disk, file: FileId) -> io::Result<()> {
+        let segments = self.logs.get(&file.partition).map_or(&[][..], Log::segments);
+        let Some(&segment) = segments.iter().find(|segment| segment.file == file) else { return Ok(()) };
+        let scanned = Scan::new(disk, segment, Offset::MAX, i64::MIN).and_then(|mut scan| {
+            while scan.next()?.is_some() {}
+            Ok(())
+        });
+        match scanned {
+            Ok(()) => {}
+            Err(ScanError::Damaged(at)) => self.note_damage(file, at),
+            Err(ScanError::Passing(error)) => return Err(error),
+        }
+        Ok(())
+    }
+}

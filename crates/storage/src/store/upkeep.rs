@@ -1,0 +1,210 @@
+//! When to flush tails, take checkpoints, let go of memory and remove files.
+
+use std::cmp::Reverse;
+use std::collections::VecDeque;
+use std::mem;
+use std::time::Duration;
+
+use shoal_base::{Moment, Now, Offset, PartitionId, earliest};
+
+use super::Store;
+use crate::background::Round;
+use crate::checkpoint::Checkpoint;
+use crate::job::Trouble;
+use crate::journal::Ticket;
+use crate::segment::FileId;
+
+const SWEEP_DELAY: Duration = Duration::from_secs(1);
+/// The wall clock, which retention goes by, may jump.
+const LONGEST_SWEEP_DELAY: Duration = Duration::from_secs(600);
+const MEASURE_DELAY: Duration = Duration::from_secs(1);
+
+/// Batches that one flush gave to segments.
+struct Flushed {
+    id: PartitionId,
+    from: Offset,
+    end: Offset,
+    weight: u64,
+}
+
+#[derive(Default)]
+pub(super) struct Upkeep {
+    /// The sum of the tails' weights.
+    pub unflushed: u64,
+    /// On their way to segments, and not to be evicted before they arrive.
+    flushing: Vec<Flushed>,
+    flushing_weight: u64,
+    /// Arrived, each with its expiry, oldest first.
+    cached: VecDeque<(Moment, Flushed)>,
+    cached_weight: u64,
+    /// Files that can go once the journal is synced this far.
+    pub garbage: VecDeque<(Ticket, FileId)>,
+    pub next_file: u64,
+    pub checkpoints: u64,
+    checkpoint_at: Option<Moment>,
+    /// What the checkpoint in progress covers.
+    checkpointing: Option<Ticket>,
+    free_bytes: u64,
+    measure_at: Option<Moment>,
+    /// Whether anything that retention goes by has changed since the last poll.
+    pub touched: bool,
+    sweep_at: Option<Moment>,
+}
+
+impl Upkeep {
+    pub fn note_free_bytes(&mut self, measured: Option<u64>) {
+        self.free_bytes = measured.unwrap_or(self.free_bytes);
+    }
+}
+
+impl Store {
+    pub(super) fn is_full(&self) -> bool {
+        self.journal.is_stuck()
+            || self.background.is_stuck()
+            || self.upkeep.free_bytes < self.limits.reserve + 2 * self.upkeep.unflushed
+    }
+
+    pub(super) fn is_congested(&self) -> bool {
+        let Upkeep { unflushed, flushing_weight, .. } = self.upkeep;
+        (unflushed + flushing_weight).max(self.journal.unsynced_weight()) > self.limits.backlog
+            || self.journal.length() > self.limits.long_journal.max(self.limits.backlog) * 3 / 2
+    }
+
+    pub(super) fn upkeep_deadline(&self) -> Option<Moment> {
+        let Upkeep { cached, checkpoint_at, checkpointing, measure_at, sweep_at, .. } = &self.upkeep;
+        // What needs a round of its own waits for the present one, whose end brings a poll.
+        let rounds = earliest([checkpoint_at.filter(|_| checkpointing.is_none()), *measure_at]);
+        let expiry = cached.front().map(|&(expiry, _)| expiry);
+        earliest([expiry, *sweep_at, rounds.filter(|_| self.background.is_caught_up())])
+    }
+
+    /// Applies retention, soon after any change and otherwise only when something is due.
+    pub(super) fn sweep(&mut self, now: Now) {
+        self.evict(now.at);
+        if mem::take(&mut self.upkeep.touched) {
+            self.upkeep.sweep_at = earliest([self.upkeep.sweep_at, Some(now.at + SWEEP_DELAY)]);
+        }
+        if self.upkeep.sweep_at.is_none_or(|at| now.at < at) {
+            return;
+        }
+        let (mut starts, mut next_ms) = (Vec::new(), None);
+        for (&id, log) in &mut self.logs {
+            let Some(retention) = log.retention else { continue };
+            let (start, expiry) = log.retained_start(&retention, now.unix_ms);
+            starts.extend((start > log.start()).then_some((id, start)));
+            next_ms = [next_ms, expiry, log.expire_producers(now.unix_ms)].into_iter().flatten().min();
+        }
+        starts.into_iter().for_each(|(id, start)| self.raise_start(id, start));
+        self.upkeep.sweep_at = next_ms.map(|ms| {
+            let delay = Duration::from_millis(ms.saturating_sub(now.unix_ms).max(0) as u64);
+            now.at + delay.clamp(SWEEP_DELAY, LONGEST_SWEEP_DELAY)
+        });
+    }
+
+    pub(super) fn evict(&mut self, now: Moment) {
+        let Upkeep { cached, cached_weight, flushing, .. } = &mut self.upkeep;
+        while let Some((_, old)) =
+            cached.pop_front_if(|(expiry, _)| *expiry <= now || *cached_weight > self.limits.cached)
+        {
+            *cached_weight -= old.weight;
+            // After a truncation, the same offsets may be on their way to a segment again.
+            if let Some(log) = self.logs.get_mut(&old.id) {
+                let unwritten = flushing.iter().find(|flushed| flushed.id == old.id);
+                log.tail.evict(unwritten.map_or(old.end, |flushed| old.end.min(flushed.from)));
+            }
+        }
+    }
+
+    pub(super) fn next_round(&mut self, now: Now) -> Option<Box<Round>> {
+        if self.background.is_in_flight() {
+            return None;
+        }
+        let synced = self.journal.synced();
+        while let Some((_, file)) = self.upkeep.garbage.pop_front_if(|(ticket, _)| *ticket <= synced) {
+            self.background.remove(file);
+        }
+        if self.background.is_caught_up() {
+            if self.is_checkpoint_due(now.at) {
+                self.begin_checkpoint();
+            }
+            self.flush_if_crowded();
+        }
+        let must_measure = self.upkeep.measure_at.take_if(|at| *at <= now.at).is_some();
+        if self.is_full() && !must_measure {
+            self.upkeep.measure_at.get_or_insert(now.at + MEASURE_DELAY);
+        }
+        self.background.poll(now.at, must_measure)
+    }
+
+    pub(super) fn finish_round(&mut self, now: Moment, round: Round) -> Result<(), Trouble> {
+        self.upkeep.note_free_bytes(round.free_bytes);
+        self.background.handle_done(now, round)?;
+        let upkeep = &mut self.upkeep;
+        upkeep.cached_weight += mem::take(&mut upkeep.flushing_weight);
+        upkeep.cached.extend(upkeep.flushing.drain(..).map(|flushed| (now + self.limits.linger, flushed)));
+        if let Some(covered) = upkeep.checkpointing.take_if(|_| !self.background.has_checkpoint_steps()) {
+            self.journal.finish_checkpoint(covered);
+        }
+        Ok(())
+    }
+
+    /// Frees only an eighth at a time: the longest tails make the largest writes, in the smallest bursts.
+    pub(super) fn flush_if_crowded(&mut self) {
+        if self.upkeep.unflushed > self.limits.unflushed {
+            self.flush_down_to(self.limits.unflushed / 8 * 7);
+        }
+    }
+
+    fn flush_down_to(&mut self, weight: u64) {
+        let mut longest: Vec<_> =
+            self.logs.iter().map(|(&id, log)| (Reverse(log.tail.weight()), id)).collect();
+        longest.sort_unstable();
+        for (_, id) in longest {
+            if self.upkeep.unflushed <= weight {
+                break;
+            }
+            self.flush(id);
+        }
+    }
+
+    fn flush(&mut self, id: PartitionId) {
+        let (upkeep, log) = (&mut self.upkeep, self.logs.get_mut(&id).expect("only open logs are flushed"));
+        let (from, weight) = (log.segments().last().map_or(log.start(), |last| last.end), log.tail.weight());
+        let pieces = log.flush(self.limits.index_interval, || {
+            upkeep.next_file += 1;
+            FileId { partition: id, number: upkeep.next_file }
+        });
+        pieces.into_iter().for_each(|piece| self.background.write(piece));
+        upkeep.unflushed -= weight;
+        upkeep.flushing_weight += weight;
+        upkeep.flushing.push(Flushed { id, from, end: log.end(), weight });
+    }
+
+    fn is_checkpoint_due(&mut self, now: Moment) -> bool {
+        let (limits, length) = (&self.limits, self.journal.length());
+        if self.upkeep.checkpointing.is_some() {
+            return false;
+        }
+        if length >= limits.short_journal {
+            self.upkeep.checkpoint_at.get_or_insert(now + limits.checkpoint_delay);
+        }
+        // On a small disk, the journal must leave the room to the segments.
+        let long = (self.upkeep.free_bytes / 4).clamp(limits.short_journal, limits.long_journal);
+        length >= long
+            || (length > 0 && self.journal.is_stuck())
+            || self.upkeep.checkpoint_at.is_some_and(|at| at <= now)
+    }
+
+    fn begin_checkpoint(&mut self) {
+        self.flush_down_to(self.limits.carried);
+        let upkeep = &mut self.upkeep;
+        upkeep.checkpoints += 1;
+        (upkeep.checkpoint_at, upkeep.checkpointing) = (None, Some(self.journal.written()));
+        self.background.begin_checkpoint(Checkpoint {
+            number: upkeep.checkpoints,
+            replay_from: self.journal.begin_checkpoint(),
+            next_file: upkeep.next_file,
+            logs: self.logs.iter().filter_map(|(&id, log)| Some((id, log.save()?))).collect(),
+        });
+    }
+}
