@@ -1,0 +1,117 @@
+//! Feeding followers that are behind, without starving those that are not.
+//!
+//! Old records share a link, and the follower's journal, with live writes. So they go in small rounds, and
+//! a round starts only when the last has been synced: a live write never queues behind more than one.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use shoal_base::{BrokerId, Moment, PartitionId};
+
+use crate::Replicas;
+use crate::link::Peer;
+use crate::role::Role;
+
+const ROUND_BYTES: usize = 1 << 20;
+const READS_IN_FLIGHT: usize = 4;
+
+/// The partitions of one link whose followers have not been sent all of the log.
+#[derive(Default)]
+pub struct Backlog {
+    queue: VecDeque<PartitionId>,
+    loading: Vec<PartitionId>,
+    /// The link's total of bytes sent when the last round ended.
+    round_end: u64,
+}
+
+impl Backlog {
+    pub fn is_empty(&self) -> bool {
+        self.queue.is_empty()
+    }
+}
+
+pub enum Fed {
+    Piece { bytes: usize, rebuilding: bool, more: bool },
+    Loading,
+    Throttled,
+    Nothing,
+}
+
+impl Peer {
+    pub fn fall_behind(&mut self, id: PartitionId) {
+        if let Some(link) = &mut self.link {
+            link.backlog.queue.push_back(id);
+        }
+    }
+
+    pub fn handle_loaded(&mut self, id: PartitionId) {
+        let Some(backlog) = self.link.as_mut().map(|link| &mut link.backlog) else { return };
+        for loaded in backlog.loading.extract_if(.., |loading| *loading == id) {
+            backlog.queue.push_front(loaded);
+        }
+    }
+
+    fn is_ready_for_round(&self) -> bool {
+        self.link.as_ref().is_some_and(|link| !link.backlog.is_empty() && link.credited >= link.backlog.round_end)
+    }
+}
+
+/// Spaces out what is sent to replicas that are being rebuilt or moved.
+#[derive(Default)]
+pub struct Throttle {
+    paid_until: Moment,
+}
+
+impl Throttle {
+    /// Time saved up while idle, so that the rate holds although reviews are some way apart.
+    const BURST: Duration = Duration::from_millis(50);
+
+    fn allows(&self, now: Moment) -> bool {
+        self.paid_until <= now + Self::BURST
+    }
+
+    fn charge(&mut self, now: Moment, bytes: usize, per_second: u64) {
+        let takes = Duration::from_secs_f64(bytes as f64 / per_second.max(1) as f64);
+        self.paid_until = self.paid_until.max(now) + takes;
+    }
+}
+
+impl Replicas {
+    pub(crate) fn feed_laggards(&mut self) {
+        let ready = self.cx.links.peers().filter(|peer| peer.is_ready_for_round());
+        for broker in ready.map(|peer| peer.who.id).collect::<Vec<_>>() {
+            self.feed_round(broker);
+        }
+    }
+
+    fn feed_round(&mut self, to: BrokerId) {
+        let Some(link) = self.cx.links.peer(to).and_then(|peer| peer.link.as_mut()) else { return };
+        let mut backlog = std::mem::take(&mut link.backlog);
+        let (now, mut left) = (self.cx.now.at, ROUND_BYTES);
+
+        for _ in 0..backlog.queue.len() {
+            let has_room = left > 0 && backlog.loading.len() < READS_IN_FLIGHT;
+            let Some(id) = backlog.queue.pop_front_if(|_| has_room) else { break };
+            let Some(Role::Leader(leader)) = self.roles.get_mut(&id) else { continue };
+            match leader.feed(&mut self.cx, to, left, self.throttle.allows(now)) {
+                Fed::Piece { bytes, rebuilding, more } => {
+                    left = left.saturating_sub(bytes);
+                    if rebuilding {
+                        self.throttle.charge(now, bytes, self.cx.image.settings().rebuild_bytes_per_second);
+                    }
+                    backlog.queue.extend(more.then_some(id));
+                }
+                Fed::Loading => backlog.loading.push(id),
+                Fed::Throttled => backlog.queue.push_back(id),
+                Fed::Nothing => {}
+            }
+        }
+
+        if let Some(link) = self.cx.links.peer(to).and_then(|peer| peer.link.as_mut()) {
+            if left < ROUND_BYTES {
+                backlog.round_end = link.sent;
+            }
+            link.backlog = backlog;
+        }
+    }
+}

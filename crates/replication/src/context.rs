@@ -1,0 +1,65 @@
+//! What all of a broker's replicas share.
+
+use std::collections::VecDeque;
+
+use shoal_base::{BrokerId, LeaderEpoch, Moment, Now, Offset, PartitionId, Sender};
+use shoal_metadata::Image;
+use shoal_storage::{Log, Store, Ticket};
+
+use crate::link::{LinkId, Links};
+use crate::message::Session;
+use crate::notice::Notice;
+use crate::patience::{ASK_AGAIN, Stopwatch};
+
+pub struct Context {
+    pub me: Sender,
+    pub image: Image,
+    pub store: Store,
+    pub links: Links,
+    pub now: Now,
+    pub clock: Stopwatch,
+    pub controller: Option<BrokerId>,
+    pub controller_since: Moment,
+    pub disk_full: bool,
+    pub notices: VecDeque<Notice>,
+    /// In the order of their tickets.
+    pub unsynced: VecDeque<(Ticket, AfterSync)>,
+    /// Partitions with something outstanding: the only ones that are reviewed.
+    pub watched: Vec<PartitionId>,
+    /// Numbers this broker's sessions.
+    pub attempts: u32,
+}
+
+/// Something that may be said only once the disk has confirmed it. The session may have ended by then.
+pub enum AfterSync {
+    LeaderHolds(PartitionId, LeaderEpoch, Offset),
+    FollowerHolds(BrokerId, Session, Offset),
+    Credit(LinkId, usize),
+}
+
+impl Context {
+    pub fn log(&self, id: PartitionId) -> &Log {
+        self.store.log(id).expect("a log is open while it has a role")
+    }
+
+    /// Waits for all that has been written so far.
+    pub fn after_sync(&mut self, then: AfterSync) {
+        self.unsynced.push_back((self.store.written(), then));
+    }
+}
+
+/// When the controller was last asked for something that has not shown in the metadata yet.
+#[derive(Default)]
+pub struct Asked(Option<Moment>);
+
+impl Asked {
+    /// Whether to ask now. If so, notes it as done.
+    pub fn again(&mut self, cx: &Context) -> bool {
+        let now = cx.clock.now();
+        let due = self.0.is_none_or(|then| then < cx.controller_since || now - then >= ASK_AGAIN);
+        if due {
+            self.0 = Some(now);
+        }
+        due
+    }
+}

@@ -1,0 +1,108 @@
+//! A replica that copies its leader's log.
+
+use shoal_base::{Batch, BrokerId, LeaderEpoch, Offset, PartitionId};
+
+use crate::context::{AfterSync, Context};
+use crate::link::BadFrame;
+use crate::message::{FromFollower, FromLeader, Message, Session};
+
+pub struct Follower {
+    pub leader: BrokerId,
+    pub session: Session,
+    /// Known once the leader has found our log to be a prefix of its own. Until then we take no batch.
+    epoch_start: Option<Offset>,
+}
+
+impl Follower {
+    pub fn new(cx: &mut Context, partition: PartitionId, epoch: LeaderEpoch, leader: BrokerId) -> Self {
+        let mut follower = Self { leader, session: Session { partition, epoch, attempt: 0 }, epoch_start: None };
+        follower.open_session(cx);
+        follower
+    }
+
+    pub fn is_in(&self, leader: BrokerId, session: Session) -> bool {
+        self.leader == leader && self.session == session
+    }
+
+    /// Ends any earlier session, and tells the leader where we stand.
+    pub fn open_session(&mut self, cx: &mut Context) {
+        cx.attempts = cx.attempts.wrapping_add(1);
+        self.session.attempt = cx.attempts;
+        self.epoch_start = None;
+        let log = cx.log(self.session.partition);
+        let opening = if log.is_damaged() {
+            FromFollower::Damaged
+        } else if cx.disk_full {
+            FromFollower::Leave
+        } else {
+            FromFollower::Follow { last_epoch: log.last_epoch(), end: log.end() }
+        };
+        cx.links.send(self.leader, &Message::ToLeader(self.session, opening));
+    }
+
+    pub fn handle(&mut self, cx: &mut Context, message: FromLeader) {
+        let id = self.session.partition;
+        match message {
+            FromLeader::Begin { epoch_start } => {
+                self.epoch_start = Some(epoch_start);
+                return self.confirm_when_synced(cx);
+            }
+            FromLeader::Committed(high_watermark) => return self.commit(cx, high_watermark),
+            FromLeader::Diverged(theirs) => {
+                // Logs agree no further than the end that both give to an epoch that both have. If we
+                // lack the leader's epoch, the next round tries an earlier one.
+                let log = cx.log(id);
+                let shared = theirs.and_then(|(epoch, end)| Some(log.end_of_epoch(epoch)?.1.min(end)));
+                match shared.filter(|&shared| shared > log.start()) {
+                    Some(shared) => cx.store.truncate(id, shared),
+                    None if log.start() == 0 => cx.store.truncate(id, 0),
+                    None => cx.store.restart_at(id, log.start(), log.forgotten()),
+                }
+            }
+            FromLeader::Restart { start, forgotten } => cx.store.restart_at(id, start, forgotten),
+            FromLeader::Discard => cx.store.discard_damage(id),
+        }
+        self.open_session(cx);
+    }
+
+    pub fn append(&mut self, cx: &mut Context, batch: Batch, high_watermark: Offset) -> Result<(), BadFrame> {
+        let id = self.session.partition;
+        let (log, header) = (cx.log(id), batch.header());
+        if self.epoch_start.is_none() || header.end_offset() <= log.end() {
+            return Err(BadFrame::Protocol("a batch out of turn"));
+        }
+        if header.base_offset() < log.end() {
+            if log.start() < log.end() {
+                return Err(BadFrame::Protocol("a batch that overlaps the log"));
+            }
+            // Deletion has left the leader's log starting inside this batch.
+            cx.store.restart_at(id, header.base_offset(), log.forgotten());
+        }
+        cx.store.append(cx.now, id, batch);
+        self.commit(cx, high_watermark);
+        self.confirm_when_synced(cx);
+        Ok(())
+    }
+
+    fn commit(&self, cx: &mut Context, high_watermark: Offset) {
+        let id = self.session.partition;
+        if self.epoch_start.is_some() {
+            cx.store.commit(id, high_watermark.min(cx.log(id).end()));
+        }
+    }
+
+    /// A log counts in an epoch only from that epoch's start, and with a stamp that says so. The stamp is
+    /// what ranks logs when every replica has restarted.
+    fn confirm_when_synced(&self, cx: &mut Context) {
+        let Session { partition, epoch, .. } = self.session;
+        let log = cx.log(partition);
+        let end = log.end();
+        if self.epoch_start.is_none_or(|start| end < start) {
+            return;
+        }
+        if log.stamp() != Some(epoch) {
+            cx.store.stamp(partition, epoch);
+        }
+        cx.after_sync(AfterSync::FollowerHolds(self.leader, self.session, end));
+    }
+}

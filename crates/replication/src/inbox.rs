@@ -1,0 +1,158 @@
+//! Passes what arrives on links to the replica that it is for, and turns away what is out of date.
+
+use std::net::SocketAddr;
+
+use bytes::Bytes;
+use rustc_hash::FxHashMap;
+use shoal_base::{BrokerId, LeaderEpoch, Now, PartitionId};
+
+use crate::Replicas;
+use crate::context::AfterSync;
+use crate::link::{BadFrame, FrameReader, LinkId};
+use crate::message::{FromFollower, Message, Session};
+use crate::role::Role;
+
+/// Sessions opened by followers whose metadata is ahead of ours, kept until ours catches up.
+pub type EarlyFollows = FxHashMap<PartitionId, (Session, FromFollower)>;
+
+impl Replicas {
+    pub fn handle_link_up(&mut self, now: Now, link: LinkId, dialed: Option<SocketAddr>) {
+        self.set_time(now);
+        self.cx.links.opened(link, dialed, self.cx.me, &self.cx.image);
+    }
+
+    pub fn handle_link_down(&mut self, now: Now, link: LinkId) {
+        self.set_time(now);
+        self.cx.links.closed(link, &self.cx.clock);
+        self.cx.links.review(&self.cx.clock);
+    }
+
+    pub fn handle_dial_failed(&mut self, now: Now, address: SocketAddr) {
+        self.set_time(now);
+        self.cx.links.dial_failed(address, &self.cx.clock);
+    }
+
+    pub fn handle_frame(&mut self, now: Now, link: LinkId, frame: Bytes) {
+        self.set_time(now);
+        if !self.cx.links.is_open(link) {
+            return;
+        }
+        let mut frame = FrameReader(frame);
+        let Some(from) = self.cx.links.owner(link).or_else(|| self.greet(link, &mut frame)) else {
+            return self.cx.links.hang_up(link, &self.cx.clock);
+        };
+        match self.read_messages(from, &mut frame) {
+            Ok(0) => {}
+            Ok(batch_bytes) => self.cx.after_sync(AfterSync::Credit(link, batch_bytes)),
+            Err(error) => {
+                tracing::warn!(broker = %from, %error, "closing a replication link");
+                return self.cx.links.hang_up(link, &self.cx.clock);
+            }
+        }
+        if let Some(peer) = self.cx.links.peer(from) {
+            peer.heard(now.at);
+        }
+    }
+
+    /// A new link starts every session with its peer afresh.
+    fn greet(&mut self, link: LinkId, frame: &mut FrameReader) -> Option<BrokerId> {
+        let cx = &mut self.cx;
+        let Ok(Some(Message::Hello(cluster, peer, incarnation))) = frame.message() else { return None };
+        if cluster != cx.image.cluster || !cx.links.greeted(link, peer, incarnation, &cx.clock) {
+            return None;
+        }
+        for role in self.roles.values_mut() {
+            match role {
+                Role::Leader(leader) => {
+                    leader.end_session(peer);
+                    leader.check_with(cx, peer);
+                }
+                Role::Follower(follower) if follower.leader == peer => follower.open_session(cx),
+                _ => {}
+            }
+        }
+        Some(peer)
+    }
+
+    /// Returns how many bytes of batches there were.
+    fn read_messages(&mut self, from: BrokerId, frame: &mut FrameReader) -> Result<usize, BadFrame> {
+        let mut batch_bytes = 0;
+        while let Some(message) = frame.message()? {
+            let cx = &mut self.cx;
+            match message {
+                Message::Append { session, high_watermark } => {
+                    let batch = frame.batch()?;
+                    batch_bytes += batch.len();
+                    match self.roles.get_mut(&session.partition) {
+                        Some(Role::Follower(follower)) if follower.is_in(from, session) => {
+                            follower.append(cx, batch, high_watermark)?;
+                        }
+                        _ => _ = self.refuse_if_ended(from, session.partition, session.epoch),
+                    }
+                }
+                Message::ToFollower(session, said) => match self.roles.get_mut(&session.partition) {
+                    Some(Role::Follower(follower)) if follower.is_in(from, session) => follower.handle(cx, said),
+                    _ => {}
+                },
+                Message::ToLeader(session, said) => self.pass_to_leader(from, session, said),
+                Message::Check { partition, epoch, round } => {
+                    if !self.refuse_if_ended(from, partition, epoch) {
+                        self.cx.links.send(from, &Message::Checked { partition, epoch, round });
+                    }
+                }
+                Message::Checked { partition, epoch, round } => match self.roles.get_mut(&partition) {
+                    Some(Role::Leader(leader)) if leader.epoch == epoch => leader.handle_checked(cx, from, round),
+                    _ => {}
+                },
+                Message::Superseded { partition, epoch, leader } => match self.roles.get_mut(&partition) {
+                    Some(role) if matches!(role, Role::Leader(ours) if ours.epoch < epoch) => {
+                        std::mem::replace(role, Role::Superseded { epoch, leader }).end(cx);
+                    }
+                    _ => {}
+                },
+                Message::Ping => cx.links.send(from, &Message::Credit(0)),
+                Message::Credit(bytes) => cx.links.peer(from).into_iter().for_each(|peer| peer.credit(bytes)),
+                Message::Hello(..) => return Err(BadFrame::Protocol("a second hello")),
+            }
+        }
+        Ok(batch_bytes)
+    }
+
+    fn refuse_if_ended(&mut self, from: BrokerId, partition: PartitionId, theirs: LeaderEpoch) -> bool {
+        let Some(ours) = self.cx.image.partition(partition).filter(|ours| ours.epoch > theirs) else { return false };
+        self.cx.links.send(from, &Message::Superseded { partition, epoch: ours.epoch, leader: ours.leader });
+        true
+    }
+
+    fn pass_to_leader(&mut self, from: BrokerId, session: Session, said: FromFollower) {
+        let id = session.partition;
+        if let Some(Role::Leader(leader)) = self.roles.get_mut(&id)
+            && leader.epoch == session.epoch
+            && leader.has_follower(from)
+        {
+            return leader.handle_follower(&mut self.cx, from, session, said);
+        }
+        let image = &self.cx.image;
+        let may_come = match image.partition(id) {
+            Some(partition) => partition.epoch <= session.epoch,
+            None => image.topic(id.topic).is_some() || id.topic >= image.next_topic_id(),
+        };
+        if may_come
+            && !matches!(said, FromFollower::Synced(_))
+            && let Some(link) = self.cx.links.peer(from).and_then(|peer| peer.link.as_mut())
+        {
+            link.early.insert(id, (session, said));
+        }
+    }
+
+    pub(crate) fn retry_early_follows(&mut self) {
+        let mut early = Vec::new();
+        for peer in self.cx.links.peers() {
+            let (from, Some(link)) = (peer.who.id, &mut peer.link) else { continue };
+            early.extend(std::mem::take(&mut link.early).into_values().map(|opening| (from, opening)));
+        }
+        for (from, (session, said)) in early {
+            self.pass_to_leader(from, session, said);
+        }
+    }
+}

@@ -1,0 +1,92 @@
+//! Finding out whether we still lead, for the few answers that a deposed leader must not give.
+//!
+//! Any successor comes from the copies that count. If each of them, asked after the question arose, knows
+//! of no later epoch, then none had begun.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use shoal_base::{BrokerId, Moment};
+
+use super::Leader;
+use crate::context::Context;
+use crate::message::Message;
+use crate::notice::{Notice, Refusal, Waiter};
+
+#[derive(Clone, Copy)]
+pub(super) enum Purpose {
+    Caller,
+    RefuseSequence,
+}
+
+struct Question {
+    round: u64,
+    waiter: Waiter,
+    purpose: Purpose,
+    since: Moment,
+}
+
+impl Question {
+    fn answer(self, outcome: Result<(), Refusal>) -> Notice {
+        match self.purpose {
+            Purpose::Caller => Notice::Confirmed(self.waiter, outcome),
+            Purpose::RefuseSequence => Notice::Written(self.waiter, outcome.and(Err(Refusal::OutOfOrderSequence))),
+        }
+    }
+}
+
+#[derive(Default)]
+pub(super) struct Confirmations {
+    round: u64,
+    open: VecDeque<Question>,
+}
+
+impl Confirmations {
+    pub fn oldest_wait(&self, cx: &Context) -> Option<Duration> {
+        self.open.front().map(|oldest| cx.clock.since(oldest.since))
+    }
+}
+
+impl Leader {
+    pub fn confirm(&mut self, cx: &mut Context, waiter: Waiter) {
+        self.begin_confirmation(cx, waiter, Purpose::Caller);
+    }
+
+    pub(super) fn begin_confirmation(&mut self, cx: &mut Context, waiter: Waiter, purpose: Purpose) {
+        self.confirmations.round += 1;
+        let question = Question { round: self.confirmations.round, waiter, purpose, since: cx.now.at };
+        self.confirmations.open.push_back(question);
+        for follower in &self.followers {
+            self.check_with(cx, follower.broker);
+        }
+        self.finish_confirmations(cx);
+        self.watch(cx);
+    }
+
+    /// Also sent on every new link, which is how a leader with stale metadata learns that it is deposed.
+    pub fn check_with(&self, cx: &mut Context, broker: BrokerId) {
+        if self.followers.iter().any(|follower| follower.broker == broker) {
+            let check = Message::Check { partition: self.id, epoch: self.epoch, round: self.confirmations.round };
+            cx.links.send(broker, &check);
+        }
+    }
+
+    pub fn handle_checked(&mut self, cx: &mut Context, from: BrokerId, round: u64) {
+        if let Some(follower) = self.follower(from) {
+            follower.checked = follower.checked.max(round);
+            self.finish_confirmations(cx);
+        }
+    }
+
+    pub(super) fn finish_confirmations(&mut self, cx: &mut Context) {
+        let counted = self.followers.iter().filter(|follower| follower.counts());
+        let round = counted.map(|follower| follower.checked).min().unwrap_or(u64::MAX);
+        while let Some(question) = self.confirmations.open.pop_front_if(|oldest| oldest.round <= round) {
+            cx.notices.push_back(question.answer(Ok(())));
+        }
+    }
+
+    pub(super) fn fail_confirmations(&mut self, cx: &mut Context) {
+        cx.notices.extend(self.confirmations.open.drain(..).map(|open| open.answer(Err(Refusal::NotLeader))));
+    }
+}

@@ -1,0 +1,158 @@
+//! A leader's periodic look at its followers: whom to stop waiting for, whom to vouch for, and when to
+//! give up. It only ever proposes; the in-sync set changes when the metadata says so.
+
+use std::time::Duration;
+
+use shoal_metadata::{Duty, InSyncProposal, Standing};
+use smallvec::SmallVec;
+
+use super::Leader;
+use super::progress::{Feed, Progress};
+use crate::context::{Asked, Context};
+use crate::message::{FromLeader, Message};
+use crate::notice::Refusal;
+use crate::patience::{GIVE_UP, PROMPT, SLOW, UNREACHABLE};
+use crate::watch::Asks;
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Fitness {
+    /// Holds all that was acknowledged, and keeps up.
+    Fit,
+    /// Keeps up, and will be fit in a moment if the high watermark waits for it.
+    Nearly,
+    Unfit,
+}
+
+impl Leader {
+    /// Returns whether anything is still outstanding.
+    pub fn review(&mut self, cx: &mut Context, asks: &mut Asks) -> bool {
+        let lags: SmallVec<[_; 4]> = self.followers.iter().map(|follower| lag(cx, follower)).collect();
+        if self.proposal.is_none() {
+            self.rethink(cx, &lags);
+            self.let_damage_go(cx);
+        }
+        self.give_up_if_stuck(cx, &lags);
+
+        let alone = self.stuck && !lags.is_empty() && lags.iter().all(|&lag| lag > UNREACHABLE);
+        if alone && self.has_successor() && self.asked.again(cx) {
+            asks.resignations.push((self.id, self.epoch));
+        } else if self.proposal.is_some() && self.asked.again(cx) {
+            asks.proposals.extend(self.proposal.clone());
+        }
+
+        let log = cx.log(self.id);
+        self.watched = self.proposal.is_some()
+            || self.stuck
+            || log.committed() < log.end()
+            || self.confirmations.oldest_wait(cx).is_some()
+            || self.followers.iter().any(Progress::is_unsettled);
+        if !self.watched {
+            self.tell_high_watermark(cx);
+        }
+        self.watched
+    }
+
+    fn has_successor(&self) -> bool {
+        self.followers.iter().any(|follower| follower.live && follower.standing == Standing::Trusted)
+    }
+
+    fn rethink(&mut self, cx: &mut Context, lags: &[Duration]) {
+        let keeping_up = self.followers.iter().zip(lags).filter(|&(f, &lag)| f.live && f.is_in_sync() && lag < SLOW);
+        let short_handed = 1 + keeping_up.count() < self.least;
+        let judge = |(follower, &lag)| self.fitness(cx, follower, lag, short_handed);
+        let fitness: SmallVec<[_; 4]> = self.followers.iter().zip(lags).map(judge).collect();
+
+        for (follower, &fitness) in self.followers.iter_mut().zip(&fitness) {
+            let joining = !follower.is_in_sync() && fitness != Fitness::Unfit;
+            if std::mem::replace(&mut follower.joining, joining) && !joining {
+                put_on_probation(cx, follower);
+            }
+        }
+        self.advance(cx);
+        self.finish_confirmations(cx);
+
+        let judged = || self.followers.iter().zip(&fitness).zip(lags).map(|((f, &fitness), &lag)| (f, fitness, lag));
+        let admits = judged().any(|(f, fitness, _)| fitness == Fitness::Fit && f.standing != Standing::Trusted);
+        let drops = judged().any(|(f, fitness, _)| fitness == Fitness::Unfit && f.is_in_sync());
+        // A proposal can only vouch for a member or drop it, so one that is nearly fit is worth a moment.
+        let undecided = judged().any(|(f, fitness, _)| fitness == Fitness::Nearly && f.is_in_sync());
+        // When everyone is slow, dropping the slowest gains nothing and costs a copy.
+        let heard = judged().filter(|(follower, ..)| follower.durability.synced.is_some());
+        let prompt = heard.filter(|&(_, fitness, lag)| fitness == Fitness::Fit && lag < PROMPT).count();
+        if !(admits || drops) || undecided || 1 + prompt < self.least {
+            return;
+        }
+
+        let mut members = SmallVec::from_slice(&[(cx.me.id, cx.me.incarnation)]);
+        for (follower, fitness, _) in judged() {
+            match fitness {
+                Fitness::Fit => members.push((follower.broker, follower.incarnation)),
+                Fitness::Unfit if follower.standing == Standing::Trusted => put_on_probation(cx, follower),
+                _ => {}
+            }
+        }
+        self.proposal = Some(InSyncProposal { partition: self.id, version: self.version, members });
+        self.asked = Asked::default();
+    }
+
+    fn fitness(&self, cx: &mut Context, follower: &Progress, lag: Duration, needed: bool) -> Fitness {
+        if !follower.live || lag >= SLOW || matches!(follower.feed, Feed::Damaged(_)) {
+            return Fitness::Unfit;
+        }
+        let log = cx.log(self.id);
+        // Being stamped, it has reached the epoch's start as well: our own high watermark may be lower
+        // than what the last leader acknowledged.
+        let holds_all = follower.durability.synced >= Some(log.committed());
+        let at_the_tail = matches!(follower.feed, Feed::Streaming { sent, .. } if sent == log.end());
+        let fit_or_nearly = if holds_all { Fitness::Fit } else { Fitness::Nearly };
+        match follower.standing {
+            Standing::Trusted => Fitness::Fit,
+            Standing::Suspect => fit_or_nearly,
+            Standing::Behind if follower.joining => fit_or_nearly,
+            Standing::Behind => {
+                let serving = cx.image.broker(follower.broker).is_some_and(|broker| broker.duty == Duty::Serving);
+                let now = cx.now.at;
+                let welcome = needed || cx.links.peer(follower.broker).is_some_and(|p| !p.is_on_probation(now));
+                let close = at_the_tail && lag < PROMPT && follower.durability.synced.is_some();
+                if serving && welcome && close { fit_or_nearly } else { Fitness::Unfit }
+            }
+        }
+    }
+
+    /// A damaged log still holds records that may exist nowhere else, so it is cut only once the others
+    /// can do without it, or if no replica could ever take its place.
+    fn let_damage_go(&mut self, cx: &mut Context) {
+        let irreplaceable = self.followers.len() < self.least;
+        for follower in &mut self.followers {
+            let spare = !follower.counts() || (irreplaceable && follower.standing == Standing::Suspect);
+            if let (Feed::Damaged(session), true) = (&follower.feed, spare) {
+                cx.links.send(follower.broker, &Message::ToFollower(*session, FromLeader::Discard));
+                follower.feed = Feed::None;
+            }
+        }
+    }
+
+    fn give_up_if_stuck(&mut self, cx: &mut Context, lags: &[Duration]) {
+        let counted = self.followers.iter().zip(lags).filter(|(follower, _)| follower.counts());
+        let longest = counted.map(|(_, &lag)| lag).chain(self.own.lag(&cx.clock)).max();
+        self.stuck = self.has_too_few_in_sync() || longest > Some(GIVE_UP);
+        if self.stuck {
+            self.fail_waiting(cx, Refusal::TooFewReplicasAfterAppend);
+        } else if self.confirmations.oldest_wait(cx) > Some(GIVE_UP) {
+            self.fail_confirmations(cx);
+        }
+    }
+}
+
+/// How long a follower has kept this partition waiting. A link that is already silent need not be waited
+/// out again for each partition.
+fn lag(cx: &mut Context, follower: &Progress) -> Duration {
+    let Some(lag) = follower.durability.lag(&cx.clock) else { return Duration::ZERO };
+    cx.links.peer(follower.broker).map_or(lag, |peer| lag.max(peer.silence(&cx.clock)))
+}
+
+fn put_on_probation(cx: &mut Context, follower: &Progress) {
+    if let Some(peer) = cx.links.peer(follower.broker) {
+        peer.put_on_probation(cx.now.at);
+    }
+}

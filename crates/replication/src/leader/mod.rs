@@ -1,0 +1,203 @@
+//! A partition's leader, for one epoch: it numbers writes, pushes them, and acknowledges them.
+
+mod confirm;
+mod in_sync;
+mod progress;
+mod sessions;
+
+use std::collections::VecDeque;
+
+use shoal_base::{BrokerId, LeaderEpoch, NewBatch, Offset, PartitionId};
+use shoal_metadata::{InSyncProposal, Motion, Partition, Standing, TopicConfig};
+use shoal_storage::SequenceCheck;
+use smallvec::SmallVec;
+
+use self::confirm::{Confirmations, Purpose};
+use self::progress::{Durability, Feed, Progress};
+use crate::context::{AfterSync, Asked, Context};
+use crate::notice::{Notice, Refusal, Waiter, Written};
+
+pub struct Leader {
+    id: PartitionId,
+    pub epoch: LeaderEpoch,
+    /// The log's end when the epoch began. Earlier leaders acknowledged nothing beyond it.
+    pub epoch_start: Offset,
+    /// Of the metadata that `followers` reflect.
+    version: u32,
+    /// The fewest copies, ours included, that must hold a write.
+    least: usize,
+    own: Durability,
+    followers: SmallVec<[Progress; 2]>,
+    /// In the order of their ends, all above the high watermark.
+    waiting: VecDeque<Waiting>,
+    confirmations: Confirmations,
+    /// Stands until the metadata shows a later version, since until then it may still take effect.
+    proposal: Option<InSyncProposal>,
+    asked: Asked,
+    /// Writes have waited too long, and new ones are refused until that changes.
+    stuck: bool,
+    watched: bool,
+}
+
+struct Waiting {
+    end: Offset,
+    waiter: Waiter,
+    written: Written,
+}
+
+impl Leader {
+    /// `handle_metadata` must follow.
+    pub fn new(cx: &mut Context, id: PartitionId, epoch: LeaderEpoch) -> Self {
+        let epoch_start = cx.log(id).end();
+        cx.store.stamp(id, epoch);
+        cx.after_sync(AfterSync::LeaderHolds(id, epoch, epoch_start));
+        cx.notices.push_back(Notice::Elected(id));
+        Self {
+            id,
+            epoch,
+            epoch_start,
+            version: 0,
+            least: usize::MAX,
+            own: Durability::default(),
+            followers: SmallVec::new(),
+            waiting: VecDeque::new(),
+            confirmations: Confirmations::default(),
+            proposal: None,
+            asked: Asked::default(),
+            stuck: false,
+            watched: false,
+        }
+    }
+
+    pub fn handle_metadata(&mut self, cx: &mut Context, partition: &Partition, config: &TopicConfig) {
+        let settled = self.version != partition.version;
+        if settled {
+            (self.version, self.proposal) = (partition.version, None);
+        }
+        self.least = partition.least_in_sync().max(config.min_in_sync);
+
+        let log = cx.log(self.id);
+        let mut before = std::mem::take(&mut self.followers);
+        for replica in partition.replicas.iter().filter(|replica| replica.broker != cx.me.id) {
+            let broker = cx.image.broker(replica.broker);
+            let incarnation = broker.map(|broker| broker.incarnation()).unwrap_or_default();
+            let known = before.iter().position(|f| f.broker == replica.broker).map(|at| before.swap_remove(at));
+            let joining = !settled && known.as_ref().is_some_and(|follower| follower.joining);
+            let known = known.filter(|follower| follower.incarnation == incarnation);
+            let mut follower = Progress {
+                standing: replica.standing,
+                live: cx.image.is_live(replica.broker),
+                arriving: replica.motion == Motion::Arriving,
+                joining,
+                ..known.unwrap_or_else(|| Progress::new(replica.broker, incarnation))
+            };
+            let awaited = log.committed() < log.end() || replica.standing == Standing::Suspect;
+            if awaited && follower.durability.synced < Some(log.end()) {
+                follower.durability.owe(log.end(), cx.now.at);
+            }
+            self.followers.push(follower);
+        }
+        self.stuck = false;
+        self.advance(cx);
+        self.finish_confirmations(cx);
+        self.watch(cx);
+    }
+
+    pub fn append(&mut self, cx: &mut Context, batch: NewBatch, waiter: Waiter) -> Result<(), Refusal> {
+        if self.stuck || 1 + self.followers.iter().filter(|f| f.live && f.is_in_sync()).count() < self.least {
+            return Err(Refusal::TooFewReplicas);
+        }
+        self.watch(cx);
+        let log = cx.log(self.id);
+        match batch.header().sequence().map_or(SequenceCheck::Next, |sequence| log.check_sequence(sequence)) {
+            SequenceCheck::Next => self.push(cx, batch, waiter),
+            SequenceCheck::Duplicate { base_offset, end_offset: end, max_timestamp } => {
+                let place = self.waiting.partition_point(|earlier| earlier.end <= end);
+                self.waiting.insert(place, Waiting { end, waiter, written: Written { base_offset, max_timestamp } });
+                self.acknowledge(cx);
+            }
+            // Some producers give up for good on this answer, and a deposed leader would give it wrongly.
+            SequenceCheck::OutOfOrder => self.begin_confirmation(cx, waiter, Purpose::RefuseSequence),
+            SequenceCheck::StaleEpoch => return Err(Refusal::StaleProducerEpoch),
+        }
+        Ok(())
+    }
+
+    /// Followers get the batch before our own disk has it, so all sync at the same time.
+    fn push(&mut self, cx: &mut Context, batch: NewBatch, waiter: Waiter) {
+        let log = cx.log(self.id);
+        let (base_offset, high_watermark, now) = (log.end(), log.committed(), cx.now.at);
+        let batch = batch.place(base_offset, self.epoch);
+        let (end, max_timestamp) = (batch.header().end_offset(), batch.header().max_timestamp());
+
+        for follower in &mut self.followers {
+            follower.durability.owe(end, now);
+            if let Feed::Streaming { session, sent, told } = &mut follower.feed
+                && *sent == base_offset
+                && let Some(peer) = cx.links.peer(follower.broker)
+            {
+                if peer.has_room() {
+                    peer.send_batch(now, *session, high_watermark, &batch);
+                    (*sent, *told) = (end, high_watermark);
+                } else {
+                    peer.fall_behind(self.id);
+                }
+            }
+        }
+        cx.store.append(cx.now, self.id, batch);
+        cx.after_sync(AfterSync::LeaderHolds(self.id, self.epoch, end));
+        self.own.owe(end, now);
+        self.waiting.push_back(Waiting { end, waiter, written: Written { base_offset, max_timestamp } });
+    }
+
+    pub fn handle_own_sync(&mut self, cx: &mut Context, synced: Offset) {
+        self.own.reach(synced, cx.log(self.id).end(), cx.now.at);
+        self.advance(cx);
+    }
+
+    /// Raises the high watermark to what every copy that counts has synced.
+    fn advance(&mut self, cx: &mut Context) {
+        if self.has_too_few_in_sync() {
+            return;
+        }
+        let counted = self.followers.iter().filter(|follower| follower.counts());
+        let held_by_all = counted.map(|follower| follower.durability.synced).fold(self.own.synced, Option::min);
+        if let Some(held) = held_by_all.filter(|&held| held > cx.log(self.id).committed()) {
+            cx.store.commit(self.id, held);
+            cx.notices.push_back(Notice::Readable(self.id));
+            self.stuck = false;
+            self.acknowledge(cx);
+        }
+    }
+
+    fn has_too_few_in_sync(&self) -> bool {
+        1 + self.followers.iter().filter(|follower| follower.is_in_sync()).count() < self.least
+    }
+
+    fn acknowledge(&mut self, cx: &mut Context) {
+        let high_watermark = cx.log(self.id).committed();
+        while let Some(done) = self.waiting.pop_front_if(|first| first.end <= high_watermark) {
+            cx.notices.push_back(Notice::Written(done.waiter, Ok(done.written)));
+        }
+    }
+
+    pub fn fail_waiting(&mut self, cx: &mut Context, refusal: Refusal) {
+        cx.notices.extend(self.waiting.drain(..).map(|write| Notice::Written(write.waiter, Err(refusal))));
+        self.fail_confirmations(cx);
+    }
+
+    pub fn step_down(mut self, cx: &mut Context) {
+        self.fail_waiting(cx, Refusal::NotLeader);
+        cx.notices.push_back(Notice::Deposed(self.id));
+    }
+
+    fn watch(&mut self, cx: &mut Context) {
+        if !std::mem::replace(&mut self.watched, true) {
+            cx.watched.push(self.id);
+        }
+    }
+
+    fn follower(&mut self, broker: BrokerId) -> Option<&mut Progress> {
+        self.followers.iter_mut().find(|follower| follower.broker == broker)
+    }
+}

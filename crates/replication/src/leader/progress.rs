@@ -1,0 +1,96 @@
+//! What a leader knows of each copy of its log.
+
+use std::time::Duration;
+
+use shoal_base::{BrokerId, Incarnation, Moment, Offset};
+use shoal_metadata::Standing;
+
+use crate::message::Session;
+use crate::patience::Stopwatch;
+
+/// How much of the log a copy has synced, and how long it has owed more.
+#[derive(Default)]
+pub struct Durability {
+    /// `None` until the copy has synced its stamp of this epoch.
+    pub synced: Option<Offset>,
+    /// An end that the log had at some moment, which the copy has not reached yet.
+    owed: Option<(Offset, Moment)>,
+}
+
+impl Durability {
+    pub fn owe(&mut self, log_end: Offset, now: Moment) {
+        self.owed.get_or_insert((log_end, now));
+    }
+
+    pub fn reach(&mut self, synced: Offset, log_end: Offset, now: Moment) {
+        self.synced = Some(synced);
+        if self.owed.is_none_or(|(owed, _)| owed <= synced) {
+            self.owed = (synced < log_end).then_some((log_end, now));
+        }
+    }
+
+    /// `None` if it owes nothing.
+    pub fn lag(&self, clock: &Stopwatch) -> Option<Duration> {
+        self.owed.map(|(_, since)| clock.since(since))
+    }
+}
+
+pub enum Feed {
+    None,
+    /// The follower's log is a prefix of ours. While `sent` is short of our end, the partition is in the
+    /// link's backlog.
+    Streaming { session: Session, sent: Offset, told: Offset },
+    /// The follower waits for leave to cut its log.
+    Damaged(Session),
+}
+
+pub struct Progress {
+    pub broker: BrokerId,
+    /// All else here was learnt from this run of the broker, and says nothing of a later one.
+    pub incarnation: Incarnation,
+    pub standing: Standing,
+    pub live: bool,
+    /// It is being moved or rebuilt here, which may take its time.
+    pub arriving: bool,
+    /// The high watermark waits for it though it is not in sync on record: it has been proposed, and the
+    /// controller may already have admitted it, or it is about to be.
+    pub joining: bool,
+    pub feed: Feed,
+    pub durability: Durability,
+    /// The last round in which it knew of no later epoch.
+    pub checked: u64,
+}
+
+impl Progress {
+    pub fn new(broker: BrokerId, incarnation: Incarnation) -> Self {
+        Self {
+            broker,
+            incarnation,
+            standing: Standing::Behind,
+            live: false,
+            arriving: false,
+            joining: false,
+            feed: Feed::None,
+            durability: Durability::default(),
+            checked: 0,
+        }
+    }
+
+    pub fn is_in_sync(&self) -> bool {
+        self.standing != Standing::Behind
+    }
+
+    /// Whether its standing may be about to change.
+    pub fn is_unsettled(&self) -> bool {
+        match (self.standing, &self.feed) {
+            (Standing::Trusted, Feed::Damaged(_)) | (Standing::Suspect, _) => self.live,
+            (Standing::Trusted, _) | (Standing::Behind, Feed::None) => self.joining,
+            (Standing::Behind, _) => self.live,
+        }
+    }
+
+    /// Whether acknowledgements wait for it.
+    pub fn counts(&self) -> bool {
+        self.is_in_sync() || self.joining
+    }
+}

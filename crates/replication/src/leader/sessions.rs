@@ -1,0 +1,122 @@
+//! The leader's side of a session: finding where a follower's log agrees, and feeding it from there.
+
+use shoal_base::{BrokerId, LeaderEpoch, Offset};
+use shoal_storage::{Log, Lookup};
+
+use super::Leader;
+use super::progress::Feed;
+use crate::catch_up::Fed;
+use crate::context::Context;
+use crate::message::{FromFollower, FromLeader, Message, Session};
+
+impl Leader {
+    pub fn has_follower(&self, broker: BrokerId) -> bool {
+        self.followers.iter().any(|follower| follower.broker == broker)
+    }
+
+    pub fn handle_follower(&mut self, cx: &mut Context, from: BrokerId, session: Session, said: FromFollower) {
+        let (id, epoch_start) = (self.id, self.epoch_start);
+        let Some(follower) = self.follower(from) else { return };
+        let log = cx.log(id);
+        let log_end = log.end();
+
+        if let FromFollower::Synced(synced) = said {
+            if matches!(follower.feed, Feed::Streaming { session: open, sent, .. } if open == session && synced <= sent) {
+                follower.durability.reach(synced, log_end, cx.now.at);
+                self.advance(cx);
+            }
+        } else {
+            (follower.feed, follower.durability.synced) = (Feed::None, None);
+        }
+        match said {
+            FromFollower::Follow { last_epoch, end } => {
+                let objection = objection(cx.log(id), last_epoch, end);
+                if objection.is_none() {
+                    self.begin_streaming(cx, from, session, end);
+                }
+                cx.links.send(from, &Message::ToFollower(session, objection.unwrap_or(FromLeader::Begin { epoch_start })));
+            }
+            FromFollower::Damaged => self.follower(from).into_iter().for_each(|f| f.feed = Feed::Damaged(session)),
+            FromFollower::Synced(_) | FromFollower::Leave => {}
+        }
+        self.watch(cx);
+    }
+
+    fn begin_streaming(&mut self, cx: &mut Context, to: BrokerId, session: Session, sent: Offset) {
+        let log_end = cx.log(self.id).end();
+        let (Some(follower), Some(peer)) = (self.follower(to), cx.links.peer(to)) else { return };
+        follower.feed = Feed::Streaming { session, sent, told: 0 };
+        if sent < log_end {
+            follower.durability.owe(log_end, cx.now.at);
+            peer.fall_behind(session.partition);
+        }
+    }
+
+    /// What the follower has synced stays true; what was on its way may be lost.
+    pub fn end_session(&mut self, with: BrokerId) {
+        if let Some(follower) = self.follower(with) {
+            follower.feed = Feed::None;
+        }
+    }
+
+    /// Sends a lagging follower its next piece of the log.
+    pub fn feed(&mut self, cx: &mut Context, to: BrokerId, max_bytes: usize, may_rebuild: bool) -> Fed {
+        let id = self.id;
+        let Some(follower) = self.follower(to) else { return Fed::Nothing };
+        let rebuilding = follower.arriving && !follower.counts();
+        let Feed::Streaming { session, sent, told } = &mut follower.feed else { return Fed::Nothing };
+        let log = cx.log(id);
+        let (end, high_watermark) = (log.end(), log.committed());
+        if *sent < log.start() {
+            let overtaken = Message::ToFollower(*session, restart(log));
+            cx.links.send(to, &overtaken);
+            follower.feed = Feed::None;
+            return Fed::Nothing;
+        }
+        if rebuilding && !may_rebuild {
+            return Fed::Throttled;
+        }
+        let batches = match cx.store.read(cx.now, id, *sent, end, max_bytes) {
+            Lookup::Found(batches) if !batches.is_empty() => batches,
+            Lookup::Loading => return Fed::Loading,
+            Lookup::Found(_) | Lookup::Damaged => return Fed::Nothing,
+        };
+        let Some(peer) = cx.links.peer(to) else { return Fed::Nothing };
+        for batch in &batches {
+            peer.send_batch(cx.now.at, *session, high_watermark, batch);
+            (*sent, *told) = (batch.header().end_offset(), high_watermark);
+        }
+        Fed::Piece { bytes: batches.iter().map(|batch| batch.len()).sum(), rebuilding, more: *sent < end }
+    }
+
+    /// A follower that is elected serves reads only up to the high watermark that it was told.
+    pub(super) fn tell_high_watermark(&mut self, cx: &mut Context) {
+        let high_watermark = cx.log(self.id).committed();
+        for follower in &mut self.followers {
+            if let Feed::Streaming { session, told, .. } = &mut follower.feed
+                && std::mem::replace(told, high_watermark) < high_watermark
+            {
+                cx.links.send(follower.broker, &Message::ToFollower(*session, FromLeader::Committed(high_watermark)));
+            }
+        }
+    }
+}
+
+/// Why a follower whose log ends so cannot simply be sent the rest of ours. One leader wrote all records
+/// of an epoch, so two logs agree up to any offset where they have the same epoch.
+fn objection(log: &Log, last_epoch: Option<LeaderEpoch>, end: Offset) -> Option<FromLeader> {
+    if end < log.start() {
+        return Some(restart(log));
+    }
+    let Some(last_epoch) = last_epoch else { return (end > log.end()).then(|| restart(log)) };
+    match log.end_of_epoch(last_epoch) {
+        Some((epoch, epoch_end)) if epoch == last_epoch && end <= epoch_end => None,
+        // The place where the logs part has been deleted here.
+        None if log.start() > 0 => Some(restart(log)),
+        ours => Some(FromLeader::Diverged(ours)),
+    }
+}
+
+fn restart(log: &Log) -> FromLeader {
+    FromLeader::Restart { start: log.start(), forgotten: log.forgotten() }
+}

@@ -1,0 +1,31 @@
+//! Keeps the copies of each partition alike, and says when a write is safe.
+//!
+//! The metadata log names each partition's leader and in-sync set; this crate acts on it. A follower opens
+//! a session with its leader, the two find where their logs agree, and from then on the leader pushes. A
+//! write is acknowledged once every in-sync replica has synced it in the leader's own epoch. A deposed
+//! leader therefore acknowledges nothing: its successor is in that set, and refuses it.
+//!
+//! All partitions that two brokers share travel on one link, and a partition with nothing outstanding
+//! costs no timer and no byte. No rule that protects data reads the time. Timers only decide when to stop
+//! waiting for a replica, and the controller has the last word on that.
+//!
+//! This crate knows nothing of Kafka's requests, sockets or files.
+
+mod catch_up;
+mod context;
+mod follower;
+mod inbox;
+mod leader;
+mod link;
+mod message;
+mod notice;
+mod patience;
+mod replicas;
+mod role;
+mod serve;
+mod watch;
+
+pub use link::LinkId;
+pub use notice::{Notice, Output, Refusal, Waiter, Written};
+pub use replicas::Replicas;
+pub use serve::Leading;

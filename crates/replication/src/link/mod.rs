@@ -1,0 +1,136 @@
+//! One link to each broker that shares a partition with this one.
+
+mod frames;
+mod peer;
+
+use std::collections::BTreeMap;
+use std::net::SocketAddr;
+
+use rustc_hash::FxHashMap;
+use shoal_base::{BrokerId, Incarnation, Sender};
+use shoal_metadata::Image;
+
+pub(crate) use frames::{BadFrame, FrameReader};
+use frames::FrameWriter;
+pub(crate) use peer::Peer;
+
+use crate::Output;
+use crate::message::Message;
+use crate::patience::Stopwatch;
+
+/// The driver's name for a connection. It is never reused.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct LinkId(pub u64);
+
+enum FarEnd {
+    /// Has not said hello yet.
+    Stranger { dialed: Option<SocketAddr> },
+    Peer(BrokerId),
+}
+
+#[derive(Default)]
+pub(crate) struct Links {
+    peers: BTreeMap<BrokerId, Peer>,
+    ends: FxHashMap<LinkId, FarEnd>,
+    outputs: Vec<Output>,
+}
+
+impl Links {
+    pub fn peer(&mut self, id: BrokerId) -> Option<&mut Peer> {
+        self.peers.get_mut(&id)
+    }
+
+    pub fn peers(&mut self) -> impl Iterator<Item = &mut Peer> {
+        self.peers.values_mut()
+    }
+
+    /// Without a link the message is dropped: a new link starts every session afresh.
+    pub fn send(&mut self, to: BrokerId, message: &Message) {
+        if let Some(peer) = self.peer(to) {
+            peer.send(message);
+        }
+    }
+
+    /// Keeps a peer for each of `wanted` that is live, and for no other broker.
+    pub fn retarget(&mut self, me: BrokerId, wanted: &[BrokerId], image: &Image, clock: &Stopwatch) {
+        let current = |id| {
+            let broker = image.broker(id).filter(|broker| broker.is_live() && wanted.contains(&id))?;
+            Some(broker.registration.sender())
+        };
+        let gone: Vec<_> = self.peers.extract_if(.., |&id, peer| current(id) != Some(peer.who)).collect();
+        for link in gone.into_iter().filter_map(|(_, peer)| peer.link()) {
+            self.hang_up(link, clock);
+        }
+        for who in wanted.iter().filter_map(|&id| current(id)) {
+            self.peers.entry(who.id).or_insert_with(|| Peer::new(me, who, clock.now()));
+        }
+    }
+
+    pub fn opened(&mut self, link: LinkId, dialed: Option<SocketAddr>, me: Sender, image: &Image) {
+        self.ends.insert(link, FarEnd::Stranger { dialed });
+        let mut hello = FrameWriter::default();
+        hello.message(&Message::Hello(image.cluster, me.id, me.incarnation));
+        self.outputs.extend(hello.take().map(|frame| Output::Send(link, frame)));
+    }
+
+    pub fn is_open(&self, link: LinkId) -> bool {
+        self.ends.contains_key(&link)
+    }
+
+    pub fn owner(&self, link: LinkId) -> Option<BrokerId> {
+        match self.ends.get(&link)? {
+            FarEnd::Peer(id) => Some(*id),
+            FarEnd::Stranger { .. } => None,
+        }
+    }
+
+    /// Takes the link only from the run of the broker that our metadata names. If that is out of date,
+    /// one side dials again shortly.
+    pub fn greeted(&mut self, link: LinkId, id: BrokerId, run: Incarnation, clock: &Stopwatch) -> bool {
+        let Some(peer) = self.peers.get(&id).filter(|peer| peer.who.incarnation == run) else { return false };
+        if let Some(replaced) = peer.link() {
+            self.hang_up(replaced, clock);
+        }
+        self.ends.insert(link, FarEnd::Peer(id));
+        self.peers.entry(id).and_modify(|peer| peer.connected(link));
+        true
+    }
+
+    pub fn hang_up(&mut self, link: LinkId, clock: &Stopwatch) {
+        self.outputs.push(Output::Hangup(link));
+        self.closed(link, clock);
+    }
+
+    pub fn closed(&mut self, link: LinkId, clock: &Stopwatch) {
+        match self.ends.remove(&link) {
+            Some(FarEnd::Peer(id)) => _ = self.peers.entry(id).and_modify(|peer| peer.disconnected(clock.now())),
+            Some(FarEnd::Stranger { dialed: Some(address) }) => self.dial_failed(address, clock),
+            Some(FarEnd::Stranger { dialed: None }) | None => {}
+        }
+    }
+
+    pub fn dial_failed(&mut self, address: SocketAddr, clock: &Stopwatch) {
+        for peer in self.peers().filter(|peer| peer.who.address == address) {
+            peer.dial_failed(clock.now());
+        }
+    }
+
+    /// Dials, and gives up on links that have been quiet so long that TCP would be slow to try again.
+    pub fn review(&mut self, clock: &Stopwatch) {
+        let mut dead = Vec::new();
+        for peer in self.peers.values_mut() {
+            peer.review(clock, &mut self.outputs);
+            dead.extend(peer.dead_link(clock));
+        }
+        dead.into_iter().for_each(|link| self.hang_up(link, clock));
+    }
+
+    pub fn need_review(&self) -> bool {
+        self.peers.values().any(Peer::needs_review)
+    }
+
+    pub fn flush(&mut self, outputs: &mut Vec<Output>) {
+        outputs.append(&mut self.outputs);
+        outputs.extend(self.peers.values_mut().filter_map(Peer::take_frame));
+    }
+}

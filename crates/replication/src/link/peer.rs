@@ -1,0 +1,169 @@
+//! One other broker: whether we have a link to it, how much is on its way there, and how long it has
+//! kept us waiting.
+
+use std::time::Duration;
+
+use shoal_base::{Batch, BrokerId, Moment, Offset, Sender};
+
+use super::{FrameWriter, LinkId};
+use crate::Output;
+use crate::catch_up::Backlog;
+use crate::inbox::EarlyFollows;
+use crate::message::{Message, Session};
+use crate::patience::{QUIET, Stopwatch, UNREACHABLE};
+
+/// Bytes of batches that may be unconfirmed on a link. Beyond it, partitions wait in the backlog.
+const WINDOW: u64 = 16 << 20;
+
+const FIRST_REDIAL: Duration = Duration::from_millis(20);
+const LAST_REDIAL: Duration = Duration::from_millis(400);
+/// The lower id dials. The higher does so too after this long, since only it may know that a link died.
+const SECOND_TO_DIAL: Duration = Duration::from_millis(700);
+const DIAL_TIMEOUT: Duration = Duration::from_secs(3);
+
+const FIRST_PROBATION: Duration = Duration::from_millis(500);
+const LAST_PROBATION: Duration = Duration::from_secs(16);
+
+pub struct Peer {
+    pub who: Sender,
+    pub link: Option<Link>,
+    dials_first: bool,
+    dial_at: Moment,
+    redial: Duration,
+    /// Since when it has owed us an answer, or a link.
+    silent_since: Option<Moment>,
+    suspected: bool,
+    /// When it was last dropped for being slow, and how long that keeps it out.
+    probation: Option<(Moment, Duration)>,
+}
+
+/// All that ends with a connection.
+pub struct Link {
+    id: LinkId,
+    outbox: FrameWriter,
+    /// Totals of batch bytes.
+    pub sent: u64,
+    pub credited: u64,
+    pub backlog: Backlog,
+    pub early: EarlyFollows,
+}
+
+impl Peer {
+    pub(super) fn new(me: BrokerId, who: Sender, now: Moment) -> Self {
+        let mut peer = Self {
+            who,
+            link: None,
+            dials_first: me < who.id,
+            dial_at: now,
+            redial: FIRST_REDIAL,
+            silent_since: Some(now),
+            suspected: true,
+            probation: None,
+        };
+        peer.dial_after(now, Duration::ZERO);
+        peer
+    }
+
+    pub fn link(&self) -> Option<LinkId> {
+        self.link.as_ref().map(|link| link.id)
+    }
+
+    pub fn send(&mut self, message: &Message) {
+        if let Some(link) = &mut self.link {
+            link.outbox.message(message);
+        }
+    }
+
+    pub fn ping(&mut self, now: Moment) {
+        self.send(&Message::Ping);
+        self.silent_since.get_or_insert(now);
+    }
+
+    pub fn has_room(&self) -> bool {
+        self.link.as_ref().is_some_and(|link| link.sent - link.credited < WINDOW)
+    }
+
+    pub fn send_batch(&mut self, now: Moment, session: Session, high_watermark: Offset, batch: &Batch) {
+        let Some(link) = &mut self.link else { return };
+        link.outbox.message(&Message::Append { session, high_watermark });
+        link.outbox.batch(batch);
+        link.sent += batch.len() as u64;
+        self.silent_since.get_or_insert(now);
+    }
+
+    pub fn credit(&mut self, bytes: usize) {
+        if let Some(link) = &mut self.link {
+            link.credited = link.credited.saturating_add(bytes as u64).min(link.sent);
+        }
+    }
+
+    pub fn heard(&mut self, now: Moment) {
+        let Some(link) = &self.link else { return };
+        self.silent_since = (link.credited < link.sent).then_some(now);
+        self.suspected = false;
+        self.redial = FIRST_REDIAL;
+    }
+
+    pub fn silence(&self, clock: &Stopwatch) -> Duration {
+        self.silent_since.map_or(Duration::ZERO, |since| clock.since(since))
+    }
+
+    /// Each lapse soon after the last keeps it out twice as long, so that a flapping follower does not
+    /// stall writes again and again.
+    pub fn put_on_probation(&mut self, now: Moment) {
+        let length = match self.probation {
+            Some((since, length)) if now - since < length => length,
+            Some((since, length)) if now - since < 4 * length => LAST_PROBATION.min(2 * length),
+            _ => FIRST_PROBATION,
+        };
+        self.probation = Some((now, length));
+    }
+
+    pub fn is_on_probation(&self, now: Moment) -> bool {
+        self.probation.is_some_and(|(since, length)| now - since < length)
+    }
+
+    pub(super) fn connected(&mut self, id: LinkId) {
+        let (outbox, backlog, early) = Default::default();
+        self.link = Some(Link { id, outbox, sent: 0, credited: 0, backlog, early });
+    }
+
+    pub(super) fn disconnected(&mut self, now: Moment) {
+        self.link = None;
+        self.silent_since.get_or_insert(now);
+        self.dial_after(now, Duration::ZERO);
+    }
+
+    pub(super) fn dial_failed(&mut self, now: Moment) {
+        self.dial_after(now, self.redial);
+        self.redial = LAST_REDIAL.min(2 * self.redial);
+    }
+
+    fn dial_after(&mut self, now: Moment, wait: Duration) {
+        self.dial_at = now + if self.dials_first { wait } else { wait + SECOND_TO_DIAL };
+    }
+
+    pub(super) fn review(&mut self, clock: &Stopwatch, outputs: &mut Vec<Output>) {
+        if !self.suspected && (self.link.is_none() || self.silence(clock) > QUIET) {
+            self.suspected = true;
+            outputs.push(Output::Suspect(self.who.id));
+        }
+        if self.link.is_none() && self.dial_at <= clock.now() {
+            self.dial_at = clock.now() + DIAL_TIMEOUT;
+            outputs.push(Output::Dial(self.who.address));
+        }
+    }
+
+    pub(super) fn dead_link(&self, clock: &Stopwatch) -> Option<LinkId> {
+        self.link().filter(|_| self.silence(clock) > UNREACHABLE)
+    }
+
+    pub(super) fn needs_review(&self) -> bool {
+        self.silent_since.is_some() || self.link.as_ref().is_some_and(|link| !link.backlog.is_empty())
+    }
+
+    pub(super) fn take_frame(&mut self) -> Option<Output> {
+        let link = self.link.as_mut()?;
+        Some(Output::Send(link.id, link.outbox.take()?))
+    }
+}

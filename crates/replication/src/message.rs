@@ -1,0 +1,73 @@
+//! What two brokers say on their link. New variants go at the end.
+
+use serde::{Deserialize, Serialize};
+use shoal_base::{BrokerId, ClusterId, Incarnation, LeaderEpoch, Offset, PartitionId};
+use shoal_storage::Forgotten;
+
+#[derive(Debug, Serialize, Deserialize)]
+pub enum Message {
+    /// The first message each way.
+    Hello(ClusterId, BrokerId, Incarnation),
+    Ping,
+    /// This many more bytes of batches are off the receiver's hands. Zero answers a `Ping`.
+    Credit(usize),
+    /// A batch follows in the frame.
+    Append {
+        session: Session,
+        high_watermark: Offset,
+    },
+    ToFollower(Session, FromLeader),
+    ToLeader(Session, FromFollower),
+    /// Do you know of an epoch after this one?
+    Check {
+        partition: PartitionId,
+        epoch: LeaderEpoch,
+        round: u64,
+    },
+    /// No.
+    Checked {
+        partition: PartitionId,
+        epoch: LeaderEpoch,
+        round: u64,
+    },
+    /// Yes: the answer to anything said in an epoch that has ended.
+    Superseded {
+        partition: PartitionId,
+        epoch: LeaderEpoch,
+        leader: Option<BrokerId>,
+    },
+}
+
+/// One attempt by a follower to follow one leader. What is said in any other session is ignored.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Session {
+    pub partition: PartitionId,
+    pub epoch: LeaderEpoch,
+    pub attempt: u32,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub enum FromFollower {
+    /// Opens a session.
+    Follow { last_epoch: Option<LeaderEpoch>, end: Offset },
+    /// Opens a session only to ask leave to cut a damaged log.
+    Damaged,
+    /// The log is synced this far, and so is its stamp of this epoch.
+    Synced(Offset),
+    /// Send no more.
+    Leave,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum FromLeader {
+    /// Your log is a prefix of mine. Batches follow.
+    Begin { epoch_start: Offset },
+    /// It is not. This is my newest epoch that is not after your last, and where it ends.
+    Diverged(Option<(LeaderEpoch, Offset)>),
+    /// I no longer hold what you would need: start afresh here.
+    Restart { start: Offset, forgotten: Forgotten },
+    /// Nothing rests on your copy: cut the damage away.
+    Discard,
+    /// The high watermark, when no batch is there to carry it.
+    Committed(Offset),
+}

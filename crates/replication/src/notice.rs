@@ -1,0 +1,57 @@
+//! What replication tells its callers, and what it asks of its driver.
+
+use std::net::SocketAddr;
+
+use shoal_base::{BrokerId, Frame, Offset, PartitionId};
+use shoal_metadata::Request;
+use shoal_storage::Job;
+
+use crate::LinkId;
+
+/// The caller's own name for something that it waits for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct Waiter(pub u64);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Written {
+    pub base_offset: Offset,
+    pub max_timestamp: i64,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Refusal {
+    #[error("no such partition")]
+    UnknownPartition,
+    #[error("this broker does not lead the partition")]
+    NotLeader,
+    #[error("too few replicas are in sync")]
+    TooFewReplicas,
+    #[error("too few replicas confirmed the write, which may yet take effect")]
+    TooFewReplicasAfterAppend,
+    #[error("this broker's disk is full or damaged")]
+    DiskTrouble,
+    #[error("the batch does not follow its producer's last")]
+    OutOfOrderSequence,
+    #[error("the producer has a newer epoch")]
+    StaleProducerEpoch,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Notice {
+    Written(Waiter, Result<Written, Refusal>),
+    Confirmed(Waiter, Result<(), Refusal>),
+    /// A read of this partition may now give a different answer.
+    Readable(PartitionId),
+    Elected(PartitionId),
+    Deposed(PartitionId),
+}
+
+pub enum Output {
+    Dial(SocketAddr),
+    Send(LinkId, Frame),
+    Hangup(LinkId),
+    Disk(Job),
+    Ask(Request),
+    /// The link to this broker broke or went quiet.
+    Suspect(BrokerId),
+}

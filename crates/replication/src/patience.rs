@@ -1,0 +1,47 @@
+//! How long replication waits for things. None of these can cost a right answer.
+
+use std::time::Duration;
+
+use shoal_base::Moment;
+
+/// Between looks at whatever is outstanding.
+pub const REVIEW: Duration = Duration::from_millis(25);
+/// A follower this close may be waited for, so that it can join the in-sync set of a busy partition.
+pub const PROMPT: Duration = Duration::from_millis(100);
+/// A link this quiet is worth a look by the failure detector.
+pub const QUIET: Duration = Duration::from_millis(150);
+/// A follower this far behind is dropped. That moves no leader, so it can be quick.
+pub const SLOW: Duration = Duration::from_millis(250);
+/// Before a request to the controller is repeated.
+pub const ASK_AGAIN: Duration = Duration::from_millis(300);
+/// Before waiting writes are failed. Longer than the stalls that should go unnoticed.
+pub const GIVE_UP: Duration = Duration::from_millis(2_800);
+/// Before a leader that reaches no follower resigns, or a quiet link is redialled. By then the
+/// controller would have fenced the other side if the fault were theirs.
+pub const UNREACHABLE: Duration = Duration::from_secs(4);
+
+/// Measures waits, leaving out what passed while this process was not running: after its own stall, a
+/// broker cannot tell who was late.
+#[derive(Clone, Copy, Default)]
+pub struct Stopwatch {
+    now: Moment,
+    awake_since: Moment,
+}
+
+impl Stopwatch {
+    pub fn now(&self) -> Moment {
+        self.now
+    }
+
+    /// `due` is when the driver was asked to call again.
+    pub fn advance(&mut self, now: Moment, due: Option<Moment>) {
+        if due.is_some_and(|due| now - due > PROMPT) {
+            self.awake_since = now;
+        }
+        self.now = now;
+    }
+
+    pub fn since(&self, then: Moment) -> Duration {
+        self.now - then.max(self.awake_since)
+    }
+}

@@ -1,0 +1,165 @@
+//! All the replicas of one broker, and their rhythm: inputs only take note, and `poll` acts on them.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use rustc_hash::FxHashMap;
+use shoal_base::{BrokerId, Moment, Now, PartitionId, Sender, earliest};
+use shoal_metadata::Image;
+use shoal_storage::{self as storage, Done, Health, Job, Store};
+
+use crate::catch_up::Throttle;
+use crate::context::{AfterSync, Asked, Context};
+use crate::link::{LinkId, Links};
+use crate::message::{FromFollower, Message};
+use crate::notice::{Notice, Output};
+use crate::patience::{REVIEW, Stopwatch};
+use crate::role::Role;
+
+pub struct Replicas {
+    pub(crate) roles: FxHashMap<PartitionId, Role>,
+    pub(crate) cx: Context,
+    /// The brokers that hold copies of our partitions, in order.
+    pub(crate) partners: Vec<BrokerId>,
+    pub(crate) damaged: BTreeMap<PartitionId, Asked>,
+    pub(crate) throttle: Throttle,
+    pub(crate) cut_off: bool,
+    pub(crate) pinged_at: Moment,
+    review_at: Option<Moment>,
+    /// Kept from leaders while our disk cannot keep up, which in time stops their sending.
+    credits: Vec<(LinkId, usize)>,
+    jobs: Vec<Job>,
+}
+
+impl Replicas {
+    /// It neither leads nor follows until [`Self::handle_image`].
+    pub fn new(me: Sender, store: Store) -> Self {
+        let cx = Context {
+            me,
+            image: Image::default(),
+            store,
+            links: Links::default(),
+            now: Now::default(),
+            clock: Stopwatch::default(),
+            controller: None,
+            controller_since: Moment::START,
+            disk_full: false,
+            notices: VecDeque::new(),
+            unsynced: VecDeque::new(),
+            watched: Vec::new(),
+            attempts: 0,
+        };
+        Self {
+            roles: FxHashMap::default(),
+            cx,
+            partners: Vec::new(),
+            damaged: BTreeMap::new(),
+            throttle: Throttle::default(),
+            cut_off: false,
+            pinged_at: Moment::START,
+            review_at: None,
+            credits: Vec::new(),
+            jobs: Vec::new(),
+        }
+    }
+
+    /// `None` while this broker is in touch with no controller.
+    pub fn handle_controller(&mut self, now: Now, controller: Option<BrokerId>) {
+        if self.cx.controller != controller {
+            (self.cx.controller, self.cx.controller_since) = (controller, now.at);
+        }
+    }
+
+    pub fn handle_disk(&mut self, now: Now, done: Done) {
+        self.set_time(now);
+        self.cx.store.handle_done(now, done);
+    }
+
+    pub fn disk_health(&self, now: Now) -> Health {
+        self.cx.store.health(now)
+    }
+
+    /// Turns what the disk has finished into acknowledgements and notices. Callers that answer clients
+    /// do this first, then read the notices, and `poll` last.
+    pub fn settle(&mut self, now: Now) {
+        self.set_time(now);
+        self.read_storage_notices();
+        self.release_synced();
+        let health = self.cx.store.health(now);
+        if !health.congested {
+            for (link, bytes) in self.credits.drain(..) {
+                if let Some(leader) = self.cx.links.owner(link) {
+                    self.cx.links.send(leader, &Message::Credit(bytes));
+                }
+            }
+        }
+        if std::mem::replace(&mut self.cx.disk_full, health.full) != health.full {
+            for role in self.roles.values_mut() {
+                if let Role::Follower(follower) = role {
+                    follower.open_session(&mut self.cx);
+                }
+            }
+        }
+    }
+
+    pub fn poll(&mut self, now: Now, outputs: &mut Vec<Output>) {
+        self.settle(now);
+        if self.review_at.take_if(|at| *at <= now.at).is_some() {
+            self.review(outputs);
+        }
+        self.feed_laggards();
+        self.cx.store.poll(now, &mut self.jobs);
+        self.read_storage_notices();
+        outputs.extend(self.jobs.drain(..).map(Output::Disk));
+        self.cx.links.flush(outputs);
+        if self.review_at.is_none() && self.needs_review() {
+            self.review_at = Some(now.at + REVIEW);
+        }
+    }
+
+    pub fn deadline(&self) -> Option<Moment> {
+        let unread_notices = (!self.cx.notices.is_empty()).then_some(self.cx.now.at);
+        earliest([unread_notices, self.review_at, self.cx.store.deadline()])
+    }
+
+    pub(crate) fn set_time(&mut self, now: Now) {
+        self.cx.now = now;
+        self.cx.clock.advance(now.at, self.review_at);
+    }
+
+    fn release_synced(&mut self) {
+        let cx = &mut self.cx;
+        let synced = cx.store.synced();
+        while let Some((_, then)) = cx.unsynced.pop_front_if(|(ticket, _)| *ticket <= synced) {
+            match then {
+                AfterSync::LeaderHolds(id, epoch, end) => match self.roles.get_mut(&id) {
+                    Some(Role::Leader(leader)) if leader.epoch == epoch => leader.handle_own_sync(cx, end),
+                    _ => {}
+                },
+                AfterSync::FollowerHolds(leader, session, end) => match self.roles.get(&session.partition) {
+                    Some(Role::Follower(follower)) if follower.is_in(leader, session) => {
+                        cx.links.send(leader, &Message::ToLeader(session, FromFollower::Synced(end)));
+                    }
+                    _ => {}
+                },
+                AfterSync::Credit(link, bytes) => self.credits.push((link, bytes)),
+            }
+        }
+    }
+
+    fn read_storage_notices(&mut self) {
+        while let Some(notice) = self.cx.store.next_notice() {
+            let id = match notice {
+                storage::Notice::Loaded(id) => id,
+                storage::Notice::Damaged(id) => {
+                    self.damaged.entry(id).or_default();
+                    if let Some(Role::Follower(follower)) = self.roles.get_mut(&id) {
+                        follower.open_session(&mut self.cx);
+                    }
+                    id
+                }
+            };
+            self.cx.links.peers().for_each(|peer| peer.handle_loaded(id));
+            self.cx.notices.push_back(Notice::Readable(id));
+        }
+    }
+}

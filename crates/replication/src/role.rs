@@ -1,0 +1,116 @@
+//! What this broker is to each of its partitions, as the metadata dictates.
+
+use shoal_base::{BrokerId, LeaderEpoch, Now, PartitionId};
+use shoal_metadata::{Delta, Image, Partition, Topic};
+use shoal_storage::Ticket;
+
+use crate::Replicas;
+use crate::context::{Asked, Context};
+use crate::follower::Follower;
+use crate::leader::Leader;
+
+pub enum Role {
+    Leader(Box<Leader>),
+    Follower(Follower),
+    /// The log stands still, and the controller is told how far it reaches once `written` is synced.
+    Leaderless { epoch: LeaderEpoch, written: Ticket, asked: Asked },
+    /// We led, until a peer told us of an epoch that our own metadata has yet to reach.
+    Superseded { epoch: LeaderEpoch, leader: Option<BrokerId> },
+}
+
+impl Role {
+    fn new(cx: &mut Context, id: PartitionId, partition: &Partition) -> Self {
+        let epoch = partition.epoch;
+        match partition.leader {
+            Some(leader) if leader == cx.me.id => Self::Leader(Box::new(Leader::new(cx, id, epoch))),
+            Some(leader) => Self::Follower(Follower::new(cx, id, epoch, leader)),
+            None => {
+                cx.watched.push(id);
+                Self::Leaderless { epoch, written: cx.store.written(), asked: Asked::default() }
+            }
+        }
+    }
+
+    fn outlasts(&self, recorded: LeaderEpoch) -> bool {
+        match self {
+            Self::Leader(leader) => leader.epoch == recorded,
+            Self::Follower(follower) => follower.session.epoch == recorded,
+            Self::Leaderless { epoch, .. } => *epoch == recorded,
+            Self::Superseded { epoch, .. } => *epoch > recorded,
+        }
+    }
+
+    pub fn end(self, cx: &mut Context) {
+        if let Self::Leader(leader) = self {
+            leader.step_down(cx);
+        }
+    }
+}
+
+impl Replicas {
+    /// The first image must hold this run's registration, and come with [`Delta::everything`]. Only such
+    /// an image is sure to be newer than anything that an earlier run did, whatever its disk remembers.
+    pub fn handle_image(&mut self, now: Now, image: Image, delta: &Delta) {
+        self.set_time(now);
+        self.cx.image = image.clone();
+
+        let mut touched = Vec::new();
+        let mut examine = |(id, partition): (PartitionId, &Partition)| {
+            if partition.replica(self.cx.me.id).is_some() || self.roles.contains_key(&id) {
+                touched.push(id);
+            }
+        };
+        if delta.everything {
+            image.partitions().for_each(&mut examine);
+        }
+        let topics = delta.topics.iter().filter_map(|&id| image.topic(id));
+        topics.flat_map(Topic::partitions).for_each(&mut examine);
+        delta.partitions.iter().filter_map(|&id| Some((id, image.partition(id)?))).for_each(&mut examine);
+        if delta.everything || !delta.topics.is_empty() || delta.brokers.iter().any(|id| self.partners.contains(id)) {
+            touched.extend(self.cx.store.partitions());
+        }
+        touched.sort_unstable();
+        touched.dedup();
+
+        for &id in &touched {
+            self.assume_role(&image, id);
+        }
+        if !touched.is_empty() {
+            self.find_partners(&image);
+        }
+        self.retry_early_follows();
+    }
+
+    fn assume_role(&mut self, image: &Image, id: PartitionId) {
+        let cx = &mut self.cx;
+        let ours = image.topic(id.topic).zip(image.partition(id)).filter(|(_, p)| p.replica(cx.me.id).is_some());
+        let outlasts = |role: &Role| ours.is_some_and(|(_, partition)| role.outlasts(partition.epoch));
+        if !self.roles.get(&id).is_some_and(outlasts)
+            && let Some(role) = self.roles.remove(&id)
+        {
+            role.end(cx);
+        }
+        let Some((topic, partition)) = ours else { return cx.store.remove(id) };
+
+        cx.store.open(id, topic.config.retention);
+        if let Some(&floor) = topic.floors.get(&id.index) {
+            cx.store.raise_start(id, floor);
+        }
+        if cx.log(id).is_damaged() {
+            self.damaged.entry(id).or_default();
+        }
+        if let Role::Leader(leader) = self.roles.entry(id).or_insert_with(|| Role::new(cx, id, partition)) {
+            leader.handle_metadata(cx, partition, &topic.config);
+        }
+    }
+
+    /// Fellow followers are linked too, so that a failover finds its connections ready.
+    fn find_partners(&mut self, image: &Image) {
+        let partitions = self.roles.keys().filter_map(|&id| image.partition(id));
+        self.partners = partitions.flat_map(Partition::brokers).filter(|&id| id != self.cx.me.id).collect();
+        self.partners.sort_unstable();
+        self.partners.dedup();
+        self.cx.links.retarget(self.cx.me.id, &self.partners, image, &self.cx.clock);
+        self.cx.links.review(&self.cx.clock);
+    }
+}

@@ -1,0 +1,115 @@
+//! What clients can ask of the partitions that this broker leads.
+
+use shoal_base::{Batch, BrokerId, LeaderEpoch, NewBatch, Now, Offset, PartitionId};
+use shoal_metadata::Image;
+use shoal_storage::{Log, Lookup};
+
+use crate::Replicas;
+use crate::context::Context;
+use crate::leader::Leader;
+use crate::notice::{Notice, Refusal, Waiter};
+use crate::role::Role;
+
+pub struct Leading<'a> {
+    pub epoch: LeaderEpoch,
+    pub epoch_start: Offset,
+    pub high_watermark: Offset,
+    pub log: &'a Log,
+}
+
+impl Leading<'_> {
+    /// Until then, the high watermark may be lower than one that the last leader gave out.
+    pub fn is_settled(&self) -> bool {
+        self.high_watermark >= self.epoch_start
+    }
+}
+
+impl Replicas {
+    pub fn image(&self) -> &Image {
+        &self.cx.image
+    }
+
+    /// On `Ok`, exactly one [`Notice::Written`] follows, within a few seconds.
+    pub fn append(&mut self, now: Now, id: PartitionId, batch: NewBatch, waiter: Waiter) -> Result<(), Refusal> {
+        let (leader, cx) = self.leader(now, id)?;
+        if cx.disk_full {
+            return Err(Refusal::DiskTrouble);
+        }
+        if cx.controller.is_none() && cx.image.settings().writes_need_controller {
+            return Err(Refusal::TooFewReplicas);
+        }
+        leader.append(cx, batch, waiter)
+    }
+
+    /// Asks the in-sync set whether we still lead. On `Ok`, exactly one [`Notice::Confirmed`] follows.
+    pub fn confirm(&mut self, now: Now, id: PartitionId, waiter: Waiter) -> Result<(), Refusal> {
+        let (leader, cx) = self.leader(now, id)?;
+        leader.confirm(cx, waiter);
+        Ok(())
+    }
+
+    pub fn leading(&self, id: PartitionId) -> Result<Leading<'_>, Refusal> {
+        match self.roles.get(&id) {
+            Some(Role::Leader(leader)) if !self.cut_off => {
+                let log = self.cx.log(id);
+                let (epoch, epoch_start) = (leader.epoch, leader.epoch_start);
+                Ok(Leading { epoch, epoch_start, high_watermark: log.committed(), log })
+            }
+            _ => Err(why_not_leading(&self.cx.image, id)),
+        }
+    }
+
+    /// Batches below the high watermark. `None` while they load: a [`Notice::Readable`] follows.
+    pub fn read(&mut self, now: Now, id: PartitionId, from: Offset, max_bytes: usize) -> Result<Option<Vec<Batch>>, Refusal> {
+        let high_watermark = self.leading(id)?.high_watermark;
+        found(self.cx.store.read(now, id, from, high_watermark, max_bytes))
+    }
+
+    /// The first such batch with a record of this time or later. `None` while it loads.
+    pub fn find_time(&mut self, now: Now, id: PartitionId, unix_ms: i64) -> Result<Option<Option<Batch>>, Refusal> {
+        let high_watermark = self.leading(id)?.high_watermark;
+        found(self.cx.store.find_time(now, id, unix_ms, high_watermark))
+    }
+
+    /// Where to send a client, by the newest word that we have. Never a broker that would refuse it.
+    pub fn leader_of(&self, id: PartitionId) -> Option<(BrokerId, LeaderEpoch)> {
+        let (leader, epoch) = match self.roles.get(&id) {
+            Some(&Role::Superseded { epoch, leader }) => (leader?, epoch),
+            _ => self.cx.image.partition(id).and_then(|partition| Some((partition.leader?, partition.epoch)))?,
+        };
+        (leader != self.cx.me.id || self.leading(id).is_ok()).then_some((leader, epoch))
+    }
+
+    pub fn logs(&self) -> impl Iterator<Item = (PartitionId, &Log)> {
+        self.roles.keys().map(|&id| (id, self.cx.log(id)))
+    }
+
+    /// Whether this broker hears neither a controller nor any peer, so that its metadata would mislead.
+    pub fn is_cut_off(&self) -> bool {
+        self.cut_off
+    }
+
+    pub fn next_notice(&mut self) -> Option<Notice> {
+        self.cx.notices.pop_front()
+    }
+
+    fn leader(&mut self, now: Now, id: PartitionId) -> Result<(&mut Leader, &mut Context), Refusal> {
+        self.set_time(now);
+        match self.roles.get_mut(&id) {
+            Some(Role::Leader(leader)) if !self.cut_off => Ok((leader, &mut self.cx)),
+            _ => Err(why_not_leading(&self.cx.image, id)),
+        }
+    }
+}
+
+fn why_not_leading(image: &Image, id: PartitionId) -> Refusal {
+    image.partition(id).map_or(Refusal::UnknownPartition, |_| Refusal::NotLeader)
+}
+
+fn found<T>(lookup: Lookup<T>) -> Result<Option<T>, Refusal> {
+    match lookup {
+        Lookup::Found(found) => Ok(Some(found)),
+        Lookup::Loading => Ok(None),
+        Lookup::Damaged => Err(Refusal::DiskTrouble),
+    }
+}
