@@ -52,7 +52,9 @@ impl Peer {
     }
 
     fn is_ready_for_round(&self) -> bool {
-        self.link.as_ref().is_some_and(|link| !link.backlog.is_empty() && link.credited >= link.backlog.round_end)
+        self.link
+            .as_ref()
+            .is_some_and(|link| !link.backlog.is_empty() && link.credited >= link.backlog.round_end)
     }
 }
 

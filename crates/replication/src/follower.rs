@@ -15,7 +15,8 @@ pub struct Follower {
 
 impl Follower {
     pub fn new(cx: &mut Context, partition: PartitionId, epoch: LeaderEpoch, leader: BrokerId) -> Self {
-        let mut follower = Self { leader, session: Session { partition, epoch, attempt: 0 }, epoch_start: None };
+        let mut follower =
+            Self { leader, session: Session { partition, epoch, attempt: 0 }, epoch_start: None };
         follower.open_session(cx);
         follower
     }
@@ -71,12 +72,9 @@ impl Follower {
         if self.epoch_start.is_none() || header.end_offset() <= log.end() {
             return Err(BadFrame::Protocol("a batch out of turn"));
         }
-        if header.base_offset() < log.end() {
-            if log.start() < log.end() {
-                return Err(BadFrame::Protocol("a batch that overlaps the log"));
-            }
-            // Deletion has left the leader's log starting inside this batch.
-            cx.store.restart_at(id, header.base_offset(), log.forgotten());
+        // Deletion can leave the leader's log starting inside a batch, which our empty one then takes.
+        if header.base_offset() < log.end() && log.start() < log.end() {
+            return Err(BadFrame::Protocol("a batch that overlaps the log"));
         }
         cx.store.append(cx.now, id, batch);
         self.commit(cx, high_watermark);

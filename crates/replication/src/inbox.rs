@@ -91,7 +91,9 @@ impl Replicas {
                     }
                 }
                 Message::ToFollower(session, said) => match self.roles.get_mut(&session.partition) {
-                    Some(Role::Follower(follower)) if follower.is_in(from, session) => follower.handle(cx, said),
+                    Some(Role::Follower(follower)) if follower.is_in(from, session) => {
+                        follower.handle(cx, said)
+                    }
                     _ => {}
                 },
                 Message::ToLeader(session, said) => self.pass_to_leader(from, session, said),
@@ -101,11 +103,13 @@ impl Replicas {
                     }
                 }
                 Message::Checked { partition, epoch, round } => match self.roles.get_mut(&partition) {
-                    Some(Role::Leader(leader)) if leader.epoch == epoch => leader.handle_checked(cx, from, round),
+                    Some(Role::Leader(leader)) if leader.epoch == epoch => {
+                        leader.handle_checked(cx, from, round)
+                    }
                     _ => {}
                 },
                 Message::Superseded { partition, epoch, leader } => match self.roles.get_mut(&partition) {
-                    Some(role) if matches!(role, Role::Leader(ours) if ours.epoch < epoch) => {
+                    Some(role) if matches!(&*role, Role::Leader(ours) if ours.epoch < epoch) => {
                         std::mem::replace(role, Role::Superseded { epoch, leader }).end(cx);
                     }
                     _ => {}
@@ -119,7 +123,9 @@ impl Replicas {
     }
 
     fn refuse_if_ended(&mut self, from: BrokerId, partition: PartitionId, theirs: LeaderEpoch) -> bool {
-        let Some(ours) = self.cx.image.partition(partition).filter(|ours| ours.epoch > theirs) else { return false };
+        let Some(ours) = self.cx.image.partition(partition).filter(|ours| ours.epoch > theirs) else {
+            return false;
+        };
         self.cx.links.send(from, &Message::Superseded { partition, epoch: ours.epoch, leader: ours.leader });
         true
     }

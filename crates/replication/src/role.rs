@@ -13,9 +13,16 @@ pub enum Role {
     Leader(Box<Leader>),
     Follower(Follower),
     /// The log stands still, and the controller is told how far it reaches once `written` is synced.
-    Leaderless { epoch: LeaderEpoch, written: Ticket, asked: Asked },
+    Leaderless {
+        epoch: LeaderEpoch,
+        written: Ticket,
+        asked: Asked,
+    },
     /// We led, until a peer told us of an epoch that our own metadata has yet to reach.
-    Superseded { epoch: LeaderEpoch, leader: Option<BrokerId> },
+    Superseded {
+        epoch: LeaderEpoch,
+        leader: Option<BrokerId>,
+    },
 }
 
 impl Role {
@@ -66,7 +73,10 @@ impl Replicas {
         let topics = delta.topics.iter().filter_map(|&id| image.topic(id));
         topics.flat_map(Topic::partitions).for_each(&mut examine);
         delta.partitions.iter().filter_map(|&id| Some((id, image.partition(id)?))).for_each(&mut examine);
-        if delta.everything || !delta.topics.is_empty() || delta.brokers.iter().any(|id| self.partners.contains(id)) {
+        if delta.everything
+            || !delta.topics.is_empty()
+            || delta.brokers.iter().any(|id| self.partners.contains(id))
+        {
             touched.extend(self.cx.store.partitions());
         }
         touched.sort_unstable();
@@ -83,7 +93,8 @@ impl Replicas {
 
     fn assume_role(&mut self, image: &Image, id: PartitionId) {
         let cx = &mut self.cx;
-        let ours = image.topic(id.topic).zip(image.partition(id)).filter(|(_, p)| p.replica(cx.me.id).is_some());
+        let ours =
+            image.topic(id.topic).zip(image.partition(id)).filter(|(_, p)| p.replica(cx.me.id).is_some());
         let outlasts = |role: &Role| ours.is_some_and(|(_, partition)| role.outlasts(partition.epoch));
         if !self.roles.get(&id).is_some_and(outlasts)
             && let Some(role) = self.roles.remove(&id)

@@ -30,7 +30,13 @@ impl Replicas {
     }
 
     /// On `Ok`, exactly one [`Notice::Written`] follows, within a few seconds.
-    pub fn append(&mut self, now: Now, id: PartitionId, batch: NewBatch, waiter: Waiter) -> Result<(), Refusal> {
+    pub fn append(
+        &mut self,
+        now: Now,
+        id: PartitionId,
+        batch: NewBatch,
+        waiter: Waiter,
+    ) -> Result<(), Refusal> {
         let (leader, cx) = self.leader(now, id)?;
         if cx.disk_full {
             return Err(Refusal::DiskTrouble);
@@ -60,13 +66,24 @@ impl Replicas {
     }
 
     /// Batches below the high watermark. `None` while they load: a [`Notice::Readable`] follows.
-    pub fn read(&mut self, now: Now, id: PartitionId, from: Offset, max_bytes: usize) -> Result<Option<Vec<Batch>>, Refusal> {
+    pub fn read(
+        &mut self,
+        now: Now,
+        id: PartitionId,
+        from: Offset,
+        max_bytes: usize,
+    ) -> Result<Option<Vec<Batch>>, Refusal> {
         let high_watermark = self.leading(id)?.high_watermark;
         found(self.cx.store.read(now, id, from, high_watermark, max_bytes))
     }
 
     /// The first such batch with a record of this time or later. `None` while it loads.
-    pub fn find_time(&mut self, now: Now, id: PartitionId, unix_ms: i64) -> Result<Option<Option<Batch>>, Refusal> {
+    pub fn find_time(
+        &mut self,
+        now: Now,
+        id: PartitionId,
+        unix_ms: i64,
+    ) -> Result<Option<Option<Batch>>, Refusal> {
         let high_watermark = self.leading(id)?.high_watermark;
         found(self.cx.store.find_time(now, id, unix_ms, high_watermark))
     }
@@ -75,7 +92,11 @@ impl Replicas {
     pub fn leader_of(&self, id: PartitionId) -> Option<(BrokerId, LeaderEpoch)> {
         let (leader, epoch) = match self.roles.get(&id) {
             Some(&Role::Superseded { epoch, leader }) => (leader?, epoch),
-            _ => self.cx.image.partition(id).and_then(|partition| Some((partition.leader?, partition.epoch)))?,
+            _ => self
+                .cx
+                .image
+                .partition(id)
+                .and_then(|partition| Some((partition.leader?, partition.epoch)))?,
         };
         (leader != self.cx.me.id || self.leading(id).is_ok()).then_some((leader, epoch))
     }

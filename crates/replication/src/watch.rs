@@ -4,10 +4,10 @@
 use shoal_base::{LeaderEpoch, PartitionId};
 use shoal_metadata::{InSyncProposal, LogReport, Request, Standing};
 
+use crate::Replicas;
 use crate::notice::{Notice, Output, Refusal};
 use crate::patience::{ASK_AGAIN, GIVE_UP};
 use crate::role::Role;
-use crate::Replicas;
 
 #[derive(Default)]
 pub struct Asks {
@@ -64,7 +64,12 @@ impl Replicas {
             Some(Role::Leaderless { epoch, written, asked }) => {
                 if cx.store.synced() >= *written && asked.again(cx) {
                     let log = cx.log(id);
-                    asks.reports.push(LogReport { partition: id, epoch: *epoch, stamp: log.stamp(), end: log.end() });
+                    asks.reports.push(LogReport {
+                        partition: id,
+                        epoch: *epoch,
+                        stamp: log.stamp(),
+                        end: log.end(),
+                    });
                 }
                 true
             }
@@ -79,7 +84,8 @@ impl Replicas {
         for (&id, asked) in &mut self.damaged {
             let replicas = cx.image.partition(id).into_iter().flat_map(|partition| &partition.replicas);
             let trusted = replicas.filter(|r| r.standing == Standing::Trusted && cx.image.is_live(r.broker));
-            let (ours, others): (Vec<_>, Vec<_>) = trusted.map(|r| r.broker).partition(|&broker| broker == cx.me.id);
+            let (ours, others): (Vec<_>, Vec<_>) =
+                trusted.map(|r| r.broker).partition(|&broker| broker == cx.me.id);
             if !ours.is_empty() && !others.is_empty() && asked.again(cx) {
                 asks.damage.push(id);
             }

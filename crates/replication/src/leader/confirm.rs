@@ -30,7 +30,9 @@ impl Question {
     fn answer(self, outcome: Result<(), Refusal>) -> Notice {
         match self.purpose {
             Purpose::Caller => Notice::Confirmed(self.waiter, outcome),
-            Purpose::RefuseSequence => Notice::Written(self.waiter, outcome.and(Err(Refusal::OutOfOrderSequence))),
+            Purpose::RefuseSequence => {
+                Notice::Written(self.waiter, outcome.and(Err(Refusal::OutOfOrderSequence)))
+            }
         }
     }
 }
@@ -66,7 +68,8 @@ impl Leader {
     /// Also sent on every new link, which is how a leader with stale metadata learns that it is deposed.
     pub fn check_with(&self, cx: &mut Context, broker: BrokerId) {
         if self.followers.iter().any(|follower| follower.broker == broker) {
-            let check = Message::Check { partition: self.id, epoch: self.epoch, round: self.confirmations.round };
+            let check =
+                Message::Check { partition: self.id, epoch: self.epoch, round: self.confirmations.round };
             cx.links.send(broker, &check);
         }
     }

@@ -57,7 +57,8 @@ impl Leader {
     }
 
     fn rethink(&mut self, cx: &mut Context, lags: &[Duration]) {
-        let keeping_up = self.followers.iter().zip(lags).filter(|&(f, &lag)| f.live && f.is_in_sync() && lag < SLOW);
+        let keeping_up =
+            self.followers.iter().zip(lags).filter(|&(f, &lag)| f.live && f.is_in_sync() && lag < SLOW);
         let short_handed = 1 + keeping_up.count() < self.least;
         let judge = |(follower, &lag)| self.fitness(cx, follower, lag, short_handed);
         let fitness: SmallVec<[_; 4]> = self.followers.iter().zip(lags).map(judge).collect();
@@ -71,8 +72,10 @@ impl Leader {
         self.advance(cx);
         self.finish_confirmations(cx);
 
-        let judged = || self.followers.iter().zip(&fitness).zip(lags).map(|((f, &fitness), &lag)| (f, fitness, lag));
-        let admits = judged().any(|(f, fitness, _)| fitness == Fitness::Fit && f.standing != Standing::Trusted);
+        let judged =
+            || self.followers.iter().zip(&fitness).zip(lags).map(|((f, &fitness), &lag)| (f, fitness, lag));
+        let admits =
+            judged().any(|(f, fitness, _)| fitness == Fitness::Fit && f.standing != Standing::Trusted);
         let drops = judged().any(|(f, fitness, _)| fitness == Fitness::Unfit && f.is_in_sync());
         // A proposal can only vouch for a member or drop it, so one that is nearly fit is worth a moment.
         let undecided = judged().any(|(f, fitness, _)| fitness == Fitness::Nearly && f.is_in_sync());
@@ -110,9 +113,11 @@ impl Leader {
             Standing::Suspect => fit_or_nearly,
             Standing::Behind if follower.joining => fit_or_nearly,
             Standing::Behind => {
-                let serving = cx.image.broker(follower.broker).is_some_and(|broker| broker.duty == Duty::Serving);
+                let serving =
+                    cx.image.broker(follower.broker).is_some_and(|broker| broker.duty == Duty::Serving);
                 let now = cx.now.at;
-                let welcome = needed || cx.links.peer(follower.broker).is_some_and(|p| !p.is_on_probation(now));
+                let welcome =
+                    needed || cx.links.peer(follower.broker).is_some_and(|p| !p.is_on_probation(now));
                 let close = at_the_tail && lag < PROMPT && follower.durability.synced.is_some();
                 if serving && welcome && close { fit_or_nearly } else { Fitness::Unfit }
             }

@@ -81,7 +81,8 @@ impl Leader {
         for replica in partition.replicas.iter().filter(|replica| replica.broker != cx.me.id) {
             let broker = cx.image.broker(replica.broker);
             let incarnation = broker.map(|broker| broker.incarnation()).unwrap_or_default();
-            let known = before.iter().position(|f| f.broker == replica.broker).map(|at| before.swap_remove(at));
+            let known =
+                before.iter().position(|f| f.broker == replica.broker).map(|at| before.swap_remove(at));
             let joining = !settled && known.as_ref().is_some_and(|follower| follower.joining);
             let known = known.filter(|follower| follower.incarnation == incarnation);
             let mut follower = Progress {
@@ -113,7 +114,8 @@ impl Leader {
             SequenceCheck::Next => self.push(cx, batch, waiter),
             SequenceCheck::Duplicate { base_offset, end_offset: end, max_timestamp } => {
                 let place = self.waiting.partition_point(|earlier| earlier.end <= end);
-                self.waiting.insert(place, Waiting { end, waiter, written: Written { base_offset, max_timestamp } });
+                self.waiting
+                    .insert(place, Waiting { end, waiter, written: Written { base_offset, max_timestamp } });
                 self.acknowledge(cx);
             }
             // Some producers give up for good on this answer, and a deposed leader would give it wrongly.
@@ -161,7 +163,8 @@ impl Leader {
             return;
         }
         let counted = self.followers.iter().filter(|follower| follower.counts());
-        let held_by_all = counted.map(|follower| follower.durability.synced).fold(self.own.synced, Option::min);
+        let held_by_all =
+            counted.map(|follower| follower.durability.synced).fold(self.own.synced, Option::min);
         if let Some(held) = held_by_all.filter(|&held| held > cx.log(self.id).committed()) {
             cx.store.commit(self.id, held);
             cx.notices.push_back(Notice::Readable(self.id));

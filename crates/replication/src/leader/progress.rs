@@ -39,7 +39,11 @@ pub enum Feed {
     None,
     /// The follower's log is a prefix of ours. While `sent` is short of our end, the partition is in the
     /// link's backlog.
-    Streaming { session: Session, sent: Offset, told: Offset },
+    Streaming {
+        session: Session,
+        sent: Offset,
+        told: Offset,
+    },
     /// The follower waits for leave to cut its log.
     Damaged(Session),
 }

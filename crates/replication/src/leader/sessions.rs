@@ -14,14 +14,21 @@ impl Leader {
         self.followers.iter().any(|follower| follower.broker == broker)
     }
 
-    pub fn handle_follower(&mut self, cx: &mut Context, from: BrokerId, session: Session, said: FromFollower) {
+    pub fn handle_follower(
+        &mut self,
+        cx: &mut Context,
+        from: BrokerId,
+        session: Session,
+        said: FromFollower,
+    ) {
         let (id, epoch_start) = (self.id, self.epoch_start);
         let Some(follower) = self.follower(from) else { return };
         let log = cx.log(id);
         let log_end = log.end();
 
         if let FromFollower::Synced(synced) = said {
-            if matches!(follower.feed, Feed::Streaming { session: open, sent, .. } if open == session && synced <= sent) {
+            if matches!(follower.feed, Feed::Streaming { session: open, sent, .. } if open == session && synced <= sent)
+            {
                 follower.durability.reach(synced, log_end, cx.now.at);
                 self.advance(cx);
             }
@@ -34,9 +41,14 @@ impl Leader {
                 if objection.is_none() {
                     self.begin_streaming(cx, from, session, end);
                 }
-                cx.links.send(from, &Message::ToFollower(session, objection.unwrap_or(FromLeader::Begin { epoch_start })));
+                cx.links.send(
+                    from,
+                    &Message::ToFollower(session, objection.unwrap_or(FromLeader::Begin { epoch_start })),
+                );
             }
-            FromFollower::Damaged => self.follower(from).into_iter().for_each(|f| f.feed = Feed::Damaged(session)),
+            FromFollower::Damaged => {
+                self.follower(from).into_iter().for_each(|f| f.feed = Feed::Damaged(session))
+            }
             FromFollower::Synced(_) | FromFollower::Leave => {}
         }
         self.watch(cx);
@@ -96,7 +108,10 @@ impl Leader {
             if let Feed::Streaming { session, told, .. } = &mut follower.feed
                 && std::mem::replace(told, high_watermark) < high_watermark
             {
-                cx.links.send(follower.broker, &Message::ToFollower(*session, FromLeader::Committed(high_watermark)));
+                cx.links.send(
+                    follower.broker,
+                    &Message::ToFollower(*session, FromLeader::Committed(high_watermark)),
+                );
             }
         }
     }

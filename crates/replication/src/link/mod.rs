@@ -10,8 +10,8 @@ use rustc_hash::FxHashMap;
 use shoal_base::{BrokerId, Incarnation, Sender};
 use shoal_metadata::Image;
 
-pub(crate) use frames::{BadFrame, FrameReader};
 use frames::FrameWriter;
+pub(crate) use frames::{BadFrame, FrameReader};
 pub(crate) use peer::Peer;
 
 use crate::Output;
@@ -24,7 +24,9 @@ pub struct LinkId(pub u64);
 
 enum FarEnd {
     /// Has not said hello yet.
-    Stranger { dialed: Option<SocketAddr> },
+    Stranger {
+        dialed: Option<SocketAddr>,
+    },
     Peer(BrokerId),
 }
 
@@ -103,7 +105,9 @@ impl Links {
 
     pub fn closed(&mut self, link: LinkId, clock: &Stopwatch) {
         match self.ends.remove(&link) {
-            Some(FarEnd::Peer(id)) => _ = self.peers.entry(id).and_modify(|peer| peer.disconnected(clock.now())),
+            Some(FarEnd::Peer(id)) => {
+                _ = self.peers.entry(id).and_modify(|peer| peer.disconnected(clock.now()))
+            }
             Some(FarEnd::Stranger { dialed: Some(address) }) => self.dial_failed(address, clock),
             Some(FarEnd::Stranger { dialed: None }) | None => {}
         }
