@@ -98,9 +98,6 @@ impl Membership {
         if is_ahead && self.ahead.is_none_or(|(index, _)| message.index > index) {
             self.ahead = Some((message.index, from));
         }
-        if let Some(witness) = &mut self.witness {
-            witness.handle_voice(from.id);
-        }
         let mine = self.me.incarnation;
         match (message.body, &mut self.witness) {
             (Body::Swim(packet), _) => self.gossip.iter_mut().for_each(|it| it.handle_packet(&packet)),

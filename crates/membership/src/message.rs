@@ -95,8 +95,10 @@ impl Report {
 pub enum Grade {
     /// Another witness doubts it, but it answers us. This is a veto.
     Well,
-    /// Its port refuses connections, or another process answers in its place.
+    /// Its port refuses connections.
     Gone,
+    /// Another process answers in its place, and has had time to register.
+    Replaced,
     /// It has not answered for the long wait.
     Silent,
     /// It has said for the long wait that it is stuck.
@@ -107,7 +109,7 @@ pub enum Grade {
 
 impl Grade {
     pub fn condemns(self) -> bool {
-        matches!(self, Self::Gone | Self::Silent | Self::Hung)
+        !matches!(self, Self::Well | Self::Doubted)
     }
 }
 

@@ -25,7 +25,7 @@ pub struct Rack {
     pub round_trip: RoundTrip,
     turn: usize,
     sentinel_asked: Option<Moment>,
-    /// The first question since any of its brokers last spoke, and the number of sentinels asked since.
+    /// The first question since any of its brokers last answered, and the number of sentinels asked since.
     unanswered: Option<(Moment, u32)>,
 }
 
@@ -34,7 +34,7 @@ impl Rack {
         Self { turn, ..Self::default() }
     }
 
-    pub fn handle_voice(&mut self) {
+    pub fn close_question(&mut self) {
         self.unanswered = None;
     }
 

@@ -15,7 +15,8 @@ pub struct RoundTrip {
 
 impl RoundTrip {
     pub fn sample(&mut self, took: Duration) {
-        let took = took.min(LONGEST);
+        // One stalled peer must not slow the next verdict, so it takes a run of samples to move us far.
+        let took = took.min(self.bound() * 2 + ms(5));
         self.deviation = (self.deviation * 3 + self.mean.abs_diff(took)) / 4;
         self.mean = (self.mean * 7 + took) / 8;
     }

@@ -17,6 +17,9 @@ pub const LONG_WAIT: Duration = ms(3000);
 /// A disk that has been stuck for this long is worth the witnesses' attention.
 pub const STALL_OF_NOTE: Duration = ms(500);
 
+/// A restarted broker's registration does all that a fence would, so it gets time for one.
+pub const TIME_TO_REGISTER: Duration = ms(1500);
+
 /// Whether something last done at `last`, if ever, may be done again.
 pub fn is_due(last: Option<Moment>, gap: Duration, now: Moment) -> bool {
     last.is_none_or(|last| now - last >= gap)

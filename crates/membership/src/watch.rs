@@ -10,14 +10,12 @@ use shoal_metadata::{Broker, Duty};
 
 use crate::Knock;
 use crate::message::{Grade, Ordinal};
-use crate::timing::{BEAT, LONG_WAIT, STALL_OF_NOTE, is_due, ms};
+use crate::timing::{BEAT, LONG_WAIT, STALL_OF_NOTE, TIME_TO_REGISTER, is_due, ms};
 
 /// Silence that a few lost datagrams do not explain.
 const NOTABLE_SILENCE: Duration = ms(100);
 /// How often a broker is pinged that answers, but is stuck, fenced or doubted by others.
 const FOLLOW_UP: Duration = ms(100);
-/// A restarted broker's registration does all that a fence would, so it gets time for one.
-const TIME_TO_REGISTER: Duration = ms(1500);
 /// How long a fenced broker must be well before it returns. It doubles with each relapse.
 const PROBATION: Duration = ms(500);
 const MOST_DOUBLINGS: u32 = 6;
@@ -33,8 +31,6 @@ pub struct Watch {
     doubt: Option<Doubt>,
     /// When other witnesses began to doubt it, and when they last said so.
     rumour: Option<(Moment, Moment)>,
-    /// Pings sent before this lay in a stalled process's queue, and say nothing about the network.
-    woke: Moment,
     relapses: u32,
     fenced: Option<Moment>,
 }
@@ -53,6 +49,8 @@ struct Answer {
 /// A question that is still open.
 #[derive(Default)]
 struct Doubt {
+    opened: Moment,
+    /// Later than `opened` by the time in which we were not listening.
     since: Moment,
     /// Somebody saw its link break, so knock without waiting, and trust no pong to an older ping.
     hinted: Option<Moment>,
@@ -62,6 +60,12 @@ struct Doubt {
     refused: bool,
     /// The first of the knocks that its kernel has not answered, and their number.
     ignored: Option<(Moment, u32)>,
+}
+
+impl Doubt {
+    fn new(now: Moment) -> Self {
+        Self { opened: now, since: now, ..Self::default() }
+    }
 }
 
 /// How hard a witness may press.
@@ -84,7 +88,6 @@ impl Watch {
             answer: None,
             doubt: None,
             rumour: None,
-            woke: Moment::START,
             relapses: 0,
             fenced: None,
         }
@@ -108,11 +111,11 @@ impl Watch {
 
     /// Opens a question, unless one is open.
     pub fn ask(&mut self, now: Moment) {
-        self.doubt.get_or_insert(Doubt { since: now, ..Doubt::default() });
+        self.doubt.get_or_insert(Doubt::new(now));
     }
 
     pub fn handle_hint(&mut self, now: Moment) {
-        let doubt = self.doubt.get_or_insert(Doubt { since: now, ..Doubt::default() });
+        let doubt = self.doubt.get_or_insert(Doubt::new(now));
         // Every peer of a stalled broker hints at it, and each knock takes a place in its accept queue.
         if is_due(doubt.hinted, ms(500), now) {
             doubt.hinted = Some(now);
@@ -130,10 +133,8 @@ impl Watch {
 
     /// Returns whether the pong measures the network's round trip.
     pub fn handle_pong(&mut self, now: Moment, from: Incarnation, pinged: Moment, stall: Duration) -> bool {
-        let doubt = self.doubt.take_if(|doubt| doubt.hinted.is_none() || pinged >= doubt.since);
-        if doubt.as_ref().is_some_and(|doubt| doubt.accepted > 0) {
-            self.woke = now;
-        }
+        let doubt = self.doubt.take_if(|doubt| doubt.hinted.is_none() || pinged >= doubt.opened);
+        let was_stalled = doubt.as_ref().is_some_and(|doubt| doubt.accepted > 0);
         let lapsed = doubt.is_some_and(|doubt| now - doubt.since > STALL_OF_NOTE);
         let before = self.answer;
         let seen = before.map_or(Duration::ZERO, |it| it.stuck_for + (now - it.at).min(FOLLOW_UP * 3));
@@ -146,7 +147,8 @@ impl Watch {
             replaced: is_replaced.then(|| before.and_then(|it| it.replaced).unwrap_or(now)),
             well_since: before.filter(|_| stayed_well).map_or(now, |it| it.well_since),
         });
-        pinged >= self.woke
+        // A stalled process answers all its queued pings at once.
+        !was_stalled && is_due(before.map(|it| it.at), BEAT / 2, now)
     }
 
     pub fn handle_knock(&mut self, knock: Knock) {
@@ -169,7 +171,7 @@ impl Watch {
     pub fn reopen(&mut self, now: Moment) {
         if let Some(doubt) = &mut self.doubt {
             let excess = (now - doubt.since).saturating_sub(LONG_WAIT - ms(500));
-            *doubt = Doubt { since: doubt.since + excess, ..Doubt::default() };
+            *doubt = Doubt { since: doubt.since + excess, ..Doubt::new(now) };
         }
     }
 
@@ -257,8 +259,10 @@ impl Watch {
     pub fn grade(&self, now: Moment, round_trip: Duration) -> Option<Grade> {
         let silence = self.silence(now).saturating_sub(round_trip);
         let replaced_for = self.replaced_for(now);
-        if self.is_refused() || replaced_for.is_some_and(|time| time >= TIME_TO_REGISTER) {
+        if self.is_refused() {
             Some(Grade::Gone)
+        } else if replaced_for.is_some_and(|time| time >= TIME_TO_REGISTER) {
+            Some(Grade::Replaced)
         } else if silence >= LONG_WAIT {
             Some(Grade::Silent)
         } else if self.stuck_for() >= LONG_WAIT {

@@ -32,6 +32,7 @@ pub struct Witness {
     image: Image,
     voters: Vec<BrokerId>,
     controller: Option<BrokerId>,
+    controller_since: Moment,
     /// Every registered broker but us.
     watches: BTreeMap<BrokerId, Watch>,
     racks: BTreeMap<String, Rack>,
@@ -57,6 +58,7 @@ impl Witness {
             image: Image::default(),
             voters: Vec::new(),
             controller: None,
+            controller_since: now,
             watches: BTreeMap::new(),
             racks: BTreeMap::new(),
             testimony: Testimony::default(),
@@ -81,13 +83,14 @@ impl Witness {
     ) {
         let is_same = image.shares_brokers_with(&self.image) && voters == self.voters;
         self.image = image.clone();
-        if !is_same || controller != self.controller {
-            self.controller = controller;
+        if controller != self.controller {
+            (self.controller, self.controller_since) = (controller, now);
             self.next_review = now;
         }
         if is_same {
             return;
         }
+        self.next_review = now;
         self.voters = voters.to_vec();
         self.testimony.keep_only(voters);
         self.echoes.retain(|id, _| voters.contains(id));
@@ -112,13 +115,6 @@ impl Witness {
         }
     }
 
-    /// Any message at all shows that its sender's rack has power.
-    pub fn handle_voice(&mut self, from: BrokerId) {
-        if let Some(rack) = self.racks.get_mut(rack_of(&self.image, from)) {
-            rack.handle_voice();
-        }
-    }
-
     /// Returns the report that the pong should carry.
     pub fn handle_ping(&mut self, from: BrokerId, stamp: Stamp) -> Option<Report> {
         self.voters.contains(&from).then(|| {
@@ -132,17 +128,18 @@ impl Witness {
         if watch.is_knocked_at() {
             self.next_review = now;
         }
-        if watch.handle_pong(now, from.incarnation, pinged, stall)
-            && pinged >= self.woke
-            && now - self.reviewed <= BEAT * 2
-            && let Some(rack) = self.racks.get_mut(rack_of(&self.image, from.id))
-        {
-            rack.round_trip.sample(now - pinged);
+        let is_prompt = watch.handle_pong(now, from.incarnation, pinged, stall);
+        let were_we_awake = pinged >= self.woke && now - self.reviewed <= BEAT * 2;
+        if let Some(rack) = self.racks.get_mut(rack_of(&self.image, from.id)) {
+            rack.close_question();
+            if is_prompt && were_we_awake {
+                rack.round_trip.sample(now - pinged);
+            }
         }
     }
 
     pub fn handle_report(&mut self, now: Moment, from: Sender, pinged: Moment, report: Report) {
-        let fresh_until = pinged + FRESH + self.round_trip(from.id) * 2;
+        let fresh_until = pinged.min(now) + FRESH + self.round_trip(from.id) * 2;
         if now >= fresh_until || !self.voters.contains(&from.id) {
             return;
         }
@@ -211,7 +208,7 @@ impl Witness {
         self.sighted_for += elapsed - blind;
         if blind < elapsed && std::mem::take(&mut self.blind_for) >= LONG_BLINDNESS {
             self.watches.values_mut().for_each(|watch| watch.reopen(now));
-            self.racks.values_mut().for_each(Rack::handle_voice);
+            self.racks.values_mut().for_each(Rack::close_question);
         }
     }
 

@@ -10,7 +10,7 @@ use super::{Witness, rack_of};
 use crate::Output;
 use crate::jury::Jury;
 use crate::message::{Body, Grade, Outbox, RackGrade, Report};
-use crate::timing::{is_due, ms};
+use crate::timing::{TIME_TO_REGISTER, is_due, ms};
 use crate::watch::Watch;
 
 // A needless election moves no partition leader, so these are short: the new controller should be in
@@ -27,8 +27,6 @@ const TIME_TO_START: Duration = ms(1500);
 #[derive(Default)]
 pub struct Announced {
     lost: BTreeMap<BrokerId, Moment>,
-    /// Whom we took for the controller at the time.
-    controller: Option<BrokerId>,
     dead: Vec<(BrokerId, Incarnation)>,
     verdict: Option<Moment>,
 }
@@ -80,11 +78,10 @@ impl Witness {
         let lost: Vec<_> = others.chain(controller).collect();
 
         let announced = &mut self.announced;
-        let took_office = self.controller.filter(|_| announced.controller != self.controller);
-        announced.controller = self.controller;
-        announced
-            .lost
-            .retain(|id, at| lost.contains(id) && now - *at < LOST_REPEAT && Some(*id) != took_office);
+        // A voter's loss is news again once we take it for the controller.
+        let is_stale =
+            |id, at| now - at >= LOST_REPEAT || Some(id) == controller && at < self.controller_since;
+        announced.lost.retain(|&id, &mut at| lost.contains(&id) && !is_stale(id, at));
         for id in lost {
             announced.lost.entry(id).or_insert_with(|| {
                 outbox.push(Output::Lost(id));
@@ -129,6 +126,9 @@ impl Witness {
         for watch in self.watches.values() {
             let reason = match self.report.grade(watch.ordinal) {
                 Some(Grade::Gone) => "the process is gone",
+                // Nobody could register while there was no controller.
+                Some(Grade::Replaced) if now - self.controller_since < TIME_TO_REGISTER => continue,
+                Some(Grade::Replaced) => "restarted, and has not registered",
                 Some(Grade::Silent) => "no answer for 3 s",
                 Some(Grade::Hung) => "stuck on its disk or its data for 3 s",
                 Some(Grade::Well | Grade::Doubted) | None => continue,
