@@ -20,7 +20,13 @@ pub struct Topic {
 }
 
 impl Topic {
+    pub const LONGEST_NAME: usize = 249;
     pub const MOST_PARTITIONS: u32 = 200_000;
+
+    pub fn is_legal_name(name: &str) -> bool {
+        let is_legal = |c: char| c.is_ascii_alphanumeric() || matches!(c, '.' | '_' | '-');
+        !matches!(name, "" | "." | "..") && name.len() <= Self::LONGEST_NAME && name.chars().all(is_legal)
+    }
 
     pub fn partitions(&self) -> impl Iterator<Item = (PartitionId, &Partition)> {
         (0..).map(|index| PartitionId { topic: self.id, index }).zip(&self.partitions)

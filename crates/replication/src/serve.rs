@@ -1,7 +1,7 @@
 //! What clients can ask of the partitions that this broker leads.
 
 use shoal_base::{Batch, BrokerId, LeaderEpoch, NewBatch, Now, Offset, PartitionId};
-use shoal_metadata::Image;
+use shoal_metadata::{Broker, Image};
 use shoal_storage::{Log, Lookup};
 
 use crate::Replicas;
@@ -27,6 +27,11 @@ impl Leading<'_> {
 impl Replicas {
     pub fn image(&self) -> &Image {
         &self.cx.image
+    }
+
+    /// `None` until this run is registered, and once another has taken its id.
+    pub fn own_registration(&self) -> Option<&Broker> {
+        self.cx.image.broker(self.cx.me.id).filter(|broker| broker.incarnation() == self.cx.me.incarnation)
     }
 
     /// On `Ok`, exactly one [`Notice::Written`] follows, within a few seconds.

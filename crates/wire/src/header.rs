@@ -25,6 +25,10 @@ impl Header {
         Ok((header, client, reader))
     }
 
+    pub fn unsupported(self) -> Malformed {
+        Malformed::Unsupported { key: self.key as i16, version: self.version }
+    }
+
     /// Whether this version has varint lengths and tagged fields.
     pub fn is_flexible(self) -> bool {
         self.key.request_header_version(self.version) >= 2

@@ -11,7 +11,7 @@ mod writer;
 
 pub use budget::decode;
 pub use header::Header;
-pub use kafka_protocol::protocol::{Decodable, Encodable, Message, StrBytes};
+pub use kafka_protocol::protocol::{Decodable, Encodable, Request, StrBytes};
 pub use kafka_protocol::{ResponseError as ErrorCode, messages};
 pub use reader::Reader;
 pub use writer::Writer;

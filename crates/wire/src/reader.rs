@@ -35,6 +35,12 @@ impl<'a> Reader<'a> {
         self.nullable(length)
     }
 
+    /// A string that must be there, and be UTF-8.
+    pub fn text(&mut self) -> Result<&'a str, Malformed> {
+        let bytes = self.string()?.ok_or(Malformed::Length)?;
+        str::from_utf8(bytes).map_err(|why| Malformed::Undecodable(why.to_string()))
+    }
+
     pub fn bytes(&mut self) -> Result<Option<&'a [u8]>, Malformed> {
         let length = self.length()?;
         self.nullable(length)

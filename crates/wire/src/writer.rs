@@ -8,9 +8,6 @@ use uuid::Uuid;
 
 use crate::{ErrorCode, Header};
 
-/// Below this, a copy is cheaper than another piece for the socket to gather.
-const SHARE_FROM: usize = 2048;
-
 pub struct Writer {
     done: Frame,
     tail: BytesMut,
@@ -19,6 +16,9 @@ pub struct Writer {
 }
 
 impl Writer {
+    /// Below this, a copy is cheaper than another piece for the socket to gather.
+    pub const SHARE_FROM: usize = 2048;
+
     /// Starts the response to a request, with room for about `size` bytes.
     pub fn responding(to: Header, size: usize) -> Self {
         let mut writer = Self::fragment(to, size);
@@ -102,7 +102,7 @@ impl Writer {
 
     /// Adds bytes that are already encoded.
     pub fn share(&mut self, bytes: &Bytes) {
-        if bytes.len() < SHARE_FROM {
+        if bytes.len() < Self::SHARE_FROM {
             return self.tail.put_slice(bytes);
         }
         if !self.tail.is_empty() {

@@ -14,7 +14,6 @@ use crate::{leadership, placement, words};
 
 pub const MOST_COPIES: usize = 16;
 const DEFAULT_COPIES: usize = 3;
-const LONGEST_NAME: usize = 249;
 /// Every broker keeps all partitions' metadata in memory.
 const MOST_PARTITIONS_IN_CLUSTER: usize = 1_000_000;
 
@@ -90,10 +89,10 @@ pub fn delete(draft: &mut Draft, id: TopicId) -> Answer {
 }
 
 fn check_name(image: &Image, name: &str) -> Answer {
-    let is_legal = |c: char| c.is_ascii_alphanumeric() || matches!(c, '.' | '_' | '-');
-    if matches!(name, "" | "." | "..") || name.len() > LONGEST_NAME || !name.chars().all(is_legal) {
+    if !Topic::is_legal_name(name) {
         let message = format!(
-            "A topic's name is 1 to {LONGEST_NAME} ASCII letters, digits, '.', '_' and '-', and not \".\" or \"..\"."
+            "A topic's name is 1 to {} ASCII letters, digits, '.', '_' and '-', and not \".\" or \"..\".",
+            Topic::LONGEST_NAME
         );
         return refuse(RefusalKind::InvalidName, message);
     }

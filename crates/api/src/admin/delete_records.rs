@@ -1,0 +1,68 @@
+//! DeleteRecords. The leader checks the offset, and the new start goes into the metadata log, so deleted
+//! records do not return with a new leader or an old disk.
+
+use shoal_base::Offset;
+use shoal_metadata::Admin;
+use shoal_replication::Replicas;
+use shoal_wire::ErrorCode;
+use shoal_wire::messages::delete_records_request::DeleteRecordsPartition;
+use shoal_wire::messages::delete_records_response::{DeleteRecordsPartitionResult, DeleteRecordsTopicResult};
+use shoal_wire::messages::{DeleteRecordsRequest, DeleteRecordsResponse};
+
+use crate::failure::{Failure, Outcome};
+use crate::request::{Call, Handler};
+use crate::{Api, topics};
+
+const HIGH_WATERMARK: Offset = -1;
+
+impl Handler for DeleteRecordsRequest {
+    fn handle(self: Box<Self>, api: &mut Api, call: Call<'_>) {
+        let (mut steps, mut results) = (Vec::new(), Vec::new());
+        for topic in self.topics {
+            let partitions = topic.partitions.iter().map(|asked| {
+                let planned = plan(call.replicas, &topic.name, asked);
+                let start = planned.as_ref().map_or(-1, |&(_, start)| start);
+                steps.push(planned.map(|(admin, _)| admin));
+                DeleteRecordsPartitionResult::default()
+                    .with_partition_index(asked.partition_index)
+                    .with_low_watermark(start)
+            });
+            results.push(
+                DeleteRecordsTopicResult::default()
+                    .with_partitions(partitions.collect())
+                    .with_name(topic.name),
+            );
+        }
+        api.errands.run(call.now, call.to, steps, move |_, mut outcomes| {
+            for result in results.iter_mut().flat_map(|topic| &mut topic.partitions) {
+                result.error_code = outcomes.take().code();
+                if result.error_code != 0 {
+                    result.low_watermark = -1;
+                }
+            }
+            DeleteRecordsResponse::default().with_topics(results)
+        });
+    }
+}
+
+/// What to ask of the controller, and where the log will then start.
+fn plan(
+    replicas: &Replicas,
+    topic: &str,
+    asked: &DeleteRecordsPartition,
+) -> Result<(Admin, Offset), Failure> {
+    let topic = topics::named(replicas.image(), topic)?;
+    topics::refuse_internal(topic)?;
+    let partition = topics::partition_of(topic, asked.partition_index)?;
+    let leading = replicas.leading(partition)?;
+    if !topic.config.retention.delete {
+        return Err(ErrorCode::PolicyViolation.into());
+    }
+    let before = match asked.offset {
+        offset if (0..=leading.high_watermark).contains(&offset) => offset,
+        _ if !leading.is_settled() => return Err(ErrorCode::LeaderNotAvailable.into()),
+        HIGH_WATERMARK => leading.high_watermark,
+        _ => return Err(ErrorCode::OffsetOutOfRange.into()),
+    };
+    Ok((Admin::DeleteRecords { partition, before }, before.max(leading.log.start())))
+}

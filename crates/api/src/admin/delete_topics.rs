@@ -1,0 +1,45 @@
+//! DeleteTopics, by name or by id.
+
+use shoal_metadata::{Admin, Image, Topic};
+use shoal_wire::ErrorCode;
+use shoal_wire::messages::delete_topics_request::DeleteTopicState;
+use shoal_wire::messages::delete_topics_response::DeletableTopicResult;
+use shoal_wire::messages::{DeleteTopicsRequest, DeleteTopicsResponse};
+
+use crate::failure::{Failure, Outcome};
+use crate::request::{Call, Handler};
+use crate::{Api, topics};
+
+impl Handler for DeleteTopicsRequest {
+    fn handle(self: Box<Self>, api: &mut Api, call: Call<'_>) {
+        let by_name =
+            self.topic_names.into_iter().map(|name| DeleteTopicState::default().with_name(Some(name)));
+        let (mut steps, mut results) = (Vec::new(), Vec::new());
+        for asked in by_name.chain(self.topics) {
+            let found = find(call.replicas.image(), &asked);
+            let (name, uuid) = match found {
+                Ok(topic) => (Some(topics::name_of(topic)), topic.uuid),
+                Err(_) => (asked.name, asked.topic_id),
+            };
+            results.push(DeletableTopicResult::default().with_name(name).with_topic_id(uuid));
+            steps.push(found.map(|topic| Admin::DeleteTopic(topic.id)));
+        }
+        api.errands.run(call.now, call.to, steps, move |_, mut outcomes| {
+            for result in &mut results {
+                let outcome = outcomes.take();
+                (result.error_code, result.error_message) = (outcome.code(), outcome.message());
+            }
+            DeleteTopicsResponse::default().with_responses(results)
+        });
+    }
+}
+
+fn find<'a>(image: &'a Image, asked: &DeleteTopicState) -> Result<&'a Topic, Failure> {
+    let topic = match (&asked.name, asked.topic_id.is_nil()) {
+        (Some(name), true) => topics::named(image, name)?,
+        (None, false) => image.topic_with_uuid(asked.topic_id).ok_or(ErrorCode::UnknownTopicId)?,
+        _ => return Err(Failure::new(ErrorCode::InvalidRequest, "Give either a topic's name or its id.")),
+    };
+    topics::refuse_internal(topic)?;
+    Ok(topic)
+}

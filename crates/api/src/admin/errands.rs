@@ -1,0 +1,152 @@
+//! Requests that wait for the controller. One is answered only when this broker's own image shows the
+//! outcome, so a client that creates a topic here can use it here at once.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use shoal_base::{Moment, Now};
+use shoal_metadata::{Admin, Image, NewPartitions, Reply, Topic};
+use shoal_wire::{Encodable, ErrorCode};
+
+use crate::alarms::Alarms;
+use crate::connections::{Connections, Responder};
+use crate::failure::Failure;
+use crate::{ConnectionId, Output, topics};
+
+/// Less than clients wait by default, so that they hear why.
+const PATIENCE: Duration = Duration::from_secs(25);
+/// Topics being created on first use, at one time.
+const MAX_FIRST_USES: usize = 256;
+
+/// What became of each step of an errand, in order.
+pub(super) struct Outcomes(std::vec::IntoIter<Result<(), Failure>>);
+
+impl Outcomes {
+    pub fn take(&mut self) -> Result<(), Failure> {
+        self.0.next().expect("a response has an entry for each step")
+    }
+}
+
+type Finish = Box<dyn FnOnce(&Image, Outcomes, &mut Connections) + Send>;
+
+struct Errand {
+    /// A step that the controller has not answered shows a time-out.
+    outcomes: Vec<Result<(), Failure>>,
+    /// The tokens of its steps start here.
+    first_token: u64,
+    unanswered: usize,
+    /// Of the first image that shows every success.
+    index: u64,
+    expires: Moment,
+    finish: Finish,
+}
+
+#[derive(Default)]
+pub(crate) struct Errands {
+    errands: BTreeMap<ConnectionId, Errand>,
+    /// Whose errand each unanswered token is part of.
+    tokens: BTreeMap<u64, ConnectionId>,
+    next_token: u64,
+    first_uses: BTreeMap<u64, Arc<str>>,
+    /// Errands that the controller has answered in full.
+    answered: Vec<ConnectionId>,
+    alarms: Alarms,
+    unsent: Vec<Output>,
+}
+
+impl Errands {
+    /// Asks the controller for the steps that have not already failed, and then responds.
+    pub(super) fn run<R: Encodable>(
+        &mut self,
+        now: Now,
+        to: Responder,
+        steps: Vec<Result<Admin, Failure>>,
+        response: impl FnOnce(&Image, Outcomes) -> R + Send + 'static,
+    ) {
+        let (connection, first_token, expires) = (to.connection, self.next_token, now.at + PATIENCE);
+        self.next_token += steps.len() as u64;
+        let unanswered = steps.iter().flatten().count();
+        let outcomes = (first_token..).zip(steps).map(|(token, step)| {
+            self.unsent.push(Output::Admin { token, admin: step? });
+            self.tokens.insert(token, connection);
+            Err(timed_out())
+        });
+        let outcomes = outcomes.collect();
+        let finish: Finish =
+            Box::new(|image, outcomes, connections| connections.respond(to, &response(image, outcomes)));
+        self.errands
+            .insert(connection, Errand { outcomes, first_token, unanswered, index: 0, expires, finish });
+        self.alarms.set(expires, connection);
+        if unanswered == 0 {
+            self.answered.push(connection);
+        }
+    }
+
+    /// Starts to create a topic with the cluster's defaults. Returns what to tell the client meanwhile.
+    pub fn create_on_first_use(&mut self, name: &Arc<str>) -> ErrorCode {
+        if !Topic::is_legal_name(name) {
+            return ErrorCode::InvalidTopicException;
+        }
+        if topics::is_internal(name) {
+            return ErrorCode::UnknownTopicOrPartition;
+        }
+        if self.first_uses.len() < MAX_FIRST_USES && !self.first_uses.values().any(|other| other == name) {
+            let partitions = NewPartitions::Placed { count: None, copies: None };
+            let admin = Admin::CreateTopic { name: name.to_string(), partitions, config: BTreeMap::new() };
+            self.first_uses.insert(self.next_token, name.clone());
+            self.unsent.push(Output::Admin { token: self.next_token, admin });
+            self.next_token += 1;
+        }
+        ErrorCode::LeaderNotAvailable
+    }
+
+    pub fn handle_reply(&mut self, token: u64, reply: Reply) {
+        self.first_uses.remove(&token);
+        let Some(connection) = self.tokens.remove(&token) else { return };
+        let errand = self.errands.get_mut(&connection).expect("an errand takes its tokens with it");
+        errand.outcomes[(token - errand.first_token) as usize] =
+            reply.map(|index| errand.index = errand.index.max(index)).map_err(Failure::from);
+        errand.unanswered -= 1;
+        if errand.unanswered == 0 {
+            self.answered.push(connection);
+        }
+    }
+
+    pub fn poll(
+        &mut self,
+        now: Now,
+        image: &Image,
+        connections: &mut Connections,
+        outputs: &mut Vec<Output>,
+    ) {
+        outputs.append(&mut self.unsent);
+        while let Some(connection) = self.next_visible(image).or_else(|| self.alarms.take_due(now.at)) {
+            let mut errand = self.errands.remove(&connection).expect("an errand ends once");
+            self.answered.retain(|&other| other != connection);
+            self.alarms.cancel(errand.expires, connection);
+            for (token, outcome) in (errand.first_token..).zip(&mut errand.outcomes) {
+                self.tokens.remove(&token);
+                if outcome.is_ok() && image.index < errand.index {
+                    *outcome = Err(timed_out());
+                }
+            }
+            (errand.finish)(image, Outcomes(errand.outcomes.into_iter()), connections);
+        }
+    }
+
+    pub fn deadline(&self) -> Option<Moment> {
+        self.alarms.next()
+    }
+
+    fn next_visible(&self, image: &Image) -> Option<ConnectionId> {
+        self.answered.iter().copied().find(|connection| self.errands[connection].index <= image.index)
+    }
+}
+
+fn timed_out() -> Failure {
+    Failure::new(
+        ErrorCode::RequestTimedOut,
+        "This broker did not hear the outcome in time. The change may still take effect.",
+    )
+}

@@ -1,0 +1,35 @@
+//! Changes to the cluster. Any broker takes them and passes them to the controller.
+
+mod alter_configs;
+mod alter_partition_reassignments;
+mod create_partitions;
+mod create_topics;
+mod delete_records;
+mod delete_topics;
+mod elect_leaders;
+mod errands;
+mod incremental_alter_configs;
+mod unregister_broker;
+
+use std::collections::BTreeSet;
+
+use shoal_metadata::Admin;
+use shoal_wire::ErrorCode;
+
+use crate::failure::Failure;
+
+pub(crate) use errands::Errands;
+
+fn rehearsed_if(validate_only: bool, admin: Admin) -> Admin {
+    if validate_only { Admin::Rehearse(Box::new(admin)) } else { admin }
+}
+
+/// What a request names more than once, which Kafka refuses rather than choose between.
+fn repeated<T: Ord + Clone>(named: impl Iterator<Item = T>) -> BTreeSet<T> {
+    let mut seen = BTreeSet::new();
+    named.filter(|name| !seen.insert(name.clone())).collect()
+}
+
+fn named_twice() -> Failure {
+    Failure::new(ErrorCode::InvalidRequest, "The request names this twice.")
+}

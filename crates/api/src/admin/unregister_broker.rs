@@ -1,0 +1,22 @@
+//! UnregisterBroker, which says that a broker is going for good. Kafka forgets it at once and leaves its
+//! copies to the operator; Shoal drains it.
+
+use shoal_base::BrokerId;
+use shoal_metadata::Admin;
+use shoal_wire::messages::{UnregisterBrokerRequest, UnregisterBrokerResponse};
+
+use crate::Api;
+use crate::failure::Outcome;
+use crate::request::{Call, Handler};
+
+impl Handler for UnregisterBrokerRequest {
+    fn handle(self: Box<Self>, api: &mut Api, call: Call<'_>) {
+        let drain = Admin::Drain { broker: BrokerId(self.broker_id.0), cancel: false };
+        api.errands.run(call.now, call.to, vec![Ok(drain)], |_, mut outcomes| {
+            let outcome = outcomes.take();
+            UnregisterBrokerResponse::default()
+                .with_error_code(outcome.code())
+                .with_error_message(outcome.message())
+        });
+    }
+}

@@ -1,0 +1,50 @@
+//! ApiVersions, the first request on a connection.
+
+use shoal_metadata::Image;
+use shoal_wire::ErrorCode;
+use shoal_wire::messages::api_versions_response::ApiVersion;
+use shoal_wire::messages::{ApiVersionsRequest, ApiVersionsResponse};
+
+use crate::request::{Call, Handler};
+use crate::{Api, supported_versions};
+
+impl Handler for ApiVersionsRequest {
+    fn handle(self: Box<Self>, api: &mut Api, call: Call<'_>) {
+        // Java asks for metadata over a connection that it has before it opens another, so a broker that
+        // is cut off must keep new connections from becoming usable too.
+        let Some(call) = api.unless_cut_off(call) else { return };
+        let error = misrouted(&self, api, call.replicas.image());
+        api.connections.respond(call.to, &response(error));
+    }
+}
+
+/// From version 5 a client may say which broker of which cluster it meant to reach.
+fn misrouted(request: &ApiVersionsRequest, api: &Api, image: &Image) -> Option<ErrorCode> {
+    match (&request.cluster_id, request.node_id) {
+        (None, -1) => None,
+        (None, _) | (_, -1) => Some(ErrorCode::InvalidRequest),
+        (Some(cluster), broker) if broker == api.me.0 && **cluster == image.cluster.to_string() => None,
+        _ => Some(ErrorCode::RebootstrapRequired),
+    }
+}
+
+/// ApiVersions in a version that we do not know. The answer is in version 0, which every client reads.
+pub(crate) struct TooNew;
+
+impl Handler for TooNew {
+    fn handle(self: Box<Self>, api: &mut Api, call: Call<'_>) {
+        api.connections.respond(call.to, &response(Some(ErrorCode::UnsupportedVersion)));
+    }
+}
+
+fn response(error: Option<ErrorCode>) -> ApiVersionsResponse {
+    let apis = supported_versions().map(|(key, versions)| {
+        ApiVersion::default()
+            .with_api_key(key)
+            .with_min_version(*versions.start())
+            .with_max_version(*versions.end())
+    });
+    ApiVersionsResponse::default()
+        .with_error_code(error.map_or(0, |error| error.code()))
+        .with_api_keys(apis.collect())
+}

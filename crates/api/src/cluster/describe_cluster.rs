@@ -1,0 +1,40 @@
+//! DescribeCluster: the brokers, and which of them is the controller.
+
+use shoal_wire::ErrorCode;
+use shoal_wire::messages::describe_cluster_response::DescribeClusterBroker;
+use shoal_wire::messages::{DescribeClusterRequest, DescribeClusterResponse};
+
+use crate::Api;
+use crate::request::{Call, Handler};
+
+const BROKER_ENDPOINTS: i8 = 1;
+
+impl Handler for DescribeClusterRequest {
+    fn handle(self: Box<Self>, api: &mut Api, call: Call<'_>) {
+        let Some(call) = api.unless_cut_off(call) else { return };
+        if self.endpoint_type != BROKER_ENDPOINTS {
+            let response = DescribeClusterResponse::default()
+                .with_error_code(ErrorCode::MismatchedEndpointType.code())
+                .with_error_message(Some(
+                    "Shoal has no separate controllers: use --bootstrap-server.".into(),
+                ));
+            return api.connections.respond(call.to, &response);
+        }
+        let image = call.replicas.image();
+        let brokers = image.brokers().filter(|broker| broker.is_live() || self.include_fenced_brokers);
+        let brokers = brokers.map(|broker| {
+            let endpoint = &broker.registration.client_endpoint;
+            DescribeClusterBroker::default()
+                .with_broker_id(broker.id().0.into())
+                .with_host(endpoint.host.clone().into())
+                .with_port(endpoint.port.into())
+                .with_rack((!broker.rack().is_empty()).then(|| broker.rack().to_owned().into()))
+                .with_is_fenced(!broker.is_live())
+        });
+        let response = DescribeClusterResponse::default()
+            .with_cluster_id(image.cluster.to_string().into())
+            .with_controller_id(api.controller(image).0.into())
+            .with_brokers(brokers.collect());
+        api.connections.respond(call.to, &response);
+    }
+}

@@ -1,0 +1,58 @@
+//! DescribeConfigs.
+
+use std::collections::BTreeSet;
+
+use shoal_metadata::ConfigKind;
+use shoal_wire::messages::describe_configs_response::{
+    DescribeConfigsResourceResult, DescribeConfigsResult, DescribeConfigsSynonym,
+};
+use shoal_wire::messages::{DescribeConfigsRequest, DescribeConfigsResponse};
+
+use crate::Api;
+use crate::configs::{Config, Resource, Source};
+use crate::failure::Outcome;
+use crate::request::{Call, Handler};
+
+impl Handler for DescribeConfigsRequest {
+    fn handle(self: Box<Self>, api: &mut Api, call: Call<'_>) {
+        let image = call.replicas.image();
+        // A few bytes ask for a few kilobytes, so they may do it only once.
+        let mut seen = BTreeSet::new();
+        let distinct =
+            self.resources.iter().filter(|asked| seen.insert((asked.resource_type, &asked.resource_name)));
+        let results = distinct.map(|asked| {
+            let resource = Resource::find(image, asked.resource_type, &asked.resource_name);
+            let keys = asked.configuration_keys.as_deref().unwrap_or_default();
+            let configs = resource.iter().flat_map(|resource| resource.configs(image));
+            let configs =
+                configs.filter(|config| keys.is_empty() || keys.iter().any(|key| key == config.name));
+            DescribeConfigsResult::default()
+                .with_error_code(resource.code())
+                .with_error_message(resource.message())
+                .with_resource_type(asked.resource_type)
+                .with_resource_name(asked.resource_name.clone())
+                .with_configs(configs.map(|config| describe(&self, config)).collect())
+        });
+        api.connections.respond(call.to, &DescribeConfigsResponse::default().with_results(results.collect()));
+    }
+}
+
+fn describe(request: &DescribeConfigsRequest, config: Config) -> DescribeConfigsResourceResult {
+    let (value, source) = (Some(config.value.into()), config.source as i8);
+    let itself = DescribeConfigsSynonym::default().with_name(config.name.into()).with_value(value.clone());
+    DescribeConfigsResourceResult::default()
+        .with_name(config.name.into())
+        .with_value(value)
+        .with_read_only(config.source == Source::CommandLine)
+        .with_config_source(source)
+        .with_synonyms(Vec::from_iter(request.include_synonyms.then(|| itself.with_source(source))))
+        .with_documentation(request.include_documentation.then(|| config.doc.into()))
+        .with_config_type(match config.kind {
+            ConfigKind::Boolean => 1,
+            ConfigKind::Text => 2,
+            ConfigKind::Int => 3,
+            ConfigKind::Long => 5,
+            ConfigKind::Double => 6,
+            ConfigKind::List => 7,
+        })
+}

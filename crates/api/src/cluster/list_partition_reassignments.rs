@@ -1,0 +1,45 @@
+//! ListPartitionReassignments: the copies on the move, whether an operator or the controller moved them.
+
+use std::collections::BTreeSet;
+
+use shoal_base::PartitionId;
+use shoal_metadata::{Motion, Partition};
+use shoal_wire::messages::list_partition_reassignments_response::{
+    OngoingPartitionReassignment, OngoingTopicReassignment,
+};
+use shoal_wire::messages::{ListPartitionReassignmentsRequest, ListPartitionReassignmentsResponse};
+
+use crate::request::{Call, Handler};
+use crate::{Api, topics};
+
+impl Handler for ListPartitionReassignmentsRequest {
+    fn handle(self: Box<Self>, api: &mut Api, call: Call<'_>) {
+        let image = call.replicas.image();
+        let asked: Option<BTreeSet<PartitionId>> = self.topics.map(|asked| {
+            topics::find_all(image, asked.iter().map(|topic| (&topic.name, &topic.partition_indexes)))
+        });
+        let topics = image.topics().filter_map(|topic| {
+            let wanted =
+                topic.partitions().filter(|(id, _)| asked.as_ref().is_none_or(|asked| asked.contains(id)));
+            let moving = Vec::from_iter(wanted.filter_map(|(id, partition)| describe(id, partition)));
+            let ongoing = OngoingTopicReassignment::default();
+            (!moving.is_empty()).then(|| ongoing.with_name(topics::name_of(topic)).with_partitions(moving))
+        });
+        let response = ListPartitionReassignmentsResponse::default().with_error_message(None);
+        api.connections.respond(call.to, &response.with_topics(topics.collect()));
+    }
+}
+
+fn describe(id: PartitionId, partition: &Partition) -> Option<OngoingPartitionReassignment> {
+    let those = |motion| {
+        let replicas = partition.replicas.iter().filter(|replica| replica.motion == motion);
+        topics::to_wire(replicas.map(|replica| replica.broker))
+    };
+    partition.replicas.iter().any(|replica| replica.motion != Motion::Staying).then(|| {
+        OngoingPartitionReassignment::default()
+            .with_partition_index(id.index as i32)
+            .with_replicas(topics::to_wire(partition.brokers()))
+            .with_adding_replicas(those(Motion::Arriving))
+            .with_removing_replicas(those(Motion::Leaving))
+    })
+}

@@ -1,0 +1,201 @@
+//! Metadata. After a failover every client asks at once, so the large pieces of the answer are encoded
+//! once for each version in use, and shared by every response until the image changes them.
+
+use std::collections::BTreeSet;
+
+use bytes::Bytes;
+use rustc_hash::{FxHashMap, FxHashSet};
+use shoal_base::{BrokerId, TopicId};
+use shoal_metadata::{Broker, Delta, Image, Partition, Topic};
+use shoal_wire::messages::MetadataRequest;
+use shoal_wire::{ErrorCode, Header, Writer};
+use smallvec::SmallVec;
+use uuid::Uuid;
+
+use crate::Api;
+use crate::request::{Call, Handler};
+use crate::topics::{self, TopicKey};
+
+/// In place of the operations that the client is authorised for.
+const NOT_TOLD: i32 = i32::MIN;
+
+impl Handler for MetadataRequest {
+    fn handle(self: Box<Self>, api: &mut Api, call: Call<'_>) {
+        let Some(Call { replicas, to, .. }) = api.unless_cut_off(call) else { return };
+        let (image, header) = (replicas.image(), to.header);
+        let mut writer = Writer::responding(header, 256);
+        if header.version >= 3 {
+            writer.i32(0); // throttle time
+        }
+        writer.share(&api.metadata.brokers(header, image));
+        if header.version >= 1 {
+            writer.i32(api.controller(image).0);
+        }
+        match asked(&self, header.version) {
+            None => writer.share(&api.metadata.all_topics(header, image)),
+            Some(keys) => {
+                let create = self.allow_auto_topic_creation && image.settings().auto_create_topics;
+                writer.length(keys.len());
+                for key in &keys {
+                    match (key.find(image), key) {
+                        (Ok(topic), _) => writer.share(&api.metadata.topic(header, image, topic)),
+                        (Err(_), TopicKey::Name(name)) if create => {
+                            write_missing(&mut writer, key, api.errands.create_on_first_use(name));
+                        }
+                        (Err(error), _) => write_missing(&mut writer, key, error),
+                    }
+                }
+            }
+        }
+        if (8..=10).contains(&header.version) {
+            writer.i32(NOT_TOLD);
+        }
+        if header.version >= 13 {
+            writer.error(None);
+        }
+        writer.no_tags();
+        api.connections.reply(to, writer.finish());
+    }
+}
+
+/// Each topic once, or `None` for all, which version 0 says with an empty list.
+fn asked(request: &MetadataRequest, version: i16) -> Option<BTreeSet<TopicKey>> {
+    let topics = request.topics.as_ref().filter(|topics| version > 0 || !topics.is_empty())?;
+    let keys = topics.iter().map(|topic| match &topic.name {
+        Some(name) if topic.topic_id.is_nil() => TopicKey::Name(name.as_str().into()),
+        _ => TopicKey::Id(topic.topic_id),
+    });
+    Some(keys.collect())
+}
+
+#[derive(Default)]
+pub(crate) struct MetadataCache {
+    /// Filled on first use.
+    live: FxHashSet<BrokerId>,
+    brokers: Encodings,
+    topics: FxHashMap<TopicId, Encodings>,
+    all_topics: Encodings,
+}
+
+/// One piece, in each version that has been asked for.
+#[derive(Default)]
+struct Encodings(SmallVec<[(i16, Bytes); 1]>);
+
+impl Encodings {
+    fn get(&mut self, header: Header, write: impl FnOnce(&mut Writer)) -> Bytes {
+        if let Some((_, encoded)) = self.0.iter().find(|(version, _)| *version == header.version) {
+            return encoded.clone();
+        }
+        let mut writer = Writer::fragment(header, 0);
+        write(&mut writer);
+        let encoded = writer.finish().to_bytes();
+        self.0.push((header.version, encoded.clone()));
+        encoded
+    }
+}
+
+impl MetadataCache {
+    pub fn invalidate(&mut self, delta: &Delta) {
+        // Every partition lists which of its replicas are offline.
+        if delta.everything || !delta.brokers.is_empty() {
+            *self = Self::default();
+        }
+        for topic in delta.topics.iter().chain(delta.partitions.iter().map(|id| &id.topic)) {
+            self.topics.remove(topic);
+            self.all_topics.0.clear();
+        }
+    }
+
+    /// The live brokers, and the cluster's id.
+    fn brokers(&mut self, header: Header, image: &Image) -> Bytes {
+        self.brokers.get(header, |writer| {
+            let live = || image.brokers().filter(|broker| broker.is_live());
+            writer.length(live().count());
+            live().for_each(|broker| write_broker(writer, broker));
+            if header.version >= 2 {
+                writer.string(&image.cluster.to_string());
+            }
+        })
+    }
+
+    fn all_topics(&mut self, header: Header, image: &Image) -> Bytes {
+        let mut all = std::mem::take(&mut self.all_topics);
+        let encoded = all.get(header, |writer| {
+            writer.length(image.topics().count());
+            image.topics().for_each(|topic| writer.share(&self.topic(header, image, topic)));
+        });
+        self.all_topics = all;
+        encoded
+    }
+
+    fn topic(&mut self, header: Header, image: &Image, topic: &Topic) -> Bytes {
+        if self.live.is_empty() {
+            self.live.extend(image.brokers().filter(|broker| broker.is_live()).map(Broker::id));
+        }
+        self.topics.entry(topic.id).or_default().get(header, |writer| {
+            begin_topic(writer, None, Some(&topic.name), topic.uuid);
+            writer.length(topic.partitions.len());
+            topic
+                .partitions()
+                .for_each(|(id, partition)| write_partition(writer, id.index, partition, &self.live));
+            end_topic(writer);
+        })
+    }
+}
+
+/// As Metadata lists a broker, and as the hints of Produce and Fetch do.
+pub(crate) fn write_broker(writer: &mut Writer, broker: &Broker) {
+    let endpoint = &broker.registration.client_endpoint;
+    writer.i32(broker.id().0);
+    writer.string(&endpoint.host);
+    writer.i32(endpoint.port.into());
+    if writer.version() >= 1 {
+        writer.nullable_string(Some(broker.rack()).filter(|rack| !rack.is_empty()));
+    }
+    writer.no_tags();
+}
+
+fn write_missing(writer: &mut Writer, key: &TopicKey, error: ErrorCode) {
+    match key {
+        TopicKey::Name(name) => begin_topic(writer, Some(error), Some(name), Uuid::nil()),
+        TopicKey::Id(uuid) => begin_topic(writer, Some(error), (writer.version() < 12).then_some(""), *uuid),
+    }
+    writer.length(0);
+    end_topic(writer);
+}
+
+fn begin_topic(writer: &mut Writer, error: Option<ErrorCode>, name: Option<&str>, uuid: Uuid) {
+    writer.error(error);
+    writer.nullable_string(name);
+    if writer.version() >= 10 {
+        writer.uuid(uuid);
+    }
+    if writer.version() >= 1 {
+        writer.bool(name.is_some_and(topics::is_internal));
+    }
+}
+
+fn end_topic(writer: &mut Writer) {
+    if writer.version() >= 8 {
+        writer.i32(NOT_TOLD);
+    }
+    writer.no_tags();
+}
+
+fn write_partition(writer: &mut Writer, index: u32, partition: &Partition, live: &FxHashSet<BrokerId>) {
+    let leader = partition.leader.filter(|leader| live.contains(leader));
+    writer.error(leader.is_none().then_some(ErrorCode::LeaderNotAvailable));
+    writer.i32(index as i32);
+    writer.i32(leader.map_or(-1, |leader| leader.0));
+    if writer.version() >= 7 {
+        writer.i32(partition.epoch.0);
+    }
+    let replicas = partition.replicas.iter();
+    writer.i32s(replicas.clone().map(|replica| replica.broker.0));
+    writer.i32s(replicas.clone().filter(|replica| replica.is_in_sync()).map(|replica| replica.broker.0));
+    if writer.version() >= 5 {
+        writer
+            .i32s(replicas.filter(|replica| !live.contains(&replica.broker)).map(|replica| replica.broker.0));
+    }
+    writer.no_tags();
+}

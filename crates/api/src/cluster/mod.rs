@@ -1,0 +1,36 @@
+//! Questions that any broker answers from its own image.
+
+mod api_versions;
+mod describe_cluster;
+mod describe_configs;
+mod describe_log_dirs;
+mod describe_quorum;
+mod describe_topic_partitions;
+mod list_partition_reassignments;
+mod metadata;
+
+use shoal_base::BrokerId;
+use shoal_metadata::Image;
+
+use crate::Api;
+use crate::request::Call;
+
+pub(crate) use api_versions::TooNew;
+pub(crate) use metadata::{MetadataCache, write_broker};
+
+impl Api {
+    /// Hangs up if this broker hears from no other. Its image may be long out of date, and a client that
+    /// got any answer would keep asking here instead of trying another broker.
+    fn unless_cut_off<'a>(&mut self, call: Call<'a>) -> Option<Call<'a>> {
+        if !call.replicas.is_cut_off() {
+            return Some(call);
+        }
+        self.connections.close(call.to, "this broker is cut off from the cluster");
+        None
+    }
+
+    /// Where clients are told to send admin requests. Any broker can take them.
+    fn controller(&self, image: &Image) -> BrokerId {
+        self.quorum.controller.filter(|&controller| image.is_live(controller)).unwrap_or(self.me)
+    }
+}

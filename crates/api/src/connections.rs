@@ -1,0 +1,86 @@
+//! Clients' connections. Requests finish in any order, and their replies leave in the order asked.
+
+use std::collections::VecDeque;
+use std::net::SocketAddr;
+
+use rustc_hash::FxHashMap;
+use shoal_base::Frame;
+use shoal_wire::{Encodable, Header, Writer};
+
+use crate::Output;
+
+/// Chosen by the driver, and never used twice.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct ConnectionId(pub u64);
+
+/// The duty to answer one request. It cannot be copied, so no request is answered twice.
+#[must_use]
+pub(crate) struct Responder {
+    pub connection: ConnectionId,
+    pub header: Header,
+    /// How many requests came before it on its connection.
+    turn: u64,
+}
+
+/// All that is known of a client because of its connection.
+struct Connection {
+    from: SocketAddr,
+    answered: u64,
+    /// A place for each unanswered request. The first is never filled: its reply leaves at once.
+    replies: VecDeque<Option<Frame>>,
+}
+
+#[derive(Default)]
+pub(crate) struct Connections {
+    open: FxHashMap<ConnectionId, Connection>,
+    outputs: Vec<Output>,
+}
+
+impl Connections {
+    pub fn open(&mut self, id: ConnectionId, from: SocketAddr) {
+        self.open.insert(id, Connection { from, answered: 0, replies: VecDeque::new() });
+    }
+
+    pub fn forget(&mut self, id: ConnectionId) {
+        self.open.remove(&id);
+    }
+
+    /// `None` if we have closed the connection since the request was read.
+    pub fn admit(&mut self, id: ConnectionId, header: Header) -> Option<Responder> {
+        let connection = self.open.get_mut(&id)?;
+        let turn = connection.answered + connection.replies.len() as u64;
+        connection.replies.push_back(None);
+        Some(Responder { connection: id, header, turn })
+    }
+
+    pub fn reply(&mut self, to: Responder, frame: Frame) {
+        let Some(connection) = self.open.get_mut(&to.connection) else { return };
+        connection.replies[(to.turn - connection.answered) as usize] = Some(frame);
+        while let Some(frame) = connection.replies.front_mut().and_then(Option::take) {
+            connection.replies.pop_front();
+            connection.answered += 1;
+            self.outputs.push(Output::Reply(to.connection, frame));
+        }
+    }
+
+    /// Replies with a message of the library's.
+    pub fn respond(&mut self, to: Responder, response: &impl Encodable) {
+        let mut writer = Writer::responding(to.header, 128);
+        match writer.message(response) {
+            Ok(()) => self.reply(to, writer.finish()),
+            Err(why) => self.close(to, &why),
+        }
+    }
+
+    /// Answers by hanging up.
+    pub fn close(&mut self, to: Responder, why: &str) {
+        if let Some(connection) = self.open.remove(&to.connection) {
+            tracing::debug!(client = %connection.from, request = ?to.header.key, "closing a connection: {why}");
+            self.outputs.push(Output::Close(to.connection));
+        }
+    }
+
+    pub fn drain(&mut self) -> impl Iterator<Item = Output> {
+        self.outputs.drain(..)
+    }
+}

@@ -1,0 +1,175 @@
+//! Fetch. A consumer long-polls up to thousands of partitions of which one or two have news, so nothing
+//! here scans a session or the waiting fetches: news of a partition marks the cursors that watch it, and
+//! a fetch looks only at marked cursors.
+//!
+//! A session (KIP-227) belongs to its connection. Clients start a new one whenever they reconnect, so
+//! sessions need no eviction policy, and no client can touch another's. A fetch without a session gets
+//! one that lasts until it is answered.
+
+mod cursor;
+mod response;
+mod session;
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use rustc_hash::FxHashMap;
+use shoal_base::{Moment, Now, PartitionId};
+use shoal_replication::{Refusal, Replicas, Waiter};
+use shoal_wire::ErrorCode;
+use shoal_wire::messages::{FetchRequest, FetchResponse};
+use slab::Slab;
+
+use self::session::{Poll, Session};
+use crate::alarms::Alarms;
+use crate::connections::Connections;
+use crate::request::{Call, Handler};
+use crate::{Api, ConnectionId};
+
+/// In all sessions together. Beyond this, consumers must name all their partitions in every fetch.
+const MAX_CURSORS: usize = 250_000;
+/// Of one response, unless its first batch alone is larger.
+const MAX_BYTES: usize = 16 << 20;
+
+const NO_SESSION: i32 = 0;
+const OPENING_EPOCH: i32 = 0;
+const CLOSING_EPOCH: i32 = -1;
+
+/// A cursor's session, and its key there.
+type Place = (ConnectionId, usize);
+
+/// The ways from a notice back to the cursors that it concerns.
+#[derive(Default)]
+struct Watch {
+    partitions: BTreeSet<(PartitionId, Place)>,
+    /// By waiter.
+    confirmations: Slab<Place>,
+}
+
+pub(crate) struct Fetches {
+    sessions: FxHashMap<ConnectionId, Session>,
+    /// How many all the sessions have.
+    cursors: usize,
+    last_session: i32,
+    watch: Watch,
+    woken: Vec<ConnectionId>,
+    alarms: Alarms,
+}
+
+impl Handler for FetchRequest {
+    fn handle(self: Box<Self>, api: &mut Api, Call { now, replicas, to }: Call<'_>) {
+        let (fetches, connection) = (&mut api.fetches, to.connection);
+        match fetches.session_for(&self, connection, to.header.version >= 13) {
+            Ok(session) => {
+                let wait = if self.min_bytes > 0 { self.max_wait_ms.max(0) } else { 0 };
+                let due = now.at + Duration::from_millis(wait as u64);
+                let max_bytes = MAX_BYTES.min(self.max_bytes.max(0) as usize);
+                let incremental = self.session_epoch > 0;
+                session.begin(Poll::new(to, incremental, due, self.min_bytes.max(1) as usize, max_bytes));
+                fetches.attempt(now, connection, replicas, &mut api.connections);
+            }
+            Err(error) => {
+                api.connections.respond(to, &FetchResponse::default().with_error_code(error.code()))
+            }
+        }
+    }
+}
+
+impl Fetches {
+    pub fn new(seed: u64) -> Self {
+        Self {
+            sessions: FxHashMap::default(),
+            cursors: 0,
+            last_session: seed as i32 & i32::MAX,
+            watch: Watch::default(),
+            woken: Vec::new(),
+            alarms: Alarms::default(),
+        }
+    }
+
+    pub fn wake(&mut self, id: PartitionId) {
+        let watchers = self.watch.partitions.range((id, (ConnectionId(0), 0))..);
+        for &(_, (connection, key)) in watchers.take_while(|&&(watched, _)| watched == id) {
+            let session = self.sessions.get_mut(&connection).expect("cursors stop watching when they go");
+            if session.mark(key) {
+                self.woken.push(connection);
+            }
+        }
+    }
+
+    pub fn handle_confirmed(&mut self, waiter: Waiter, outcome: Result<(), Refusal>) {
+        let (connection, key) = self.watch.confirmations.remove(waiter.0 as usize);
+        if self.sessions.get_mut(&connection).is_some_and(|session| session.confirm(key, waiter, outcome)) {
+            self.woken.push(connection);
+        }
+    }
+
+    pub fn forget(&mut self, connection: ConnectionId) {
+        if let Some(session) = self.sessions.remove(&connection) {
+            self.cursors -= session.len();
+            session.end(&mut self.watch, &mut self.alarms);
+        }
+    }
+
+    pub fn poll(&mut self, now: Now, replicas: &mut Replicas, connections: &mut Connections) {
+        while let Some(connection) = self.woken.pop().or_else(|| self.alarms.take_due(now.at)) {
+            self.attempt(now, connection, replicas, connections);
+        }
+    }
+
+    pub fn deadline(&self) -> Option<Moment> {
+        self.alarms.next()
+    }
+
+    /// The connection's session, changed as the request says.
+    fn session_for(
+        &mut self,
+        request: &FetchRequest,
+        connection: ConnectionId,
+        by_id: bool,
+    ) -> Result<&mut Session, ErrorCode> {
+        let named: usize = request.topics.iter().map(|topic| topic.partitions.len()).sum();
+        let afresh = matches!(request.session_epoch, OPENING_EPOCH | CLOSING_EPOCH);
+        if afresh {
+            self.forget(connection);
+            let mut id = NO_SESSION;
+            if request.session_epoch == OPENING_EPOCH && self.cursors + named <= MAX_CURSORS {
+                self.last_session = successor(self.last_session);
+                id = self.last_session;
+            }
+            self.sessions.insert(connection, Session::new(connection, id, by_id));
+        } else if self.cursors + named > 2 * MAX_CURSORS {
+            // Sessions have grown far past the room that they were opened in, so this one starts over.
+            self.forget(connection);
+        }
+        let session = self.sessions.get_mut(&connection).ok_or(ErrorCode::FetchSessionIdNotFound)?;
+        if !afresh {
+            session.advance(request.session_id, request.session_epoch, by_id)?;
+        }
+        self.cursors -= session.len();
+        session.update(request, &mut self.watch);
+        self.cursors += session.len();
+        Ok(session)
+    }
+
+    fn attempt(
+        &mut self,
+        now: Now,
+        connection: ConnectionId,
+        replicas: &mut Replicas,
+        connections: &mut Connections,
+    ) {
+        let Some(session) = self.sessions.get_mut(&connection) else { return };
+        if let Some((to, frame)) = session.attempt(now, replicas, &mut self.watch, &mut self.alarms) {
+            connections.reply(to, frame);
+            if session.id == NO_SESSION {
+                self.forget(connection);
+            }
+        }
+    }
+}
+
+/// Sessions' ids and epochs are positive, and wrap to one.
+fn successor(number: i32) -> i32 {
+    number.checked_add(1).unwrap_or(1)
+}

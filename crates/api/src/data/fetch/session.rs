@@ -1,0 +1,193 @@
+//! One consumer's cursors, and the fetch of theirs that is waiting.
+
+use std::collections::BTreeMap;
+use std::mem;
+use std::time::Duration;
+
+use shoal_base::{Frame, Moment, Now};
+use shoal_replication::{Refusal, Replicas, Waiter};
+use shoal_wire::ErrorCode;
+use shoal_wire::messages::FetchRequest;
+use slab::Slab;
+use uuid::Uuid;
+
+use super::cursor::{Cursor, Part, Progress, Quota};
+use super::{Watch, response, successor};
+use crate::ConnectionId;
+use crate::alarms::Alarms;
+use crate::connections::Responder;
+use crate::topics::TopicKey;
+
+/// How long past its time an empty response waits for an answer that is on its way from a disk or a peer.
+const GRACE: Duration = Duration::from_secs(1);
+
+pub(super) struct Session {
+    connection: ConnectionId,
+    pub id: i32,
+    next_epoch: i32,
+    topics_by_id: bool,
+    cursors: Slab<Cursor>,
+    keys: BTreeMap<(TopicKey, i32), usize>,
+    /// The cursors that may have something to say, longest waiting first. No other has.
+    marked: Vec<usize>,
+    poll: Option<Poll>,
+    /// What the waiting fetch has gathered. It is kept here so that its memory is used again.
+    parts: Vec<Part>,
+}
+
+/// A fetch that has not been answered.
+pub(super) struct Poll {
+    to: Responder,
+    /// Whether partitions without news are left out.
+    incremental: bool,
+    due: Moment,
+    alarm: Option<Moment>,
+    quota: Quota,
+    /// Set once there is a reason not to wait for more.
+    urgent: bool,
+}
+
+impl Poll {
+    pub fn new(to: Responder, incremental: bool, due: Moment, min_bytes: usize, max_bytes: usize) -> Self {
+        let quota = Quota { min_bytes, max_bytes, bytes: 0 };
+        Self { to, incremental, due, alarm: None, quota, urgent: false }
+    }
+}
+
+impl Session {
+    pub fn new(connection: ConnectionId, id: i32, topics_by_id: bool) -> Self {
+        let (cursors, keys, marked, parts) = Default::default();
+        Self { connection, id, next_epoch: 1, topics_by_id, cursors, keys, marked, poll: None, parts }
+    }
+
+    pub fn len(&self) -> usize {
+        self.cursors.len()
+    }
+
+    /// Checks that an incremental fetch follows on from the last.
+    pub fn advance(&mut self, id: i32, epoch: i32, topics_by_id: bool) -> Result<(), ErrorCode> {
+        if id != self.id {
+            return Err(ErrorCode::FetchSessionIdNotFound);
+        }
+        if epoch != self.next_epoch {
+            return Err(ErrorCode::InvalidFetchSessionEpoch);
+        }
+        if topics_by_id != self.topics_by_id {
+            return Err(ErrorCode::FetchSessionTopicIdError);
+        }
+        self.next_epoch = successor(epoch);
+        Ok(())
+    }
+
+    pub fn update(&mut self, request: &FetchRequest, watch: &mut Watch) {
+        assert!(self.poll.is_none(), "a connection has one fetch at a time");
+        for topic in &request.topics {
+            let topic_key = self.topic_key(&topic.topic, topic.topic_id);
+            for asked in &topic.partitions {
+                let key = *self.keys.entry((topic_key.clone(), asked.partition)).or_insert_with(|| {
+                    let place = (self.connection, self.cursors.vacant_key());
+                    self.cursors.insert(Cursor::new(place, topic_key.clone(), asked.partition))
+                });
+                self.cursors[key].seek(asked);
+                self.mark(key);
+            }
+        }
+        for topic in &request.forgotten_topics_data {
+            let topic_key = self.topic_key(&topic.topic, topic.topic_id);
+            for &index in &topic.partitions {
+                if let Some(key) = self.keys.remove(&(topic_key.clone(), index)) {
+                    self.cursors.remove(key).unwatch(watch);
+                }
+            }
+        }
+        self.marked.retain(|&key| self.cursors.contains(key));
+    }
+
+    pub fn begin(&mut self, poll: Poll) {
+        self.poll = Some(poll);
+    }
+
+    /// Whether this is the first news for a waiting fetch since it last looked.
+    pub fn mark(&mut self, key: usize) -> bool {
+        if mem::replace(&mut self.cursors[key].marked, true) {
+            return false;
+        }
+        self.marked.push(key);
+        self.poll.is_some() && self.marked.len() == 1
+    }
+
+    /// As `mark`. The cursor that asked may have gone or moved since.
+    pub fn confirm(&mut self, key: usize, waiter: Waiter, outcome: Result<(), Refusal>) -> bool {
+        self.cursors.get_mut(key).is_some_and(|cursor| cursor.confirm(waiter, outcome)) && self.mark(key)
+    }
+
+    /// Gathers from the marked cursors, and then either gives the response or sets an alarm.
+    pub fn attempt(
+        &mut self,
+        now: Now,
+        replicas: &mut Replicas,
+        watch: &mut Watch,
+        alarms: &mut Alarms,
+    ) -> Option<(Responder, Frame)> {
+        let poll = self.poll.as_mut()?;
+        self.marked.retain(|&key| {
+            let cursor = &mut self.cursors[key];
+            let position = *cursor.part.get_or_insert_with(|| {
+                self.parts.push(Part::new(key));
+                self.parts.len() - 1
+            });
+            let progress = cursor.gather(now, replicas, watch, &mut self.parts[position], &mut poll.quota);
+            poll.urgent |= progress != Progress::Waiting;
+            // One that found no room keeps its place, and so goes first next time.
+            cursor.marked = progress == Progress::Crowded && self.parts[position].batches.is_empty();
+            cursor.marked
+        });
+
+        let mut until = poll.due;
+        if now.at >= until && poll.quota.bytes == 0 && self.parts.iter().any(|part| part.expecting) {
+            until = until + GRACE;
+        }
+        let alarm =
+            (!poll.urgent && poll.quota.bytes < poll.quota.min_bytes && now.at < until).then_some(until);
+        if alarm != poll.alarm {
+            poll.alarm.inspect(|&at| alarms.cancel(at, self.connection));
+            poll.alarm = alarm.inspect(|&at| alarms.set(at, self.connection));
+        }
+        let poll = self.poll.take_if(|poll| poll.alarm.is_none())?;
+        let frame = self.respond(&poll, replicas);
+        Some((poll.to, frame))
+    }
+
+    pub fn end(mut self, watch: &mut Watch, alarms: &mut Alarms) {
+        self.cursors.iter_mut().for_each(|(_, cursor)| cursor.unwatch(watch));
+        if let Some(at) = self.poll.and_then(|poll| poll.alarm) {
+            alarms.cancel(at, self.connection);
+        }
+    }
+
+    fn respond(&mut self, poll: &Poll, replicas: &Replicas) -> Frame {
+        let mut parts = mem::take(&mut self.parts);
+        parts.retain(|part| {
+            let cursor = &mut self.cursors[part.cursor];
+            cursor.part = None;
+            let moved = mem::replace(&mut cursor.told, part.bounds) != part.bounds;
+            // Unless the client moves on, it is owed the same records or error again.
+            let spoke = part.error.is_some() || !part.batches.is_empty();
+            if spoke {
+                self.mark(part.cursor);
+            }
+            spoke || moved || !poll.incremental
+        });
+        // Some clients keep only the last mention of a topic.
+        parts.sort_by_key(|part| &self.cursors[part.cursor].topic);
+        let frame = response::encode(poll.to.header, self.id, &parts, &self.cursors, replicas);
+        parts.clear();
+        parts.shrink_to(16);
+        self.parts = parts;
+        frame
+    }
+
+    fn topic_key(&self, name: &str, uuid: Uuid) -> TopicKey {
+        if self.topics_by_id { TopicKey::Id(uuid) } else { TopicKey::Name(name.into()) }
+    }
+}

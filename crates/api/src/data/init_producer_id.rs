@@ -1,0 +1,38 @@
+//! InitProducerId. An id is this broker's registration ordinal and then a counter. No ordinal is given
+//! twice, so ids are unique without a word to the controller or the disk.
+
+use shoal_replication::Replicas;
+use shoal_wire::ErrorCode;
+use shoal_wire::messages::{InitProducerIdRequest, InitProducerIdResponse};
+
+use crate::Api;
+use crate::request::{Call, Handler};
+
+#[derive(Default)]
+pub(crate) struct ProducerIds {
+    given: u32,
+}
+
+impl ProducerIds {
+    fn next(&mut self, replicas: &Replicas) -> Option<i64> {
+        let ordinal = replicas.own_registration()?.ordinal;
+        self.given = self.given.checked_add(1)?;
+        Some(i64::from(ordinal) << 32 | i64::from(self.given))
+    }
+}
+
+impl Handler for InitProducerIdRequest {
+    /// A producer that already has an id gets a new one, as it does from Kafka.
+    fn handle(self: Box<Self>, api: &mut Api, call: Call<'_>) {
+        let id = match self.transactional_id {
+            Some(_) => Err(ErrorCode::UnsupportedVersion),
+            None => api.producer_ids.next(call.replicas).ok_or(ErrorCode::CoordinatorLoadInProgress),
+        };
+        let response = InitProducerIdResponse::default();
+        let response = match id {
+            Ok(id) => response.with_producer_id(id.into()).with_producer_epoch(0),
+            Err(error) => response.with_error_code(error.code()).with_producer_epoch(-1),
+        };
+        api.connections.respond(call.to, &response);
+    }
+}

@@ -1,0 +1,78 @@
+//! Whether a client has come to the right leader, and where to send it if not (KIP-951). A client with a
+//! hint goes straight to the new leader, without backing off or asking for metadata.
+
+use std::cmp::Ordering;
+
+use shoal_base::{LeaderEpoch, PartitionId};
+use shoal_metadata::Broker;
+use shoal_replication::{Leading, Replicas};
+use shoal_wire::{ErrorCode, Writer};
+
+use crate::cluster::write_broker;
+use crate::failure::code_of;
+
+/// The partition, if we lead it in the epoch that the client believes in. A negative `epoch` is no belief.
+pub(super) fn leading_in(replicas: &Replicas, id: PartitionId, epoch: i32) -> Result<Leading<'_>, ErrorCode> {
+    match replicas.leading(id) {
+        Ok(leading) => match epoch.cmp(&leading.epoch.0) {
+            Ordering::Less if epoch >= 0 => Err(ErrorCode::FencedLeaderEpoch),
+            Ordering::Greater => Err(ErrorCode::UnknownLeaderEpoch),
+            _ => Ok(leading),
+        },
+        Err(_) if replicas.image().partition(id).is_some_and(|partition| partition.epoch.0 < epoch) => {
+            Err(ErrorCode::UnknownLeaderEpoch)
+        }
+        Err(refusal) => Err(code_of(refusal)),
+    }
+}
+
+/// The hints of one response, which ends with the addresses of the leaders that they name.
+pub(super) struct Hints<'a> {
+    /// `None` if the response's version has no hints.
+    replicas: Option<&'a Replicas>,
+    leaders: Vec<&'a Broker>,
+}
+
+impl<'a> Hints<'a> {
+    pub fn new(replicas: &'a Replicas, understood: bool) -> Self {
+        Self { replicas: understood.then_some(replicas), leaders: Vec::new() }
+    }
+
+    /// Ends a partition's part of the response. Clients ignore a hint whose epoch is no news to them.
+    pub fn end_partition(
+        &mut self,
+        writer: &mut Writer,
+        tag: usize,
+        id: Option<PartitionId>,
+        error: Option<ErrorCode>,
+    ) {
+        let misdirected =
+            matches!(error, Some(ErrorCode::NotLeaderOrFollower | ErrorCode::FencedLeaderEpoch));
+        let Some((leader, epoch)) = id.filter(|_| misdirected).and_then(|id| self.leader_of(id)) else {
+            return writer.no_tags();
+        };
+        if self.leaders.iter().all(|named| named.id() != leader.id()) {
+            self.leaders.push(leader);
+        }
+        writer.one_tag(tag, |writer| {
+            writer.i32(leader.id().0);
+            writer.i32(epoch.0);
+            writer.no_tags();
+        });
+    }
+
+    pub fn end_response(self, writer: &mut Writer) {
+        if self.leaders.is_empty() {
+            return writer.no_tags();
+        }
+        writer.one_tag(0, |writer| {
+            writer.length(self.leaders.len());
+            self.leaders.iter().for_each(|leader| write_broker(writer, leader));
+        });
+    }
+
+    fn leader_of(&self, id: PartitionId) -> Option<(&'a Broker, LeaderEpoch)> {
+        let (leader, epoch) = self.replicas?.leader_of(id)?;
+        Some((self.replicas?.image().broker(leader)?, epoch))
+    }
+}

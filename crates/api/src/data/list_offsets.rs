@@ -1,0 +1,227 @@
+//! ListOffsets: a partition's first offset, its last, or the one at a time.
+//!
+//! A look-up by time may need the disk. A request works through its partitions in order and parks at the
+//! first that must wait, so it never has more than one read in flight.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use shoal_base::{Batch, Moment, Now, Offset, PartitionId};
+use shoal_records::Records;
+use shoal_replication::Replicas;
+use shoal_wire::ErrorCode;
+use shoal_wire::messages::list_offsets_response::{ListOffsetsPartitionResponse, ListOffsetsTopicResponse};
+use shoal_wire::messages::{ListOffsetsRequest, ListOffsetsResponse, TopicName};
+
+use super::leadership::leading_in;
+use crate::alarms::Alarms;
+use crate::connections::{Connections, Responder};
+use crate::failure::code_of;
+use crate::request::{Call, Handler};
+use crate::{Api, ConnectionId, topics};
+
+const LATEST: i64 = -1;
+const EARLIEST: i64 = -2;
+const MAX_TIMESTAMP: i64 = -3;
+/// Without tiered storage, all of a log is local.
+const EARLIEST_LOCAL: i64 = -4;
+
+const PATIENCE: Duration = Duration::from_secs(10);
+const SCAN_BYTES: usize = 1 << 20;
+
+impl Handler for ListOffsetsRequest {
+    fn handle(self: Box<Self>, api: &mut Api, Call { now, replicas, to }: Call<'_>) {
+        let (mut questions, mut seen) = (Vec::new(), BTreeSet::new());
+        for topic in &self.topics {
+            for asked in &topic.partitions {
+                let found = topics::find_partition(replicas.image(), &topic.name, asked.partition_index);
+                let id =
+                    found.and_then(|(id, _)| seen.insert(id).then_some(id).ok_or(ErrorCode::InvalidRequest));
+                let (index, epoch, time) =
+                    (asked.partition_index, asked.current_leader_epoch, asked.timestamp);
+                let topic = topic.name.clone();
+                questions.push(Question { topic, index, id, epoch, time, search: None });
+            }
+        }
+        let lookup = Lookup { to, questions, answers: Vec::new(), expires: now.at + PATIENCE };
+        api.lookups.advance(now, lookup, replicas, &mut api.connections);
+    }
+}
+
+struct Lookup {
+    to: Responder,
+    questions: Vec<Question>,
+    /// To the first of the questions.
+    answers: Vec<Result<Found, ErrorCode>>,
+    expires: Moment,
+}
+
+#[derive(Default)]
+pub(crate) struct Lookups {
+    parked: BTreeMap<ConnectionId, (PartitionId, Lookup)>,
+    watchers: BTreeSet<(PartitionId, ConnectionId)>,
+    woken: Vec<ConnectionId>,
+    alarms: Alarms,
+}
+
+impl Lookups {
+    pub fn wake(&mut self, id: PartitionId) {
+        let watchers = self.watchers.range((id, ConnectionId(0))..=(id, ConnectionId(u64::MAX)));
+        self.woken.extend(watchers.map(|&(_, connection)| connection));
+    }
+
+    pub fn poll(&mut self, now: Now, replicas: &mut Replicas, connections: &mut Connections) {
+        while let Some(connection) = self.woken.pop().or_else(|| self.alarms.take_due(now.at)) {
+            if let Some((id, lookup)) = self.parked.remove(&connection) {
+                self.watchers.remove(&(id, connection));
+                self.alarms.cancel(lookup.expires, connection);
+                self.advance(now, lookup, replicas, connections);
+            }
+        }
+    }
+
+    pub fn deadline(&self) -> Option<Moment> {
+        self.alarms.next()
+    }
+
+    fn advance(
+        &mut self,
+        now: Now,
+        mut lookup: Lookup,
+        replicas: &mut Replicas,
+        connections: &mut Connections,
+    ) {
+        while let Some(question) = lookup.questions.get_mut(lookup.answers.len()) {
+            match (question.answer(now, replicas).transpose(), question.id) {
+                (Some(answer), _) => lookup.answers.push(answer),
+                (None, Ok(id)) if now.at < lookup.expires => {
+                    let connection = lookup.to.connection;
+                    self.watchers.insert((id, connection));
+                    self.alarms.set(lookup.expires, connection);
+                    self.parked.insert(connection, (id, lookup));
+                    return;
+                }
+                (None, _) => lookup.answers.push(Err(ErrorCode::OffsetNotAvailable)),
+            }
+        }
+        let response = lookup.response();
+        connections.respond(lookup.to, &response);
+    }
+}
+
+impl Lookup {
+    fn response(&self) -> ListOffsetsResponse {
+        let version = self.to.header.version;
+        let mut answers = self.answers.iter();
+        let topics = self.questions.chunk_by(|a, b| a.topic == b.topic).map(|questions| {
+            let partitions = questions.iter().zip(&mut answers).map(|(question, answer)| {
+                let partition = ListOffsetsPartitionResponse::default().with_partition_index(question.index);
+                match *answer {
+                    Ok(Found { offset, time, epoch }) => partition
+                        .with_offset(offset)
+                        .with_timestamp(time)
+                        .with_leader_epoch(if version >= 4 { epoch } else { -1 }),
+                    Err(ErrorCode::OffsetNotAvailable) if version < 5 => {
+                        partition.with_error_code(ErrorCode::LeaderNotAvailable.code())
+                    }
+                    Err(error) => partition.with_error_code(error.code()),
+                }
+            });
+            let name = questions[0].topic.clone();
+            ListOffsetsTopicResponse::default().with_name(name).with_partitions(partitions.collect())
+        });
+        ListOffsetsResponse::default().with_topics(topics.collect())
+    }
+}
+
+struct Question {
+    topic: TopicName,
+    index: i32,
+    id: Result<PartitionId, ErrorCode>,
+    epoch: i32,
+    /// A time, or one of the negative constants.
+    time: i64,
+    search: Option<Search>,
+}
+
+#[derive(Clone, Copy)]
+struct Found {
+    offset: Offset,
+    time: i64,
+    epoch: i32,
+}
+
+const NOTHING: Found = Found { offset: -1, time: -1, epoch: -1 };
+
+impl Question {
+    /// `None` until the partition is readable again.
+    fn answer(&mut self, now: Now, replicas: &mut Replicas) -> Result<Option<Found>, ErrorCode> {
+        let id = self.id?;
+        let leading = leading_in(replicas, id, self.epoch)?;
+        let (start, end, committed) = (leading.log.start(), leading.log.end(), leading.high_watermark);
+        let time = match self.time {
+            EARLIEST | EARLIEST_LOCAL => {
+                let epoch = leading.log.epoch_at(start).unwrap_or(leading.epoch).0;
+                return Ok(Some(Found { offset: start, time: -1, epoch }));
+            }
+            // Until then the last leader may have acknowledged more than our high watermark shows.
+            _ if !leading.is_settled() => return Err(ErrorCode::OffsetNotAvailable),
+            LATEST => return Ok(Some(Found { offset: committed, time: -1, epoch: leading.epoch.0 })),
+            MAX_TIMESTAMP => leading.log.max_timestamp().unwrap_or(0),
+            time @ 0.. => time,
+            _ => return Err(ErrorCode::UnsupportedVersion),
+        };
+        let search = self.search.get_or_insert(Search { time, scan_from: None });
+        Ok(match search.resume(now, replicas, id, start..committed)? {
+            // The record with the greatest time is still being replicated.
+            Some(Found { offset: -1, .. }) if self.time == MAX_TIMESTAMP && committed < end => None,
+            found => found,
+        })
+    }
+}
+
+/// For the first record at or after a time.
+struct Search {
+    time: i64,
+    /// Set if the batch that the index named had lost its match to deletion or compaction.
+    scan_from: Option<Offset>,
+}
+
+impl Search {
+    fn resume(
+        &mut self,
+        now: Now,
+        replicas: &mut Replicas,
+        id: PartitionId,
+        readable: std::ops::Range<Offset>,
+    ) -> Result<Option<Found>, ErrorCode> {
+        loop {
+            let batches = match self.scan_from.map(|from| from.max(readable.start)) {
+                None => replicas.find_time(now, id, self.time).map(|loaded| loaded.map(Vec::from_iter)),
+                Some(from) if from < readable.end => replicas.read(now, id, from, SCAN_BYTES),
+                Some(_) => return Ok(Some(NOTHING)),
+            };
+            let Some(batches) = batches.map_err(code_of)? else { return Ok(None) };
+            let Some(last) = batches.last() else { return Ok(Some(NOTHING)) };
+            self.scan_from = Some(last.header().end_offset());
+            if let Some(found) = batches.iter().find_map(|batch| self.first_in(batch, readable.start)) {
+                return Ok(Some(found));
+            }
+        }
+    }
+
+    fn first_in(&self, batch: &Batch, start: Offset) -> Option<Found> {
+        if batch.header().max_timestamp() < self.time {
+            return None;
+        }
+        let epoch = batch.header().leader_epoch().0;
+        // Every batch was read through when it was produced, so neither of these fails.
+        let mut records = Records::of(batch).ok()?;
+        while let Some(record) = records.next_record().ok()? {
+            if record.timestamp >= self.time && record.offset >= start {
+                return Some(Found { offset: record.offset, time: record.timestamp, epoch });
+            }
+        }
+        None
+    }
+}

@@ -1,0 +1,13 @@
+//! Writing and reading records, on the partitions that this broker leads.
+
+mod fetch;
+mod init_producer_id;
+mod leadership;
+mod list_offsets;
+mod offset_for_leader_epoch;
+mod produce;
+
+pub(crate) use fetch::Fetches;
+pub(crate) use init_producer_id::ProducerIds;
+pub(crate) use list_offsets::Lookups;
+pub(crate) use produce::{Produce, Produces};

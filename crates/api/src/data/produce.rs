@@ -1,0 +1,223 @@
+//! Produce. Nearly every request is one or two tiny batches, so it is read and answered by hand, and waits
+//! without a timer: replication gives every append an outcome in bounded time.
+//!
+//! Every `acks` waits for the same thing, a write synced on every in-sync replica.
+
+use std::mem;
+
+use bytes::Bytes;
+use shoal_base::{Frame, Now, PartitionId};
+use shoal_records::{Codec, MAX_INFLATED_BYTES, Validated, validate};
+use shoal_replication::{Refusal, Replicas, Waiter, Written};
+use shoal_wire::{ErrorCode, Header, Malformed, Reader, Writer};
+use slab::Slab;
+use smallvec::SmallVec;
+
+use super::leadership::Hints;
+use crate::Api;
+use crate::connections::{Connections, Responder};
+use crate::failure::Failure;
+use crate::request::{Call, Handler};
+use crate::topics::{self, TopicKey};
+
+/// In one request. This bounds the memory taken by entries that hold no records.
+const MAX_ENTRIES: usize = 1 << 16;
+/// A request may decompress to this many times its size, beyond what any one batch may.
+const INFLATION: usize = 16;
+
+pub(crate) struct Produce {
+    acks: i16,
+    entries: SmallVec<[Entry; 2]>,
+}
+
+/// One partition's batch.
+struct Entry {
+    topic: TopicKey,
+    index: i32,
+    id: Option<PartitionId>,
+    stage: Stage,
+}
+
+enum Stage {
+    Checked(Validated),
+    Appended { broker_time: bool },
+    Written { base_offset: i64, broker_time: Option<i64> },
+    Failed(Failure),
+}
+
+impl Produce {
+    pub fn parse(header: Header, mut body: Reader<'_>, frame: &Bytes) -> Result<Box<dyn Handler>, Malformed> {
+        if header.version < 3 {
+            return Err(header.unsupported());
+        }
+        let (_transaction, acks, _timeout) = (body.string()?, body.i16()?, body.i32()?);
+        let mut request = Box::new(Self { acks, entries: SmallVec::new() });
+        let mut allowance = MAX_INFLATED_BYTES + INFLATION * frame.len();
+        for _ in 0..body.array()? {
+            let topic = match header.version {
+                13.. => TopicKey::Id(body.uuid()?),
+                _ => TopicKey::Name(body.text()?.into()),
+            };
+            for _ in 0..body.array()? {
+                if request.entries.len() == MAX_ENTRIES {
+                    return Err(Malformed::Undecodable("it names too many partitions".into()));
+                }
+                let (index, records) = (body.i32()?, body.bytes()?.unwrap_or_default());
+                body.skip_tags()?;
+                let stage = check(records, acks, header.version, &mut allowance);
+                let stage = stage.map_or_else(Stage::Failed, Stage::Checked);
+                request.entries.push(Entry { topic: topic.clone(), index, id: None, stage });
+            }
+            body.skip_tags()?;
+        }
+        body.skip_tags()?;
+        Ok(request)
+    }
+}
+
+fn check(records: &[u8], acks: i16, version: i16, allowance: &mut usize) -> Result<Validated, Failure> {
+    if !(-1..=1).contains(&acks) {
+        return Err(ErrorCode::InvalidRequiredAcks.into());
+    }
+    let validated = validate(records, allowance)?;
+    if version < 7 && Codec::of(validated.batch.header()) == Ok(Codec::Zstd) {
+        return Err(ErrorCode::UnsupportedCompressionType.into());
+    }
+    Ok(validated)
+}
+
+impl Handler for Produce {
+    fn handle(mut self: Box<Self>, api: &mut Api, Call { now, replicas, to }: Call<'_>) {
+        let vacancy = api.produces.waiting.vacant_entry();
+        let mut unwritten = 0;
+        for (position, entry) in self.entries.iter_mut().enumerate() {
+            let waiter = Waiter((vacancy.key() * MAX_ENTRIES + position) as u64);
+            match entry.append(now, replicas, waiter) {
+                Ok(()) => unwritten += 1,
+                Err(failure) => entry.stage = Stage::Failed(failure),
+            }
+        }
+        match unwritten {
+            0 => self.answer(to, replicas, &mut api.connections),
+            _ => _ = vacancy.insert(Waiting { to, request: self, unwritten }),
+        }
+    }
+}
+
+impl Entry {
+    fn append(&mut self, now: Now, replicas: &mut Replicas, waiter: Waiter) -> Result<(), Failure> {
+        let topic = self.topic.find(replicas.image())?;
+        let id = *self.id.insert(topics::partition_of(topic, self.index)?);
+        let broker_time = topic.config.log_append_time;
+        let Validated { mut batch, all_keyed } =
+            match mem::replace(&mut self.stage, Stage::Appended { broker_time }) {
+                Stage::Checked(validated) => validated,
+                Stage::Failed(failure) => return Err(failure),
+                _ => unreachable!("an entry is appended once"),
+            };
+        topics::refuse_internal(topic)?;
+        if batch.len() > topic.config.max_batch_bytes {
+            return Err(ErrorCode::MessageTooLarge.into());
+        }
+        if topic.config.retention.compact && !all_keyed {
+            return Err(Failure::new(ErrorCode::InvalidRecord, "A compacted topic's records need keys."));
+        }
+        if broker_time {
+            batch.set_log_append_time(now.unix_ms);
+        }
+        Ok(replicas.append(now, id, batch, waiter)?)
+    }
+}
+
+/// The requests whose batches are being replicated.
+#[derive(Default)]
+pub(crate) struct Produces {
+    /// A waiter is a key of this and a position in that request's entries.
+    waiting: Slab<Waiting>,
+}
+
+struct Waiting {
+    to: Responder,
+    request: Box<Produce>,
+    unwritten: usize,
+}
+
+impl Produces {
+    pub fn handle_written(
+        &mut self,
+        Waiter(waiter): Waiter,
+        outcome: Result<Written, Refusal>,
+        replicas: &Replicas,
+        connections: &mut Connections,
+    ) {
+        let (key, position) = (waiter as usize / MAX_ENTRIES, waiter as usize % MAX_ENTRIES);
+        let waiting = &mut self.waiting[key];
+        let stage = &mut waiting.request.entries[position].stage;
+        let Stage::Appended { broker_time } = *stage else { unreachable!("an append has one outcome") };
+        *stage = match outcome {
+            Ok(Written { base_offset, max_timestamp }) => {
+                Stage::Written { base_offset, broker_time: broker_time.then_some(max_timestamp) }
+            }
+            Err(refusal) => Stage::Failed(refusal.into()),
+        };
+        waiting.unwritten -= 1;
+        if waiting.unwritten == 0 {
+            let Waiting { to, request, .. } = self.waiting.remove(key);
+            request.answer(to, replicas, connections);
+        }
+    }
+}
+
+impl Produce {
+    fn answer(&self, to: Responder, replicas: &Replicas, connections: &mut Connections) {
+        if self.acks != 0 {
+            let frame = self.encode(to.header, replicas);
+            connections.reply(to, frame);
+        } else if self.entries.iter().any(|entry| matches!(entry.stage, Stage::Failed(_))) {
+            // The only way to make a producer that reads no replies ask for metadata.
+            connections.close(to, "a write with acks=0 failed");
+        } else {
+            connections.reply(to, Frame::default());
+        }
+    }
+
+    fn encode(&self, header: Header, replicas: &Replicas) -> Frame {
+        let mut writer = Writer::responding(header, 16 + 72 * self.entries.len());
+        let mut hints = Hints::new(replicas, header.version >= 10);
+        let by_topic = || self.entries.chunk_by(|a, b| a.topic == b.topic);
+        writer.length(by_topic().count());
+        for entries in by_topic() {
+            entries[0].topic.write(&mut writer);
+            writer.length(entries.len());
+            entries.iter().for_each(|entry| entry.write(&mut writer, replicas, &mut hints));
+            writer.no_tags();
+        }
+        writer.i32(0); // throttle time
+        hints.end_response(&mut writer);
+        writer.finish()
+    }
+}
+
+impl Entry {
+    fn write(&self, writer: &mut Writer, replicas: &Replicas, hints: &mut Hints<'_>) {
+        let (failure, base_offset, broker_time) = match &self.stage {
+            Stage::Written { base_offset, broker_time } => (None, *base_offset, *broker_time),
+            Stage::Failed(failure) => (Some(failure), -1, None),
+            _ => unreachable!("a request is answered once every entry has its outcome"),
+        };
+        let error = failure.map(|failure| failure.code);
+        writer.i32(self.index);
+        writer.error(error);
+        writer.i64(base_offset);
+        writer.i64(broker_time.unwrap_or(-1));
+        if writer.version() >= 5 {
+            let leading = self.id.and_then(|id| replicas.leading(id).ok());
+            writer.i64(leading.map_or(-1, |leading| leading.log.start()));
+        }
+        if writer.version() >= 8 {
+            writer.length(0); // errors of single records
+            writer.nullable_string(failure.and_then(|failure| failure.message.as_deref()));
+        }
+        hints.end_partition(writer, 0, self.id, error);
+    }
+}

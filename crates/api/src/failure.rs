@@ -1,0 +1,97 @@
+//! Shoal's refusals in Kafka's words.
+
+use std::borrow::Cow;
+
+use shoal_base::BatchError;
+use shoal_metadata::RefusalKind;
+use shoal_records::RecordError;
+use shoal_replication::Refusal;
+use shoal_wire::{ErrorCode, StrBytes};
+
+/// Why one part of a request failed.
+#[derive(Clone, Debug)]
+pub(crate) struct Failure {
+    pub code: ErrorCode,
+    /// Without one, clients show the code's own text.
+    pub message: Option<Cow<'static, str>>,
+}
+
+impl Failure {
+    pub fn new(code: ErrorCode, message: impl Into<Cow<'static, str>>) -> Self {
+        Self { code, message: Some(message.into()) }
+    }
+}
+
+/// The two fields in which most responses tell an outcome.
+pub(crate) trait Outcome {
+    fn code(&self) -> i16;
+    fn message(&self) -> Option<StrBytes>;
+}
+
+impl<T> Outcome for Result<T, Failure> {
+    fn code(&self) -> i16 {
+        self.as_ref().err().map_or(0, |failure| failure.code.code())
+    }
+
+    fn message(&self) -> Option<StrBytes> {
+        Some(self.as_ref().err()?.message.as_ref()?.to_string().into())
+    }
+}
+
+impl From<ErrorCode> for Failure {
+    fn from(code: ErrorCode) -> Self {
+        Self { code, message: None }
+    }
+}
+
+pub(crate) fn code_of(refusal: Refusal) -> ErrorCode {
+    match refusal {
+        Refusal::UnknownPartition => ErrorCode::UnknownTopicOrPartition,
+        Refusal::NotLeader => ErrorCode::NotLeaderOrFollower,
+        Refusal::TooFewReplicas => ErrorCode::NotEnoughReplicas,
+        Refusal::TooFewReplicasAfterAppend => ErrorCode::NotEnoughReplicasAfterAppend,
+        Refusal::DiskTrouble => ErrorCode::KafkaStorageError,
+        Refusal::OutOfOrderSequence => ErrorCode::OutOfOrderSequenceNumber,
+        Refusal::StaleProducerEpoch => ErrorCode::InvalidProducerEpoch,
+    }
+}
+
+impl From<Refusal> for Failure {
+    fn from(refusal: Refusal) -> Self {
+        code_of(refusal).into()
+    }
+}
+
+impl From<RecordError> for Failure {
+    fn from(error: RecordError) -> Self {
+        let code = match error {
+            // These may be the network's doing, so the client is invited to send the batch again.
+            RecordError::Batch(BatchError::Checksum | BatchError::Length) => ErrorCode::CorruptMessage,
+            RecordError::TooLarge => ErrorCode::MessageTooLarge,
+            _ => ErrorCode::InvalidRecord,
+        };
+        Self::new(code, error.to_string())
+    }
+}
+
+impl From<shoal_metadata::Refusal> for Failure {
+    fn from(refusal: shoal_metadata::Refusal) -> Self {
+        let code = match refusal.kind {
+            // NOT_CONTROLLER would promise that nothing happened.
+            RefusalKind::NoController => ErrorCode::RequestTimedOut,
+            RefusalKind::TopicExists => ErrorCode::TopicAlreadyExists,
+            RefusalKind::UnknownTopic => ErrorCode::UnknownTopicOrPartition,
+            RefusalKind::UnknownBroker => ErrorCode::BrokerIdNotRegistered,
+            RefusalKind::InvalidName => ErrorCode::InvalidTopicException,
+            RefusalKind::InvalidPartitions => ErrorCode::InvalidPartitions,
+            RefusalKind::InvalidCopies => ErrorCode::InvalidReplicationFactor,
+            RefusalKind::InvalidAssignment => ErrorCode::InvalidReplicaAssignment,
+            RefusalKind::InvalidConfig => ErrorCode::InvalidConfig,
+            RefusalKind::InvalidRequest => ErrorCode::InvalidRequest,
+            RefusalKind::NoReassignment => ErrorCode::NoReassignmentInProgress,
+            RefusalKind::ElectionNotNeeded => ErrorCode::ElectionNotNeeded,
+            RefusalKind::PreferredUnavailable => ErrorCode::PreferredLeaderNotAvailable,
+        };
+        Self::new(code, refusal.message)
+    }
+}

@@ -1,0 +1,152 @@
+//! Answers to Kafka's requests. This is the only crate that knows what an API version means.
+//!
+//! [`Request::parse`] does all that needs no state, on any thread. [`Api`] then runs the request's handler,
+//! found through the one table in `table.rs`. A handler owns a `Responder`, and either uses it at once or
+//! parks it until replication, the controller or an alarm has something to say.
+//!
+//! - `data`: writing and reading records. Their cost follows the traffic, never what sits idle.
+//! - `cluster`: questions that this broker's image answers.
+//! - `admin`: changes, which the controller decides.
+
+mod admin;
+mod alarms;
+mod cluster;
+mod configs;
+mod connections;
+mod data;
+mod failure;
+mod request;
+mod table;
+mod topics;
+
+use std::net::SocketAddr;
+
+use shoal_base::{BrokerId, Frame, Moment, Now, earliest};
+use shoal_metadata::{Admin, Delta, QuorumStatus, Reply};
+use shoal_replication::{Notice, Replicas};
+
+use crate::admin::Errands;
+use crate::cluster::MetadataCache;
+use crate::connections::Connections;
+use crate::data::{Fetches, Lookups, ProducerIds, Produces};
+use crate::request::Call;
+
+pub use connections::ConnectionId;
+pub use request::Request;
+pub use shoal_wire::Malformed;
+pub use table::supported_versions;
+
+#[derive(Debug)]
+pub enum Output {
+    /// One for each request, in the order of the requests. An empty frame is not to be sent.
+    Reply(ConnectionId, Frame),
+    /// Nothing more is said about this connection.
+    Close(ConnectionId),
+    /// For the controller. Each must get one [`Api::handle_admin_reply`] in bounded time.
+    Admin { token: u64, admin: Admin },
+}
+
+pub struct Api {
+    me: BrokerId,
+    quorum: QuorumStatus,
+    connections: Connections,
+    produces: Produces,
+    producer_ids: ProducerIds,
+    fetches: Fetches,
+    lookups: Lookups,
+    metadata: MetadataCache,
+    errands: Errands,
+}
+
+impl Api {
+    pub fn new(me: BrokerId, seed: u64) -> Self {
+        Self {
+            me,
+            quorum: QuorumStatus::default(),
+            connections: Connections::default(),
+            produces: Produces::default(),
+            producer_ids: ProducerIds::default(),
+            fetches: Fetches::new(seed),
+            lookups: Lookups::default(),
+            metadata: MetadataCache::default(),
+            errands: Errands::default(),
+        }
+    }
+
+    pub fn handle_connected(&mut self, connection: ConnectionId, from: SocketAddr) {
+        self.connections.open(connection, from);
+    }
+
+    pub fn handle_gone(&mut self, connection: ConnectionId) {
+        self.connections.forget(connection);
+        self.fetches.forget(connection);
+    }
+
+    /// A request that does not [pipeline](Request::pipelines) must be its connection's only unanswered one.
+    pub fn handle_request(
+        &mut self,
+        now: Now,
+        connection: ConnectionId,
+        request: Request,
+        replicas: &mut Replicas,
+    ) {
+        if let Some(to) = self.connections.admit(connection, request.header) {
+            request.handler.handle(self, Call { now, replicas, to });
+        }
+    }
+
+    /// To be called once `replicas` has the new image.
+    pub fn handle_image(&mut self, _now: Now, delta: &Delta, _replicas: &mut Replicas) {
+        self.metadata.invalidate(delta);
+    }
+
+    pub fn handle_quorum(&mut self, status: QuorumStatus) {
+        self.quorum = status;
+    }
+
+    pub fn handle_admin_reply(&mut self, token: u64, reply: Reply) {
+        self.errands.handle_reply(token, reply);
+    }
+
+    pub fn poll(&mut self, now: Now, replicas: &mut Replicas, outputs: &mut Vec<Output>) {
+        self.take_notices(replicas);
+        // Reading can itself raise a notice, which must not wait for another poll.
+        loop {
+            self.fetches.poll(now, replicas, &mut self.connections);
+            self.lookups.poll(now, replicas, &mut self.connections);
+            if !self.take_notices(replicas) {
+                break;
+            }
+        }
+        self.errands.poll(now, replicas.image(), &mut self.connections, outputs);
+        for output in self.connections.drain() {
+            if let Output::Close(connection) = output {
+                self.fetches.forget(connection);
+            }
+            outputs.push(output);
+        }
+    }
+
+    pub fn deadline(&self) -> Option<Moment> {
+        earliest([self.fetches.deadline(), self.lookups.deadline(), self.errands.deadline()])
+    }
+
+    /// Whether there were any.
+    fn take_notices(&mut self, replicas: &mut Replicas) -> bool {
+        let mut any = false;
+        while let Some(notice) = replicas.next_notice() {
+            any = true;
+            match notice {
+                Notice::Written(waiter, outcome) => {
+                    self.produces.handle_written(waiter, outcome, replicas, &mut self.connections);
+                }
+                Notice::Confirmed(waiter, outcome) => self.fetches.handle_confirmed(waiter, outcome),
+                Notice::Readable(id) | Notice::Elected(id) | Notice::Deposed(id) => {
+                    self.fetches.wake(id);
+                    self.lookups.wake(id);
+                }
+            }
+        }
+        any
+    }
+}

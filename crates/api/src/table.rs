@@ -1,0 +1,65 @@
+//! Every API that Shoal speaks. What clients are told and what is accepted both follow from this table.
+
+use std::ops::RangeInclusive;
+
+use bytes::Bytes;
+use shoal_wire::messages::*;
+use shoal_wire::{Header, Malformed, Reader};
+
+use crate::data::Produce;
+use crate::request::Handler;
+
+/// Librdkafka before 2.11.1 turns features on only if a range includes some exact old version, so no
+/// range starts later than Kafka's own. `docs/compatibility.md` repeats the table for people.
+static APIS: &[Entry] = &[
+    // Versions 0 to 2 are refused, as in Kafka 4. Without them here, those clients would not compress.
+    Entry { key: ApiKey::Produce as i16, versions: 0..=13, parse: Produce::parse },
+    entry::<FetchRequest>(4..=18),
+    entry::<ListOffsetsRequest>(1..=8),
+    entry::<MetadataRequest>(0..=13),
+    entry::<ApiVersionsRequest>(0..=5),
+    entry::<CreateTopicsRequest>(2..=7),
+    entry::<DeleteTopicsRequest>(1..=6),
+    entry::<DeleteRecordsRequest>(0..=2),
+    entry::<InitProducerIdRequest>(0..=5),
+    entry::<OffsetForLeaderEpochRequest>(2..=4),
+    entry::<DescribeConfigsRequest>(1..=4),
+    entry::<AlterConfigsRequest>(0..=2),
+    entry::<DescribeLogDirsRequest>(1..=4),
+    entry::<CreatePartitionsRequest>(0..=3),
+    entry::<ElectLeadersRequest>(0..=2),
+    entry::<IncrementalAlterConfigsRequest>(0..=1),
+    entry::<AlterPartitionReassignmentsRequest>(0..=1),
+    entry::<ListPartitionReassignmentsRequest>(0..=0),
+    entry::<DescribeQuorumRequest>(0..=2),
+    entry::<DescribeClusterRequest>(0..=2),
+    entry::<UnregisterBrokerRequest>(0..=0),
+    entry::<DescribeTopicPartitionsRequest>(0..=0),
+];
+
+/// Takes the whole frame too, so that what it returns can share the frame's bytes.
+type Parse = fn(Header, Reader<'_>, &Bytes) -> Result<Box<dyn Handler>, Malformed>;
+
+struct Entry {
+    key: i16,
+    versions: RangeInclusive<i16>,
+    parse: Parse,
+}
+
+/// An API whose requests the library decodes.
+const fn entry<R: shoal_wire::Request + Handler + 'static>(versions: RangeInclusive<i16>) -> Entry {
+    let parse: Parse = |header, body, frame| {
+        Ok(Box::new(shoal_wire::decode::<R>(frame.slice_ref(body.rest()), header.version)?))
+    };
+    Entry { key: R::KEY, versions, parse }
+}
+
+pub(crate) fn parser(header: Header) -> Option<Parse> {
+    let entry = APIS.iter().find(|entry| entry.key == header.key as i16)?;
+    entry.versions.contains(&header.version).then_some(entry.parse)
+}
+
+/// Each API's key, and its versions.
+pub fn supported_versions() -> impl Iterator<Item = (i16, RangeInclusive<i16>)> {
+    APIS.iter().map(|entry| (entry.key, entry.versions.clone()))
+}
