@@ -1,0 +1,49 @@
+//! What control planes send each other. The driver proves that it came from a holder of the secret; the
+//! envelope says from whom, and of which cluster.
+
+use bytes::Bytes;
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+use shoal_base::{ClusterId, Sender};
+use shoal_metadata::{Admin, Reply, Request};
+
+/// Raised when a message changes in a way that older brokers cannot skip.
+const VERSION: u8 = 1;
+
+#[derive(Serialize, Deserialize)]
+pub struct Envelope<T> {
+    version: u8,
+    /// `None` from a broker that has not found its cluster yet.
+    pub cluster: Option<ClusterId>,
+    pub from: Sender,
+    pub body: T,
+}
+
+/// The body of everything but gossip. New variants go at the end.
+#[derive(Serialize, Deserialize)]
+pub enum Letter {
+    Quorum(shoal_quorum::Message),
+    Request(Request),
+    Admin(Errand, Admin),
+    /// `None` if the receiver was not the controller, and has done nothing.
+    AdminReply(Errand, Option<Reply>),
+}
+
+/// Names an admin request. The incarnation keeps a late reply from reaching a later run's client.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct Errand {
+    pub origin: Sender,
+    pub token: u64,
+}
+
+pub fn seal<T: Serialize>(cluster: Option<ClusterId>, from: Sender, body: T) -> Bytes {
+    shoal_base::encode(&Envelope { version: VERSION, cluster, from, body }).into()
+}
+
+pub fn open<T: DeserializeOwned>(bytes: &[u8]) -> Option<Envelope<T>> {
+    if bytes.first() != Some(&VERSION) {
+        tracing::debug!(version = bytes.first(), "ignoring a message of another version");
+        return None;
+    }
+    shoal_base::decode(bytes).inspect_err(|error| tracing::debug!(%error, "ignoring a message")).ok()
+}

@@ -1,0 +1,99 @@
+//! Where each input of the control plane goes.
+
+use std::net::SocketAddr;
+
+use bytes::Bytes;
+use shoal_base::{ClusterId, Now, Sender};
+use shoal_membership::Knock;
+use shoal_metadata::{Duty, Request};
+
+use super::envelope::{self, Envelope, Letter};
+use super::{ControlOutput, ControlPlane};
+use crate::{FromData, ToData};
+
+pub enum ControlInput {
+    Datagram(Bytes),
+    Message(Bytes),
+    Knocked(SocketAddr, Knock),
+    /// Our connection to this peer broke, or was refused.
+    Disconnected(SocketAddr),
+    Disk(shoal_quorum::Done),
+    Data(FromData),
+    /// Hand over and exit.
+    Terminate,
+}
+
+impl ControlPlane {
+    pub fn handle(&mut self, now: Now, input: ControlInput) {
+        match input {
+            ControlInput::Datagram(bytes) => {
+                if let Some(envelope) =
+                    envelope::open(&bytes).filter(|envelope| self.is_ours(envelope.cluster))
+                {
+                    self.membership.handle_message(now, envelope.from, envelope.body);
+                }
+            }
+            ControlInput::Message(bytes) => {
+                if let Some(Envelope { from, cluster, body, .. }) = envelope::open(&bytes) {
+                    self.handle_letter(now, from, cluster, body);
+                }
+            }
+            ControlInput::Knocked(address, knock) => self.membership.handle_knock(now, address, knock),
+            ControlInput::Disconnected(address) => {
+                let there = self.quorum.image().brokers().filter(|b| b.registration.peer_address == address);
+                there.for_each(|broker| self.membership.handle_hint(now, broker.id()));
+            }
+            ControlInput::Disk(done) => self.quorum.handle_done(now, done),
+            ControlInput::Data(FromData::Ask(request)) => self.ask(now, request),
+            ControlInput::Data(FromData::Admin(token, admin)) => self.errands.add(now.at, token, admin),
+            ControlInput::Data(FromData::Suspect(broker)) => self.membership.handle_hint(now, broker),
+            ControlInput::Data(FromData::Pulse(health)) => {
+                self.vitals.handle_pulse(&health);
+                // Exiting is the quickest way to be fenced, and a restart trusts nothing on the disk.
+                if let Some(error) = health.failed {
+                    let reason =
+                        format!("the data disk failed ({error}); check or replace it, then start again");
+                    self.outputs.push(ControlOutput::Exit(Err(reason)));
+                }
+            }
+            ControlInput::Terminate => self.life.terminate(now.at),
+        }
+    }
+
+    pub(super) fn handle_letter(
+        &mut self,
+        now: Now,
+        from: Sender,
+        cluster: Option<ClusterId>,
+        letter: Letter,
+    ) {
+        self.keep_office(now);
+        match letter {
+            // Founding and joining are the only talk across the edge of a cluster.
+            Letter::Quorum(message) => self.quorum.handle_message(now, from, cluster, message),
+            _ if !self.is_ours(cluster) => {}
+            Letter::Request(request) => {
+                let fenced = self.quorum.image().broker(from.id).is_some_and(|b| b.duty == Duty::Fenced);
+                let too_soon =
+                    request == Request::Return && fenced && !self.membership.vouches_for(now, from.id);
+                if let Some(office) = self.office.as_mut().filter(|_| !too_soon) {
+                    office.controller.handle_request(now, from, request);
+                }
+            }
+            Letter::Admin(errand, admin) => match &mut self.office {
+                Some(office) => office.handle_admin(now, errand, admin),
+                None => self.send(now, from, Letter::AdminReply(errand, None)),
+            },
+            Letter::AdminReply(errand, reply) if errand.origin == self.me => {
+                if let Some(reply) = self.errands.handle_reply(now.at, errand.token, reply) {
+                    self.outputs.push(ControlOutput::Data(ToData::AdminReply(errand.token, reply)));
+                }
+            }
+            Letter::AdminReply(..) => {}
+        }
+    }
+
+    fn is_ours(&self, cluster: Option<ClusterId>) -> bool {
+        cluster.is_some() && cluster == self.quorum.cluster()
+    }
+}

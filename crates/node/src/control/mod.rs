@@ -1,0 +1,265 @@
+//! The half of a broker that coordinates. It passes events between membership, the quorum and the
+//! controller, none of which knows the others.
+
+mod envelope;
+mod errands;
+mod inputs;
+mod life;
+mod office;
+mod vitals;
+
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use bytes::Bytes;
+use shoal_base::{BrokerId, Moment, Now, Sender, earliest};
+use shoal_disk::Disk;
+use shoal_membership::{self as membership, Membership};
+use shoal_metadata::{Delta, Image, QuorumStatus, Request};
+use shoal_quorum::{self as quorum, Quorum, StartError};
+
+use self::envelope::{Errand, Letter};
+use self::errands::Errands;
+pub use self::inputs::ControlInput;
+use self::life::{Circumstances, Life};
+use self::office::Office;
+use self::vitals::Vitals;
+use crate::{Config, ToData};
+
+/// A broker stuck for this long should not be the controller.
+const TOO_STALLED_TO_LEAD: Duration = Duration::from_secs(1);
+const FIRST_COMPLAINT: Duration = Duration::from_secs(3);
+const NEXT_COMPLAINT: Duration = Duration::from_secs(15);
+
+pub enum ControlOutput {
+    Datagram(SocketAddr, Bytes),
+    /// Best effort, over a connection that is kept.
+    Message(SocketAddr, Bytes),
+    /// A bare TCP connect, to hear what the kernel there says.
+    Knock(SocketAddr),
+    /// To be run in order, one at a time.
+    Disk(quorum::Job),
+    Data(ToData),
+    Exit(Result<(), String>),
+}
+
+pub struct ControlPlane {
+    me: Sender,
+    seed: u64,
+    quorum: Quorum,
+    membership: Membership,
+    /// While this broker leads the quorum.
+    office: Option<Office>,
+    life: Life,
+    vitals: Vitals,
+    errands: Errands,
+    /// Whether the data plane has had its first image.
+    serving: bool,
+    /// What membership and the data plane were last told.
+    roster: (Vec<BrokerId>, Option<BrokerId>),
+    status: QuorumStatus,
+    complain_at: Option<Moment>,
+    polled_at: Moment,
+    /// One part has had an input from another since it was last polled.
+    stirred: bool,
+    outputs: Vec<ControlOutput>,
+}
+
+impl ControlPlane {
+    /// Blocks while it reads the metadata log.
+    pub fn recover(config: &Config, disk: &dyn Disk, now: Now) -> Result<Self, StartError> {
+        let Config { registration, join, pinned, take_over, seed } = config.clone();
+        let (me, rack) = (registration.sender(), registration.rack.clone());
+        Ok(Self {
+            me,
+            seed,
+            quorum: Quorum::recover(quorum::Config { me, rack, join, pinned, take_over, seed }, disk, now)?,
+            membership: Membership::new(me, seed, now),
+            office: None,
+            life: Life::new(registration),
+            vitals: Vitals::default(),
+            errands: Errands::default(),
+            serving: false,
+            roster: (Vec::new(), None),
+            status: QuorumStatus::default(),
+            complain_at: None,
+            polled_at: now.at,
+            stirred: false,
+            outputs: Vec::new(),
+        })
+    }
+
+    pub fn image(&self) -> &Image {
+        self.quorum.image()
+    }
+
+    pub fn status(&self) -> &QuorumStatus {
+        &self.status
+    }
+
+    pub fn poll(&mut self, now: Now, outputs: &mut Vec<ControlOutput>) {
+        self.polled_at = now.at;
+        if self.vitals.poll(now.at) {
+            self.outputs.push(ControlOutput::Data(ToData::Pulse));
+        }
+        let stall = self.vitals.stalled_for(now.at).max(self.quorum.stalled_for(now));
+        self.membership.set_stall(now, stall);
+
+        // Evidence, election, verdict and commit follow each other without a turn of the driver between.
+        self.stirred = true;
+        while std::mem::take(&mut self.stirred) {
+            self.quorum.step_aside(now, stall > TOO_STALLED_TO_LEAD || self.life.has_handed_over());
+            self.poll_quorum(now);
+            self.spread_news(now);
+            self.poll_membership(now);
+            self.poll_life(now, stall > TOO_STALLED_TO_LEAD);
+            self.poll_errands(now);
+            self.poll_office(now);
+        }
+        self.complain_if_waiting(now.at);
+        outputs.append(&mut self.outputs);
+    }
+
+    pub fn deadline(&self) -> Option<Moment> {
+        earliest([
+            self.quorum.deadline(),
+            self.quorum.cluster().and_then(|_| self.membership.deadline()),
+            self.office.as_ref().and_then(|office| office.deadline(&self.quorum)),
+            self.life.deadline(),
+            self.errands.deadline(self.polled_at),
+            Some(self.vitals.deadline(self.polled_at)),
+        ])
+    }
+
+    fn poll_quorum(&mut self, now: Now) {
+        let mut outputs = Vec::new();
+        self.quorum.poll(now, &mut outputs);
+        for output in outputs {
+            match output {
+                quorum::Output::Send { to, message } => self.post(to, &Letter::Quorum(message)),
+                quorum::Output::Disk(job) => self.outputs.push(ControlOutput::Disk(job)),
+                quorum::Output::Fatal(reason) => self.outputs.push(ControlOutput::Exit(Err(reason))),
+            }
+        }
+        self.keep_office(now);
+    }
+
+    fn keep_office(&mut self, now: Now) {
+        let term = self.quorum.leading();
+        if self.office.as_ref().map(|office| office.term) != term {
+            self.office = term.map(|term| Office::new(self.me.id, term, self.seed, now));
+        }
+    }
+
+    fn spread_news(&mut self, now: Now) {
+        let delta = self.quorum.take_delta();
+        let image = self.quorum.image();
+        let roster = (self.quorum.voters(), self.quorum.controller().map(|controller| controller.id));
+        if delta.is_some() || roster != self.roster {
+            self.membership.handle_roster(now, image, &roster.0, roster.1);
+            self.roster = roster;
+        }
+
+        let status = self.quorum.status(now);
+        if status != self.status {
+            self.status = status.clone();
+            self.outputs.push(ControlOutput::Data(ToData::Quorum(status)));
+        }
+        if let Some(delta) = delta.filter(|_| image.is_current(self.me.id, self.me.incarnation)) {
+            let first = !std::mem::replace(&mut self.serving, true);
+            if first {
+                tracing::info!(broker = %self.me.id, cluster = %image.cluster, "registered");
+            }
+            let delta = if first { Delta::everything() } else { delta };
+            self.outputs.push(ControlOutput::Data(ToData::Image(Box::new(image.clone()), delta)));
+        }
+    }
+
+    fn poll_membership(&mut self, now: Now) {
+        let Some(cluster) = self.quorum.cluster() else { return };
+        let mut outputs = Vec::new();
+        self.membership.poll(now, &mut outputs);
+        for output in outputs {
+            match output {
+                membership::Output::Send { to, message } => {
+                    self.outputs
+                        .push(ControlOutput::Datagram(to, envelope::seal(Some(cluster), self.me, message)));
+                }
+                membership::Output::Knock(address) => self.outputs.push(ControlOutput::Knock(address)),
+                membership::Output::Lost(broker) => {
+                    self.quorum.handle_lost(now, broker);
+                    self.stirred = true;
+                }
+                membership::Output::NewerIndex { index, at } => {
+                    self.quorum.handle_newer_index(now, index, at);
+                    self.stirred = true;
+                }
+                membership::Output::Verdict { dead, evidence } => {
+                    if let Some(office) = &mut self.office {
+                        office.controller.handle_verdict(now, dead, evidence);
+                    }
+                }
+            }
+        }
+    }
+
+    fn poll_life(&mut self, now: Now, stalled: bool) {
+        let (image, controller) = (self.quorum.image(), self.status.controller);
+        let world = Circumstances { image, controller, stalled, disk_full: self.vitals.disk_full };
+        match self.life.poll(now.at, &world) {
+            Some(life::Step::Ask(request)) => self.ask(now, request),
+            Some(life::Step::Exit(outcome)) => self.outputs.push(ControlOutput::Exit(outcome)),
+            None => {}
+        }
+    }
+
+    fn poll_errands(&mut self, now: Now) {
+        for step in self.errands.poll(now.at, self.quorum.controller()) {
+            match step {
+                errands::Step::Send(to, token, admin) => {
+                    self.send(now, to, Letter::Admin(Errand { origin: self.me, token }, admin));
+                }
+                errands::Step::Fail(token, reply) => {
+                    self.outputs.push(ControlOutput::Data(ToData::AdminReply(token, reply)));
+                }
+            }
+        }
+    }
+
+    fn poll_office(&mut self, now: Now) {
+        let Some(office) = &mut self.office else { return };
+        let could_propose = self.quorum.can_propose();
+        let replies = office.poll(now, &mut self.quorum);
+        self.stirred |= could_propose && !self.quorum.can_propose();
+        for (errand, reply) in replies {
+            self.send(now, errand.origin, Letter::AdminReply(errand, Some(reply)));
+        }
+    }
+
+    fn complain_if_waiting(&mut self, now: Moment) {
+        if self.status.controller.is_some() {
+            self.complain_at = None;
+        } else if *self.complain_at.get_or_insert(now + FIRST_COMPLAINT) <= now {
+            self.complain_at = Some(now + NEXT_COMPLAINT);
+            tracing::warn!("{}", self.quorum.waiting_for().as_deref().unwrap_or("no controller is in reach"));
+        }
+    }
+
+    fn ask(&mut self, now: Now, request: Request) {
+        if let Some(controller) = self.quorum.controller() {
+            self.send(now, controller, Letter::Request(request));
+        }
+    }
+
+    fn send(&mut self, now: Now, to: Sender, letter: Letter) {
+        if to == self.me {
+            self.handle_letter(now, self.me, self.quorum.cluster(), letter);
+        } else {
+            self.post(to.address, &letter);
+        }
+    }
+
+    fn post(&mut self, to: SocketAddr, letter: &Letter) {
+        self.outputs.push(ControlOutput::Message(to, envelope::seal(self.quorum.cluster(), self.me, letter)));
+    }
+}

@@ -1,0 +1,51 @@
+//! Whether the data plane and its disk still work. A broker whose gossip is lively may be dead to its
+//! clients, and only it can tell the witnesses so.
+
+use std::time::Duration;
+
+use shoal_base::Moment;
+use shoal_storage::Health;
+
+const WHEN_WELL: Duration = Duration::from_millis(500);
+const WHEN_STALLED: Duration = Duration::from_millis(100);
+
+#[derive(Default)]
+pub struct Vitals {
+    asked_at: Moment,
+    unanswered: bool,
+    disk_stalled_for: Duration,
+    pub disk_full: bool,
+}
+
+impl Vitals {
+    pub fn handle_pulse(&mut self, health: &Health) {
+        self.unanswered = false;
+        self.disk_stalled_for = health.stalled_for;
+        self.disk_full = health.full;
+    }
+
+    /// Whether to take the data plane's pulse now.
+    pub fn poll(&mut self, now: Moment) -> bool {
+        let due = !self.unanswered && now >= self.deadline(now);
+        if due {
+            (self.asked_at, self.unanswered) = (now, true);
+        }
+        due
+    }
+
+    /// Zero unless it is longer than ordinary work takes.
+    pub fn stalled_for(&self, now: Moment) -> Duration {
+        let loop_stalled_for = if self.unanswered { now - self.asked_at } else { Duration::ZERO };
+        Some(loop_stalled_for.max(self.disk_stalled_for))
+            .filter(|&stall| stall > WHEN_STALLED)
+            .unwrap_or_default()
+    }
+
+    pub fn deadline(&self, now: Moment) -> Moment {
+        match (self.unanswered, self.disk_stalled_for > WHEN_STALLED) {
+            (true, _) => now + WHEN_STALLED,
+            (false, true) => self.asked_at + WHEN_STALLED,
+            (false, false) => self.asked_at + WHEN_WELL,
+        }
+    }
+}

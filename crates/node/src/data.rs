@@ -1,0 +1,141 @@
+//! The half of a broker that carries records: Kafka's API over the replicas.
+
+use std::io;
+use std::net::SocketAddr;
+
+use bytes::Bytes;
+use shoal_api::{self as api, Api, ConnectionId};
+use shoal_base::{Frame, Moment, Now, earliest};
+use shoal_disk::Disk;
+use shoal_replication::{self as replication, LinkId, Replicas};
+use shoal_storage::{Done, Job, Store};
+
+use crate::{Config, FromData, ToData};
+
+/// A link is an authenticated, ordered, two-way stream of frames between two brokers.
+pub enum DataInput {
+    ClientConnected(ConnectionId, SocketAddr),
+    /// One that does not [`api::Request::pipelines`] must wait for all before it, and all after it for it.
+    ClientRequest(ConnectionId, api::Request),
+    ClientGone(ConnectionId),
+    /// `dialed` is `None` if the peer called us.
+    LinkUp {
+        link: LinkId,
+        dialed: Option<SocketAddr>,
+    },
+    LinkFrame(LinkId, Bytes),
+    LinkDown(LinkId),
+    DialFailed(SocketAddr),
+    Disk(Done),
+    Control(ToData),
+}
+
+pub enum DataOutput {
+    /// The broker is registered: start listening for clients.
+    Serve,
+    /// One for each request, in order. An empty one is not sent.
+    Reply(ConnectionId, Frame),
+    Close(ConnectionId),
+    /// To be answered by `LinkUp` or, within about a second, `DialFailed`.
+    Dial(SocketAddr),
+    LinkSend(LinkId, Frame),
+    Hangup(LinkId),
+    Disk(Job),
+    Control(FromData),
+}
+
+pub struct DataPlane {
+    api: Api,
+    replicas: Replicas,
+    serving: bool,
+    congested: bool,
+    outputs: Vec<DataOutput>,
+    from_api: Vec<api::Output>,
+    from_replicas: Vec<replication::Output>,
+}
+
+impl DataPlane {
+    /// Blocks while it reads the journal.
+    pub fn recover(config: &Config, disk: &dyn Disk) -> io::Result<Self> {
+        Ok(Self::new(config, Store::recover(disk)?))
+    }
+
+    pub fn new(config: &Config, store: Store) -> Self {
+        Self {
+            api: Api::new(config.registration.id, config.seed),
+            replicas: Replicas::new(config.registration.sender(), store),
+            serving: false,
+            congested: false,
+            outputs: Vec::new(),
+            from_api: Vec::new(),
+            from_replicas: Vec::new(),
+        }
+    }
+
+    pub fn handle(&mut self, now: Now, input: DataInput) {
+        let Self { api, replicas, .. } = self;
+        match input {
+            DataInput::ClientConnected(connection, from) => api.handle_connected(connection, from),
+            DataInput::ClientRequest(connection, request) => {
+                api.handle_request(now, connection, request, replicas)
+            }
+            DataInput::ClientGone(connection) => api.handle_gone(connection),
+            DataInput::LinkUp { link, dialed } => replicas.handle_link_up(now, link, dialed),
+            DataInput::LinkFrame(link, frame) => replicas.handle_frame(now, link, frame),
+            DataInput::LinkDown(link) => replicas.handle_link_down(now, link),
+            DataInput::DialFailed(address) => replicas.handle_dial_failed(now, address),
+            DataInput::Disk(done) => replicas.handle_disk(now, done),
+            DataInput::Control(ToData::Image(image, delta)) => {
+                replicas.handle_image(now, *image, &delta);
+                api.handle_image(now, &delta, replicas);
+                if !std::mem::replace(&mut self.serving, true) {
+                    self.outputs.push(DataOutput::Serve);
+                }
+            }
+            DataInput::Control(ToData::Quorum(status)) => {
+                replicas.handle_controller(now, status.controller);
+                api.handle_quorum(status);
+            }
+            DataInput::Control(ToData::AdminReply(token, reply)) => api.handle_admin_reply(token, reply),
+            DataInput::Control(ToData::Pulse) => {
+                self.outputs.push(DataOutput::Control(FromData::Pulse(replicas.disk_health(now))));
+            }
+        }
+    }
+
+    /// Work for the disk and for followers comes before answers to clients, since more waits on it.
+    pub fn poll(&mut self, now: Now, outputs: &mut Vec<DataOutput>) {
+        self.replicas.settle(now);
+        self.api.poll(now, &mut self.replicas, &mut self.from_api);
+        self.replicas.poll(now, &mut self.from_replicas);
+        self.congested = self.replicas.disk_health(now).congested;
+
+        outputs.append(&mut self.outputs);
+        outputs.extend(self.from_replicas.drain(..).map(|output| match output {
+            replication::Output::Dial(address) => DataOutput::Dial(address),
+            replication::Output::Send(link, frame) => DataOutput::LinkSend(link, frame),
+            replication::Output::Hangup(link) => DataOutput::Hangup(link),
+            replication::Output::Disk(job) => DataOutput::Disk(job),
+            replication::Output::Ask(request) => DataOutput::Control(FromData::Ask(request)),
+            replication::Output::Suspect(broker) => DataOutput::Control(FromData::Suspect(broker)),
+        }));
+        outputs.extend(self.from_api.drain(..).map(|output| match output {
+            api::Output::Reply(connection, frame) => DataOutput::Reply(connection, frame),
+            api::Output::Close(connection) => DataOutput::Close(connection),
+            api::Output::Admin { token, admin } => DataOutput::Control(FromData::Admin(token, admin)),
+        }));
+    }
+
+    pub fn deadline(&self) -> Option<Moment> {
+        earliest([self.api.deadline(), self.replicas.deadline()])
+    }
+
+    /// Whether the disk is so far behind that no more writes should be read from clients for now.
+    pub fn is_congested(&self) -> bool {
+        self.congested
+    }
+
+    pub fn replicas(&self) -> &Replicas {
+        &self.replicas
+    }
+}

@@ -1,0 +1,38 @@
+//! One broker, as two state machines that share nothing and do no I/O.
+//!
+//! The [`ControlPlane`] finds the cluster, watches its members, keeps the metadata log and, on one broker,
+//! decides. The [`DataPlane`] serves clients and replicates their records. They are meant for two threads,
+//! so that noticing and repairing a failure never queues behind data.
+//!
+//! A driver calls `handle` for every input that is ready, then `poll` once, carries out the outputs, and
+//! sleeps until the next input or the `deadline`. The server does so with sockets and disks, and the
+//! simulator from a seed.
+
+mod between;
+mod control;
+mod data;
+
+use std::net::SocketAddr;
+
+pub use between::{FromData, ToData};
+pub use control::{ControlInput, ControlOutput, ControlPlane};
+pub use data::{DataInput, DataOutput, DataPlane};
+pub use shoal_api::{ConnectionId, Malformed, Request};
+use shoal_base::ClusterId;
+pub use shoal_membership::Knock;
+use shoal_metadata::Registration;
+pub use shoal_quorum::{self as quorum, StartError};
+pub use shoal_replication::LinkId;
+pub use shoal_storage as storage;
+
+#[derive(Clone, Debug)]
+pub struct Config {
+    /// With an incarnation that is new at every start.
+    pub registration: Registration,
+    pub join: Vec<SocketAddr>,
+    /// The only cluster that this broker will be part of.
+    pub pinned: Option<ClusterId>,
+    /// The operator's override for a lost majority: see [`quorum::Config::take_over`].
+    pub take_over: Option<u64>,
+    pub seed: u64,
+}
