@@ -1,6 +1,7 @@
 //! One file for each subcommand, holding its `Args` and its `run`.
 
 mod bench;
+mod broker;
 mod demo;
 mod up;
 
@@ -8,6 +9,8 @@ use clap::Subcommand;
 
 #[derive(Subcommand)]
 pub enum Command {
+    /// Run one broker
+    Broker(broker::Args),
     /// Start nine brokers, kill a rack of them under load, and check that nothing was lost
     Demo(demo::Args),
     /// Run a whole cluster on this machine, until Ctrl-C
@@ -19,6 +22,7 @@ pub enum Command {
 impl Command {
     pub fn run(self) -> anyhow::Result<()> {
         match self {
+            Self::Broker(args) => broker::run(args),
             Self::Demo(args) => demo::run(args),
             Self::Up(args) => up::run(args),
             Self::Bench(args) => bench::run(args),

@@ -1,0 +1,223 @@
+//! Every connection between brokers, dialled or accepted, for control or for data, starts here and
+//! leaves once both sides have proved themselves. Until then it gets a few dozen bytes, a few
+//! seconds, and one of a limited number of places.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::io::{self, ErrorKind, IoSlice};
+use std::mem;
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use mio::Registry;
+use mio::event::Event;
+use shoal_base::{Incarnation, Moment};
+
+use crate::events::Source;
+use crate::net::Stream;
+use crate::peer::{Agreement, Channel, Failure, Handshake, Lane, Secret, Step};
+
+/// Shorter than the kernel's first retry, so that fresh attempts take the place of its back-off.
+const CONNECT_WITHIN: Duration = Duration::from_millis(500);
+/// The data plane is promised a prompt answer.
+const LINK_WITHIN: Duration = Duration::from_secs(1);
+/// Outlasts a stall of the other process.
+const PROVE_WITHIN: Duration = Duration::from_secs(5);
+/// When they are taken the oldest goes, so squatters cannot keep a quick peer out.
+const MAX_STRANGERS: usize = 2048;
+
+/// How long bytes may go unacknowledged. A stalled broker's kernel acknowledges until its window
+/// is full, which only data is likely to bring about; so data gets longer than a tolerated stall.
+fn give_up_after(lane: Lane) -> Duration {
+    match lane {
+        Lane::Control => Duration::from_millis(1500),
+        Lane::Data => Duration::from_secs(3),
+    }
+}
+
+#[derive(Debug, thiserror::Error)]
+pub enum Trouble {
+    #[error("it did not answer in time")]
+    Silence,
+    #[error(transparent)]
+    Connection(#[from] io::Error),
+    #[error(transparent)]
+    Handshake(#[from] Failure),
+}
+
+pub enum Outcome {
+    Dialled { to: SocketAddr, lane: Lane, result: Result<Proven, Trouble> },
+    Accepted { from: SocketAddr, result: Result<Proven, Trouble> },
+}
+
+pub struct Proven {
+    pub channel: Channel,
+    pub lane: Lane,
+    pub is_myself: bool,
+}
+
+struct Visit {
+    stream: Stream,
+    address: SocketAddr,
+    dialled: Option<Lane>,
+    connected: bool,
+    handshake: Handshake,
+    heard: Vec<u8>,
+    to_say: Vec<u8>,
+    started: Moment,
+}
+
+impl Visit {
+    fn expires(&self) -> Moment {
+        match self.dialled {
+            _ if !self.connected => self.started + CONNECT_WITHIN,
+            Some(Lane::Data) => self.started + LINK_WITHIN,
+            _ => self.started + PROVE_WITHIN,
+        }
+    }
+
+    fn advance(&mut self) -> Result<Option<Agreement>, Trouble> {
+        if !self.connected {
+            self.stream.connected()?;
+            self.connected = true;
+            self.stream.tune(give_up_after(Lane::Control))?;
+            self.speak()?;
+        }
+        while let Some(message) = self.listen()? {
+            let step = self.handshake.hear(&message, &mut self.to_say);
+            let spoken = self.speak();
+            match step {
+                Step::Failed(failure) => return Err(failure.into()),
+                Step::More => spoken?,
+                Step::Agreed(agreement) => return Ok(spoken.map(|()| Some(agreement))?),
+            }
+        }
+        Ok(None)
+    }
+
+    /// Reads no byte beyond the next message, since frames may follow it.
+    fn listen(&mut self) -> io::Result<Option<Vec<u8>>> {
+        let (had, wants) = (self.heard.len(), self.handshake.wants());
+        self.heard.resize(wants, 0);
+        let count = self.stream.read(&mut self.heard[had..])?;
+        self.heard.truncate(had + count);
+        Ok((self.heard.len() == wants).then(|| mem::take(&mut self.heard)))
+    }
+
+    /// A new socket always has room for these few bytes.
+    fn speak(&mut self) -> io::Result<()> {
+        let words = mem::take(&mut self.to_say);
+        if words.is_empty() || self.stream.write(&[IoSlice::new(&words)]) == words.len() {
+            Ok(())
+        } else {
+            Err(ErrorKind::BrokenPipe.into())
+        }
+    }
+
+    fn end(self, registry: &Registry, result: Result<Agreement, Trouble>) -> Outcome {
+        let Self { mut stream, address, dialled, .. } = self;
+        let result = result.and_then(|agreement| {
+            let (lane, is_myself) = (agreement.lane, agreement.with_itself);
+            stream.deregister(registry)?;
+            stream.tune(give_up_after(lane))?;
+            Ok(Proven { channel: Channel::new(stream, address, agreement), lane, is_myself })
+        });
+        match dialled {
+            Some(lane) => Outcome::Dialled { to: address, lane, result },
+            None => Outcome::Accepted { from: address, result },
+        }
+    }
+}
+
+pub struct Doorway {
+    secret: Secret,
+    me: Incarnation,
+    visits: BTreeMap<u64, Visit>,
+    last_id: u64,
+    /// The accepted ones among the visits, oldest first.
+    strangers: BTreeSet<u64>,
+    expiries: BTreeSet<(Moment, u64)>,
+    outcomes: Vec<Outcome>,
+}
+
+impl Doorway {
+    pub fn new(secret: Secret, me: Incarnation) -> Self {
+        let (visits, strangers, expiries, outcomes) = Default::default();
+        Self { secret, me, visits, last_id: 0, strangers, expiries, outcomes }
+    }
+
+    /// Exactly one outcome follows.
+    pub fn dial(&mut self, now: Moment, registry: &Registry, to: SocketAddr, lane: Lane) {
+        match Stream::dial(to) {
+            Ok(stream) => self.begin(now, registry, stream, to, Some(lane)),
+            Err(error) => self.outcomes.push(Outcome::Dialled { to, lane, result: Err(error.into()) }),
+        }
+    }
+
+    pub fn admit(&mut self, now: Moment, registry: &Registry, stream: Stream, from: SocketAddr) {
+        if self.strangers.len() == MAX_STRANGERS
+            && let Some(&oldest) = self.strangers.first()
+        {
+            self.end(registry, oldest, Err(Trouble::Silence));
+        }
+        self.begin(now, registry, stream, from, None);
+    }
+
+    pub fn note(&mut self, registry: &Registry, id: u64, event: &Event) {
+        let Some(visit) = self.visits.get_mut(&id) else { return };
+        visit.stream.note(event);
+        self.expiries.remove(&(visit.expires(), id));
+        match visit.advance().transpose() {
+            Some(result) => self.end(registry, id, result),
+            None => _ = self.expiries.insert((visit.expires(), id)),
+        }
+    }
+
+    pub fn take_outcomes(&mut self, now: Moment, registry: &Registry) -> Vec<Outcome> {
+        while let Some(&(expires, id)) = self.expiries.first()
+            && expires <= now
+        {
+            self.end(registry, id, Err(Trouble::Silence));
+        }
+        mem::take(&mut self.outcomes)
+    }
+
+    pub fn deadline(&self) -> Option<Moment> {
+        if self.outcomes.is_empty() { self.expiries.first().map(|&(at, _)| at) } else { Some(Moment::START) }
+    }
+
+    fn begin(
+        &mut self,
+        now: Moment,
+        registry: &Registry,
+        stream: Stream,
+        address: SocketAddr,
+        dialled: Option<Lane>,
+    ) {
+        self.last_id += 1;
+        let (id, heard, mut to_say) = (self.last_id, Vec::new(), Vec::new());
+        let handshake = match dialled {
+            Some(lane) => Handshake::dial(self.secret.clone(), self.me, lane, &mut to_say),
+            None => Handshake::accept(self.secret.clone(), self.me),
+        };
+        let connected = dialled.is_none();
+        let mut visit = Visit { stream, address, dialled, connected, handshake, heard, to_say, started: now };
+        if let Err(error) = visit.stream.register(registry, Source::Handshake.token(id)) {
+            return self.outcomes.push(visit.end(registry, Err(error.into())));
+        }
+        if dialled.is_none() {
+            self.strangers.insert(id);
+        }
+        self.expiries.insert((visit.expires(), id));
+        self.visits.insert(id, visit);
+    }
+
+    fn end(&mut self, registry: &Registry, id: u64, result: Result<Agreement, Trouble>) {
+        let visit = self.visits.remove(&id).expect("only visits in progress are indexed");
+        self.strangers.remove(&id);
+        self.expiries.remove(&(visit.expires(), id));
+        if let Err(Trouble::Silence) = result {
+            visit.stream.reset_on_close();
+        }
+        self.outcomes.push(visit.end(registry, result));
+    }
+}

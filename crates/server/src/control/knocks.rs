@@ -1,0 +1,81 @@
+//! A knock is a bare TCP connect, answered by the other machine's kernel whatever its broker is
+//! doing. It tells a stalled process (accepted) from a dead one (refused) and a dead machine (silence).
+
+use std::collections::BTreeMap;
+use std::io::{self, ErrorKind};
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use mio::Registry;
+use shoal_base::Moment;
+use shoal_node::{ControlInput, Knock};
+
+use crate::events::Source;
+use crate::net::Stream;
+
+/// Just short of the kernel's first retry: whoever still wants to know knocks again.
+const PATIENCE: Duration = Duration::from_millis(900);
+const MAX_UNANSWERED: usize = 2048;
+
+struct Unanswered {
+    stream: Stream,
+    address: SocketAddr,
+    expires: Moment,
+}
+
+#[derive(Default)]
+pub struct Knocks {
+    /// Oldest first.
+    unanswered: BTreeMap<u64, Unanswered>,
+    last_id: u64,
+}
+
+impl Knocks {
+    pub fn knock(
+        &mut self,
+        now: Moment,
+        registry: &Registry,
+        address: SocketAddr,
+        inputs: &mut Vec<ControlInput>,
+    ) {
+        if self.unanswered.len() == MAX_UNANSWERED {
+            self.unanswered.pop_first();
+        }
+        self.last_id += 1;
+        let started = Stream::dial(address).and_then(|mut stream| {
+            stream.reset_on_close();
+            stream.register(registry, Source::Knock.token(self.last_id))?;
+            Ok(Unanswered { stream, address, expires: now + PATIENCE })
+        });
+        match started {
+            Ok(knock) => _ = self.unanswered.insert(self.last_id, knock),
+            Err(error) => inputs.extend(answer(address, Err(error))),
+        }
+    }
+
+    pub fn note(&mut self, id: u64, inputs: &mut Vec<ControlInput>) {
+        if let Some(knock) = self.unanswered.remove(&id) {
+            inputs.extend(answer(knock.address, knock.stream.connected()));
+        }
+    }
+
+    pub fn expire(&mut self, now: Moment) {
+        while self.deadline().is_some_and(|expires| expires <= now) {
+            self.unanswered.pop_first();
+        }
+    }
+
+    pub fn deadline(&self) -> Option<Moment> {
+        self.unanswered.values().next().map(|oldest| oldest.expires)
+    }
+}
+
+fn answer(address: SocketAddr, connected: io::Result<()>) -> Option<ControlInput> {
+    let knock = match connected {
+        Ok(()) => Knock::Accepted,
+        Err(error) if error.kind() == ErrorKind::ConnectionRefused => Knock::Refused,
+        // No route, or trouble of our own, says nothing about the process over there.
+        Err(_) => return None,
+    };
+    Some(ControlInput::Knocked(address, knock))
+}

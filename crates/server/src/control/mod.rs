@@ -1,0 +1,120 @@
+//! The control thread: gossip, Raft and signals. It shares no lock, socket or disk queue with the
+//! data thread, so a broker that is swamped or whose disk hangs can still say so.
+
+mod doorway;
+mod gossip;
+mod knocks;
+mod messenger;
+mod peers;
+mod reception;
+#[cfg(test)]
+mod tests;
+
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::time::Duration;
+
+use shoal_base::{Moment, earliest};
+use shoal_disk::Disk;
+use shoal_node::{ControlInput, ControlOutput, ControlPlane, DataInput};
+use signal_hook_mio::v1_0::Signals;
+
+pub use self::peers::{PeerPort, Peers};
+pub use self::reception::Reception;
+use crate::events::{Mailbox, Reactor, Source};
+use crate::workers::Workers;
+use crate::{Error, clock, data};
+
+/// How long last words may take to leave.
+const FLUSH_WITHIN: Duration = Duration::from_millis(250);
+
+pub enum Mail {
+    Input(ControlInput),
+    Dial(SocketAddr),
+    /// Clients are being served.
+    Serving,
+    /// The data thread has ended: because it was asked to, or because it could not start.
+    DataEnded(Result<(), Error>),
+}
+
+pub struct ControlLoop {
+    pub plane: ControlPlane,
+    pub reactor: Reactor<Mail>,
+    pub peers: Peers,
+    pub signals: Signals,
+    pub disk: Arc<dyn Disk>,
+    pub data: Mailbox<data::Mail>,
+}
+
+impl ControlLoop {
+    pub fn run(mut self) -> Result<(), Error> {
+        let disk_worker = Workers::new("metadata", 1);
+        let (mut inputs, mut outputs, mut exit) = (Vec::new(), Vec::new(), None);
+        let mut deadline = Some(Moment::START);
+        loop {
+            self.gather(deadline, &mut inputs)?;
+            let now = clock::now();
+            if self.peers.reception.deadline().is_some_and(|give_up| give_up <= now.at) {
+                return Err(Error::WrongSecret);
+            }
+            inputs.drain(..).for_each(|input| self.plane.handle(now, input));
+            self.plane.poll(now, &mut outputs);
+            for output in outputs.drain(..) {
+                match output {
+                    ControlOutput::Datagram(to, payload) => self.peers.send_datagram(now.at, to, payload),
+                    ControlOutput::Message(to, message) => self.peers.send_message(now.at, to, message),
+                    ControlOutput::Knock(address) => self.peers.knock(now.at, address),
+                    ControlOutput::Data(word) => self.data.send(data::Mail::Input(DataInput::Control(word))),
+                    ControlOutput::Disk(job) => {
+                        let (disk, mailbox) = (Arc::clone(&self.disk), self.reactor.mailbox());
+                        disk_worker
+                            .run(move || mailbox.send(Mail::Input(ControlInput::Disk(job.run(&*disk)))));
+                    }
+                    ControlOutput::Exit(result) => _ = exit.get_or_insert(result),
+                }
+            }
+            self.peers.flush(now.at);
+            if let Some(result) = exit {
+                self.wind_down();
+                return result.map_err(Error::Fatal);
+            }
+            deadline =
+                earliest([self.plane.deadline(), self.peers.deadline(), self.peers.reception.deadline()]);
+        }
+    }
+
+    /// Waits for something to happen, and takes in all that has. Says whether the data thread ended.
+    fn gather(&mut self, deadline: Option<Moment>, inputs: &mut Vec<ControlInput>) -> Result<bool, Error> {
+        let (mut mail, mut data_ended) = (Vec::new(), false);
+        self.reactor.wait(deadline, &mut mail);
+        for (source, id, event) in self.reactor.events() {
+            match source {
+                Source::Signals => inputs.extend(self.signals.pending().map(|_| ControlInput::Terminate)),
+                _ => self.peers.note(source, id, event),
+            }
+        }
+        let now = clock::moment();
+        for mail in mail {
+            match mail {
+                Mail::Input(input) => inputs.push(input),
+                Mail::Dial(to) => self.peers.dial_link(now, to),
+                Mail::Serving => self.peers.reception.handle_belonging(),
+                Mail::DataEnded(result) => data_ended = result.map(|()| true)?,
+            }
+        }
+        self.peers.read(now, inputs);
+        Ok(data_ended)
+    }
+
+    /// Lets both threads send what they have queued, without waiting long for anyone.
+    fn wind_down(&mut self) {
+        let until = clock::moment() + FLUSH_WITHIN;
+        self.data.send(data::Mail::Stop { until });
+        let mut data_ended = false;
+        while !(data_ended && self.peers.is_flushed()) && clock::moment() < until {
+            let deadline = earliest([Some(until), self.peers.deadline()]);
+            data_ended |= self.gather(deadline, &mut Vec::new()).unwrap_or(true);
+            self.peers.flush(clock::moment());
+        }
+    }
+}

@@ -1,0 +1,189 @@
+//! Everything that happens on the peer port, turned into the control plane's inputs and into links
+//! for the data thread.
+
+use std::io;
+use std::net::SocketAddr;
+
+use bytes::Bytes;
+use mio::Registry;
+use mio::event::Event;
+use mio::net::UdpSocket;
+use shoal_base::{Moment, Sender, earliest};
+use shoal_node::{ControlInput, DataInput};
+
+use super::doorway::{Doorway, Outcome, Proven, Trouble};
+use super::gossip::Gossip;
+use super::knocks::Knocks;
+use super::messenger::Messenger;
+use super::reception::Reception;
+use crate::complaint::Complaint;
+use crate::data::Mail;
+use crate::events::{Mailbox, Source};
+use crate::net::{Listener, Port, Scratch};
+use crate::peer::{Envelopes, Failure, Lane, Secret};
+
+/// Both sides of the peer port.
+pub struct PeerPort {
+    pub tcp: Port,
+    udp: UdpSocket,
+}
+
+impl PeerPort {
+    pub fn bind(address: SocketAddr) -> io::Result<Self> {
+        let tcp = Port::bind(address)?;
+        Ok(Self { udp: UdpSocket::bind(tcp.address)?, tcp })
+    }
+}
+
+pub struct Peers {
+    pub reception: Reception,
+    registry: Registry,
+    listener: Listener,
+    doorway: Doorway,
+    messenger: Messenger,
+    gossip: Gossip,
+    knocks: Knocks,
+    data: Mailbox<Mail>,
+    scratch: Scratch,
+    inputs: Vec<ControlInput>,
+    rejected_us: Complaint,
+    rejected_them: Complaint,
+}
+
+impl Peers {
+    pub fn listen(
+        registry: &Registry,
+        port: PeerPort,
+        me: Sender,
+        secret: Secret,
+        reception: Reception,
+        data: Mailbox<Mail>,
+    ) -> io::Result<Self> {
+        Ok(Self {
+            reception,
+            registry: registry.try_clone()?,
+            listener: port.tcp.listen(registry)?,
+            gossip: Gossip::new(registry, port.udp, Envelopes::new(&secret, me.address))?,
+            doorway: Doorway::new(secret, me.incarnation),
+            messenger: Messenger::new(),
+            knocks: Knocks::default(),
+            data,
+            scratch: Scratch::default(),
+            inputs: Vec::new(),
+            rejected_us: Complaint::default(),
+            rejected_them: Complaint::default(),
+        })
+    }
+
+    pub fn note(&mut self, source: Source, id: u64, event: &Event) {
+        match source {
+            Source::Listener => self.listener.note(),
+            Source::Datagrams => self.gossip.note(),
+            Source::Knock => self.knocks.note(id, &mut self.inputs),
+            Source::Handshake => self.doorway.note(&self.registry, id, event),
+            Source::Channel => self.messenger.note(id, event),
+            Source::Mail | Source::Signals | Source::Client => {}
+        }
+    }
+
+    pub fn read(&mut self, now: Moment, inputs: &mut Vec<ControlInput>) {
+        inputs.append(&mut self.inputs);
+        self.gossip.read(now, inputs);
+        self.messenger.read(now, &mut self.scratch, inputs);
+        self.knocks.expire(now);
+        for (stream, from) in self.listener.accept(now) {
+            self.doorway.admit(now, &self.registry, stream, from);
+        }
+        for outcome in self.doorway.take_outcomes(now, &self.registry) {
+            match outcome {
+                Outcome::Dialled { to, lane, result } => self.handle_dialled(now, to, lane, result, inputs),
+                Outcome::Accepted { from, result } => self.handle_accepted(from, result),
+            }
+        }
+    }
+
+    pub fn send_datagram(&mut self, now: Moment, to: SocketAddr, payload: Bytes) {
+        self.gossip.send(now, to, payload);
+    }
+
+    pub fn send_message(&mut self, now: Moment, to: SocketAddr, message: Bytes) {
+        self.messenger.send(now, to, message);
+    }
+
+    pub fn knock(&mut self, now: Moment, address: SocketAddr) {
+        self.knocks.knock(now, &self.registry, address, &mut self.inputs);
+    }
+
+    pub fn dial_link(&mut self, now: Moment, to: SocketAddr) {
+        self.doorway.dial(now, &self.registry, to, Lane::Data);
+    }
+
+    pub fn flush(&mut self, now: Moment) {
+        self.messenger.flush(now);
+        while let Some(to) = self.messenger.next_to_dial(now) {
+            self.doorway.dial(now, &self.registry, to, Lane::Control);
+        }
+    }
+
+    pub fn is_flushed(&self) -> bool {
+        self.messenger.is_flushed()
+    }
+
+    pub fn deadline(&self) -> Option<Moment> {
+        earliest([
+            (!self.inputs.is_empty()).then_some(Moment::START),
+            self.listener.deadline(),
+            self.doorway.deadline(),
+            self.messenger.deadline(),
+            self.gossip.deadline(),
+            self.knocks.deadline(),
+        ])
+    }
+
+    fn handle_dialled(
+        &mut self,
+        now: Moment,
+        to: SocketAddr,
+        lane: Lane,
+        result: Result<Proven, Trouble>,
+        inputs: &mut Vec<ControlInput>,
+    ) {
+        match &result {
+            Ok(proven) if proven.is_myself => self.reception.handle_own_address(to),
+            Ok(_) => self.reception.handle_belonging(),
+            Err(Trouble::Handshake(failure)) => {
+                if *failure == Failure::Secret {
+                    self.reception.handle_rejection(to);
+                }
+                if self.rejected_us.is_due() {
+                    tracing::warn!("cannot talk to peer {to}: {failure}");
+                }
+            }
+            Err(trouble) => tracing::debug!("cannot reach peer {to}: {trouble}"),
+        }
+        match (lane, result.map(|proven| proven.channel)) {
+            (Lane::Control, result) => self.messenger.handle_dialled(now, &self.registry, to, result, inputs),
+            (Lane::Data, Ok(channel)) => self.data.send(Mail::Link(Box::new(channel), Some(to))),
+            (Lane::Data, Err(_)) => self.data.send(Mail::Input(DataInput::DialFailed(to))),
+        }
+    }
+
+    fn handle_accepted(&mut self, from: SocketAddr, result: Result<Proven, Trouble>) {
+        match result {
+            Ok(Proven { channel, lane, is_myself }) => {
+                if !is_myself {
+                    self.reception.handle_belonging();
+                }
+                match lane {
+                    Lane::Control => self.messenger.handle_accepted(&self.registry, channel),
+                    Lane::Data => self.data.send(Mail::Link(Box::new(channel), None)),
+                }
+            }
+            Err(Trouble::Handshake(failure)) if self.rejected_them.is_due() => {
+                tracing::warn!("turned {} away from the peer port: {failure}", from.ip());
+            }
+            // Mostly knocks.
+            Err(_) => {}
+        }
+    }
+}

@@ -1,0 +1,65 @@
+//! Decides when failed handshakes mean that *our* secret is the wrong one.
+//!
+//! Anyone can reject a proof, so rejections end only a broker that has nothing else to go on: it has
+//! never met a holder of its secret, it serves no clients, and all its join addresses turned it away.
+
+use std::collections::BTreeSet;
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use shoal_base::Moment;
+
+/// Time for a restarted member to find its cluster without the join addresses.
+const GRACE: Duration = Duration::from_secs(2);
+
+pub struct Reception {
+    /// The join addresses that are not our own. Emptied once we know that we belong.
+    contacts: BTreeSet<SocketAddr>,
+    rejected_by: BTreeSet<SocketAddr>,
+    grace_until: Moment,
+}
+
+impl Reception {
+    pub fn new(now: Moment, me: SocketAddr, join: &[SocketAddr]) -> Self {
+        let contacts = join.iter().copied().filter(|&address| address != me).collect();
+        Self { contacts, rejected_by: BTreeSet::new(), grace_until: now + GRACE }
+    }
+
+    pub fn handle_belonging(&mut self) {
+        self.contacts.clear();
+    }
+
+    pub fn handle_own_address(&mut self, address: SocketAddr) {
+        self.contacts.remove(&address);
+    }
+
+    pub fn handle_rejection(&mut self, by: SocketAddr) {
+        if self.contacts.contains(&by) {
+            self.rejected_by.insert(by);
+        }
+    }
+
+    /// When to give up, if nothing changes.
+    pub fn deadline(&self) -> Option<Moment> {
+        (!self.contacts.is_empty() && self.contacts.is_subset(&self.rejected_by)).then_some(self.grace_until)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_a_newcomer_whom_everyone_rejects_gives_up() {
+        let [me, alias, first, second] = [1, 2, 3, 4].map(|port| SocketAddr::from(([10, 0, 0, 1], port)));
+        let mut reception = Reception::new(Moment::START, me, &[me, alias, first, second]);
+        reception.handle_own_address(alias);
+        reception.handle_rejection(first);
+        assert_eq!(reception.deadline(), None);
+        reception.handle_rejection(second);
+        assert_eq!(reception.deadline(), Some(Moment::START + GRACE));
+        reception.handle_belonging();
+        reception.handle_rejection(second);
+        assert_eq!(reception.deadline(), None);
+    }
+}

@@ -1,0 +1,151 @@
+//! One client's connection, and the rule for when its next request may go in.
+//!
+//! Produce requests overlap, so that their syncs do. Any other request goes in alone, once all
+//! before it are answered and mostly written: a client that does not read holds at most one large reply.
+//! While a request waits nothing more is read, and TCP pushes back on the client.
+
+use std::collections::VecDeque;
+use std::io::{self, ErrorKind};
+use std::net::SocketAddr;
+
+use shoal_base::{Frame, Moment};
+use shoal_node::Request;
+
+use crate::net::{Framed, Scratch, Stream};
+
+/// Kafka's `socket.request.max.bytes`.
+const MAX_REQUEST_BYTES: usize = 100 << 20;
+const MAX_UNWRITTEN_BYTES: usize = 64 << 10;
+/// Of one client's unanswered produce requests.
+const MAX_PRODUCING_BYTES: usize = 16 << 20;
+/// What a request counts for beyond its own bytes, so that limits on bytes bound numbers too.
+const REQUEST_OVERHEAD_BYTES: usize = 1024;
+
+/// Why a client has no further request for now.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Pause {
+    /// Until its socket has news, or it is sent a reply.
+    Event,
+    /// Until the next turn: it has had its one read.
+    Turn,
+    /// Until the broker has room for more produce requests.
+    Room,
+}
+
+pub struct Client {
+    pub framed: Framed,
+    pub address: SocketAddr,
+    /// Parsed but not yet let in, with its cost.
+    next: Option<(Request, usize)>,
+    /// The costs of its unanswered produce requests, oldest first.
+    producing: VecDeque<usize>,
+    producing_bytes: usize,
+    /// The cost of the unanswered request that went in alone.
+    alone: Option<usize>,
+    /// When bytes last moved either way.
+    pub moved_at: Moment,
+}
+
+impl Client {
+    pub fn new(now: Moment, stream: Stream, address: SocketAddr) -> Self {
+        let (framed, producing) = (Framed::new(stream), VecDeque::new());
+        Self { framed, address, next: None, producing, producing_bytes: 0, alone: None, moved_at: now }
+    }
+
+    /// Reads at most once and hands over what may go in, starting no produce request once those of
+    /// this call have used up `room`. After an error the connection must be closed.
+    pub fn serve(
+        &mut self,
+        now: Moment,
+        scratch: &mut Scratch,
+        room: usize,
+        mut take: impl FnMut(Request),
+    ) -> io::Result<Pause> {
+        let (full_at, mut has_read) = (self.producing_bytes + room, false);
+        loop {
+            // Nobody is left to hear the answer. Produce requests, though, may want none.
+            if self.framed.stream.is_broken() || self.framed.stream.has_hung_up() && self.alone.is_some() {
+                return Err(ErrorKind::UnexpectedEof.into());
+            }
+            let Some((request, cost)) = self.next_request()? else {
+                if !self.framed.stream.is_readable() {
+                    return Ok(Pause::Event);
+                } else if has_read {
+                    return Ok(Pause::Turn);
+                }
+                self.framed.fill(scratch)?;
+                (self.moved_at, has_read) = (now, true);
+                continue;
+            };
+            if let Some(pause) = self.holds_back(&request, full_at) {
+                self.next = Some((request, cost));
+                return Ok(pause);
+            }
+            if request.pipelines() {
+                self.producing.push_back(cost);
+                self.producing_bytes += cost;
+            } else {
+                self.alone = Some(cost);
+            }
+            take(request);
+        }
+    }
+
+    /// For the oldest unanswered request. An empty frame answers it without a word.
+    pub fn reply(&mut self, frame: Frame) {
+        if self.alone.take().is_none() {
+            self.producing_bytes -= self.producing.pop_front().expect("one reply to each request");
+        }
+        if !frame.is_empty() {
+            self.framed.send(frame);
+        }
+    }
+
+    pub fn flush(&mut self, now: Moment) {
+        let unwritten = self.framed.unwritten_bytes();
+        self.framed.flush();
+        if self.framed.unwritten_bytes() < unwritten {
+            self.moved_at = now;
+        }
+    }
+
+    /// Whether `serve` would get anywhere, given room.
+    pub fn wants_turn(&self) -> bool {
+        match &self.next {
+            _ if self.framed.stream.is_broken() => true,
+            Some((request, _)) => self.holds_back(request, usize::MAX).is_none(),
+            None => self.framed.stream.is_readable(),
+        }
+    }
+
+    pub fn producing_bytes(&self) -> usize {
+        self.producing_bytes
+    }
+
+    /// The memory that only the client can set free, by sending, reading or ceasing to wait.
+    pub fn held_bytes(&self) -> usize {
+        let requests = self.next.as_ref().map_or(0, |&(_, cost)| cost) + self.alone.unwrap_or(0);
+        requests + self.framed.unread_bytes() + self.framed.unwritten_bytes()
+    }
+
+    fn next_request(&mut self) -> io::Result<Option<(Request, usize)>> {
+        if self.next.is_some() {
+            return Ok(self.next.take());
+        }
+        let Some(frame) = self.framed.next_frame(MAX_REQUEST_BYTES)? else { return Ok(None) };
+        let cost = frame.len() + REQUEST_OVERHEAD_BYTES;
+        let request = Request::parse(frame).map_err(|why| io::Error::new(ErrorKind::InvalidData, why))?;
+        Ok(Some((request, cost)))
+    }
+
+    fn holds_back(&self, request: &Request, full_at: usize) -> Option<Pause> {
+        let own_limit = if request.pipelines() { MAX_PRODUCING_BYTES } else { 0 };
+        if self.alone.is_some()
+            || self.producing_bytes > own_limit
+            || self.framed.unwritten_bytes() > MAX_UNWRITTEN_BYTES
+        {
+            return Some(Pause::Event);
+        }
+        (request.pipelines() && self.producing_bytes >= full_at).then_some(Pause::Room)
+    }
+}

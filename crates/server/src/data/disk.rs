@@ -1,0 +1,39 @@
+//! Runs the log store's jobs, each lane on threads of its own, so that a sync waits for neither
+//! housekeeping nor a reader of old data.
+
+use std::sync::Arc;
+
+use shoal_disk::Disk;
+use shoal_node::DataInput;
+use shoal_node::storage::{Job, Lane};
+
+use super::Mail;
+use crate::events::Mailbox;
+use crate::workers::Workers;
+
+const READERS: usize = 4;
+
+pub struct DiskLanes {
+    disk: Arc<dyn Disk>,
+    done: Mailbox<Mail>,
+    journal: Workers,
+    background: Workers,
+    read: Workers,
+}
+
+impl DiskLanes {
+    pub fn new(disk: Arc<dyn Disk>, done: Mailbox<Mail>) -> Self {
+        let (journal, background) = (Workers::new("journal", 1), Workers::new("background", 1));
+        Self { disk, done, journal, background, read: Workers::new("read", READERS) }
+    }
+
+    pub fn run(&self, job: Job) {
+        let workers = match job.lane() {
+            Lane::Journal => &self.journal,
+            Lane::Background => &self.background,
+            Lane::Read => &self.read,
+        };
+        let (disk, done) = (Arc::clone(&self.disk), self.done.clone());
+        workers.run(move || done.send(Mail::Input(DataInput::Disk(job.run(&*disk)))));
+    }
+}

@@ -1,0 +1,177 @@
+//! The data thread: clients, replication links and the log store.
+//!
+//! A turn reads every socket that has something, polls the data plane once, and writes each socket
+//! once. The busier the broker, the more a turn gathers, and the less each message costs.
+
+mod client;
+mod clients;
+mod disk;
+#[cfg(test)]
+mod tests;
+
+use std::net::SocketAddr;
+use std::sync::Arc;
+
+use shoal_base::{Moment, earliest};
+use shoal_disk::Disk;
+use shoal_node::{ControlInput, DataInput, DataOutput, DataPlane, LinkId};
+
+use self::clients::{Clients, Limits};
+use self::disk::DiskLanes;
+use crate::events::{Mailbox, Reactor, Source};
+use crate::net::{Listener, Port, Scratch};
+use crate::peer::{Arrival, Channel, Channels};
+use crate::{Error, clock, control};
+
+const MAX_LINK_FRAME_BYTES: usize = 128 << 20;
+
+pub enum Mail {
+    Input(DataInput),
+    /// With the address that was dialled, unless it was accepted.
+    Link(Box<Channel>, Option<SocketAddr>),
+    /// Send what is queued, and end.
+    Stop {
+        until: Moment,
+    },
+}
+
+pub struct DataLoop {
+    plane: DataPlane,
+    reactor: Reactor<Mail>,
+    control: Mailbox<control::Mail>,
+    disk: DiskLanes,
+    /// The client port is one of these two: it refuses connections until the broker can answer them.
+    port: Option<Port>,
+    listener: Option<Listener>,
+    clients: Clients,
+    links: Channels,
+    scratch: Scratch,
+    stop_by: Option<Moment>,
+}
+
+impl DataLoop {
+    pub fn new(
+        plane: DataPlane,
+        reactor: Reactor<Mail>,
+        control: Mailbox<control::Mail>,
+        disk: Arc<dyn Disk>,
+        port: Port,
+        open_files: usize,
+    ) -> Self {
+        Self {
+            plane,
+            disk: DiskLanes::new(disk, reactor.mailbox()),
+            reactor,
+            control,
+            port: Some(port),
+            listener: None,
+            clients: Clients::new(Limits::new(open_files)),
+            links: Channels::new(MAX_LINK_FRAME_BYTES),
+            scratch: Scratch::default(),
+            stop_by: None,
+        }
+    }
+
+    pub fn run(mut self) -> Result<(), Error> {
+        let (mut mail, mut inputs, mut outputs) = (Vec::new(), Vec::new(), Vec::new());
+        let mut deadline = Some(Moment::START);
+        loop {
+            self.reactor.wait(deadline, &mut mail);
+            self.note_events();
+            mail.drain(..).for_each(|mail| inputs.extend(self.open(mail)));
+            self.read(clock::moment(), &mut inputs);
+
+            let now = clock::now();
+            inputs.drain(..).for_each(|input| self.plane.handle(now, input));
+            self.plane.poll(now, &mut outputs);
+            self.clients.set_congested(self.plane.is_congested());
+
+            outputs.drain(..).try_for_each(|output| self.carry_out(output))?;
+            self.flush(now.at);
+            if let Some(until) = self.stop_by {
+                self.wind_down(until);
+                return Ok(());
+            }
+            let accepting = self.listener.as_ref().and_then(Listener::deadline);
+            deadline =
+                earliest([self.plane.deadline(), self.links.deadline(), self.clients.deadline(), accepting]);
+        }
+    }
+
+    fn note_events(&mut self) {
+        for (source, id, event) in self.reactor.events() {
+            match source {
+                Source::Client => self.clients.note(id, event),
+                Source::Channel => self.links.note(id, event),
+                Source::Listener => self.listener.iter_mut().for_each(Listener::note),
+                _ => {}
+            }
+        }
+    }
+
+    fn open(&mut self, mail: Mail) -> Option<DataInput> {
+        match mail {
+            Mail::Input(input) => Some(input),
+            Mail::Link(channel, dialed) => match self.links.add(self.reactor.registry(), *channel) {
+                Ok(id) => Some(DataInput::LinkUp { link: LinkId(id), dialed }),
+                Err(_) => dialed.map(DataInput::DialFailed),
+            },
+            Mail::Stop { until } => {
+                self.stop_by = Some(until);
+                None
+            }
+        }
+    }
+
+    fn read(&mut self, now: Moment, inputs: &mut Vec<DataInput>) {
+        self.links.read(&mut self.scratch, |id, arrival| {
+            inputs.push(match arrival {
+                Arrival::Frame(frame) => DataInput::LinkFrame(LinkId(id), frame),
+                Arrival::End => DataInput::LinkDown(LinkId(id)),
+            });
+        });
+        self.clients.read(now, &mut self.scratch, inputs);
+        for (stream, from) in self.listener.iter_mut().flat_map(|listener| listener.accept(now)) {
+            inputs.extend(self.clients.admit(now, self.reactor.registry(), stream, from));
+        }
+    }
+
+    fn carry_out(&mut self, output: DataOutput) -> Result<(), Error> {
+        match output {
+            DataOutput::Serve => self.serve()?,
+            DataOutput::Reply(client, frame) => self.clients.reply(client, frame),
+            DataOutput::Close(client) => self.clients.close(client),
+            DataOutput::Dial(to) => self.control.send(control::Mail::Dial(to)),
+            DataOutput::LinkSend(LinkId(id), frame) => self.links.send(id, &frame),
+            DataOutput::Hangup(LinkId(id)) => self.links.close(id),
+            DataOutput::Disk(job) => self.disk.run(job),
+            DataOutput::Control(word) => self.control.send(control::Mail::Input(ControlInput::Data(word))),
+        }
+        Ok(())
+    }
+
+    fn serve(&mut self) -> Result<(), Error> {
+        let Some(port) = self.port.take() else { return Ok(()) };
+        let address = port.address;
+        let listener = port.listen(self.reactor.registry()).map_err(Error::port("--listen", address))?;
+        self.listener = Some(listener);
+        self.control.send(control::Mail::Serving);
+        tracing::info!("serving clients on {address}");
+        Ok(())
+    }
+
+    /// Links first: what they carry has further to go.
+    fn flush(&mut self, now: Moment) {
+        self.links.flush();
+        self.clients.flush(now);
+    }
+
+    fn wind_down(&mut self, until: Moment) {
+        self.listener = None;
+        while !(self.links.is_flushed() && self.clients.is_flushed()) && clock::moment() < until {
+            self.reactor.wait(Some(until), &mut Vec::new());
+            self.note_events();
+            self.flush(clock::moment());
+        }
+    }
+}

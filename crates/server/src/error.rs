@@ -1,0 +1,43 @@
+//! Why a broker could not start or had to stop, each in one sentence that says what to do.
+
+use std::io::{self, ErrorKind};
+use std::net::SocketAddr;
+use std::path::PathBuf;
+
+#[derive(Debug, thiserror::Error)]
+pub enum Error {
+    #[error("{address} is already in use; stop what is using it, or give {flag} another port")]
+    PortTaken { flag: &'static str, address: SocketAddr },
+    #[error("cannot listen on {address} ({why}); give {flag} an address of this machine that it may use")]
+    Port { flag: &'static str, address: SocketAddr, why: io::Error },
+    #[error("{0} is not an address that others can connect to; give {1} the one that they should use")]
+    Unreachable(SocketAddr, &'static str),
+    #[error("without a secret a broker takes peers only on loopback; set SHOAL_CLUSTER_SECRET to use {0}")]
+    NoSecret(SocketAddr),
+    #[error(
+        "every broker in --join rejected this one; set SHOAL_CLUSTER_SECRET to the secret that they have"
+    )]
+    WrongSecret,
+    #[error("{0} is in use by another broker; stop that one, or give this one its own --data-dir")]
+    FolderLocked(PathBuf),
+    #[error("cannot use {path} ({why}); give --data-dir a folder that this user can write to")]
+    Folder { path: PathBuf, why: io::Error },
+    #[error(
+        "cannot read the logs ({0}); repair the disk, or empty --data-dir to rebuild from the other copies"
+    )]
+    Logs(io::Error),
+    /// In the deciding code's own words.
+    #[error("{0}")]
+    Fatal(String),
+    #[error("the system refused a thread or a file ({0}); raise this user's limits")]
+    System(io::Error),
+}
+
+impl Error {
+    pub(crate) fn port(flag: &'static str, address: SocketAddr) -> impl Fn(io::Error) -> Self {
+        move |why| match why.kind() {
+            ErrorKind::AddrInUse => Self::PortTaken { flag, address },
+            _ => Self::Port { flag, address, why },
+        }
+    }
+}

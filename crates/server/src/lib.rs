@@ -1,0 +1,29 @@
+//! Drives a broker's two state machines with real sockets, threads, clocks and disks.
+//!
+//! ```text
+//!  peer port, signals          clients
+//!          |                      |
+//!   control thread  <- mail ->  data thread  <- links, once proven
+//!          |                      |
+//!   metadata worker       journal, background and read workers
+//! ```
+//!
+//! Both threads are plain event loops: wait, read all that is there, let the state machine think
+//! once, write. Nothing here knows what a partition or a leader is.
+
+mod clock;
+mod complaint;
+mod control;
+mod data;
+mod error;
+mod events;
+mod folder;
+mod net;
+mod peer;
+mod process;
+mod start;
+mod workers;
+
+pub use error::Error;
+pub use peer::Secret;
+pub use start::{Config, run};

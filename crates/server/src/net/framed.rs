@@ -1,0 +1,61 @@
+//! A stream that carries frames both ways.
+
+use std::io;
+
+use bytes::Bytes;
+use shoal_base::Frame;
+
+use super::inbox::Inbox;
+use super::outbox::Outbox;
+use super::{Stream, length_prefix};
+
+/// Where all of a thread's sockets are read into, so that no connection needs a buffer of its own.
+/// Its size is what one read can take, and so also the measure of fairness.
+pub struct Scratch(Box<[u8]>);
+
+impl Default for Scratch {
+    fn default() -> Self {
+        Self(vec![0; 256 << 10].into())
+    }
+}
+
+pub struct Framed {
+    pub stream: Stream,
+    inbox: Inbox,
+    outbox: Outbox,
+}
+
+impl Framed {
+    pub fn new(stream: Stream) -> Self {
+        Self { stream, inbox: Inbox::default(), outbox: Outbox::default() }
+    }
+
+    /// Reads once, and says how much that brought.
+    pub fn fill(&mut self, Scratch(scratch): &mut Scratch) -> io::Result<usize> {
+        let count = self.stream.read(scratch)?;
+        self.inbox.extend(&scratch[..count]);
+        Ok(count)
+    }
+
+    pub fn next_frame(&mut self, max_bytes: usize) -> io::Result<Option<Bytes>> {
+        self.inbox.next_frame(max_bytes)
+    }
+
+    /// Only queues the frame.
+    pub fn send(&mut self, frame: Frame) {
+        self.outbox.copy(&length_prefix(frame.len()));
+        frame.into_pieces().for_each(|piece| self.outbox.push(piece));
+    }
+
+    pub fn flush(&mut self) {
+        self.outbox.flush(&mut self.stream);
+    }
+
+    pub fn unread_bytes(&self) -> usize {
+        self.inbox.len()
+    }
+
+    pub fn unwritten_bytes(&self) -> usize {
+        self.outbox.len()
+    }
+}

@@ -1,0 +1,78 @@
+//! Ports, which are claimed at the start and may begin to take connections later.
+
+use std::io::{self, ErrorKind};
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use mio::net::TcpListener;
+use mio::{Interest, Registry};
+use shoal_base::Moment;
+use socket2::{Domain, Socket, Type};
+
+use super::Stream;
+use crate::complaint::Complaint;
+use crate::events::Source;
+
+/// A crowd of newcomers must not hold up those who are already connected.
+const ACCEPTS_A_TURN: usize = 64;
+const RETRY_AFTER: Duration = Duration::from_millis(50);
+
+/// Bound, but still refusing connections.
+pub struct Port {
+    socket: Socket,
+    pub address: SocketAddr,
+}
+
+impl Port {
+    pub fn bind(address: SocketAddr) -> io::Result<Self> {
+        let socket = Socket::new(Domain::for_address(address), Type::STREAM, None)?;
+        socket.set_reuse_address(true)?;
+        socket.set_nonblocking(true)?;
+        socket.bind(&address.into())?;
+        let address = socket.local_addr()?.as_socket().expect("it is an internet socket");
+        Ok(Self { socket, address })
+    }
+
+    pub fn listen(self, registry: &Registry) -> io::Result<Listener> {
+        // The kernel lowers this to its limit. A stalled broker looks alive only while there is room.
+        self.socket.listen(i32::MAX)?;
+        let mut socket = TcpListener::from_std(self.socket.into());
+        registry.register(&mut socket, Source::Listener.token(0), Interest::READABLE)?;
+        Ok(Listener { socket, due: None, failure: Complaint::default() })
+    }
+}
+
+pub struct Listener {
+    socket: TcpListener,
+    due: Option<Moment>,
+    failure: Complaint,
+}
+
+impl Listener {
+    pub fn note(&mut self) {
+        self.due = Some(Moment::START);
+    }
+
+    pub fn deadline(&self) -> Option<Moment> {
+        self.due
+    }
+
+    pub fn accept(&mut self, now: Moment) -> Vec<(Stream, SocketAddr)> {
+        let mut accepted = Vec::new();
+        while self.due.is_some_and(|due| due <= now) && accepted.len() < ACCEPTS_A_TURN {
+            match self.socket.accept() {
+                Ok((socket, from)) => accepted.push((Stream::accepted(socket), from)),
+                Err(error) if error.kind() == ErrorKind::WouldBlock => self.due = None,
+                Err(error) if error.kind() == ErrorKind::ConnectionAborted => {}
+                Err(error) => {
+                    // Out of files, most likely. Those still queued will cause no new event.
+                    self.due = Some(now + RETRY_AFTER);
+                    if self.failure.is_due() {
+                        tracing::warn!("cannot accept a connection: {error}");
+                    }
+                }
+            }
+        }
+        accepted
+    }
+}

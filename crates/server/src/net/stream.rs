@@ -1,0 +1,129 @@
+//! A byte stream that remembers what the kernel last said of it, and so makes no call in vain.
+//!
+//! Nothing above this type touches a connected socket.
+
+use std::io::{self, ErrorKind, IoSlice, Read, Write};
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use mio::event::Event;
+use mio::net::TcpStream;
+use mio::{Interest, Registry, Token};
+use socket2::{SockRef, TcpKeepalive};
+
+pub struct Stream {
+    socket: TcpStream,
+    readable: bool,
+    writable: bool,
+    /// The other side will send no more, though some of what it sent may be unread.
+    hung_up: bool,
+    broken: bool,
+}
+
+impl Stream {
+    pub(super) fn accepted(socket: TcpStream) -> Self {
+        Self { socket, readable: false, writable: true, hung_up: false, broken: false }
+    }
+
+    /// Starts to connect. Ask `connected` after the first event.
+    pub fn dial(to: SocketAddr) -> io::Result<Self> {
+        Ok(Self::accepted(TcpStream::connect(to)?))
+    }
+
+    pub fn connected(&self) -> io::Result<()> {
+        if let Some(error) = self.socket.take_error()? {
+            return Err(error);
+        }
+        // Dialling a free port of one's own machine now and then connects a socket to itself.
+        if self.socket.peer_addr()? == self.socket.local_addr()? {
+            self.reset_on_close();
+            return Err(ErrorKind::ConnectionRefused.into());
+        }
+        Ok(())
+    }
+
+    /// Sends without delay, and breaks once the other machine has acknowledged nothing for
+    /// `give_up_after`, instead of retrying ever more rarely for a quarter of an hour.
+    pub fn tune(&self, give_up_after: Duration) -> io::Result<()> {
+        let socket = SockRef::from(&self.socket);
+        socket.set_tcp_nodelay(true)?;
+        let probes = TcpKeepalive::new().with_time(Duration::from_secs(60));
+        socket.set_tcp_keepalive(&probes.with_interval(Duration::from_secs(10)))?;
+        #[cfg(target_os = "linux")]
+        socket.set_tcp_user_timeout(Some(give_up_after))?;
+        Ok(())
+    }
+
+    /// A reset leaves nothing behind in either kernel, where a close holds a port for a minute.
+    pub fn reset_on_close(&self) {
+        _ = SockRef::from(&self.socket).set_linger(Some(Duration::ZERO));
+    }
+
+    /// Once for both directions: events are edge-triggered, so the interest never has to change.
+    pub fn register(&mut self, registry: &Registry, token: Token) -> io::Result<()> {
+        registry.register(&mut self.socket, token, Interest::READABLE | Interest::WRITABLE)
+    }
+
+    pub fn deregister(&mut self, registry: &Registry) -> io::Result<()> {
+        registry.deregister(&mut self.socket)
+    }
+
+    pub fn note(&mut self, event: &Event) {
+        self.hung_up |= event.is_read_closed() || event.is_error();
+        self.readable |= event.is_readable() || self.hung_up;
+        self.writable |= event.is_writable();
+    }
+
+    pub fn is_readable(&self) -> bool {
+        self.readable
+    }
+
+    pub fn is_writable(&self) -> bool {
+        self.writable
+    }
+
+    pub fn has_hung_up(&self) -> bool {
+        self.hung_up
+    }
+
+    pub fn is_broken(&self) -> bool {
+        self.broken
+    }
+
+    /// Zero means nothing for now. The end of the stream is an error.
+    pub fn read(&mut self, into: &mut [u8]) -> io::Result<usize> {
+        if !self.readable {
+            return Ok(0);
+        }
+        match self.socket.read(into) {
+            Ok(0) => Err(ErrorKind::UnexpectedEof.into()),
+            Ok(count) => {
+                // A short read emptied the socket, and more bytes will bring a new event.
+                // An end that is already there will not.
+                self.readable = count == into.len() || self.hung_up;
+                Ok(count)
+            }
+            Err(error) if error.kind() == ErrorKind::WouldBlock && !self.broken => {
+                self.readable = false;
+                Ok(0)
+            }
+            Err(error) => Err(error),
+        }
+    }
+
+    /// How much was taken. A failure shows in `read`, after whatever had already arrived.
+    pub fn write(&mut self, pieces: &[IoSlice<'_>]) -> usize {
+        let result = match pieces {
+            [only] => self.socket.write(only),
+            _ => self.socket.write_vectored(pieces),
+        };
+        let count = result.unwrap_or_else(|error| {
+            if error.kind() != ErrorKind::WouldBlock {
+                (self.broken, self.hung_up, self.readable) = (true, true, true);
+            }
+            0
+        });
+        self.writable = count == pieces.iter().map(|piece| piece.len()).sum();
+        count
+    }
+}

@@ -1,0 +1,220 @@
+//! How two brokers show each other that they hold the secret, without sending it.
+//!
+//! ```text
+//! dialler  -> greeting: "SHOAL", version, lane, incarnation, nonce
+//! acceptor -> greeting
+//! dialler  -> proof: a tag over both greetings
+//! acceptor -> proof, or zeros to say that the dialler's was wrong
+//! ```
+//!
+//! The dialler proves itself first, so a stranger who connects gets nothing to test guesses against.
+
+use bytes::{Buf, BufMut};
+use shoal_base::Incarnation;
+
+use super::Secret;
+use super::seal::Seal;
+use super::secret::{TAG_BYTES, Tag};
+use crate::clock;
+
+const MAGIC: &[u8] = b"SHOAL";
+const VERSION: u8 = 1;
+const GREETING_BYTES: usize = MAGIC.len() + 2 + 8 + 16;
+const REJECTION: Tag = [0; TAG_BYTES];
+
+/// Which thread a connection is for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Lane {
+    Control,
+    Data,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Failure {
+    #[error("it does not speak the protocol of a Shoal peer port")]
+    Stranger,
+    #[error("it speaks version {0} of the peer protocol, and this broker speaks version {VERSION}")]
+    Version(u8),
+    #[error("it has a different SHOAL_CLUSTER_SECRET")]
+    Secret,
+}
+
+pub enum Step {
+    More,
+    Agreed(Agreement),
+    Failed(Failure),
+}
+
+pub struct Agreement {
+    pub lane: Lane,
+    /// The broker dialled one of its own addresses.
+    pub with_itself: bool,
+    pub(super) sending: Seal,
+    pub(super) receiving: Seal,
+}
+
+#[derive(Clone, Copy)]
+enum Side {
+    Dialler,
+    Acceptor,
+}
+
+pub struct Handshake {
+    secret: Secret,
+    side: Side,
+    me: Incarnation,
+    them: Option<Incarnation>,
+    lane: Lane,
+    /// The dialler's, then the acceptor's.
+    greetings: Vec<u8>,
+}
+
+impl Handshake {
+    pub fn dial(secret: Secret, me: Incarnation, lane: Lane, say: &mut Vec<u8>) -> Self {
+        let mut handshake = Self { side: Side::Dialler, lane, ..Self::accept(secret, me) };
+        handshake.greet(say);
+        handshake
+    }
+
+    pub fn accept(secret: Secret, me: Incarnation) -> Self {
+        Self { secret, side: Side::Acceptor, me, them: None, lane: Lane::Control, greetings: Vec::new() }
+    }
+
+    /// The size of the next message to `hear`.
+    pub fn wants(&self) -> usize {
+        if self.them.is_none() { GREETING_BYTES } else { TAG_BYTES }
+    }
+
+    /// What this adds to `say` should be sent even if the step fails, as it tells the other side why.
+    pub fn hear(&mut self, message: &[u8], say: &mut Vec<u8>) -> Step {
+        assert_eq!(message.len(), self.wants());
+        let step = match self.them {
+            None => self.hear_greeting(message, say),
+            Some(_) => self.hear_proof(message, say),
+        };
+        step.unwrap_or_else(Step::Failed)
+    }
+
+    fn greet(&mut self, say: &mut Vec<u8>) {
+        let start = say.len();
+        say.put_slice(MAGIC);
+        say.put_slice(&[VERSION, self.lane as u8]);
+        [self.me.0, clock::random(), clock::random()].into_iter().for_each(|word| say.put_u64(word));
+        self.greetings.put_slice(&say[start..]);
+    }
+
+    fn hear_greeting(&mut self, greeting: &[u8], say: &mut Vec<u8>) -> Result<Step, Failure> {
+        let mut fields = greeting.strip_prefix(MAGIC).ok_or(Failure::Stranger)?;
+        let (version, lane) = (fields.get_u8(), fields.get_u8());
+        self.them = Some(Incarnation(fields.get_u64()));
+        self.greetings.put_slice(greeting);
+        if let Side::Acceptor = self.side {
+            self.greet(say);
+        }
+        if version != VERSION {
+            return Err(Failure::Version(version));
+        }
+        match self.side {
+            Side::Dialler => say.put_slice(&self.secret.derive("dialler's proof", &self.greetings).tag(&[])),
+            Side::Acceptor => {
+                let known = [Lane::Control, Lane::Data].into_iter().find(|&known| known as u8 == lane);
+                self.lane = known.ok_or(Failure::Stranger)?;
+            }
+        }
+        Ok(Step::More)
+    }
+
+    fn hear_proof(&self, proof: &[u8], say: &mut Vec<u8>) -> Result<Step, Failure> {
+        let key = |purpose| self.secret.derive(purpose, &self.greetings);
+        let (theirs, sending, receiving) = match self.side {
+            Side::Dialler => ("acceptor's proof", "dialler's frames", "acceptor's frames"),
+            Side::Acceptor => ("dialler's proof", "acceptor's frames", "dialler's frames"),
+        };
+        let proven = key(theirs).verifies(&[], proof);
+        if let Side::Acceptor = self.side {
+            say.put_slice(&if proven { key("acceptor's proof").tag(&[]) } else { REJECTION });
+        }
+        if !proven {
+            return Err(Failure::Secret);
+        }
+        Ok(Step::Agreed(Agreement {
+            lane: self.lane,
+            with_itself: self.them == Some(self.me),
+            sending: Seal::new(key(sending)),
+            receiving: Seal::new(key(receiving)),
+        }))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use bytes::Bytes;
+
+    use super::*;
+
+    fn acceptor() -> Handshake {
+        Handshake::accept(Secret::new(b"secret"), Incarnation(2))
+    }
+
+    /// Both sides' last steps, and the messages, each of which `meddle` may change on its way.
+    fn shake(words: &str, meddle: impl Fn(usize, &mut Vec<u8>)) -> ([Step; 2], Vec<Vec<u8>>) {
+        let mut say = Vec::new();
+        let dialler = Handshake::dial(Secret::new(words.as_bytes()), Incarnation(1), Lane::Data, &mut say);
+        let (mut sides, mut steps, mut said) = ([dialler, acceptor()], [Step::More, Step::More], Vec::new());
+        while !say.is_empty() {
+            let (mut message, hearer) = (std::mem::take(&mut say), (said.len() + 1) % 2);
+            meddle(said.len(), &mut message);
+            if let Step::More = steps[hearer] {
+                steps[hearer] = sides[hearer].hear(&message, &mut say);
+            }
+            said.push(message);
+        }
+        (steps, said)
+    }
+
+    #[test]
+    fn holders_of_one_secret_agree_on_a_lane_and_a_key_for_each_direction() {
+        let ([Step::Agreed(mut dialler), Step::Agreed(mut acceptor)], _) = shake("secret", |_, _| {}) else {
+            panic!("no agreement");
+        };
+        assert_eq!((acceptor.lane, acceptor.with_itself), (Lane::Data, false));
+        let sealed = dialler.sending.close(&Bytes::from("hello").into());
+        assert_eq!(dialler.receiving.open(sealed.clone()), None, "a reflected frame");
+        assert_eq!(acceptor.receiving.open(sealed).unwrap(), "hello");
+    }
+
+    #[test]
+    fn both_sides_learn_that_their_secrets_differ() {
+        let (steps, said) = shake("another", |_, _| {});
+        assert!(matches!(steps, [Step::Failed(Failure::Secret), Step::Failed(Failure::Secret)]));
+        assert_eq!(said[3], REJECTION);
+    }
+
+    #[test]
+    fn no_byte_can_be_changed_on_the_way() {
+        for (number, message) in shake("secret", |_, _| {}).1.iter().enumerate() {
+            for at in 0..message.len() {
+                let ([dialler, acceptor], _) = shake("secret", |passing, bytes| {
+                    if passing == number {
+                        bytes[at] ^= 1
+                    }
+                });
+                assert!(!matches!(dialler, Step::Agreed(_)));
+                assert!(!matches!(acceptor, Step::Agreed(_)) || number == 3);
+            }
+        }
+    }
+
+    #[test]
+    fn neither_side_can_be_replayed() {
+        let (_, recorded) = shake("secret", |_, _| {});
+        for replayed in 0..2 {
+            let (steps, _) = shake("secret", |number, bytes| {
+                if number % 2 == replayed {
+                    bytes.clone_from(&recorded[number]);
+                }
+            });
+            assert!(matches!(steps[1 - replayed], Step::Failed(Failure::Secret)));
+        }
+    }
+}

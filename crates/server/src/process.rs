@@ -1,0 +1,21 @@
+//! What a broker asks of its process as a whole.
+
+use std::panic;
+
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+
+/// A broker with a dead thread would look alive and do nothing. A dead one is replaced at once.
+pub fn die_on_panic() {
+    let report = panic::take_hook();
+    panic::set_hook(Box::new(move |panic| {
+        report(panic);
+        std::process::abort();
+    }));
+}
+
+/// As far as allowed. Returns the limit that now holds.
+pub fn raise_open_file_limit() -> usize {
+    let maximum = getrlimit(Resource::Nofile).maximum;
+    _ = setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum });
+    getrlimit(Resource::Nofile).current.map_or(usize::MAX, |limit| limit as usize)
+}

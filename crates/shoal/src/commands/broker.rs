@@ -1,0 +1,136 @@
+//! `shoal broker`: one broker, in the foreground.
+
+use std::env;
+use std::io::{self, IsTerminal};
+use std::net::{SocketAddr, ToSocketAddrs};
+use std::path::PathBuf;
+use std::thread;
+use std::time::Duration;
+
+use clap::builder::NonEmptyStringValueParser;
+use shoal_base::{BrokerId, ClusterId};
+use shoal_metadata::Endpoint;
+use shoal_server::{Config, Secret};
+use tracing::level_filters::LevelFilter;
+use tracing_appender::non_blocking::{NonBlockingBuilder, WorkerGuard};
+
+/// Only from the environment, since anyone on the machine can read a command line.
+const SECRET: &str = "SHOAL_CLUSTER_SECRET";
+const SHORT_SECRET_BYTES: usize = 16;
+
+#[derive(clap::Args)]
+#[command(after_help = "Set SHOAL_CLUSTER_SECRET to the same long random text on every broker. \
+                        Without it, a broker takes peers on loopback only.")]
+pub struct Args {
+    /// This broker's number, which no other in the cluster has.
+    #[arg(long, env = "SHOAL_ID", value_parser = clap::value_parser!(i32).range(0..))]
+    id: i32,
+    /// What this broker may fail together with. A partition's copies go to different racks.
+    #[arg(long, env = "SHOAL_RACK", default_value = "default", value_parser = NonEmptyStringValueParser::new())]
+    rack: String,
+    /// Where it keeps its data. Created if missing.
+    #[arg(long, env = "SHOAL_DATA_DIR", value_name = "DIR")]
+    data_dir: PathBuf,
+    /// Where it takes Kafka clients.
+    #[arg(long, env = "SHOAL_LISTEN", value_name = "HOST:PORT", default_value = "127.0.0.1:9092", value_parser = endpoint)]
+    listen: Endpoint,
+    /// Where it takes other brokers, on both TCP and UDP.
+    #[arg(long, env = "SHOAL_PEER_LISTEN", value_name = "HOST:PORT", default_value = "127.0.0.1:9093", value_parser = endpoint)]
+    peer_listen: Endpoint,
+    /// The peer addresses of a few brokers, the same list for all. Without it, this one is a cluster of its own.
+    #[arg(long, env = "SHOAL_JOIN", value_name = "HOST:PORT,...", value_delimiter = ',', value_parser = endpoint)]
+    join: Vec<Endpoint>,
+    /// Where clients are told to connect, if not to --listen.
+    #[arg(long, env = "SHOAL_ADVERTISE", value_name = "HOST:PORT", value_parser = endpoint)]
+    advertise: Option<Endpoint>,
+    /// Where other brokers are told to connect, if not to --peer-listen.
+    #[arg(long, env = "SHOAL_PEER_ADVERTISE", value_name = "HOST:PORT", value_parser = endpoint)]
+    peer_advertise: Option<Endpoint>,
+    /// Belong to this cluster only, and never found a new one.
+    #[arg(long, env = "SHOAL_CLUSTER_ID", value_name = "ID")]
+    cluster_id: Option<uuid::Uuid>,
+    /// Last resort when most controllers are gone for good: become the only one, losing any decision
+    /// that only they held. The broker's log names the term to give.
+    #[arg(long, env = "SHOAL_TAKE_OVER", value_name = "TERM")]
+    take_over: Option<u64>,
+    /// How much to log: off, error, warn, info, debug or trace.
+    #[arg(long, env = "SHOAL_LOG", value_name = "LEVEL", default_value = "info")]
+    log: LevelFilter,
+}
+
+pub fn run(args: Args) -> anyhow::Result<()> {
+    let _flush_at_exit = start_logging(args.log);
+    let listen = resolve(&args.listen);
+    // Clients are given a name as it was written, and look it up themselves.
+    let named = (!listen.ip().is_unspecified() && listen.port() != 0).then_some(args.listen);
+    Ok(shoal_server::run(Config {
+        id: BrokerId(args.id),
+        rack: args.rack,
+        data_dir: args.data_dir,
+        listen,
+        advertise: args.advertise.or(named),
+        peer_listen: resolve(&args.peer_listen),
+        peer_advertise: args.peer_advertise.as_ref().map(resolve),
+        join: args.join.iter().map(resolve).collect(),
+        cluster: args.cluster_id.map(ClusterId),
+        take_over: args.take_over,
+        secret: secret(),
+    })?)
+}
+
+/// On a thread of its own, dropping lines if need be: a hung disk or a full pipe must not stop gossip.
+fn start_logging(level: LevelFilter) -> WorkerGuard {
+    let (writer, guard) =
+        NonBlockingBuilder::default().buffered_lines_limit(1024).thread_name("log").finish(io::stderr());
+    let logs = tracing_subscriber::fmt().with_max_level(level).with_target(false);
+    logs.with_writer(writer).with_ansi(io::stderr().is_terminal()).init();
+    guard
+}
+
+fn secret() -> Option<Secret> {
+    let words = env::var_os(SECRET).filter(|words| !words.is_empty())?;
+    if words.len() < SHORT_SECRET_BYTES {
+        tracing::warn!("{SECRET} is short enough to guess; make one with `openssl rand -hex 16`");
+    }
+    Some(Secret::new(words.as_encoded_bytes()))
+}
+
+fn endpoint(text: &str) -> Result<Endpoint, &'static str> {
+    let parsed = text.trim().rsplit_once(':').and_then(|(host, port)| {
+        let bracketed = host.strip_prefix('[').and_then(|host| host.strip_suffix(']'));
+        let host = bracketed.or((!host.contains([':', '/', ' '])).then_some(host))?;
+        Some(Endpoint { host: host.into(), port: port.parse().ok()? }).filter(|_| !host.is_empty())
+    });
+    parsed.ok_or("give a host and a port, such as 10.0.0.7:9092, broker7:9092 or [::1]:9092")
+}
+
+/// Waits if need be: where machines start together, a name may appear only once its machine is up.
+fn resolve(Endpoint { host, port }: &Endpoint) -> SocketAddr {
+    let mut pause = Duration::from_millis(250);
+    loop {
+        // Every broker must pick the same one of several, and IPv4 sorts first.
+        match (host.as_str(), *port).to_socket_addrs().map(Iterator::min) {
+            Ok(Some(address)) => return address,
+            _ => tracing::warn!("waiting for the name {host} to resolve; check its spelling if this goes on"),
+        }
+        thread::sleep(pause);
+        pause = (pause * 2).min(Duration::from_secs(5));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_address_is_a_host_and_a_port() {
+        for (text, host) in
+            [("broker7:9092", "broker7"), (" 10.0.0.7:9092", "10.0.0.7"), ("[::1]:9092", "::1")]
+        {
+            assert_eq!(endpoint(text), Ok(Endpoint { host: host.into(), port: 9092 }));
+        }
+        for wrong in ["", "9092", ":9092", "broker7", "broker7:99999", "::1:9092", "tcp://broker7:9092"] {
+            assert!(endpoint(wrong).is_err(), "{wrong}");
+        }
+    }
+}
