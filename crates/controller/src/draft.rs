@@ -64,7 +64,8 @@ impl<'a> Draft<'a> {
             }
             None => Lead::Lost,
         };
-        if lead != Lead::Kept {
+        // A replica that was removed and is added again must not be vouched for on its old progress.
+        if lead != Lead::Kept || before.brokers().any(|broker| after.replica(broker).is_none()) {
             after.epoch = before.epoch.next();
         }
         self.push(Record::PartitionChanged(id, after));

@@ -28,6 +28,15 @@ pub fn change(draft: &mut Draft, leader: BrokerId, proposals: &[InSyncProposal])
     }
 }
 
+/// Whether no write waits for the proposal: it only adds to a set that is large enough already.
+pub fn is_routine(image: &Image, proposal: &InSyncProposal) -> bool {
+    let id = proposal.partition;
+    let (Some(topic), Some(partition)) = (image.topic(id.topic), image.partition(id)) else { return true };
+    let trusted = partition.replicas.iter().filter(|replica| replica.standing == Standing::Trusted);
+    partition.in_sync().all(|member| names(proposal, member))
+        && trusted.count() >= partition.least_in_sync().max(topic.config.min_in_sync)
+}
+
 /// The members are enough, live, and about to be trusted, so any other replica can be spared.
 fn is_sound(image: &Image, partition: &Partition, leader: BrokerId, proposal: &InSyncProposal) -> bool {
     let distinct = partition.brokers().filter(|&broker| names(proposal, broker)).count();

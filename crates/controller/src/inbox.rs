@@ -5,10 +5,14 @@ use std::mem;
 use std::time::Duration;
 
 use shoal_base::{BrokerId, Incarnation, Moment, Sender};
-use shoal_metadata::{Admin, Refusal, RefusalKind, Request};
+use shoal_metadata::{Admin, Image, Refusal, RefusalKind, Request};
+
+use crate::in_sync;
 
 /// A controller that could not act on a verdict for longer may itself have been the one cut off.
 const VERDICT_LIFE: Duration = Duration::from_millis(500);
+/// Every commit costs every broker something, so a returning rack should make few.
+const ROUTINE_WAIT: Duration = Duration::from_millis(20);
 const MOST_VERDICTS: usize = 1024;
 /// Counted in partitions named. Beyond it requests are dropped, and their senders repeat them.
 const MOST_REQUESTED: usize = 1_000_000;
@@ -25,13 +29,29 @@ pub struct Inbox {
     verdicts: VecDeque<Verdict>,
     requests: Vec<(Sender, Request)>,
     requested: usize,
+    /// This many requests, from the oldest on, are known to be routine.
+    routine: usize,
+    /// When the oldest request has waited long enough.
+    deadline: Option<Moment>,
     admins: VecDeque<(u64, Admin)>,
     turned_away: Vec<u64>,
 }
 
 impl Inbox {
-    pub fn is_empty(&self) -> bool {
-        self.verdicts.is_empty() && self.requests.is_empty() && self.admins.is_empty()
+    /// Whether there is something to decide now. Routine requests first wait a little for company.
+    pub fn is_ripe(&mut self, now: Moment, image: &Image) -> bool {
+        let is_routine = |(_, request): &&(Sender, Request)| match request {
+            Request::ChangeInSync(proposals) => proposals.iter().all(|it| in_sync::is_routine(image, it)),
+            _ => false,
+        };
+        self.routine += self.requests[self.routine..].iter().take_while(is_routine).count();
+        self.routine < self.requests.len()
+            || self.deadline.is_some_and(|deadline| deadline <= now)
+            || !(self.verdicts.is_empty() && self.admins.is_empty())
+    }
+
+    pub fn deadline(&self) -> Option<Moment> {
+        self.deadline
     }
 
     pub fn add_verdict(&mut self, verdict: Verdict) {
@@ -45,7 +65,7 @@ impl Inbox {
         self.verdicts.drain(..).filter(move |verdict| now - verdict.at <= VERDICT_LIFE)
     }
 
-    pub fn add_request(&mut self, from: Sender, request: Request) {
+    pub fn add_request(&mut self, now: Moment, from: Sender, request: Request) {
         if self.requested >= MOST_REQUESTED {
             return;
         }
@@ -56,6 +76,7 @@ impl Inbox {
             Request::ReportDamage(damaged) => damaged.len(),
             Request::Register { .. } | Request::Return | Request::DiskFull | Request::HandOver => 0,
         };
+        self.deadline.get_or_insert(now + ROUTINE_WAIT);
         self.requests.push((from, request));
     }
 
@@ -65,7 +86,7 @@ impl Inbox {
     }
 
     pub fn take_requests(&mut self) -> Vec<(Sender, Request)> {
-        self.requested = 0;
+        (self.requested, self.routine, self.deadline) = (0, 0, None);
         mem::take(&mut self.requests)
     }
 

@@ -83,6 +83,27 @@ impl Layout {
         }
     }
 
+    pub fn remove(&mut self, seats: &[Seat]) {
+        let width = self.hosts.len();
+        for (position, &seat) in seats.iter().enumerate() {
+            let host = &mut self.hosts[seat];
+            host.copies -= 1;
+            host.firsts -= u32::from(position == 0);
+            for &peer in seats.iter().filter(|&&peer| peer != seat) {
+                let shared = &mut self.shared[seat * width + peer];
+                *shared -= 1;
+                if *shared == 0 {
+                    host.peers.retain(|&other| other != peer);
+                }
+            }
+        }
+    }
+
+    /// How many of the `group` share nothing with the candidate yet.
+    pub fn strangers(&self, candidate: Seat, group: &[Seat]) -> usize {
+        group.iter().filter(|&&member| self.shared_with(candidate, &[member]) == 0).count()
+    }
+
     /// The partitions that the candidate already shares with each of the `group`, summed.
     pub fn shared_with(&self, candidate: Seat, group: &[Seat]) -> u32 {
         group.iter().map(|&member| self.shared[member * self.hosts.len() + candidate]).sum()

@@ -18,13 +18,14 @@ mod leadership;
 mod placement;
 mod reassignment;
 mod recovery;
+mod repair;
 mod resignation;
 mod voters;
 mod words;
 
 use rand::SeedableRng;
 use rand::rngs::SmallRng;
-use shoal_base::{BrokerId, Incarnation, Moment, Now, Sender};
+use shoal_base::{BrokerId, Incarnation, Moment, Now, Sender, earliest};
 use shoal_metadata::{Admin, Image, Record, Refusal, Request};
 
 use crate::admin::Desk;
@@ -32,6 +33,7 @@ use crate::draft::Draft;
 use crate::history::History;
 use crate::inbox::{Inbox, Verdict};
 use crate::recovery::Reports;
+use crate::repair::Repair;
 use crate::resignation::Resignations;
 
 /// Admin requests wait for the next entry once one has this many records, so none holds up a verdict long.
@@ -50,6 +52,10 @@ pub struct Controller {
     history: History,
     reports: Reports,
     resignations: Resignations,
+    repair: Repair,
+    /// The last answer of [`Self::choose_voters`] that called for a change, and the event that tells of it.
+    wanted_voters: Vec<BrokerId>,
+    voters_note: Option<String>,
     rng: SmallRng,
 }
 
@@ -60,12 +66,15 @@ impl Controller {
             history: History::new(me, now.at),
             reports: Reports::default(),
             resignations: Resignations::default(),
+            repair: Repair::new(now.at),
+            wanted_voters: Vec::new(),
+            voters_note: None,
             rng: SmallRng::seed_from_u64(seed),
         }
     }
 
-    pub fn handle_request(&mut self, _now: Now, from: Sender, request: Request) {
-        self.inbox.add_request(from, request);
+    pub fn handle_request(&mut self, now: Now, from: Sender, request: Request) {
+        self.inbox.add_request(now.at, from, request);
     }
 
     pub fn handle_admin(&mut self, _now: Now, token: u64, admin: Admin) {
@@ -79,7 +88,7 @@ impl Controller {
 
     /// To be called whenever a proposal is possible, with an image that holds every earlier decision.
     pub fn decide(&mut self, now: Now, image: &Image) -> Decision {
-        if self.inbox.is_empty() {
+        if !self.inbox.is_ripe(now.at, image) && !self.repair.is_due(now.at) {
             return Decision::default();
         }
         let mut draft = Draft::new(now, image, &mut self.history);
@@ -88,6 +97,7 @@ impl Controller {
         let fenced = brokers::fence(&mut draft, self.inbox.take_verdicts(now.at));
         if !fenced.is_empty() {
             self.inbox.forget_returns(&fenced);
+            self.repair.wake(now.at);
             return Decision { records: draft.into_records(), replies: Vec::new() };
         }
 
@@ -116,16 +126,30 @@ impl Controller {
         }
         desk.close(&mut draft);
 
+        if self.repair.is_due(now.at) {
+            self.voters_note.take().into_iter().for_each(|note| draft.note(note));
+            self.repair.survey(&mut draft);
+        }
+        if draft.len() > 0 {
+            self.repair.wake(now.at);
+        }
         Decision { records: draft.into_records(), replies }
     }
 
     /// The voters that the metadata quorum should move to, in order of id.
-    pub fn choose_voters(&self, now: Now, image: &Image, current: &[BrokerId]) -> Vec<BrokerId> {
-        voters::choose(now.at, image, &self.history, current)
+    pub fn choose_voters(&mut self, now: Now, image: &Image, current: &[BrokerId]) -> Vec<BrokerId> {
+        let wanted = voters::choose(now.at, image, &self.history, current);
+        if wanted != self.wanted_voters
+            && let Some(note) = voters::describe(image, current, &wanted)
+        {
+            (self.wanted_voters, self.voters_note) = (wanted.clone(), Some(note));
+            self.repair.wake(now.at);
+        }
+        wanted
     }
 
     /// When [`Self::decide`] next has work without being asked. It matters only while a proposal is possible.
     pub fn deadline(&self) -> Option<Moment> {
-        None
+        earliest([self.inbox.deadline(), self.repair.deadline()])
     }
 }

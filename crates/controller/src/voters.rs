@@ -10,6 +10,7 @@ use shoal_base::{BrokerId, Moment};
 use shoal_metadata::{Broker, Duty, Image};
 
 use crate::history::History;
+use crate::words;
 
 /// Longer than a restart takes.
 const REPLACE_AFTER: Duration = Duration::from_secs(10);
@@ -54,6 +55,18 @@ pub fn choose(now: Moment, image: &Image, history: &History, current: &[BrokerId
     let mut voters = chosen.unwrap_or_else(|| current.to_vec());
     voters.sort_unstable();
     voters
+}
+
+/// `None` if nothing changes.
+pub fn describe(image: &Image, current: &[BrokerId], wanted: &[BrokerId]) -> Option<String> {
+    let why = |id: &BrokerId| match image.broker(*id) {
+        Some(broker) if broker.draining => format!("; broker {id} is draining"),
+        Some(broker) if broker.is_live() => format!("; broker {id} makes way, to spread them over racks"),
+        _ => format!("; broker {id} has been down for over {} s", REPLACE_AFTER.as_secs()),
+    };
+    let reasons: String = current.iter().filter(|id| !wanted.contains(id)).map(why).collect();
+    (wanted.len() != current.len() || !reasons.is_empty())
+        .then(|| format!("the voters are to be {}{reasons}", words::brokers(wanted)))
 }
 
 fn fill(claims: &[(Claim, &Broker)], seats: usize, quota: usize) -> Option<Vec<BrokerId>> {

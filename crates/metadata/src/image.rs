@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use shoal_base::{BrokerId, ClusterId, Incarnation, PartitionId, TopicId};
 use uuid::Uuid;
 
-use crate::{Broker, Delta, Duty, Event, Partition, Record, Settings, Topic, TopicConfig};
+use crate::{Broker, Delta, Duty, Event, Partition, Record, Settings, Topic};
 
 const EVENTS_KEPT: usize = 500;
 
@@ -119,8 +119,9 @@ impl Image {
             Record::TopicCreated { id, uuid, name } => {
                 self.topics_by_name.insert(name.clone(), id);
                 self.topics_by_uuid.insert(uuid, id);
-                let (config, partitions, floors) = (TopicConfig::default(), Vector::new(), OrdMap::new());
-                self.topics.insert(id, Arc::new(Topic { id, uuid, name, config, partitions, floors }));
+                let (config, partitions, floors, pinned) = Default::default();
+                self.topics
+                    .insert(id, Arc::new(Topic { id, uuid, name, config, partitions, floors, pinned }));
                 self.next_topic = TopicId(id.0.saturating_add(1));
                 delta.topics.push(id);
             }
@@ -150,6 +151,9 @@ impl Image {
             Record::FloorRaised(id, floor) => {
                 self.edit_topic(id.topic, |topic| _ = topic.floors.insert(id.index, floor));
                 delta.partitions.push(id);
+            }
+            Record::PartitionsPinned(id, indexes) => {
+                self.edit_topic(id, |topic| topic.pinned.extend(indexes))
             }
             Record::SettingsChanged(settings) => self.settings = settings.into(),
             Record::Noted(event) => {

@@ -1,6 +1,8 @@
 //! The facts that the metadata log is made of. A record says what is now so, never how to work it out,
 //! so brokers of different versions build the same image. New kinds go at the end.
 
+use std::ops::Range;
+
 use serde::{Deserialize, Serialize};
 use shoal_base::{BrokerId, Offset, PartitionId, TopicId};
 use uuid::Uuid;
@@ -26,4 +28,5 @@ pub enum Record {
     FloorRaised(PartitionId, Offset),
     SettingsChanged(Box<Settings>),
     Noted(Event),
+    PartitionsPinned(TopicId, Range<u32>),
 }

@@ -1,6 +1,6 @@
 //! A topic and its partitions.
 
-use imbl::{OrdMap, Vector};
+use imbl::{OrdMap, OrdSet, Vector};
 use serde::{Deserialize, Serialize};
 use shoal_base::{Offset, PartitionId, TopicId};
 use uuid::Uuid;
@@ -17,6 +17,8 @@ pub struct Topic {
     pub partitions: Vector<Partition>,
     /// By partition index: records before this offset were deleted on request.
     pub floors: OrdMap<u32, Offset>,
+    /// The partitions that a person placed. They move only off a broker that is lost or draining.
+    pub pinned: OrdSet<u32>,
 }
 
 impl Topic {

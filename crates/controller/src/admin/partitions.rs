@@ -21,7 +21,11 @@ pub fn raise_floor(draft: &mut Draft, id: PartitionId, floor: Offset) -> Answer 
 pub fn reassign(draft: &mut Draft, id: PartitionId, destination: Option<Vec<BrokerId>>) -> Answer {
     let before = find_partition(draft.image(), id)?;
     let destination = match destination {
-        Some(brokers) => check_assignment(draft.image(), &brokers).map(|()| brokers)?,
+        Some(brokers) => {
+            check_assignment(draft.image(), &brokers)?;
+            draft.push(Record::PartitionsPinned(id.topic, id.index..id.index + 1));
+            brokers
+        }
         None if before.is_moving() => reassignment::origin(&before),
         None => return refuse(RefusalKind::NoReassignment, "The partition is not being reassigned."),
     };

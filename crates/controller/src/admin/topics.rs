@@ -17,7 +17,10 @@ const DEFAULT_COPIES: usize = 3;
 /// Every broker keeps all partitions' metadata in memory.
 const MOST_PARTITIONS_IN_CLUSTER: usize = 1_000_000;
 
-type Assignment = Vec<Vec<BrokerId>>;
+struct Assignment {
+    lists: Vec<Vec<BrokerId>>,
+    by_hand: bool,
+}
 
 pub fn create(
     draft: &mut Draft,
@@ -39,8 +42,9 @@ pub fn create(
             break uuid;
         }
     };
-    let size = words::count(assignment.len(), "partition");
-    let note = format!("topic {name} created with {size} of {}", words::count(assignment[0].len(), "copy"));
+    let size = words::count(assignment.lists.len(), "partition");
+    let note =
+        format!("topic {name} created with {size} of {}", words::count(assignment.lists[0].len(), "copy"));
     draft.push(Record::TopicCreated { id, uuid, name });
     if !config.given.is_empty() {
         draft.push(Record::TopicConfigured(id, Box::new(config)));
@@ -55,7 +59,7 @@ pub fn grow(
     layout: &mut Option<Layout>,
     id: TopicId,
     total: u32,
-    assigned: Option<Assignment>,
+    assigned: Option<Vec<Vec<BrokerId>>>,
 ) -> Answer {
     let topic = find_topic(draft.image(), id)?;
     let existing = topic.partitions.len() as u32;
@@ -113,7 +117,8 @@ fn assign(
             let count = count.unwrap_or(image.settings().default_partitions);
             check_count(image, growing, count as usize)?;
             let copies = choose_copies(image, copies)?;
-            Ok(placement::place(layout.get_or_insert_with(|| Layout::of(image)), growing, count, copies))
+            let layout = layout.get_or_insert_with(|| Layout::of(image));
+            Ok(Assignment { lists: placement::place(layout, growing, count, copies), by_hand: false })
         }
         NewPartitions::Assigned(lists) => {
             check_count(image, growing, lists.len())?;
@@ -130,7 +135,7 @@ fn assign(
                 }
             }
             *layout = None;
-            Ok(lists)
+            Ok(Assignment { lists, by_hand: true })
         }
     }
 }
@@ -173,6 +178,11 @@ fn add(draft: &mut Draft, id: TopicId, assignment: Assignment) {
         leadership::settle(draft, &mut partition);
         partition
     };
-    let partitions = assignment.into_iter().map(settled).collect();
+    let partitions: Vec<_> = assignment.lists.into_iter().map(settled).collect();
+    let first = draft.image().topic(id).map_or(0, |topic| topic.partitions.len() as u32);
+    let added = first..first + partitions.len() as u32;
     draft.push(Record::PartitionsAdded(id, partitions));
+    if assignment.by_hand {
+        draft.push(Record::PartitionsPinned(id, added));
+    }
 }

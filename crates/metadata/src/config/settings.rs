@@ -77,8 +77,7 @@ impl Settings {
             name: "auto.replica.rebalance.enable",
             kind: Boolean,
             default: "true",
-            doc: "Move copies so that brokers hold even shares and racks are respected. Turn it off to keep \
-                  assignments made by hand.",
+            doc: "Move copies that no person placed, so that brokers hold even shares and racks are respected.",
             set: |settings, value| boolean(value).map(|on| settings.balance_copies = on),
         },
         ConfigKey {

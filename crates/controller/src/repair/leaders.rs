@@ -1,0 +1,64 @@
+//! Giving leadership back to preferred replicas, once they have proved steady and a few at a time.
+
+use std::mem;
+
+use rustc_hash::{FxHashMap, FxHashSet};
+use shoal_base::{BrokerId, Moment, PartitionId};
+use shoal_metadata::{Broker, Partition, Standing};
+
+use super::{Alarm, STEADY_AFTER};
+use crate::draft::Draft;
+use crate::words;
+
+/// Each move makes a partition's clients retry, so a step gives only this many to one broker, and to all.
+const STEP_PER_BROKER: u32 = 16;
+const STEP: usize = 4000;
+
+#[derive(Default)]
+pub struct Homecoming {
+    /// Partitions whose preferred replica could lead but does not: their version, and since when it has held.
+    ready: FxHashMap<PartitionId, (u32, Moment)>,
+    /// Since the last event.
+    moved: usize,
+}
+
+impl Homecoming {
+    pub(super) fn step(&mut self, draft: &mut Draft, alarm: &mut Alarm) {
+        let image = draft.image().clone();
+        let earlier = mem::take(&mut self.ready);
+        if !image.settings().balance_leaders {
+            return;
+        }
+        let is_welcome = |broker: &&Broker| {
+            alarm.is_steady(draft, broker) && alarm.has_passed(draft.history.shunned_until(broker.id()))
+        };
+        let welcome: FxHashSet<BrokerId> = image.brokers().filter(is_welcome).map(Broker::id).collect();
+
+        let mut moved = 0;
+        for (id, partition) in image.partitions() {
+            let first = partition.replicas[0];
+            if partition.leader == Some(first.broker)
+                || first.standing != Standing::Trusted
+                || !welcome.contains(&first.broker)
+            {
+                continue;
+            }
+            let unchanged = earlier.get(&id).filter(|(version, _)| *version == partition.version);
+            let since = unchanged.map_or(draft.now(), |&(_, since)| since);
+            if alarm.has_passed(since + STEADY_AFTER)
+                && moved < STEP
+                && draft.gained(first.broker) < STEP_PER_BROKER
+            {
+                draft.change(id, partition, Partition { leader: Some(first.broker), ..partition.clone() });
+                moved += 1;
+            } else {
+                self.ready.insert(id, (partition.version, since));
+            }
+        }
+        self.moved += moved;
+        if self.moved > 0 && self.ready.is_empty() {
+            let moved = words::count(mem::take(&mut self.moved), "leader");
+            draft.note(format!("preferred replicas are in sync and steady; {moved} moved back"));
+        }
+    }
+}

@@ -1,0 +1,146 @@
+//! Self-repair: a survey compares the image with how it should be, and takes a bounded step towards that.
+//!
+//! There is no plan to keep or to hand on. A survey follows every change, and every wait that runs out; a
+//! cluster at rest has none.
+
+mod balance;
+mod leaders;
+mod mover;
+
+use std::collections::BTreeSet;
+use std::mem;
+use std::time::Duration;
+
+use shoal_base::{BrokerId, Moment, earliest};
+use shoal_metadata::{Broker, Duty, Record};
+
+use self::leaders::Homecoming;
+use self::mover::Mover;
+use crate::draft::Draft;
+use crate::words;
+
+/// The pause between surveys grows with their cost, so that they take a small share of the controller's time.
+const PAUSE: Duration = Duration::from_millis(250);
+const PAUSE_PER_PARTITION: Duration = Duration::from_micros(5);
+/// How long a broker must have served before it is given anything.
+const STEADY_AFTER: Duration = Duration::from_secs(3);
+/// How long a drained broker must have been down to be forgotten. A mere restart leaves it draining.
+const FORGET_AFTER: Duration = Duration::from_secs(30);
+
+pub struct Repair {
+    due: Option<Moment>,
+    pause: Duration,
+    homecoming: Homecoming,
+    /// What events have already told, so that each repair is told of once as it begins and once as it ends.
+    told_lost: BTreeSet<BrokerId>,
+    told_empty: BTreeSet<BrokerId>,
+    copies_moved: usize,
+}
+
+/// Tells whether waits are over, and remembers when the next one will be.
+struct Alarm {
+    now: Moment,
+    next: Option<Moment>,
+}
+
+impl Alarm {
+    fn has_passed(&mut self, at: Moment) -> bool {
+        if self.now < at {
+            self.next = earliest([self.next, Some(at)]);
+        }
+        self.now >= at
+    }
+
+    fn is_steady(&mut self, draft: &Draft, broker: &Broker) -> bool {
+        broker.duty == Duty::Serving
+            && !broker.draining
+            && self.has_passed(draft.history.unchanged_since(broker.id()) + STEADY_AFTER)
+    }
+
+    fn is_down_for(&mut self, draft: &Draft, broker: &Broker, wait: Duration) -> bool {
+        !broker.is_live() && self.has_passed(draft.history.unchanged_since(broker.id()) + wait)
+    }
+}
+
+impl Repair {
+    pub fn new(now: Moment) -> Self {
+        let (homecoming, told_lost, told_empty) = Default::default();
+        Self { due: Some(now + PAUSE), pause: PAUSE, homecoming, told_lost, told_empty, copies_moved: 0 }
+    }
+
+    pub fn deadline(&self) -> Option<Moment> {
+        self.due
+    }
+
+    pub fn is_due(&self, now: Moment) -> bool {
+        self.due.is_some_and(|due| due <= now)
+    }
+
+    /// Something has changed.
+    pub fn wake(&mut self, now: Moment) {
+        self.due = earliest([self.due, Some(now + self.pause)]);
+    }
+
+    pub fn survey(&mut self, draft: &mut Draft) {
+        let now = draft.now();
+        let mut alarm = Alarm { now, next: None };
+        self.move_copies(draft, &mut alarm);
+        self.homecoming.step(draft, &mut alarm);
+        self.dismiss_drained(draft, &mut alarm);
+
+        let partitions: usize = draft.image().topics().map(|topic| topic.partitions.len()).sum();
+        self.pause = PAUSE + PAUSE_PER_PARTITION * partitions as u32;
+        self.due = alarm.next.map(|next| next.max(now + self.pause));
+    }
+
+    fn move_copies(&mut self, draft: &mut Draft, alarm: &mut Alarm) {
+        let image = draft.image().clone();
+        let wait = image.settings().rebuild_after;
+        let lost =
+            image.brokers().filter(|broker| !broker.draining && alarm.is_down_for(draft, broker, wait));
+        let lost: BTreeSet<_> = lost.map(Broker::id).collect();
+        let news: Vec<_> = lost.difference(&self.told_lost).copied().collect();
+        if !news.is_empty() {
+            let (news, wait) = (words::brokers(&news), wait.as_secs());
+            draft.note(format!("{news} down for over {wait} s; copies are rebuilt wherever racks allow"));
+        }
+
+        let mut mover = Mover::new(&image, |broker| alarm.is_steady(draft, broker));
+        mover.evacuate(draft, &lost);
+        let evacuated = mover.begun();
+        if image.settings().balance_copies {
+            balance::step(&mut mover, draft);
+        }
+        if self.copies_moved == 0 && mover.begun() > evacuated {
+            draft.note("copies are uneven over brokers or racks, and are being moved".to_owned());
+        }
+        self.copies_moved += mover.begun();
+        if self.copies_moved > 0 && mover.is_idle() {
+            draft
+                .note(format!("finished moving {}", words::count(mem::take(&mut self.copies_moved), "copy")));
+        }
+        self.told_lost = lost;
+    }
+
+    fn dismiss_drained(&mut self, draft: &mut Draft, alarm: &mut Alarm) {
+        let image = draft.image().clone();
+        let mut empty: BTreeSet<_> =
+            image.brokers().filter(|broker| broker.draining).map(Broker::id).collect();
+        if !empty.is_empty() {
+            image
+                .partitions()
+                .flat_map(|(_, partition)| partition.brokers())
+                .for_each(|id| _ = empty.remove(&id));
+        }
+        for broker in image.brokers().filter(|broker| empty.contains(&broker.id())) {
+            let id = broker.id();
+            if alarm.is_down_for(draft, broker, FORGET_AFTER) {
+                draft.push(Record::BrokerRemoved(id));
+                draft.note(format!("broker {id} removed: it is drained and down"));
+            } else if broker.is_live() && !self.told_empty.contains(&id) {
+                draft.note(format!("broker {id} is drained, and can be stopped for good"));
+            }
+        }
+        self.told_empty = empty;
+    }
+}
