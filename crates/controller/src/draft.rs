@@ -2,7 +2,7 @@
 
 use rustc_hash::FxHashMap;
 use shoal_base::{BrokerId, Moment, Now, PartitionId};
-use shoal_metadata::{Delta, Event, Image, Partition, Record};
+use shoal_metadata::{Delta, Duty, Event, Image, Partition, Record, Replica, Standing};
 
 use crate::history::History;
 
@@ -10,11 +10,20 @@ pub struct Draft<'a> {
     now: Now,
     image: Image,
     records: Vec<Record>,
-    /// Required by [`Image::apply`], and never read.
     delta: Delta,
-    /// Leaderships that this draft has given to each broker.
-    gained: FxHashMap<BrokerId, u32>,
+    /// A rack's loss asks about brokers half a million times, which the image's tree is too slow for.
+    live: FxHashMap<BrokerId, Candidate>,
     pub history: &'a mut History,
+}
+
+/// What an election wants to know of a live broker.
+#[derive(Clone, Copy)]
+pub struct Candidate {
+    pub full: bool,
+    pub draining: bool,
+    pub shunned: bool,
+    /// Leaderships that this draft has given it.
+    pub gained: u32,
 }
 
 /// What happened to a partition's leadership.
@@ -27,8 +36,10 @@ pub enum Lead {
 
 impl<'a> Draft<'a> {
     pub fn new(now: Now, image: &Image, history: &'a mut History) -> Self {
-        let (records, delta, gained) = Default::default();
-        Self { now, image: image.clone(), records, delta, gained, history }
+        let (records, delta, live) = Default::default();
+        let mut draft = Self { now, image: image.clone(), records, delta, live, history };
+        image.brokers().for_each(|broker| draft.review(broker.id()));
+        draft
     }
 
     pub fn now(&self) -> Moment {
@@ -43,14 +54,35 @@ impl<'a> Draft<'a> {
         self.records.len()
     }
 
-    pub fn gained(&self, broker: BrokerId) -> u32 {
-        self.gained.get(&broker).copied().unwrap_or(0)
+    /// `None` unless the broker is live.
+    pub fn candidate(&self, broker: BrokerId) -> Option<Candidate> {
+        self.live.get(&broker).copied()
+    }
+
+    pub fn is_serving(&self, broker: BrokerId) -> bool {
+        self.candidate(broker).is_some_and(|candidate| !candidate.full)
+    }
+
+    pub fn can_lead(&self, replica: &Replica) -> bool {
+        replica.standing == Standing::Trusted && self.live.contains_key(&replica.broker)
     }
 
     pub fn push(&mut self, record: Record) {
         self.history.observe(self.now.at, &self.image, &record);
         self.image.apply(record.clone(), &mut self.delta);
         self.records.push(record);
+        self.delta.partitions.clear();
+        while let Some(broker) = self.delta.brokers.pop() {
+            self.review(broker);
+        }
+    }
+
+    fn review(&mut self, id: BrokerId) {
+        let gained = self.live.remove(&id).map_or(0, |candidate| candidate.gained);
+        if let Some(broker) = self.image.broker(id).filter(|broker| broker.is_live()) {
+            let (full, shunned) = (broker.duty == Duty::Full, self.now.at < self.history.shunned_until(id));
+            self.live.insert(id, Candidate { full, draining: broker.draining, shunned, gained });
+        }
     }
 
     /// The one way to change a partition, so every change raises its version and every new leader its epoch.
@@ -59,7 +91,7 @@ impl<'a> Draft<'a> {
         let lead = match after.leader {
             leader if leader == before.leader => Lead::Kept,
             Some(leader) => {
-                *self.gained.entry(leader).or_default() += 1;
+                self.live.get_mut(&leader).expect("a new leader is live").gained += 1;
                 Lead::Moved
             }
             None => Lead::Lost,

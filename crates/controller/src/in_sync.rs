@@ -60,7 +60,7 @@ pub fn distrust(draft: &mut Draft, broker: BrokerId, damaged: &[PartitionId]) {
             after.replicas[at].standing = Standing::Suspect;
             news.push(id);
         }
-        let able = after.replicas.iter().filter(|replica| leadership::can_lead(draft.image(), replica));
+        let able = after.replicas.iter().filter(|replica| draft.can_lead(replica));
         if able.count() >= after.least_in_sync() {
             after.replicas[at].standing = Standing::Behind;
         }

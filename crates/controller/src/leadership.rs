@@ -3,28 +3,20 @@
 use std::fmt;
 
 use shoal_base::BrokerId;
-use shoal_metadata::{Duty, Image, Motion, Partition, Replica, Standing};
+use shoal_metadata::{Motion, Partition, Standing};
 
-use crate::draft::{Draft, Lead};
+use crate::draft::{Candidate, Draft, Lead};
 use crate::{reassignment, words};
 
 /// Restores the rule that a leader is live and trusted, then lets go of whatever replicas it safely can.
 pub fn settle(draft: &Draft, partition: &mut Partition) {
-    reassignment::complete(draft.image(), partition);
+    reassignment::complete(draft, partition);
     elect(draft, partition);
     // After a blackout the members that would remain only look live. If one of them never came back, the
     // member dropped here would be missed as the second witness. Leaders, who hear them, may still shrink.
     if !draft.history.is_after_blackout(draft.now()) {
-        shrink(draft.image(), partition);
+        shrink(draft, partition);
     }
-}
-
-pub fn can_lead(image: &Image, replica: &Replica) -> bool {
-    replica.standing == Standing::Trusted && image.is_live(replica.broker)
-}
-
-pub fn is_serving(image: &Image, broker: BrokerId) -> bool {
-    image.broker(broker).is_some_and(|broker| broker.duty == Duty::Serving)
 }
 
 /// The best leader among the `allowed` brokers. Counting what each has gained spreads a dead broker's load.
@@ -33,40 +25,37 @@ pub fn successor(
     partition: &Partition,
     allowed: impl Fn(BrokerId) -> bool,
 ) -> Option<BrokerId> {
-    let trusted = partition.replicas.iter().filter(|replica| replica.standing == Standing::Trusted);
-    let ranked = trusted.filter(|replica| allowed(replica.broker)).filter_map(|replica| {
-        let broker = draft.image().broker(replica.broker).filter(|broker| broker.is_live())?;
-        let shunned = draft.now() < draft.history.shunned_until(replica.broker);
-        let departing = broker.draining || replica.motion == Motion::Leaving;
-        Some(((broker.duty == Duty::Full, shunned, departing, draft.gained(replica.broker)), replica.broker))
+    let able = partition.replicas.iter().filter(|replica| draft.can_lead(replica) && allowed(replica.broker));
+    let ranked = able.filter_map(|replica| {
+        let Candidate { full, draining, shunned, gained } = draft.candidate(replica.broker)?;
+        Some(((full, shunned, draining || replica.motion == Motion::Leaving, gained), replica.broker))
     });
     ranked.min_by_key(|(rank, _)| *rank).map(|(_, broker)| broker)
 }
 
 fn elect(draft: &Draft, partition: &mut Partition) {
-    let image = draft.image();
     let sitting = partition.leader.and_then(|leader| partition.replica(leader));
-    let sitting = sitting.filter(|replica| can_lead(image, replica)).map(|replica| replica.broker);
+    let sitting = sitting.filter(|replica| draft.can_lead(replica)).map(|replica| replica.broker);
     partition.leader = match sitting {
-        Some(leader) if is_serving(image, leader) => sitting,
-        Some(_) => successor(draft, partition, |broker| is_serving(image, broker)).or(sitting),
+        Some(leader) if draft.is_serving(leader) => sitting,
+        Some(_) => successor(draft, partition, |broker| draft.is_serving(broker)).or(sitting),
         None => successor(draft, partition, |_| true),
     };
 }
 
 /// Drops the members that writes would wait for in vain, while enough live and trusted ones remain. A
 /// suspect that serves is its leader's to vouch for or to drop.
-fn shrink(image: &Image, partition: &mut Partition) {
-    let able = partition.replicas.iter().filter(|replica| can_lead(image, replica)).count();
+fn shrink(draft: &Draft, partition: &mut Partition) {
+    let able = partition.replicas.iter().filter(|replica| draft.can_lead(replica)).count();
     let Some(mut spare) = able.checked_sub(partition.least_in_sync()) else { return };
     for replica in &mut partition.replicas {
         if !replica.is_in_sync()
             || partition.leader == Some(replica.broker)
-            || is_serving(image, replica.broker)
+            || draft.is_serving(replica.broker)
         {
             continue;
         }
-        if can_lead(image, replica) {
+        if draft.can_lead(replica) {
             let Some(fewer) = spare.checked_sub(1) else { continue };
             spare = fewer;
         }

@@ -24,35 +24,41 @@ struct Share {
 pub fn place(layout: &mut Layout, growing: Option<&Topic>, count: u32, copies: usize) -> Vec<Vec<BrokerId>> {
     let mut shares = vec![Share::default(); layout.hosts.len()];
     for partition in growing.iter().flat_map(|topic| &topic.partitions) {
-        deal(&mut shares, &layout.seats(partition.destination()));
+        for (position, seat) in layout.seats(partition.destination()).into_iter().enumerate() {
+            shares[seat].copies += 1;
+            shares[seat].firsts += u32::from(position == 0);
+        }
     }
-    let turns = turns(layout);
-    let rank = |layout: &Layout, shares: &[Share], seat: Seat| {
-        Reverse((shares[seat].firsts, layout.hosts[seat].firsts, turns[seat], seat))
-    };
-    let able =
-        (0..layout.hosts.len()).filter(|&seat| layout.hosts[seat].serving && !layout.hosts[seat].draining);
-    let mut leaders: BinaryHeap<_> = able.map(|seat| rank(layout, &shares, seat)).collect();
-
-    let mut place_one = || {
-        let Reverse((.., leader)) = leaders.pop().expect("a host serves");
+    let leaders = deal_leaders(layout, &mut shares, count);
+    // The leaders count from the start, so that followers fill exactly the gaps that they leave.
+    leaders.iter().for_each(|&leader| layout.add(&[leader]));
+    let place_one = |leader| {
         let mut group: Seats = smallvec![leader];
         while group.len() < copies {
-            group.push(follower(layout, &shares, &group));
+            let next = follower(layout, &shares, &group);
+            shares[next].copies += 1;
+            group.push(next);
         }
+        layout.remove(&[leader]);
         layout.add(&group);
-        deal(&mut shares, &group);
-        leaders.push(rank(layout, &shares, leader));
         layout.brokers(&group)
     };
-    (0..count).map(|_| place_one()).collect()
+    leaders.into_iter().map(place_one).collect()
 }
 
-fn deal(shares: &mut [Share], group: &[Seat]) {
-    for (position, &seat) in group.iter().enumerate() {
+fn deal_leaders(layout: &Layout, shares: &mut [Share], count: u32) -> Vec<Seat> {
+    let hosts = layout.hosts.iter().zip(turns(layout)).enumerate();
+    let mut queue: BinaryHeap<_> = hosts
+        .filter(|(_, (host, _))| host.serving && !host.draining)
+        .map(|(seat, (host, turn))| Reverse((shares[seat].firsts, host.firsts, turn, seat)))
+        .collect();
+    let deal_one = |_| {
+        let Reverse((in_topic, firsts, turn, seat)) = queue.pop().expect("a host serves");
+        queue.push(Reverse((in_topic + 1, firsts + 1, turn, seat)));
         shares[seat].copies += 1;
-        shares[seat].firsts += u32::from(position == 0);
-    }
+        seat
+    };
+    (0..count).map(deal_one).collect()
 }
 
 /// Each host's number within its rack. Dealing by it spreads even a small topic's leaders over the racks.
@@ -69,10 +75,9 @@ fn follower(layout: &Layout, shares: &[Share], group: &[Seat]) -> Seat {
     let is_free = |seat: &Seat| !layout.hosts[*seat].draining && !group.contains(seat);
     let rank = |&seat: &Seat| {
         let host = &layout.hosts[seat];
-        // Copies that a host follows, since those that it leads are dealt apart and would only add noise.
-        let load = (shares[seat].copies - shares[seat].firsts, host.copies - host.firsts);
+        let load = shares[seat].copies + host.copies + layout.shared_with(seat, group);
         let fit = (layout.rack_mates(seat, group), !host.serving, layout.needless_pairs(seat, group));
-        (fit, load, layout.shared_with(seat, group))
+        (fit, load)
     };
     // Looking only among the leader's peers keeps the cost of a partition apart from the cluster's size.
     let leader = group[0];

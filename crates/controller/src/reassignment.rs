@@ -1,7 +1,7 @@
 //! Moving a partition's copies: the new ones arrive first, and the old ones leave once they can be spared.
 
 use shoal_base::{BrokerId, PartitionId};
-use shoal_metadata::{Image, Motion, Partition, Replica, Standing};
+use shoal_metadata::{Motion, Partition, Replica, Standing};
 
 use crate::draft::Draft;
 use crate::leadership;
@@ -31,13 +31,13 @@ pub fn origin(partition: &Partition) -> Vec<BrokerId> {
 }
 
 /// Ends a move whose arrivals are trusted and whose destination can take writes. The leader may have left.
-pub fn complete(image: &Image, partition: &mut Partition) {
+pub fn complete(draft: &Draft, partition: &mut Partition) {
     if !partition.is_moving() {
         return;
     }
     let remaining = || partition.replicas.iter().filter(|replica| replica.motion != Motion::Leaving);
     let arrived = remaining().all(|it| it.motion == Motion::Staying || it.standing == Standing::Trusted);
-    let able = remaining().filter(|replica| leadership::can_lead(image, replica)).count();
+    let able = remaining().filter(|replica| draft.can_lead(replica)).count();
     if arrived && able >= remaining().count().min(2) {
         partition.replicas.retain(|replica| replica.motion != Motion::Leaving);
         partition.replicas.iter_mut().for_each(|replica| replica.motion = Motion::Staying);

@@ -39,7 +39,7 @@ pub fn elect_preferred(draft: &mut Draft, id: PartitionId) -> Answer {
     if before.leader == Some(first.broker) {
         return refuse(RefusalKind::ElectionNotNeeded, "The preferred replica already leads.");
     }
-    if first.standing != Standing::Trusted || !leadership::is_serving(draft.image(), first.broker) {
+    if first.standing != Standing::Trusted || !draft.is_serving(first.broker) {
         let message = format!("Broker {} is down, full or not in sync; try again later.", first.broker);
         return refuse(RefusalKind::PreferredUnavailable, message);
     }

@@ -98,7 +98,8 @@ fn reorder(
 
 /// Who is short of copies, by rack.
 struct Market {
-    /// Steady hosts that are far enough below the fullest, the emptiest first.
+    /// Hosts far below the cluster's fullest and near their rack's emptiest, in rising order. Were others
+    /// to take too, a host that has just given would be filled again.
     takers: Vec<Vec<Seat>>,
     /// The copies on steady hosts.
     totals: Vec<u32>,
@@ -110,7 +111,10 @@ impl Market {
         let most = mover.racks.iter().flat_map(|rack| &rack.steady).map(copies).max().unwrap_or(0);
         let takers = mover.racks.iter().map(|rack| {
             let mut takers = rack.steady.clone();
-            takers.retain(|seat| is_worth_evening(most, copies(seat)));
+            let least = takers.iter().map(copies).min().unwrap_or(0);
+            takers.retain(|seat| {
+                is_worth_evening(most, copies(seat)) && !is_worth_evening(copies(seat), least)
+            });
             takers.sort_by_key(copies);
             takers
         });

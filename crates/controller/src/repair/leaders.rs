@@ -37,17 +37,18 @@ impl Homecoming {
         let mut moved = 0;
         for (id, partition) in image.partitions() {
             let first = partition.replicas[0];
-            if partition.leader == Some(first.broker)
-                || first.standing != Standing::Trusted
-                || !welcome.contains(&first.broker)
-            {
+            if partition.leader == Some(first.broker) || first.standing != Standing::Trusted {
                 continue;
             }
+            let Some(candidate) = draft.candidate(first.broker).filter(|it| !it.full && !it.draining) else {
+                continue;
+            };
             let unchanged = earlier.get(&id).filter(|(version, _)| *version == partition.version);
             let since = unchanged.map_or(draft.now(), |&(_, since)| since);
             if alarm.has_passed(since + STEADY_AFTER)
+                && welcome.contains(&first.broker)
                 && moved < STEP
-                && draft.gained(first.broker) < STEP_PER_BROKER
+                && candidate.gained < STEP_PER_BROKER
             {
                 draft.change(id, partition, Partition { leader: Some(first.broker), ..partition.clone() });
                 moved += 1;

@@ -1,0 +1,148 @@
+//! What clients and operators ask for.
+
+use shoal_base::{BrokerId, TopicId};
+use shoal_metadata::{Admin, NewPartitions, RefusalKind};
+
+use crate::world::{P, World, ids};
+
+fn placed(count: u32, copies: u16) -> NewPartitions {
+    NewPartitions::Placed { count: Some(count), copies: Some(copies) }
+}
+
+fn create(name: &str, partitions: NewPartitions) -> Admin {
+    Admin::CreateTopic { name: name.to_owned(), partitions, config: [].into() }
+}
+
+fn configure(name: &str, value: Option<&str>, replace: bool) -> Admin {
+    Admin::ConfigureTopic {
+        topic: P.topic,
+        changes: [(name.to_owned(), value.map(str::to_owned))].into(),
+        replace,
+    }
+}
+
+fn reassign(brokers: &[i32]) -> Admin {
+    Admin::Reassign { partition: P, replicas: Some(ids(brokers.iter().copied())) }
+}
+
+const CANCEL: Admin = Admin::Reassign { partition: P, replicas: None };
+
+#[test]
+fn a_refusal_names_its_kind_and_leaves_no_trace() {
+    use RefusalKind::*;
+    let mut world = World::with_one_partition(4);
+    let before = world.image.clone();
+    let grow = |total, assigned| Admin::AddPartitions { topic: P.topic, total, assigned };
+    for (admin, kind) in [
+        (create("t", placed(1, 1)), TopicExists),
+        (create("..", placed(1, 1)), InvalidName),
+        (create("a/b", placed(1, 1)), InvalidName),
+        (create(&"x".repeat(250), placed(1, 1)), InvalidName),
+        (create("u", placed(0, 1)), InvalidPartitions),
+        (create("u", placed(u32::MAX, 1)), InvalidPartitions),
+        (create("u", placed(1, 0)), InvalidCopies),
+        (create("u", placed(1, 5)), InvalidCopies),
+        (create("u", NewPartitions::Assigned(vec![])), InvalidPartitions),
+        (create("u", NewPartitions::Assigned(vec![ids([1, 2]), ids([1])])), InvalidAssignment),
+        (grow(1, None), InvalidPartitions),
+        (grow(2, Some(vec![])), InvalidAssignment),
+        (Admin::DeleteTopic(TopicId(9)), UnknownTopic),
+        (configure("unclean.leader.election.enable", Some("true"), false), InvalidConfig),
+        (reassign(&[]), InvalidAssignment),
+        (reassign(&[1, 1, 2]), InvalidAssignment),
+        (reassign(&[1, 2, 9]), InvalidAssignment),
+        (CANCEL, NoReassignment),
+        (Admin::ElectPreferred(P), ElectionNotNeeded),
+        (Admin::ElectUnvouched(P), ElectionNotNeeded),
+        (Admin::Drain { broker: BrokerId(9), cancel: false }, UnknownBroker),
+    ] {
+        assert_eq!(world.admin(admin.clone()), Err(kind), "{admin:?}");
+    }
+    assert_eq!(world.image, before);
+}
+
+#[test]
+fn a_request_sees_those_before_it_but_not_their_rehearsals() {
+    let mut world = World::new(3, 3);
+    let real = create("t", placed(3, 3));
+    for admin in [Admin::Rehearse(Box::new(real.clone())), real.clone(), real] {
+        world.controller.handle_admin(world.now, 0, admin);
+    }
+    assert_eq!(world.commit(), [Ok(()), Ok(()), Err(RefusalKind::TopicExists)]);
+    assert_eq!(world.last_event(), "topic t created with 3 partitions of 3 copies");
+}
+
+#[test]
+fn a_topic_made_again_is_another_topic() {
+    let mut world = World::with_one_partition(4);
+    let old = world.image.topic_named("t").unwrap().clone();
+    world.admin(Admin::DeleteTopic(old.id)).unwrap();
+    world.admin(create("t", placed(1, 3))).unwrap();
+    let new = world.image.topic_named("t").unwrap();
+    assert!(new.id != old.id && new.uuid != old.uuid);
+}
+
+#[test]
+fn configs_are_merged_restored_or_replaced() {
+    let mut world = World::with_one_partition(4);
+    for (admin, left) in [
+        (configure("retention.ms", Some("5"), false), vec!["retention.ms"]),
+        (configure("segment.ms", Some("5"), false), vec!["retention.ms", "segment.ms"]),
+        (configure("retention.ms", None, false), vec!["segment.ms"]),
+        (configure("flush.ms", Some("5"), true), vec!["flush.ms"]),
+    ] {
+        world.admin(admin).unwrap();
+        assert_eq!(world.image.topic(P.topic).unwrap().config.given.keys().collect::<Vec<_>>(), left);
+    }
+}
+
+#[test]
+fn a_floor_only_rises() {
+    let mut world = World::with_one_partition(4);
+    for before in [7, 3] {
+        world.admin(Admin::DeleteRecords { partition: P, before }).unwrap();
+    }
+    assert_eq!(world.image.topic(P.topic).unwrap().floors[&0], 7);
+}
+
+#[test]
+fn a_reassignment_completes_when_the_last_arrival_is_trusted() {
+    let mut world = World::with_one_partition(6);
+    world.admin(reassign(&[4, 5, 3])).unwrap();
+    assert_eq!(world.show(), "4-+ 5-+ 3 1*> 2>");
+    world.propose(1, [1, 2, 3, 4]);
+    assert_eq!(world.show(), "4+ 5-+ 3 1*> 2>");
+    world.propose(1, [1, 2, 3, 4, 5]);
+    assert_eq!(world.show(), "4* 5 3");
+}
+
+#[test]
+fn no_copy_leaves_while_it_is_one_of_the_last_two_in_sync() {
+    let mut world = World::with_one_partition(6);
+    world.admin(reassign(&[1, 4, 5])).unwrap();
+    world.propose(1, [1, 4]);
+    world.admin(CANCEL).unwrap();
+    assert_eq!(world.show(), "1* 2- 3- 4>");
+    world.propose(1, [1, 2, 4]);
+    assert_eq!(world.show(), "1* 2 3-");
+}
+
+#[test]
+fn the_preferred_replica_is_elected_only_when_in_sync() {
+    let mut world = World::with_one_partition(4);
+    world.restart([1]);
+    assert_eq!(world.admin(Admin::ElectPreferred(P)), Err(RefusalKind::PreferredUnavailable));
+    world.propose(2, [1, 2, 3]);
+    world.admin(Admin::ElectPreferred(P)).unwrap();
+    assert_eq!(world.show(), "1* 2 3");
+}
+
+#[test]
+fn a_drain_that_could_never_end_is_refused() {
+    let mut world = World::with_one_partition(4);
+    world.admin(Admin::Drain { broker: BrokerId(0), cancel: false }).unwrap();
+    assert_eq!(
+        world.admin(Admin::Drain { broker: BrokerId(1), cancel: false }),
+        Err(RefusalKind::InvalidRequest)
+    );
+}

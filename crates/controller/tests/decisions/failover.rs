@@ -1,0 +1,260 @@
+//! Brokers fail, restart and resign, one short story each.
+
+use std::time::Duration;
+
+use shoal_base::{BrokerId, Incarnation, LeaderEpoch};
+use shoal_metadata::{Admin, Duty, LogReport, NewPartitions, Request};
+
+use crate::world::{P, World, ids};
+
+fn world() -> World {
+    World::with_one_partition(4)
+}
+
+#[test]
+fn a_dead_leader_is_replaced_and_dropped_in_one_commit() {
+    let mut world = world();
+    let commits = world.commits;
+    world.fence([1]);
+    assert_eq!((world.show().as_str(), world.commits), ("1- 2* 3", commits + 1));
+    assert_eq!(world.last_event(), "broker 1 fenced: silent to 3 witnesses; 1 leader moved");
+}
+
+#[test]
+fn the_last_two_members_stay_in_sync_dead_or_alive() {
+    let mut world = world();
+    world.fence([1]);
+    world.fence([2]);
+    assert_eq!(world.show(), "1- 2 3*");
+    world.fence([3]);
+    assert_eq!(world.show(), "1- 2 3");
+    world.send(1, Request::Return);
+    assert_eq!(world.show(), "1- 2 3");
+    world.send(2, Request::Return);
+    assert_eq!(world.show(), "1- 2* 3");
+    world.propose(2, [1, 2]);
+    assert_eq!(world.show(), "1 2* 3-");
+}
+
+#[test]
+fn a_verdict_goes_first_and_voids_an_earlier_wish_to_return() {
+    let mut world = world();
+    world.queue(1, Request::ChangeInSync(vec![world.proposal(P, ids([1, 2]))]));
+    world.queue(1, Request::Return);
+    world.fence([1, 2]);
+    assert_eq!(world.show(), "1 2 3*");
+    assert!(!world.image.is_live(BrokerId(1)));
+}
+
+#[test]
+fn a_verdict_that_is_stale_or_about_an_earlier_run_is_dropped() {
+    let mut world = world();
+    world.queue_verdict([1]);
+    world.now.at = world.now.at + Duration::from_secs(1);
+    world.controller.handle_verdict(world.now, vec![(BrokerId(1), Incarnation(999))], String::new());
+    world.commit();
+    assert_eq!(world.show(), "1* 2 3");
+}
+
+#[test]
+fn a_restart_ends_the_epoch_and_a_late_registration_changes_nothing() {
+    let mut world = world();
+    let old = world.image.broker(BrokerId(1)).unwrap().registration.clone();
+    world.restart([1]);
+    assert_eq!((world.show().as_str(), world.p().epoch), ("1? 2* 3", LeaderEpoch(1)));
+
+    let before = world.image.clone();
+    let new = before.broker(BrokerId(1)).unwrap().registration.clone();
+    for (registration, replaces) in [(old.clone(), None), (new, Some(old.incarnation))] {
+        world.controller.handle_request(
+            world.now,
+            registration.sender(),
+            Request::Register { registration, replaces },
+        );
+    }
+    world.controller.handle_request(world.now, old.sender(), Request::HandOver);
+    world.commit();
+    assert_eq!(world.image, before);
+}
+
+#[test]
+fn an_unsound_proposal_only_raises_the_version() {
+    let mut world = world();
+    let outdated = world.proposal(P, ids([1, 2, 3])).members;
+    world.fence([3]);
+    for members in [vec![1], vec![1, 1], vec![1, 0], vec![1, 2, 3]] {
+        let version = world.p().version;
+        world.propose(1, members);
+        assert_eq!((world.show().as_str(), world.p().version), ("1* 2 3-", version + 1));
+    }
+    world.restart([3]);
+    world.propose(1, [2, 3]);
+    let mut proposal = world.proposal(P, []);
+    proposal.members = outdated;
+    world.send(1, Request::ChangeInSync(vec![proposal]));
+    world.wait(20);
+    assert_eq!(world.show(), "1* 2 3-");
+}
+
+#[test]
+fn a_proposal_from_a_follower_or_an_older_version_is_ignored() {
+    let mut world = world();
+    let stale = world.proposal(P, ids([1, 2]));
+    world.propose(1, [1, 3]);
+    let before = world.p().clone();
+    world.propose(3, [2, 3]);
+    world.send(1, Request::ChangeInSync(vec![stale]));
+    world.wait(20);
+    assert_eq!(*world.p(), before);
+}
+
+#[test]
+fn growth_waits_a_moment_for_company_but_a_shrink_does_not() {
+    let mut world = world();
+    world.send(1, Request::ChangeInSync(vec![world.proposal(P, ids([1, 2]))]));
+    assert_eq!(world.show(), "1* 2 3-");
+    world.send(1, Request::ChangeInSync(vec![world.proposal(P, ids([1, 2, 3]))]));
+    assert_eq!(world.show(), "1* 2 3-");
+    world.wait(20);
+    assert_eq!(world.show(), "1* 2 3");
+}
+
+#[test]
+fn two_reports_elect_by_stamp_before_length() {
+    let mut world = world();
+    world.restart([1, 2, 3]);
+    world.report(1, 6, 100);
+    world.report(1, 6, 100);
+    assert_eq!(world.show(), "1? 2? 3?");
+    world.report(2, 7, 40);
+    assert_eq!(world.show(), "1? 2* 3?");
+}
+
+#[test]
+fn a_report_dies_with_its_epoch_and_with_its_process() {
+    let mut world = world();
+    world.restart([1, 2, 3]);
+    let early = LogReport { partition: P, epoch: LeaderEpoch(0), stamp: None, end: 0 };
+    world.send(3, Request::ReportLogs(vec![early]));
+    world.report(1, 0, 5);
+    world.restart([1]);
+    world.report(2, 0, 5);
+    world.send(2, Request::ReportDamage(vec![P]));
+    world.report(1, 0, 9);
+    assert_eq!(world.show(), "1? 2? 3?");
+}
+
+#[test]
+fn a_dead_broker_with_the_furthest_log_is_waited_for_unless_two_others_report() {
+    let mut world = world();
+    world.restart([1, 2, 3]);
+    world.report(1, 0, 9);
+    world.fence([1]);
+    world.report(2, 0, 5);
+    assert_eq!(world.show(), "1? 2? 3?");
+    world.report(3, 0, 6);
+    assert_eq!(world.show(), "1? 2? 3*");
+}
+
+#[test]
+fn any_two_replicas_that_outlive_a_blackout_recover() {
+    let mut world = world();
+    world.restart([0]);
+    world.fence([1]);
+    world.restart([1]);
+    world.restart([2]);
+    world.fence([3]);
+    world.report(1, 0, 5);
+    world.report(2, 0, 5);
+    assert_eq!(world.show(), "1* 2? 3");
+}
+
+#[test]
+fn a_lone_suspect_waits_for_a_witness_or_an_operator() {
+    let mut world = world();
+    world.fence([3]);
+    world.fence([1]);
+    world.restart([2, 3]);
+    world.report(2, 0, 5);
+    world.report(3, 0, 1);
+    assert_eq!(
+        world.image.waiting_for(world.p()).unwrap(),
+        "waiting for broker 1 to return: broker 2 has restarted or found damage, and may lack writes"
+    );
+    world.admin(Admin::ElectUnvouched(P)).unwrap();
+    assert_eq!(world.show(), "1? 2* 3-");
+    assert!(world.last_event().contains("may be lost"));
+}
+
+#[test]
+fn a_single_copy_vouches_for_itself_in_a_new_epoch() {
+    let mut world = World::new(1, 1);
+    world.create_as("t", NewPartitions::Placed { count: None, copies: None }).unwrap();
+    world.restart([0]);
+    world.report(0, 0, 5);
+    assert_eq!((world.show().as_str(), world.p().epoch), ("0*", LeaderEpoch(2)));
+}
+
+#[test]
+fn damage_always_ends_the_epoch() {
+    let mut world = world();
+    for (broker, shown, epoch) in [(3, "1* 2 3-", 1), (3, "1* 2 3-", 2), (1, "1? 2* 3-", 3)] {
+        world.send(broker, Request::ReportDamage(vec![P]));
+        assert_eq!((world.show().as_str(), world.p().epoch.0), (shown, epoch));
+    }
+}
+
+#[test]
+fn a_broker_that_handed_over_needs_a_new_registration() {
+    let mut world = world();
+    world.send(1, Request::HandOver);
+    world.send(1, Request::Return);
+    assert_eq!(world.show(), "1- 2* 3");
+    assert_eq!(world.image.broker(BrokerId(1)).unwrap().duty, Duty::Stopped);
+}
+
+#[test]
+fn full_disks_step_back_as_far_as_others_can_stand_in() {
+    let mut world = world();
+    for (broker, shown) in [(1, "1- 2* 3"), (2, "1- 2 3*"), (3, "1- 2 3*")] {
+        world.send(broker, Request::DiskFull);
+        assert_eq!(world.show(), shown);
+    }
+    world.send(2, Request::Return);
+    assert_eq!(world.show(), "1- 2* 3");
+}
+
+/// Each of the brokers resigns all that it leads, four times a second.
+fn resign(world: &mut World, brokers: &[i32], millis: u64) {
+    for _ in 0..millis / 250 {
+        for &broker in brokers {
+            let led =
+                world.image.partitions().filter(|(_, partition)| partition.leader == Some(BrokerId(broker)));
+            let led = led.map(|(id, partition)| (id, partition.epoch)).collect();
+            world.send(broker, Request::Resign(led));
+        }
+        world.wait(250);
+    }
+}
+
+#[test]
+fn a_leader_that_resigns_does_not_get_the_partition_straight_back() {
+    let mut world = world();
+    world.fence([3]);
+    resign(&mut world, &[1], 1000);
+    assert_eq!(world.show(), "1 2* 3-");
+    resign(&mut world, &[2], 8000);
+    world.wait(15_000);
+    assert_eq!(world.show(), "1 2* 3-");
+    world.wait(15_000);
+    assert_eq!(world.show(), "1* 2 3-");
+}
+
+#[test]
+fn nothing_moves_when_everybody_resigns_after_a_common_stall() {
+    let mut world = World::new(6, 3);
+    world.create(1, 60);
+    resign(&mut world, &[0, 1, 2, 3, 4, 5], 3000);
+    world.wait(60_000);
+    assert_eq!(world.leader_moves, 0);
+}

@@ -1,0 +1,10 @@
+//! The controller, driven through its public interface by a make-believe cluster.
+
+mod admin;
+mod chaos;
+mod failover;
+mod placement;
+mod repair;
+mod scale;
+mod voters;
+mod world;

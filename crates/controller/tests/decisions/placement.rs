@@ -1,0 +1,60 @@
+//! Where new partitions go.
+
+use proptest::prelude::*;
+use shoal_metadata::{Admin, NewPartitions};
+
+use crate::world::{P, World};
+
+proptest! {
+    #[test]
+    fn copies_use_as_many_racks_as_they_can(
+        racks in prop::collection::vec(0..5, 1..40),
+        topics in prop::collection::vec((1..80u32, 1..6u16), 1..5),
+    ) {
+        let mut world = World::with_racks(racks.iter().copied());
+        for (name, (count, copies)) in topics.into_iter().enumerate() {
+            let copies = Some(copies.min(racks.len() as u16));
+            world.create_as(&name.to_string(), NewPartitions::Placed { count: Some(count), copies }).unwrap();
+        }
+        let distinct = (0..5).filter(|rack| racks.contains(rack)).count();
+        for (_, partition) in world.image.partitions() {
+            prop_assert_eq!(world.racks_of(partition), distinct.min(partition.replicas.len()));
+        }
+        prop_assert!(world.leaders().gap() <= 1);
+    }
+
+    #[test]
+    fn topics_on_even_racks_are_balanced_and_need_no_repair(
+        racks in 1..6,
+        per_rack in 1..7,
+        topics in prop::collection::vec(1..200u32, 1..8),
+    ) {
+        let mut world = World::new(racks * per_rack, racks);
+        topics.into_iter().for_each(|partitions| world.create(1, partitions));
+        for topic in world.image.topics() {
+            prop_assert!(world.spread(topic.partitions.iter().filter_map(|partition| partition.leader)).gap() <= 1);
+        }
+        world.run_to_rest();
+        prop_assert_eq!((world.leader_moves, world.copies_begun), (0, 0));
+    }
+}
+
+#[test]
+fn a_topic_that_grows_stays_balanced() {
+    let mut world = World::new(9, 3);
+    world.create(1, 4);
+    world.admin(Admin::AddPartitions { topic: P.topic, total: 9, assigned: None }).unwrap();
+    assert_eq!((world.leaders().gap(), world.copies().gap()), (0, 0));
+}
+
+#[test]
+fn a_topic_made_while_a_rack_is_down_keeps_a_place_for_it() {
+    let mut world = World::new(6, 3);
+    world.fence([1, 4, 5]);
+    world.create(1, 12);
+    for (_, partition) in world.image.partitions() {
+        assert_eq!(world.racks_of(partition), 3);
+        assert_eq!(partition.in_sync().filter(|&broker| world.image.is_live(broker)).count(), 2);
+        assert_eq!(partition.in_sync().count(), 2);
+    }
+}

@@ -1,0 +1,157 @@
+//! What the cluster does for itself.
+
+use shoal_base::BrokerId;
+use shoal_metadata::{Admin, Motion, NewPartitions, Request};
+
+use crate::world::{World, ids};
+
+fn world(brokers: i32, racks: i32) -> World {
+    let mut world = World::new(brokers, racks);
+    world.create(4, 90);
+    world.run_to_rest();
+    world
+}
+
+fn held_by(world: &World, broker: i32) -> usize {
+    world.image.partitions().filter(|(_, partition)| partition.replica(BrokerId(broker)).is_some()).count()
+}
+
+fn assert_whole(world: &World, racks: usize) {
+    for (_, partition) in world.image.partitions() {
+        let live = partition.in_sync().filter(|&broker| world.image.is_live(broker)).count();
+        assert_eq!(
+            (partition.replicas.len(), live, world.racks_of(partition)),
+            (3, 3, racks),
+            "{partition:?}"
+        );
+        assert_eq!(partition.leader, partition.brokers().next());
+    }
+}
+
+#[test]
+fn leadership_goes_back_in_steps_once_the_broker_is_steady() {
+    let mut world = world(3, 3);
+    world.fence([1]);
+    world.restart([1]);
+    world.run(3);
+    assert_eq!(world.leaders().least, 0);
+    world.run(1);
+    assert!((1..120).contains(&world.leaders().least));
+    world.run_to_rest();
+    assert_whole(&world, 3);
+    assert_eq!(world.last_event(), "preferred replicas are in sync and steady; 120 leaders moved back");
+}
+
+#[test]
+fn a_flapping_broker_is_given_no_leadership() {
+    let mut world = world(3, 3);
+    for _ in 0..10 {
+        world.fence([1]);
+        world.send(1, Request::Return);
+        world.run(2);
+    }
+    assert_eq!(world.leader_moves, 120);
+}
+
+#[test]
+fn a_dead_brokers_copies_are_rebuilt_after_the_wait_and_a_few_at_a_time() {
+    let mut world = world(9, 3);
+    world.fence([4]);
+    world.wait(299_000);
+    assert_eq!(world.copies_begun, 0);
+    world.wait(60_000);
+    let replicas = world.image.partitions().flat_map(|(_, partition)| &partition.replicas);
+    let arriving = replicas.filter(|replica| replica.motion == Motion::Arriving);
+    assert_eq!(world.spread(arriving.map(|replica| replica.broker)).most, 8);
+    world.run_to_rest();
+    assert_whole(&world, 3);
+    assert_eq!(world.copies_begun, 120);
+}
+
+#[test]
+fn a_rebuild_is_redirected_when_its_target_dies_too() {
+    let mut world = world(9, 3);
+    world.set("rebuild.after.ms", "1000");
+    world.fence([4]);
+    world.wait(5000);
+    world.fence([7]);
+    world.run_to_rest();
+    assert_whole(&world, 3);
+}
+
+#[test]
+fn a_lost_rack_is_rebuilt_only_in_a_spare_rack_or_on_request() {
+    let mut four = world(8, 4);
+    four.fence([1, 5]);
+    four.run_to_rest();
+    assert_whole(&four, 3);
+
+    let mut three = world(6, 3);
+    three.fence([1, 4]);
+    three.run_to_rest();
+    assert_eq!(three.copies_begun, 0);
+    for broker in ids([1, 4]) {
+        three.admin(Admin::Drain { broker, cancel: false }).unwrap();
+    }
+    three.run_to_rest();
+    assert_whole(&three, 2);
+}
+
+#[test]
+fn new_brokers_get_their_share_of_every_topic() {
+    let mut world = world(6, 3);
+    (6..9).for_each(|id| world.queue_start(id, format!("rack{}", id % 3)));
+    world.run_to_rest();
+    assert_whole(&world, 3);
+    assert!(
+        world.copies().least >= 110 && world.leaders().least >= 35,
+        "{:?} {:?}",
+        world.copies(),
+        world.leaders()
+    );
+    assert!(world.copies_begun <= 360, "no copy moves twice");
+    for topic in world.image.topics() {
+        assert!(world.spread(topic.partitions.iter().flat_map(|partition| partition.brokers())).least >= 15);
+    }
+}
+
+#[test]
+fn a_new_rack_gets_a_copy_of_everything() {
+    let mut world = world(4, 2);
+    (4..6).for_each(|id| world.queue_start(id, "rack2".to_owned()));
+    world.run_to_rest();
+    assert_whole(&world, 3);
+}
+
+#[test]
+fn what_a_person_placed_is_not_balanced_away() {
+    let mut world = World::new(9, 3);
+    world.create_as("t", NewPartitions::Assigned(vec![ids([0, 3, 6]); 50])).unwrap();
+    world.run_to_rest();
+    assert_eq!((world.copies_begun, world.leader_moves), (0, 0));
+}
+
+#[test]
+fn balancing_can_be_turned_off() {
+    let mut world = world(3, 3);
+    world.set("auto.leader.rebalance.enable", "false");
+    world.set("auto.replica.rebalance.enable", "false");
+    world.queue_start(3, "rack0".to_owned());
+    world.restart([1]);
+    world.run_to_rest();
+    assert_eq!((world.copies_begun, world.leader_moves), (0, 120));
+}
+
+#[test]
+fn a_drained_broker_is_emptied_and_forgotten_once_it_stops() {
+    let mut world = world(6, 3);
+    world.admin(Admin::Drain { broker: BrokerId(4), cancel: false }).unwrap();
+    world.run_to_rest();
+    world.restart([4]);
+    world.run_to_rest();
+    assert_eq!(held_by(&world, 4), 0);
+    assert_whole(&world, 3);
+    world.send(4, Request::HandOver);
+    world.run_to_rest();
+    assert!(world.image.broker(BrokerId(4)).is_none());
+}

@@ -1,0 +1,84 @@
+//! Full-size clusters. The figures in the journal come from
+//! `cargo test --release -p shoal-controller scale -- --include-ignored --nocapture --test-threads 1`.
+
+use std::collections::BTreeSet;
+use std::mem;
+
+use shoal_base::BrokerId;
+
+use crate::world::World;
+
+fn tell(world: &mut World, what: &str) {
+    let (commits, slowest) = (mem::take(&mut world.commits), mem::take(&mut world.slowest));
+    let (moves, begun) = (mem::take(&mut world.leader_moves), mem::take(&mut world.copies_begun));
+    println!("{what}: {commits} commits, slowest {slowest:.1?}, {moves} leaders and {begun} copies moved");
+    println!("    copies {:?}, leaders {:?}, peers {:?}", world.copies(), world.leaders(), world.peers());
+}
+
+fn life_of_a_cluster(brokers: i32, topics: u32, partitions: u32) {
+    let mut world = World::new(brokers, 3);
+    tell(&mut world, &format!("\n{brokers} brokers join"));
+    world.create(topics, partitions);
+    world.run_to_rest();
+    assert_eq!((world.leader_moves, world.copies_begun), (0, 0));
+    assert!(world.peers().least >= 16 && world.peers().most <= 32, "{:?}", world.peers());
+    let copysets = world.image.partitions().map(|(_, partition)| BTreeSet::from_iter(partition.brokers()));
+    let copysets = BTreeSet::from_iter(copysets).len();
+    let within =
+        world.image.topics().map(|topic| world.spread(topic.partitions.iter().flat_map(|it| it.brokers())));
+    let within = within.map(|spread| spread.gap()).max().unwrap();
+    tell(
+        &mut world,
+        &format!("{topics} topics of {partitions}, {copysets} copysets, gap in a topic {within}"),
+    );
+
+    let led = world.leaders().most;
+    world.fence([4]);
+    assert!(world.leaders().most <= led + led / 8, "{:?}", world.leaders());
+    tell(&mut world, "a broker dies");
+    world.restart([4]);
+    world.run_to_rest();
+    tell(&mut world, "it returns");
+
+    let rack = || (1..brokers).step_by(3);
+    world.fence(rack());
+    assert_eq!(world.commits, 1);
+    assert!(world.image.partitions().all(|(_, it)| it.leader.is_some() && it.in_sync().count() == 2));
+    let event = world.last_event().to_owned();
+    tell(&mut world, &event);
+    world.restart(rack());
+    let seconds = world.run_to_rest();
+    assert!(world.leaders().gap() <= 1);
+    tell(&mut world, &format!("the rack returns, at rest after {seconds} s"));
+
+    world.set("rebuild.after.ms", "1000");
+    world.fence([4]);
+    let seconds = world.run_to_rest();
+    assert!(world.image.partitions().all(|(_, partition)| partition.replica(BrokerId(4)).is_none()));
+    tell(&mut world, &format!("a broker is rebuilt in {seconds} s"));
+
+    for (first, last) in [(brokers, brokers + 1), (brokers + 1, brokers + brokers / 10)] {
+        (first..last).for_each(|id| world.queue_start(id, format!("rack{}", id % 3)));
+        let seconds = world.run_to_rest();
+        assert!(world.copies().least * 10 >= world.copies().most * 8, "{:?}", world.copies());
+        tell(&mut world, &format!("{} more brokers have their share in {seconds} s", last - first));
+    }
+}
+
+#[test]
+fn three_hundred_brokers_live_through_it_all() {
+    life_of_a_cluster(300, 40, 1000);
+}
+
+#[test]
+#[ignore = "slow without optimisation"]
+fn so_do_they_with_small_topics_or_one_huge_one() {
+    life_of_a_cluster(300, 400, 100);
+    life_of_a_cluster(300, 1, 40_000);
+}
+
+#[test]
+#[ignore = "slow without optimisation"]
+fn a_thousand_brokers_live_through_it_all() {
+    life_of_a_cluster(1000, 200, 1000);
+}
