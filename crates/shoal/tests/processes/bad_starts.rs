@@ -1,0 +1,130 @@
+//! A mistake at start-up ends in one sentence that says what is wrong and what to do.
+
+use std::net::TcpListener;
+use std::process::Command;
+
+use shoal_local::{Layout, private_address};
+
+use crate::harness::{Cluster, Expect, Folder, PATIENCE, shoal};
+
+/// Runs `command`, and expects it to end by naming each of `culprits`. Gives all that it printed.
+fn refuses(command: &mut Command, culprits: &[&str]) -> String {
+    let output = Folder::new().start("mistake", command).fails();
+    let sentence = output.lines().next_back().unwrap_or_default();
+    assert!(sentence.starts_with("error: ") && !output.contains("panicked"), "{output}");
+    for culprit in culprits {
+        assert!(sentence.contains(culprit), "it does not mention {culprit:?}: {sentence}");
+    }
+    output
+}
+
+/// A broker that would join `cluster`, from addresses and a folder of its own.
+fn newcomer(cluster: &Cluster, id: u16) -> Broker {
+    let own = Layout { first_address: private_address(1), ..cluster.layout().clone() };
+    Broker {
+        id,
+        secret: own.secret().unwrap(),
+        data_dir: cluster.folder.join("newcomer").display().to_string(),
+        listen: own.address(0).to_string(),
+        peer_listen: own.peer_address(0).to_string(),
+        join: cluster.layout().peer_address(0).to_string(),
+    }
+}
+
+struct Broker {
+    id: u16,
+    secret: String,
+    data_dir: String,
+    listen: String,
+    peer_listen: String,
+    join: String,
+}
+
+impl Broker {
+    fn command(&self) -> Command {
+        let Self { id, secret, data_dir, listen, peer_listen, join } = self;
+        let mut command = shoal(&format!(
+            "broker --id {id} --rack rack0 --listen {listen} --peer-listen {peer_listen} --join {join}"
+        ));
+        command.args(["--data-dir", data_dir]).env("SHOAL_CLUSTER_SECRET", secret);
+        command
+    }
+}
+
+#[test]
+fn a_wrong_flag() {
+    let mistakes = [
+        ("broker --rak rack0", "--rack"),
+        ("broker --id seven", "seven"),
+        ("brokr", "broker"),
+        ("up --brokers 0", "at least one"),
+        ("bench --share 2/2", "I/N"),
+        ("bench --bytes 4", "20 bytes"),
+    ];
+    for (arguments, culprit) in mistakes {
+        assert_eq!(refuses(&mut shoal(arguments), &[culprit]).lines().count(), 1, "{arguments}");
+    }
+}
+
+#[test]
+fn no_cluster_to_put_load_on() {
+    let nobody = private_address(1).to_string();
+    refuses(&mut shoal(&format!("bench --bootstrap {nobody}")), &[&nobody, "shoal up"]);
+}
+
+#[test]
+fn a_taken_port() {
+    let cluster = Cluster::of(1);
+    let taken = private_address(1).to_string();
+    let _listener = TcpListener::bind(&taken).unwrap();
+    refuses(&mut Broker { listen: taken.clone(), ..newcomer(&cluster, 1) }.command(), &[&taken, "--listen"]);
+    let broker = Broker { peer_listen: taken.clone(), ..newcomer(&cluster, 1) };
+    refuses(&mut broker.command(), &[&taken, "--peer-listen"]);
+    refuses(shoal(&format!("up --listen {taken} --data-dir")).arg(cluster.folder.join("up")), &[&taken]);
+}
+
+#[test]
+fn a_missing_or_wrong_secret() {
+    let mut cluster = Cluster::of(1);
+    refuses(newcomer(&cluster, 1).command().env_remove("SHOAL_CLUSTER_SECRET"), &["SHOAL_CLUSTER_SECRET"]);
+    let stranger =
+        Broker { secret: "long enough, but not the cluster's secret".to_owned(), ..newcomer(&cluster, 1) };
+    refuses(&mut stranger.command(), &["SHOAL_CLUSTER_SECRET"]);
+    assert_eq!(cluster.view(0).unwrap().live_brokers(), 1);
+
+    let _welcome = cluster.folder.start("newcomer", &mut newcomer(&cluster, 1).command());
+    cluster.await_all("the newcomer", PATIENCE, |view| view.live_brokers() == 2).unwrap();
+}
+
+#[test]
+fn a_broker_id_that_is_in_use() {
+    let mut cluster = Cluster::of(3);
+    refuses(&mut newcomer(&cluster, 2).command(), &["--id"]);
+    cluster.create_topic("still-works", 3);
+}
+
+#[test]
+fn a_data_folder_that_is_locked() {
+    let mut cluster = Cluster::of(1);
+    let data_dir = cluster.layout().data_dir(0).display().to_string();
+    refuses(&mut Broker { data_dir: data_dir.clone(), ..newcomer(&cluster, 0) }.command(), &[&data_dir]);
+    cluster.create_topic("still-works", 1);
+}
+
+#[test]
+fn a_data_folder_of_another_broker() {
+    let mut cluster = Cluster::of(1);
+    cluster.kill(&[0]);
+    let data_dir = cluster.layout().data_dir(0).display().to_string();
+    refuses(&mut Broker { data_dir, ..newcomer(&cluster, 5) }.command(), &["--id"]);
+}
+
+#[test]
+fn a_data_folder_of_another_cluster() {
+    let (mut cluster, mut other) = (Cluster::of(1), Cluster::of(3));
+    other.kill(&[0, 1, 2]);
+    let data_dir = other.layout().data_dir(2).display().to_string();
+    refuses(&mut Broker { data_dir, ..newcomer(&cluster, 2) }.command(), &["cluster", "--data-dir"]);
+    assert_eq!(cluster.view(0).unwrap().live_brokers(), 1);
+    cluster.create_topic("still-works", 1);
+}

@@ -1,0 +1,37 @@
+//! The official Java client, with its stock settings. `tests/java/Client.java` does its own checking.
+
+use std::path::Path;
+use std::process::Command;
+
+use shoal_local::Process;
+
+use crate::harness::{Cluster, Expect};
+
+fn java(cluster: &Cluster, arguments: &[&str]) -> Process {
+    let package = Path::new(env!("CARGO_MANIFEST_DIR"));
+    let jars = package.join("../../target/java-client");
+    assert!(jars.exists(), "the Java client is missing; `cargo xtask test` fetches it");
+    let mut java = Command::new("java");
+    java.arg("-Dorg.slf4j.simpleLogger.defaultLogLevel=warn").arg("-cp").arg(jars.join("*"));
+    cluster.folder.start(
+        "java",
+        java.arg(package.join("tests/java/Client.java")).arg(cluster.bootstrap()).args(arguments),
+    )
+}
+
+#[test]
+fn producers_of_every_codec_and_a_consumer_carry_on_when_a_leader_is_killed() {
+    let mut cluster = Cluster::of(3);
+    cluster.create_topic("trips", 6);
+    let stop = cluster.folder.join("stop");
+    let mut client = java(&cluster, &["stream", "trips", stop.to_str().unwrap()]);
+    client.prints("streaming");
+    cluster.kill_a_leader();
+    std::fs::write(stop, "").unwrap();
+    client.succeeds();
+}
+
+#[test]
+fn the_admin_client_describes_the_cluster_and_creates_and_deletes_a_topic() {
+    java(&Cluster::of(3), &["administer"]).succeeds();
+}

@@ -1,0 +1,42 @@
+//! Creating and deleting topics.
+
+use kafka_protocol::ResponseError::{
+    InvalidPartitions, InvalidReplicationFactor, InvalidTopicException, TopicAlreadyExists,
+    UnknownTopicOrPartition,
+};
+
+use crate::harness::{Cluster, Folder, PATIENCE, new_topic};
+use crate::kcat::Kcat;
+
+#[test]
+fn a_topic_that_is_deleted_and_made_again_starts_empty() {
+    let (mut cluster, folder) = (Cluster::of(3), Folder::new());
+    let kcat = Kcat { folder: &folder, bootstrap: cluster.bootstrap(), topic: "trips" };
+    cluster.create_topic("trips", 1);
+    kcat.produce(0..100, &[]);
+
+    cluster.ask(async |client| client.delete_topic("trips").await).unwrap();
+    cluster.await_all("that the topic is gone", PATIENCE, |view| !view.has_topic("trips")).unwrap();
+    cluster.create_topic("trips", 1);
+    assert_eq!(cluster.end_offset("trips"), 0);
+    kcat.produce(0..10, &[]);
+    kcat.expect(0..10);
+}
+
+#[test]
+fn impossible_requests_get_kafkas_errors() {
+    let mut cluster = Cluster::of(3);
+    cluster.create_topic("trips", 1);
+    let impossible = [
+        (new_topic("trips", 1, 3), TopicAlreadyExists),
+        (new_topic("four-copies", 1, 4), InvalidReplicationFactor),
+        (new_topic("no-partitions", 0, 3), InvalidPartitions),
+        (new_topic("../escape", 1, 3), InvalidTopicException),
+    ];
+    for (topic, expected) in impossible {
+        let refusal = cluster.ask(async |client| client.create_topic(&topic).await).unwrap_err();
+        assert_eq!(refusal.code(), Some(expected), "{topic:?}");
+    }
+    let refusal = cluster.ask(async |client| client.delete_topic("unknown").await).unwrap_err();
+    assert_eq!(refusal.code(), Some(UnknownTopicOrPartition));
+}

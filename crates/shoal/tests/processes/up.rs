@@ -1,0 +1,46 @@
+//! `shoal up`.
+
+use std::net::{SocketAddr, TcpStream};
+
+use shoal_local::{Process, Signal, private_address};
+
+use crate::harness::{Expect, Folder, eventually, new_topic, shoal};
+use crate::kcat::Kcat;
+
+fn up(folder: &Folder, log: &str, address: SocketAddr) -> Process {
+    let mut command = shoal(&format!("up --brokers 3 --racks 3 --listen {address}"));
+    let mut up = folder.start(log, command.arg("--data-dir").arg(folder.join("data")));
+    up.prints(&format!("Connect any Kafka client to {address}"));
+    up
+}
+
+fn any_broker_listens(first: SocketAddr) -> bool {
+    (0..6).any(|port| TcpStream::connect((first.ip(), first.port() + port)).is_ok())
+}
+
+#[test]
+fn ctrl_c_stops_every_broker_and_the_data_is_there_next_time() {
+    let (folder, address) = (Folder::new(), private_address(3));
+    let kcat = Kcat { folder: &folder, bootstrap: address.to_string(), topic: "trips" };
+    let mut first = up(&folder, "first", address);
+    let client = shoal_client::Client::new(shoal_client::Config::new(vec![address.to_string()]));
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
+    runtime.block_on(client.create_topic(&new_topic("trips", 1, 3))).unwrap();
+    kcat.produce(0..1_000, &[]);
+    first.signal(Signal::INT);
+    first.succeeds();
+    assert!(!any_broker_listens(address));
+
+    let _second = up(&folder, "second", address);
+    kcat.produce(1_000..1_100, &[]);
+    kcat.expect(0..1_100);
+}
+
+#[test]
+fn brokers_die_with_it_even_if_it_is_killed() {
+    let (folder, address) = (Folder::new(), private_address(3));
+    let mut up = up(&folder, "up", address);
+    assert!(any_broker_listens(address));
+    up.signal(Signal::KILL);
+    eventually("the brokers to die", || !any_broker_listens(address));
+}
