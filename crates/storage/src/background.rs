@@ -56,7 +56,7 @@ impl Background {
 
     /// Whether every piece handed in so far can be read.
     pub fn is_caught_up(&self) -> bool {
-        !self.in_flight && self.retry_at.is_none()
+        !self.in_flight && self.retry_at.is_none() && self.steps.is_empty()
     }
 
     pub fn has_checkpoint_steps(&self) -> bool {
@@ -78,6 +78,11 @@ impl Background {
             self.unsynced.insert(piece.file.index_name());
         }
         self.steps.push_back(Step::Write(piece));
+    }
+
+    /// For a segment that was written by other means.
+    pub fn sync_with_checkpoint(&mut self, file: FileId) {
+        self.unsynced.extend([file.log_name(), file.index_name()]);
     }
 
     /// Goes ahead of all else, which may be waiting for the room.

@@ -4,7 +4,7 @@ use std::io;
 
 use shoal_disk::{Disk, is_full};
 
-use crate::{background, journal, reads};
+use crate::{background, compaction, journal, reads};
 
 /// Lanes run side by side, so that a journal write never queues behind other work.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -22,6 +22,7 @@ pub struct Job(pub(crate) Work);
 pub(crate) enum Work {
     Journal(Box<journal::Write>),
     Background(Box<background::Round>),
+    Compaction(Box<compaction::Pass>),
     Read(Box<reads::Load>),
 }
 
@@ -32,7 +33,7 @@ impl Job {
     pub fn lane(&self) -> Lane {
         match self.0 {
             Work::Journal(_) => Lane::Journal,
-            Work::Background(_) => Lane::Background,
+            Work::Background(_) | Work::Compaction(_) => Lane::Background,
             Work::Read(_) => Lane::Read,
         }
     }
@@ -42,6 +43,7 @@ impl Job {
         match &mut self.0 {
             Work::Journal(write) => write.run(disk),
             Work::Background(round) => round.run(disk),
+            Work::Compaction(pass) => pass.run(disk),
             Work::Read(load) => load.run(disk),
         }
         Done(self.0)

@@ -14,6 +14,7 @@
 mod background;
 mod change;
 mod checkpoint;
+mod compaction;
 mod job;
 mod journal;
 mod limits;

@@ -29,6 +29,10 @@ pub struct Limits {
     pub(crate) carried: u64,
     /// Bytes of a segment for each entry of its index.
     pub(crate) index_interval: u64,
+    /// Memory for the keys of one pass of compaction. A log with more new keys takes more passes.
+    pub(crate) keys: u64,
+    /// Bytes that compaction reads in one job.
+    pub(crate) slice: u64,
     /// Free space, beyond what the batches in memory will need, below which the disk counts as full.
     pub(crate) reserve: u64,
 }
@@ -47,6 +51,8 @@ impl Default for Limits {
             checkpoint_delay: Duration::from_secs(30),
             carried: 2 * MB,
             index_interval: 64 * KB,
+            keys: 16 * MB,
+            slice: MB,
             reserve: 8 * MB,
         }
     }
@@ -67,6 +73,8 @@ impl Limits {
             checkpoint_delay: Duration::from_secs(2),
             carried: 512,
             index_interval: 256,
+            keys: 512,
+            slice: 512,
             reserve: 32 * KB,
         }
     }

@@ -1,5 +1,6 @@
 //! One partition's log: its segments, its tail, and what is known about its records without reading them.
 
+mod cleaning;
 mod epochs;
 mod producers;
 mod retention;
@@ -8,6 +9,8 @@ mod tail;
 use serde::{Deserialize, Serialize};
 use shoal_base::{Batch, LeaderEpoch, Offset, Retention, Sequence};
 
+use self::cleaning::Cleaning;
+pub(crate) use self::cleaning::Need;
 use self::epochs::Epochs;
 use self::producers::Producers;
 pub use self::producers::{Forgotten, SequenceCheck};
@@ -34,6 +37,9 @@ struct State {
     /// Where the first known damage begins.
     damage: Option<Offset>,
     appended_ms: i64,
+    /// When the oldest batch that has no segment was appended.
+    unflushed_since_ms: i64,
+    cleaning: Cleaning,
     epochs: Epochs,
     producers: Producers,
     /// In order, each ending after `start`. The tail's unflushed batches follow the last.
@@ -157,6 +163,9 @@ impl Log {
         state.epochs.note(header.leader_epoch(), state.end);
         state.end = header.end_offset();
         state.appended_ms = unix_ms;
+        if self.tail.weight() == 0 {
+            state.unflushed_since_ms = unix_ms;
+        }
         state.producers.note(header, unix_ms, state.committed);
         self.tail.push(batch);
     }
@@ -166,6 +175,7 @@ impl Log {
         (state.start, state.committed, state.end) = (state.start.min(to), state.committed.min(to), to);
         state.damage = state.damage.filter(|&damage| damage.max(state.start) < to);
         state.epochs.truncate(to);
+        state.cleaning.truncate(to);
         state.producers.truncate(to);
         self.tail.truncate(to);
         let kept = state.segments.partition_point(|segment| segment.base.max(state.start) < to);
@@ -194,15 +204,17 @@ impl Log {
     /// Gives every unflushed batch its place in a segment, and returns the writes that put it there.
     pub(crate) fn flush(&mut self, index_interval: u64, mut new_file: impl FnMut() -> FileId) -> Vec<Piece> {
         let Retention { segment_bytes, segment_age, .. } = self.retention.unwrap_or_default();
-        let State { segments, appended_ms, .. } = &mut self.state;
+        let State { segments, appended_ms, unflushed_since_ms, .. } = &mut self.state;
+        if let Some(last) = segments.last_mut() {
+            last.open &= *appended_ms < later(last.created_ms, segment_age);
+        }
         let mut pieces: Vec<Piece> = Vec::new();
         for batch in self.tail.unflushed() {
             if let Some(last) = segments.last_mut() {
-                last.open &= last.size + batch.len() as u64 <= segment_bytes
-                    && *appended_ms < later(last.created_ms, segment_age);
+                last.open &= last.size + batch.len() as u64 <= segment_bytes;
             }
             if segments.last().is_none_or(|last| !last.open) {
-                segments.push(Segment::new(new_file(), batch.header().base_offset(), *appended_ms));
+                segments.push(Segment::new(new_file(), batch.header().base_offset(), *unflushed_since_ms));
             }
             let segment = segments.last_mut().expect("one was just made if need be");
             if pieces.last().is_none_or(|piece| piece.file != segment.file) {

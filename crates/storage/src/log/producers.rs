@@ -147,6 +147,14 @@ impl Producers {
         self.oldest_ms = known.values().map(|producer| producer.heard_ms).min();
     }
 
+    /// Their base offsets, in order.
+    pub fn remembered_batches(&self) -> Vec<Offset> {
+        let all = self.known.values().flat_map(|producer| &producer.sent);
+        let mut offsets: Vec<_> = all.map(|sent| sent.base_offset).collect();
+        offsets.sort_unstable();
+        offsets
+    }
+
     /// What a log would lack if it had only the batches from `start` on.
     pub fn forgotten_from(&self, start: Offset) -> Forgotten {
         let mut forgotten = self.forgotten.clone();

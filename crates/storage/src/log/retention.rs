@@ -6,7 +6,7 @@ use shoal_base::{Offset, Retention};
 
 use super::Log;
 
-pub(crate) fn later(unix_ms: i64, by: Duration) -> i64 {
+pub(super) fn later(unix_ms: i64, by: Duration) -> i64 {
     unix_ms.saturating_add(i64::try_from(by.as_millis()).unwrap_or(i64::MAX))
 }
 

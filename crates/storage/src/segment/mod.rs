@@ -53,6 +53,7 @@ pub(crate) struct Segment {
     pub size: u64,
     /// Hidden batches count too.
     pub max_timestamp: i64,
+    /// When its first batch was appended.
     pub created_ms: i64,
     pub index_points: u64,
     /// Only the last segment can be open, and a truncation or a restart closes it.
@@ -75,6 +76,10 @@ impl Segment {
             open: true,
             last_point_at: 0,
         }
+    }
+
+    pub fn closed(self) -> Self {
+        Self { open: false, ..self }
     }
 
     /// The time that its age is counted from.

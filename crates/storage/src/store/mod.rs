@@ -2,6 +2,7 @@
 
 mod lookup;
 mod recovery;
+mod sweep;
 mod upkeep;
 
 use std::collections::VecDeque;
@@ -11,6 +12,7 @@ use rustc_hash::FxHashMap;
 use shoal_base::{Batch, LeaderEpoch, Moment, Now, Offset, PartitionId, Retention, earliest};
 
 pub use self::lookup::Lookup;
+use self::sweep::Sweep;
 use self::upkeep::Upkeep;
 use crate::background::Background;
 use crate::change::{Change, Stored};
@@ -49,6 +51,7 @@ pub struct Store {
     background: Background,
     reads: Reads,
     upkeep: Upkeep,
+    sweep: Sweep,
     notices: VecDeque<Notice>,
     failed: Option<String>,
 }
@@ -64,7 +67,7 @@ impl Store {
 
     /// Creates the log in memory if it is missing, and sets its retention.
     pub fn open(&mut self, id: PartitionId, retention: Retention) {
-        self.upkeep.touched |=
+        self.sweep.touched |=
             self.logs.entry(id).or_default().retention.replace(retention) != Some(retention);
     }
 
@@ -114,7 +117,7 @@ impl Store {
 
     /// Only ever rises. Retention and compaction stay below it.
     pub fn commit(&mut self, id: PartitionId, high_watermark: Offset) {
-        self.upkeep.touched |= self.logs.get_mut(&id).is_some_and(|log| log.commit(high_watermark));
+        self.sweep.touched |= self.logs.get_mut(&id).is_some_and(|log| log.commit(high_watermark));
     }
 
     /// No further than the log's end.
@@ -154,6 +157,7 @@ impl Store {
                 self.journal.handle_done(now.at, *write)
             }
             Work::Background(round) => self.finish_round(now.at, *round),
+            Work::Compaction(pass) => self.finish_slice(now, pass),
             Work::Read(load) => return self.finish_load(now.at, *load),
         };
         match outcome {
@@ -175,23 +179,29 @@ impl Store {
         if self.failed.is_some() {
             return;
         }
+        self.evict(now.at);
         self.sweep(now);
         if let Some(write) = self.journal.poll(now.at, self.limits.journal_growth) {
             jobs.push(Job(Work::Journal(write)));
         }
+        jobs.extend(self.next_slice(now).map(|pass| Job(Work::Compaction(pass))));
         jobs.extend(self.next_round(now).map(|round| Job(Work::Background(round))));
     }
 
     pub fn deadline(&self) -> Option<Moment> {
-        let writing = earliest([self.journal.deadline(), self.background.deadline(), self.upkeep_deadline()]);
+        let writing = earliest([
+            self.journal.deadline(),
+            self.background.deadline(),
+            self.upkeep_deadline(),
+            self.sweep.due,
+        ]);
         earliest([self.reads.deadline(), writing.filter(|_| self.failed.is_none())])
     }
 
     fn record(&mut self, id: PartitionId, change: Change) {
         let useless = self.apply(id, &change);
         self.journal.push((id, change));
-        // Until the change is durable, recovery may still need these files.
-        self.upkeep.garbage.extend(useless.into_iter().map(|file| (self.journal.written(), file)));
+        self.remove_when_synced(useless);
     }
 
     /// Returns the files that the change made useless.

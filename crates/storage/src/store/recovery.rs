@@ -15,6 +15,7 @@ use std::io::{self, ErrorKind};
 use shoal_base::{Moment, Offset};
 use shoal_disk::Disk;
 
+use super::sweep::Sweep;
 use super::upkeep::Upkeep;
 use super::{Notice, Store};
 use crate::background::Background;
@@ -44,6 +45,7 @@ impl Store {
             background: Background::new(first_copy),
             reads: Reads::default(),
             upkeep: Upkeep::default(),
+            sweep: Sweep::default(),
             notices: VecDeque::new(),
             failed: None,
         };
@@ -57,7 +59,7 @@ impl Store {
         while let Some(entries) = frame {
             for (id, change) in entries {
                 let useless = store.apply(id, &change);
-                store.upkeep.garbage.extend(useless.into_iter().map(|file| (store.journal.written(), file)));
+                store.remove_when_synced(useless);
             }
             store.flush_now(disk)?;
             frame = replay.next_frame()?;

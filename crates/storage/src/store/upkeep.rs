@@ -14,9 +14,6 @@ use crate::job::Trouble;
 use crate::journal::Ticket;
 use crate::segment::FileId;
 
-const SWEEP_DELAY: Duration = Duration::from_secs(1);
-/// The wall clock, which retention goes by, may jump.
-const LONGEST_SWEEP_DELAY: Duration = Duration::from_secs(600);
 const MEASURE_DELAY: Duration = Duration::from_secs(1);
 
 /// Batches that one flush gave to segments.
@@ -38,20 +35,24 @@ pub(super) struct Upkeep {
     cached: VecDeque<(Moment, Flushed)>,
     cached_weight: u64,
     /// Files that can go once the journal is synced this far.
-    pub garbage: VecDeque<(Ticket, FileId)>,
+    garbage: VecDeque<(Ticket, FileId)>,
+    /// Files that can go after the next checkpoint.
+    replaced: Vec<FileId>,
     pub next_file: u64,
     pub checkpoints: u64,
     checkpoint_at: Option<Moment>,
-    /// What the checkpoint in progress covers.
-    checkpointing: Option<Ticket>,
+    /// What the checkpoint in progress covers, and the files that it frees.
+    checkpointing: Option<(Ticket, Vec<FileId>)>,
     free_bytes: u64,
     measure_at: Option<Moment>,
-    /// Whether anything that retention goes by has changed since the last poll.
-    pub touched: bool,
-    sweep_at: Option<Moment>,
 }
 
 impl Upkeep {
+    pub fn new_file(&mut self, partition: PartitionId) -> FileId {
+        self.next_file += 1;
+        FileId { partition, number: self.next_file }
+    }
+
     pub fn note_free_bytes(&mut self, measured: Option<u64>) {
         self.free_bytes = measured.unwrap_or(self.free_bytes);
     }
@@ -71,34 +72,22 @@ impl Store {
     }
 
     pub(super) fn upkeep_deadline(&self) -> Option<Moment> {
-        let Upkeep { cached, checkpoint_at, checkpointing, measure_at, sweep_at, .. } = &self.upkeep;
+        let Upkeep { cached, checkpoint_at, checkpointing, measure_at, .. } = &self.upkeep;
         // What needs a round of its own waits for the present one, whose end brings a poll.
         let rounds = earliest([checkpoint_at.filter(|_| checkpointing.is_none()), *measure_at]);
         let expiry = cached.front().map(|&(expiry, _)| expiry);
-        earliest([expiry, *sweep_at, rounds.filter(|_| self.background.is_caught_up())])
+        earliest([expiry, rounds.filter(|_| self.background.is_caught_up())])
     }
 
-    /// Applies retention, soon after any change and otherwise only when something is due.
-    pub(super) fn sweep(&mut self, now: Now) {
-        self.evict(now.at);
-        if mem::take(&mut self.upkeep.touched) {
-            self.upkeep.sweep_at = earliest([self.upkeep.sweep_at, Some(now.at + SWEEP_DELAY)]);
-        }
-        if self.upkeep.sweep_at.is_none_or(|at| now.at < at) {
-            return;
-        }
-        let (mut starts, mut next_ms) = (Vec::new(), None);
-        for (&id, log) in &mut self.logs {
-            let Some(retention) = log.retention else { continue };
-            let (start, expiry) = log.retained_start(&retention, now.unix_ms);
-            starts.extend((start > log.start()).then_some((id, start)));
-            next_ms = [next_ms, expiry, log.expire_producers(now.unix_ms)].into_iter().flatten().min();
-        }
-        starts.into_iter().for_each(|(id, start)| self.raise_start(id, start));
-        self.upkeep.sweep_at = next_ms.map(|ms| {
-            let delay = Duration::from_millis(ms.saturating_sub(now.unix_ms).max(0) as u64);
-            now.at + delay.clamp(SWEEP_DELAY, LONGEST_SWEEP_DELAY)
-        });
+    /// Until the journal says that these files are useless, recovery may still need them.
+    pub(super) fn remove_when_synced(&mut self, files: impl IntoIterator<Item = FileId>) {
+        self.upkeep.garbage.extend(files.into_iter().map(|file| (self.journal.written(), file)));
+    }
+
+    /// For files that only a checkpoint can say are useless.
+    pub(super) fn remove_after_checkpoint(&mut self, now: Moment, files: impl Iterator<Item = FileId>) {
+        self.upkeep.replaced.extend(files);
+        self.upkeep.checkpoint_at.get_or_insert(now + self.limits.checkpoint_delay);
     }
 
     pub(super) fn evict(&mut self, now: Moment) {
@@ -119,15 +108,15 @@ impl Store {
         if self.background.is_in_flight() {
             return None;
         }
-        let synced = self.journal.synced();
-        while let Some((_, file)) = self.upkeep.garbage.pop_front_if(|(ticket, _)| *ticket <= synced) {
-            self.background.remove(file);
-        }
-        if self.background.is_caught_up() {
+        if !self.background.is_stuck() {
             if self.is_checkpoint_due(now.at) {
                 self.begin_checkpoint();
             }
             self.flush_if_crowded();
+        }
+        let synced = self.journal.synced();
+        while let Some((_, file)) = self.upkeep.garbage.pop_front_if(|(ticket, _)| *ticket <= synced) {
+            self.background.remove(file);
         }
         let must_measure = self.upkeep.measure_at.take_if(|at| *at <= now.at).is_some();
         if self.is_full() && !must_measure {
@@ -142,8 +131,11 @@ impl Store {
         let upkeep = &mut self.upkeep;
         upkeep.cached_weight += mem::take(&mut upkeep.flushing_weight);
         upkeep.cached.extend(upkeep.flushing.drain(..).map(|flushed| (now + self.limits.linger, flushed)));
-        if let Some(covered) = upkeep.checkpointing.take_if(|_| !self.background.has_checkpoint_steps()) {
+        if let Some((covered, freed)) =
+            upkeep.checkpointing.take_if(|_| !self.background.has_checkpoint_steps())
+        {
             self.journal.finish_checkpoint(covered);
+            freed.into_iter().for_each(|file| self.background.remove(file));
         }
         Ok(())
     }
@@ -167,14 +159,12 @@ impl Store {
         }
     }
 
-    fn flush(&mut self, id: PartitionId) {
+    pub(super) fn flush(&mut self, id: PartitionId) {
         let (upkeep, log) = (&mut self.upkeep, self.logs.get_mut(&id).expect("only open logs are flushed"));
         let (from, weight) = (log.segments().last().map_or(log.start(), |last| last.end), log.tail.weight());
-        let pieces = log.flush(self.limits.index_interval, || {
-            upkeep.next_file += 1;
-            FileId { partition: id, number: upkeep.next_file }
-        });
+        let pieces = log.flush(self.limits.index_interval, || upkeep.new_file(id));
         pieces.into_iter().for_each(|piece| self.background.write(piece));
+        self.sweep.touched = true;
         upkeep.unflushed -= weight;
         upkeep.flushing_weight += weight;
         upkeep.flushing.push(Flushed { id, from, end: log.end(), weight });
@@ -199,7 +189,8 @@ impl Store {
         self.flush_down_to(self.limits.carried);
         let upkeep = &mut self.upkeep;
         upkeep.checkpoints += 1;
-        (upkeep.checkpoint_at, upkeep.checkpointing) = (None, Some(self.journal.written()));
+        upkeep.checkpoint_at = None;
+        upkeep.checkpointing = Some((self.journal.written(), mem::take(&mut upkeep.replaced)));
         self.background.begin_checkpoint(Checkpoint {
             number: upkeep.checkpoints,
             replay_from: self.journal.begin_checkpoint(),

@@ -1,0 +1,168 @@
+//! One pass of compaction over one log: note the last offset of each key written since the previous
+//! pass, then copy the log's old segments to new ones without the records that those replace.
+//!
+//! A pass advances one short slice a job, so it never keeps flushes waiting. The old segments are not
+//! touched, and the store swaps in the new ones only if the log still begins with them.
+
+use std::collections::HashMap;
+use std::mem;
+
+use shoal_base::{Batch, Offset};
+use shoal_disk::Disk;
+use shoal_records::{Record, Records, retain};
+
+use crate::job::Trouble;
+use crate::limits::Limits;
+use crate::segment::{FileId, Piece, Scan, ScanError, Segment};
+
+/// What a key costs in the map beyond its bytes.
+const KEY_OVERHEAD: u64 = 64;
+
+/// What the log says a pass may do.
+pub(crate) struct Plan {
+    /// The log's first segments, all closed and committed.
+    pub inputs: Vec<Segment>,
+    pub start: Offset,
+    /// No two records before this share a key.
+    pub cleaned: Offset,
+    /// Tombstones before this have lived long enough.
+    pub horizon: Offset,
+    /// In order, the base offsets of batches that a new replica needs to know their producers.
+    pub pinned: Vec<Offset>,
+    pub segment_bytes: u64,
+}
+
+pub(crate) enum Stop {
+    Finished,
+    Damaged(FileId, Offset),
+    Trouble(Trouble),
+}
+
+pub(crate) struct Pass {
+    pub plan: Plan,
+    limits: Limits,
+    /// Never iterated, and keyed by clients' bytes, so it wants the hash that resists collisions.
+    latest: HashMap<Box<[u8]>, Offset>,
+    latest_weight: u64,
+    /// Where the noting of keys stopped, once it has. The log is then clean up to here.
+    pub noted_until: Option<Offset>,
+    cursor: Offset,
+    pub kept_new_tombstone: bool,
+    pub outputs: Vec<Segment>,
+    /// For the next output. The store provides another before each slice.
+    pub spare_file: Option<FileId>,
+    pub stop: Option<Stop>,
+}
+
+impl Pass {
+    pub fn new(plan: Plan, limits: Limits) -> Self {
+        Self {
+            cursor: plan.cleaned.max(plan.start),
+            plan,
+            limits,
+            latest: HashMap::new(),
+            latest_weight: 0,
+            noted_until: None,
+            kept_new_tombstone: false,
+            outputs: Vec::new(),
+            spare_file: None,
+            stop: None,
+        }
+    }
+
+    pub fn run(&mut self, disk: &dyn Disk) {
+        self.stop = self.advance(disk).err();
+    }
+
+    fn advance(&mut self, disk: &dyn Disk) -> Result<(), Stop> {
+        let batches = self.read_slice(disk)?;
+        let end = self.plan.inputs.last().expect("a pass has inputs").end;
+        if self.noted_until.is_some() {
+            self.copy(disk, &batches, self.cursor >= end).map_err(Stop::Trouble)?;
+            return if self.cursor >= end { Err(Stop::Finished) } else { Ok(()) };
+        }
+        batches.iter().for_each(|batch| self.note_keys(batch));
+        if self.cursor >= end || self.latest_weight >= self.limits.keys {
+            let needed = self.plan.inputs.partition_point(|input| input.end < self.cursor) + 1;
+            self.plan.inputs.truncate(needed);
+            self.noted_until = Some(mem::replace(&mut self.cursor, self.plan.start));
+        }
+        Ok(())
+    }
+
+    /// The next batches of one input.
+    fn read_slice(&mut self, disk: &dyn Disk) -> Result<Vec<Batch>, Stop> {
+        let (mut batches, mut bytes) = (Vec::new(), 0);
+        let Some(&input) = self.plan.inputs.iter().find(|input| input.end > self.cursor) else {
+            return Ok(batches);
+        };
+        let stop = |error| match error {
+            ScanError::Damaged(at) => Stop::Damaged(input.file, at),
+            ScanError::Passing(error) => Stop::Trouble(Trouble::Passing(error)),
+        };
+        let mut scan = Scan::new(disk, input, self.cursor, i64::MIN).map_err(stop)?;
+        while let Some(batch) = scan.next().map_err(stop)? {
+            if scan.offset() <= self.cursor {
+                continue;
+            }
+            // Stopping only when more is known to follow puts the last batch in the last slice.
+            if bytes >= self.limits.slice {
+                return Ok(batches);
+            }
+            self.cursor = scan.offset();
+            bytes += batch.len() as u64;
+            batches.push(batch);
+        }
+        self.cursor = input.end;
+        Ok(batches)
+    }
+
+    fn note_keys(&mut self, batch: &Batch) {
+        let Ok(mut records) = Records::of(batch) else { return };
+        while let Ok(Some(record)) = records.next_record() {
+            let Some(key) = record.key else { continue };
+            if let Some(latest) = self.latest.get_mut(key) {
+                *latest = record.offset;
+            } else {
+                self.latest.insert(key.into(), record.offset);
+                self.latest_weight += key.len() as u64 + KEY_OVERHEAD;
+            }
+        }
+    }
+
+    fn keeps(&mut self, record: &Record<'_>) -> bool {
+        let Some(key) = record.key else { return true };
+        if self.latest.get(key).is_some_and(|&latest| latest > record.offset) {
+            return false;
+        }
+        self.kept_new_tombstone |= record.value.is_none() && record.offset >= self.plan.cleaned;
+        record.value.is_some() || record.offset >= self.plan.horizon
+    }
+
+    fn copy(&mut self, disk: &dyn Disk, batches: &[Batch], is_last_slice: bool) -> Result<(), Trouble> {
+        let mut piece: Option<Piece> = None;
+        for (at, batch) in batches.iter().enumerate() {
+            // Records that cannot be decoded cannot be judged, and so stay.
+            let batch = retain(batch, |record| self.keeps(record)).unwrap_or_else(|_| batch.clone());
+            let base = batch.header().base_offset();
+            // Even when empty, the last batch is what brings readers and followers to the end.
+            let is_last = is_last_slice && at + 1 == batches.len();
+            if batch.header().record_count() == 0
+                && !is_last
+                && self.plan.pinned.binary_search(&base).is_err()
+            {
+                continue;
+            }
+            if piece.is_none() && self.outputs.last().is_none_or(|last| last.size >= self.plan.segment_bytes)
+            {
+                let created_ms = self.plan.inputs.iter().map(|input| input.created_ms).max().unwrap_or(0);
+                let file = self.spare_file.take().expect("each slice comes with one");
+                self.outputs.push(Segment::new(file, base, created_ms));
+            }
+            let output = self.outputs.last_mut().expect("one was just made if need be");
+            let piece = piece.get_or_insert_with(|| output.begin_piece());
+            output.push(batch, piece, self.limits.index_interval);
+        }
+        piece.map_or(Ok(()), |piece| piece.write(disk, &mut Vec::new()))
+    }
+}

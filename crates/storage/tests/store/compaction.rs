@@ -1,0 +1,161 @@
+//! Compaction never loses a key's last value, and never brings back a deleted one.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use rand::rngs::SmallRng;
+use rand::{Rng, SeedableRng};
+use shoal_base::{Batch, LeaderEpoch, Offset, Retention, Sequence};
+use shoal_records::{BatchBuilder, Codec, Records};
+use shoal_storage::SequenceCheck;
+
+use crate::faults::for_seeds;
+use crate::rig::{LANES, P, Rig, keep_all};
+
+/// An offset, a key, and a value or a tombstone.
+type Record = (Offset, u8, Option<u8>);
+
+fn compacted() -> Retention {
+    let (segment_age, tombstone_life) = (Duration::from_secs(3), Duration::from_secs(30));
+    Retention { compact: true, segment_age, tombstone_life, segment_bytes: 600, ..keep_all() }
+}
+
+fn put(rig: &mut Rig, pairs: &[(u8, Option<u8>)], codec: Codec, sequence: Option<Sequence>) -> Vec<Record> {
+    let mut builder = BatchBuilder::default();
+    for (key, value) in pairs {
+        builder.push(rig.now.unix_ms, Some(&[*key]), value.as_ref().map(std::slice::from_ref));
+    }
+    let batch = builder.finish(codec, sequence).place(rig.log().end(), LeaderEpoch(0));
+    rig.store.append(rig.now, P, batch.clone());
+    records(&[batch])
+}
+
+fn records(batches: &[Batch]) -> Vec<Record> {
+    let mut all = Vec::new();
+    for batch in batches {
+        let mut records = Records::of(batch).unwrap();
+        while let Some(record) = records.next_record().unwrap() {
+            all.push((record.offset, record.key.unwrap()[0], record.value.map(|value| value[0])));
+        }
+    }
+    all
+}
+
+fn table(records: &[Record]) -> BTreeMap<u8, u8> {
+    let last: BTreeMap<_, _> = records.iter().map(|&(_, key, value)| (key, value)).collect();
+    last.into_iter().filter_map(|(key, value)| Some((key, value?))).collect()
+}
+
+#[test]
+fn the_table_survives_truncations_and_power_cuts_in_every_codec() {
+    const CODECS: [Codec; 5] = [Codec::None, Codec::Gzip, Codec::Snappy, Codec::Lz4, Codec::Zstd];
+    for_seeds(60, |seed| {
+        let (mut rng, mut rig) = (SmallRng::seed_from_u64(seed), Rig::new(compacted()));
+        let mut written: Vec<Record> = Vec::new();
+        for _ in 0..4000 {
+            match rng.random_range(0..200) {
+                0..20 => {
+                    let pair = |_| (rng.random_range(0..20), rng.random_ratio(4, 5).then(|| rng.random()));
+                    let pairs: Vec<_> = (0..3).map(pair).collect();
+                    written.extend(put(&mut rig, &pairs, CODECS[rng.random_range(0..5)], None));
+                }
+                20..24 => rig.commit_all(),
+                24..30 => rig.tick(Duration::from_secs(1)),
+                30 => {
+                    let committed = rig.log().committed();
+                    rig.store.truncate(P, committed);
+                    written.truncate(committed as usize);
+                    rig.settle();
+                }
+                31 => {
+                    rig = rig.after_power_cut(rng.random());
+                    rig.store.open(P, compacted());
+                    written.truncate(rig.log().end() as usize);
+                    let kept = records(&rig.read_all(P));
+                    assert!(kept.iter().all(|record| written[record.0 as usize] == *record));
+                    assert_eq!(table(&kept), table(&written));
+                }
+                32..80 => rig.poll(),
+                80..150 => rig.run_one(LANES[rng.random_range(0..2)]),
+                _ => rig.report_one(),
+            }
+        }
+        rig.commit_all();
+        rig.wait(100);
+        let batches = rig.read_all(P);
+        assert_eq!(batches.last().unwrap().header().end_offset(), rig.log().end());
+        assert_eq!(table(&records(&batches)), table(&written));
+        assert!(records(&batches).len() < written.len() / 4);
+        assert_eq!(rig.segment_files().iter().map(|(_, size)| size).sum::<u64>(), rig.log().bytes());
+    });
+}
+
+#[test]
+fn power_can_fail_at_every_disk_call_of_a_pass() {
+    let prepare = || {
+        let mut rig = Rig::new(compacted());
+        let written: Vec<_> =
+            (0..40).flat_map(|at| put(&mut rig, &[(at % 11, Some(at))], Codec::None, None)).collect();
+        rig.wait(5);
+        rig.commit_all();
+        (rig, written)
+    };
+    for call in 0.. {
+        let (mut rig, written) = prepare();
+        let stop = rig.disk.calls() + call;
+        rig.disk.fail_calls(stop..u64::MAX);
+        rig.wait(20);
+        rig.disk.fail_calls(0..0);
+        let kept = records(&rig.after_power_cut(call).read_all(P));
+        assert_eq!(table(&kept), table(&written));
+        if rig.disk.calls() <= stop {
+            return assert!(kept.len() < 30);
+        }
+    }
+}
+
+#[test]
+fn a_tombstone_outlives_its_values_and_then_goes_but_the_end_stays() {
+    let mut rig = Rig::new(compacted());
+    put(&mut rig, &[(1, Some(1)), (2, Some(2))], Codec::None, None);
+    put(&mut rig, &[(1, None)], Codec::None, None);
+    rig.commit_all();
+    rig.wait(29);
+    assert_eq!(records(&rig.read_all(P)), [(1, 2, Some(2)), (2, 1, None)]);
+    rig.wait(15);
+    let batches = rig.read_all(P);
+    assert_eq!((records(&batches), batches[1].header().end_offset()), (vec![(1, 2, Some(2))], 3));
+    rig.wait(5);
+    assert_eq!(rig.store.deadline(), None);
+}
+
+#[test]
+fn what_is_uncommitted_or_within_the_lag_replaces_nothing() {
+    for (lag, committed) in [(0, 1), (60, 2)] {
+        let mut rig = Rig::new(Retention { compaction_lag: Duration::from_secs(lag), ..compacted() });
+        for value in [1, 2] {
+            put(&mut rig, &[(1, Some(value))], Codec::None, None);
+            rig.store.commit(P, committed);
+            rig.wait(30);
+        }
+        assert_eq!(records(&rig.read_all(P)).len(), 2);
+        rig.commit_all();
+        rig.wait(60);
+        assert_eq!(records(&rig.read_all(P)), [(1, 1, Some(2))]);
+    }
+}
+
+#[test]
+fn a_replica_built_from_a_compacted_log_knows_its_producers() {
+    let sequence = |first| Sequence { producer: 7, epoch: 0, first, last: first };
+    let mut leader = Rig::new(compacted());
+    (0..9).for_each(|first| drop(put(&mut leader, &[(1, Some(0))], Codec::None, Some(sequence(first)))));
+    (0..9).for_each(|value| drop(put(&mut leader, &[(1, Some(value))], Codec::None, None)));
+    leader.commit_all();
+    leader.wait(10);
+    let (batches, mut follower) = (leader.read_all(P), Rig::new(compacted()));
+    assert_eq!(records(&batches), [(17, 1, Some(8))]);
+    batches.into_iter().for_each(|batch| follower.store.append(follower.now, P, batch));
+    assert_eq!(follower.log().check_sequence(sequence(9)), SequenceCheck::Next);
+    assert!(matches!(follower.log().check_sequence(sequence(4)), SequenceCheck::Duplicate { .. }));
+}

@@ -1,0 +1,109 @@
+//! Damage to synced bytes is found or harmless, and never served.
+
+use rand::rngs::SmallRng;
+use rand::{Rng, SeedableRng};
+use shoal_base::LeaderEpoch;
+use shoal_disk::Disk;
+use shoal_storage::{Notice, Ticket};
+
+use crate::faults::{for_seeds, scripted};
+use crate::rig::{P, Rig, keep_all};
+use crate::twin::observe;
+
+fn filled() -> (Rig, Vec<shoal_base::Batch>) {
+    let mut rig = Rig::new(keep_all());
+    rig.store.stamp(P, LeaderEpoch(3));
+    let batches = rig.fill(60);
+    rig.wait(5);
+    (rig, batches)
+}
+
+#[test]
+fn any_file_can_be_flipped_cut_or_lost() {
+    for_seeds(1000, |seed| {
+        let (mut rig, script) = scripted(seed, 1000, 0..0);
+        rig.settle();
+        let mut rng = SmallRng::seed_from_u64(seed);
+        let files: Vec<_> = rig.disk.files().into_iter().filter(|&(_, size)| size > 0).collect();
+        let (name, size) = &files[rng.random_range(0..files.len())];
+        // Most of a journal's block is padding, so aim at the start of one.
+        let at = rng.random_range(0..*size);
+        let at = if name.starts_with("journal") { at / 4096 * 4096 + at % 100 } else { at };
+        match rng.random_range(0..4) {
+            0 => rig.disk.truncate(name, at),
+            1 => rig.disk.remove(name).and_then(|()| rig.disk.sync_names()).unwrap(),
+            _ => rig.disk.flip_bit(name, at * 8 + rng.random_range(0..8)),
+        }
+
+        let mut after = rig.after_power_cut(seed);
+        let seen = observe(&mut after);
+        let is_damaged = |id| after.store.log(id).unwrap().is_damaged();
+        let oldest = if name.starts_with("journal") { Ticket::default() } else { rig.store.synced() };
+        let once_held = script.states_since(oldest).any(|state| {
+            state.keys().eq(seen.keys())
+                && state.iter().zip(seen.values()).all(|((&id, held), seen)| {
+                    held == seen || (is_damaged(id) && held.batches.starts_with(&seen.batches))
+                })
+        });
+        assert!(once_held, "{name}");
+
+        let damaged: Vec<_> = seen.keys().copied().filter(|&id| is_damaged(id)).collect();
+        assert!(damaged.is_empty() || name.ends_with(".log") || name.starts_with("journal"));
+        damaged.iter().for_each(|&id| after.store.discard_damage(id));
+        after.settle();
+        let mut last = after.after_power_cut(seed);
+        for id in damaged {
+            last.store.open(id, keep_all());
+            assert_eq!(last.read_all(id), seen[&id].batches);
+            let log = last.store.log(id).unwrap();
+            assert_eq!((log.stamp(), log.is_damaged()), (None, false));
+        }
+    });
+}
+
+#[test]
+fn every_flipped_byte_of_a_segment_is_found_by_reading() {
+    let (rig, batches) = filled();
+    let (name, size) = rig.segment_files().remove(0);
+    for at in 0..size {
+        let mut rig = rig.after_power_cut(0);
+        rig.disk.flip_bit(&name, at * 8 + at % 8);
+        let good = at as usize / (4 + batches[0].len());
+        assert_eq!(rig.read_all(P), batches[..good]);
+        assert!(std::iter::from_fn(|| rig.store.next_notice()).any(|notice| notice == Notice::Damaged(P)));
+        rig.store.discard_damage(P);
+        assert_eq!((rig.log().end(), rig.log().stamp()), (good as i64, None));
+    }
+}
+
+#[test]
+fn a_short_segment_is_found_at_start_before_any_read() {
+    let (rig, batches) = filled();
+    rig.disk.truncate(&rig.segment_files()[0].0, 3 * (4 + batches[0].len() as u64) + 70);
+    let mut rig = rig.after_power_cut(0);
+    assert_eq!(rig.store.next_notice(), Some(Notice::Damaged(P)));
+    rig.store.discard_damage(P);
+    assert_eq!(rig.read_all(P), batches[..3]);
+}
+
+#[test]
+fn frames_beyond_journal_damage_never_come_back() {
+    let mut rig = Rig::new(keep_all());
+    let batches = rig.fill(3);
+    rig.disk.flip_bit("journal-0", (4096 + 50) * 8);
+    let mut rig = rig.after_power_cut(0);
+    assert_eq!(rig.read_all(P), batches[..1]);
+    rig.append(None);
+    assert_eq!(rig.after_power_cut(0).read_all(P), batches[..2]);
+}
+
+#[test]
+fn without_any_checkpoint_the_store_starts_empty_and_sets_its_segments_aside() {
+    let (rig, _) = filled();
+    rig.disk.flip_bit("checkpoint-0", 99);
+    rig.disk.flip_bit("checkpoint-1", 99);
+    let after = rig.after_power_cut(0);
+    assert_eq!(after.store.partitions().count(), 0);
+    let set_aside = after.disk.files().iter().filter(|(name, _)| name.ends_with(".log.lost")).count();
+    assert_eq!(set_aside, rig.segment_files().len());
+}

@@ -1,0 +1,8 @@
+//! The store, driven through its public face on a simulated disk.
+
+mod behaviour;
+mod compaction;
+mod damage;
+mod faults;
+mod rig;
+mod twin;

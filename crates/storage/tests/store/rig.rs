@@ -1,0 +1,148 @@
+//! A store with its disk, its clock and its queues of jobs.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use shoal_base::{Batch, LeaderEpoch, NewBatch, Now, Offset, PartitionId, Retention, Sequence, TopicId};
+use shoal_disk::MemoryDisk;
+use shoal_storage::{Done, Job, Lane, Limits, Log, Lookup, Store};
+
+pub const P: PartitionId = partition(0);
+pub const LANES: [Lane; 3] = [Lane::Journal, Lane::Background, Lane::Read];
+
+pub const fn partition(index: u32) -> PartitionId {
+    PartitionId { topic: TopicId(1), index }
+}
+
+pub fn keep_all() -> Retention {
+    Retention { delete: false, segment_bytes: 2000, ..Retention::default() }
+}
+
+pub struct Rig {
+    pub disk: MemoryDisk,
+    pub store: Store,
+    pub now: Now,
+    jobs: Vec<Job>,
+    /// Run, but not yet reported.
+    done: VecDeque<Done>,
+}
+
+impl Rig {
+    pub fn on(disk: MemoryDisk) -> Self {
+        Self::with(Store::recover_with(&disk, Limits::tiny()).unwrap(), disk)
+    }
+
+    pub fn with(store: Store, disk: MemoryDisk) -> Self {
+        Self { disk, store, now: Now::default(), jobs: Vec::new(), done: VecDeque::new() }
+    }
+
+    /// With the log `P` open.
+    pub fn new(retention: Retention) -> Self {
+        let mut rig = Self::on(MemoryDisk::new());
+        rig.store.open(P, retention);
+        rig
+    }
+
+    /// Another store, on a copy of the disk that has lost power.
+    pub fn after_power_cut(&self, seed: u64) -> Self {
+        let disk = self.disk.copy();
+        disk.cut_power(seed);
+        Self { now: self.now, ..Self::on(disk) }
+    }
+
+    pub fn log(&self) -> &Log {
+        self.store.log(P).unwrap()
+    }
+
+    pub fn poll(&mut self) {
+        self.store.poll(self.now, &mut self.jobs);
+    }
+
+    pub fn run_one(&mut self, lane: Lane) {
+        if let Some(at) = self.jobs.iter().position(|job| job.lane() == lane) {
+            self.done.push_back(self.jobs.remove(at).run(&self.disk));
+        }
+    }
+
+    pub fn report_one(&mut self) {
+        if let Some(done) = self.done.pop_front() {
+            self.store.handle_done(self.now, done);
+        }
+    }
+
+    /// Runs jobs until there are none, with the clock stopped.
+    pub fn settle(&mut self) {
+        for _ in 0..10_000 {
+            self.poll();
+            if self.jobs.is_empty() && self.done.is_empty() {
+                assert!(self.store.deadline().is_none_or(|at| at > self.now.at), "a deadline has passed");
+                return;
+            }
+            for lane in LANES {
+                self.run_one(lane);
+                self.report_one();
+            }
+        }
+        panic!("the store never comes to rest");
+    }
+
+    pub fn tick(&mut self, by: Duration) {
+        self.now = Now { at: self.now.at + by, unix_ms: self.now.unix_ms + by.as_millis() as i64 };
+    }
+
+    /// Polls only when the store asks for it.
+    pub fn wait(&mut self, seconds: u64) {
+        let until = self.now.at + Duration::from_secs(seconds);
+        self.settle();
+        while let Some(deadline) = self.store.deadline().filter(|&deadline| deadline <= until) {
+            self.tick(deadline - self.now.at);
+            self.settle();
+        }
+        self.tick(until - self.now.at);
+    }
+
+    /// Appends a batch of one 100-byte record to `P`, and syncs it.
+    pub fn append(&mut self, sequence: Option<Sequence>) -> Batch {
+        let (offset, epoch) = (self.log().end(), self.log().stamp().unwrap_or(LeaderEpoch(0)));
+        let batch = NewBatch::wrap(&[offset as u8; 100], 1, self.now.unix_ms, sequence).place(offset, epoch);
+        self.store.append(self.now, P, batch.clone());
+        self.settle();
+        batch
+    }
+
+    pub fn fill(&mut self, batches: usize) -> Vec<Batch> {
+        (0..batches).map(|_| self.append(None)).collect()
+    }
+
+    pub fn commit_all(&mut self) {
+        self.store.commit(P, Offset::MAX);
+    }
+
+    /// `None` if it met damage.
+    pub fn ask<T>(&mut self, mut look_up: impl FnMut(&mut Store, Now) -> Lookup<T>) -> Option<T> {
+        for _ in 0..100 {
+            match look_up(&mut self.store, self.now) {
+                Lookup::Found(found) => return Some(found),
+                Lookup::Damaged => return None,
+                Lookup::Loading => self.settle(),
+            }
+        }
+        panic!("it never loads");
+    }
+
+    /// The log's batches, up to its end or to damage.
+    pub fn read_all(&mut self, id: PartitionId) -> Vec<Batch> {
+        let mut all: Vec<Batch> = Vec::new();
+        loop {
+            let from = all.last().map_or(0, |last| last.header().end_offset());
+            match self.ask(|store, now| store.read(now, id, from, Offset::MAX, 700)) {
+                Some(batches) if !batches.is_empty() => all.extend(batches),
+                _ => return all,
+            }
+        }
+    }
+
+    pub fn segment_files(&self) -> Vec<(String, u64)> {
+        self.disk.files().into_iter().filter(|(name, _)| name.ends_with(".log")).collect()
+    }
+}
