@@ -16,6 +16,7 @@ const LINGER: Duration = Duration::from_millis(300);
 pub struct Circumstances<'a> {
     pub image: &'a Image,
     pub controller: Option<BrokerId>,
+    /// The data plane is still starting, or stuck.
     pub stalled: bool,
     pub disk_full: bool,
 }
@@ -109,7 +110,9 @@ impl Life {
         else {
             self.twin_since = None;
             let replaces = before.map(|before| before.incarnation());
-            return Ok(Some(Request::Register { registration: self.me.clone(), replaces }));
+            return Ok(
+                (!world.stalled).then(|| Request::Register { registration: self.me.clone(), replaces })
+            );
         };
         // Without a controller nobody could have fenced it.
         self.twin_since = world.controller.and(self.twin_since.or(Some(now)));

@@ -112,7 +112,7 @@ impl ControlPlane {
             self.poll_quorum(now);
             self.spread_news(now);
             self.poll_membership(now);
-            self.poll_life(now, stall > TOO_STALLED_TO_LEAD);
+            self.poll_life(now, stall > TOO_STALLED_TO_LEAD || !self.vitals.has_started);
             self.poll_errands(now);
             self.poll_office(now);
         }

@@ -14,19 +14,21 @@ pub struct Vitals {
     asked_at: Moment,
     unanswered: bool,
     disk_stalled_for: Duration,
+    /// The data plane answers its first pulse once it has recovered its logs.
+    pub has_started: bool,
     pub disk_full: bool,
 }
 
 impl Vitals {
     pub fn handle_pulse(&mut self, health: &Health) {
-        self.unanswered = false;
+        (self.has_started, self.unanswered) = (true, false);
         self.disk_stalled_for = health.stalled_for;
         self.disk_full = health.full;
     }
 
     /// Whether to take the data plane's pulse now.
     pub fn poll(&mut self, now: Moment) -> bool {
-        let due = !self.unanswered && now >= self.deadline(now);
+        let due = !self.unanswered && (!self.has_started || now >= self.deadline(now));
         if due {
             (self.asked_at, self.unanswered) = (now, true);
         }
