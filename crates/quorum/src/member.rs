@@ -8,6 +8,7 @@ use shoal_base::{BrokerId, ClusterId, Moment, Sender, earliest};
 use shoal_metadata::Delta;
 
 use crate::consensus::Consensus;
+use crate::founding::LISTEN;
 use crate::message::{Body, LARGEST_COUNT, Message, News};
 use crate::spread::{Calling, CatchUp, Pulses, Relay};
 use crate::state::{Seat, State, Unreadable, unpack};
@@ -39,7 +40,12 @@ pub struct Member {
 
 impl Member {
     pub fn new(config: &Config, stored: Stored, writer: Writer, now: Moment) -> Self {
-        let (consensus, state) = Consensus::new(config.me, stored, writer, config.seed, now);
+        let may_have_peers = !config.join.is_empty() || !writer.identity().contacts.is_empty();
+        let is_restart = writer.is_clean();
+        let (mut consensus, state) = Consensus::new(config.me, stored, writer, config.seed, now);
+        if is_restart && may_have_peers {
+            consensus.listen_if_alone(now + LISTEN);
+        }
         Self {
             me: config.me,
             state,

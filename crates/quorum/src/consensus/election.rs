@@ -116,6 +116,14 @@ impl Election {
 }
 
 impl Consensus {
+    /// A lone voter needs nobody's vote, so nothing would stop one whose disk was restored from before the
+    /// cluster grew. It gives the others time to tell it.
+    pub fn listen_if_alone(&mut self, until: Moment) {
+        if self.voters.len() == 1 {
+            self.election.quiet_until = until;
+        }
+    }
+
     pub fn handle_lost(&mut self, now: Moment, id: BrokerId) {
         if !self.voters.contains(&id) || id == self.me.id {
             return;

@@ -1,0 +1,156 @@
+//! Voters that come back with an old or an empty disk. The executions are those of the design's section 8.
+
+use shoal_disk::MemoryDisk;
+
+use crate::chaos::ballast;
+use crate::world::{World, ms};
+
+/// The leader, and then the others.
+fn roles<const N: usize>(world: &World) -> [usize; N] {
+    std::array::from_fn(|n| (world.leader().unwrap() + n) % N)
+}
+
+/// Execution 3.
+#[test]
+fn a_voter_that_forgot_an_entry_helps_elect_nobody_who_lacks_it() {
+    let mut world = World::formed(1, 5, 5);
+    let [leader, forgetful, witness, a, b] = roles(&world);
+    let copy = world.machines[forgetful].disk.copy();
+    world.isolate(&[a, b]);
+    let decision = world.commit(vec![]);
+
+    world.cuts.clear();
+    world.isolate(&[leader, witness]);
+    world.restart_with(forgetful, copy);
+    world.run(ms(5000));
+    assert_eq!(world.leader(), None);
+    assert!(world.quorum(a).waiting_for().unwrap().contains(&format!("({forgetful}) have restarted")));
+
+    world.cuts.clear();
+    world.cut_power(leader);
+    world.settle();
+    assert!(world.has_applied(a, decision));
+}
+
+/// Execution 3, the second half.
+#[test]
+fn a_voter_that_forgot_its_vote_elects_no_second_leader_in_that_term() {
+    let mut world = World::formed(1, 3, 3);
+    let [old, a, b] = roles(&world);
+    let copies: Vec<_> = world.machines.iter().map(|machine| machine.disk.copy()).collect();
+    world.isolate(&[old]);
+    world.until(ms(3000), |world| world.leader().is_some_and(|new| new != old));
+    let new = world.leader().unwrap();
+    let forgetful = if new == a { b } else { a };
+    world.commit(vec![]);
+
+    world.cuts.clear();
+    world.isolate(&[new]);
+    world.run(ms(5));
+    world.restart_with(forgetful, copies[forgetful].copy());
+    world.run(ms(5000));
+    assert_eq!(world.ledger.elections(), 2);
+    world.cuts.clear();
+    world.settle();
+}
+
+#[test]
+fn a_suspects_acknowledgement_commits_nothing_on_a_bare_majority() {
+    let mut world = World::formed(1, 3, 3);
+    let [leader, suspect, absent] = roles(&world);
+    world.isolate(&[absent]);
+    world.start(suspect);
+    let decision = world.decide(leader, vec![]);
+    world.run(ms(1000));
+    assert!(!world.has_applied(leader, decision));
+    world.cuts.clear();
+    world.settle();
+
+    // Now it is registered, and counts in full.
+    let [_, _, absent] = roles(&world);
+    world.isolate(&[absent]);
+    world.commit(vec![]);
+}
+
+/// Execution 4.
+#[test]
+fn a_tail_that_only_a_dead_leader_held_blocks_no_election_after_a_blackout() {
+    let mut world = World::formed(1, 5, 5);
+    let [old, ..] = roles::<5>(&world);
+    world.isolate(&[old]);
+    let lost = world.decide(old, vec![]);
+    world.run(ms(50));
+    (0..5).for_each(|n| world.cut_power(n));
+    world.cuts.clear();
+    // The others hear of its longer log, but it hears nothing.
+    world.cuts.extend((0..5).map(|n| (n, old)));
+    world.start_all();
+    world.run(ms(20));
+    world.cut_power(old);
+    world.settle();
+    world.cuts.clear();
+    world.start(old);
+    world.settle();
+    assert!(!world.has_applied(old, lost));
+}
+
+/// Execution 8.
+#[test]
+fn the_leader_resends_what_a_follower_has_forgotten() {
+    for (wiped, entries) in [(false, 0), (true, 0), (false, 8), (true, 8)] {
+        let mut world = World::formed(1, 3, 3);
+        let [_, forgetful, other] = roles(&world);
+        let copy = if wiped { MemoryDisk::new() } else { world.machines[forgetful].disk.copy() };
+        for _ in 0..entries {
+            let ballast = ballast(&mut world);
+            world.commit(vec![ballast]);
+        }
+        world.commit(vec![]);
+        world.settle();
+        world.restart_with(forgetful, copy);
+        world.settle();
+        world.crash(other);
+        world.commit(vec![]);
+        assert_eq!(world.ledger.elections(), 1);
+    }
+}
+
+#[test]
+fn a_leader_that_rolled_back_does_not_win_its_own_term_again() {
+    let mut world = World::formed(1, 3, 3);
+    let [old, ..] = roles::<3>(&world);
+    let copies: Vec<_> = world.machines.iter().map(|machine| machine.disk.copy()).collect();
+    world.with(old, |process, now| process.quorum.step_aside(now, true));
+    world.until(ms(100), |world| world.leader().is_some_and(|new| new != old));
+    // Its first entry is still in its outbox or on its way, and no other log holds it.
+    let new = world.leader().unwrap();
+    for n in 0..3 {
+        world.crash(n);
+    }
+    world.run(ms(10));
+    world.restart_with(new, copies[new].copy());
+    world.start_all();
+    world.settle();
+}
+
+#[test]
+fn a_wiped_voter_catches_up_from_peers_that_have_no_leader() {
+    let mut world = World::formed(1, 3, 3);
+    let decision = world.commit(vec![]);
+    (0..3).for_each(|n| world.cut_power(n));
+    world.restart_with(0, MemoryDisk::new());
+    world.start_all();
+    world.settle();
+    assert!(world.has_applied(0, decision));
+}
+
+#[test]
+fn a_disk_from_when_its_broker_was_the_only_voter_starts_no_second_history() {
+    let mut world = World::formed(1, 3, 1);
+    let copy = world.machines[0].disk.copy();
+    world.move_voters(&[0, 1, 2]);
+    let decision = world.commit(vec![]);
+    world.restart_with(0, copy);
+    world.settle();
+    assert!(world.has_applied(0, decision));
+}

@@ -1,0 +1,14 @@
+//! Whole clusters of `Quorum`s in one thread, on a seeded network and in-memory disks.
+//!
+//! Whatever a test does, `ledger` checks throughout that every broker applies a prefix of one order.
+
+mod chaos;
+mod failover;
+mod folders;
+mod forgetting;
+mod founding;
+mod ledger;
+mod process;
+mod spreading;
+mod voters;
+mod world;

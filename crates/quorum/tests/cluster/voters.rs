@@ -1,0 +1,79 @@
+use crate::world::{World, id, ms};
+
+impl World {
+    /// Tells whoever leads, as the controller would, until these are the voters.
+    pub fn move_voters(&mut self, wanted: &[usize]) {
+        let wanted: Vec<_> = wanted.iter().copied().map(id).collect();
+        for _ in 0..50 {
+            if let Some(leader) = self.leader() {
+                let mut voters = self.quorum(leader).voters();
+                voters.sort();
+                if voters == wanted {
+                    return self.settle();
+                }
+                self.with(leader, |process, _| process.quorum.want_voters(wanted.clone()));
+            }
+            self.run(ms(100));
+        }
+        panic!("the voters never became {wanted:?}");
+    }
+}
+
+#[test]
+fn voters_that_die_for_good_are_replaced_until_none_of_the_first_is_left() {
+    let mut world = World::formed(1, 10, 5);
+    let decision = world.commit(vec![]);
+    for dead in 0..5 {
+        world.cut_power(dead);
+        world.move_voters(&Vec::from_iter(dead + 1..dead + 6));
+    }
+    (5..10).for_each(|n| world.cut_power(n));
+    (5..10).for_each(|n| world.start(n));
+    world.settle();
+    assert!(world.has_applied(9, decision));
+}
+
+#[test]
+fn one_voter_grows_to_five_and_shrinks_to_another_one() {
+    let mut world = World::formed(1, 5, 1);
+    world.move_voters(&[0, 1, 2, 3, 4]);
+    world.move_voters(&[4]);
+    world.commit(vec![]);
+}
+
+#[test]
+fn a_newcomer_that_does_not_answer_is_not_seated_and_nobody_leaves_for_it() {
+    let mut world = World::formed(1, 4, 3);
+    world.crash(3);
+    world.with(world.leader().unwrap(), |process, _| process.quorum.want_voters([0, 1, 3].map(id).into()));
+    world.run(ms(5000));
+    assert_eq!(world.quorum(0).voters(), [0, 1, 2].map(id));
+}
+
+#[test]
+fn a_take_over_revives_a_cluster_whose_majority_is_gone_and_works_only_once() {
+    let mut world = World::formed(1, 7, 5);
+    let decision = world.commit(vec![]);
+    world.settle();
+    (0..3).for_each(|n| world.cut_power(n));
+    world.run(ms(5000));
+    let term = world.quorum(4).status(world.time()).term;
+    let advice = world.quorum(4).waiting_for().unwrap();
+    assert!(
+        advice.contains("voters 0, 1, 2 to return") && advice.contains(&format!("--take-over {term},")),
+        "{advice}"
+    );
+
+    world.machines[4].take_over = Some(term);
+    world.start(4);
+    world.settle();
+    assert!(world.has_applied(6, decision));
+    world.move_voters(&[4, 5, 6]);
+    world.start(0);
+    world.settle();
+
+    world.isolate(&[4]);
+    world.start(4);
+    world.run(ms(10_000));
+    assert_eq!(world.quorum(4).leading(), None);
+}
