@@ -28,7 +28,7 @@ fn main() -> std::io::Result<()> {
     let began = Instant::now();
     let mut store = Store::recover(disk)?;
     let kept: u64 = store.partitions().filter_map(|id| store.log(id)).map(|log| log.bytes()).sum();
-    println!("recovered {} MB in {:.0?}", kept >> 20, began.elapsed());
+    println!("recovered {} MB in {:.2?}", kept >> 20, began.elapsed());
     (0..logs).for_each(|index| store.open(partition(index), Retention::default()));
 
     let (report, reports) = mpsc::channel();
@@ -36,8 +36,8 @@ fn main() -> std::io::Result<()> {
         let lanes = [Lane::Journal, Lane::Background, Lane::Read].map(|lane| {
             let ((submit, jobs), report) = (mpsc::channel::<Job>(), report.clone());
             scope.spawn(move || {
-                let count = jobs.iter().map(|job| report.send(job.run(disk))).count();
-                println!("{lane:?}: {count} jobs, {:.0?} of CPU", thread_cpu());
+                let count = jobs.iter().map_while(|job| report.send(job.run(disk)).ok()).count();
+                println!("{lane:?}: {count} jobs, {:.2?} of CPU", thread_cpu());
             });
             submit
         });
@@ -87,7 +87,7 @@ fn main() -> std::io::Result<()> {
             "waits: p50 {p50:.1?}, p99 {p99:.1?}, p99.9 {p999:.1?}, most {:.1?}",
             waits[waits.len() - 1]
         );
-        println!("loop: {:.0?} of CPU, {} MB replayed", thread_cpu() - cpu_before, replayed >> 20);
+        println!("loop: {:.2?} of CPU, {} MB replayed", thread_cpu() - cpu_before, replayed >> 20);
     });
     let status = fs::read_to_string("/proc/self/status").unwrap_or_default();
     status.lines().filter(|line| line.starts_with("VmHWM")).for_each(|line| println!("{line}"));

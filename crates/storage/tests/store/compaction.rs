@@ -151,6 +151,8 @@ fn a_replica_built_from_a_compacted_log_knows_its_producers() {
     let mut leader = Rig::new(compacted());
     (0..9).for_each(|first| drop(put(&mut leader, &[(1, Some(0))], Codec::None, Some(sequence(first)))));
     (0..9).for_each(|value| drop(put(&mut leader, &[(1, Some(value))], Codec::None, None)));
+    // Once every segment has closed, a single pass covers them all.
+    leader.wait(5);
     leader.commit_all();
     leader.wait(10);
     let (batches, mut follower) = (leader.read_all(P), Rig::new(compacted()));
