@@ -33,6 +33,8 @@ pub struct Layout {
     seats: FxHashMap<BrokerId, Seat>,
     /// For each pair of hosts, the partitions that both hold.
     shared: Vec<u32>,
+    /// Of those, the ones that prefer the first of the pair as their leader.
+    led: Vec<u32>,
 }
 
 impl Layout {
@@ -51,6 +53,7 @@ impl Layout {
             racks: names.values().filter(|(_, open)| *open).count(),
             seats: hosts.iter().enumerate().map(|(seat, host)| (host.id, seat)).collect(),
             shared: vec![0; hosts.len() * hosts.len()],
+            led: vec![0; hosts.len() * hosts.len()],
             hosts,
         };
         for (_, partition) in image.partitions() {
@@ -79,6 +82,7 @@ impl Layout {
                     host.peers.push(peer);
                 }
                 *shared += 1;
+                self.led[seat * width + peer] += u32::from(position == 0);
             }
         }
     }
@@ -90,6 +94,7 @@ impl Layout {
             host.copies -= 1;
             host.firsts -= u32::from(position == 0);
             for &peer in seats.iter().filter(|&&peer| peer != seat) {
+                self.led[seat * width + peer] -= u32::from(position == 0);
                 let shared = &mut self.shared[seat * width + peer];
                 *shared -= 1;
                 if *shared == 0 {
@@ -101,12 +106,16 @@ impl Layout {
 
     /// How many of the `group` share nothing with the candidate yet.
     pub fn strangers(&self, candidate: Seat, group: &[Seat]) -> usize {
-        group.iter().filter(|&&member| self.shared_with(candidate, &[member]) == 0).count()
+        group.iter().filter(|&&member| self.are_strangers(member, candidate)).count()
     }
 
-    /// The partitions that the candidate already shares with each of the `group`, summed.
-    pub fn shared_with(&self, candidate: Seat, group: &[Seat]) -> u32 {
-        group.iter().map(|&member| self.shared[member * self.hosts.len() + candidate]).sum()
+    fn are_strangers(&self, a: Seat, b: Seat) -> bool {
+        self.shared[a * self.hosts.len() + b] == 0
+    }
+
+    /// In how many partitions the candidate follows the leader.
+    pub fn follows(&self, candidate: Seat, leader: Seat) -> u32 {
+        self.led[leader * self.hosts.len() + candidate]
     }
 
     /// How many of the `group` are in the candidate's rack.
@@ -120,8 +129,7 @@ impl Layout {
 
     /// How many new pairs the candidate would form in the `group` between hosts that both have enough peers.
     pub fn needless_pairs(&self, candidate: Seat, group: &[Seat]) -> usize {
-        let is_needless =
-            |member| self.has_enough_peers(member) && self.shared_with(candidate, &[member]) == 0;
+        let is_needless = |member| self.has_enough_peers(member) && self.are_strangers(member, candidate);
         if self.has_enough_peers(candidate) { group.iter().filter(|&&it| is_needless(it)).count() } else { 0 }
     }
 }

@@ -127,7 +127,10 @@ impl Controller {
         desk.close(&mut draft);
 
         if self.repair.is_due(now.at) {
-            self.voters_note.take().into_iter().for_each(|note| draft.note(note));
+            if let Some(note) = self.voters_note.take() {
+                draft.note(note);
+            }
+            self.reports.prune(draft.image());
             self.repair.survey(&mut draft);
         }
         if draft.len() > 0 {

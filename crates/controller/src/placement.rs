@@ -75,7 +75,8 @@ fn follower(layout: &Layout, shares: &[Share], group: &[Seat]) -> Seat {
     let is_free = |seat: &Seat| !layout.hosts[*seat].draining && !group.contains(seat);
     let rank = |&seat: &Seat| {
         let host = &layout.hosts[seat];
-        let load = shares[seat].copies + host.copies + layout.shared_with(seat, group);
+        // The last term evens out a leader's followers, who inherit its partitions when it dies.
+        let load = shares[seat].copies + host.copies + layout.follows(seat, group[0]);
         let fit = (layout.rack_mates(seat, group), !host.serving, layout.needless_pairs(seat, group));
         (fit, load)
     };

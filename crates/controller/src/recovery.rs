@@ -40,6 +40,11 @@ impl Reports {
         }
     }
 
+    /// Forgets the partitions that have since found a leader some other way, or been deleted.
+    pub fn prune(&mut self, image: &Image) {
+        self.heard.retain(|&id, _| image.partition(id).is_some_and(|partition| partition.leader.is_none()));
+    }
+
     pub fn hold_elections(&mut self, draft: &mut Draft) {
         let mut decided = Vec::new();
         for id in mem::take(&mut self.stirred) {
