@@ -34,9 +34,20 @@ are the share of trials that condemned a healthy broker. "Loss, jitter" is a min
 | graded, rack wait 150 | 5 / 5 | 171 / 175 | 3061 / 3079 | 0% | 0% | 0% | 0% | 0% | 3% | 100% | 100% |
 | graded, rack wait 100 | 5 / 5 | 131 / 142 | 3061 / 3079 | 0% | 0% | 0% | 0% | 0% | 100% | 100% | 100% |
 
-At 99 brokers (10 seeds) SWIM's LAN defaults miss the promised 15 s for a rack, its best setting above
+At 99 brokers (10 seeds) SWIM's LAN defaults miss the promised 15 s for a rack, the tuning that survives stalls
 takes 4.2 s, and the graded detector still takes 222 ms. One silent machine then takes it 3.3 s, because with no
 traffic in this world it must first be noticed.
+
+As a check on that world, we ran real brokers once on loopback addresses of one 32-core machine that was busy
+with other work (load average 54 to 80), with no topics and their data in memory. Racks were silenced by a packet
+filter. Each time is until a surviving broker's Metadata answer left the dead out, so it includes election and commit:
+
+| brokers | killed: other, then two first voters | each rack in turn | stopped for good | 2 s stalls of each rack, and all | idle, whole brokers |
+|---|---|---|---|---|---|
+| 9 | 15, 20, 16 ms | 232, 226, 218 ms | 3.1 s | nobody fenced | 0.16 cores |
+| 300 | 51, 174, 224 ms | 273, 247, 225 ms | 3.6 s | nobody fenced | 0.58 cores |
+
+Eight more kills among 300 took 27 to 129 ms, of which 5 to 44 ms passed before the process had exited.
 
 ## What we chose
 
