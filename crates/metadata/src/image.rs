@@ -18,9 +18,13 @@ pub struct Image {
     pub cluster: ClusterId,
     /// Of the last log entry applied.
     pub index: u64,
+    #[serde(deserialize_with = "crate::careful::map")]
     brokers: OrdMap<BrokerId, Arc<Broker>>,
+    #[serde(deserialize_with = "crate::careful::map")]
     topics: OrdMap<TopicId, Arc<Topic>>,
+    #[serde(deserialize_with = "crate::careful::map")]
     topics_by_name: OrdMap<String, TopicId>,
+    #[serde(deserialize_with = "crate::careful::map")]
     topics_by_uuid: OrdMap<Uuid, TopicId>,
     settings: Arc<Settings>,
     events: Vector<Event>,

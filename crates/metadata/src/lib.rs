@@ -5,6 +5,7 @@
 //! new roles from the [`Delta`]. Nothing else ever changes an image.
 
 mod broker;
+mod careful;
 mod config;
 mod delta;
 mod event;

@@ -16,6 +16,7 @@ pub struct Topic {
     pub config: TopicConfig,
     pub partitions: Vector<Partition>,
     /// By partition index: records before this offset were deleted on request.
+    #[serde(deserialize_with = "crate::careful::map")]
     pub floors: OrdMap<u32, Offset>,
     /// The partitions that a person placed. They move only off a broker that is lost or draining.
     pub pinned: OrdSet<u32>,

@@ -61,7 +61,8 @@ impl Member {
     }
 
     pub fn controller(&self, now: Moment) -> Option<Sender> {
-        let heard_of = || Some(self.pulses.current(now)?.0.controller).filter(|it| it.id != self.me.id);
+        let heard_of =
+            || Some(self.pulses.current(now)?.0.controller).filter(|it| it.address != self.me.address);
         self.consensus.leading().map(|_| self.me).or_else(heard_of)
     }
 
@@ -99,13 +100,25 @@ impl Member {
         Ok(())
     }
 
-    pub fn handle(&mut self, now: Moment, from: Sender, Message { news, body }: Message) {
-        if from.id == self.me.id {
-            return;
+    /// A message from ourselves, under another name on the join list, or from a second process with our id.
+    pub fn handle_namesake(&mut self, from: Sender, body: &Body) -> Result<(), String> {
+        if from.address == self.me.address {
+            return Ok(());
         }
+        if self.state.image.is_current(self.me.id, self.me.incarnation) {
+            self.outbox.extend(matches!(body, Body::Call { .. }).then_some((from.address, Body::Beacon)));
+            return Ok(());
+        }
+        Err(format!(
+            "broker id {} is already in use by a live broker at {}; choose another --id",
+            from.id, from.address
+        ))
+    }
+
+    pub fn handle(&mut self, now: Moment, from: Sender, Message { news, body }: Message) {
         self.calling.note_member();
         self.consensus.hear(now, from, news.term);
-        self.consensus.note_progress(now, from, news.applied, &self.state);
+
         if let Some((pulse, good_for)) = news.pulse.filter(|(pulse, _)| pulse.term <= news.term) {
             self.pulses.hear(now, pulse, good_for);
         }
@@ -131,6 +144,12 @@ impl Member {
                 }
                 expect_push = false;
             }
+            Body::Invite { to } => {
+                if self.consensus.handle_invitation(now, to, news.applied, &self.state) {
+                    self.outbox.push((from.address, Body::Ready));
+                }
+            }
+            Body::Ready => self.consensus.handle_ready(now, from, news.applied),
             Body::Raft(envelope) => {
                 if !self.consensus.handle(now, from, envelope) {
                     self.outbox.push((from.address, Body::Beacon));
@@ -251,6 +270,10 @@ impl Member {
         }
         self.apply(now)?;
         self.take_over(now)?;
+        if self.controller(now).is_some_and(|it| it.id == self.me.id && it != self.me) {
+            // The only voter's seat is taken, by a process with our id.
+            self.consensus.listen_if_alone(now + LISTEN);
+        }
         self.consensus.poll(now, &self.state);
         if let Some(term) = self.consensus.leading() {
             self.pulses.beat(now, self.me, term, self.consensus.is_confirmed(now));
@@ -275,9 +298,7 @@ impl Member {
         outbox.extend(self.catch_up.poll(now, state.index()).map(|source| (source, Body::Pull)));
         self.calling.ask(now, needy, state, &consensus.writer.identity().contacts, outbox);
         self.calling.remind(now, state, outbox);
-        outbox.extend(
-            consensus.newcomers_to_call(now, state).into_iter().map(|dialed| (dialed, Body::Call { dialed })),
-        );
+        consensus.invite(now, state, outbox);
     }
 
     pub fn deadline(&self) -> Option<Moment> {

@@ -59,6 +59,12 @@ pub enum Body {
     Committed(Run),
     Snapshot(Bytes),
     Raft(Envelope),
+    /// From the leader to a run that it wants as a voter.
+    Invite {
+        to: Incarnation,
+    },
+    /// Answers an invitation: the sender would be trusted.
+    Ready,
 }
 
 /// A Raft message, with what it takes to count voters that may have forgotten.

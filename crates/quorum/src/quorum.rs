@@ -145,6 +145,8 @@ impl Quorum {
             }
         } else if their_cluster != self.cluster() {
             self.attempt(|member| member.handle_stranger(from, their_cluster, message.body));
+        } else if from.id == self.config.me.id {
+            self.attempt(|member| member.handle_namesake(from, &message.body));
         } else if let Some(member) = self.input() {
             member.handle(now.at, from, message);
         }
@@ -239,7 +241,7 @@ impl Quorum {
     fn enter(&mut self, now: Moment, state: State, through: Option<Sender>) {
         let (cluster, contacts) =
             (state.image.cluster, through.iter().map(|member| member.address).collect());
-        let mut writer = Writer::new(Identity { broker: self.config.me.id, cluster, contacts }, true, 0);
+        let mut writer = Writer::new(Identity { broker: self.config.me.id, cluster, contacts }, true);
         if through.is_none() {
             writer.note_new_log();
         }

@@ -4,7 +4,8 @@
 //! ballots (Raft's pre-vote), so one confused voter unseats nobody. Evidence that the leader is gone ends
 //! that loyalty and starts a *hurry*, in which voters stand within milliseconds. What keeps them from
 //! splitting the vote is rank: in a hurry a voter answers a worse candidate by standing itself, and makes
-//! way for a better one. The newer log is better, and then the lower id.
+//! way for a better one.
+//! The newer log is better, then the voter that has not just restarted, then the lower id.
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
@@ -169,32 +170,32 @@ impl Consensus {
         self.voters.iter().filter(may_stand).filter(|id| **id < self.me.id).count() as u32
     }
 
-    pub(super) fn consider_candidate(
+    /// Raft repeats its vote for the same id. But a candidate that has rolled back could then win one term
+    /// twice, and write two different entries at one position.
+    pub(super) fn consider_vote(&mut self, now: Moment, from: Sender, term: u64, log_end: Position) {
+        let has_our_vote = |this: &Self| term == this.raft.term && this.raft.vote == raft_id(from.id);
+        if !has_our_vote(self) || self.election.voted_for == Some(from.incarnation) {
+            self.step(now, from.id, term, &Rpc::AskVote { trial: false, log_end });
+            if has_our_vote(self) {
+                self.election.voted_for = Some(from.incarnation);
+            }
+        }
+    }
+
+    pub(super) fn consider_trial(
         &mut self,
         now: Moment,
-        from: Sender,
+        from: BrokerId,
         term: u64,
-        trial: bool,
         log_end: Position,
+        trusted: bool,
     ) {
-        let request = Rpc::AskVote { trial, log_end };
-        if !trial {
-            // Raft repeats its vote for the same id. But a candidate that has rolled back could then win
-            // one term twice, and write two different entries at one position.
-            let repeated = term == self.raft.term && self.raft.vote == raft_id(from.id);
-            if !repeated || self.election.voted_for == Some(from.incarnation) {
-                self.step(now, from.id, term, &request);
-                if term == self.raft.term && self.raft.vote == raft_id(from.id) {
-                    self.election.voted_for = Some(from.incarnation);
-                }
-            }
-            return;
-        }
         if self.leadership.is_some() || now < self.election.loyal_until {
             return;
         }
         if self.election.is_hurried(now) && term > self.raft.term {
-            if self.is_willing(now) && (self.log().end(), Reverse(self.me.id)) > (log_end, Reverse(from.id)) {
+            let merit = (self.log().end(), self.is_trusted(), Reverse(self.me.id));
+            if self.is_willing(now) && merit > (log_end, trusted, Reverse(from)) {
                 self.election.stand_at = now;
                 return;
             }
@@ -203,7 +204,7 @@ impl Consensus {
             }
             self.election.quiet_until = self.election.quiet_until.max(now + MAKE_WAY);
         }
-        self.step(now, from.id, term, &request);
+        self.step(now, from, term, &Rpc::AskVote { trial: true, log_end });
     }
 
     /// The term that our ballot is about, and whether it is a trial.

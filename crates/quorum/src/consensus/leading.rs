@@ -1,20 +1,20 @@
-//! The Raft leader's chores: heartbeats, the commit index, moving the voters, and leaving in time.
+//! The Raft leader's chores: heartbeats, the commit index, and leaving in time.
 
 use std::collections::BTreeMap;
-use std::net::SocketAddr;
 use std::time::Duration;
 
 use raft::{Progress, eraftpb};
-use shoal_base::{BrokerId, Moment, Sender};
+use shoal_base::{BrokerId, Moment};
 
 use super::counting::{held_by_enough, is_enough};
+use super::seating::Seating;
 use super::translate::raft_id;
 use super::{APPENDS_IN_FLIGHT, Consensus};
-use crate::state::{Change, Seat, State, pack};
+use crate::state::{Change, State, pack};
 
-const HEARTBEAT: Duration = Duration::from_millis(100);
+pub const HEARTBEAT: Duration = Duration::from_millis(100);
 /// A voter or a newcomer that answered this lately is taken to be there.
-const LATELY: Duration = Duration::from_millis(400);
+pub const LATELY: Duration = Duration::from_millis(400);
 /// A leader that too few have answered for this long steps down (Raft's check-quorum).
 const ABANDONED: Duration = Duration::from_millis(1500);
 /// Proposals pause this long for each attempt to hand over, so that the successor's log stays whole.
@@ -27,10 +27,7 @@ pub struct Leadership {
     listening_since: Moment,
     next_heartbeat: Moment,
     answered: BTreeMap<BrokerId, Moment>,
-    wanted: Vec<BrokerId>,
-    /// Wanted brokers that are not voters yet, and when each last showed that it had caught up.
-    caught_up: BTreeMap<BrokerId, Moment>,
-    next_call: Moment,
+    pub seating: Seating,
     paused_until: Option<Moment>,
     next_handover: Moment,
     handovers: usize,
@@ -45,7 +42,7 @@ impl Leadership {
         self.listening_since = now;
     }
 
-    fn has_heard(&self, now: Moment, id: BrokerId, within: Duration) -> bool {
+    pub fn has_heard(&self, now: Moment, id: BrokerId, within: Duration) -> bool {
         self.answered.get(&id).is_some_and(|at| now - *at < within)
     }
 }
@@ -84,7 +81,7 @@ impl Consensus {
         self.is_followed(now, &self.voters, LATELY)
     }
 
-    fn is_followed(&self, now: Moment, voters: &[BrokerId], within: Duration) -> bool {
+    pub(super) fn is_followed(&self, now: Moment, voters: &[BrokerId], within: Duration) -> bool {
         let Some(leadership) = &self.leadership else { return false };
         let present =
             voters.iter().filter(|id| **id == self.me.id || leadership.has_heard(now, **id, within));
@@ -150,7 +147,7 @@ impl Consensus {
     }
 
     /// With nobody to take it, we keep the office: a poor controller is better than none.
-    fn hand_over(&mut self, now: Moment) {
+    pub(super) fn hand_over(&mut self, now: Moment) {
         let Some(leadership) = self.leadership.as_ref().filter(|it| now >= it.next_handover) else { return };
         let is_fit = |id: &BrokerId| {
             self.peers[id].willing
@@ -158,7 +155,7 @@ impl Consensus {
                 && self.reach_of(*id) == Some(self.log().end().index)
         };
         let mut fit: Vec<_> = self.peers.keys().copied().filter(is_fit).collect();
-        fit.sort_by_key(|id| !leadership.wanted.contains(id));
+        fit.sort_by_key(|id| !leadership.seating.wanted.contains(id));
         let Some(&successor) = fit.get(leadership.handovers % fit.len().max(1)) else { return };
 
         let leadership = self.leadership.as_mut().expect("we lead");
@@ -166,68 +163,5 @@ impl Consensus {
         leadership.paused_until = Some(now + HANDOVER_PAUSE);
         leadership.next_handover = now + HANDOVER_RETRY;
         self.drive(now, |raft| raft.send_timeout_now(raft_id(successor)));
-    }
-
-    pub fn want_voters(&mut self, wanted: Vec<BrokerId>) {
-        if let Some(leadership) = &mut self.leadership {
-            leadership.caught_up.retain(|id, _| wanted.contains(id));
-            leadership.wanted = wanted;
-        }
-    }
-
-    /// Wanted brokers whose progress it is time to ask about.
-    pub fn newcomers_to_call(&mut self, now: Moment, state: &State) -> Vec<SocketAddr> {
-        let Some(leadership) = self.leadership.as_mut().filter(|it| now >= it.next_call) else {
-            return Vec::new();
-        };
-        let newcomers = leadership.wanted.iter().filter(|id| !self.voters.contains(id));
-        let addresses: Vec<_> = newcomers.filter_map(|id| state.address_of(*id)).collect();
-        if !addresses.is_empty() {
-            leadership.next_call = now + HEARTBEAT;
-        }
-        addresses
-    }
-
-    /// A newcomer has caught up if it is registered, and entries that we still hold take it the rest of the way.
-    pub fn note_progress(&mut self, now: Moment, from: Sender, applied: u64, state: &State) {
-        if let Some(leadership) = &mut self.leadership
-            && leadership.wanted.contains(&from.id)
-            && applied >= self.raft.store().base().index
-            && state.image.is_current(from.id, from.incarnation)
-        {
-            leadership.caught_up.insert(from.id, now);
-        }
-    }
-
-    /// One step towards the wanted voters. Nobody leaves before its replacement is in; the silent leave
-    /// first, and we last.
-    fn move_voters(&mut self, now: Moment, state: &State) {
-        let Some(leadership) = &self.leadership else { return };
-        let wanted = &leadership.wanted;
-        let is_ready = |id: &&BrokerId| leadership.caught_up.get(id).is_some_and(|at| now - *at < LATELY);
-        let newcomer = wanted.iter().filter(|id| !self.voters.contains(id)).find(is_ready);
-        let unwanted = self.voters.iter().copied().filter(|id| !wanted.contains(id));
-        let leaver = unwanted.min_by_key(|id| (*id == self.me.id, leadership.has_heard(now, *id, LATELY)));
-
-        let mut seats = state.voters.clone();
-        if let Some(leaver) = leaver.filter(|_| !wanted.is_empty() && seats.len() > wanted.len())
-            && (leaver != self.me.id || newcomer.is_none())
-        {
-            if leaver == self.me.id {
-                return self.hand_over(now);
-            }
-            seats.retain(|seat| seat.id != leaver);
-            if !self.is_followed(now, &seats.iter().map(|seat| seat.id).collect::<Vec<_>>(), LATELY) {
-                return;
-            }
-        } else if let Some(&id) = newcomer.filter(|_| self.is_confirmed(now))
-            && let Some(address) = state.address_of(id)
-        {
-            seats.push(Seat { id, address });
-        } else {
-            return;
-        }
-        tracing::info!(voters = crate::listed(seats.iter().map(|seat| seat.id)), "changing the voters");
-        self.propose(now, &Change::Voters(seats));
     }
 }

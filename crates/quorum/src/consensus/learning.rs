@@ -68,7 +68,7 @@ impl Consensus {
         self.raft.raft_log.persisted = 0;
         self.voters.clear();
         self.peers.clear();
-        self.registered = None;
+
         true
     }
 
@@ -80,11 +80,15 @@ impl Consensus {
             let was_voter = self.is_voter();
             self.withdraw(now);
             self.seat(voters);
+            if let Some(leadership) = &mut self.leadership {
+                // A newcomer has had no chance to answer yet.
+                leadership.excuse_silence(now);
+            }
             if was_voter != self.is_voter() {
                 // Only voters keep their log on disk. One that leaves records that it has.
                 self.writer.note_new_log();
                 self.raft.raft_log.persisted = 0;
-                self.registered = None;
+
                 self.election.await_leader(now);
             }
             self.drive(now, |_| {});

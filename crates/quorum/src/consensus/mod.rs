@@ -11,6 +11,7 @@ mod counting;
 mod election;
 mod leading;
 mod learning;
+mod seating;
 mod translate;
 
 use std::collections::BTreeMap;
@@ -21,7 +22,7 @@ use raft::{Raft, StateRole};
 use shoal_base::{BrokerId, Moment, Sender, earliest};
 
 use self::election::Election;
-use self::leading::Leadership;
+use self::leading::{LATELY, Leadership};
 use self::translate::{broker_id, from_raft, raft_id, to_raft};
 use crate::log::{Log, Position, Run};
 use crate::message::{Envelope, Rpc};
@@ -131,13 +132,15 @@ impl Consensus {
     /// Any message at all tells us which run of a voter is speaking, and which term has begun.
     pub fn hear(&mut self, now: Moment, from: Sender, term: u64) {
         self.enter_term(now, term);
-        if !self.is_voter() || !self.voters.contains(&from.id) {
+        if !self.is_voter() || !self.voters.contains(&from.id) || from.id == self.me.id {
             return;
         }
         self.election.lost.remove(&from.id);
-        if let Some(peer) = self.peers.get_mut(&from.id).filter(|peer| peer.sender == from) {
-            peer.heard = now;
-            return;
+        match self.peers.get_mut(&from.id) {
+            Some(peer) if peer.sender == from => return peer.heard = now,
+            // A second process that was given a live voter's id must not displace it.
+            Some(peer) if peer.sender.address != from.address && now - peer.heard < LATELY => return,
+            _ => {}
         }
         self.peers.insert(from.id, Peer { sender: from, heard: now, trusted: false, willing: false });
         if self.leadership.is_some() {
@@ -152,13 +155,16 @@ impl Consensus {
         let Envelope { to, trusted, willing, term, rpc } = envelope;
         let for_this_run = to == Some(self.me.incarnation) || matches!(rpc, Rpc::AskVote { .. });
         let peer = self.peers.get_mut(&from.id);
-        let Some(peer) = peer.filter(|_| for_this_run) else { return false };
+        let Some(peer) = peer.filter(|peer| for_this_run && peer.sender == from) else { return false };
         peer.trusted |= trusted;
         peer.willing = willing;
 
         let (current, end) = (term == self.raft.term, self.log().end().index);
         match rpc {
-            Rpc::AskVote { trial, log_end } => self.consider_candidate(now, from, term, trial, log_end),
+            Rpc::AskVote { trial: true, log_end } => {
+                self.consider_trial(now, from.id, term, log_end, trusted)
+            }
+            Rpc::AskVote { trial: false, log_end } => self.consider_vote(now, from, term, log_end),
             Rpc::Vote { trial, granted: true } => self.count_vote(from.id, term, trial, trusted),
             Rpc::StandNow if current => self.election.invited = true,
             // A refusal tells us no more than its news did.

@@ -72,7 +72,9 @@ pub fn recover(config: &Config, disk: &dyn Disk) -> Result<Found, StartError> {
 
     let log_file = log_file.unwrap_or_default();
     let mut rest = log_file.as_slice();
-    let stored = replay(&mut rest)?.filter(|stored| stored.state.image.cluster == identity.cluster);
+    let snapshot = take_snapshot(&mut rest)?.filter(|state| state.image.cluster == identity.cluster);
+    let snapshot_bytes = snapshot.as_ref().map_or(0, |_| log_file.len() - rest.len()) as u64;
+    let stored = snapshot.map(|state| replay(Stored::at(state), &mut rest)).transpose()?;
     let sound_bytes = stored.as_ref().map_or(0, |_| log_file.len() - rest.len()) as u64;
     let is_alone = identity.contacts.iter().chain(&config.join).all(|address| *address == config.me.address);
     match &stored {
@@ -95,7 +97,8 @@ pub fn recover(config: &Config, disk: &dyn Disk) -> Result<Found, StartError> {
         }
     }
     let stored = stored.unwrap_or_else(|| Stored::at(State::blank(identity.cluster)));
-    Ok(Found::Member(Box::new((stored, Writer::new(identity, filed.is_none(), sound_bytes)))))
+    let writer = Writer::new(identity, filed.is_none()).resuming(snapshot_bytes, sound_bytes);
+    Ok(Found::Member(Box::new((stored, writer))))
 }
 
 fn read_whole(disk: &dyn Disk, name: &str) -> io::Result<Vec<u8>> {
@@ -120,12 +123,14 @@ fn identity_in(file: Option<&[u8]>) -> Result<Option<Identity>, StartError> {
     Ok(payload(frame)?.and_then(|bytes| decode(bytes).ok()))
 }
 
-/// Leaves in `rest` what could not be used.
-fn replay(rest: &mut &[u8]) -> Result<Option<Stored>, StartError> {
+/// It follows the log's copy of the identity.
+fn take_snapshot(rest: &mut &[u8]) -> Result<Option<State>, StartError> {
     let snapshot = payload(frames::take(rest))?.and(payload(frames::take(rest))?);
-    let Some(mut stored) = snapshot.and_then(|bytes| unpack(bytes).ok()).map(Stored::at) else {
-        return Ok(None);
-    };
+    Ok(snapshot.and_then(|bytes| unpack(bytes).ok()))
+}
+
+/// Leaves in `rest` what could not be used.
+fn replay(mut stored: Stored, rest: &mut &[u8]) -> Result<Stored, StartError> {
     loop {
         let mut beyond = *rest;
         let step = payload(frames::take(&mut beyond))?.and_then(|bytes| decode::<Step>(bytes).ok());
@@ -134,7 +139,7 @@ fn replay(rest: &mut &[u8]) -> Result<Option<Stored>, StartError> {
                 && run.is_possible_in(promise.term)
                 && (stored.promise.committed..=run.end().index).contains(&promise.committed)
         };
-        let Some(Step { promise, run }) = step.filter(fits) else { return Ok(Some(stored)) };
+        let Some(Step { promise, run }) = step.filter(fits) else { return Ok(stored) };
         stored.log.splice(run);
         stored.promise = promise;
         *rest = beyond;

@@ -47,13 +47,13 @@ pub struct Writer {
 }
 
 impl Writer {
-    pub fn new(identity: Identity, identity_changed: bool, file_bytes: u64) -> Self {
+    pub fn new(identity: Identity, identity_changed: bool) -> Self {
         Self {
             identity,
             identity_changed,
             need: Need::Nothing,
             unchanged_through: u64::MAX,
-            file_bytes,
+            file_bytes: 0,
             rewrite_beyond: SLACK_BYTES,
             started: Ticket(0),
             finished: Ticket(0),
@@ -61,6 +61,11 @@ impl Writer {
             refused: None,
             full: false,
         }
+    }
+
+    /// Goes on with a log file that was found at the start.
+    pub(super) fn resuming(self, snapshot_bytes: u64, file_bytes: u64) -> Self {
+        Self { file_bytes, rewrite_beyond: 2 * snapshot_bytes + SLACK_BYTES, ..self }
     }
 
     pub fn identity(&self) -> &Identity {

@@ -115,22 +115,52 @@ fn the_leader_resends_what_a_follower_has_forgotten() {
     }
 }
 
+/// Execution 8, where the follower has not less than the leader believes, but something else.
+#[test]
+fn a_restored_tail_is_not_committed_on_the_strength_of_an_earlier_runs_acknowledgement() {
+    for (moment, unheard) in (0..100).step_by(5).flat_map(|moment| [(moment, true), (moment, false)]) {
+        let mut world = World::formed(moment, 3, 3);
+        let [old, a, b] = roles(&world);
+        world.isolate(&[old]);
+        let lost = world.decide(old, vec![]);
+        world.run(ms(3000));
+        let copy = world.machines[old].disk.copy();
+        world.cuts.clear();
+        world.settle();
+
+        world.run(ms(moment));
+        world.latency = ms(60)..ms(61);
+        world.cuts.extend([(old, a), (old, b)].into_iter().filter(|_| unheard));
+        world.restart_with(old, copy);
+        world.run(ms(500));
+        world.cuts.clear();
+        world.settle();
+        assert!(!world.has_applied(old, lost));
+    }
+}
+
 #[test]
 fn a_leader_that_rolled_back_does_not_win_its_own_term_again() {
     let mut world = World::formed(1, 3, 3);
-    let [old, ..] = roles::<3>(&world);
+    let [old, a, b] = roles(&world);
     let copies: Vec<_> = world.machines.iter().map(|machine| machine.disk.copy()).collect();
+    let term = |world: &World, n| world.quorum(n).status(world.time()).term;
+    let before = term(&world, old);
+    world.latency = ms(5)..ms(6);
     world.with(old, |process, now| process.quorum.step_aside(now, true));
-    world.until(ms(100), |world| world.leader().is_some_and(|new| new != old));
-    // Its first entry is still in its outbox or on its way, and no other log holds it.
-    let new = world.leader().unwrap();
-    for n in 0..3 {
-        world.crash(n);
-    }
-    world.run(ms(10));
+    world.until(ms(100), |world| term(world, a).max(term(world, b)) > before);
+    // It gets its votes, but its first entry reaches nobody, so the logs stay equal.
+    let (new, other) = if term(&world, a) > before { (a, b) } else { (b, a) };
+    world.cuts.extend([(new, old), (new, other)]);
+    world.until(ms(100), |world| world.leader() == Some(new));
+
+    world.with(other, |process, now| process.quorum.step_aside(now, true));
+    world.crash(new);
+    world.run(ms(50));
+    world.cuts.clear();
     world.restart_with(new, copies[new].copy());
-    world.start_all();
     world.settle();
+    assert!(world.quorum(new).leading() > Some(before + 1));
 }
 
 #[test]

@@ -117,3 +117,15 @@ fn one_live_seed_is_enough_to_join() {
     world.restart_with(6, MemoryDisk::new());
     world.settle();
 }
+
+#[test]
+fn a_broker_that_joins_through_its_namesake_is_told_that_the_id_is_in_use() {
+    let mut world = World::new(1, 2, 1);
+    world.start(0);
+    world.settle();
+    world.machines[1].twin_of = Some(0);
+    world.start(1);
+    world.run(ms(1000));
+    assert!(world.machines[1].last_words.as_ref().unwrap().contains("another --id"));
+    world.settle();
+}

@@ -8,6 +8,7 @@ use shoal_metadata::{Endpoint, Record, Registration};
 use shoal_quorum::{Job, Output, Quorum};
 
 use crate::ledger::decision;
+use crate::world::address;
 
 const REGISTER_EVERY: Duration = Duration::from_millis(100);
 
@@ -36,6 +37,11 @@ impl Process {
         self.quorum.image().is_current(self.me.id, self.me.incarnation)
     }
 
+    /// It runs under another machine's id, which a real controller would not register.
+    fn is_twin(&self) -> bool {
+        self.me.address != address(self.me.id.0 as usize)
+    }
+
     /// Returns the controller, if it is time to ask it for a registration.
     pub fn poll(&mut self, now: Now, out: &mut Vec<Output>) -> Option<Sender> {
         self.quorum.poll(now, out);
@@ -53,7 +59,8 @@ impl Process {
                 self.quorum.poll(now, out);
             }
         }
-        let Some(controller) = self.quorum.controller().filter(|_| !self.is_registered()) else {
+        let Some(controller) = self.quorum.controller().filter(|_| !self.is_registered() && !self.is_twin())
+        else {
             self.asked = None;
             return None;
         };

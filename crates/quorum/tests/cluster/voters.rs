@@ -77,3 +77,46 @@ fn a_take_over_revives_a_cluster_whose_majority_is_gone_and_works_only_once() {
     world.run(ms(10_000));
     assert_eq!(world.quorum(4).leading(), None);
 }
+
+#[test]
+fn a_bare_majority_keeps_its_controller_while_the_dead_are_replaced() {
+    for wanted in [[0, 1, 2, 4, 5].as_slice(), &[1, 2, 4, 5, 7], &[0, 1, 2, 3, 4, 5]] {
+        let mut world = World::formed(1, 9, 5);
+        [0, 3, 6].into_iter().for_each(|n| world.cut_power(n));
+        world.run(ms(10_000));
+        let elections = world.ledger.elections();
+        world.move_voters(wanted);
+        world.commit(vec![]);
+        assert_eq!(world.ledger.elections(), elections);
+    }
+}
+
+#[test]
+fn a_newcomer_counts_in_full_even_if_no_leader_ever_reaches_it_as_a_voter() {
+    let mut world = World::formed(1, 6, 5);
+    let leader = world.leader().unwrap();
+    world.cut_power((leader + 1) % 5);
+    world.with(leader, |process, _| process.quorum.want_voters((0..6).map(id).collect()));
+    world.until(ms(1000), |world| world.quorum(leader).voters().len() == 6);
+    world.cut_power(leader);
+    world.settle();
+}
+
+#[test]
+fn a_second_process_with_a_voters_id_unseats_nobody() {
+    for (size, seeds) in [(4, 3), (3, 1)] {
+        for original in 0..seeds {
+            let mut world = World::new(1, size, seeds);
+            (0..size - 1).for_each(|n| world.start(n));
+            world.settle();
+            world.machines[size - 1].twin_of = Some(original);
+            world.machines[size - 1].join = vec![(original + 1) % (size - 1)];
+            world.start(size - 1);
+            for _ in 0..50 {
+                world.commit(vec![]);
+                world.run(ms(100));
+            }
+            assert_eq!(world.ledger.elections(), 1);
+        }
+    }
+}

@@ -32,6 +32,8 @@ pub struct Machine {
     pub disk: MemoryDisk,
     pub process: Option<Process>,
     pub join: Vec<usize>,
+    /// Another machine whose broker id it was given by mistake.
+    pub twin_of: Option<usize>,
     pub pinned: Option<ClusterId>,
     pub take_over: Option<u64>,
     pub paused_until: Moment,
@@ -99,7 +101,11 @@ impl World {
     }
 
     pub fn try_start(&mut self, n: usize) -> Result<(), StartError> {
-        let me = Sender { id: id(n), incarnation: Incarnation(self.rng.random()), address: address(n) };
+        let me = Sender {
+            id: id(self.machines[n].twin_of.unwrap_or(n)),
+            incarnation: Incarnation(self.rng.random()),
+            address: address(n),
+        };
         let (now, machine) = (self.time(), &mut self.machines[n]);
         let join = machine.join.iter().copied().map(address).collect();
         let (pinned, take_over, seed) = (machine.pinned, machine.take_over, self.rng.random());

@@ -1,0 +1,105 @@
+//! Moving the voters, one at a time, without ever costing the quorum.
+//!
+//! A newcomer that sat down as a suspect would raise the number of voters needed without adding to those
+//! that count. So it is first invited: it syncs the state that holds its registration, and says when it has.
+
+use std::collections::BTreeMap;
+use std::net::SocketAddr;
+
+use shoal_base::{BrokerId, Incarnation, Moment, Sender};
+
+use super::Consensus;
+use super::leading::{HEARTBEAT, LATELY};
+use crate::listed;
+use crate::message::Body;
+use crate::state::{Change, Seat, State};
+
+#[derive(Default)]
+pub struct Seating {
+    pub wanted: Vec<BrokerId>,
+    /// When each newcomer last said that it was ready.
+    ready: BTreeMap<BrokerId, (Sender, Moment)>,
+    next_invitation: Moment,
+}
+
+impl Consensus {
+    pub fn want_voters(&mut self, wanted: Vec<BrokerId>) {
+        if let Some(leadership) = &mut self.leadership {
+            leadership.seating.ready.retain(|id, _| wanted.contains(id));
+            leadership.seating.wanted = wanted;
+        }
+    }
+
+    pub fn invite(&mut self, now: Moment, state: &State, out: &mut Vec<(SocketAddr, Body)>) {
+        let seating = self.leadership.as_mut().map(|leadership| &mut leadership.seating);
+        let Some(seating) = seating.filter(|it| now >= it.next_invitation) else { return };
+        let newcomers = seating.wanted.iter().filter(|id| !self.voters.contains(id));
+        for broker in newcomers.filter_map(|id| state.image.broker(*id)) {
+            out.push((broker.registration.peer_address, Body::Invite { to: broker.incarnation() }));
+            seating.next_invitation = now + HEARTBEAT;
+        }
+    }
+
+    /// `commit` is the inviting leader's. Returns whether we would count in full from our first vote on.
+    pub fn handle_invitation(&mut self, now: Moment, to: Incarnation, commit: u64, state: &State) -> bool {
+        if to != self.me.incarnation || !state.image.is_current(self.me.id, to) {
+            return false;
+        }
+        self.leaders_commit = self.leaders_commit.max(commit);
+        if self.registered.is_none() {
+            self.writer.note_new_log();
+            self.registered = Some((state.index(), self.writer.ticket()));
+        }
+        self.is_trusted() && self.is_willing(now)
+    }
+
+    /// A newcomer has caught up if entries that we still hold take it the rest of the way.
+    pub fn handle_ready(&mut self, now: Moment, from: Sender, applied: u64) {
+        if let Some(leadership) = &mut self.leadership
+            && leadership.seating.wanted.contains(&from.id)
+            && applied >= self.raft.store().base().index
+        {
+            leadership.seating.ready.insert(from.id, (from, now));
+        }
+    }
+
+    /// One step towards the wanted voters. Nobody leaves until a replacement is ready. A silent voter then
+    /// goes before the newcomer comes, so that the quorum never rests on the newcomer; one that answers goes
+    /// after, and we go last.
+    pub(super) fn move_voters(&mut self, now: Moment, state: &State) {
+        let Some(leadership) = self.leadership.as_ref().filter(|it| !it.seating.wanted.is_empty()) else {
+            return;
+        };
+        let Seating { wanted, ready, .. } = &leadership.seating;
+        let newcomer = ready.values().find(|(run, at)| {
+            now - *at < LATELY
+                && !self.voters.contains(&run.id)
+                && state.image.is_current(run.id, run.incarnation)
+        });
+        let answers = |id| id == self.me.id || leadership.has_heard(now, id, LATELY);
+        let unwanted = self.voters.iter().copied().filter(|id| !wanted.contains(id));
+        let leaver = unwanted.min_by_key(|id| (answers(*id), *id == self.me.id)).filter(|&id| {
+            let (seats, needed) = (self.voters.len(), wanted.len());
+            match newcomer {
+                None => seats > needed,
+                Some(_) => id != self.me.id && (seats > needed || (seats == needed && !answers(id))),
+            }
+        });
+
+        let mut seats = state.voters.clone();
+        let mut relied_on = self.voters.clone();
+        match (leaver, newcomer) {
+            (Some(id), _) if id == self.me.id => return self.hand_over(now),
+            (Some(id), _) => {
+                seats.retain(|seat| seat.id != id);
+                relied_on.retain(|voter| *voter != id);
+            }
+            (None, Some((run, _))) => seats.push(Seat { id: run.id, address: run.address }),
+            (None, None) => return,
+        }
+        if self.is_followed(now, &relied_on, LATELY) {
+            tracing::info!(voters = listed(seats.iter().map(|seat| seat.id)), "changing the voters");
+            self.propose(now, &Change::Voters(seats));
+        }
+    }
+}
