@@ -48,7 +48,7 @@ impl Default for Limits {
             journal_growth: MB,
             long_journal: 256 * MB,
             short_journal: MB,
-            checkpoint_delay: Duration::from_secs(30),
+            checkpoint_delay: Duration::from_secs(15),
             carried: 2 * MB,
             index_interval: 64 * KB,
             keys: 16 * MB,

@@ -6,6 +6,7 @@ use shoal_base::{Batch, Offset};
 
 /// What a batch costs in memory beyond its bytes: its slot here, its count of owners, and the allocator.
 const OVERHEAD: u64 = 128;
+const NEAR: usize = 8;
 
 #[derive(Default)]
 pub(crate) struct Tail {
@@ -33,7 +34,12 @@ impl Tail {
     }
 
     pub fn ending_after(&self, offset: Offset) -> impl Iterator<Item = &Batch> {
-        self.batches.range(self.batches.partition_point(|&(end, _)| end <= offset)..).map(|(_, batch)| batch)
+        // Nearly every reader is at the very end, where a binary search would only collect cache misses.
+        let first = match self.batches.iter().rev().take(NEAR).position(|&(end, _)| end <= offset) {
+            Some(later) => self.batches.len() - later,
+            None => self.batches.partition_point(|&(end, _)| end <= offset),
+        };
+        self.batches.range(first..).map(|(_, batch)| batch)
     }
 
     pub fn unflushed(&self) -> impl Iterator<Item = &Batch> {

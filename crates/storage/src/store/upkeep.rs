@@ -12,6 +12,7 @@ use crate::background::Round;
 use crate::checkpoint::Checkpoint;
 use crate::job::Trouble;
 use crate::journal::Ticket;
+use crate::limits::Limits;
 use crate::segment::FileId;
 
 const MEASURE_DELAY: Duration = Duration::from_secs(1);
@@ -41,6 +42,8 @@ pub(super) struct Upkeep {
     pub next_file: u64,
     pub checkpoints: u64,
     checkpoint_at: Option<Moment>,
+    /// While a checkpoint is due, the weight that the tails have been brought down to so far.
+    draining_to: Option<u64>,
     /// What the checkpoint in progress covers, and the files that it frees.
     checkpointing: Option<(Ticket, Vec<FileId>)>,
     free_bytes: u64,
@@ -109,8 +112,8 @@ impl Store {
             return None;
         }
         if !self.background.is_stuck() {
-            if self.is_checkpoint_due(now.at) {
-                self.begin_checkpoint();
+            if self.upkeep.draining_to.is_some() || self.is_checkpoint_due(now.at) {
+                self.approach_checkpoint();
             }
             self.flush_if_crowded();
         }
@@ -185,8 +188,19 @@ impl Store {
             || self.upkeep.checkpoint_at.is_some_and(|at| at <= now)
     }
 
+    /// Flushing all tails at once would keep the writers waiting, so each round takes a part.
+    fn approach_checkpoint(&mut self) {
+        let Limits { unflushed, carried, .. } = self.limits;
+        let from = self.upkeep.draining_to.take().unwrap_or(unflushed).min(self.upkeep.unflushed);
+        let target = from.saturating_sub(unflushed / 8).max(carried);
+        self.flush_down_to(target);
+        match target > carried {
+            true => self.upkeep.draining_to = Some(target),
+            false => self.begin_checkpoint(),
+        }
+    }
+
     fn begin_checkpoint(&mut self) {
-        self.flush_down_to(self.limits.carried);
         let upkeep = &mut self.upkeep;
         upkeep.checkpoints += 1;
         upkeep.checkpoint_at = None;
