@@ -101,6 +101,11 @@ impl Quorum {
         awaited.map(|awaited| format!("waiting for {awaited}"))
     }
 
+    /// Whether our votes count in full: our own synced log holds this run's committed registration.
+    pub fn is_trusted(&self) -> bool {
+        self.member().is_some_and(|member| member.consensus.is_trusted())
+    }
+
     /// Our term, while we are the Raft leader.
     pub fn leading(&self) -> Option<u64> {
         self.member()?.consensus.leading()

@@ -97,6 +97,11 @@ impl ControlPlane {
         &self.status
     }
 
+    /// See [`Quorum::is_trusted`].
+    pub fn is_trusted(&self) -> bool {
+        self.quorum.is_trusted()
+    }
+
     pub fn poll(&mut self, now: Now, outputs: &mut Vec<ControlOutput>) {
         self.polled_at = now.at;
         if self.vitals.poll(now.at) {

@@ -102,7 +102,7 @@ impl Consensus {
         mem::replace(&mut self.aside, aside)
     }
 
-    fn is_trusted(&self) -> bool {
+    pub fn is_trusted(&self) -> bool {
         self.registered
             .is_some_and(|(index, ticket)| index <= self.leaders_commit && self.writer.has_synced(ticket))
     }

@@ -1,0 +1,145 @@
+//! The topics and clients of a seeded run.
+
+use std::cell::{Cell, RefCell};
+use std::rc::Rc;
+use std::time::Duration;
+
+use crate::{Dice, NewTopic, Sim, Task, TopicPartition, ms, secs};
+
+pub struct Load {
+    sim: Sim,
+    topics: Vec<NewTopic>,
+    settings: Vec<(&'static str, String)>,
+    crowd: Rc<Crowd>,
+    opening: Option<Task>,
+}
+
+#[derive(Default)]
+pub struct Crowd {
+    stopping: Cell<bool>,
+    producers: RefCell<Vec<Task>>,
+    readers: RefCell<Vec<Task>>,
+}
+
+impl Load {
+    pub fn draw(sim: &Sim) -> Self {
+        let (dice, brokers) = (&mut sim.dice(), sim.brokers().len() as i16);
+        let topics = (0..dice.pick(&[1, 1, 2])).map(|number| {
+            let copies = dice.pick(&[1, 2, 2, 3, 3, 3, 3, 3, 3, 3, 3, 3, 3, 3, 3, 4, 5]).min(brokers);
+            draw_topic(dice, format!("t{number}"), copies)
+        });
+        let topics = topics.collect();
+        let settings = [
+            (0.4, "rebuild.after.ms", dice.scale(500, 8000).to_string()),
+            (0.2, "rebuild.bytes.per.second", dice.scale(50_000, 1_000_000).to_string()),
+            (0.1, "writes.need.controller", true.to_string()),
+            (0.1, "rack.shortcut.enable", false.to_string()),
+        ];
+        let settings = settings.into_iter().filter(|(chance, ..)| dice.chance(*chance));
+        let settings = settings.map(|(_, name, value)| (name, value)).collect();
+        Self { sim: sim.clone(), topics, settings, crowd: Rc::default(), opening: None }
+    }
+
+    pub fn least_copies(&self) -> i16 {
+        self.topics.iter().map(|topic| topic.copies).min().unwrap_or(1)
+    }
+
+    pub fn begin(&mut self) {
+        let (topics, settings, crowd) = (self.topics.clone(), self.settings.clone(), Rc::clone(&self.crowd));
+        tracing::info!("{topics:?} {settings:?}");
+        self.opening = Some(self.sim.spawn(async move |sim| {
+            let pace = sim.roll(|dice| dice.span(ms(20), ms(600)));
+            for topic in &topics {
+                for partition in sim.create_topic(topic).await {
+                    crowd.gather_at(&sim, &partition, pace);
+                }
+            }
+            if !settings.is_empty() {
+                sim.configure_cluster(&settings).await;
+            }
+        }));
+    }
+
+    pub async fn has_begun(&self) {
+        while self.opening.as_ref().is_some_and(|opening| self.sim.is_running(opening)) {
+            self.sim.sleep(ms(10)).await;
+        }
+    }
+
+    /// Producers make no new records, and see through those that they have.
+    pub async fn finish(self) {
+        self.crowd.stopping.set(true);
+        self.has_begun().await;
+        while self.crowd.producers.borrow().iter().any(|producer| self.sim.is_running(producer)) {
+            self.sim.sleep(ms(10)).await;
+        }
+        self.crowd.disperse(&self.sim);
+    }
+}
+
+pub fn draw_topic(dice: &mut Dice, name: String, copies: i16) -> NewTopic {
+    let mut config = Vec::new();
+    if dice.chance(0.7) {
+        config.push(("segment.bytes", dice.scale(1024, 32_768).to_string()));
+    }
+    if dice.chance(0.2) {
+        config.push(("message.timestamp.type", "LogAppendTime".to_owned()));
+    }
+    // The wall clock jumps, and must not take records with it.
+    config.push(("retention.ms", "-1".to_owned()));
+    NewTopic { name, partitions: dice.scale(1, 4) as i32, copies, config }
+}
+
+impl Crowd {
+    /// `pace` is about the longest time between a producer's batches.
+    pub fn gather_at(self: &Rc<Self>, sim: &Sim, partition: &TopicPartition, pace: Duration) {
+        for _ in 0..sim.roll(|dice| dice.pick(&[0, 1, 1, 1, 1, 1, 2, 2])) {
+            let (crowd, partition) = (Rc::clone(self), partition.clone());
+            self.producers
+                .borrow_mut()
+                .push(sim.spawn(async move |sim| crowd.produce(&sim, &partition, pace).await));
+        }
+        if sim.roll(|dice| dice.chance(0.7)) {
+            let partition = partition.clone();
+            self.readers.borrow_mut().push(sim.spawn(async move |sim| consume(&sim, &partition).await));
+        }
+    }
+
+    pub fn disperse(&self, sim: &Sim) {
+        self.producers.take().into_iter().chain(self.readers.take()).for_each(|task| sim.cancel(task));
+    }
+
+    async fn produce(&self, sim: &Sim, partition: &TopicPartition, pace: Duration) {
+        let dice = &mut sim.dice();
+        while !self.stopping.get() {
+            let mut producer = sim.producer(partition).await;
+            producer.request_timeout = dice.pick(&[ms(300), secs(1), secs(1), secs(3), secs(8)]);
+            producer.acks = dice.pick(&[-1, 1]);
+            producer.record_bytes = dice.scale(16, 2000);
+            producer.set_staleness(dice.pick(&[0.0, 0.1, 0.5]));
+            while !self.stopping.get() && !dice.chance(0.01) {
+                for _ in 0..dice.pick(&[1, 1, 1, 1, 1, 1, 2, 5]) {
+                    producer.enqueue(dice.pick(&[1, 1, 1, 2, 6])).await;
+                }
+                producer.work_for(dice.up_to(2 * pace)).await;
+            }
+            producer.flush().await;
+        }
+    }
+}
+
+/// Tails the partition, but now and then reads the past again, or asks any broker at all for the end.
+async fn consume(sim: &Sim, partition: &TopicPartition) {
+    let (dice, mut consumer) = (&mut sim.dice(), sim.consumer(partition));
+    consumer.max_bytes = dice.scale(2000, 1 << 20) as i32;
+    consumer.set_staleness(dice.pick(&[0.0, 0.1, 0.5]));
+    loop {
+        match dice.between(0, 39) {
+            0 => consumer.position = dice.between(0, consumer.position as u64) as i64,
+            1 => consumer.position = sim.world().checks.ledger.end(partition),
+            2..4 => _ = consumer.latest_offset().await,
+            4..6 => _ = sim.latest_offset(&mut sim.connect(sim.any_broker()), partition).await,
+            _ => consumer.poll().await,
+        }
+    }
+}

@@ -1,0 +1,57 @@
+//! A whole run from one number: a cluster, a load and a storm of faults, then healing and the audit.
+//!
+//! Each seed leaves out most kinds of fault and leans on a few, which reaches deeper than an even mix.
+
+mod load;
+mod mishaps;
+mod nemesis;
+
+use shoal_storage::Limits;
+use tracing::info;
+
+use self::load::Load;
+use self::nemesis::Nemesis;
+use crate::check::TIME_TO_MEND;
+use crate::dice::micros;
+use crate::{Dice, Report, Setup, Sim, ms};
+
+pub fn run(seed: u64) -> Report {
+    Sim::run(draw_setup(seed), storm)
+}
+
+fn draw_setup(seed: u64) -> Setup {
+    let dice = &mut Dice::new(seed);
+    let brokers = match dice.between(0, 99) {
+        0..3 => 1,
+        3..7 => 2,
+        7..57 => 3,
+        57..72 => 4,
+        72..84 => 5,
+        84..94 => 6,
+        _ => dice.between(7, 12) as usize,
+    };
+    Setup {
+        seed: dice.seed(),
+        brokers,
+        racks: dice.pick(&[1, 2, 3, 3, 3, 3, 3, 4]),
+        network_delay: dice.span(micros(50), ms(5)),
+        disk_delay: dice.span(micros(100), ms(20)),
+        storage: if dice.chance(0.95) { Limits::tiny() } else { Limits::default() },
+    }
+}
+
+async fn storm(sim: Sim) {
+    info!("{:?}", sim.world().setup);
+    let mut load = Load::draw(&sim);
+    let mut nemesis = Nemesis::draw(&sim, load.least_copies());
+    sim.brokers().into_iter().for_each(|broker| sim.start(broker));
+    load.begin();
+    // Most storms wait for records to lose. The rest catch the cluster while it is being founded.
+    if sim.roll(|dice| dice.chance(0.9)) {
+        sim.within(TIME_TO_MEND, "a new cluster takes a topic", load.has_begun()).await;
+    }
+    nemesis.rage().await;
+    sim.heal();
+    sim.within(TIME_TO_MEND, "after healing, every write that was sent is acknowledged", load.finish()).await;
+    sim.audit().await;
+}

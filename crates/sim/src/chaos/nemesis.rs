@@ -1,0 +1,105 @@
+//! When faults strike, whom, and for how long.
+
+use std::cell::RefCell;
+use std::rc::Rc;
+use std::time::Duration;
+
+use shoal_base::BrokerId;
+
+use super::mishaps::{Blow, MISHAPS, Mishap};
+use crate::world::Cue;
+use crate::{Dice, Sim, ms, secs};
+
+pub struct Nemesis {
+    sim: Sim,
+    dice: Dice,
+    /// A mishap is here as many times as it is likely.
+    repertoire: Vec<&'static Mishap>,
+    lasts: Duration,
+    longest_gap: Duration,
+    longest_fault: Duration,
+    least_copies: i16,
+    last_victim: BrokerId,
+}
+
+impl Nemesis {
+    pub fn draw(sim: &Sim, least_copies: i16) -> Self {
+        let mut dice = sim.dice();
+        let usable = MISHAPS.iter().filter(|mishap| least_copies > 1 || !mishap.forgets);
+        let deck: Vec<_> = usable.flat_map(|mishap| std::iter::repeat_n(mishap, mishap.weight)).collect();
+        let repertoire = (0..dice.scale(2, 16)).map(|_| dice.pick(&deck)).collect();
+        // Only a long storm can break the promise of 15 s, and only a slow one lets it come due.
+        let (lasts, longest_gap, longest_fault) = match dice.chance(0.1) {
+            true => (secs(18) + dice.up_to(secs(12)), dice.span(secs(2), secs(16)), secs(40)),
+            false => (dice.span(secs(2), secs(12)), dice.span(ms(200), secs(3)), dice.span(ms(400), secs(8))),
+        };
+        let last_victim = sim.any_broker();
+        Self {
+            sim: sim.clone(),
+            dice,
+            repertoire,
+            lasts,
+            longest_gap,
+            longest_fault,
+            least_copies,
+            last_victim,
+        }
+    }
+
+    /// When it returns, no more faults begin or end.
+    pub async fn rage(&mut self) {
+        let (sim, blows) = (self.sim.clone(), RefCell::new(Vec::new()));
+        let backups = Rc::default();
+        sim.timeout(self.lasts, async {
+            loop {
+                self.bide().await;
+                let mishap = self.dice.pick(&self.repertoire);
+                let blow = Blow {
+                    sim: sim.clone(),
+                    dice: Dice::new(self.dice.seed()),
+                    name: mishap.name,
+                    victim: self.aim(),
+                    lasts: self.duration(),
+                    least_copies: self.least_copies,
+                    backups: Rc::clone(&backups),
+                };
+                blows.borrow_mut().push(sim.spawn(async |_| (mishap.strike)(blow).await));
+            }
+        })
+        .await;
+        blows.take().into_iter().for_each(|blow| sim.cancel(blow));
+    }
+
+    async fn bide(&mut self) {
+        if self.dice.chance(0.7) {
+            self.sim.sleep(self.dice.up_to(self.longest_gap)).await;
+        }
+        let cues = [Cue::WriteSent, Cue::WriteAcknowledged, Cue::Decision, Cue::Decision, Cue::BrokerStarted];
+        if self.dice.chance(0.7) {
+            self.sim.await_cue(self.dice.pick(&cues), self.longest_gap).await;
+        }
+        self.sim.sleep(self.dice.span(ms(1) / 50, ms(30))).await;
+    }
+
+    fn duration(&mut self) -> Duration {
+        if self.dice.chance(0.6) {
+            self.dice.up_to(self.longest_fault)
+        } else {
+            self.dice.span(ms(1), self.longest_fault)
+        }
+    }
+
+    fn aim(&mut self) -> BrokerId {
+        let image = self.sim.image();
+        let partition = self.dice.pick_any(image.partitions().map(|(_, partition)| partition));
+        let aimed = match self.dice.between(0, 9) {
+            0..3 => partition.and_then(|partition| partition.leader),
+            3..5 => self.sim.controller(),
+            5..7 => partition.and_then(|partition| self.dice.pick_any(partition.in_sync())),
+            7 => Some(self.last_victim),
+            _ => None,
+        };
+        self.last_victim = aimed.unwrap_or_else(|| self.sim.any_broker());
+        self.last_victim
+    }
+}

@@ -1,0 +1,153 @@
+//! The last look, once the faults have ended: every record is read again, first through Kafka's API and
+//! then from what a power cut would leave on each replica's disk.
+
+use std::time::Duration;
+
+use shoal_base::{BrokerId, Now, Offset, PartitionId};
+use shoal_disk::MemoryDisk;
+use shoal_metadata::{Duty, Standing};
+use shoal_storage::{Lookup, Store};
+
+use super::broken;
+use super::order::describe;
+use crate::world::{Drive, World};
+use crate::{Sim, TopicPartition, ms, secs};
+
+/// Longer than any back-off that a run of faults can build up.
+pub const TIME_TO_MEND: Duration = secs(90);
+
+impl Sim {
+    /// Waits until every broker serves and has the newest metadata, and every replica is trusted.
+    pub async fn settle(&self) {
+        let limit = self.now() + TIME_TO_MEND;
+        loop {
+            let Some(flaw) = self.world().flaw() else { return };
+            if self.now() > limit {
+                broken!(Progress, "after {TIME_TO_MEND:?} without faults, {flaw}");
+            }
+            self.sleep(ms(20)).await;
+        }
+    }
+
+    /// For a healed cluster whose producers have stopped.
+    pub(crate) async fn audit(&self) {
+        self.settle().await;
+        let partitions = self.partitions();
+        for partition in &partitions {
+            self.within(TIME_TO_MEND, &format!("{partition} takes a write, and is read to its end"), async {
+                self.producer(partition).await.write().await;
+                let mut consumer = self.consumer(partition);
+                let end = self.world().checks.ledger.end(partition);
+                consumer.read_to(end).await;
+                while consumer.latest_offset().await.is_none() {}
+            })
+            .await;
+        }
+        self.settle().await;
+        let world = &mut *self.world();
+        partitions.iter().for_each(|partition| world.audit_epochs(partition));
+        world.brokers().for_each(|broker| world.audit_disk(broker, &partitions));
+    }
+}
+
+impl World {
+    fn flaw(&self) -> Option<String> {
+        let image = &self.checks.order.newest;
+        for broker in self.brokers() {
+            let Some(process) = self.process(broker) else { return Some(format!("broker {broker} is down")) };
+            let duty =
+                image.broker(broker).filter(|it| it.incarnation() == process.incarnation).map(|it| it.duty);
+            let applied = process.data.replicas().image().index;
+            if duty != Some(Duty::Serving)
+                || applied < image.index
+                || process.control.status().controller.is_none()
+            {
+                let status = process.control.status();
+                return Some(format!(
+                    "broker {broker} is {duty:?}, at index {applied} of {}, with {status:?}",
+                    image.index
+                ));
+            }
+        }
+        image.partitions().find_map(|(id, partition)| {
+            let whole = partition.replicas.iter().all(|replica| replica.standing == Standing::Trusted);
+            let well = whole && partition.leader.is_some() && !partition.is_moving();
+            (!well).then(|| format!("partition {id} is in {}", describe(partition)))
+        })
+    }
+
+    pub fn id_of(&self, partition: &TopicPartition) -> Option<PartitionId> {
+        let topic = self.checks.order.newest.topic_named(&partition.topic)?.id;
+        Some(PartitionId { topic, index: partition.index as u32 })
+    }
+
+    fn audit_epochs(&self, partition: &TopicPartition) {
+        let Some(id) = self.id_of(partition) else { return };
+        let mut newest = None;
+        for (offset, entry) in self.checks.ledger.entries(partition) {
+            let Some(epoch) = entry.epoch else { continue };
+            if newest.replace(epoch) > Some(epoch) {
+                broken!(OneLeader, "the epoch of {partition} falls to {epoch} at offset {offset}");
+            }
+            let writer = entry.acknowledged.filter(|attempt| attempt.is_only).map(|attempt| attempt.broker);
+            if let (Some(writer), Some(leader)) = (writer, self.checks.order.leader_of(id, epoch))
+                && leader != Some(writer)
+            {
+                broken!(
+                    OneLeader,
+                    "broker {writer} took offset {offset} of {partition} in epoch {epoch}, led by {leader:?}"
+                );
+            }
+        }
+    }
+
+    fn audit_disk(&mut self, broker: BrokerId, partitions: &[TopicPartition]) {
+        let device = self.machine(broker).device(Drive::Logs);
+        // Damage is found by reading, and a follower's old records may not have been read yet.
+        if device.rotten {
+            return;
+        }
+        let disk = device.disk.copy();
+        disk.cut_power(self.dice.seed());
+        let mut store = Store::recover_with(&disk, self.setup.storage).expect("a sound disk recovers");
+        for partition in partitions {
+            let image = &self.checks.order.newest;
+            let held = |id: &PartitionId| image.partition(*id).is_some_and(|it| it.replica(broker).is_some());
+            let Some(id) = self.id_of(partition).filter(held) else { continue };
+            let (mut position, end) = (0, self.checks.ledger.end(partition));
+            while position < end {
+                let Some(batches) =
+                    read(&mut store, &disk, id, position, end).filter(|batches| !batches.is_empty())
+                else {
+                    broken!(
+                        Durability,
+                        "broker {broker} is in sync, but its disk lacks offset {position} of {partition}"
+                    )
+                };
+                batches
+                    .iter()
+                    .for_each(|batch| position = self.checks.ledger.read(partition, position, batch));
+            }
+        }
+    }
+}
+
+fn read(
+    store: &mut Store,
+    disk: &MemoryDisk,
+    id: PartitionId,
+    from: Offset,
+    end: Offset,
+) -> Option<Vec<shoal_base::Batch>> {
+    let (now, mut jobs) = (Now::default(), Vec::new());
+    store.log(id)?;
+    loop {
+        match store.read(now, id, from, end, 1 << 20) {
+            Lookup::Found(batches) => return Some(batches),
+            Lookup::Damaged => return None,
+            Lookup::Loading => store.poll(now, &mut jobs),
+        }
+        assert!(!jobs.is_empty(), "a store that is loading has work for its disk");
+        jobs.drain(..).for_each(|job| store.handle_done(now, job.run(disk)));
+    }
+}

@@ -1,0 +1,36 @@
+//! The assumption under promise 5: one forgetful disk at a time, as `journal/model-check.md` defines it.
+
+use shoal_base::BrokerId;
+use shoal_metadata::Standing;
+
+use crate::Sim;
+use crate::world::World;
+
+impl Sim {
+    /// Whether the promises still hold if this broker's disks are now wiped, rolled back or damaged.
+    pub fn may_forget(&self, broker: BrokerId) -> bool {
+        let world = self.world();
+        let image = &world.checks.order.newest;
+        let others_remember = image.brokers().count() == world.setup.brokers
+            && world.voters().len() >= 3
+            && image.partitions().all(|(_, partition)| partition.least_in_sync() > 1);
+        others_remember
+            && world.checks.forgetful.is_none_or(|last| last == broker || world.has_recovered(last))
+    }
+}
+
+impl World {
+    fn has_recovered(&self, broker: BrokerId) -> bool {
+        let Some(process) = self.process(broker) else { return false };
+        let image = &self.checks.order.newest;
+        let standings =
+            image.partitions().filter_map(|(_, partition)| Some(partition.replica(broker)?.standing));
+        // A voter that has not applied the restart may still be a leader or a candidate of an older term.
+        let mut voters = self.brokers().filter_map(|other| Some(&self.process(other)?.control));
+        self.machine(broker).devices.iter().all(|device| !device.rotten)
+            && image.is_current(broker, process.incarnation)
+            && standings.into_iter().all(|standing| standing != Standing::Suspect)
+            && (process.control.is_trusted() || !self.voters().contains(&broker))
+            && voters.all(|plane| plane.image().is_current(broker, process.incarnation))
+    }
+}

@@ -1,0 +1,292 @@
+//! What clients have been told about each partition. Whatever is told twice must be told the same.
+
+use std::collections::BTreeMap;
+use std::fmt;
+use std::rc::Rc;
+
+use shoal_base::{Batch, BrokerId, LeaderEpoch, Offset};
+use shoal_records::Records;
+
+use super::broken;
+use crate::TopicPartition;
+
+/// A producer, and which of its records. A record's value begins with this.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct RecordId {
+    pub writer: u32,
+    pub number: u32,
+}
+
+impl RecordId {
+    fn value(self, padding: usize) -> Vec<u8> {
+        let mut value = [self.writer.to_le_bytes(), self.number.to_le_bytes()].concat();
+        value.resize(value.len() + padding, self.number as u8 | 1);
+        value
+    }
+
+    fn of(value: &[u8]) -> Option<Self> {
+        let (writer, rest) = value.split_first_chunk()?;
+        Some(Self { writer: u32::from_le_bytes(*writer), number: u32::from_le_bytes(*rest.first_chunk()?) })
+    }
+}
+
+impl fmt::Display for RecordId {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "record {}.{}", self.writer, self.number)
+    }
+}
+
+/// The request that a broker acknowledged.
+#[derive(Clone, Copy, Debug)]
+pub struct Attempt {
+    pub broker: BrokerId,
+    /// No other broker was ever offered the batch, so this one numbered it.
+    pub is_only: bool,
+}
+
+#[derive(Clone, Copy)]
+pub struct Entry {
+    pub record: RecordId,
+    pub epoch: Option<LeaderEpoch>,
+    pub acknowledged: Option<Attempt>,
+}
+
+#[derive(Default)]
+struct Book {
+    /// By offset.
+    entries: Vec<Option<Entry>>,
+    /// The highest end that any client has been told of.
+    end: Offset,
+}
+
+struct Writer {
+    producer_id: i64,
+    /// By number.
+    records: Vec<Written>,
+}
+
+struct Written {
+    partition: TopicPartition,
+    padding: usize,
+    /// The partition's end before this was sent. It cannot lie below.
+    floor: Offset,
+    offset: Option<Offset>,
+}
+
+#[derive(Default)]
+pub struct Ledger {
+    /// Those that were created, and whether nobody has asked to delete them.
+    topics: BTreeMap<Rc<str>, bool>,
+    books: BTreeMap<TopicPartition, Book>,
+    writers: Vec<Writer>,
+}
+
+impl Ledger {
+    pub fn open(&mut self, topic: &str) {
+        self.topics.entry(topic.into()).or_insert(true);
+    }
+
+    pub fn close(&mut self, topic: &str) {
+        self.topics.insert(topic.into(), false);
+    }
+
+    pub fn is_closed(&self, partition: &TopicPartition) -> bool {
+        self.topics.get(&partition.topic) == Some(&false)
+    }
+
+    pub fn open_topics(&self) -> impl Iterator<Item = &Rc<str>> {
+        self.topics.iter().filter(|(_, open)| **open).map(|(name, _)| name)
+    }
+
+    pub fn end(&self, partition: &TopicPartition) -> Offset {
+        self.books.get(partition).map_or(0, |book| book.end)
+    }
+
+    pub fn entries(&self, partition: &TopicPartition) -> impl Iterator<Item = (Offset, Entry)> {
+        let entries = self.books.get(partition).into_iter().flat_map(|book| &book.entries);
+        (0..).zip(entries).filter_map(|(offset, entry)| Some((offset, (*entry)?)))
+    }
+
+    pub fn add_writer(&mut self, producer_id: i64) -> u32 {
+        if self.writers.iter().any(|writer| writer.producer_id == producer_id) {
+            broken!(Idempotence, "producer id {producer_id} was given out twice");
+        }
+        self.writers.push(Writer { producer_id, records: Vec::new() });
+        self.writers.len() as u32 - 1
+    }
+
+    /// Returns the value to send.
+    pub fn add_record(&mut self, partition: &TopicPartition, id: RecordId, padding: usize) -> Vec<u8> {
+        let written =
+            Written { partition: partition.clone(), padding, floor: self.end(partition), offset: None };
+        self.writers[id.writer as usize].records.push(written);
+        id.value(padding)
+    }
+
+    /// A client was told that the partition reaches this far.
+    pub fn reach(&mut self, partition: &TopicPartition, end: Offset) {
+        let book = self.books.entry(partition.clone()).or_default();
+        book.end = book.end.max(end);
+    }
+
+    pub fn acknowledge(
+        &mut self,
+        partition: &TopicPartition,
+        first: RecordId,
+        count: u32,
+        offset: Offset,
+        by: Attempt,
+    ) {
+        if self.is_closed(partition) {
+            return;
+        }
+        for (offset, number) in (offset..).zip(first.number..first.number + count) {
+            self.place(partition, offset, RecordId { number, ..first }).acknowledged = Some(by);
+        }
+    }
+
+    /// Takes a batch that was served for `position`, and returns the next position.
+    pub fn read(&mut self, partition: &TopicPartition, position: Offset, batch: &Batch) -> Offset {
+        let header = batch.header();
+        let (base, end, epoch) = (header.base_offset(), header.end_offset(), header.leader_epoch());
+        if self.is_closed(partition) {
+            return end;
+        }
+        if !(base..end).contains(&position) || i64::from(header.record_count()) != end - base {
+            broken!(Offsets, "offset {position} of {partition} was due, but {base}..{end} came");
+        }
+        let mut records = Records::of(batch).expect("the batch is as it was sent");
+        while let Some(record) = records.next_record().expect("the batch is as it was sent") {
+            let (offset, value) = (record.offset, record.value.unwrap_or_default());
+            let was_sent = |id: &RecordId| {
+                let written =
+                    self.writers.get(id.writer as usize).and_then(|it| it.records.get(id.number as usize));
+                written.is_some_and(|it| it.partition == *partition && id.value(it.padding) == value)
+            };
+            let Some(id) = RecordId::of(value).filter(was_sent) else {
+                broken!(Offsets, "offset {offset} of {partition} holds a record that nobody sent there")
+            };
+            let entry = self.place(partition, offset, id);
+            if let Some(before) = entry.epoch.replace(epoch).filter(|&before| before != epoch) {
+                broken!(
+                    Offsets,
+                    "offset {offset} of {partition} was read in epoch {before}, and now in {epoch}"
+                );
+            }
+        }
+        end
+    }
+
+    fn place(&mut self, partition: &TopicPartition, offset: Offset, id: RecordId) -> &mut Entry {
+        let book = self.books.entry(partition.clone()).or_default();
+        let (records, number) = (&mut self.writers[id.writer as usize].records, id.number as usize);
+        let Written { floor, offset: known, .. } = records[number];
+        if let Some(known) = known.filter(|&known| known != offset) {
+            broken!(Idempotence, "{id} of {partition} was at offset {known}, and is now at {offset}");
+        }
+        if offset < floor {
+            broken!(
+                Durability,
+                "{id} is at offset {offset} of {partition}, which had reached {floor} before it was sent"
+            );
+        }
+        let earlier = number.checked_sub(1).and_then(|earlier| records[earlier].offset);
+        let later = records.get(number + 1).and_then(|later| later.offset);
+        if earlier >= Some(offset) || later.is_some_and(|later| later <= offset) {
+            broken!(
+                Idempotence,
+                "{id} is at offset {offset} of {partition}, its neighbours at {earlier:?} and {later:?}"
+            );
+        }
+        records[number].offset = Some(offset);
+
+        book.end = book.end.max(offset + 1);
+        book.entries.resize(book.entries.len().max(offset as usize + 1), None);
+        let entry = book.entries[offset as usize].get_or_insert(Entry {
+            record: id,
+            epoch: None,
+            acknowledged: None,
+        });
+        match entry.record {
+            same if same == id => entry,
+            lost if entry.acknowledged.is_some() => {
+                broken!(
+                    Durability,
+                    "{lost} was acknowledged at offset {offset} of {partition}, where {id} now is"
+                )
+            }
+            lost => broken!(Offsets, "{lost} was read at offset {offset} of {partition}, where {id} now is"),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use shoal_records::{BatchBuilder, Codec};
+
+    use super::*;
+
+    const BY: Attempt = Attempt { broker: BrokerId(0), is_only: true };
+
+    fn partition() -> TopicPartition {
+        TopicPartition { topic: "t".into(), index: 0 }
+    }
+
+    fn record(writer: u32, number: u32) -> RecordId {
+        RecordId { writer, number }
+    }
+
+    /// Two writers have sent two records each.
+    fn ledger() -> Ledger {
+        let mut ledger = Ledger::default();
+        for writer in 0..2 {
+            ledger.add_writer(writer.into());
+            (0..2).for_each(|number| _ = ledger.add_record(&partition(), record(writer, number), 3));
+        }
+        ledger
+    }
+
+    fn read(ledger: &mut Ledger, position: Offset, offset: Offset, id: RecordId) {
+        let mut builder = BatchBuilder::default();
+        builder.push(0, None, Some(&id.value(3)));
+        ledger.read(&partition(), position, &builder.finish(Codec::None, None).place(offset, LeaderEpoch(0)));
+    }
+
+    #[test]
+    #[should_panic(expected = "Durability")]
+    fn a_lost_write_is_caught() {
+        let mut ledger = ledger();
+        ledger.acknowledge(&partition(), record(0, 0), 1, 0, BY);
+        read(&mut ledger, 0, 0, record(1, 0));
+    }
+
+    #[test]
+    #[should_panic(expected = "Offsets")]
+    fn a_changed_read_is_caught() {
+        let mut ledger = ledger();
+        read(&mut ledger, 0, 0, record(0, 0));
+        read(&mut ledger, 0, 0, record(1, 0));
+    }
+
+    #[test]
+    #[should_panic(expected = "Offsets")]
+    fn a_gap_is_caught() {
+        read(&mut ledger(), 0, 1, record(0, 0));
+    }
+
+    #[test]
+    #[should_panic(expected = "Idempotence")]
+    fn a_duplicate_is_caught() {
+        let mut ledger = ledger();
+        read(&mut ledger, 0, 0, record(0, 0));
+        read(&mut ledger, 1, 1, record(0, 0));
+    }
+
+    #[test]
+    #[should_panic(expected = "Idempotence")]
+    fn a_swap_is_caught() {
+        let mut ledger = ledger();
+        read(&mut ledger, 0, 0, record(0, 1));
+        read(&mut ledger, 1, 1, record(0, 0));
+    }
+}

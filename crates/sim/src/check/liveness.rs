@@ -1,0 +1,166 @@
+//! The two promises about time: a new leader within 15 s, and a prompt answer to every write.
+//!
+//! The first has conditions, which are judged here from the faults themselves and never from what the
+//! brokers believe.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use shoal_base::{BrokerId, LeaderEpoch, PartitionId};
+use shoal_metadata::{Partition, Standing};
+
+use super::broken;
+use super::order::describe;
+use crate::world::{Drive, World};
+use crate::{ms, secs};
+
+const NEW_LEADER_WITHIN: Duration = secs(15);
+/// How we read "prompt".
+const ANSWER_WITHIN: Duration = secs(5);
+
+pub struct Liveness {
+    /// By broker: since when it has been well, and in touch with all others that have this.
+    steady_since: Vec<Option<Duration>>,
+    /// Since when each has lacked a working leader, and the epoch of the last leader that it had.
+    leaderless: BTreeMap<PartitionId, (Duration, LeaderEpoch)>,
+}
+
+impl Liveness {
+    pub fn new(brokers: usize) -> Self {
+        Self { steady_since: vec![None; brokers], leaderless: BTreeMap::new() }
+    }
+
+    pub fn handle_start(&mut self, broker: BrokerId) {
+        self.steady_since[broker.0 as usize] = None;
+    }
+}
+
+impl World {
+    pub fn inspect(&mut self) {
+        self.check_answers();
+        let (core, now) = (self.core(), self.now);
+        for (broker, since) in self.brokers().zip(&mut self.checks.liveness.steady_since) {
+            *since = core.contains(&broker).then(|| since.unwrap_or(now));
+        }
+        self.check_leaders();
+    }
+
+    fn check_answers(&self) {
+        for broker in self.brokers() {
+            let Some(process) = self.process(broker).filter(|process| !process.data_thread.paused) else {
+                continue;
+            };
+            let oldest = self
+                .streams
+                .sockets_of(broker)
+                .filter_map(|(_, owner)| owner.oldest_unanswered_write())
+                .min();
+            if oldest
+                .is_some_and(|since| self.now - since.max(process.data_thread.resumed_at) > ANSWER_WITHIN)
+            {
+                broken!(Refusal, "broker {broker} has kept a write waiting for {ANSWER_WITHIN:?}");
+            }
+        }
+    }
+
+    /// The well brokers, less as few as must go for the rest to reach each other.
+    fn core(&self) -> Vec<BrokerId> {
+        let weather = self.network.weather;
+        let is_fair =
+            weather.loss <= 0.05 && weather.latency + weather.straggle.mul_f64(weather.straggling) <= ms(50);
+        let mut core: Vec<_> = self.brokers().filter(|&broker| is_fair && self.is_well(broker)).collect();
+        loop {
+            let cuts = |broker| core.iter().filter(|&&other| !self.network.joins(broker, other)).count();
+            let Some(worst) = core.iter().copied().filter(|&it| cuts(it) > 0).max_by_key(|&it| cuts(it))
+            else {
+                return core;
+            };
+            core.retain(|&broker| broker != worst);
+        }
+    }
+
+    fn is_well(&self, broker: BrokerId) -> bool {
+        let machine = self.machine(broker);
+        let runs = |process: &crate::world::Process| {
+            !(process.control_thread.paused
+                || process.data_thread.paused
+                || process.terminating
+                || process.saw_failing_disk)
+        };
+        self.process(broker).is_some_and(runs)
+            && machine.metadata_lag.is_zero()
+            && machine.devices.iter().all(|device| device.is_well())
+    }
+
+    fn check_leaders(&mut self) {
+        let image = self.checks.order.newest.clone();
+        let before = std::mem::take(&mut self.checks.liveness.leaderless);
+        for (id, partition) in image.partitions() {
+            if partition.leader.is_some_and(|leader| !self.is_gone(leader, partition)) {
+                continue;
+            }
+            let same_outage = |&(_, epoch): &(_, _)| partition.leader.is_none() || partition.epoch == epoch;
+            let outage = before.get(&id).copied().filter(same_outage).unwrap_or((self.now, partition.epoch));
+            self.checks.liveness.leaderless.insert(id, outage);
+            if self.now - outage.0 > NEW_LEADER_WITHIN
+                && self.has_successor(partition)
+                && self.has_steady_majority()
+            {
+                broken!(
+                    NewLeader,
+                    "partition {id} has had no working leader since {:?}: {}",
+                    outage.0,
+                    describe(partition)
+                );
+            }
+        }
+    }
+
+    /// A broker whose disk hangs, or that its peers cannot reach, is not live.
+    fn is_gone(&self, leader: BrokerId, partition: &Partition) -> bool {
+        let mut peers = partition.brokers().filter(|&peer| peer != leader);
+        self.process(leader).is_none_or(|process| process.data_thread.paused)
+            || self.machine(leader).device(Drive::Logs).hung
+            || peers.all(|peer| !self.network.joins(leader, peer))
+    }
+
+    fn is_steady(&self, broker: BrokerId) -> bool {
+        self.checks.liveness.steady_since[broker.0 as usize]
+            .is_some_and(|since| self.now - since > NEW_LEADER_WITHIN)
+    }
+
+    fn is_registered(&self, broker: BrokerId) -> bool {
+        self.process(broker)
+            .is_some_and(|process| self.checks.order.newest.is_current(broker, process.incarnation))
+    }
+
+    /// A replica that has restarted needs a second to vouch for it.
+    fn has_successor(&self, partition: &Partition) -> bool {
+        let steady = || {
+            partition
+                .replicas
+                .iter()
+                .filter(|it| Some(it.broker) != partition.leader && self.is_steady(it.broker))
+        };
+        steady().any(|replica| replica.standing == Standing::Trusted && self.is_registered(replica.broker))
+            || steady().filter(|replica| replica.is_in_sync()).count() >= partition.least_in_sync()
+    }
+
+    /// Voters that have restarted count only towards a majority plus one.
+    fn has_steady_majority(&self) -> bool {
+        let voters = self.voters();
+        let majority = voters.len() / 2 + 1;
+        let steady = || voters.iter().copied().filter(|&voter| self.is_steady(voter));
+        let is_trusted = |voter| self.process(voter).is_some_and(|process| process.control.is_trusted());
+        !voters.is_empty()
+            && (steady().count() >= voters.len().min(majority + 1)
+                || steady().filter(|&it| is_trusted(it)).count() >= majority)
+    }
+
+    /// By the word of the running broker that has applied the most.
+    pub fn voters(&self) -> Vec<BrokerId> {
+        let planes = self.brokers().filter_map(|broker| Some(&self.process(broker)?.control));
+        let best = planes.max_by_key(|plane| plane.image().index);
+        best.into_iter().flat_map(|plane| &plane.status().voters).map(|voter| voter.id).collect()
+    }
+}

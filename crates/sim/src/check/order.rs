@@ -1,0 +1,144 @@
+//! The one order of the metadata log. The first broker to reach an index sets what all must see there.
+
+use std::collections::BTreeMap;
+
+use shoal_base::{BrokerId, LeaderEpoch, PartitionId};
+use shoal_metadata::{Image, Partition, Standing};
+use tracing::info;
+
+use super::broken;
+use crate::world::{Cue, World};
+
+pub struct Order {
+    images: BTreeMap<u64, Image>,
+    /// The furthest that any broker has got.
+    pub newest: Image,
+    leaders: BTreeMap<(PartitionId, LeaderEpoch), Option<BrokerId>>,
+    /// By broker: the index that its present run has applied.
+    applied: Vec<u64>,
+}
+
+impl Order {
+    pub fn new(brokers: usize) -> Self {
+        Self {
+            images: BTreeMap::new(),
+            newest: Image::default(),
+            leaders: BTreeMap::new(),
+            applied: vec![0; brokers],
+        }
+    }
+
+    pub fn handle_start(&mut self, broker: BrokerId) {
+        self.applied[broker.0 as usize] = 0;
+    }
+
+    /// `None` if no broker stopped at an index within that epoch.
+    pub fn leader_of(&self, id: PartitionId, epoch: LeaderEpoch) -> Option<Option<BrokerId>> {
+        self.leaders.get(&(id, epoch)).copied()
+    }
+
+    /// Returns whether no broker had got so far.
+    fn observe(&mut self, broker: BrokerId, image: &Image) -> bool {
+        let index = image.index;
+        match std::mem::replace(&mut self.applied[broker.0 as usize], index) {
+            before if before == index => return false,
+            before if before > index => {
+                broken!(OneOrder, "broker {broker} went back from index {before} to {index}")
+            }
+            _ => {}
+        }
+        if let Some(first) = self.images.get(&index) {
+            if first != image {
+                info!("first seen: {first:?}\nnow seen: {image:?}");
+                broken!(
+                    OneOrder,
+                    "broker {broker} has other metadata at index {index} than was seen there before"
+                );
+            }
+            return false;
+        }
+        if let Some((_, earlier)) = self.images.range(..index).next_back() {
+            check_succession(earlier, image);
+        }
+        if let Some((_, later)) = self.images.range(index..).next() {
+            check_succession(image, later);
+        }
+        for (id, partition) in image.partitions() {
+            let (epoch, leader) = (partition.epoch, partition.leader);
+            if let Some(other) = self.leaders.insert((id, epoch), leader).filter(|&other| other != leader) {
+                broken!(
+                    OneLeader,
+                    "epoch {epoch} of partition {id} has two leaders: {other:?} and {leader:?}"
+                );
+            }
+        }
+        self.images.insert(index, image.clone());
+        let is_newest = index > self.newest.index;
+        if is_newest {
+            narrate(&std::mem::replace(&mut self.newest, image.clone()), image);
+        }
+        is_newest
+    }
+}
+
+fn check_succession(earlier: &Image, later: &Image) {
+    let partitions_grew = earlier.partitions().all(|(id, was)| {
+        later.partition(id).is_none_or(|is| is == was || (is.version > was.version && is.epoch >= was.epoch))
+    });
+    let brokers_grew = earlier.brokers().all(|was| {
+        later
+            .broker(was.id())
+            .is_none_or(|is| is.ordinal > was.ordinal || is.registration == was.registration)
+    });
+    if earlier.cluster != later.cluster
+        || earlier.next_topic_id() > later.next_topic_id()
+        || !partitions_grew
+        || !brokers_grew
+    {
+        info!("earlier: {earlier:?}\nlater: {later:?}");
+        broken!(
+            OneOrder,
+            "the metadata at index {} cannot follow from that at {}",
+            later.index,
+            earlier.index
+        );
+    }
+}
+
+fn narrate(before: &Image, after: &Image) {
+    if !tracing::enabled!(tracing::Level::INFO) {
+        return;
+    }
+    for broker in after.brokers().filter(|&broker| before.broker(broker.id()) != Some(broker)) {
+        info!("#{} b{} (registration {}) is {:?}", after.index, broker.id(), broker.ordinal, broker.duty);
+    }
+    for (id, partition) in
+        after.partitions().filter(|&(id, partition)| before.partition(id) != Some(partition))
+    {
+        let name = after.topic(id.topic).map_or("", |topic| &topic.name);
+        info!("#{} {name}-{} ({id}) {}", after.index, id.index, describe(partition));
+    }
+}
+
+pub fn describe(partition: &Partition) -> String {
+    let replicas = partition.replicas.iter().map(|replica| {
+        let standing = match replica.standing {
+            _ if partition.leader == Some(replica.broker) => "leads",
+            Standing::Trusted => "trusted",
+            Standing::Suspect => "suspect",
+            Standing::Behind => "behind",
+        };
+        let motion = if partition.is_moving() { format!(" {:?}", replica.motion) } else { String::new() };
+        format!("b{} {standing}{motion}", replica.broker)
+    });
+    format!("epoch {} v{}: {}", partition.epoch, partition.version, replicas.collect::<Vec<_>>().join(", "))
+}
+
+impl World {
+    pub fn check_metadata_of(&mut self, broker: BrokerId) {
+        let Some(process) = &self.machines[broker.0 as usize].process else { return };
+        if self.checks.order.observe(broker, process.control.image()) {
+            self.give_cue(Cue::Decision);
+        }
+    }
+}

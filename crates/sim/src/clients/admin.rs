@@ -1,0 +1,131 @@
+//! What an operator asks of any broker.
+
+use kafka_protocol::ResponseError;
+use kafka_protocol::messages::alter_partition_reassignments_request::{
+    ReassignablePartition, ReassignableTopic,
+};
+use kafka_protocol::messages::create_topics_request::{
+    CreatableReplicaAssignment, CreatableTopic, CreatableTopicConfig,
+};
+use kafka_protocol::messages::incremental_alter_configs_request::{AlterConfigsResource, AlterableConfig};
+use kafka_protocol::messages::{
+    AlterPartitionReassignmentsRequest, CreateTopicsRequest, DeleteTopicsRequest,
+    IncrementalAlterConfigsRequest,
+};
+use kafka_protocol::protocol::Request;
+use shoal_base::BrokerId;
+use tracing::info;
+
+use super::{TopicPartition, Trouble, outcome, text, topic_name};
+use crate::{Sim, ms, secs};
+
+const TIMEOUT_MS: i32 = 2000;
+const BROKER_RESOURCE: i8 = 4;
+
+#[derive(Clone, Debug)]
+pub struct NewTopic {
+    pub name: String,
+    pub partitions: i32,
+    pub copies: i16,
+    pub config: Vec<(&'static str, String)>,
+}
+
+impl Sim {
+    /// Asks one broker after another until an answer will do.
+    pub async fn insist<R: Request>(
+        &self,
+        request: &R,
+        version: i16,
+        will_do: impl Fn(&R::Response) -> bool,
+    ) -> R::Response {
+        loop {
+            match self.connect(self.any_broker()).call(request, version, secs(2)).await {
+                Ok(answer) if will_do(&answer) => return answer,
+                _ => self.sleep(ms(100)).await,
+            }
+        }
+    }
+
+    /// The controller places it.
+    pub async fn create_topic(&self, topic: &NewTopic) -> Vec<TopicPartition> {
+        let config = |(name, value): &(&str, String)| {
+            CreatableTopicConfig::default().with_name(text(name)).with_value(Some(text(value)))
+        };
+        let wanted = CreatableTopic::default()
+            .with_num_partitions(topic.partitions)
+            .with_replication_factor(topic.copies)
+            .with_configs(topic.config.iter().map(config).collect());
+        self.create(&topic.name, wanted).await;
+        (0..topic.partitions)
+            .map(|index| TopicPartition { topic: topic.name.as_str().into(), index })
+            .collect()
+    }
+
+    /// A topic of one partition, which the first of `replicas` leads.
+    pub async fn create_partition(&self, topic: &str, replicas: &[BrokerId]) -> TopicPartition {
+        let placed = CreatableReplicaAssignment::default()
+            .with_broker_ids(replicas.iter().map(|it| it.0.into()).collect());
+        let wanted = CreatableTopic::default().with_num_partitions(-1).with_replication_factor(-1);
+        self.create(topic, wanted.with_assignments(vec![placed])).await;
+        TopicPartition { topic: topic.into(), index: 0 }
+    }
+
+    async fn create(&self, name: &str, topic: CreatableTopic) {
+        let topics = vec![topic.with_name(topic_name(name))];
+        let request = CreateTopicsRequest::default().with_topics(topics).with_timeout_ms(TIMEOUT_MS);
+        self.insist(&request, 7, |answer| {
+            is_done(answer.topics[0].error_code, ResponseError::TopicAlreadyExists)
+        })
+        .await;
+        self.world().checks.ledger.open(name);
+    }
+
+    /// From now on, nothing is promised about its records.
+    pub async fn delete_topic(&self, name: &str) {
+        info!("* topic {name} is deleted");
+        self.world().checks.ledger.close(name);
+        let request = DeleteTopicsRequest::default()
+            .with_topic_names(vec![topic_name(name)])
+            .with_timeout_ms(TIMEOUT_MS);
+        self.insist(&request, 5, |answer| {
+            is_done(answer.responses[0].error_code, ResponseError::UnknownTopicOrPartition)
+        })
+        .await;
+    }
+
+    /// Asks once. `None` cancels a reassignment.
+    pub async fn reassign(
+        &self,
+        partition: &TopicPartition,
+        replicas: Option<&[BrokerId]>,
+    ) -> Result<(), Trouble> {
+        info!("* {partition} is reassigned to {replicas:?}");
+        let replicas = replicas.map(|replicas| replicas.iter().map(|it| it.0.into()).collect());
+        let wanted =
+            ReassignablePartition::default().with_partition_index(partition.index).with_replicas(replicas);
+        let topic =
+            ReassignableTopic::default().with_name(partition.topic_name()).with_partitions(vec![wanted]);
+        let request = AlterPartitionReassignmentsRequest::default()
+            .with_topics(vec![topic])
+            .with_timeout_ms(TIMEOUT_MS);
+        let answer = self.connect(self.any_broker()).call(&request, 0, secs(2)).await?;
+        outcome(answer.error_code)?;
+        outcome(answer.responses[0].partitions[0].error_code)
+    }
+
+    pub async fn configure_cluster(&self, settings: &[(&str, String)]) {
+        let set = |(name, value): &(&str, String)| {
+            AlterableConfig::default().with_name(text(name)).with_value(Some(text(value)))
+        };
+        let cluster = AlterConfigsResource::default()
+            .with_resource_type(BROKER_RESOURCE)
+            .with_configs(settings.iter().map(set).collect());
+        let request = IncrementalAlterConfigsRequest::default().with_resources(vec![cluster]);
+        self.insist(&request, 1, |answer| answer.responses[0].error_code == 0).await;
+    }
+}
+
+/// An earlier attempt, whose answer was lost, may have done it.
+fn is_done(error_code: i16, already: ResponseError) -> bool {
+    error_code == 0 || error_code == already.code()
+}

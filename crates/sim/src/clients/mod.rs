@@ -1,0 +1,62 @@
+//! Kafka clients that tell the ledger all that they send and see.
+
+mod admin;
+mod connection;
+mod consumer;
+mod producer;
+mod routing;
+
+use std::fmt;
+use std::rc::Rc;
+
+pub use admin::NewTopic;
+pub use connection::{Connection, Lost};
+pub use consumer::Consumer;
+use kafka_protocol::ResponseError;
+use kafka_protocol::messages::TopicName;
+use kafka_protocol::protocol::StrBytes;
+pub use producer::Producer;
+
+/// A partition as clients name it. A run never gives one name to two topics.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct TopicPartition {
+    pub topic: Rc<str>,
+    pub index: i32,
+}
+
+impl TopicPartition {
+    pub fn topic_name(&self) -> TopicName {
+        topic_name(&self.topic)
+    }
+}
+
+impl fmt::Display for TopicPartition {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{}-{}", self.topic, self.index)
+    }
+}
+
+/// Why one attempt came to nothing.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Trouble {
+    Refused(ResponseError),
+    Lost(Lost),
+}
+
+impl From<Lost> for Trouble {
+    fn from(lost: Lost) -> Self {
+        Self::Lost(lost)
+    }
+}
+
+fn outcome(error_code: i16) -> Result<(), Trouble> {
+    ResponseError::try_from_code(error_code).map_or(Ok(()), |error| Err(Trouble::Refused(error)))
+}
+
+fn text(text: &str) -> StrBytes {
+    StrBytes::from_string(text.to_owned())
+}
+
+fn topic_name(name: &str) -> TopicName {
+    TopicName(text(name))
+}

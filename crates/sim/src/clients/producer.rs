@@ -1,0 +1,232 @@
+//! An idempotent producer of one partition. Like Java's, it keeps up to five batches in flight, and sends
+//! each again, unchanged and in order, until it is acknowledged.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use bytes::Bytes;
+use kafka_protocol::ResponseError;
+use kafka_protocol::messages::produce_request::{PartitionProduceData, TopicProduceData};
+use kafka_protocol::messages::{InitProducerIdRequest, ProduceRequest, ProduceResponse};
+use shoal_base::{BrokerId, Offset, Sequence};
+use shoal_records::{BatchBuilder, Codec};
+use tracing::debug;
+
+use super::routing::Route;
+use super::{Lost, TopicPartition, Trouble, outcome};
+use crate::check::{Attempt, RecordId, broken};
+use crate::world::Cue;
+use crate::{Sim, ms, secs};
+
+const WINDOW: usize = 5;
+/// The first with hints to the new leader.
+const VERSION: i16 = 10;
+
+pub struct Producer {
+    pub request_timeout: Duration,
+    pub acks: i16,
+    /// Of each record's value, at most.
+    pub record_bytes: u64,
+    sim: Sim,
+    partition: TopicPartition,
+    route: Route,
+    id: i64,
+    /// Its records are numbered from zero, so a record's number is also its sequence.
+    next: RecordId,
+    /// From the oldest batch that is not acknowledged.
+    window: VecDeque<Batch>,
+    /// The first record of each request on the route's connection.
+    in_flight: VecDeque<(RecordId, Sent)>,
+    last_acknowledged: Option<Offset>,
+}
+
+struct Batch {
+    first: RecordId,
+    count: u32,
+    bytes: Bytes,
+    attempts: u32,
+    acknowledged: bool,
+}
+
+#[derive(Clone, Copy)]
+struct Sent {
+    at: Duration,
+    /// Every earlier batch had been acknowledged.
+    in_turn: bool,
+}
+
+impl Sim {
+    /// Waits for a producer id.
+    pub async fn producer(&self, partition: &TopicPartition) -> Producer {
+        let request = InitProducerIdRequest::default().with_transactional_id(None);
+        let answer = self.insist(&request, 4, |answer| answer.error_code == 0).await;
+        let id = answer.producer_id.0;
+        let writer = self.world().checks.ledger.add_writer(id);
+        Producer {
+            request_timeout: secs(1),
+            acks: -1,
+            record_bytes: 100,
+            sim: self.clone(),
+            partition: partition.clone(),
+            route: Route::new(self, partition),
+            id,
+            next: RecordId { writer, number: 0 },
+            window: VecDeque::new(),
+            in_flight: VecDeque::new(),
+            last_acknowledged: None,
+        }
+    }
+}
+
+impl Producer {
+    /// How often it goes back to an old leader after a failure, instead of asking who leads now.
+    pub fn set_staleness(&mut self, probability: f64) {
+        self.route.staleness = probability;
+    }
+
+    /// Writes one record, however long that takes, and returns its offset.
+    pub async fn write(&mut self) -> Offset {
+        self.enqueue(1).await;
+        self.flush().await;
+        self.last_acknowledged.expect("the record has been acknowledged")
+    }
+
+    /// Offers this broker the oldest unacknowledged batch, or else a new record, just once.
+    pub async fn try_write_at(&mut self, broker: BrokerId) -> Result<Offset, Trouble> {
+        if self.window.is_empty() {
+            self.enqueue(1).await;
+        }
+        let (first, (request, sent)) = (self.window[0].first, self.prepare(0));
+        let answer = self.sim.connect(broker).call(&request, VERSION, self.request_timeout).await?;
+        self.take_answer(broker, first, sent, &answer)
+    }
+
+    /// Makes a batch of `count` records, once there is room for it.
+    pub async fn enqueue(&mut self, count: u32) {
+        while self.window.len() == WINDOW {
+            self.step(self.request_timeout).await;
+        }
+        let (first, mut builder) = (self.next, BatchBuilder::default());
+        for _ in 0..count {
+            let world = &mut *self.sim.world();
+            let size = world.dice.scale(1, self.record_bytes) as usize;
+            let value = world.checks.ledger.add_record(&self.partition, self.next, size);
+            builder.push(world.now.as_millis() as i64, None, Some(&value));
+            self.next.number += 1;
+        }
+        let (from, to) = (first.number as i32, self.next.number as i32 - 1);
+        let batch = builder
+            .finish(Codec::None, Some(Sequence { producer: self.id, epoch: 0, first: from, last: to }));
+        let bytes = Bytes::copy_from_slice(&batch);
+        self.window.push_back(Batch { first, count, bytes, attempts: 0, acknowledged: false });
+    }
+
+    /// Until every batch is acknowledged.
+    pub async fn flush(&mut self) {
+        while !self.window.is_empty() {
+            self.step(self.request_timeout).await;
+        }
+    }
+
+    /// Sends, retries and takes answers for about this long.
+    pub async fn work_for(&mut self, time: Duration) {
+        let until = self.sim.now() + time;
+        while let left = until.saturating_sub(self.sim.now())
+            && !left.is_zero()
+        {
+            if self.window.is_empty() { self.sim.sleep(left).await } else { self.step(left).await }
+        }
+    }
+
+    /// Sends what is not in flight, and waits at most `patience` for one answer.
+    async fn step(&mut self, patience: Duration) {
+        let broker = self.route.connection().await.broker;
+        for at in 0..self.window.len() {
+            let batch = &self.window[at];
+            let first = batch.first;
+            if !batch.acknowledged && self.in_flight.iter().all(|(sent, _)| *sent != first) {
+                let (request, sent) = self.prepare(at);
+                self.route.connection().await.send(&request, VERSION);
+                self.in_flight.push_back((first, sent));
+            }
+        }
+        let (first, sent) = self.in_flight[0];
+        let left = (sent.at + self.request_timeout).saturating_sub(self.sim.now());
+        let hint = match self.route.connection().await.receive::<ProduceRequest>(left.min(patience)).await {
+            Err(Lost::TimedOut) if patience < left => return,
+            Err(lost) => {
+                debug!("{first} of {} at b{broker}: {lost:?}", self.partition);
+                None
+            }
+            Ok(answer) => {
+                self.in_flight.pop_front();
+                if self.take_answer(broker, first, sent, &answer).is_ok() {
+                    return self.route.worked();
+                }
+                self.hear_out(broker).await;
+                let hint = answer.responses[0].partition_responses[0].current_leader.leader_id.0;
+                (hint >= 0).then_some(BrokerId(hint))
+            }
+        };
+        self.in_flight.clear();
+        self.route.failed(hint);
+    }
+
+    /// Batches behind a refused one have answers of their own, which must be right too.
+    async fn hear_out(&mut self, broker: BrokerId) {
+        while let Some((first, sent)) = self.in_flight.pop_front()
+            && let Ok(answer) = self.route.connection().await.receive::<ProduceRequest>(ms(200)).await
+        {
+            _ = self.take_answer(broker, first, sent, &answer);
+        }
+    }
+
+    fn prepare(&mut self, at: usize) -> (ProduceRequest, Sent) {
+        let batch = &mut self.window[at];
+        batch.attempts += 1;
+        let data = PartitionProduceData::default()
+            .with_index(self.partition.index)
+            .with_records(Some(batch.bytes.clone()));
+        let topic = TopicProduceData::default()
+            .with_name(self.partition.topic_name())
+            .with_partition_data(vec![data]);
+        let request = ProduceRequest::default()
+            .with_acks(self.acks)
+            .with_timeout_ms(30_000)
+            .with_topic_data(vec![topic]);
+        self.sim.world().give_cue(Cue::WriteSent);
+        (request, Sent { at: self.sim.now(), in_turn: at == 0 })
+    }
+
+    fn take_answer(
+        &mut self,
+        broker: BrokerId,
+        first: RecordId,
+        sent: Sent,
+        answer: &ProduceResponse,
+    ) -> Result<Offset, Trouble> {
+        let (answer, partition) = (&answer.responses[0].partition_responses[0], &self.partition);
+        let world = &mut *self.sim.world();
+        if let Err(trouble @ Trouble::Refused(error)) = outcome(answer.error_code) {
+            debug!("{first} of {partition} at b{broker}: {error:?}");
+            world.tally.add("clients: writes refused", 1);
+            let overtook = error == ResponseError::OutOfOrderSequenceNumber && !sent.in_turn;
+            if !error.is_retriable() && !overtook && !world.checks.ledger.is_closed(partition) {
+                broken!(Refusal, "broker {broker} refused {first} of {partition} for good, with {error:?}");
+            }
+            return Err(trouble);
+        }
+        let offset = answer.base_offset;
+        debug!("{first} of {partition} at b{broker}: acknowledged at offset {offset}");
+        if let Some(batch) = self.window.iter_mut().find(|batch| batch.first == first) {
+            let attempt = Attempt { broker, is_only: batch.attempts == 1 };
+            world.checks.ledger.acknowledge(partition, first, batch.count, offset, attempt);
+            world.tally.add("clients: records acknowledged", batch.count.into());
+            batch.acknowledged = true;
+        }
+        world.give_cue(Cue::WriteAcknowledged);
+        while self.window.pop_front_if(|oldest| oldest.acknowledged).is_some() {}
+        self.last_acknowledged = self.last_acknowledged.max(Some(offset));
+        Ok(offset)
+    }
+}

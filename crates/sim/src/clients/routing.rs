@@ -1,0 +1,79 @@
+//! How a client finds a partition's leader, and how it sometimes does not.
+
+use std::time::Duration;
+
+use kafka_protocol::messages::MetadataRequest;
+use kafka_protocol::messages::metadata_request::MetadataRequestTopic;
+use shoal_base::BrokerId;
+
+use super::{Connection, TopicPartition};
+use crate::{Sim, ms};
+
+const METADATA_TIMEOUT: Duration = ms(500);
+const FIRST_BACKOFF: Duration = ms(10);
+const LAST_BACKOFF: Duration = ms(400);
+
+pub struct Route {
+    sim: Sim,
+    partition: TopicPartition,
+    /// How often it tries a broker that led before, instead of asking who leads now.
+    pub staleness: f64,
+    connection: Option<Connection>,
+    hint: Option<BrokerId>,
+    past_leaders: Vec<BrokerId>,
+    backoff: Duration,
+}
+
+impl Route {
+    pub fn new(sim: &Sim, partition: &TopicPartition) -> Self {
+        let (sim, partition, backoff) = (sim.clone(), partition.clone(), Duration::ZERO);
+        Self {
+            sim,
+            partition,
+            staleness: 0.0,
+            connection: None,
+            hint: None,
+            past_leaders: Vec::new(),
+            backoff,
+        }
+    }
+
+    /// Waits until some broker names a leader.
+    pub async fn connection(&mut self) -> &mut Connection {
+        while self.connection.is_none() {
+            if self.hint.is_none() {
+                self.sim.sleep(self.backoff).await;
+            }
+            self.backoff = (2 * self.backoff).clamp(FIRST_BACKOFF, LAST_BACKOFF);
+            let stale =
+                self.sim.roll(|dice| dice.chance(self.staleness).then(|| dice.pick_any(&self.past_leaders)));
+            let leader = match stale.flatten().copied().or(self.hint.take()) {
+                Some(leader) => Some(leader),
+                None => self.ask_any_broker().await,
+            };
+            self.past_leaders.extend(leader);
+            self.connection = leader.map(|leader| self.sim.connect(leader));
+        }
+        self.connection.as_mut().expect("the loop ends with one")
+    }
+
+    async fn ask_any_broker(&self) -> Option<BrokerId> {
+        let topic = MetadataRequestTopic::default().with_name(Some(self.partition.topic_name()));
+        let request =
+            MetadataRequest::default().with_topics(Some(vec![topic])).with_allow_auto_topic_creation(false);
+        let answer =
+            self.sim.connect(self.sim.any_broker()).call(&request, 12, METADATA_TIMEOUT).await.ok()?;
+        let partition =
+            answer.topics.first()?.partitions.iter().find(|it| it.partition_index == self.partition.index)?;
+        (partition.leader_id.0 >= 0).then_some(BrokerId(partition.leader_id.0))
+    }
+
+    pub fn worked(&mut self) {
+        self.backoff = Duration::ZERO;
+    }
+
+    /// Hangs up. A refusal's hint is followed at once, but only one in a row.
+    pub fn failed(&mut self, hint: Option<BrokerId>) {
+        (self.connection, self.hint) = (None, hint.filter(|_| self.backoff.is_zero()));
+    }
+}

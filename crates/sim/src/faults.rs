@@ -1,0 +1,245 @@
+//! Everything that can be done to a cluster. Each lasts until it is undone, or until [`Sim::heal`].
+
+use std::time::Duration;
+
+use shoal_base::BrokerId;
+use shoal_disk::MemoryDisk;
+use shoal_node::ControlInput;
+use tracing::info;
+
+use crate::world::Plane;
+use crate::{Backup, Drive, Sim, Weather};
+
+impl Sim {
+    /// Powers the machine and starts its broker, unless that runs already or its disk hangs.
+    pub fn start(&self, broker: BrokerId) {
+        self.world().start(broker);
+    }
+
+    /// SIGKILL.
+    pub fn crash(&self, broker: BrokerId) {
+        info!("* b{broker} is killed");
+        self.world().kill(broker);
+    }
+
+    /// SIGTERM. The broker exits in its own time.
+    pub fn terminate(&self, broker: BrokerId) {
+        info!("* b{broker} is asked to stop");
+        let world = &mut *self.world();
+        world.process_mut(broker).into_iter().for_each(|process| process.terminating = true);
+        world.tell_control(broker, ControlInput::Terminate);
+    }
+
+    pub fn cut_power(&self, broker: BrokerId) {
+        info!("* b{broker} loses power");
+        self.world().cut_power(broker);
+    }
+
+    /// SIGSTOP. Its kernel goes on answering.
+    pub fn pause(&self, broker: BrokerId) {
+        info!("* b{broker} is paused");
+        self.world().process_mut(broker).into_iter().for_each(|it| it.control_thread.paused = true);
+        self.pause_data(broker);
+    }
+
+    /// Stops clients, links and logs, while gossip and Raft go on.
+    pub fn pause_data(&self, broker: BrokerId) {
+        info!("* b{broker}'s data thread stops");
+        self.world().process_mut(broker).into_iter().for_each(|it| it.data_thread.paused = true);
+    }
+
+    pub fn resume(&self, broker: BrokerId) {
+        let world = &mut *self.world();
+        let now = world.now;
+        for plane in [Plane::Control, Plane::Data] {
+            if let Some(thread) = world.process_mut(broker).map(|it| it.thread(plane)).filter(|it| it.paused)
+            {
+                info!("* b{broker}'s {plane:?} thread resumes");
+                (thread.paused, thread.resumed_at) = (false, now);
+                world.nudge(broker, plane);
+            }
+        }
+    }
+
+    /// Nothing that `from` sends reaches `to`. Clients still reach both.
+    pub fn cut_one_way(&self, from: &[BrokerId], to: &[BrokerId]) {
+        info!("* cut from {} to {}", names(from), names(to));
+        self.set_cut(from, to, true);
+    }
+
+    pub fn cut(&self, one: &[BrokerId], other: &[BrokerId]) {
+        info!("* cut between {} and {}", names(one), names(other));
+        self.set_cut(one, other, true);
+        self.set_cut(other, one, true);
+    }
+
+    pub fn isolate(&self, brokers: &[BrokerId]) {
+        self.cut(brokers, &self.all_but(brokers));
+    }
+
+    pub fn mend(&self, one: &[BrokerId], other: &[BrokerId]) {
+        info!("* mended between {} and {}", names(one), names(other));
+        self.set_cut(one, other, false);
+        self.set_cut(other, one, false);
+    }
+
+    fn set_cut(&self, from: &[BrokerId], to: &[BrokerId], cut: bool) {
+        let network = &mut self.world().network;
+        from.iter().for_each(|&from| to.iter().for_each(|&to| network.set_cut(from, to, cut)));
+    }
+
+    /// Resets each of the broker's links and client connections with this probability.
+    pub fn reset_connections(&self, broker: BrokerId, probability: f64) {
+        info!("* connections of b{broker} are reset");
+        let world = &mut *self.world();
+        for socket in world.streams.sockets_of(broker).map(|(socket, _)| socket).collect::<Vec<_>>() {
+            if world.dice.chance(probability) {
+                world.reset(socket);
+            }
+        }
+    }
+
+    pub fn set_weather(&self, weather: Weather) {
+        info!("* {weather:?}");
+        self.world().network.weather = weather;
+    }
+
+    /// Control messages, and so the metadata log, reach the broker this late. Gossip and links do not.
+    pub fn delay_metadata(&self, broker: BrokerId, lag: Duration) {
+        info!("* b{broker}'s metadata is {lag:?} late");
+        self.world().machine_mut(broker).metadata_lag = lag;
+    }
+
+    pub fn set_clock_rate(&self, broker: BrokerId, percent: u64) {
+        info!("* b{broker}'s clock runs at {percent}%");
+        let world = &mut *self.world();
+        let now = world.now;
+        world.machine_mut(broker).clock.set_rate(now, percent);
+        [Plane::Control, Plane::Data].into_iter().for_each(|plane| world.nudge(broker, plane));
+    }
+
+    pub fn set_wall_clock_error(&self, broker: BrokerId, error_ms: i64) {
+        info!("* b{broker}'s wall clock is off by {error_ms} ms");
+        self.world().machine_mut(broker).clock.wall_error_ms = error_ms;
+    }
+
+    pub fn slow_disk(&self, broker: BrokerId, drive: Drive, slowness: Duration) {
+        info!("* b{broker}'s {drive:?} disk takes up to {slowness:?} longer");
+        self.world().machine_mut(broker).device_mut(drive).slowness = slowness;
+    }
+
+    pub fn hang_disk(&self, broker: BrokerId, drive: Drive) {
+        info!("* b{broker}'s {drive:?} disk hangs");
+        self.world().machine_mut(broker).device_mut(drive).hung = true;
+    }
+
+    pub fn fail_syncs(&self, broker: BrokerId, drive: Drive) {
+        info!("* b{broker}'s {drive:?} disk fails its syncs");
+        let world = &mut *self.world();
+        world.process_mut(broker).into_iter().for_each(|process| process.saw_failing_disk = true);
+        let device = world.machine_mut(broker).device_mut(drive);
+        device.failing = true;
+        device.disk.fail_syncs(true);
+    }
+
+    pub fn fill_disk(&self, broker: BrokerId, drive: Drive, bytes_left: u64) {
+        info!("* b{broker}'s {drive:?} disk has {bytes_left} bytes left");
+        let world = &mut *self.world();
+        let device = world.machine_mut(broker).device_mut(drive);
+        device.full = true;
+        device.disk.set_capacity(Some(device.disk.used_bytes() + bytes_left));
+    }
+
+    /// Ends slowness, hanging, failing and fullness. What is on the disk stays as it is.
+    pub fn repair_disk(&self, broker: BrokerId, drive: Drive) {
+        let world = &mut *self.world();
+        let device = world.machine_mut(broker).device_mut(drive);
+        if !device.is_well() {
+            info!("* b{broker}'s {drive:?} disk is well again");
+        }
+        (device.slowness, device.hung, device.failing, device.full) = Default::default();
+        device.disk.fail_syncs(false);
+        device.disk.set_capacity(None);
+    }
+
+    /// Names and sizes.
+    pub fn files(&self, broker: BrokerId, drive: Drive) -> Vec<(String, u64)> {
+        self.world().machine(broker).device(drive).disk.files()
+    }
+
+    pub fn flip_bit(&self, broker: BrokerId, drive: Drive, file: &str, bit: u64) {
+        info!("* b{broker}'s {file} has a bit flipped in byte {}", bit / 8);
+        self.rot(broker, drive).flip_bit(file, bit);
+    }
+
+    pub fn truncate_file(&self, broker: BrokerId, drive: Drive, file: &str, size: u64) {
+        info!("* b{broker}'s {file} is cut to {size} bytes");
+        self.rot(broker, drive).truncate(file, size);
+    }
+
+    fn rot(&self, broker: BrokerId, drive: Drive) -> MemoryDisk {
+        let world = &mut *self.world();
+        world.checks.forgetful = Some(broker);
+        let device = world.machine_mut(broker).device_mut(drive);
+        device.rotten = true;
+        device.disk.clone()
+    }
+
+    pub fn copy_disks(&self, broker: BrokerId) -> Backup {
+        info!("* b{broker}'s disks are copied");
+        let disks = self.world().machine(broker).devices.each_ref().map(|it| (it.disk.copy(), it.rotten));
+        Backup { broker, disks }
+    }
+
+    /// Kills the broker, and puts these of its disks back as they were.
+    pub fn restore(&self, backup: &Backup, drives: &[Drive]) {
+        info!("* b{} is killed, and its {drives:?} rolled back", backup.broker);
+        for &drive in drives {
+            let (disk, rotten) = &backup.disks[drive as usize];
+            self.replace_disk(backup.broker, drive, disk.copy(), *rotten);
+        }
+    }
+
+    /// Kills the broker, and empties these of its disks.
+    pub fn wipe(&self, broker: BrokerId, drives: &[Drive]) {
+        info!("* b{broker} is killed, and its {drives:?} wiped");
+        drives.iter().for_each(|&drive| self.replace_disk(broker, drive, MemoryDisk::new(), false));
+    }
+
+    fn replace_disk(&self, broker: BrokerId, drive: Drive, disk: MemoryDisk, rotten: bool) {
+        {
+            let world = &mut *self.world();
+            world.kill(broker);
+            world.checks.forgetful = Some(broker);
+            let device = world.machine_mut(broker).device_mut(drive);
+            (device.disk, device.rotten) = (disk, rotten);
+        }
+        self.repair_disk(broker, drive);
+    }
+
+    /// Undoes every fault, and starts every broker that is down, stopping, or has seen a sync fail.
+    pub fn heal(&self) {
+        let all = self.brokers();
+        info!("* everything is healed");
+        self.set_cut(&all, &all, false);
+        self.world().network.weather = Weather::default();
+        for broker in all {
+            Drive::BOTH.iter().for_each(|&drive| self.repair_disk(broker, drive));
+            self.resume(broker);
+            let world = &mut *self.world();
+            let now = world.now;
+            let machine = world.machine_mut(broker);
+            machine.metadata_lag = Duration::ZERO;
+            machine.clock.set_rate(now, 100);
+            if world.process(broker).is_some_and(|process| process.terminating || process.saw_failing_disk) {
+                world.kill(broker);
+            }
+            world.start(broker);
+            [Plane::Control, Plane::Data].into_iter().for_each(|plane| world.nudge(broker, plane));
+        }
+    }
+}
+
+fn names(brokers: &[BrokerId]) -> String {
+    brokers.iter().map(|broker| format!("b{broker}")).collect::<Vec<_>>().join(",")
+}

@@ -1,0 +1,41 @@
+//! Runs a range of seeds on several threads, or replays one.
+
+use std::ops::Range;
+use std::process::ExitCode;
+use std::time::Instant;
+
+use clap::Parser;
+use shoal_sim::{run_seed, run_seeds, traced};
+use tracing::Level;
+
+/// Runs simulated clusters through faults, and checks every promise.
+#[derive(Parser)]
+struct Args {
+    /// One seed, or a range such as 0..2000.
+    #[arg(value_parser = parse_seeds)]
+    seeds: Range<u64>,
+    /// Tell what happens: info for faults and decisions, debug for what each client sees too.
+    #[arg(long, value_name = "LEVEL", num_args = 0..=1, default_missing_value = "info")]
+    trace: Option<Level>,
+    /// How many seeds to run at once [default: one for each core].
+    #[arg(long)]
+    threads: Option<usize>,
+}
+
+fn parse_seeds(text: &str) -> Result<Range<u64>, std::num::ParseIntError> {
+    match text.split_once("..") {
+        Some((from, to)) => Ok(from.parse()?..to.parse()?),
+        None => text.parse().map(|seed: u64| seed..seed + 1),
+    }
+}
+
+fn main() -> ExitCode {
+    let (args, began) = (Args::parse(), Instant::now());
+    let count = args.seeds.clone().count();
+    let (tally, failures) = match args.trace {
+        Some(level) => run_seeds(args.seeds, Some(1), |seed| traced(level, || run_seed(seed))),
+        None => run_seeds(args.seeds, args.threads, run_seed),
+    };
+    println!("{tally}{} of {count} seeds passed in {:.1?}", count - failures.len(), began.elapsed());
+    if failures.is_empty() { ExitCode::SUCCESS } else { ExitCode::FAILURE }
+}

@@ -1,0 +1,132 @@
+//! Telling one failure as a short story: how a script begins and ends, and what it can look at.
+
+use std::future::poll_fn;
+use std::pin::pin;
+use std::task::Poll;
+use std::time::Duration;
+
+use shoal_base::BrokerId;
+use shoal_metadata::{Image, Partition};
+use tracing::Level;
+
+use crate::check::broken;
+use crate::{Report, Setup, Sim, TopicPartition, ms, secs, traced};
+
+/// A script that waits for what never comes ends here.
+const LONGEST_STORY: Duration = secs(600);
+
+/// Runs a story on a cluster that has formed, then heals it and reads everything again. Every check of
+/// the seeded runs applies. A test that fails shows the whole trace.
+pub fn script(setup: Setup, story: impl AsyncFnOnce(&Sim) + 'static) -> Report {
+    script_from_nothing(setup, async |sim| {
+        sim.heal();
+        sim.settle().await;
+        story(sim).await;
+    })
+}
+
+/// As [`script`], but no broker has been started.
+pub fn script_from_nothing(setup: Setup, story: impl AsyncFnOnce(&Sim) + 'static) -> Report {
+    let main = async |sim: Sim| {
+        sim.within(LONGEST_STORY, "the script ends", story(&sim)).await;
+        sim.heal();
+        sim.audit().await;
+    };
+    traced(Level::DEBUG, || Sim::run(setup, main))
+}
+
+impl Sim {
+    /// `None` if the limit came first.
+    pub async fn timeout<T>(&self, limit: Duration, work: impl Future<Output = T>) -> Option<T> {
+        let (mut work, mut limit) = (pin!(work), pin!(self.sleep(limit)));
+        poll_fn(|context| match work.as_mut().poll(context) {
+            Poll::Ready(outcome) => Poll::Ready(Some(outcome)),
+            Poll::Pending => limit.as_mut().poll(context).map(|()| None),
+        })
+        .await
+    }
+
+    /// Fails the run if the work takes longer.
+    pub async fn within<T>(&self, limit: Duration, what: &str, work: impl Future<Output = T>) -> T {
+        self.timeout(limit, work).await.unwrap_or_else(|| broken!(Progress, "not within {limit:?}: {what}"))
+    }
+
+    /// Fails the run unless this comes true in time. It is asked every millisecond.
+    pub async fn expect(&self, limit: Duration, what: &str, mut is_so: impl FnMut() -> bool) {
+        self.within(limit, what, async {
+            while !is_so() {
+                self.sleep(ms(1)).await;
+            }
+        })
+        .await;
+    }
+
+    pub fn brokers(&self) -> Vec<BrokerId> {
+        self.world().brokers().collect()
+    }
+
+    pub fn any_broker(&self) -> BrokerId {
+        let brokers = self.brokers();
+        self.roll(|dice| dice.pick(&brokers))
+    }
+
+    pub fn all_but(&self, brokers: &[BrokerId]) -> Vec<BrokerId> {
+        self.world().brokers().filter(|broker| !brokers.contains(broker)).collect()
+    }
+
+    /// The broker and those that share its rack.
+    pub fn rack_of(&self, broker: BrokerId) -> Vec<BrokerId> {
+        let world = self.world();
+        world.brokers().filter(|&other| world.rack_of(other) == world.rack_of(broker)).collect()
+    }
+
+    pub fn is_up(&self, broker: BrokerId) -> bool {
+        self.world().process(broker).is_some()
+    }
+
+    pub fn voters(&self) -> Vec<BrokerId> {
+        self.world().voters()
+    }
+
+    /// Of those that take themselves for it, the one of the newest term.
+    pub fn controller(&self) -> Option<BrokerId> {
+        let world = self.world();
+        let statuses =
+            world.brokers().filter_map(|broker| Some((broker, world.process(broker)?.control.status())));
+        let claims = statuses.filter(|(broker, status)| status.controller == Some(*broker));
+        claims.max_by_key(|(_, status)| status.term).map(|(broker, _)| broker)
+    }
+
+    /// The newest metadata that any broker has applied.
+    pub fn image(&self) -> Image {
+        self.world().checks.order.newest.clone()
+    }
+
+    /// The metadata by which this broker leads and follows. `None` while it is down.
+    pub fn image_of(&self, broker: BrokerId) -> Option<Image> {
+        Some(self.world().process(broker)?.data.replicas().image().clone())
+    }
+
+    /// In the newest metadata.
+    pub fn state_of(&self, partition: &TopicPartition) -> Option<Partition> {
+        let world = self.world();
+        world.checks.order.newest.partition(world.id_of(partition)?).cloned()
+    }
+
+    pub fn leader_of(&self, partition: &TopicPartition) -> Option<BrokerId> {
+        self.state_of(partition)?.leader
+    }
+
+    /// Of every topic that was created, and that nobody has asked to delete.
+    pub fn partitions(&self) -> Vec<TopicPartition> {
+        let checks = &self.world().checks;
+        let of_topic = |name: &std::rc::Rc<str>| {
+            let Some(topic) = checks.order.newest.topic_named(name) else {
+                broken!(OneOrder, "topic {name} was created, and is gone")
+            };
+            let name = name.clone();
+            (0..topic.partitions.len() as i32).map(move |index| TopicPartition { topic: name.clone(), index })
+        };
+        checks.ledger.open_topics().flat_map(of_topic).collect()
+    }
+}

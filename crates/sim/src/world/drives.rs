@@ -1,0 +1,137 @@
+//! A machine's two disks, and the jobs that wait for them.
+
+use std::time::Duration;
+
+use shoal_base::BrokerId;
+use shoal_disk::MemoryDisk;
+use shoal_node::{ControlInput, DataInput};
+use shoal_storage::Lane;
+
+use super::{Event, World};
+use crate::dice::{micros, ms};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Drive {
+    Metadata,
+    Logs,
+}
+
+impl Drive {
+    pub const BOTH: &[Self] = &[Self::Metadata, Self::Logs];
+}
+
+#[derive(Default)]
+pub struct Device {
+    pub disk: MemoryDisk,
+    /// Added to each job, at most.
+    pub slowness: Duration,
+    pub hung: bool,
+    pub failing: bool,
+    pub full: bool,
+    /// It was damaged, and its broker may not have noticed yet.
+    pub rotten: bool,
+}
+
+impl Device {
+    pub fn is_well(&self) -> bool {
+        self.slowness.is_zero() && !self.hung && !self.failing && !self.full
+    }
+}
+
+/// A copy of a broker's disks, as a snapshot of its volumes would take it.
+pub struct Backup {
+    pub(crate) broker: BrokerId,
+    /// By drive, each with whether it was rotten.
+    pub(crate) disks: [(MemoryDisk, bool); 2],
+}
+
+pub enum Work {
+    Metadata(shoal_quorum::Job),
+    Logs(shoal_storage::Job),
+}
+
+impl Work {
+    fn drive(&self) -> Drive {
+        match self {
+            Self::Metadata(_) => Drive::Metadata,
+            Self::Logs(_) => Drive::Logs,
+        }
+    }
+
+    fn must_follow(&self, earlier: &Self) -> bool {
+        match (self, earlier) {
+            (Self::Metadata(_), Self::Metadata(_)) => true,
+            (Self::Logs(this), Self::Logs(earlier)) => {
+                this.lane() == earlier.lane() && this.lane() != Lane::Read
+            }
+            _ => false,
+        }
+    }
+}
+
+pub struct Job {
+    number: u64,
+    work: Work,
+    started: bool,
+}
+
+impl World {
+    pub(super) fn submit_job(&mut self, broker: BrokerId, work: Work) {
+        let machine = self.machine_mut(broker);
+        machine.jobs_given += 1;
+        machine.jobs.push(Job { number: machine.jobs_given, work, started: false });
+        self.start_jobs(broker);
+    }
+
+    fn start_jobs(&mut self, broker: BrokerId) {
+        let machine = &mut self.machines[broker.0 as usize];
+        for at in 0..machine.jobs.len() {
+            let (earlier, [job, ..]) = machine.jobs.split_at_mut(at) else { continue };
+            if !job.started && !earlier.iter().any(|earlier| job.work.must_follow(&earlier.work)) {
+                job.started = true;
+                let longest = self.setup.disk_delay + machine.devices[job.work.drive() as usize].slowness;
+                let done = self.now + micros(30) + self.dice.up_to(longest);
+                self.agenda.add(done, Event::DiskJob(broker, job.number));
+            }
+        }
+    }
+
+    /// A job touches the disk only now, or when [`Self::interrupt_jobs`] catches it halfway.
+    pub(super) fn finish_job(&mut self, broker: BrokerId, number: u64) {
+        let machine = self.machine_mut(broker);
+        let Some(at) = machine.jobs.iter().position(|job| job.number == number) else { return };
+        let device = &machine.devices[machine.jobs[at].work.drive() as usize];
+        if device.hung {
+            return self.after(ms(50), Event::DiskJob(broker, number));
+        }
+        let disk = device.disk.clone();
+        match machine.jobs.remove(at).work {
+            Work::Metadata(job) => self.tell_control(broker, ControlInput::Disk(job.run(&disk))),
+            Work::Logs(job) => {
+                let kind = match job.lane() {
+                    Lane::Journal => "storage: journal jobs",
+                    Lane::Background => "storage: background jobs",
+                    Lane::Read => "storage: cold reads",
+                };
+                self.tally.add(kind, 1);
+                self.tell_data(broker, DataInput::Disk(job.run(&disk)));
+            }
+        }
+        self.start_jobs(broker);
+    }
+
+    /// The process dies: each job that had started gets some of its calls in, or none, or all.
+    pub(super) fn interrupt_jobs(&mut self, broker: BrokerId) {
+        let machine = &mut self.machines[broker.0 as usize];
+        for job in machine.jobs.drain(..).filter(|job| job.started) {
+            let disk = &machine.devices[job.work.drive() as usize].disk;
+            disk.fail_calls(disk.calls() + self.dice.scale(1, 32) - 1..u64::MAX);
+            match job.work {
+                Work::Metadata(job) => drop(job.run(disk)),
+                Work::Logs(job) => drop(job.run(disk)),
+            }
+            disk.fail_calls(0..0);
+            self.tally.add("disk: jobs cut short", 1);
+        }
+    }
+}

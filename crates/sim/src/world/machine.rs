@@ -1,0 +1,167 @@
+//! A machine, and the life of the broker's process on it.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use shoal_base::{BrokerId, Incarnation};
+use shoal_metadata::{Endpoint, Registration};
+use shoal_node::{Config, ControlInput, ControlPlane, DataInput, DataPlane};
+use shoal_storage::Store;
+use tracing::info;
+
+use super::clock::Clock;
+use super::drives::{Device, Job};
+use super::network::{Cargo, address_of};
+use super::turns::Thread;
+use super::{Cue, Drive, Plane, World};
+use crate::check::broken;
+use crate::trace::Stamp;
+
+const JOIN_LIST: usize = 3;
+
+pub struct Machine {
+    pub powered: bool,
+    pub process: Option<Box<Process>>,
+    pub clock: Clock,
+    pub devices: [Device; 2],
+    /// How late control messages reach it.
+    pub metadata_lag: Duration,
+    pub(super) jobs: Vec<Job>,
+    pub(super) jobs_given: u64,
+}
+
+pub struct Process {
+    pub incarnation: Incarnation,
+    pub control: ControlPlane,
+    pub data: DataPlane,
+    pub control_thread: Thread,
+    pub data_thread: Thread,
+    pub serving: bool,
+    pub terminating: bool,
+    /// A sync may have failed under it, and then it may stay out of service until it is restarted.
+    pub saw_failing_disk: bool,
+    pub(super) control_inbox: Vec<ControlInput>,
+    pub(super) data_inbox: Vec<DataInput>,
+    pub(super) congested: bool,
+    /// Those that keep a connection to it for control messages, and so hear when it dies.
+    pub(super) callers: BTreeMap<BrokerId, Incarnation>,
+}
+
+impl Machine {
+    pub(super) fn new() -> Self {
+        Self {
+            powered: true,
+            process: None,
+            clock: Clock::new(),
+            devices: Default::default(),
+            metadata_lag: Duration::ZERO,
+            jobs: Vec::new(),
+            jobs_given: 0,
+        }
+    }
+
+    pub fn device(&self, drive: Drive) -> &Device {
+        &self.devices[drive as usize]
+    }
+
+    pub fn device_mut(&mut self, drive: Drive) -> &mut Device {
+        &mut self.devices[drive as usize]
+    }
+}
+
+impl World {
+    pub fn rack_of(&self, broker: BrokerId) -> usize {
+        broker.0 as usize % self.setup.racks
+    }
+
+    /// Does nothing if the broker runs already, or if a hung disk would keep it from starting.
+    pub fn start(&mut self, broker: BrokerId) {
+        let (config, now, limits) = (self.config(broker), self.now, self.setup.storage);
+        let machine = self.machine_mut(broker);
+        machine.powered = true;
+        if machine.process.is_some() || machine.devices.iter().any(|device| device.hung) {
+            return;
+        }
+        Stamp { at: now, broker: Some(broker) }.set();
+        info!("starts");
+        machine.clock.restart(now);
+        let [metadata, logs] = &machine.devices;
+        let saw_failing_disk = metadata.failing || logs.failing;
+        let control = ControlPlane::recover(&config, &metadata.disk, machine.clock.read(now));
+        let data = Store::recover_with(&logs.disk, limits).map(|store| DataPlane::new(&config, store));
+        let planes = control
+            .map_err(|why| why.to_string())
+            .and_then(|control| Ok((control, data.map_err(|why| why.to_string())?)));
+        match planes {
+            Ok((control, data)) => {
+                machine.process = Some(Box::new(Process {
+                    incarnation: config.registration.incarnation,
+                    control,
+                    data,
+                    control_thread: Thread::default(),
+                    data_thread: Thread::default(),
+                    serving: false,
+                    terminating: false,
+                    saw_failing_disk,
+                    control_inbox: Vec::new(),
+                    data_inbox: Vec::new(),
+                    congested: false,
+                    callers: BTreeMap::new(),
+                }));
+                self.checks.handle_start(broker);
+                self.nudge(broker, Plane::Control);
+                self.nudge(broker, Plane::Data);
+                self.give_cue(Cue::BrokerStarted);
+            }
+            Err(why) if saw_failing_disk => info!("cannot start: {why}"),
+            Err(why) => broken!(Survival, "broker {broker} cannot start: {why}"),
+        }
+        Stamp { at: now, broker: None }.set();
+    }
+
+    fn config(&mut self, id: BrokerId) -> Config {
+        let registration = Registration {
+            id,
+            incarnation: Incarnation(self.dice.seed()),
+            rack: format!("rack{}", self.rack_of(id)),
+            client_endpoint: Endpoint { host: address_of(id).ip().to_string(), port: 9092 },
+            peer_address: address_of(id),
+        };
+        let join =
+            self.brokers().take(JOIN_LIST).filter(|_| self.setup.brokers > 1).map(address_of).collect();
+        Config { registration, join, pinned: None, take_over: None, seed: self.dice.seed() }
+    }
+
+    /// The kernel closes its sockets, if the machine still has power, and keeps its unsynced writes.
+    pub fn kill(&mut self, broker: BrokerId) {
+        let Some(process) = self.machine_mut(broker).process.take() else { return };
+        self.interrupt_jobs(broker);
+        let powered = self.machine(broker).powered;
+        for socket in self.streams.sockets_of(broker).map(|(socket, _)| socket).collect::<Vec<_>>() {
+            self.lose_unsent(socket);
+            if powered { self.close(socket) } else { self.abandon(socket) }
+        }
+        for (caller, run) in process.callers.into_iter().filter(|_| powered) {
+            self.send_packet(broker, caller, Cargo::Disconnect(run));
+        }
+    }
+
+    pub fn cut_power(&mut self, broker: BrokerId) {
+        self.machine_mut(broker).powered = false;
+        self.kill(broker);
+        for device in &self.machines[broker.0 as usize].devices {
+            let lost = device.disk.cut_power(self.dice.seed());
+            self.tally.add("disk: unsynced writes lost or torn", lost as u64);
+        }
+    }
+
+    pub(super) fn exit(&mut self, broker: BrokerId, outcome: Result<(), String>) {
+        let Some(process) = self.process(broker) else { return };
+        info!("exits: {outcome:?}");
+        let has_cause = if outcome.is_ok() { process.terminating } else { process.saw_failing_disk };
+        if !has_cause {
+            broken!(Survival, "broker {broker} exited unasked: {outcome:?}");
+        }
+        self.kill(broker);
+    }
+}

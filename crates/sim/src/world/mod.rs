@@ -1,0 +1,193 @@
+//! Everything that a real broker gets from its machine and its network, driven by one agenda.
+
+mod agenda;
+mod clock;
+mod drives;
+mod machine;
+mod network;
+mod ports;
+mod streams;
+mod turns;
+
+use std::collections::VecDeque;
+use std::hash::{Hash, Hasher};
+use std::time::Duration;
+
+use rustc_hash::FxHasher;
+use shoal_base::BrokerId;
+use shoal_storage::Limits;
+
+use self::agenda::{Agenda, Alarm};
+pub use self::drives::{Backup, Drive};
+pub(crate) use self::machine::{Machine, Process};
+pub use self::network::Weather;
+use self::network::{Network, Packet};
+pub(crate) use self::streams::Socket;
+use self::streams::Streams;
+pub(crate) use self::turns::Plane;
+use crate::check::Checks;
+use crate::tasks::TaskId;
+use crate::trace::Stamp;
+use crate::{Dice, Report, Tally, ms};
+
+const INSPECT_EVERY: Duration = ms(100);
+
+/// The hardware of a run. Broker `n` stands in rack `n % racks`, and the first three are the join list.
+#[derive(Clone, Debug)]
+pub struct Setup {
+    pub seed: u64,
+    pub brokers: usize,
+    pub racks: usize,
+    /// One way, at most, while nothing is wrong.
+    pub network_delay: Duration,
+    /// Of one job, at most, while nothing is wrong.
+    pub disk_delay: Duration,
+    /// Tiny ones make a few dozen records reach segments, checkpoints and cold reads.
+    pub storage: Limits,
+}
+
+impl Setup {
+    /// In three racks of one data centre.
+    pub fn of(brokers: usize) -> Self {
+        Self {
+            seed: 0,
+            brokers,
+            racks: 3,
+            network_delay: ms(1) / 2,
+            disk_delay: ms(2),
+            storage: Limits::tiny(),
+        }
+    }
+}
+
+/// A moment at which a fault is likelier than usual to find something half done.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Cue {
+    WriteSent,
+    WriteAcknowledged,
+    Decision,
+    BrokerStarted,
+}
+
+enum Event {
+    Alarm(TaskId),
+    Turn(BrokerId, Plane),
+    Packet(Packet),
+    /// The first segment on its way to this socket is due.
+    Segment(Socket),
+    DialTimeout(Socket),
+    DiskJob(BrokerId, u64),
+    Inspect,
+}
+
+pub(crate) struct World {
+    pub setup: Setup,
+    pub now: Duration,
+    pub dice: Dice,
+    pub machines: Vec<Machine>,
+    pub network: Network,
+    pub streams: Streams,
+    pub checks: Checks,
+    pub tally: Tally,
+    pub awaited: Vec<(Cue, TaskId)>,
+    agenda: Agenda<Event>,
+    woken: VecDeque<TaskId>,
+    alarms: Vec<Alarm>,
+    fingerprint: FxHasher,
+    events: u64,
+}
+
+impl World {
+    pub fn new(setup: Setup) -> Self {
+        let mut agenda = Agenda::new();
+        agenda.add(INSPECT_EVERY, Event::Inspect);
+        Self {
+            now: Duration::ZERO,
+            dice: Dice::new(setup.seed),
+            machines: (0..setup.brokers).map(|_| Machine::new()).collect(),
+            network: Network::new(setup.brokers),
+            streams: Streams::default(),
+            checks: Checks::new(setup.brokers),
+            tally: Tally::default(),
+            awaited: Vec::new(),
+            agenda,
+            woken: VecDeque::new(),
+            alarms: Vec::new(),
+            fingerprint: FxHasher::default(),
+            events: 0,
+            setup,
+        }
+    }
+
+    pub fn brokers(&self) -> impl Iterator<Item = BrokerId> + use<> {
+        (0..self.setup.brokers as i32).map(BrokerId)
+    }
+
+    pub fn machine(&self, broker: BrokerId) -> &Machine {
+        &self.machines[broker.0 as usize]
+    }
+
+    pub fn machine_mut(&mut self, broker: BrokerId) -> &mut Machine {
+        &mut self.machines[broker.0 as usize]
+    }
+
+    pub fn process(&self, broker: BrokerId) -> Option<&Process> {
+        self.machine(broker).process.as_deref()
+    }
+
+    pub fn process_mut(&mut self, broker: BrokerId) -> Option<&mut Process> {
+        self.machine_mut(broker).process.as_deref_mut()
+    }
+
+    pub fn run_until_a_task_wakes(&mut self) -> TaskId {
+        loop {
+            Stamp { at: self.now, broker: None }.set();
+            if let Some(task) = self.woken.pop_front() {
+                return task;
+            }
+            let (now, event) = self.agenda.next().expect("there is always another inspection");
+            (self.now, self.events) = (now, self.events + 1);
+            Stamp { at: now, broker: None }.set();
+            now.hash(&mut self.fingerprint);
+            match event {
+                Event::Alarm(task) if self.alarms[task].rings(now) => self.wake(task),
+                Event::Alarm(_) => {}
+                Event::Turn(broker, plane) => self.take_turn(broker, plane),
+                Event::Packet(packet) => self.deliver_packet(packet),
+                Event::Segment(socket) => self.deliver_segments(socket),
+                Event::DialTimeout(socket) => self.give_up_dialling(socket),
+                Event::DiskJob(broker, job) => self.finish_job(broker, job),
+                Event::Inspect => {
+                    self.inspect();
+                    self.after(INSPECT_EVERY, Event::Inspect);
+                }
+            }
+        }
+    }
+
+    pub fn wake(&mut self, task: TaskId) {
+        self.woken.push_back(task);
+    }
+
+    pub fn wake_by(&mut self, task: TaskId, at: Duration) {
+        self.alarms.resize(self.alarms.len().max(task + 1), Alarm::default());
+        if self.alarms[task].set(at) {
+            self.agenda.add(at, Event::Alarm(task));
+        }
+    }
+
+    pub fn give_cue(&mut self, cue: Cue) {
+        self.woken.extend(self.awaited.extract_if(.., |(awaited, _)| *awaited == cue).map(|(_, task)| task));
+    }
+
+    pub fn report(&self) -> Report {
+        let mut tally = self.tally.clone();
+        tally.add("run: events", self.events);
+        tally.add("run: simulated seconds", self.now.as_secs());
+        Report { tally, fingerprint: self.fingerprint.finish() }
+    }
+
+    fn after(&mut self, wait: Duration, event: Event) {
+        self.agenda.add(self.now + wait, event);
+    }
+}

@@ -1,0 +1,151 @@
+//! Which machine hears which, and the traffic that promises nothing: datagrams, control messages, knocks.
+
+use std::hash::Hasher;
+use std::net::{Ipv4Addr, SocketAddr, SocketAddrV4};
+use std::time::Duration;
+
+use bytes::Bytes;
+use shoal_base::{BrokerId, Incarnation};
+use shoal_node::{ControlInput, Knock};
+
+use super::{Event, World};
+use crate::dice::{micros, ms, secs};
+
+/// Datagrams that the kernel keeps for a process that is not reading.
+const RECEIVE_BUFFER: usize = 256;
+
+/// What the whole network does to traffic that it does not cut. A stream stalls where a packet is lost.
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+pub struct Weather {
+    pub loss: f64,
+    pub duplication: f64,
+    /// The share of packets that are held up, and so overtaken.
+    pub straggling: f64,
+    /// How long those are held up, at most.
+    pub straggle: Duration,
+    /// Added to every packet.
+    pub latency: Duration,
+}
+
+pub struct Network {
+    pub weather: Weather,
+    /// By sender, then receiver.
+    cuts: Vec<Vec<bool>>,
+}
+
+impl Network {
+    pub fn new(brokers: usize) -> Self {
+        Self { weather: Weather::default(), cuts: vec![vec![false; brokers]; brokers] }
+    }
+
+    pub fn set_cut(&mut self, from: BrokerId, to: BrokerId, cut: bool) {
+        self.cuts[from.0 as usize][to.0 as usize] = cut && from != to;
+    }
+
+    pub fn passes(&self, from: BrokerId, to: BrokerId) -> bool {
+        !self.cuts[from.0 as usize][to.0 as usize]
+    }
+
+    pub fn joins(&self, one: BrokerId, other: BrokerId) -> bool {
+        self.passes(one, other) && self.passes(other, one)
+    }
+}
+
+pub fn address_of(broker: BrokerId) -> SocketAddr {
+    SocketAddrV4::new(Ipv4Addr::new(10, 0, broker.0 as u8, 1), 9093).into()
+}
+
+pub fn broker_at(address: SocketAddr) -> BrokerId {
+    let SocketAddr::V4(address) = address else { panic!("nobody has the address {address}") };
+    BrokerId(address.ip().octets()[2].into())
+}
+
+#[derive(Clone)]
+pub struct Packet {
+    from: BrokerId,
+    to: BrokerId,
+    cargo: Cargo,
+}
+
+/// A kernel's answer goes to the run of the process that asked, and to no later one.
+#[derive(Clone)]
+pub enum Cargo {
+    Datagram(Bytes),
+    Message(Incarnation, Bytes),
+    Knock(Incarnation),
+    KnockAnswer(Incarnation, Knock),
+    Disconnect(Incarnation),
+}
+
+impl World {
+    pub(super) fn send_packet(&mut self, from: BrokerId, to: BrokerId, cargo: Cargo) {
+        let weather = self.network.weather;
+        let mut lag = Duration::ZERO;
+        match &cargo {
+            Cargo::Datagram(bytes) => self.fingerprint.write(bytes),
+            Cargo::Message(_, bytes) => {
+                self.fingerprint.write(bytes);
+                lag = self.machine(to).metadata_lag;
+            }
+            _ => {}
+        }
+        if self.dice.chance(weather.loss) {
+            return self.tally.add("network: packets lost", 1);
+        }
+        let packet = Packet { from, to, cargo };
+        if self.dice.chance(weather.duplication) {
+            self.tally.add("network: packets duplicated", 1);
+            let delay = self.travel_time() + lag + self.dice.up_to(weather.straggle);
+            self.after(delay, Event::Packet(packet.clone()));
+        }
+        let delay = self.travel_time() + lag;
+        self.after(delay, Event::Packet(packet));
+    }
+
+    pub(super) fn travel_time(&mut self) -> Duration {
+        let weather = self.network.weather;
+        let usual = micros(20) + self.dice.up_to(self.setup.network_delay) + weather.latency;
+        if !self.dice.chance(weather.straggling) {
+            return usual;
+        }
+        self.tally.add("network: packets held up", 1);
+        usual + self.dice.up_to(weather.straggle)
+    }
+
+    pub(super) fn deliver_packet(&mut self, packet: Packet) {
+        let Packet { from, to, .. } = packet;
+        if !self.network.passes(from, to) || !self.machine(to).powered {
+            // Control messages travel by TCP, so some outlast a cut and arrive long out of date.
+            if matches!(packet.cargo, Cargo::Message(..)) && self.dice.chance(0.5) {
+                let retry = self.dice.span(ms(200), secs(4));
+                self.after(retry, Event::Packet(packet));
+            }
+            return;
+        }
+        let process = self.machines[to.0 as usize].process.as_deref_mut();
+        let input = match (packet.cargo, process) {
+            (Cargo::Knock(asker), process) => {
+                let answer = if process.is_some() { Knock::Accepted } else { Knock::Refused };
+                return self.send_packet(to, from, Cargo::KnockAnswer(asker, answer));
+            }
+            (Cargo::Message(sender, _), None) => {
+                return self.send_packet(to, from, Cargo::Disconnect(sender));
+            }
+            (Cargo::Message(sender, bytes), Some(process)) => {
+                process.callers.insert(from, sender);
+                ControlInput::Message(bytes)
+            }
+            (Cargo::Datagram(bytes), Some(process)) if process.control_inbox.len() < RECEIVE_BUFFER => {
+                ControlInput::Datagram(bytes)
+            }
+            (Cargo::KnockAnswer(asker, knock), Some(process)) if process.incarnation == asker => {
+                ControlInput::Knocked(address_of(from), knock)
+            }
+            (Cargo::Disconnect(caller), Some(process)) if process.incarnation == caller => {
+                ControlInput::Disconnected(address_of(from))
+            }
+            _ => return,
+        };
+        self.tell_control(to, input);
+    }
+}

@@ -1,0 +1,161 @@
+//! TCP, for replication links and for clients: ordered and reliable, until it stalls or breaks.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::hash::Hasher;
+use std::time::Duration;
+
+use bytes::Bytes;
+use shoal_base::BrokerId;
+
+use super::ports::Owner;
+use super::{Event, World};
+use crate::{ms, secs};
+
+const FIRST_RETRANSMISSION: Duration = ms(200);
+const LAST_RETRANSMISSION: Duration = secs(3);
+
+pub type StreamId = u64;
+
+/// One end of a stream.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Socket {
+    pub stream: StreamId,
+    pub dialled: bool,
+}
+
+impl Socket {
+    pub fn other(self) -> Self {
+        Self { dialled: !self.dialled, ..self }
+    }
+
+    /// Unlike that of any other socket.
+    pub fn number(self) -> u64 {
+        2 * self.stream + u64::from(self.dialled)
+    }
+
+    pub fn numbered(number: u64) -> Self {
+        Self { stream: number / 2, dialled: number % 2 == 1 }
+    }
+}
+
+pub enum Segment {
+    Open,
+    Accepted,
+    Data(Bytes),
+    Close,
+}
+
+pub struct End {
+    /// `None` at a client, which no cut keeps from any broker.
+    pub host: Option<BrokerId>,
+    pub owner: Owner,
+    /// On their way here, each with the earliest time that it can arrive.
+    coming: VecDeque<(Duration, Segment)>,
+    retransmit_after: Duration,
+}
+
+#[derive(Default)]
+pub struct Streams {
+    open: BTreeMap<StreamId, [End; 2]>,
+    opened: StreamId,
+}
+
+impl Streams {
+    pub fn end(&mut self, socket: Socket) -> Option<&mut End> {
+        self.open.get_mut(&socket.stream).map(|ends| &mut ends[usize::from(socket.dialled)])
+    }
+
+    /// Those that the broker's process has open.
+    pub fn sockets_of(&self, broker: BrokerId) -> impl Iterator<Item = (Socket, &Owner)> {
+        let ends = self.open.iter().flat_map(|(&stream, [accepted, dialled])| {
+            [(Socket { stream, dialled: false }, accepted), (Socket { stream, dialled: true }, dialled)]
+        });
+        ends.filter(move |(_, end)| end.host == Some(broker) && end.owner.is_open())
+            .map(|(socket, end)| (socket, &end.owner))
+    }
+}
+
+impl World {
+    pub(super) fn open_stream(&mut self, from: Option<BrokerId>, to: BrokerId, owner: Owner) -> Socket {
+        let end = |host, owner| End {
+            host,
+            owner,
+            coming: VecDeque::new(),
+            retransmit_after: FIRST_RETRANSMISSION,
+        };
+        self.streams.opened += 1;
+        let socket = Socket { stream: self.streams.opened, dialled: true };
+        self.streams.open.insert(socket.stream, [end(Some(to), Owner::NotYet), end(from, owner)]);
+        self.send_segment(socket, Segment::Open);
+        socket
+    }
+
+    pub fn write(&mut self, socket: Socket, bytes: Bytes) {
+        self.fingerprint.write(&bytes);
+        if self.streams.end(socket).is_some_and(|end| end.owner.is_open()) {
+            self.send_segment(socket, Segment::Data(bytes));
+        }
+    }
+
+    /// What was written before still arrives.
+    pub fn close(&mut self, socket: Socket) {
+        if self.streams.end(socket).is_some_and(|end| end.owner.is_open()) {
+            self.send_segment(socket, Segment::Close);
+            self.abandon(socket);
+        }
+    }
+
+    /// Forgets the socket without a word. The other end finds out when it next sends.
+    pub(super) fn abandon(&mut self, socket: Socket) {
+        let Some(ends) = self.streams.open.get_mut(&socket.stream) else { return };
+        ends[usize::from(socket.dialled)].owner = Owner::Gone;
+        if ends.iter().all(|end| matches!(end.owner, Owner::Gone)) {
+            self.streams.open.remove(&socket.stream);
+        }
+    }
+
+    /// Loses the last of what was written here, as when a process or a machine dies before sending it.
+    pub(super) fn lose_unsent(&mut self, socket: Socket) {
+        if let Some(far) = self.streams.end(socket.other()) {
+            far.coming.truncate(self.dice.between(0, far.coming.len() as u64) as usize);
+        }
+    }
+
+    /// Breaks the stream under both its ends.
+    pub fn reset(&mut self, socket: Socket) {
+        for from in [socket, socket.other()] {
+            self.lose_unsent(from);
+            self.send_segment(from, Segment::Close);
+        }
+    }
+
+    pub(super) fn send_segment(&mut self, from: Socket, segment: Segment) {
+        let lost = self.dice.chance(self.network.weather.loss);
+        let arrival = self.now + self.travel_time() + FIRST_RETRANSMISSION * u32::from(lost);
+        let Some(far) = self.streams.end(from.other()) else { return };
+        far.coming.push_back((arrival, segment));
+        if far.coming.len() == 1 {
+            self.agenda.add(arrival, Event::Segment(from.other()));
+        }
+    }
+
+    pub(super) fn deliver_segments(&mut self, socket: Socket) {
+        let from = self.streams.end(socket.other()).and_then(|far| far.host);
+        while let Some(end) = self.streams.end(socket)
+            && let Some(&(arrival, _)) = end.coming.front()
+        {
+            if arrival > self.now {
+                return self.agenda.add(arrival, Event::Segment(socket));
+            }
+            let is_cut = from.zip(end.host).is_some_and(|(from, to)| !self.network.passes(from, to));
+            if is_cut || end.host.is_some_and(|to| !self.machines[to.0 as usize].powered) {
+                let wait = end.retransmit_after;
+                end.retransmit_after = LAST_RETRANSMISSION.min(2 * wait);
+                return self.after(wait, Event::Segment(socket));
+            }
+            end.retransmit_after = FIRST_RETRANSMISSION;
+            let Some((_, segment)) = end.coming.pop_front() else { return };
+            self.receive_segment(socket, from, segment);
+        }
+    }
+}
