@@ -17,6 +17,7 @@ static APIS: &[Entry] = &[
     entry::<FetchRequest>(4..=18),
     entry::<ListOffsetsRequest>(1..=8),
     entry::<MetadataRequest>(0..=13),
+    entry::<FindCoordinatorRequest>(0..=6),
     entry::<ApiVersionsRequest>(0..=5),
     entry::<CreateTopicsRequest>(2..=7),
     entry::<DeleteTopicsRequest>(1..=6),

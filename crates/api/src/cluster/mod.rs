@@ -6,6 +6,7 @@ mod describe_configs;
 mod describe_log_dirs;
 mod describe_quorum;
 mod describe_topic_partitions;
+mod find_coordinator;
 mod list_partition_reassignments;
 mod metadata;
 
