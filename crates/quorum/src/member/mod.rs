@@ -1,5 +1,7 @@
 //! A broker that knows its cluster: it applies what is committed, and passes events between the parts.
 
+mod take_over;
+
 use std::mem;
 use std::net::SocketAddr;
 use std::time::Duration;
@@ -7,22 +9,17 @@ use std::time::Duration;
 use shoal_base::{BrokerId, ClusterId, Moment, Sender, earliest};
 use shoal_metadata::Delta;
 
+use self::take_over::TAKE_OVER_AFTER;
 use crate::consensus::Consensus;
 use crate::founding::LISTEN;
 use crate::message::{Body, LARGEST_COUNT, Message, News};
 use crate::spread::{Calling, CatchUp, Pulses, Relay};
-use crate::state::{Seat, State, Unreadable, unpack};
+use crate::state::{State, Unreadable, unpack};
 use crate::store::{Stored, Writer};
 use crate::{Config, Output, listed};
 
 /// A poll that comes this late means that we were stalled ourselves.
 const OWN_STALL: Duration = Duration::from_millis(300);
-/// Before taking over, a broker gathers what its peers have applied, and gives an election its chance.
-const TAKE_OVER_AFTER: Duration = Duration::from_secs(3);
-/// A take-over leaps past any term or index that the lost voters can have reached. Whoever returns is then
-/// merely far behind, and is given a snapshot.
-const TERM_LEAP: u64 = 1_000_000;
-const INDEX_LEAP: u64 = 1_000_000_000;
 
 pub struct Member {
     me: Sender,
@@ -229,33 +226,6 @@ impl Member {
             Some(untaken) => untaken.extend(delta),
             None => self.delta = Some(delta),
         }
-    }
-
-    fn take_over(&mut self, now: Moment) -> Result<(), String> {
-        let Some((_, term)) = self.take_over.take_if(|(at, _)| *at <= now) else { return Ok(()) };
-        if self.controller(now).is_some() || self.consensus.term() > term || self.state.index() == 0 {
-            tracing::warn!(
-                "not taking over: the cluster has moved on, or this broker has none of its metadata"
-            );
-            return Ok(());
-        }
-        // Our uncommitted tail may have been committed without our knowing, so it is kept.
-        let log = self.consensus.log();
-        let whole = log.run(self.state.index(), log.end().index).expect("only applied entries are dropped");
-        self.consensus.learn(now, whole);
-        self.apply(now)?;
-        tracing::warn!(
-            kept = self.state.index(),
-            "taking over as the only voter; any later decision is lost"
-        );
-
-        let mut state = self.state.clone();
-        state.term = self.consensus.term() + TERM_LEAP;
-        state.image.index += INDEX_LEAP;
-        state.voters = vec![Seat { id: self.me.id, address: self.me.address }];
-        self.consensus.enter_term(now, state.term);
-        self.install(now, state);
-        Ok(())
     }
 
     /// `expected` is when this poll was due.

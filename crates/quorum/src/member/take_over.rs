@@ -1,0 +1,44 @@
+//! The operator's override, for a majority that is lost for good or that nobody can vouch for.
+
+use std::time::Duration;
+
+use shoal_base::Moment;
+
+use super::Member;
+use crate::state::Seat;
+
+/// Before taking over, a broker gathers what its peers have applied, and gives an election its chance.
+pub const TAKE_OVER_AFTER: Duration = Duration::from_secs(3);
+/// A take-over leaps past any term or index that the lost voters can have reached. Whoever returns is then
+/// merely far behind, and is given a snapshot.
+const TERM_LEAP: u64 = 1_000_000;
+const INDEX_LEAP: u64 = 1_000_000_000;
+
+impl Member {
+    pub(super) fn take_over(&mut self, now: Moment) -> Result<(), String> {
+        let Some((_, term)) = self.take_over.take_if(|(at, _)| *at <= now) else { return Ok(()) };
+        if self.controller(now).is_some() || self.consensus.term() > term || self.state.index() == 0 {
+            tracing::warn!(
+                "not taking over: the cluster has moved on, or this broker has none of its metadata"
+            );
+            return Ok(());
+        }
+        // Our uncommitted tail may have been committed without our knowing, so it is kept.
+        let log = self.consensus.log();
+        let whole = log.run(self.state.index(), log.end().index).expect("only applied entries are dropped");
+        self.consensus.learn(now, whole);
+        self.apply(now)?;
+        tracing::warn!(
+            kept = self.state.index(),
+            "taking over as the only voter; any later decision is lost"
+        );
+
+        let mut state = self.state.clone();
+        state.term = self.consensus.term() + TERM_LEAP;
+        state.image.index += INDEX_LEAP;
+        state.voters = vec![Seat { id: self.me.id, address: self.me.address }];
+        self.consensus.enter_term(now, state.term);
+        self.install(now, state);
+        Ok(())
+    }
+}
