@@ -31,3 +31,14 @@ unacknowledged breaks after 1.5 s (control) or 3 s (data) and is dialled again.
 
 **Logging** has a thread of its own and drops lines when it falls behind, because the log may be on
 the very disk that hangs.
+
+**Measured**, on a 32-core machine that was busy with other work:
+
+| Idle brokers | Cores for all of them | Private memory of one | Threads of one |
+|---|---|---|---|
+| 300 | 0.8 | 0.7 MB | 3 |
+| 1,000 | 1.7 | 1.0 MB | 3 |
+
+Under `strace`, with 400 producers writing 5,000 records a second to three brokers, one broker made
+7,911 reads (5% of them in vain), 7,784 writes, 1,483 waits and 4 `epoll_ctl` calls in three seconds.
+After silent cuts of 15 s and 28 s, the in-sync sets were whole again 1.0 s and 1.7 s after the heal.

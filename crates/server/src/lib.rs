@@ -18,6 +18,7 @@ mod data;
 mod error;
 mod events;
 mod folder;
+mod names;
 mod net;
 mod peer;
 mod process;

@@ -17,20 +17,20 @@ use crate::data::DataLoop;
 use crate::events::{Reactor, Source};
 use crate::folder::Folder;
 use crate::net::Port;
-use crate::{Error, Secret, clock, process};
+use crate::{Error, Secret, clock, names, process};
 
 #[derive(Debug)]
 pub struct Config {
     pub id: BrokerId,
     pub rack: String,
     pub data_dir: PathBuf,
-    pub listen: SocketAddr,
+    pub listen: Endpoint,
     /// Where clients are told to connect, if not to `listen`.
     pub advertise: Option<Endpoint>,
-    pub peer_listen: SocketAddr,
+    pub peer_listen: Endpoint,
     /// Where peers are told to connect, if not to `peer_listen`.
-    pub peer_advertise: Option<SocketAddr>,
-    pub join: Vec<SocketAddr>,
+    pub peer_advertise: Option<Endpoint>,
+    pub join: Vec<Endpoint>,
     pub cluster: Option<ClusterId>,
     pub take_over: Option<u64>,
     pub secret: Option<Secret>,
@@ -41,16 +41,24 @@ pub struct Config {
 pub fn run(config: Config) -> Result<(), Error> {
     process::die_on_panic();
     let open_files = process::raise_open_file_limit();
-    config.check()?;
-
     let Folder { metadata, logs } = Folder::open(&config.data_dir)?;
-    let client_port = Port::bind(config.listen).map_err(Error::port("--listen", config.listen))?;
-    let peer_trouble = Error::port("--peer-listen", config.peer_listen);
-    let peer_port = PeerPort::bind(config.peer_listen).map_err(&peer_trouble)?;
-    let node = config.for_node(client_port.address, peer_port.tcp.address);
-    if !config.listen.ip().is_loopback() {
-        tracing::warn!("clients are NOT authenticated: whoever reaches {} can read and write", config.listen);
-    }
+    let (client_port, client_endpoint) = config.bind_for_clients()?;
+    let (peer_port, peer_address) = config.bind_for_peers()?;
+    let peer_trouble = Error::port("--peer-listen", peer_port.tcp.address);
+
+    let (id, incarnation) = (config.id, Incarnation(clock::random()));
+    let registration = Registration { id, incarnation, rack: config.rack, client_endpoint, peer_address };
+    let mut node = shoal_node::Config {
+        registration,
+        join: Vec::new(),
+        pinned: config.cluster,
+        take_over: config.take_over,
+        seed: clock::random(),
+    };
+    node.join = names::resolve_all(&config.join, || {
+        let plane = ControlPlane::recover(&node, &*metadata, clock::now());
+        plane.is_ok_and(|plane| plane.cluster().is_some())
+    });
 
     let reactor = Reactor::new().map_err(Error::System)?;
     let data_reactor = Reactor::new().map_err(Error::System)?;
@@ -79,36 +87,30 @@ pub fn run(config: Config) -> Result<(), Error> {
 }
 
 impl Config {
-    fn check(&self) -> Result<(), Error> {
-        if self.secret.is_none() && !self.peer_listen.ip().is_loopback() {
-            return Err(Error::NoSecret(self.peer_listen));
+    fn bind_for_clients(&self) -> Result<(Port, Endpoint), Error> {
+        let address = names::resolve(&self.listen);
+        if self.advertise.is_none() && address.ip().is_unspecified() {
+            return Err(Error::Unreachable(address, "--advertise"));
         }
-        if self.advertise.is_none() && self.listen.ip().is_unspecified() {
-            return Err(Error::Unreachable(self.listen, "--advertise"));
+        let port = Port::bind(address).map_err(Error::port("--listen", address))?;
+        if !address.ip().is_loopback() {
+            tracing::warn!("clients are NOT authenticated: whoever reaches {address} can read and write");
         }
-        let peer_address = self.peer_advertise.unwrap_or(self.peer_listen);
-        if peer_address.ip().is_unspecified() {
-            return Err(Error::Unreachable(peer_address, "--peer-advertise"));
-        }
-        Ok(())
+        // Clients are given a name as it was written, and look it up themselves.
+        let as_bound = Endpoint { host: self.listen.host.clone(), port: port.address.port() };
+        Ok((port, self.advertise.clone().unwrap_or(as_bound)))
     }
 
-    /// Takes the addresses as bound, in case the system was asked to choose a port.
-    fn for_node(&self, clients: SocketAddr, peers: SocketAddr) -> shoal_node::Config {
-        let as_bound = || Endpoint { host: clients.ip().to_string(), port: clients.port() };
-        let registration = Registration {
-            id: self.id,
-            incarnation: Incarnation(clock::random()),
-            rack: self.rack.clone(),
-            client_endpoint: self.advertise.clone().unwrap_or_else(as_bound),
-            peer_address: self.peer_advertise.unwrap_or(peers),
-        };
-        shoal_node::Config {
-            registration,
-            join: self.join.clone(),
-            pinned: self.cluster,
-            take_over: self.take_over,
-            seed: clock::random(),
+    fn bind_for_peers(&self) -> Result<(PeerPort, SocketAddr), Error> {
+        let address = names::resolve(&self.peer_listen);
+        if self.secret.is_none() && !address.ip().is_loopback() {
+            return Err(Error::NoSecret(address));
         }
+        let port = PeerPort::bind(address).map_err(Error::port("--peer-listen", address))?;
+        let advertised = self.peer_advertise.as_ref().map_or(port.tcp.address, names::resolve);
+        if advertised.ip().is_unspecified() {
+            return Err(Error::Unreachable(advertised, "--peer-advertise"));
+        }
+        Ok((port, advertised))
     }
 }

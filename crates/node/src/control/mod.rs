@@ -12,7 +12,7 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use bytes::Bytes;
-use shoal_base::{BrokerId, Moment, Now, Sender, earliest};
+use shoal_base::{BrokerId, ClusterId, Moment, Now, Sender, earliest};
 use shoal_disk::Disk;
 use shoal_membership::{self as membership, Membership};
 use shoal_metadata::{Delta, Image, QuorumStatus, Request};
@@ -87,6 +87,11 @@ impl ControlPlane {
             stirred: false,
             outputs: Vec::new(),
         })
+    }
+
+    /// `None` until this broker has founded or joined one.
+    pub fn cluster(&self) -> Option<ClusterId> {
+        self.quorum.cluster()
     }
 
     pub fn image(&self) -> &Image {

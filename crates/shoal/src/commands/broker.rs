@@ -2,10 +2,7 @@
 
 use std::env;
 use std::io::{self, IsTerminal};
-use std::net::{SocketAddr, ToSocketAddrs};
 use std::path::PathBuf;
-use std::thread;
-use std::time::Duration;
 
 use clap::builder::NonEmptyStringValueParser;
 use shoal_base::{BrokerId, ClusterId};
@@ -60,18 +57,15 @@ pub struct Args {
 
 pub fn run(args: Args) -> anyhow::Result<()> {
     let _flush_at_exit = start_logging(args.log);
-    let listen = resolve(&args.listen);
-    // Clients are given a name as it was written, and look it up themselves.
-    let named = (!listen.ip().is_unspecified() && listen.port() != 0).then_some(args.listen);
     Ok(shoal_server::run(Config {
         id: BrokerId(args.id),
         rack: args.rack,
         data_dir: args.data_dir,
-        listen,
-        advertise: args.advertise.or(named),
-        peer_listen: resolve(&args.peer_listen),
-        peer_advertise: args.peer_advertise.as_ref().map(resolve),
-        join: args.join.iter().map(resolve).collect(),
+        listen: args.listen,
+        advertise: args.advertise,
+        peer_listen: args.peer_listen,
+        peer_advertise: args.peer_advertise,
+        join: args.join,
         cluster: args.cluster_id.map(ClusterId),
         take_over: args.take_over,
         secret: secret(),
@@ -102,20 +96,6 @@ fn endpoint(text: &str) -> Result<Endpoint, &'static str> {
         Some(Endpoint { host: host.into(), port: port.parse().ok()? }).filter(|_| !host.is_empty())
     });
     parsed.ok_or("give a host and a port, such as 10.0.0.7:9092, broker7:9092 or [::1]:9092")
-}
-
-/// Waits if need be: where machines start together, a name may appear only once its machine is up.
-fn resolve(Endpoint { host, port }: &Endpoint) -> SocketAddr {
-    let mut pause = Duration::from_millis(250);
-    loop {
-        // Every broker must pick the same one of several, and IPv4 sorts first.
-        match (host.as_str(), *port).to_socket_addrs().map(Iterator::min) {
-            Ok(Some(address)) => return address,
-            _ => tracing::warn!("waiting for the name {host} to resolve; check its spelling if this goes on"),
-        }
-        thread::sleep(pause);
-        pause = (pause * 2).min(Duration::from_secs(5));
-    }
 }
 
 #[cfg(test)]
