@@ -38,7 +38,7 @@ pub(super) fn size_for(payload: usize) -> u64 {
 }
 
 pub(super) fn encode(number: u64, payload: &[u8], blocks: &mut Blocks) {
-    let len = u32::try_from(payload.len()).expect("writers are held back long before this");
+    let len = u32::try_from(payload.len()).expect("frames are closed long before this");
     let header = Header { number, len, checksum: crc32c(payload) }.to_bytes();
     blocks.prepare(payload.len() + payload.len().div_ceil(PAYLOAD) * HEADER);
     for (block, part) in blocks.chunks_mut(BLOCK).zip(payload.chunks(PAYLOAD)) {

@@ -22,6 +22,9 @@ use crate::job::Trouble;
 
 const FILES: [&str; 2] = ["journal-0", "journal-1"];
 const RETRY: Duration = Duration::from_millis(100);
+/// A backlog goes out in frames of about this size. One huge frame would need fresh memory, take longer
+/// for that, and leave a larger backlog still.
+const FRAME_WEIGHT: u64 = 2 << 20;
 const LARGEST_KEPT_BUFFER: usize = 4 << 20;
 
 /// A place in the order of changes.
@@ -65,7 +68,7 @@ pub(crate) struct Journal {
     length: u64,
     gathering: Vec<Entry>,
     gathered_weight: u64,
-    /// Closed early by a checkpoint, or back from a full disk.
+    /// Closed early by their size or by a checkpoint, or back from a full disk.
     waiting: VecDeque<Frame>,
     /// Of all that is gathering, waiting or in flight.
     weight: u64,
@@ -106,6 +109,9 @@ impl Journal {
         self.weight += entry.1.weight();
         self.gathering.push(entry);
         self.written.0 += 1;
+        if self.gathered_weight >= FRAME_WEIGHT {
+            self.close_frame();
+        }
     }
 
     pub fn written(&self) -> Ticket {

@@ -2,13 +2,15 @@
 
 use std::ops::Range;
 use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::time::Duration;
 
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
+use shoal_base::{LeaderEpoch, NewBatch};
 use shoal_disk::MemoryDisk;
-use shoal_storage::{Limits, Store, Ticket};
+use shoal_storage::{Lane, Limits, Store, Ticket};
 
-use crate::rig::Rig;
+use crate::rig::{P, Rig, keep_all};
 use crate::twin::{Script, observe};
 
 /// `SHOAL_STORAGE_SEEDS=20` runs twenty times as many.
@@ -95,4 +97,35 @@ fn power_can_fail_at_every_disk_call_of_a_recovery() {
             }
         }
     });
+}
+
+#[test]
+fn the_journal_is_not_reused_while_checkpoints_keep_being_cut_short() {
+    let mut rig = Rig::new(keep_all());
+    let batches = rig.fill(1);
+    for epoch in (1..=40).map(LeaderEpoch) {
+        rig.store.stamp(P, epoch);
+        rig.tick(Duration::from_secs(1));
+        rig.poll();
+        rig.run_one(Lane::Journal);
+        rig.report_one();
+        if epoch.0 % 10 == 0 {
+            rig = rig.after_power_cut(0);
+            assert_eq!((rig.log().stamp(), rig.read_all(P)), (Some(epoch), batches.clone()));
+        }
+    }
+}
+
+#[test]
+fn a_backlog_becomes_durable_part_by_part() {
+    let mut rig = Rig::new(keep_all());
+    let batch = |offset| NewBatch::wrap(&[7; 500_000], 1, 0, None).place(offset, LeaderEpoch(0));
+    (0..12).for_each(|offset| rig.store.append(rig.now, P, batch(offset)));
+    assert!(rig.store.health(rig.now).congested);
+    rig.poll();
+    rig.run_one(Lane::Journal);
+    assert_eq!(rig.after_power_cut(0).read_all(P), (0..5).map(batch).collect::<Vec<_>>());
+    rig.settle();
+    assert!(!rig.store.health(rig.now).congested);
+    assert_eq!(rig.after_power_cut(0).log().end(), 12);
 }
