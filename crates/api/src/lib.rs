@@ -140,6 +140,9 @@ impl Api {
                 Notice::Written(waiter, outcome) => {
                     self.produces.handle_written(waiter, outcome, replicas, &mut self.connections);
                 }
+                Notice::Confirmed(waiter, outcome) if Lookups::awaits(waiter) => {
+                    self.lookups.handle_confirmed(waiter, outcome)
+                }
                 Notice::Confirmed(waiter, outcome) => self.fetches.handle_confirmed(waiter, outcome),
                 Notice::Readable(id) | Notice::Elected(id) | Notice::Deposed(id) => {
                     self.fetches.wake(id);

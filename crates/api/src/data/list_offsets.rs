@@ -1,5 +1,8 @@
 //! ListOffsets: a partition's first offset, its last, or the one at a time.
 //!
+//! A deposed leader would give an end that the partition has left behind, so all answers but the first offset
+//! wait for the leadership to be confirmed. That is asked for all of a request's partitions at once.
+//!
 //! A look-up by time may need the disk. A request works through its partitions in order and parks at the
 //! first that must wait, so it never has more than one read in flight.
 
@@ -8,10 +11,11 @@ use std::time::Duration;
 
 use shoal_base::{Batch, Moment, Now, Offset, PartitionId};
 use shoal_records::Records;
-use shoal_replication::Replicas;
+use shoal_replication::{Refusal, Replicas, Waiter};
 use shoal_wire::ErrorCode;
 use shoal_wire::messages::list_offsets_response::{ListOffsetsPartitionResponse, ListOffsetsTopicResponse};
 use shoal_wire::messages::{ListOffsetsRequest, ListOffsetsResponse, TopicName};
+use slab::Slab;
 
 use super::leadership::leading_in;
 use crate::alarms::Alarms;
@@ -27,6 +31,8 @@ const MAX_TIMESTAMP: i64 = -3;
 const EARLIEST_LOCAL: i64 = -4;
 
 const PATIENCE: Duration = Duration::from_secs(10);
+/// Tells our waiters from those of fetches.
+const WAITER_MARK: u64 = 1 << 61;
 const SCAN_BYTES: usize = 1 << 20;
 
 impl Handler for ListOffsetsRequest {
@@ -40,7 +46,15 @@ impl Handler for ListOffsetsRequest {
                 let (index, epoch, time) =
                     (asked.partition_index, asked.current_leader_epoch, asked.timestamp);
                 let topic = topic.name.clone();
-                questions.push(Question { topic, index, id, epoch, time, search: None });
+                let mut question =
+                    Question { topic, index, id, epoch, time, unconfirmed: None, search: None };
+                if let (Ok(id), false) = (id, matches!(time, EARLIEST | EARLIEST_LOCAL)) {
+                    match api.lookups.confirm(now, replicas, id, epoch, (to.connection, questions.len())) {
+                        Ok(waiter) => question.unconfirmed = Some(waiter),
+                        Err(error) => question.id = Err(error),
+                    }
+                }
+                questions.push(question);
             }
         }
         let lookup = Lookup { to, questions, answers: Vec::new(), expires: now.at + PATIENCE };
@@ -60,6 +74,8 @@ struct Lookup {
 pub(crate) struct Lookups {
     parked: BTreeMap<ConnectionId, (PartitionId, Lookup)>,
     watchers: BTreeSet<(PartitionId, ConnectionId)>,
+    /// By waiter: the request, and which of its questions.
+    confirmations: Slab<(ConnectionId, usize)>,
     woken: Vec<ConnectionId>,
     alarms: Alarms,
 }
@@ -68,6 +84,34 @@ impl Lookups {
     pub fn wake(&mut self, id: PartitionId) {
         let watchers = self.watchers.range((id, ConnectionId(0))..=(id, ConnectionId(u64::MAX)));
         self.woken.extend(watchers.map(|&(_, connection)| connection));
+    }
+
+    fn confirm(
+        &mut self,
+        now: Now,
+        replicas: &mut Replicas,
+        id: PartitionId,
+        epoch: i32,
+        asker: (ConnectionId, usize),
+    ) -> Result<Waiter, ErrorCode> {
+        leading_in(replicas, id, epoch)?;
+        let waiter = Waiter(WAITER_MARK | self.confirmations.vacant_key() as u64);
+        replicas.confirm(now, id, waiter).map_err(code_of)?;
+        self.confirmations.insert(asker);
+        Ok(waiter)
+    }
+
+    pub fn awaits(waiter: Waiter) -> bool {
+        waiter.0 & WAITER_MARK != 0
+    }
+
+    pub fn handle_confirmed(&mut self, waiter: Waiter, outcome: Result<(), Refusal>) {
+        let (connection, at) = self.confirmations.remove((waiter.0 & !WAITER_MARK) as usize);
+        let question = self.parked.get_mut(&connection).and_then(|(_, lookup)| lookup.questions.get_mut(at));
+        if let Some(question) = question.filter(|question| question.unconfirmed == Some(waiter)) {
+            (question.unconfirmed, question.id) = (None, outcome.map_err(code_of).and(question.id));
+            self.woken.push(connection);
+        }
     }
 
     pub fn poll(&mut self, now: Now, replicas: &mut Replicas, connections: &mut Connections) {
@@ -141,6 +185,7 @@ struct Question {
     epoch: i32,
     /// A time, or one of the negative constants.
     time: i64,
+    unconfirmed: Option<Waiter>,
     search: Option<Search>,
 }
 
@@ -154,7 +199,7 @@ struct Found {
 const NOTHING: Found = Found { offset: -1, time: -1, epoch: -1 };
 
 impl Question {
-    /// `None` until the partition is readable again.
+    /// `None` until our leadership is confirmed, or the partition is readable again.
     fn answer(&mut self, now: Now, replicas: &mut Replicas) -> Result<Option<Found>, ErrorCode> {
         let id = self.id?;
         let leading = leading_in(replicas, id, self.epoch)?;
@@ -166,6 +211,7 @@ impl Question {
             }
             // Until then the last leader may have acknowledged more than our high watermark shows.
             _ if !leading.is_settled() => return Err(ErrorCode::OffsetNotAvailable),
+            _ if self.unconfirmed.is_some() => return Ok(None),
             LATEST => return Ok(Some(Found { offset: committed, time: -1, epoch: leading.epoch.0 })),
             MAX_TIMESTAMP => leading.log.max_timestamp().unwrap_or(0),
             time @ 0.. => time,

@@ -90,8 +90,10 @@ pub fn recover(config: &Config, disk: &dyn Disk) -> Result<Found, StartError> {
                 tracing::warn!(kept, "the metadata log is damaged; keeping the entries before the damage");
             }
             // The last run may have died between a write and its sync, and we are about to vouch for it.
+            // If that sync failed, another would store nothing, so the steps are written again.
             let file = disk.open(LOG)?;
             file.resize(sound_bytes)?;
+            file.write_at(snapshot_bytes, &log_file[snapshot_bytes as usize..sound_bytes as usize])?;
             file.sync()?;
             disk.sync_names()?;
         }

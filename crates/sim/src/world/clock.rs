@@ -6,7 +6,9 @@ use shoal_base::{Moment, Now};
 
 use crate::dice::micros;
 
-const UNIX_MS_AT_START: i64 = 1_800_000_000_000;
+pub fn unix_ms(now: Duration) -> i64 {
+    1_800_000_000_000 + now.as_millis() as i64
+}
 
 pub struct Clock {
     /// A true time, and what this clock read then.
@@ -32,7 +34,7 @@ impl Clock {
 
     pub fn read(&self, now: Duration) -> Now {
         let passed = (now - self.anchor.0).as_micros() as u64 * self.percent / 100;
-        let unix_ms = UNIX_MS_AT_START + now.as_millis() as i64 + self.wall_error_ms;
+        let unix_ms = unix_ms(now) + self.wall_error_ms;
         Now { at: self.anchor.1 + micros(passed), unix_ms }
     }
 

@@ -123,6 +123,11 @@ impl World {
         (0..self.setup.brokers as i32).map(BrokerId)
     }
 
+    /// By a wall clock that is right.
+    pub fn unix_ms(&self) -> i64 {
+        clock::unix_ms(self.now)
+    }
+
     pub fn machine(&self, broker: BrokerId) -> &Machine {
         &self.machines[broker.0 as usize]
     }

@@ -7,7 +7,7 @@ mod retention;
 mod tail;
 
 use serde::{Deserialize, Serialize};
-use shoal_base::{Batch, LeaderEpoch, Offset, Retention, Sequence};
+use shoal_base::{Batch, LeaderEpoch, Moment, Offset, Retention, Sequence};
 
 use self::cleaning::Cleaning;
 pub(crate) use self::cleaning::Need;
@@ -131,8 +131,8 @@ impl Log {
     }
 
     /// Returns when to call again.
-    pub(crate) fn expire_producers(&mut self, unix_ms: i64) -> Option<i64> {
-        self.state.producers.expire(unix_ms)
+    pub(crate) fn expire_producers(&mut self, now: Moment) -> Option<Moment> {
+        self.state.producers.expire(now, self.state.end)
     }
 
     /// Returns the segments that the change made useless.
@@ -166,7 +166,7 @@ impl Log {
         if self.tail.weight() == 0 {
             state.unflushed_since_ms = unix_ms;
         }
-        state.producers.note(header, unix_ms, state.committed);
+        state.producers.note(header, state.committed);
         self.tail.push(batch);
     }
 

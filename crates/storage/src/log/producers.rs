@@ -2,15 +2,16 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::time::Duration;
 
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
-use shoal_base::{BatchHeader, Offset, Sequence};
+use shoal_base::{BatchHeader, Moment, Offset, Sequence};
 
 /// As many batches as a Kafka producer may have in flight.
 const REMEMBERED: usize = 5;
-/// Kafka's default.
-const EXPIRY_MS: i64 = 24 * 60 * 60 * 1000;
+/// A silent producer is forgotten after one to two of these. Kafka's default is one.
+const LAP: Duration = Duration::from_secs(24 * 60 * 60);
 /// Beyond this many in one log, the half that has been silent longest expires early.
 const MOST_PRODUCERS: usize = 50_000;
 
@@ -63,7 +64,12 @@ impl Sent {
 struct Producer {
     /// Its uncommitted batches and five before them, so that no truncation leaves too few. Never empty.
     sent: Vec<Sent>,
-    heard_ms: i64,
+}
+
+impl Producer {
+    fn end_offset(&self) -> Offset {
+        self.sent.last().map_or(0, Sent::end_offset)
+    }
 }
 
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -71,8 +77,9 @@ pub(super) struct Producers {
     /// Shared with a checkpoint while that is encoded, which so takes none of the writers' time.
     known: Arc<FxHashMap<i64, Producer>>,
     forgotten: Forgotten,
-    /// No producer has been silent since before this.
-    oldest_ms: Option<i64>,
+    /// When the present lap ends, and the log's end when it began. A restart begins a new one.
+    #[serde(skip)]
+    lap: Option<(Moment, Offset)>,
 }
 
 impl Producers {
@@ -82,7 +89,7 @@ impl Producers {
 
     pub fn check(&self, sequence: Sequence) -> SequenceCheck {
         let next_if = |in_order| if in_order { SequenceCheck::Next } else { SequenceCheck::OutOfOrder };
-        let Some(Producer { sent, .. }) = self.known.get(&sequence.producer) else {
+        let Some(Producer { sent }) = self.known.get(&sequence.producer) else {
             return next_if(sequence.first == 0 || self.forgotten.covers(sequence.producer));
         };
         let newest = sent.last().expect("a known producer has written");
@@ -104,9 +111,9 @@ impl Producers {
         }
     }
 
-    pub fn note(&mut self, header: BatchHeader<'_>, unix_ms: i64, committed: Offset) {
+    pub fn note(&mut self, header: BatchHeader<'_>, committed: Offset) {
         let Some(Sequence { producer, epoch, first, .. }) = header.sequence() else { return };
-        let Producer { sent, heard_ms } = Arc::make_mut(&mut self.known).entry(producer).or_default();
+        let Producer { sent } = Arc::make_mut(&mut self.known).entry(producer).or_default();
         let settled = sent.partition_point(|sent| sent.end_offset() <= committed);
         sent.drain(..settled.saturating_sub(REMEMBERED));
         if sent.len() <= REMEMBERED {
@@ -115,36 +122,35 @@ impl Producers {
         let (base_offset, max_timestamp) = (header.base_offset(), header.max_timestamp());
         let count = (header.end_offset() - base_offset) as u32;
         sent.push(Sent { epoch, first, count, base_offset, max_timestamp });
-        *heard_ms = unix_ms;
-        self.oldest_ms.get_or_insert(unix_ms);
         if self.known.len() > MOST_PRODUCERS {
-            let mut ages: Vec<_> = self.known.iter().map(|(&id, known)| (known.heard_ms, id)).collect();
-            let median = *ages.select_nth_unstable(MOST_PRODUCERS / 2).1;
-            self.forget(|id, known| (known.heard_ms, id) < median);
+            let mut ends: Vec<_> = self.known.values().map(Producer::end_offset).collect();
+            let median = *ends.select_nth_unstable(MOST_PRODUCERS / 2).1;
+            self.forget(|producer| producer.end_offset() < median);
         }
     }
 
     pub fn truncate(&mut self, to: Offset) {
+        self.lap = self.lap.map(|(ends, end_then)| (ends, end_then.min(to)));
         Arc::make_mut(&mut self.known).retain(|_, producer| {
             producer.sent.retain(|sent| sent.end_offset() <= to);
             !producer.sent.is_empty()
         });
     }
 
-    /// Returns when to call again. That is a little late, so that one pass finds many.
-    pub fn expire(&mut self, unix_ms: i64) -> Option<i64> {
-        let due = |oldest_ms: i64| oldest_ms + EXPIRY_MS + EXPIRY_MS / 24;
-        if due(self.oldest_ms?) <= unix_ms {
-            self.forget(|_, producer| producer.heard_ms + EXPIRY_MS <= unix_ms);
+    /// Forgets those that have written nothing since a lap began, and begins the next. Returns when it ends.
+    ///
+    /// Laps go by the monotonic clock. If a jump of the wall clock could end one, a retry would be stored twice.
+    pub fn expire(&mut self, now: Moment, log_end: Offset) -> Option<Moment> {
+        if let Some((_, end_then)) = self.lap.take_if(|(ends, _)| *ends <= now) {
+            self.forget(|producer| producer.end_offset() <= end_then);
         }
-        self.oldest_ms.map(due)
+        (!self.known.is_empty()).then(|| self.lap.get_or_insert((now + LAP, log_end)).0)
     }
 
-    fn forget(&mut self, goes: impl Fn(i64, &Producer) -> bool) {
+    fn forget(&mut self, goes: impl Fn(&Producer) -> bool) {
         let known = Arc::make_mut(&mut self.known);
-        known.extract_if(|&id, producer| goes(id, producer)).for_each(|(id, _)| self.forgotten.add(id));
+        known.extract_if(|_, producer| goes(producer)).for_each(|(id, _)| self.forgotten.add(id));
         known.shrink_to_fit();
-        self.oldest_ms = known.values().map(|producer| producer.heard_ms).min();
     }
 
     /// Their base offsets, in order.

@@ -39,6 +39,7 @@ impl Store {
             return;
         }
         let (mut starts, mut next_ms, refill) = (Vec::new(), None, sweep.needy.is_empty());
+        let mut lap_ends = None;
         for (&id, log) in &mut self.logs {
             let Some(retention) = log.retention else { continue };
             let (start, expiry) = log.retained_start(&retention, now.unix_ms);
@@ -50,13 +51,14 @@ impl Store {
                     Some(now.unix_ms)
                 }
             };
-            next_ms =
-                [next_ms, expiry, compaction, log.expire_producers(now.unix_ms)].into_iter().flatten().min();
+            next_ms = [next_ms, expiry, compaction].into_iter().flatten().min();
+            lap_ends = earliest([lap_ends, log.expire_producers(now.at)]);
         }
-        sweep.due = next_ms.map(|ms| {
+        let by_wall_clock = next_ms.map(|ms| {
             let delay = Duration::from_millis(ms.saturating_sub(now.unix_ms).max(0) as u64);
             now.at + delay.clamp(DELAY, LONGEST_DELAY)
         });
+        sweep.due = earliest([by_wall_clock, lap_ends.map(|at| at.max(now.at + DELAY))]);
         starts.into_iter().for_each(|(id, start)| self.raise_start(id, start));
     }
 
