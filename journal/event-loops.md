@@ -42,3 +42,11 @@ the very disk that hangs.
 Under `strace`, with 400 producers writing 5,000 records a second to three brokers, one broker made
 7,911 reads (5% of them in vain), 7,784 writes, 1,483 waits and 4 `epoll_ctl` calls in three seconds.
 After silent cuts of 15 s and 28 s, the in-sync sets were whole again 1.0 s and 1.7 s after the heal.
+5,000 idle clients cost 1.2 KB each. Thirty clients that each sent 60 MB of a 100 MB frame took a
+broker to a peak of 527 MB, and all 5,000 others were still answered.
+
+**Another allocator did not pay.** glibc's allocator was about a fifth of a loaded broker's profile, so we
+tried mimalloc with its defaults: three brokers, 120,000 records from 400 producers, three runs each in
+turn. User time fell (3.5 to 4.0 s, against 2.5 to 3.0 s) but system time rose by more (3.5 to 4.8 s,
+against 4.8 to 6.2 s), peak memory doubled to over 120 MB, and an idle broker took 10.7 MB instead of
+0.5. We kept glibc's. Allocating less is the better lead.
