@@ -63,11 +63,6 @@ impl Report {
             retries: tally.retries,
         }
     }
-
-    /// Every write was acknowledged, and every promise kept.
-    pub fn is_clean(&self) -> bool {
-        self.failed == 0 && self.violations.is_empty()
-    }
 }
 
 impl Waits {
@@ -104,6 +99,13 @@ impl fmt::Display for Report {
             if !causes.is_empty() {
                 writeln!(f, "{title}: {}.", causes.join(", "))?;
             }
+        }
+        if self.tailed < self.acknowledged {
+            writeln!(
+                f,
+                "The readers got only {} records in time, and their waits omit the rest.",
+                self.tailed
+            )?;
         }
         write!(f, "{checked} records read again and checked: ")?;
         if self.violations.is_empty() {

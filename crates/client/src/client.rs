@@ -152,11 +152,9 @@ impl Client {
     }
 
     fn next_in_turn(&self, cache: &Cache) -> Option<String> {
-        let turn = self.0.turn.fetch_add(1, Relaxed);
-        match cache.addresses.len() {
-            0 => self.config().bootstrap.iter().cycle().nth(turn).cloned(),
-            known => cache.addresses.values().nth(turn % known).cloned(),
-        }
+        let mut known = self.config().bootstrap.iter().chain(cache.addresses.values());
+        let turn = self.0.turn.fetch_add(1, Relaxed).checked_rem(known.clone().count())?;
+        known.nth(turn).cloned()
     }
 }
 

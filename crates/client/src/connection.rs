@@ -71,19 +71,18 @@ impl Connection {
     }
 
     /// The newest version of `R` that both ends speak.
-    pub fn version<R: Request>(&self) -> Result<i16> {
+    fn version<R: Request>(&self) -> Result<i16> {
         let theirs = self.versions.iter().find(|(key, _)| *key == R::KEY);
         let shared = theirs.map(|(_, range)| range.intersect(&R::VERSIONS));
         shared.filter(|range| !range.is_empty()).map(|range| range.max).ok_or(Error::Unsupported(R::KEY))
     }
 
-    /// Queues a request. It goes out while [`Self::receive`] waits.
+    /// Queues a request. It goes out while [`Self::receive`] waits. After any error, drop the connection.
     pub fn send<R: Request>(&mut self, request: &R) -> Result<()> {
         self.send_as(request, self.version::<R>()?)
     }
 
-    /// [`Self::send`] in a version of the caller's choice. After an error the connection is of no more use.
-    pub fn send_as<R: Request>(&mut self, request: &R, version: i16) -> Result<()> {
+    fn send_as<R: Request>(&mut self, request: &R, version: i16) -> Result<()> {
         let correlation_id = self.next_correlation_id;
         self.next_correlation_id = correlation_id.wrapping_add(1);
         let header = RequestHeader::default()

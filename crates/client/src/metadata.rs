@@ -21,7 +21,7 @@ pub struct Topic {
 
 impl Topic {
     /// A topic whose leaders are not known yet.
-    pub fn new(name: TopicName, id: Uuid, partitions: usize) -> Self {
+    fn new(name: TopicName, id: Uuid, partitions: usize) -> Self {
         let leaders = (0..partitions).map(|_| AtomicU64::new(0)).collect();
         Self { name, id, leaders, stale: AtomicBool::new(false) }
     }
