@@ -79,6 +79,12 @@ pub fn change_duties(draft: &mut Draft, requests: &[(Sender, Request)]) {
     draft.note(format!("{}{tally}", clauses.collect::<Vec<_>>().join("; ")));
 }
 
+pub fn echo(draft: &mut Draft, broker: BrokerId, number: u64) {
+    if draft.image().broker(broker).is_some_and(|it| it.echo < number) {
+        draft.push(Record::Echoed(broker, number));
+    }
+}
+
 fn judge(image: &Image, from: Sender, request: &Request) -> Option<(Change, Record)> {
     if let Request::Register { registration, replaces } = request {
         return (registration.id == from.id).then(|| register(image, registration, *replaces))?;

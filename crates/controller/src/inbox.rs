@@ -74,7 +74,11 @@ impl Inbox {
             Request::Resign(led) => led.len(),
             Request::ReportLogs(reports) => reports.len(),
             Request::ReportDamage(damaged) => damaged.len(),
-            Request::Register { .. } | Request::Return | Request::DiskFull | Request::HandOver => 0,
+            Request::Register { .. }
+            | Request::Return
+            | Request::DiskFull
+            | Request::HandOver
+            | Request::Echo(_) => 0,
         };
         self.deadline.get_or_insert(now + ROUTINE_WAIT);
         self.requests.push((from, request));

@@ -112,6 +112,7 @@ impl Controller {
                 Request::Resign(led) => self.resignations.hear(&mut draft, from.id, &led),
                 Request::ReportLogs(reports) => self.reports.hear(draft.image(), from, &reports),
                 Request::ReportDamage(damaged) => in_sync::distrust(&mut draft, from.id, &damaged),
+                Request::Echo(number) => brokers::echo(&mut draft, from.id, number),
                 Request::Register { .. } | Request::Return | Request::DiskFull | Request::HandOver => {}
             }
         }

@@ -47,6 +47,8 @@ pub struct Broker {
     pub duty: Duty,
     /// An operator wants it emptied for good. This outlasts restarts.
     pub draining: bool,
+    /// The highest [`Request::Echo`](crate::Request::Echo) of this run.
+    pub echo: u64,
 }
 
 impl Broker {

@@ -104,7 +104,8 @@ impl Image {
                 let draining = self.broker(id).is_some_and(|before| before.draining);
                 self.registrations += 1;
                 let ordinal = self.registrations;
-                let broker = Broker { registration: *registration, ordinal, duty: Duty::Serving, draining };
+                let broker =
+                    Broker { registration: *registration, ordinal, duty: Duty::Serving, draining, echo: 0 };
                 self.brokers.insert(id, Arc::new(broker));
                 delta.brokers.push(id);
             }
@@ -116,6 +117,7 @@ impl Image {
                 self.edit_broker(id, |broker| broker.draining = draining);
                 delta.brokers.push(id);
             }
+            Record::Echoed(id, echo) => self.edit_broker(id, |broker| broker.echo = echo),
             Record::BrokerRemoved(id) => {
                 self.brokers.remove(&id);
                 delta.brokers.push(id);

@@ -29,4 +29,5 @@ pub enum Record {
     SettingsChanged(Box<Settings>),
     Noted(Event),
     PartitionsPinned(TopicId, Range<u32>),
+    Echoed(BrokerId, u64),
 }

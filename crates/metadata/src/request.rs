@@ -31,6 +31,8 @@ pub enum Request {
     ReportLogs(Vec<LogReport>),
     /// The sender's synced copy of these can no longer be read whole.
     ReportDamage(Vec<PartitionId>),
+    /// Commit this number. An image that shows it has every decision from before the sender chose it.
+    Echo(u64),
 }
 
 /// A leader's wish for a new in-sync set, whose members it vouches for.

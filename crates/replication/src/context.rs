@@ -28,6 +28,8 @@ pub struct Context {
     pub watched: Vec<PartitionId>,
     /// Numbers this broker's sessions.
     pub attempts: u32,
+    /// Numbers its leaders' confirmations.
+    pub rounds: u64,
 }
 
 /// Something that may be said only once the disk has confirmed it. The session may have ended by then.

@@ -14,13 +14,15 @@ use crate::message::{FromFollower, Message};
 use crate::notice::{Notice, Output};
 use crate::patience::{REVIEW, Stopwatch};
 use crate::role::Role;
+use crate::watch::Damage;
 
 pub struct Replicas {
     pub(crate) roles: FxHashMap<PartitionId, Role>,
     pub(crate) cx: Context,
     /// The brokers that hold copies of our partitions, in order.
     pub(crate) partners: Vec<BrokerId>,
-    pub(crate) damaged: BTreeMap<PartitionId, Asked>,
+    pub(crate) damaged: BTreeMap<PartitionId, Damage>,
+    pub(crate) echo_asked: Asked,
     pub(crate) throttle: Throttle,
     pub(crate) cut_off: bool,
     pub(crate) pinged_at: Moment,
@@ -47,12 +49,14 @@ impl Replicas {
             unsynced: VecDeque::new(),
             watched: Vec::new(),
             attempts: 0,
+            rounds: 0,
         };
         Self {
             roles: FxHashMap::default(),
             cx,
             partners: Vec::new(),
             damaged: BTreeMap::new(),
+            echo_asked: Asked::default(),
             throttle: Throttle::default(),
             cut_off: false,
             pinged_at: Moment::START,

@@ -5,6 +5,7 @@ use shoal_base::{LeaderEpoch, PartitionId};
 use shoal_metadata::{InSyncProposal, LogReport, Request, Standing};
 
 use crate::Replicas;
+use crate::context::Asked;
 use crate::notice::{Notice, Output, Refusal};
 use crate::patience::{ASK_AGAIN, GIVE_UP};
 use crate::role::Role;
@@ -13,8 +14,16 @@ use crate::role::Role;
 pub struct Asks {
     pub proposals: Vec<InSyncProposal>,
     pub resignations: Vec<(PartitionId, LeaderEpoch)>,
+    pub needs_echo: bool,
     reports: Vec<LogReport>,
     damage: Vec<PartitionId>,
+}
+
+#[derive(Default)]
+pub struct Damage {
+    asked: Asked,
+    /// We won an election with records that we cannot pass on, so we must lose the next.
+    yields: bool,
 }
 
 impl Asks {
@@ -54,6 +63,9 @@ impl Replicas {
         watched.retain(|&id| self.review_partition(id, &mut asks));
         self.cx.watched.append(&mut watched);
         self.review_damage(&mut asks);
+        if asks.needs_echo && self.echo_asked.again(&self.cx) {
+            outputs.push(Output::Ask(Request::Echo(self.cx.rounds)));
+        }
         outputs.extend(asks.into_requests().map(Output::Ask));
     }
 
@@ -64,12 +76,9 @@ impl Replicas {
             Some(Role::Leaderless { epoch, written, asked }) => {
                 if cx.store.synced() >= *written && asked.again(cx) {
                     let log = cx.log(id);
-                    asks.reports.push(LogReport {
-                        partition: id,
-                        epoch: *epoch,
-                        stamp: log.stamp(),
-                        end: log.end(),
-                    });
+                    let yields = self.damaged.get(&id).is_some_and(|damage| damage.yields);
+                    let (stamp, end) = if yields { (None, -1) } else { (log.stamp(), log.end()) };
+                    asks.reports.push(LogReport { partition: id, epoch: *epoch, stamp, end });
                 }
                 true
             }
@@ -81,12 +90,14 @@ impl Replicas {
     fn review_damage(&mut self, asks: &mut Asks) {
         let cx = &self.cx;
         self.damaged.retain(|&id, _| cx.store.log(id).is_some_and(|log| log.is_damaged()));
-        for (&id, asked) in &mut self.damaged {
+        for (&id, Damage { asked, yields }) in &mut self.damaged {
+            *yields |=
+                matches!(self.roles.get(&id), Some(Role::Leader(leader)) if leader.strands_a_suspect(cx));
             let replicas = cx.image.partition(id).into_iter().flat_map(|partition| &partition.replicas);
             let trusted = replicas.filter(|r| r.standing == Standing::Trusted && cx.image.is_live(r.broker));
             let (ours, others): (Vec<_>, Vec<_>) =
                 trusted.map(|r| r.broker).partition(|&broker| broker == cx.me.id);
-            if !ours.is_empty() && !others.is_empty() && asked.again(cx) {
+            if !ours.is_empty() && (*yields || !others.is_empty()) && asked.again(cx) {
                 asks.damage.push(id);
             }
         }

@@ -31,7 +31,9 @@ impl Leader {
             self.rethink(cx, &lags);
             self.let_damage_go(cx);
         }
+        self.finish_confirmations(cx);
         self.give_up_if_stuck(cx, &lags);
+        asks.needs_echo |= self.needs_echo();
 
         let alone = self.stuck && !lags.is_empty() && lags.iter().all(|&lag| lag > UNREACHABLE);
         if alone && self.has_successor() && self.asked.again(cx) {

@@ -61,6 +61,8 @@ pub struct Progress {
     pub joining: bool,
     pub feed: Feed,
     pub durability: Durability,
+    /// It has been sent the log up to here, and what follows is damaged on our disk.
+    pub stranded_at: Option<Offset>,
     /// The last round in which it knew of no later epoch.
     pub checked: u64,
 }
@@ -76,6 +78,7 @@ impl Progress {
             joining: false,
             feed: Feed::None,
             durability: Durability::default(),
+            stranded_at: None,
             checked: 0,
         }
     }

@@ -1,6 +1,7 @@
 //! The leader's side of a session: finding where a follower's log agrees, and feeding it from there.
 
 use shoal_base::{BrokerId, LeaderEpoch, Offset};
+use shoal_metadata::Standing;
 use shoal_storage::{Log, Lookup};
 
 use super::Leader;
@@ -91,7 +92,11 @@ impl Leader {
         let batches = match cx.store.read(cx.now, id, *sent, end, max_bytes) {
             Lookup::Found(batches) if !batches.is_empty() => batches,
             Lookup::Loading => return Fed::Loading,
-            Lookup::Found(_) | Lookup::Damaged => return Fed::Nothing,
+            Lookup::Found(_) => return Fed::Nothing,
+            Lookup::Damaged => {
+                follower.stranded_at = Some(*sent);
+                return Fed::Nothing;
+            }
         };
         let Some(peer) = cx.links.peer(to) else { return Fed::Nothing };
         for batch in &batches {
@@ -99,6 +104,15 @@ impl Leader {
             (*sent, *told) = (batch.header().end_offset(), high_watermark);
         }
         Fed::Piece { bytes: batches.iter().map(|batch| batch.len()).sum(), rebuilding, more: *sent < end }
+    }
+
+    /// Whether our damage keeps us from ever vouching for an in-sync follower that could lead instead. It
+    /// holds every acknowledged write, unless its disk has forgotten some too: and if that shows, we wait.
+    pub fn strands_a_suspect(&self, cx: &Context) -> bool {
+        let committed = cx.log(self.id).committed();
+        self.followers
+            .iter()
+            .any(|f| f.live && f.standing == Standing::Suspect && f.stranded_at >= Some(committed))
     }
 
     /// A follower that is elected serves reads only up to the high watermark that it was told.

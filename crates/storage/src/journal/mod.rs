@@ -233,13 +233,14 @@ impl Write {
         let file = disk.open_existing(FILES[file]).map_err(Trouble::Passing)?;
         let end = position + blocks.len() as u64;
         if end > self.prepared {
-            // Finding room is a step of its own, so that a full disk leaves no frame in doubt.
+            // Finding room is a step of its own, so that a full disk seldom leaves half a frame.
             let ahead = self.prepared.clamp(self.growth / 4, self.growth);
             let zeros = Blocks::zeroed((end + ahead - self.prepared) as usize);
             file.write_through(self.prepared, &zeros).map_err(Trouble::of_write)?;
             self.prepared += zeros.len() as u64;
             self.free_bytes = disk.free_bytes().ok();
         }
-        file.write_through(position, blocks).map_err(Trouble::Fatal)
+        // Even an overwrite may find no room, if the file system copies on write. A retry writes all again.
+        file.write_through(position, blocks).map_err(Trouble::of_write)
     }
 }
