@@ -1,0 +1,119 @@
+//! Bugs that seeds have found, retold as scripts, since a seed's trace changes with the code.
+
+use shoal_base::BrokerId;
+use shoal_metadata::Standing;
+use shoal_sim::{Drive, Setup, Sim, TopicPartition, ms, script, secs};
+
+const A: BrokerId = BrokerId(0);
+const B: BrokerId = BrokerId(1);
+const C: BrokerId = BrokerId(2);
+
+fn standing(sim: &Sim, partition: &TopicPartition, broker: BrokerId) -> Option<Standing> {
+    Some(sim.state_of(partition)?.replica(broker)?.standing)
+}
+
+fn files_ending(sim: &Sim, broker: BrokerId, ending: &str) -> Vec<(String, u64)> {
+    sim.files(broker, Drive::Logs).into_iter().filter(|(name, _)| name.ends_with(ending)).collect()
+}
+
+#[test]
+fn a_deposed_leader_gives_no_latest_offset() {
+    script(Setup::of(3), async |sim| {
+        let partition = sim.create_partition("t", &[A, B, C]).await;
+        let mut producer = sim.producer(&partition).await;
+        producer.write().await;
+        sim.pause(A);
+        sim.isolate(&[A]);
+        producer.write().await;
+        sim.resume(A);
+        assert!(sim.latest_offset(&mut sim.connect(A), &partition).await.is_err());
+    });
+}
+
+#[test]
+fn a_leader_whose_only_follower_is_down_still_gives_the_latest_offset() {
+    script(Setup::of(3), async |sim| {
+        let partition = sim.create_partition("t", &[A, B]).await;
+        sim.producer(&partition).await.write().await;
+        sim.crash(B);
+        sim.expect(secs(15), "A hears of the fence", || sim.image_of(A).is_some_and(|it| !it.is_live(B))).await;
+        assert_eq!(sim.latest_offset(&mut sim.connect(A), &partition).await, Ok(1));
+    });
+}
+
+#[test]
+fn a_retry_is_recognised_after_the_wall_clock_jumps() {
+    script(Setup::of(3), async |sim| {
+        let partition = sim.create_partition("t", &[A, B, C]).await;
+        let mut producer = sim.producer(&partition).await;
+        sim.settle().await;
+        producer.write().await;
+        producer.request_timeout = ms(50);
+        sim.pause_data(B);
+        assert!(producer.try_write_at(A).await.is_err());
+        sim.resume(B);
+        sim.set_wall_clock_error(A, 3 * 24 * 60 * 60 * 1000);
+        sim.sleep(secs(3)).await;
+        assert_eq!(producer.try_write_at(A).await, Ok(1));
+    });
+}
+
+#[test]
+fn metadata_whose_sync_failed_is_stored_again_at_the_next_start() {
+    script(Setup::of(1), async |sim| {
+        sim.fail_syncs(A, Drive::Metadata);
+        sim.timeout(ms(100), sim.create_partition("doomed", &[A])).await;
+        assert!(!sim.is_up(A));
+        sim.heal();
+        sim.create_partition("t", &[A]).await;
+        sim.cut_power(A);
+    });
+}
+
+#[test]
+fn a_damaged_leader_yields_to_a_suspect_that_it_cannot_feed() {
+    script(Setup::of(3), async |sim| {
+        let partition = sim.create_partition("t", &[A, B]).await;
+        let mut producer = sim.producer(&partition).await;
+        sim.settle().await;
+        producer.write().await;
+        // Only A gets these, and they are enough to reach a segment.
+        sim.pause_data(B);
+        (producer.record_bytes, producer.request_timeout) = (2000, secs(2));
+        for _ in 0..5 {
+            producer.enqueue(10).await;
+        }
+        producer.work_for(ms(200)).await;
+        sim.crash(B);
+        sim.sleep(secs(1)).await;
+        let mut other = sim.producer(&sim.create_partition("filler", &[A, C]).await).await;
+        for _ in 0..30 {
+            other.write().await;
+        }
+        sim.sleep(secs(3)).await;
+        sim.crash(A);
+        let (segment, size) = files_ending(sim, A, ".log").swap_remove(0);
+        sim.flip_bit(A, Drive::Logs, &segment, 8 * (size - 1));
+        sim.heal();
+        sim.expect(secs(15), "A wins by its longer log", || {
+            standing(sim, &partition, B) == Some(Standing::Suspect) && sim.leader_of(&partition) == Some(A)
+        })
+        .await;
+        sim.expect(secs(15), "B takes over", || sim.leader_of(&partition) == Some(B)).await;
+        producer.flush().await;
+    });
+}
+
+#[test]
+fn a_journal_overwrite_that_finds_no_room_waits_for_some() {
+    script(Setup::of(3), async |sim| {
+        let partition = sim.create_partition("t", &[A, B, C]).await;
+        let mut producer = sim.producer(&partition).await;
+        producer.write().await;
+        sim.truncate_file(C, Drive::Logs, "journal-0", 0);
+        sim.fill_disk(C, Drive::Logs, 0);
+        producer.write().await;
+        sim.sleep(secs(2)).await;
+        assert!(sim.is_up(C));
+    });
+}
