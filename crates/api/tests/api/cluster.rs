@@ -1,0 +1,243 @@
+//! Three brokers, with the test as their controller, network and clock.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use bytes::{Bytes, BytesMut};
+use shoal_api::{Api, ConnectionId, Output, Request};
+use shoal_base::{BrokerId, Frame, Incarnation, Now, PartitionId, TopicId};
+use shoal_disk::MemoryDisk;
+use shoal_metadata::{Admin, Delta, Endpoint, Image, Partition, Record, Registration, TopicConfig};
+use shoal_replication::{self as replication, LinkId, Replicas};
+use shoal_storage::{Limits, Store};
+use shoal_wire::messages::{ApiKey, RequestHeader, ResponseHeader};
+use shoal_wire::{Decodable, Encodable};
+use uuid::Uuid;
+
+/// Made with every cluster. Broker 0 leads all its partitions, and broker 1 follows.
+pub const TOPIC: &str = "freight";
+pub const UUID: Uuid = Uuid::from_u128(77);
+
+pub struct Cluster {
+    pub now: Now,
+    pub image: Image,
+    pub brokers: Vec<Broker>,
+    /// While set, nothing passes between brokers.
+    pub silent: bool,
+    pub asked: VecDeque<(u64, Admin)>,
+    pub closed: Vec<ConnectionId>,
+    in_flight: VecDeque<(LinkId, usize, Bytes)>,
+    links: Vec<[usize; 2]>,
+    replies: BTreeMap<ConnectionId, VecDeque<Frame>>,
+}
+
+pub struct Broker {
+    pub api: Api,
+    pub replicas: Replicas,
+    disk: MemoryDisk,
+}
+
+#[derive(Clone, Copy)]
+pub struct Client {
+    pub broker: usize,
+    pub id: ConnectionId,
+}
+
+pub fn registration(id: usize) -> Registration {
+    Registration {
+        id: BrokerId(id as i32),
+        incarnation: Incarnation(id as u64),
+        rack: format!("rack{id}"),
+        client_endpoint: Endpoint { host: format!("host{id}"), port: 9092 },
+        peer_address: SocketAddr::from(([127, 0, 0, 1], id as u16)),
+    }
+}
+
+pub fn partition(index: u32) -> PartitionId {
+    PartitionId { topic: TopicId(0), index }
+}
+
+pub fn frame_of<R: shoal_wire::Request>(request: &R, version: i16) -> Bytes {
+    let mut frame = BytesMut::new();
+    let header = RequestHeader::default().with_request_api_key(R::KEY).with_request_api_version(version);
+    header.encode(&mut frame, R::header_version(version)).unwrap();
+    request.encode(&mut frame, version).unwrap();
+    frame.freeze()
+}
+
+impl Cluster {
+    pub fn new(partitions: usize) -> Self {
+        Self::with_limits(partitions, Limits::default)
+    }
+
+    pub fn with_limits(partitions: usize, limits: fn() -> Limits) -> Self {
+        let brokers = (0..3).map(|id| {
+            let (me, disk) = (registration(id).sender(), MemoryDisk::new());
+            let mut replicas = Replicas::new(me, Store::recover_with(&disk, limits()).unwrap());
+            replicas.handle_controller(Now::default(), Some(BrokerId(2)));
+            Broker { api: Api::new(me.id, 1), replicas, disk }
+        });
+        let (image, asked, closed, in_flight, links, replies) = Default::default();
+        let (now, brokers) = (Now { unix_ms: 5000, ..Now::default() }, brokers.collect());
+        let mut cluster =
+            Self { now, image, brokers, silent: false, asked, closed, in_flight, links, replies };
+        cluster.commit((0..3).map(|id| Record::BrokerRegistered(Box::new(registration(id)))));
+        cluster.create(TOPIC, UUID, partitions);
+        cluster
+    }
+
+    pub fn create(&mut self, name: &str, uuid: Uuid, partitions: usize) {
+        let id = self.image.next_topic_id();
+        let partitions = vec![Partition::new([BrokerId(0), BrokerId(1)]); partitions];
+        self.commit([
+            Record::TopicCreated { id, uuid, name: name.into() },
+            Record::PartitionsAdded(id, partitions),
+        ]);
+        self.wait(200);
+    }
+
+    pub fn configure(&mut self, name: &str, value: &str) {
+        let config = TopicConfig::parse([(name.into(), value.into())].into()).unwrap();
+        self.commit([Record::TopicConfigured(TopicId(0), Box::new(config))]);
+    }
+
+    pub fn election(&self, index: u32, leader: i32) -> Record {
+        let before = self.image.partition(partition(index)).unwrap().clone();
+        let (leader, epoch, version) = (Some(BrokerId(leader)), before.epoch.next(), before.version + 1);
+        Record::PartitionChanged(partition(index), Partition { leader, epoch, version, ..before })
+    }
+
+    pub fn elect(&mut self, index: u32, leader: i32) {
+        self.commit([self.election(index, leader)]);
+    }
+
+    pub fn commit(&mut self, records: impl IntoIterator<Item = Record>) {
+        self.commit_at(&[0, 1, 2], records);
+    }
+
+    /// The other brokers do not hear of it.
+    pub fn commit_at(&mut self, brokers: &[usize], records: impl IntoIterator<Item = Record>) {
+        let mut delta = Delta::default();
+        records.into_iter().for_each(|record| self.image.apply(record, &mut delta));
+        self.image.index += 1;
+        brokers.iter().for_each(|&broker| self.show_image(broker, &delta));
+    }
+
+    pub fn show_image(&mut self, broker: usize, delta: &Delta) {
+        let Broker { api, replicas, .. } = &mut self.brokers[broker];
+        replicas.handle_image(self.now, self.image.clone(), delta);
+        api.handle_image(self.now, delta, replicas);
+        self.settle();
+    }
+
+    pub fn wait(&mut self, milliseconds: u64) {
+        for _ in 0..milliseconds / 10 {
+            self.now.at = self.now.at + Duration::from_millis(10);
+            self.settle();
+        }
+    }
+
+    /// Runs until nothing more happens without time passing.
+    pub fn settle(&mut self) {
+        while (0..3).filter(|&broker| self.step(broker)).count() > 0 || self.deliver() {}
+    }
+
+    fn deliver(&mut self) -> bool {
+        let Some((link, to, frame)) = self.in_flight.pop_front_if(|_| !self.silent) else { return false };
+        self.brokers[to].replicas.handle_frame(self.now, link, frame);
+        true
+    }
+
+    fn step(&mut self, me: usize) -> bool {
+        let (now, Broker { api, replicas, .. }) = (self.now, &mut self.brokers[me]);
+        let (mut answers, mut work) = (Vec::new(), Vec::new());
+        replicas.settle(now);
+        api.poll(now, replicas, &mut answers);
+        replicas.poll(now, &mut work);
+        let busy = !answers.is_empty() || !work.is_empty();
+        for answer in answers {
+            match answer {
+                Output::Reply(connection, frame) => {
+                    self.replies.get_mut(&connection).unwrap().push_back(frame)
+                }
+                Output::Close(connection) => self.closed.push(connection),
+                Output::Admin { token, admin } => self.asked.push_back((token, admin)),
+            }
+        }
+        work.into_iter().for_each(|output| self.carry_out(me, output));
+        busy
+    }
+
+    fn carry_out(&mut self, me: usize, output: replication::Output) {
+        match output {
+            replication::Output::Dial(address) if self.silent => {
+                self.brokers[me].replicas.handle_dial_failed(self.now, address);
+            }
+            replication::Output::Dial(address) => {
+                let (link, peer) = (LinkId(self.links.len() as u64), address.port().into());
+                self.links.push([me, peer]);
+                self.brokers[me].replicas.handle_link_up(self.now, link, Some(address));
+                self.brokers[peer].replicas.handle_link_up(self.now, link, None);
+            }
+            replication::Output::Send(link, frame) => {
+                self.in_flight.push_back((link, self.far_end(link, me), frame.to_bytes()));
+            }
+            replication::Output::Hangup(link) => {
+                let peer = self.far_end(link, me);
+                self.brokers[peer].replicas.handle_link_down(self.now, link);
+            }
+            replication::Output::Disk(job) => {
+                let Broker { replicas, disk, .. } = &mut self.brokers[me];
+                replicas.handle_disk(self.now, job.run(disk));
+            }
+            replication::Output::Ask(_) | replication::Output::Suspect(_) => {}
+        }
+    }
+
+    fn far_end(&self, link: LinkId, me: usize) -> usize {
+        self.links[link.0 as usize].into_iter().find(|&end| end != me).unwrap()
+    }
+
+    pub fn connect(&mut self, broker: usize) -> Client {
+        let id = ConnectionId(self.replies.len() as u64);
+        self.replies.insert(id, VecDeque::new());
+        self.brokers[broker].api.handle_connected(id, ([127, 0, 0, 1], 1).into());
+        Client { broker, id }
+    }
+
+    pub fn send<R: shoal_wire::Request>(&mut self, client: Client, version: i16, request: &R) {
+        self.submit(client, Request::parse(frame_of(request, version)).unwrap());
+    }
+
+    pub fn submit(&mut self, client: Client, request: Request) {
+        let Broker { api, replicas, .. } = &mut self.brokers[client.broker];
+        api.handle_request(self.now, client.id, request, replicas);
+        self.settle();
+    }
+
+    pub fn frame(&mut self, client: Client) -> Option<Frame> {
+        self.replies.get_mut(&client.id).unwrap().pop_front()
+    }
+
+    pub fn receive<R: shoal_wire::Request>(&mut self, client: Client, version: i16) -> Option<R::Response> {
+        let mut bytes = self.frame(client)?.to_bytes();
+        let header_version = ApiKey::try_from(R::KEY).unwrap().response_header_version(version);
+        ResponseHeader::decode(&mut bytes, header_version).unwrap();
+        let response = R::Response::decode(&mut bytes, version).unwrap();
+        assert!(bytes.is_empty(), "bytes follow the response");
+        Some(response)
+    }
+
+    /// Sends a request that needs no time to pass.
+    pub fn call<R: shoal_wire::Request>(&mut self, client: Client, version: i16, request: &R) -> R::Response {
+        self.send(client, version, request);
+        self.receive::<R>(client, version).expect("an answer")
+    }
+
+    /// As `call`, on a new connection.
+    pub fn ask<R: shoal_wire::Request>(&mut self, broker: usize, version: i16, request: &R) -> R::Response {
+        let client = self.connect(broker);
+        self.call(client, version, request)
+    }
+}

@@ -1,0 +1,266 @@
+use shoal_base::TopicId;
+use shoal_metadata::{Delta, Record};
+use shoal_records::Codec;
+use shoal_storage::Limits;
+use shoal_wire::ErrorCode;
+use shoal_wire::messages::FetchRequest;
+use shoal_wire::messages::fetch_request::ForgottenTopic;
+use uuid::Uuid;
+
+use crate::cluster::{Client, Cluster, TOPIC, UUID, partition};
+use crate::requests::{batch, fetch, fetched, produce, small};
+
+type Fetched = Vec<(i32, i16, Vec<i64>)>;
+
+struct Consumer {
+    client: Client,
+    version: i16,
+    session: i32,
+    epoch: i32,
+}
+
+impl Consumer {
+    /// With a session on the first `partitions`, each from its start.
+    fn open(cluster: &mut Cluster, version: i16, partitions: i32) -> Self {
+        let client = cluster.connect(0);
+        let all = Vec::from_iter((0..partitions).map(|index| (index, 0)));
+        let response = cluster.call(client, version, &fetch(&all).with_session_epoch(0).with_max_wait_ms(0));
+        assert_eq!(fetched(&response).len(), all.len());
+        Self { client, version, session: response.session_id, epoch: 0 }
+    }
+
+    fn send(&mut self, cluster: &mut Cluster, request: FetchRequest) {
+        self.epoch += 1;
+        cluster.send(
+            self.client,
+            self.version,
+            &request.with_session_id(self.session).with_session_epoch(self.epoch),
+        );
+    }
+
+    fn receive(&self, cluster: &mut Cluster) -> Option<Fetched> {
+        cluster.receive::<FetchRequest>(self.client, self.version).as_ref().map(fetched)
+    }
+}
+
+fn failed(error: ErrorCode) -> Option<Fetched> {
+    Some(vec![(0, error.code(), vec![])])
+}
+
+#[test]
+fn every_version_reads_and_names_every_partition() {
+    let mut cluster = Cluster::new(2);
+    (0..3).for_each(|_| _ = cluster.write(0, &small()));
+    for version in 4..=18 {
+        let response = cluster.ask(0, version, &fetch(&[(0, 1), (1, 0), (7, 0)]));
+        let unknown = ErrorCode::UnknownTopicOrPartition.code();
+        assert_eq!(fetched(&response), [(0, 0, vec![1, 2]), (1, 0, vec![]), (7, unknown, vec![])]);
+        assert_eq!(response.responses[0].partitions[0].high_watermark, 3);
+    }
+}
+
+#[test]
+fn a_session_hears_only_of_partitions_with_news() {
+    for version in [7, 12, 18] {
+        let mut cluster = Cluster::new(50);
+        let mut consumer = Consumer::open(&mut cluster, version, 50);
+        consumer.send(&mut cluster, fetch(&[]));
+        assert_eq!(consumer.receive(&mut cluster), None);
+        cluster.write(31, &small());
+        assert_eq!(consumer.receive(&mut cluster), Some(vec![(31, 0, vec![0])]));
+
+        // A consumer that does not move on gets the same again.
+        consumer.send(&mut cluster, fetch(&[]));
+        assert_eq!(consumer.receive(&mut cluster), Some(vec![(31, 0, vec![0])]));
+
+        consumer.send(&mut cluster, fetch(&[(31, 1)]));
+        cluster.wait(490);
+        assert_eq!(consumer.receive(&mut cluster), None);
+        cluster.wait(10);
+        assert_eq!(consumer.receive(&mut cluster), Some(vec![]));
+
+        // News between two fetches is not lost.
+        cluster.write(4, &small());
+        consumer.send(&mut cluster, fetch(&[]));
+        assert_eq!(consumer.receive(&mut cluster), Some(vec![(4, 0, vec![0])]));
+    }
+}
+
+#[test]
+fn a_forgotten_partition_says_no_more() {
+    let mut cluster = Cluster::new(2);
+    let mut consumer = Consumer::open(&mut cluster, 17, 2);
+    cluster.write(1, &small());
+    let forgotten = ForgottenTopic::default().with_topic_id(UUID).with_partitions(vec![1]);
+    consumer.send(&mut cluster, fetch(&[]).with_forgotten_topics_data(vec![forgotten]));
+    cluster.write(1, &small());
+    cluster.wait(500);
+    assert_eq!(consumer.receive(&mut cluster), Some(vec![]));
+}
+
+#[test]
+fn a_session_serves_only_its_own_connection_and_next_epoch() {
+    let mut cluster = Cluster::new(1);
+    let consumer = Consumer::open(&mut cluster, 12, 1);
+    let at = |epoch| fetch(&[]).with_session_id(consumer.session).with_session_epoch(epoch);
+    assert_eq!(cluster.ask(0, 12, &at(1)).error_code, ErrorCode::FetchSessionIdNotFound.code());
+    assert_eq!(
+        cluster.call(consumer.client, 12, &at(2)).error_code,
+        ErrorCode::InvalidFetchSessionEpoch.code()
+    );
+    assert_eq!(
+        cluster.call(consumer.client, 13, &at(1)).error_code,
+        ErrorCode::FetchSessionTopicIdError.code()
+    );
+}
+
+#[test]
+fn a_connection_that_goes_leaves_no_alarm_and_no_watcher() {
+    let mut cluster = Cluster::new(1);
+    let mut consumer = Consumer::open(&mut cluster, 17, 1);
+    consumer.send(&mut cluster, fetch(&[]));
+    assert!(cluster.brokers[0].api.deadline().is_some());
+    cluster.brokers[0].api.handle_gone(consumer.client.id);
+    assert!(cluster.brokers[0].api.deadline().is_none());
+    cluster.write(0, &small());
+    assert_eq!(consumer.receive(&mut cluster), None);
+}
+
+#[test]
+fn a_fetch_waits_for_its_minimum() {
+    let mut cluster = Cluster::new(2);
+    let mut consumer = Consumer::open(&mut cluster, 17, 2);
+    consumer.send(&mut cluster, fetch(&[]).with_min_bytes(3 * small().len() as i32));
+    for index in [0, 1, 0] {
+        assert_eq!(consumer.receive(&mut cluster), None);
+        cluster.write(index, &small());
+    }
+    assert_eq!(consumer.receive(&mut cluster), Some(vec![(0, 0, vec![0, 1]), (1, 0, vec![0])]));
+}
+
+#[test]
+fn partitions_take_turns_when_the_response_has_room_for_less_than_a_batch() {
+    let mut cluster = Cluster::new(3);
+    let mut consumer = Consumer::open(&mut cluster, 17, 3);
+    (0..6).for_each(|n| _ = cluster.write(n % 3, &small()));
+    let mut moved = Vec::new();
+    for turn in 0..6 {
+        consumer.send(&mut cluster, fetch(&moved).with_max_bytes(1));
+        let mut got = consumer.receive(&mut cluster).unwrap();
+        got.retain(|(_, _, offsets)| !offsets.is_empty());
+        assert_eq!(got, [(turn % 3, 0, vec![i64::from(turn / 3)])]);
+        moved = vec![(turn % 3, i64::from(turn / 3) + 1)];
+    }
+}
+
+#[test]
+fn a_large_batch_is_not_copied() {
+    let mut cluster = Cluster::new(1);
+    cluster.write(0, &batch(&[1], 100_000, Codec::None, None));
+    let client = cluster.connect(0);
+    cluster.send(client, 17, &fetch(&[(0, 0)]));
+    let stored = cluster.brokers[0].replicas.read(cluster.now, partition(0), 0, 1).unwrap().unwrap();
+    assert!(cluster.frame(client).unwrap().pieces().iter().any(|piece| piece.as_ptr() == stored[0].as_ptr()));
+}
+
+#[test]
+fn old_records_come_from_disk_even_for_a_fetch_that_will_not_wait() {
+    let mut cluster = Cluster::with_limits(1, Limits::tiny);
+    (0..300).for_each(|_| _ = cluster.write(0, &small()));
+    let mut read = Vec::new();
+    while read.len() < 300 {
+        let response = cluster.ask(0, 17, &fetch(&[(0, read.len() as i64)]).with_max_wait_ms(0));
+        let [(0, 0, offsets)] = &fetched(&response)[..] else { panic!("{response:?}") };
+        assert!(!offsets.is_empty());
+        read.extend_from_slice(offsets);
+    }
+    assert_eq!(read, Vec::from_iter(0..300));
+}
+
+#[test]
+fn records_that_the_follower_lacks_are_neither_shown_nor_out_of_range() {
+    let mut cluster = Cluster::new(1);
+    cluster.silent = true;
+    let producer = cluster.connect(0);
+    cluster.send(producer, 9, &produce(&[(0, &small())]));
+    for offset in [0, 1] {
+        assert_eq!(
+            fetched(&cluster.ask(0, 17, &fetch(&[(0, offset)]).with_max_wait_ms(0))),
+            [(0, 0, vec![])]
+        );
+    }
+}
+
+#[test]
+fn an_offset_past_the_end_is_out_of_range_once_the_follower_confirms_the_leader() {
+    let mut cluster = Cluster::new(1);
+    let mut consumer = Consumer::open(&mut cluster, 17, 1);
+    cluster.silent = true;
+    consumer.send(&mut cluster, fetch(&[(0, 5)]).with_max_wait_ms(0));
+    assert_eq!(consumer.receive(&mut cluster), None);
+    cluster.silent = false;
+    cluster.settle();
+    assert_eq!(consumer.receive(&mut cluster), failed(ErrorCode::OffsetOutOfRange));
+}
+
+#[test]
+fn a_stale_leader_never_makes_a_consumer_reset() {
+    let mut cluster = Cluster::new(1);
+    let mut consumer = Consumer::open(&mut cluster, 17, 1);
+    cluster.silent = true;
+    cluster.commit_at(&[1], [cluster.election(0, 1)]);
+    consumer.send(&mut cluster, fetch(&[(0, 5)]));
+    cluster.silent = false;
+    cluster.settle();
+    assert_eq!(consumer.receive(&mut cluster), failed(ErrorCode::NotLeaderOrFollower));
+}
+
+#[test]
+fn a_deposed_leader_fails_waiting_fetches_at_once_and_names_its_successor() {
+    let mut cluster = Cluster::new(1);
+    let mut consumer = Consumer::open(&mut cluster, 16, 1);
+    consumer.send(&mut cluster, fetch(&[]));
+    cluster.elect(0, 1);
+    let response = cluster.receive::<FetchRequest>(consumer.client, 16).unwrap();
+    assert_eq!(Some(fetched(&response)), failed(ErrorCode::NotLeaderOrFollower));
+    let hint = &response.responses[0].partitions[0].current_leader;
+    assert_eq!(
+        (hint.leader_id.0, hint.leader_epoch, response.node_endpoints[0].host.as_str()),
+        (1, 1, "host1")
+    );
+}
+
+#[test]
+fn an_old_epoch_is_fenced_and_a_new_one_is_waited_for() {
+    let mut cluster = Cluster::new(1);
+    cluster.write(0, &small());
+    let in_epoch = |epoch| {
+        let mut request = fetch(&[(0, 0)]);
+        request.topics[0].partitions[0].current_leader_epoch = epoch;
+        request
+    };
+    cluster.commit_at(&[0], [cluster.election(0, 1)]);
+    let early = cluster.connect(1);
+    cluster.send(early, 17, &in_epoch(1));
+    assert!(cluster.frame(early).is_none());
+    cluster.show_image(1, &Delta::everything());
+    cluster.wait(200);
+    assert_eq!(fetched(&cluster.receive::<FetchRequest>(early, 17).unwrap()), [(0, 0, vec![0])]);
+    assert_eq!(Some(fetched(&cluster.ask(1, 17, &in_epoch(0)))), failed(ErrorCode::FencedLeaderEpoch));
+}
+
+#[test]
+fn a_topic_made_again_is_found_by_name_but_not_by_its_old_id() {
+    let mut cluster = Cluster::new(1);
+    let mut consumers = [12, 13].map(|version| Consumer::open(&mut cluster, version, 1));
+    consumers.iter_mut().for_each(|consumer| consumer.send(&mut cluster, fetch(&[])));
+    cluster.commit([Record::TopicDeleted(TopicId(0))]);
+    assert_eq!(consumers[0].receive(&mut cluster), failed(ErrorCode::UnknownTopicOrPartition));
+    assert_eq!(consumers[1].receive(&mut cluster), failed(ErrorCode::UnknownTopicId));
+
+    cluster.create(TOPIC, Uuid::from_u128(78), 1);
+    consumers.iter_mut().for_each(|consumer| consumer.send(&mut cluster, fetch(&[])));
+    cluster.ask(0, 12, &produce(&[(0, &small())]));
+    assert_eq!(consumers[0].receive(&mut cluster), Some(vec![(0, 0, vec![0])]));
+    assert_eq!(consumers[1].receive(&mut cluster), failed(ErrorCode::UnknownTopicId));
+}

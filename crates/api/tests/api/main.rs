@@ -1,0 +1,11 @@
+//! Kafka's requests against real replication and storage, in memory. Requests are encoded, and responses
+//! decoded, by the `kafka-protocol` library, so it checks everything that Shoal writes by hand.
+
+mod admin;
+mod cluster;
+mod fetch;
+mod metadata;
+mod offsets;
+mod produce;
+mod requests;
+mod versions;

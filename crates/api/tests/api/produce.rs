@@ -1,0 +1,136 @@
+use shoal_base::Sequence;
+use shoal_metadata::{Record, Registration};
+use shoal_records::Codec;
+use shoal_wire::ErrorCode;
+use shoal_wire::messages::{InitProducerIdRequest, ProduceRequest, ProduceResponse, TransactionalId};
+
+use crate::cluster::{Cluster, partition, registration};
+use crate::requests::{batch, produce, small};
+
+fn outcomes(response: &ProduceResponse) -> Vec<(i16, i64)> {
+    let partitions = response.responses.iter().flat_map(|topic| &topic.partition_responses);
+    partitions.map(|partition| (partition.error_code, partition.base_offset)).collect()
+}
+
+#[test]
+fn every_version_writes_and_each_partition_has_its_own_outcome() {
+    let mut cluster = Cluster::new(2);
+    for (offset, version) in (0..).zip(3..=13) {
+        let response = cluster.ask(0, version, &produce(&[(0, &small()), (9, &small()), (1, &small())]));
+        assert_eq!(
+            outcomes(&response),
+            [(0, offset), (ErrorCode::UnknownTopicOrPartition.code(), -1), (0, offset)]
+        );
+    }
+}
+
+#[test]
+fn no_acks_setting_is_answered_before_the_follower_has_the_write() {
+    for acks in [0, 1, -1] {
+        let mut cluster = Cluster::new(1);
+        let client = cluster.connect(0);
+        cluster.silent = true;
+        cluster.send(client, 9, &produce(&[(0, &small())]).with_acks(acks));
+        assert!(cluster.frame(client).is_none());
+        cluster.silent = false;
+        cluster.settle();
+        assert_eq!(cluster.frame(client).unwrap().is_empty(), acks == 0);
+    }
+}
+
+#[test]
+fn a_quick_refusal_waits_behind_an_earlier_write() {
+    let mut cluster = Cluster::new(1);
+    let client = cluster.connect(0);
+    cluster.silent = true;
+    cluster.send(client, 9, &produce(&[(0, &small())]));
+    cluster.send(client, 9, &produce(&[(0, &small())]).with_acks(2));
+    assert!(cluster.frame(client).is_none());
+    cluster.silent = false;
+    cluster.settle();
+    for expected in [(0, 0), (ErrorCode::InvalidRequiredAcks.code(), -1)] {
+        assert_eq!(outcomes(&cluster.receive::<ProduceRequest>(client, 9).unwrap()), [expected]);
+    }
+}
+
+#[test]
+fn a_deposed_leader_fails_waiting_writes_and_names_its_successor() {
+    let mut cluster = Cluster::new(1);
+    let client = cluster.connect(0);
+    cluster.silent = true;
+    cluster.send(client, 10, &produce(&[(0, &small())]));
+    cluster.elect(0, 1);
+    let response = cluster.receive::<ProduceRequest>(client, 10).unwrap();
+    assert_eq!(outcomes(&response), [(ErrorCode::NotLeaderOrFollower.code(), -1)]);
+    let hint = &response.responses[0].partition_responses[0].current_leader;
+    assert_eq!((hint.leader_id.0, hint.leader_epoch), (1, 1));
+    let [endpoint] = &response.node_endpoints[..] else { panic!("one endpoint") };
+    assert_eq!((endpoint.node_id.0, endpoint.host.as_str(), endpoint.port), (1, "host1", 9092));
+}
+
+#[test]
+fn a_failed_write_with_no_acks_closes_the_connection() {
+    let mut cluster = Cluster::new(1);
+    let client = cluster.connect(2);
+    cluster.send(client, 9, &produce(&[(0, &small())]).with_acks(0));
+    assert_eq!(cluster.closed, [client.id]);
+}
+
+#[test]
+fn a_repeated_batch_gets_its_first_offset_and_a_gap_is_refused() {
+    let mut cluster = Cluster::new(1);
+    let producer =
+        cluster.ask(0, 4, &InitProducerIdRequest::default().with_transactional_id(None)).producer_id.0;
+    let mut write = |first| {
+        let sequence = Sequence { producer, epoch: 0, first, last: first };
+        let response = cluster.write(0, &batch(&[1], 5, Codec::None, Some(sequence)));
+        (response.error_code, response.base_offset)
+    };
+    let gap = (ErrorCode::OutOfOrderSequenceNumber.code(), -1);
+    assert_eq!([0, 1, 0, 3, 2].map(&mut write), [(0, 0), (0, 1), (0, 0), gap, (0, 2)]);
+}
+
+#[test]
+fn producer_ids_never_repeat_and_transactions_are_refused() {
+    let mut cluster = Cluster::new(1);
+    let request = InitProducerIdRequest::default().with_transactional_id(None);
+    let ids = [0, 0, 1].map(|broker| cluster.ask(broker, 0, &request).producer_id.0);
+    assert_eq!(ids, [1 << 32 | 1, 1 << 32 | 2, 2 << 32 | 1]);
+    let transactional = request.clone().with_transactional_id(Some(TransactionalId("t".into())));
+    assert_eq!(cluster.ask(0, 5, &transactional).error_code, ErrorCode::UnsupportedVersion.code());
+
+    // A process whose id another has taken must not count under its successor's ordinal.
+    let successor = Registration { incarnation: shoal_base::Incarnation(99), ..registration(2) };
+    cluster.commit([Record::BrokerRegistered(Box::new(successor))]);
+    assert_eq!(cluster.ask(2, 5, &request).producer_id.0, -1);
+}
+
+#[test]
+fn bad_batches_are_refused_and_nothing_is_stored() {
+    let mut cluster = Cluster::new(1);
+    let mut flipped = small().to_vec();
+    flipped[70] ^= 1;
+    let bomb = batch(&[1; 70], 1 << 20, Codec::Zstd, None);
+    for (bytes, error) in [
+        (flipped, ErrorCode::CorruptMessage),
+        (Vec::new(), ErrorCode::CorruptMessage),
+        (small().repeat(2), ErrorCode::InvalidRecord),
+        (bomb.to_vec(), ErrorCode::MessageTooLarge),
+        (batch(&[1], 1 << 20, Codec::None, None).to_vec(), ErrorCode::MessageTooLarge),
+    ] {
+        assert_eq!(cluster.write(0, &bytes).error_code, error.code());
+    }
+    let too_old_for_zstd = cluster.ask(0, 6, &produce(&[(0, &batch(&[1], 5, Codec::Zstd, None))]));
+    assert_eq!(outcomes(&too_old_for_zstd), [(ErrorCode::UnsupportedCompressionType.code(), -1)]);
+    cluster.configure("cleanup.policy", "compact");
+    assert_eq!(cluster.write(0, &small()).error_code, ErrorCode::InvalidRecord.code());
+    assert_eq!(cluster.brokers[0].replicas.leading(partition(0)).unwrap().log.end(), 0);
+}
+
+#[test]
+fn the_brokers_time_is_told_only_where_it_is_used() {
+    let mut cluster = Cluster::new(1);
+    assert_eq!(cluster.write(0, &small()).log_append_time_ms, -1);
+    cluster.configure("message.timestamp.type", "LogAppendTime");
+    assert_eq!(cluster.write(0, &small()).log_append_time_ms, cluster.now.unix_ms);
+}
