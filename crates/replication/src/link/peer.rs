@@ -29,6 +29,7 @@ pub struct Peer {
     pub link: Option<Link>,
     dials_first: bool,
     dial_at: Moment,
+    dialed_at: Option<Moment>,
     redial: Duration,
     /// Since when it has owed us an answer, or a link.
     silent_since: Option<Moment>,
@@ -55,6 +56,7 @@ impl Peer {
             link: None,
             dials_first: me < who.id,
             dial_at: now,
+            dialed_at: None,
             redial: FIRST_REDIAL,
             silent_since: Some(now),
             suspected: true,
@@ -131,7 +133,8 @@ impl Peer {
     pub(super) fn disconnected(&mut self, now: Moment) {
         self.link = None;
         self.silent_since.get_or_insert(now);
-        self.dial_after(now, Duration::ZERO);
+        // A peer whose metadata lags ours greets us and hangs up, which must not become a tight loop.
+        self.dial_after(now, self.dialed_at.map_or(Duration::ZERO, |at| (at + FIRST_REDIAL) - now));
     }
 
     pub(super) fn dial_failed(&mut self, now: Moment) {
@@ -149,7 +152,7 @@ impl Peer {
             outputs.push(Output::Suspect(self.who.id));
         }
         if self.link.is_none() && self.dial_at <= clock.now() {
-            self.dial_at = clock.now() + DIAL_TIMEOUT;
+            (self.dialed_at, self.dial_at) = (Some(clock.now()), clock.now() + DIAL_TIMEOUT);
             outputs.push(Output::Dial(self.who.address));
         }
     }
