@@ -140,7 +140,10 @@ impl Cluster {
 
     /// Runs until nothing more happens without time passing.
     pub fn settle(&mut self) {
-        while (0..3).filter(|&broker| self.step(broker)).count() > 0 || self.deliver() {}
+        let mut rounds = 0..10_000;
+        while (0..3).filter(|&broker| self.step(broker)).count() > 0 || self.deliver() {
+            assert!(rounds.next().is_some(), "the cluster never comes to rest");
+        }
     }
 
     fn deliver(&mut self) -> bool {
