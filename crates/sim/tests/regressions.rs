@@ -2,7 +2,7 @@
 
 use shoal_base::BrokerId;
 use shoal_metadata::Standing;
-use shoal_sim::{Drive, Setup, Sim, TopicPartition, ms, script, secs};
+use shoal_sim::{Drive, Setup, Sim, TopicPartition, Trouble, ms, script, secs};
 
 const A: BrokerId = BrokerId(0);
 const B: BrokerId = BrokerId(1);
@@ -36,7 +36,8 @@ fn a_leader_whose_only_follower_is_down_still_gives_the_latest_offset() {
         let partition = sim.create_partition("t", &[A, B]).await;
         sim.producer(&partition).await.write().await;
         sim.crash(B);
-        sim.expect(secs(15), "A hears of the fence", || sim.image_of(A).is_some_and(|it| !it.is_live(B))).await;
+        sim.expect(secs(15), "A hears of the fence", || sim.image_of(A).is_some_and(|it| !it.is_live(B)))
+            .await;
         assert_eq!(sim.latest_offset(&mut sim.connect(A), &partition).await, Ok(1));
     });
 }
@@ -115,5 +116,42 @@ fn a_journal_overwrite_that_finds_no_room_waits_for_some() {
         producer.write().await;
         sim.sleep(secs(2)).await;
         assert!(sim.is_up(C));
+    });
+}
+
+#[test]
+fn a_leader_cut_off_from_the_controller_alone_can_still_drop_it_as_a_follower() {
+    script(Setup::of(3), async |sim| {
+        let controller = sim.controller().unwrap();
+        let others = sim.all_but(&[controller]);
+        let partition = sim.create_partition("t", &[others[0], others[1], controller]).await;
+        let mut producer = sim.producer(&partition).await;
+        producer.write().await;
+        sim.cut(&[controller], &[others[0]]);
+        sim.within(secs(15), "a write is acknowledged", producer.write()).await;
+    });
+}
+
+#[test]
+fn a_new_leader_whose_disk_hangs_refuses_a_retry_promptly() {
+    script(Setup::of(3), async |sim| {
+        let partition = sim.create_partition("t", &[A, B, C]).await;
+        let mut producer = sim.producer(&partition).await;
+        sim.settle().await;
+        // B and C get the write, and A dies before it can tell them that it is committed.
+        sim.hang_disk(A, Drive::Logs);
+        producer.request_timeout = ms(50);
+        assert!(producer.try_write_at(A).await.is_err());
+        [B, C].into_iter().for_each(|broker| sim.pause_data(broker));
+        sim.crash(A);
+        sim.expect(secs(15), "A is replaced", || sim.leader_of(&partition) != Some(A)).await;
+        let leader = sim.leader_of(&partition).unwrap();
+        sim.hang_disk(leader, Drive::Logs);
+        [B, C].into_iter().for_each(|broker| sim.resume(broker));
+        sim.sleep(ms(50)).await;
+        // With no controller left, nobody fences the new leader.
+        sim.hang_disk(leader, Drive::Metadata);
+        producer.request_timeout = secs(10);
+        assert!(matches!(producer.try_write_at(leader).await, Err(Trouble::Refused(_))));
     });
 }

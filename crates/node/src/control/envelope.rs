@@ -27,6 +27,10 @@ pub enum Letter {
     Admin(Errand, Admin),
     /// `None` if the receiver was not the controller, and has done nothing.
     AdminReply(Errand, Option<Reply>),
+    /// The controller got a `Request`.
+    Heard,
+    /// A request of this sender's, to be passed on to the controller once.
+    Detour(Sender, Request),
 }
 
 /// Names an admin request. The incarnation keeps a late reply from reaching a later run's client.

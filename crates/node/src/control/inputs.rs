@@ -72,14 +72,18 @@ impl ControlPlane {
             // Founding and joining are the only talk across the edge of a cluster.
             Letter::Quorum(message) => self.quorum.handle_message(now, from, cluster, message),
             _ if !self.is_ours(cluster) => {}
-            Letter::Request(request) => {
-                let fenced = self.quorum.image().broker(from.id).is_some_and(|b| b.duty == Duty::Fenced);
-                let too_soon =
-                    request == Request::Return && fenced && !self.membership.vouches_for(now, from.id);
-                if let Some(office) = self.office.as_mut().filter(|_| !too_soon) {
-                    office.controller.handle_request(now, from, request);
-                }
+            Letter::Request(request) if self.office.is_some() => {
+                self.send(now, from, Letter::Heard);
+                self.take_request(now, from, request);
             }
+            Letter::Request(_) => {}
+            Letter::Heard => self.detour.handle_heard(),
+            Letter::Detour(origin, request) => match self.quorum.controller() {
+                Some(controller) if controller != self.me && from == origin => {
+                    self.post(controller.address, &Letter::Detour(origin, request));
+                }
+                _ => self.take_request(now, origin, request),
+            },
             Letter::Admin(errand, admin) => match &mut self.office {
                 Some(office) => office.handle_admin(now, errand, admin),
                 None => self.send(now, from, Letter::AdminReply(errand, None)),
@@ -90,6 +94,14 @@ impl ControlPlane {
                 }
             }
             Letter::AdminReply(..) => {}
+        }
+    }
+
+    fn take_request(&mut self, now: Now, from: Sender, request: Request) {
+        let fenced = self.quorum.image().broker(from.id).is_some_and(|b| b.duty == Duty::Fenced);
+        let too_soon = request == Request::Return && fenced && !self.membership.vouches_for(now, from.id);
+        if let Some(office) = self.office.as_mut().filter(|_| !too_soon) {
+            office.controller.handle_request(now, from, request);
         }
     }
 

@@ -1,6 +1,7 @@
 //! The half of a broker that coordinates. It passes events between membership, the quorum and the
 //! controller, none of which knows the others.
 
+mod detour;
 mod envelope;
 mod errands;
 mod inputs;
@@ -18,6 +19,7 @@ use shoal_membership::{self as membership, Membership};
 use shoal_metadata::{Delta, Image, QuorumStatus, Request};
 use shoal_quorum::{self as quorum, Quorum, StartError};
 
+use self::detour::Detour;
 use self::envelope::{Errand, Letter};
 use self::errands::Errands;
 pub use self::inputs::ControlInput;
@@ -53,6 +55,7 @@ pub struct ControlPlane {
     life: Life,
     vitals: Vitals,
     errands: Errands,
+    detour: Detour,
     /// Whether the data plane has had its first image.
     serving: bool,
     /// What membership and the data plane were last told.
@@ -79,6 +82,7 @@ impl ControlPlane {
             life: Life::new(registration),
             vitals: Vitals::default(),
             errands: Errands::default(),
+            detour: Detour::default(),
             serving: false,
             roster: (Vec::new(), None),
             status: QuorumStatus::default(),
@@ -256,9 +260,15 @@ impl ControlPlane {
     }
 
     fn ask(&mut self, now: Now, request: Request) {
-        if let Some(controller) = self.quorum.controller() {
-            self.send(now, controller, Letter::Request(request));
+        let Some(controller) = self.quorum.controller() else { return };
+        if controller != self.me && self.detour.is_needed(now.at) {
+            let others =
+                self.quorum.voters().into_iter().filter(|&id| id != controller.id && id != self.me.id);
+            let addresses = others.filter_map(|id| Some(self.image().broker(id)?.registration.peer_address));
+            let letter = Letter::Detour(self.me, request.clone());
+            addresses.collect::<Vec<_>>().into_iter().for_each(|address| self.post(address, &letter));
         }
+        self.send(now, controller, Letter::Request(request));
     }
 
     fn send(&mut self, now: Now, to: Sender, letter: Letter) {

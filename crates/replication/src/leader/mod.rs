@@ -52,13 +52,15 @@ impl Leader {
         cx.store.stamp(id, epoch);
         cx.after_sync(AfterSync::LeaderHolds(id, epoch, epoch_start));
         cx.notices.push_back(Notice::Elected(id));
+        let mut own = Durability::default();
+        own.owe(epoch_start, cx.now.at);
         Self {
             id,
             epoch,
             epoch_start,
             version: 0,
             least: usize::MAX,
-            own: Durability::default(),
+            own,
             followers: SmallVec::new(),
             waiting: VecDeque::new(),
             confirmations: Confirmations::default(),
