@@ -3,6 +3,7 @@
 
 mod admin;
 mod cluster;
+mod costs;
 mod fetch;
 mod metadata;
 mod offsets;
