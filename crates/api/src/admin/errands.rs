@@ -16,6 +16,8 @@ use crate::{ConnectionId, Output, topics};
 
 /// Less than clients wait by default, so that they hear why.
 const PATIENCE: Duration = Duration::from_secs(25);
+/// Steps that the controller has yet to answer. A client that hangs up does not take its own back.
+const MAX_STEPS: usize = 250_000;
 /// Topics being created on first use, at one time.
 const MAX_FIRST_USES: usize = 256;
 
@@ -61,9 +63,12 @@ impl Errands {
         &mut self,
         now: Now,
         to: Responder,
-        steps: Vec<Result<Admin, Failure>>,
+        mut steps: Vec<Result<Admin, Failure>>,
         response: impl FnOnce(&Image, Outcomes) -> R + Send + 'static,
     ) {
+        for step in steps.iter_mut().filter(|step| step.is_ok()).skip(MAX_STEPS - self.tokens.len()) {
+            *step = Err(Failure::new(ErrorCode::ThrottlingQuotaExceeded, "Too many changes are under way."));
+        }
         let (connection, first_token, expires) = (to.connection, self.next_token, now.at + PATIENCE);
         self.next_token += steps.len() as u64;
         let unanswered = steps.iter().flatten().count();

@@ -2,7 +2,7 @@
 //! partition, and brokers that do not vote as its observers.
 
 use shoal_base::BrokerId;
-use shoal_metadata::{Image, QuorumStatus};
+use shoal_metadata::{Image, QuorumStatus, VoterStatus};
 use shoal_wire::ErrorCode;
 use shoal_wire::messages::describe_quorum_response::{
     Listener, Node, PartitionData, ReplicaState, TopicData,
@@ -46,6 +46,11 @@ fn describe(quorum: &QuorumStatus, image: &Image) -> PartitionData {
             .with_replica_id(id.0.into())
             .with_log_end_offset(log_end.map_or(-1, |end| end as i64))
     };
+    // Tools work out lags from the controller's log end, which reaches at least as far as any other.
+    let furthest = quorum.voters.iter().filter_map(|voter| voter.log_end).fold(quorum.committed, u64::max);
+    let log_end = |voter: &VoterStatus| {
+        if Some(voter.id) == quorum.controller { Some(furthest) } else { voter.log_end }
+    };
     let votes = |id| quorum.voters.iter().any(|voter| voter.id == id);
     let observers = image.brokers().filter(|broker| broker.is_live() && !votes(broker.id()));
     PartitionData::default()
@@ -54,7 +59,7 @@ fn describe(quorum: &QuorumStatus, image: &Image) -> PartitionData {
         .with_leader_id(quorum.controller.map_or(-1, |controller| controller.0).into())
         .with_leader_epoch(quorum.term as i32)
         .with_high_watermark(quorum.committed as i64)
-        .with_current_voters(quorum.voters.iter().map(|voter| state(voter.id, voter.log_end)).collect())
+        .with_current_voters(quorum.voters.iter().map(|voter| state(voter.id, log_end(voter))).collect())
         .with_observers(observers.map(|broker| state(broker.id(), None)).collect())
 }
 

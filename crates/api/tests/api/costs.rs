@@ -46,7 +46,8 @@ fn a_write_that_wakes_a_session() {
         let mut cluster = Cluster::new(partitions as usize);
         let (producer, consumer) = (cluster.connect(0), cluster.connect(0));
         let all = Vec::from_iter((0..partitions).map(|index| (index, 0)));
-        let session = cluster.call(consumer, 17, &fetch(&all).with_session_epoch(0).with_max_wait_ms(0)).session_id;
+        let session =
+            cluster.call(consumer, 17, &fetch(&all).with_session_epoch(0).with_max_wait_ms(0)).session_id;
         let (write, mut offset) = (frame_of(&produce(&[(0, &small())]), 13), 0);
         let round = time(2000, || {
             let read = fetch(&[(0, offset.into())]).with_session_id(session).with_session_epoch(offset + 1);
@@ -68,12 +69,18 @@ fn metadata_for_many_partitions() {
         let response = cluster.call(client, 12, &request);
         let mut ask = |changed: &[TopicId]| -> Frame {
             let (now, broker) = (cluster.now, &mut cluster.brokers[2]);
-            broker.api.handle_image(now, &Delta { topics: changed.into(), ..Delta::default() }, &mut broker.replicas);
+            broker.api.handle_image(
+                now,
+                &Delta { topics: changed.into(), ..Delta::default() },
+                &mut broker.replicas,
+            );
             cluster.send(client, 12, &request);
             cluster.frame(client).unwrap()
         };
         let (cached, changed) = (time(1000, || ask(&[])), time(20, || ask(&[TopicId(0)])));
         let by_library = time(20, || response.clone().encode(&mut BytesMut::new(), 12).unwrap());
-        println!("{partitions} partitions: {cached:?} cached, {changed:?} after a change, {by_library:?} by the library");
+        println!(
+            "{partitions} partitions: {cached:?} cached, {changed:?} after a change, {by_library:?} by the library"
+        );
     }
 }
