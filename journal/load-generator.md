@@ -32,12 +32,13 @@ all of the process's CPU, with set-up, readers and the check, over the records a
 
 | Load | CPU a record | Peak memory |
 |---|---|---|
-| 4,000 producers on 12,000 connections, 30,000 a second | 42 µs | 177 MB |
+| 4,000 producers on 12,000 connections, 30,000 a second, 2 threads | 42 µs | 177 MB |
+| The same on 4 threads, in a shorter run on a less busy machine | 67 µs | 141 MB |
 | 40 producers, one record a batch, 30,000 a second | 15 µs | 63 MB |
 | 8 producers, large batches, 1 million a second for 10 s | 1.1 µs | 343 MB |
 
-In the first, 53% is in the kernel, which on loopback includes delivery to the broker, and no function takes
-over 6%. At that cost the target's 1.5 million a second needs over 60 cores, hence `--share`.
+With 4,000 producers about half is in the kernel, which on loopback includes delivery to the broker, and no function takes
+over 6%. At that cost the target's 1.5 million a second needs 60 to 100 cores, hence `--share`.
 
 Against Kafka 4.4.0, through a kill, a restart and a 6 s pause, 358,516 writes were acknowledged after 10,000
 retries, and the check found no duplicate or reordering. The demo and the tests with real clients were run on

@@ -24,7 +24,7 @@ fn newcomer(cluster: &Cluster, id: u16) -> Broker {
     Broker {
         id,
         secret: own.secret().unwrap(),
-        data_dir: cluster.folder.join("newcomer").display().to_string(),
+        data_dir: cluster.folder.join(&format!("newcomer-{id}")).display().to_string(),
         listen: own.address(0).to_string(),
         peer_listen: own.peer_address(0).to_string(),
         join: cluster.layout().peer_address(0).to_string(),
@@ -99,7 +99,10 @@ fn a_missing_or_wrong_secret() {
 #[test]
 fn a_broker_id_that_is_in_use() {
     let mut cluster = Cluster::of(3);
-    refuses(&mut newcomer(&cluster, 2).command(), &["--id"]);
+    // Broker 0 is also the one that it joins through.
+    for id in [0, 2] {
+        refuses(&mut newcomer(&cluster, id).command(), &["--id"]);
+    }
     cluster.create_topic("still-works", 3);
 }
 
