@@ -3,6 +3,7 @@
 use shoal_base::BrokerId;
 use shoal_metadata::Standing;
 use shoal_sim::{Drive, Setup, Sim, TopicPartition, Trouble, ms, script, secs};
+use shoal_storage::Limits;
 
 const A: BrokerId = BrokerId(0);
 const B: BrokerId = BrokerId(1);
@@ -49,12 +50,17 @@ fn a_retry_is_recognised_after_the_wall_clock_jumps() {
         let mut producer = sim.producer(&partition).await;
         sim.settle().await;
         producer.write().await;
+        sim.sleep(secs(2)).await;
         producer.request_timeout = ms(50);
         sim.pause_data(B);
         assert!(producer.try_write_at(A).await.is_err());
         sim.resume(B);
-        sim.set_wall_clock_error(A, 3 * 24 * 60 * 60 * 1000);
-        sim.sleep(secs(3)).await;
+        let mut other = sim.producer(&partition).await;
+        for days in [2, 4, 6] {
+            sim.set_wall_clock_error(A, days * 24 * 60 * 60 * 1000);
+            other.write().await;
+            sim.sleep(secs(2)).await;
+        }
         assert_eq!(producer.try_write_at(A).await, Ok(1));
     });
 }
@@ -107,7 +113,7 @@ fn a_damaged_leader_yields_to_a_suspect_that_it_cannot_feed() {
 
 #[test]
 fn a_journal_overwrite_that_finds_no_room_waits_for_some() {
-    script(Setup::of(3), async |sim| {
+    script(Setup { storage: Limits::default(), ..Setup::of(3) }, async |sim| {
         let partition = sim.create_partition("t", &[A, B, C]).await;
         let mut producer = sim.producer(&partition).await;
         producer.write().await;

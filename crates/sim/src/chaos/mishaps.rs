@@ -57,6 +57,7 @@ pub const MISHAPS: &[Mishap] = mishaps![
     1 "truncated file" truncate_file forgets true,
     2 "wiped disk" wipe forgets true,
     5 "rolled-back disk" roll_back forgets true,
+    3 "power cut of every machine, and one disk forgets" forget_in_the_dark forgets true,
     1 "topic created and deleted" pass_a_topic,
     2 "reassignment" reassign,
 ];
@@ -316,6 +317,19 @@ impl Blow {
         }
         self.hold().await;
         self.sim.start(self.victim);
+    }
+
+    /// Then nobody is left who could vouch for anybody.
+    async fn forget_in_the_dark(&mut self) {
+        self.choose_forgetful_victim();
+        let backups = Rc::clone(&self.backups);
+        if self.sim.may_forget(self.victim) {
+            match self.dice.pick_any(backups.borrow().iter().filter(|it| it.broker == self.victim)) {
+                Some(backup) if self.dice.chance(0.8) => self.sim.restore(backup, Drive::BOTH),
+                _ => self.sim.wipe(self.victim, Drive::BOTH),
+            }
+            self.blackout().await;
+        }
     }
 
     async fn pass_a_topic(&mut self) {

@@ -49,11 +49,14 @@ impl Nemesis {
     /// When it returns, no more faults begin or end.
     pub async fn rage(&mut self) {
         let (sim, blows) = (self.sim.clone(), RefCell::new(Vec::new()));
-        let backups = Rc::default();
+        let backups = Rc::<RefCell<Vec<_>>>::default();
         sim.timeout(self.lasts, async {
             loop {
                 self.bide().await;
                 let mishap = self.dice.pick(&self.repertoire);
+                if self.repertoire.iter().any(|mishap| mishap.forgets) {
+                    backups.borrow_mut().push(sim.copy_disks(self.aim()));
+                }
                 let blow = Blow {
                     sim: sim.clone(),
                     dice: Dice::new(self.dice.seed()),

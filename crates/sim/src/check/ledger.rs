@@ -57,6 +57,7 @@ struct Book {
     entries: Vec<Option<Entry>>,
     /// The highest end that any client has been told of.
     end: Offset,
+    furthest_read: Option<(Offset, LeaderEpoch)>,
 }
 
 struct Writer {
@@ -100,6 +101,10 @@ impl Ledger {
 
     pub fn end(&self, partition: &TopicPartition) -> Offset {
         self.books.get(partition).map_or(0, |book| book.end)
+    }
+
+    pub fn furthest_read(&self, partition: &TopicPartition) -> Option<(Offset, LeaderEpoch)> {
+        self.books.get(partition)?.furthest_read
     }
 
     pub fn entries(&self, partition: &TopicPartition) -> impl Iterator<Item = (Offset, Entry)> {
@@ -155,6 +160,8 @@ impl Ledger {
         if !(base..end).contains(&position) || i64::from(header.record_count()) != end - base {
             broken!(Offsets, "offset {position} of {partition} was due, but {base}..{end} came");
         }
+        let book = self.books.entry(partition.clone()).or_default();
+        book.furthest_read = book.furthest_read.max(Some((end - 1, epoch)));
         let mut records = Records::of(batch).expect("the batch is as it was sent");
         while let Some(record) = records.next_record().expect("the batch is as it was sent") {
             let (offset, value) = (record.offset, record.value.unwrap_or_default());

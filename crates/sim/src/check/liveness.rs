@@ -37,6 +37,7 @@ impl Liveness {
 
 impl World {
     pub fn inspect(&mut self) {
+        self.check_trusted_replicas();
         self.check_answers();
         let (core, now) = (self.core(), self.now);
         for (broker, since) in self.brokers().zip(&mut self.checks.liveness.steady_since) {

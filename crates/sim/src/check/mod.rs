@@ -1,13 +1,14 @@
 //! The promises, as checks that run throughout.
 //!
-//! The `ledger` believes only what clients saw. `order` and `liveness` look at each broker's metadata, and
-//! the `audit` at its disk, which finds a broken promise sooner than a client would.
+//! The `ledger` believes only what clients saw. `order` and `liveness` look at each broker's metadata,
+//! `replicas` at its logs and the `audit` at its disk, which finds a broken promise sooner than a client would.
 
 mod audit;
 mod forgetting;
 mod ledger;
 mod liveness;
 mod order;
+mod replicas;
 
 pub(crate) use audit::TIME_TO_MEND;
 pub(crate) use ledger::{Attempt, RecordId};

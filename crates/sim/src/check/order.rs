@@ -138,6 +138,7 @@ impl World {
     pub fn check_metadata_of(&mut self, broker: BrokerId) {
         let Some(process) = &self.machines[broker.0 as usize].process else { return };
         if self.checks.order.observe(broker, process.control.image()) {
+            self.check_trusted_replicas();
             self.give_cue(Cue::Decision);
         }
     }

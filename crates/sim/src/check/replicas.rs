@@ -1,0 +1,47 @@
+//! The rule that promises 1 and 2 rest on: any replica that could be elected holds all that clients know of.
+//!
+//! A client would notice a breach only if that very replica were elected next, which takes far more seeds.
+
+use super::broken;
+use crate::TopicPartition;
+use crate::world::World;
+use shoal_metadata::Standing;
+
+impl World {
+    pub fn check_trusted_replicas(&self) {
+        let (image, ledger) = (&self.checks.order.newest, &self.checks.ledger);
+        for broker in self.brokers() {
+            let Some(process) = self.process(broker).filter(|it| image.is_current(broker, it.incarnation))
+            else {
+                continue;
+            };
+            for (id, log) in process.data.replicas().logs() {
+                let standing = image.partition(id).and_then(|it| it.replica(broker)).map(|it| it.standing);
+                let Some(topic) = image.topic(id.topic).filter(|_| standing == Some(Standing::Trusted))
+                else {
+                    continue;
+                };
+                let partition = TopicPartition { topic: topic.name.as_str().into(), index: id.index as i32 };
+                if ledger.is_closed(&partition) {
+                    continue;
+                }
+                let (has, needs) = (log.end(), ledger.end(&partition));
+                if has < needs {
+                    broken!(
+                        Durability,
+                        "broker {broker} is trusted with {partition} up to {has}, but clients know of {needs}"
+                    );
+                }
+                if let Some((offset, epoch)) =
+                    ledger.furthest_read(&partition).filter(|&(offset, _)| offset >= log.start())
+                    && log.epoch_at(offset) != Some(epoch)
+                {
+                    broken!(
+                        Offsets,
+                        "broker {broker} is trusted with {partition}, but its offset {offset} is not of epoch {epoch}"
+                    );
+                }
+            }
+        }
+    }
+}
