@@ -13,6 +13,21 @@ use crate::Output;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct ConnectionId(pub u64);
 
+/// What the transport knows of a client.
+#[derive(Clone, Debug)]
+pub struct Origin {
+    pub address: SocketAddr,
+    pub encrypted: bool,
+    /// The subject of the certificate that it showed, which has been checked.
+    pub certificate: Option<String>,
+}
+
+impl From<SocketAddr> for Origin {
+    fn from(address: SocketAddr) -> Self {
+        Self { address, encrypted: false, certificate: None }
+    }
+}
+
 /// The duty to answer one request. It cannot be copied, so no request is answered twice.
 #[must_use]
 pub(crate) struct Responder {

@@ -19,8 +19,6 @@ mod request;
 mod table;
 mod topics;
 
-use std::net::SocketAddr;
-
 use shoal_base::{BrokerId, Frame, Moment, Now, earliest};
 use shoal_metadata::{Admin, Delta, QuorumStatus, Reply};
 use shoal_replication::{Notice, Replicas};
@@ -31,7 +29,7 @@ use crate::connections::Connections;
 use crate::data::{Fetches, Lookups, ProducerIds, Produces};
 use crate::request::Call;
 
-pub use connections::ConnectionId;
+pub use connections::{ConnectionId, Origin};
 pub use request::Request;
 pub use shoal_wire::Malformed;
 pub use table::supported_versions;
@@ -40,6 +38,8 @@ pub use table::supported_versions;
 pub enum Output {
     /// One for each request, in the order of the requests. An empty frame is not to be sent.
     Reply(ConnectionId, Frame),
+    /// It has logged in. This comes before the reply that tells it so.
+    Welcome(ConnectionId),
     /// Nothing more is said about this connection.
     Close(ConnectionId),
     /// For the controller. Each must get one [`Api::handle_admin_reply`] in bounded time.
@@ -73,8 +73,8 @@ impl Api {
         }
     }
 
-    pub fn handle_connected(&mut self, connection: ConnectionId, from: SocketAddr) {
-        self.connections.open(connection, from);
+    pub fn handle_connected(&mut self, connection: ConnectionId, from: impl Into<Origin>) {
+        self.connections.open(connection, from.into().address);
     }
 
     pub fn handle_gone(&mut self, connection: ConnectionId) {

@@ -41,6 +41,14 @@ impl Request {
         }
     }
 
+    /// For a stranger, who must not be able to have records unpacked and checked.
+    pub fn parse_login(frame: Bytes) -> Result<Self, Malformed> {
+        match Header::read(&frame)?.0.key {
+            ApiKey::ApiVersions | ApiKey::SaslHandshake | ApiKey::SaslAuthenticate => Self::parse(frame),
+            _ => Err(Malformed::Premature),
+        }
+    }
+
     /// Whether it may be handled while earlier requests of its connection wait for their answers.
     pub fn pipelines(&self) -> bool {
         self.header.key == ApiKey::Produce

@@ -6,6 +6,7 @@ use std::str::FromStr;
 use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, Result, ensure};
+use shoal_client::Security;
 use shoal_records::Codec;
 
 use crate::record::LEAST_VALUE_BYTES;
@@ -14,6 +15,7 @@ use crate::record::LEAST_VALUE_BYTES;
 pub struct Plan {
     /// `HOST:PORT` of any brokers.
     pub bootstrap: Vec<String>,
+    pub security: Security,
     pub streams: Vec<Stream>,
     pub copies: i16,
     /// Load that is checked but not timed. Its first half is a ramp.
@@ -63,6 +65,7 @@ impl Plan {
     pub fn new(bootstrap: Vec<String>, streams: Vec<Stream>) -> Self {
         Self {
             bootstrap,
+            security: Security::default(),
             streams,
             copies: 3,
             warm_up: Duration::from_secs(5),

@@ -6,7 +6,7 @@ use std::time::{Duration, SystemTime, UNIX_EPOCH};
 use anyhow::{Context, Result, ensure};
 use kafka_protocol::ResponseError;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
-use shoal_client::{Client, Config, NewTopic};
+use shoal_client::{Client, Config, Error, NewTopic};
 
 use crate::Plan;
 use crate::context::Subject;
@@ -25,8 +25,12 @@ pub fn client(plan: &Plan) -> Client {
         connect_timeout: plan.request_timeout / 3,
         request_timeout: plan.request_timeout,
         patience: Duration::from_secs(60),
-        ..Config::new(plan.bootstrap.clone())
+        ..config(plan)
     })
+}
+
+fn config(plan: &Plan) -> Config {
+    Config { security: plan.security.clone(), ..Config::new(plan.bootstrap.clone()) }
 }
 
 /// A number that no other run, and no other share of this one, is likely to have.
@@ -36,10 +40,17 @@ pub fn nonce() -> u64 {
 }
 
 pub async fn prepare(plan: &Plan, client: &Client, nonce: u64) -> Result<Vec<Prepared>> {
-    let patient = |patience| Client::new(Config { patience, ..Config::new(plan.bootstrap.clone()) });
+    let patient = |patience| Client::new(Config { patience, ..config(plan) });
     let cluster = patient(FIRST_CONTACT).metadata(Some(&[])).await;
-    let brokers =
-        cluster.context("no broker answers; check the address, or start some with `shoal up`")?.brokers;
+    let brokers = match cluster {
+        Err(error @ Error::Disconnected(_)) => {
+            Err(error).context("the broker hung up; it may want --tls or --user")?
+        }
+        Err(error) if !error.is_retriable() => Err(error)?,
+        other => {
+            other.context("no broker answers; check the address, or start some with `shoal up`")?.brokers
+        }
+    };
     allow_sockets(plan, brokers.len())?;
 
     // Making a topic may take longer than a write is allowed to.

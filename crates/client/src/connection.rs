@@ -16,6 +16,7 @@ use tokio::io::{AsyncReadExt, AsyncWrite};
 use tokio::net::TcpStream;
 use tokio::time::timeout;
 
+use crate::security::Socket;
 use crate::{Config, Error, Result, check};
 
 const CLIENT_ID: StrBytes = StrBytes::from_static_str("shoal");
@@ -24,7 +25,7 @@ const MAX_RESPONSE_BYTES: usize = 256 << 20;
 const LEAST_READ_BYTES: usize = 256;
 
 pub struct Connection {
-    socket: TcpStream,
+    socket: Box<dyn Socket>,
     /// What the broker speaks, by API key.
     versions: Vec<(i16, VersionRange)>,
     unsent: BytesMut,
@@ -41,20 +42,29 @@ struct Sent {
 }
 
 impl Connection {
-    /// Connects, and learns which versions the broker speaks.
+    /// Connects, learns which versions the broker speaks, and logs in.
     pub async fn open(address: &str, config: &Config) -> Result<Self> {
         let socket = connect(address, config)
             .await
             .map_err(|cause| Error::Unreachable { address: address.to_owned(), cause })?;
+        timeout(config.request_timeout, Self::greet(socket, address, config))
+            .await
+            .map_err(|_| Error::TimedOut)?
+    }
+
+    async fn greet(socket: TcpStream, address: &str, config: &Config) -> Result<Self> {
         let mut connection = Self {
-            socket,
+            socket: config.security.protect(socket, address).await?,
             versions: Vec::new(),
             unsent: BytesMut::new(),
             unread: BytesMut::new(),
             unanswered: VecDeque::new(),
             next_correlation_id: 0,
         };
-        timeout(config.request_timeout, connection.negotiate()).await.map_err(|_| Error::TimedOut)??;
+        connection.negotiate().await?;
+        if let Some(login) = &config.security.login {
+            login.perform(&mut connection).await?;
+        }
         Ok(connection)
     }
 
@@ -129,6 +139,8 @@ impl Connection {
         {
             self.unsent.advance(written.map_err(Error::Disconnected)?);
         }
+        // TLS takes more than the socket does. Whatever goes wrong here shows in the read.
+        _ = Pin::new(&mut self.socket).poll_flush(context);
         loop {
             let size = self.unread.first_chunk().map_or(0, |prefix| u32::from_be_bytes(*prefix) as usize);
             if size > MAX_RESPONSE_BYTES {
@@ -142,7 +154,7 @@ impl Connection {
             // With room to spare a read comes up short, which tells the runtime not to try another.
             self.unread.reserve(lacking + LEAST_READ_BYTES);
             let read = ready!(pin!(self.socket.read_buf(&mut self.unread)).poll(context));
-            if read.map_err(Error::Disconnected)? == 0 {
+            if read.map_err(Error::broken)? == 0 {
                 return Poll::Ready(Err(Error::Disconnected(io::ErrorKind::UnexpectedEof.into())));
             }
         }

@@ -12,6 +12,10 @@ pub enum Error {
     Unreachable { address: String, cause: io::Error },
     #[error("the connection broke ({0})")]
     Disconnected(io::Error),
+    #[error("TLS failed ({0})")]
+    Tls(io::Error),
+    #[error("cannot log in: {0}")]
+    Login(#[from] shoal_auth::Error),
     #[error("the broker did not answer in time")]
     TimedOut,
     #[error("no broker is known to take this request")]
@@ -28,7 +32,7 @@ impl Error {
     pub fn is_retriable(&self) -> bool {
         match self {
             Self::Unreachable { .. } | Self::Disconnected(_) | Self::TimedOut | Self::NoRoute => true,
-            Self::Unsupported(_) | Self::Protocol(_) => false,
+            Self::Tls(_) | Self::Login(_) | Self::Unsupported(_) | Self::Protocol(_) => false,
             Self::Refused { code, .. } => code.is_retriable(),
         }
     }
@@ -39,6 +43,10 @@ impl Error {
             Self::Refused { code, .. } => Some(*code),
             _ => None,
         }
+    }
+
+    pub(crate) fn broken(why: io::Error) -> Self {
+        if why.kind() == io::ErrorKind::InvalidData { Self::Tls(why) } else { Self::Disconnected(why) }
     }
 
     pub(crate) fn missing(what: &str) -> Self {

@@ -9,6 +9,7 @@ mod client;
 mod connection;
 mod error;
 mod metadata;
+mod security;
 
 use std::time::Duration;
 
@@ -18,11 +19,13 @@ pub use connection::Connection;
 pub use error::{Error, Result, check};
 pub use kafka_protocol::messages::BrokerId;
 pub use metadata::Topic;
+pub use security::{Login, Mechanism, Security};
 
 #[derive(Clone, Debug)]
 pub struct Config {
     /// `HOST:PORT` of any brokers. One live one is enough.
     pub bootstrap: Vec<String>,
+    pub security: Security,
     pub connect_timeout: Duration,
     /// How long one attempt waits for its answer.
     pub request_timeout: Duration,
@@ -35,6 +38,7 @@ impl Config {
     pub fn new(bootstrap: Vec<String>) -> Self {
         Self {
             bootstrap,
+            security: Security::default(),
             connect_timeout: Duration::from_secs(1),
             request_timeout: Duration::from_secs(10),
             retry_backoff: Duration::from_millis(50),

@@ -1,12 +1,13 @@
 //! Starts, kills and watches the brokers of a [`Layout`].
 
 use std::collections::BTreeMap;
+use std::ffi::OsString;
 use std::thread::sleep;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
 use rustix::process::Signal;
-use shoal_client::{Client, Config};
+use shoal_client::{Client, Config, Security};
 use tokio::runtime::{Builder, Runtime};
 
 use crate::{Layout, Process, View};
@@ -15,9 +16,20 @@ const POLL: Duration = Duration::from_millis(10);
 const TIME_TO_FORM: Duration = Duration::from_secs(60);
 const TIME_TO_STOP: Duration = Duration::from_secs(15);
 
+/// How a cluster keeps strangers out. The default is not at all.
+#[derive(Clone, Default)]
+pub struct Locks {
+    /// For every broker.
+    pub environment: Vec<(&'static str, OsString)>,
+    /// How we get in to watch it.
+    pub client: Security,
+}
+
 /// Its brokers die when it is dropped, or when the thread that started them ends.
 pub struct LocalCluster {
     layout: Layout,
+    /// A change counts from a broker's next start.
+    pub locks: Locks,
     running: BTreeMap<u16, Process>,
     runtime: Runtime,
 }
@@ -25,9 +37,13 @@ pub struct LocalCluster {
 impl LocalCluster {
     /// Starts every broker, on the data of an earlier run if there is any, and waits until they serve.
     pub fn start(layout: Layout) -> Result<Self> {
+        Self::start_locked(layout, Locks::default())
+    }
+
+    pub fn start_locked(layout: Layout, locks: Locks) -> Result<Self> {
         layout.prepare()?;
         let runtime = Builder::new_current_thread().enable_all().build()?;
-        let mut cluster = Self { layout, running: BTreeMap::new(), runtime };
+        let mut cluster = Self { layout, locks, running: BTreeMap::new(), runtime };
         let all: Vec<_> = (0..cluster.layout.brokers).collect();
         cluster.revive(&all)?;
         let formed = |view: &View| view.live_brokers() == all.len() && view.is_led_without(&[]);
@@ -47,7 +63,9 @@ impl LocalCluster {
     /// Starts brokers that are not running, and does not wait for them.
     pub fn revive(&mut self, brokers: &[u16]) -> Result<()> {
         for &broker in brokers {
-            let process = Process::start(&mut self.layout.command(broker)?, self.layout.log(broker));
+            let mut command = self.layout.command(broker)?;
+            let process =
+                Process::start(command.envs(self.locks.environment.clone()), self.layout.log(broker));
             self.running.insert(broker, process.with_context(|| format!("cannot start broker {broker}"))?);
         }
         Ok(())
@@ -99,13 +117,17 @@ impl LocalCluster {
     }
 
     pub fn view(&self, broker: u16) -> Result<View> {
-        Ok(self.runtime.block_on(View::of(self.layout.address(broker).to_string()))?)
+        Ok(self.runtime.block_on(View::of(self.config([broker])))?)
     }
 
     /// Runs `ask` with a new client, and waits for it.
     pub fn ask<T>(&self, ask: impl AsyncFnOnce(Client) -> T) -> T {
-        let running = self.running.keys().map(|&broker| self.layout.address(broker).to_string());
-        self.runtime.block_on(ask(Client::new(Config::new(running.collect()))))
+        self.runtime.block_on(ask(Client::new(self.config(self.running.keys().copied()))))
+    }
+
+    fn config(&self, brokers: impl IntoIterator<Item = u16>) -> Config {
+        let bootstrap = brokers.into_iter().map(|broker| self.layout.address(broker).to_string());
+        Config { security: self.locks.client.clone(), ..Config::new(bootstrap.collect()) }
     }
 
     /// The leader of the metadata quorum, once that is a running broker.

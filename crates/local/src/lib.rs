@@ -8,7 +8,7 @@ mod layout;
 mod process;
 mod view;
 
-pub use cluster::LocalCluster;
+pub use cluster::{LocalCluster, Locks};
 pub use interrupt::Interrupt;
 pub use layout::{Layout, private_address};
 pub use process::Process;

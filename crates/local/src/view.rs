@@ -9,9 +9,8 @@ use shoal_client::{Client, Config, Result, Target};
 pub struct View(MetadataResponse);
 
 impl View {
-    pub(crate) async fn of(address: String) -> Result<Self> {
-        let client =
-            Client::new(Config { request_timeout: Duration::from_secs(1), ..Config::new(vec![address]) });
+    pub(crate) async fn of(config: Config) -> Result<Self> {
+        let client = Client::new(Config { request_timeout: Duration::from_secs(1), ..config });
         client.call_once(Target::Any, &MetadataRequest::default().with_topics(None)).await.map(Self)
     }
 

@@ -14,7 +14,7 @@ use crate::{Config, FromData, ToData};
 
 /// A link is an authenticated, ordered, two-way stream of frames between two brokers.
 pub enum DataInput {
-    ClientConnected(ConnectionId, SocketAddr),
+    ClientConnected(ConnectionId, api::Origin),
     /// One that does not [`api::Request::pipelines`] must wait for all before it, and all after it for it.
     ClientRequest(ConnectionId, api::Request),
     ClientGone(ConnectionId),
@@ -35,6 +35,8 @@ pub enum DataOutput {
     Serve,
     /// One for each request, in order. An empty one is not sent.
     Reply(ConnectionId, Frame),
+    /// It has logged in, so its requests are no longer for [`api::Request::parse_login`].
+    Welcome(ConnectionId),
     Close(ConnectionId),
     /// To be answered by `LinkUp` or, within about a second, `DialFailed`.
     Dial(SocketAddr),
@@ -121,6 +123,7 @@ impl DataPlane {
         }));
         outputs.extend(self.from_api.drain(..).map(|output| match output {
             api::Output::Reply(connection, frame) => DataOutput::Reply(connection, frame),
+            api::Output::Welcome(connection) => DataOutput::Welcome(connection),
             api::Output::Close(connection) => DataOutput::Close(connection),
             api::Output::Admin { token, admin } => DataOutput::Control(FromData::Admin(token, admin)),
         }));

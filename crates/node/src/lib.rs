@@ -17,7 +17,7 @@ use std::net::SocketAddr;
 pub use between::{FromData, ToData};
 pub use control::{ControlInput, ControlOutput, ControlPlane};
 pub use data::{DataInput, DataOutput, DataPlane};
-pub use shoal_api::{ConnectionId, Malformed, Request};
+pub use shoal_api::{ConnectionId, Malformed, Origin, Request};
 use shoal_base::ClusterId;
 pub use shoal_membership::Knock;
 use shoal_metadata::Registration;

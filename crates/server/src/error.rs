@@ -26,6 +26,8 @@ pub enum Error {
         "cannot read the logs ({0}); repair the disk, or empty --data-dir to rebuild from the other copies"
     )]
     Logs(io::Error),
+    #[error(transparent)]
+    Tls(#[from] shoal_tls::Error),
     /// In the deciding code's own words.
     #[error("{0}")]
     Fatal(String),

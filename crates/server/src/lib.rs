@@ -11,6 +11,7 @@
 //! Both threads are plain event loops: wait, read all that is there, let the state machine think
 //! once, write. Nothing here knows what a partition or a leader is.
 
+mod certificates;
 mod clock;
 mod complaint;
 mod control;
@@ -18,6 +19,7 @@ mod data;
 mod error;
 mod events;
 mod folder;
+mod lobby;
 mod names;
 mod net;
 mod peer;
@@ -25,6 +27,7 @@ mod process;
 mod start;
 mod workers;
 
+pub use certificates::TlsFiles;
 pub use error::Error;
 pub use peer::Secret;
 pub use start::{Config, run};

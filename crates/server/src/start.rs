@@ -12,12 +12,13 @@ use shoal_node::{ControlPlane, DataPlane};
 use signal_hook::consts::{SIGINT, SIGTERM};
 use signal_hook_mio::v1_0::Signals;
 
+use crate::certificates::Certificates;
 use crate::control::{self, ControlLoop, PeerPort, Peers, Reception};
-use crate::data::DataLoop;
+use crate::data::{DataLoop, Limits};
 use crate::events::{Reactor, Source};
 use crate::folder::Folder;
 use crate::net::Port;
-use crate::{Error, Secret, clock, names, process};
+use crate::{Error, Secret, TlsFiles, clock, names, process};
 
 #[derive(Debug)]
 pub struct Config {
@@ -34,6 +35,7 @@ pub struct Config {
     pub cluster: Option<ClusterId>,
     pub take_over: Option<u64>,
     pub secret: Option<Secret>,
+    pub tls: Option<TlsFiles>,
 }
 
 /// Runs a broker until a signal or an error ends it. It takes over the process, which should exit
@@ -42,6 +44,7 @@ pub fn run(config: Config) -> Result<(), Error> {
     process::die_on_panic();
     let open_files = process::raise_open_file_limit();
     let Folder { metadata, logs } = Folder::open(&config.data_dir)?;
+    let certificates = config.tls.clone().map(|files| Certificates::watch(files, false)).transpose()?;
     let (client_port, client_endpoint) = config.bind_for_clients()?;
     let (peer_port, peer_address) = config.bind_for_peers()?;
     let peer_trouble = Error::port("--peer-listen", peer_port.tcp.address);
@@ -66,15 +69,32 @@ pub fn run(config: Config) -> Result<(), Error> {
     let me = node.registration.sender();
     let secret = config.secret.unwrap_or_else(|| Secret::new(b""));
     let reception = Reception::new(clock::moment(), me.address, &node.join);
-    let peers = Peers::listen(reactor.registry(), peer_port, me, secret, reception, data.clone())
-        .map_err(peer_trouble)?;
+    let peers = Peers::listen(
+        reactor.registry(),
+        peer_port,
+        me,
+        secret,
+        certificates.clone(),
+        reception,
+        data.clone(),
+    )
+    .map_err(peer_trouble)?;
 
     // First, because it finds out whether the folder is another broker's or another cluster's.
     let plane = ControlPlane::recover(&node, &*metadata, clock::now())
         .map_err(|why| Error::Fatal(why.to_string()))?;
     let data_thread = move || {
         let result = DataPlane::recover(&node, &*logs).map_err(Error::Logs).and_then(|plane| {
-            DataLoop::new(plane, data_reactor, control.clone(), logs, client_port, open_files).run()
+            DataLoop::new(
+                plane,
+                data_reactor,
+                control.clone(),
+                logs,
+                client_port,
+                certificates,
+                Limits::new(open_files),
+            )
+            .run()
         });
         control.send(control::Mail::DataEnded(result));
     };

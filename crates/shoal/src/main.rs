@@ -1,6 +1,7 @@
 //! The `shoal` command: reads the command line, runs one subcommand, and reports a failure in one line.
 
 mod commands;
+mod connect;
 
 use std::process::ExitCode;
 

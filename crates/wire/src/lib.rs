@@ -25,4 +25,6 @@ pub enum Malformed {
     Unsupported { key: i16, version: i16 },
     #[error("the request cannot be decoded: {0}")]
     Undecodable(String),
+    #[error("it has not logged in")]
+    Premature,
 }

@@ -12,9 +12,10 @@ use mio::Registry;
 use mio::event::Event;
 use shoal_base::{Incarnation, Moment};
 
+use crate::certificates::Certificates;
 use crate::events::Source;
 use crate::net::Stream;
-use crate::peer::{Agreement, Channel, Failure, Handshake, Lane, Secret, Step};
+use crate::peer::{Agreement, Channel, Encryption, Failure, Handshake, Lane, Secret, Step};
 
 /// Shorter than the kernel's first retry, so that fresh attempts take the place of its back-off.
 const CONNECT_WITHIN: Duration = Duration::from_millis(500);
@@ -61,6 +62,8 @@ struct Visit {
     dialled: Option<Lane>,
     connected: bool,
     handshake: Handshake,
+    /// TLS has started, and its own handshake has not ended.
+    encrypting: bool,
     heard: Vec<u8>,
     to_say: Vec<u8>,
     started: Moment,
@@ -75,23 +78,46 @@ impl Visit {
         }
     }
 
-    fn advance(&mut self) -> Result<Option<Agreement>, Trouble> {
+    fn advance(&mut self, certificates: Option<&Certificates>) -> Result<Option<Agreement>, Trouble> {
         if !self.connected {
             self.stream.connected()?;
             self.connected = true;
             self.stream.tune(give_up_after(Lane::Control))?;
             self.speak()?;
         }
-        while let Some(message) = self.listen()? {
+        while self.finish_encrypting()?
+            && let Some(message) = self.listen()?
+        {
             let step = self.handshake.hear(&message, &mut self.to_say);
             let spoken = self.speak();
             match step {
                 Step::Failed(failure) => return Err(failure.into()),
                 Step::More => spoken?,
+                Step::Encrypt => {
+                    spoken?;
+                    let certificates = certificates.expect("we said that we were willing");
+                    self.encrypting = true;
+                    self.stream.start_tls(match self.dialled {
+                        Some(_) => certificates.dial_peer(self.address.ip()),
+                        None => certificates.accept_peer(),
+                    });
+                }
                 Step::Agreed(agreement) => return Ok(spoken.map(|()| Some(agreement))?),
             }
         }
         Ok(None)
+    }
+
+    /// Whether our own messages can go on.
+    fn finish_encrypting(&mut self) -> io::Result<bool> {
+        if self.encrypting && self.stream.shake_hands()? {
+            self.encrypting = false;
+            let session = self.stream.tls().expect("it has started");
+            let key = session.export_keying_material([0; 32], b"EXPERIMENTAL shoal peers", None);
+            self.handshake.bind(&key.map_err(io::Error::other)?, &mut self.to_say);
+            self.speak()?;
+        }
+        Ok(!self.encrypting)
     }
 
     /// Reads no byte beyond the next message, since frames may follow it.
@@ -130,6 +156,7 @@ impl Visit {
 
 pub struct Doorway {
     secret: Secret,
+    certificates: Option<Certificates>,
     me: Incarnation,
     visits: BTreeMap<u64, Visit>,
     last_id: u64,
@@ -140,9 +167,13 @@ pub struct Doorway {
 }
 
 impl Doorway {
-    pub fn new(secret: Secret, me: Incarnation) -> Self {
+    pub fn new(secret: Secret, certificates: Option<Certificates>, me: Incarnation) -> Self {
         let (visits, strangers, expiries, outcomes) = Default::default();
-        Self { secret, me, visits, last_id: 0, strangers, expiries, outcomes }
+        Self { secret, certificates, me, visits, last_id: 0, strangers, expiries, outcomes }
+    }
+
+    pub fn would_encrypt(&self) -> bool {
+        self.certificates.is_some()
     }
 
     /// Exactly one outcome follows.
@@ -166,7 +197,7 @@ impl Doorway {
         let Some(visit) = self.visits.get_mut(&id) else { return };
         visit.stream.note(event);
         self.expiries.remove(&(visit.expires(), id));
-        match visit.advance().transpose() {
+        match visit.advance(self.certificates.as_ref()).transpose() {
             Some(result) => self.end(registry, id, result),
             None => _ = self.expiries.insert((visit.expires(), id)),
         }
@@ -195,12 +226,27 @@ impl Doorway {
     ) {
         self.last_id += 1;
         let (id, heard, mut to_say) = (self.last_id, Vec::new(), Vec::new());
+        let encryption = match &self.certificates {
+            None => Encryption::Unable,
+            Some(certificates) if certificates.demanded_of_peers => Encryption::Demanded,
+            Some(_) => Encryption::Willing,
+        };
         let handshake = match dialled {
-            Some(lane) => Handshake::dial(self.secret.clone(), self.me, lane, &mut to_say),
-            None => Handshake::accept(self.secret.clone(), self.me),
+            Some(lane) => Handshake::dial(self.secret.clone(), self.me, encryption, lane, &mut to_say),
+            None => Handshake::accept(self.secret.clone(), self.me, encryption),
         };
         let connected = dialled.is_none();
-        let mut visit = Visit { stream, address, dialled, connected, handshake, heard, to_say, started: now };
+        let mut visit = Visit {
+            stream,
+            address,
+            dialled,
+            connected,
+            handshake,
+            encrypting: false,
+            heard,
+            to_say,
+            started: now,
+        };
         if let Err(error) = visit.stream.register(registry, Source::Handshake.token(id)) {
             return self.outcomes.push(visit.end(registry, Err(error.into())));
         }

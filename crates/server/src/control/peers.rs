@@ -16,6 +16,7 @@ use super::gossip::Gossip;
 use super::knocks::Knocks;
 use super::messenger::Messenger;
 use super::reception::Reception;
+use crate::certificates::Certificates;
 use crate::complaint::Complaint;
 use crate::data::Mail;
 use crate::events::{Mailbox, Source};
@@ -48,6 +49,7 @@ pub struct Peers {
     inputs: Vec<ControlInput>,
     rejected_us: Complaint,
     rejected_them: Complaint,
+    unencrypted: Complaint,
 }
 
 impl Peers {
@@ -56,6 +58,7 @@ impl Peers {
         port: PeerPort,
         me: Sender,
         secret: Secret,
+        certificates: Option<Certificates>,
         reception: Reception,
         data: Mailbox<Mail>,
     ) -> io::Result<Self> {
@@ -64,7 +67,7 @@ impl Peers {
             registry: registry.try_clone()?,
             listener: port.tcp.listen(registry)?,
             gossip: Gossip::new(registry, port.udp, Envelopes::new(&secret, me.address))?,
-            doorway: Doorway::new(secret, me.incarnation),
+            doorway: Doorway::new(secret, certificates, me.incarnation),
             messenger: Messenger::new(),
             knocks: Knocks::default(),
             data,
@@ -72,6 +75,7 @@ impl Peers {
             inputs: Vec::new(),
             rejected_us: Complaint::default(),
             rejected_them: Complaint::default(),
+            unencrypted: Complaint::default(),
         })
     }
 
@@ -150,7 +154,18 @@ impl Peers {
     ) {
         match &result {
             Ok(proven) if proven.is_myself => self.reception.handle_own_address(to),
-            Ok(_) => self.reception.handle_belonging(),
+            Ok(proven) => {
+                self.reception.handle_belonging();
+                if self.doorway.would_encrypt() && !proven.channel.is_encrypted() && self.unencrypted.is_due()
+                {
+                    tracing::warn!("traffic with peer {to} is NOT encrypted; give it a --tls-cert too");
+                }
+            }
+            Err(Trouble::Connection(why))
+                if why.kind() == io::ErrorKind::InvalidData && self.rejected_us.is_due() =>
+            {
+                tracing::warn!("cannot start TLS with peer {to}: {why}");
+            }
             Err(Trouble::Handshake(failure)) => {
                 if *failure == Failure::Secret {
                     self.reception.handle_rejection(to);

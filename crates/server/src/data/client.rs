@@ -15,6 +15,8 @@ use crate::net::{Framed, Scratch, Stream};
 
 /// Kafka's `socket.request.max.bytes`.
 const MAX_REQUEST_BYTES: usize = 100 << 20;
+/// Ample for a name and a password.
+const MAX_STRANGERS_REQUEST_BYTES: usize = 8 << 10;
 const MAX_UNWRITTEN_BYTES: usize = 64 << 10;
 /// Of one client's unanswered produce requests.
 const MAX_PRODUCING_BYTES: usize = 16 << 20;
@@ -35,6 +37,8 @@ pub enum Pause {
 pub struct Client {
     pub framed: Framed,
     pub address: SocketAddr,
+    /// It has yet to log in, and may ask nothing else.
+    pub stranger: bool,
     /// Parsed but not yet let in, with its cost.
     next: Option<(Request, usize)>,
     /// The costs of its unanswered produce requests, oldest first.
@@ -47,9 +51,18 @@ pub struct Client {
 }
 
 impl Client {
-    pub fn new(now: Moment, stream: Stream, address: SocketAddr) -> Self {
+    pub fn new(now: Moment, stream: Stream, address: SocketAddr, stranger: bool) -> Self {
         let (framed, producing) = (Framed::new(stream), VecDeque::new());
-        Self { framed, address, next: None, producing, producing_bytes: 0, alone: None, moved_at: now }
+        Self {
+            framed,
+            address,
+            stranger,
+            next: None,
+            producing,
+            producing_bytes: 0,
+            alone: None,
+            moved_at: now,
+        }
     }
 
     /// Reads at most once and hands over what may go in, starting no produce request once those of
@@ -66,6 +79,10 @@ impl Client {
             // Nobody is left to hear the answer. Produce requests, though, may want none.
             if self.framed.stream.is_broken() || self.framed.stream.has_hung_up() && self.alone.is_some() {
                 return Err(ErrorKind::UnexpectedEof.into());
+            }
+            // What may follow depends on the answer.
+            if self.stranger && self.alone.is_some() {
+                return Ok(Pause::Event);
             }
             let Some((request, cost)) = self.next_request()? else {
                 if !self.framed.stream.is_readable() {
@@ -114,7 +131,8 @@ impl Client {
         match &self.next {
             _ if self.framed.stream.is_broken() => true,
             Some((request, _)) => self.holds_back(request, usize::MAX).is_none(),
-            None => self.framed.stream.is_readable(),
+            None if self.stranger && self.alone.is_some() => false,
+            None => self.framed.stream.is_readable() || self.framed.has_frame(),
         }
     }
 
@@ -132,9 +150,11 @@ impl Client {
         if self.next.is_some() {
             return Ok(self.next.take());
         }
-        let Some(frame) = self.framed.next_frame(MAX_REQUEST_BYTES)? else { return Ok(None) };
+        let max_bytes = if self.stranger { MAX_STRANGERS_REQUEST_BYTES } else { MAX_REQUEST_BYTES };
+        let Some(frame) = self.framed.next_frame(max_bytes)? else { return Ok(None) };
         let cost = frame.len() + REQUEST_OVERHEAD_BYTES;
-        let request = Request::parse(frame).map_err(|why| io::Error::new(ErrorKind::InvalidData, why))?;
+        let request = if self.stranger { Request::parse_login(frame) } else { Request::parse(frame) };
+        let request = request.map_err(|why| io::Error::new(ErrorKind::InvalidData, why))?;
         Ok(Some((request, cost)))
     }
 

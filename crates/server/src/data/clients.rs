@@ -11,7 +11,7 @@ use mio::Registry;
 use mio::event::Event;
 use rustc_hash::FxHashMap;
 use shoal_base::{Frame, Moment};
-use shoal_node::{ConnectionId, DataInput};
+use shoal_node::{ConnectionId, DataInput, Origin};
 
 use super::client::{Client, Pause};
 use crate::complaint::Complaint;
@@ -29,12 +29,19 @@ pub struct Limits {
     /// Of half-sent requests and unread replies. Waiting would not free these, and would let a few
     /// clients stop all others; so beyond it, the worst hoarder is disconnected.
     pub held_bytes: usize,
+    /// A client without a certificate is a stranger until it is welcomed.
+    pub sasl: bool,
 }
 
 impl Limits {
     pub fn new(open_files: usize) -> Self {
         // The other files are for peers and logs, which clients must not be able to starve.
-        Self { connections: open_files / 4 * 3, producing_bytes: 64 << 20, held_bytes: 512 << 20 }
+        Self {
+            connections: open_files / 4 * 3,
+            producing_bytes: 64 << 20,
+            held_bytes: 512 << 20,
+            sasl: false,
+        }
     }
 }
 
@@ -104,9 +111,19 @@ impl Clients {
         self.last_id += 1;
         stream.tune(GIVE_UP_AFTER).ok()?;
         stream.register(registry, Source::Client.token(self.last_id)).ok()?;
-        let seat = Seat { client: Client::new(now, stream, from), active: false, wanting_room: false };
+        let certificate = stream.tls().and_then(|tls| shoal_tls::subject(tls.peer_certificates()?.first()?));
+        let stranger = self.limits.sasl && certificate.is_none();
+        let origin = Origin { address: from, encrypted: stream.tls().is_some(), certificate };
+        let seat =
+            Seat { client: Client::new(now, stream, from, stranger), active: false, wanting_room: false };
         self.seats.insert(self.last_id, seat);
-        Some(DataInput::ClientConnected(ConnectionId(self.last_id), from))
+        Some(DataInput::ClientConnected(ConnectionId(self.last_id), origin))
+    }
+
+    pub fn welcome(&mut self, ConnectionId(id): ConnectionId) {
+        if let Some((client, _)) = self.activate(id) {
+            client.stranger = false;
+        }
     }
 
     pub fn note(&mut self, id: u64, event: &Event) {

@@ -16,10 +16,13 @@ use shoal_base::{Moment, earliest};
 use shoal_disk::Disk;
 use shoal_node::{ControlInput, DataInput, DataOutput, DataPlane, LinkId};
 
-use self::clients::{Clients, Limits};
+use self::clients::Clients;
+pub use self::clients::Limits;
 use self::disk::DiskLanes;
+use crate::certificates::Certificates;
 use crate::events::{Mailbox, Reactor, Source};
-use crate::net::{Listener, Port, Scratch};
+use crate::lobby::Lobby;
+use crate::net::{Listener, Port, Scratch, Stream};
 use crate::peer::{Arrival, Channel, Channels};
 use crate::{Error, clock, control};
 
@@ -29,6 +32,8 @@ pub enum Mail {
     Input(DataInput),
     /// With the address that was dialled, unless it was accepted.
     Link(Box<Channel>, Option<SocketAddr>),
+    /// From the lobby.
+    Client(Stream, SocketAddr),
     /// Send what is queued, and end.
     Stop {
         until: Moment,
@@ -43,6 +48,8 @@ pub struct DataLoop {
     /// The client port is one of these two: it refuses connections until the broker can answer them.
     port: Option<Port>,
     listener: Option<Listener>,
+    /// With these, the port goes to a lobby instead.
+    certificates: Option<Certificates>,
     clients: Clients,
     links: Channels,
     scratch: Scratch,
@@ -56,7 +63,8 @@ impl DataLoop {
         control: Mailbox<control::Mail>,
         disk: Arc<dyn Disk>,
         port: Port,
-        open_files: usize,
+        certificates: Option<Certificates>,
+        limits: Limits,
     ) -> Self {
         Self {
             plane,
@@ -65,7 +73,8 @@ impl DataLoop {
             control,
             port: Some(port),
             listener: None,
-            clients: Clients::new(Limits::new(open_files)),
+            certificates,
+            clients: Clients::new(limits),
             links: Channels::new(MAX_LINK_FRAME_BYTES),
             scratch: Scratch::default(),
             stop_by: None,
@@ -116,6 +125,9 @@ impl DataLoop {
                 Ok(id) => Some(DataInput::LinkUp { link: LinkId(id), dialed }),
                 Err(_) => dialed.map(DataInput::DialFailed),
             },
+            Mail::Client(stream, from) => {
+                self.clients.admit(clock::moment(), self.reactor.registry(), stream, from)
+            }
             Mail::Stop { until } => {
                 self.stop_by = Some(until);
                 None
@@ -140,6 +152,7 @@ impl DataLoop {
         match output {
             DataOutput::Serve => self.serve()?,
             DataOutput::Reply(client, frame) => self.clients.reply(client, frame),
+            DataOutput::Welcome(client) => self.clients.welcome(client),
             DataOutput::Close(client) => self.clients.close(client),
             DataOutput::Dial(to) => self.control.send(control::Mail::Dial(to)),
             DataOutput::LinkSend(LinkId(id), frame) => self.links.send(id, &frame),
@@ -153,8 +166,15 @@ impl DataLoop {
     fn serve(&mut self) -> Result<(), Error> {
         let Some(port) = self.port.take() else { return Ok(()) };
         let address = port.address;
-        let listener = port.listen(self.reactor.registry()).map_err(Error::port("--listen", address))?;
-        self.listener = Some(listener);
+        let trouble = Error::port("--listen", address);
+        if let Some(certificates) = self.certificates.take() {
+            let (lobby, inside) =
+                (Lobby::listen(port, certificates).map_err(trouble)?, self.reactor.mailbox());
+            let run = move || lobby.run(|stream, from| inside.send(Mail::Client(stream, from)));
+            std::thread::Builder::new().name("lobby".into()).spawn(run).map_err(Error::System)?;
+        } else {
+            self.listener = Some(port.listen(self.reactor.registry()).map_err(trouble)?);
+        }
         self.control.send(control::Mail::Serving);
         tracing::info!("serving clients on {address}");
         Ok(())

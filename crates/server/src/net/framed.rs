@@ -41,6 +41,10 @@ impl Framed {
         self.inbox.next_frame(max_bytes)
     }
 
+    pub fn has_frame(&self) -> bool {
+        self.inbox.has_frame()
+    }
+
     /// Only queues the frame.
     pub fn send(&mut self, frame: Frame) {
         self.outbox.copy(&length_prefix(frame.len()));
@@ -48,6 +52,7 @@ impl Framed {
     }
 
     pub fn flush(&mut self) {
+        self.stream.flush();
         self.outbox.flush(&mut self.stream);
     }
 
@@ -56,6 +61,6 @@ impl Framed {
     }
 
     pub fn unwritten_bytes(&self) -> usize {
-        self.outbox.len()
+        self.outbox.len() + self.stream.unwritten_bytes()
     }
 }

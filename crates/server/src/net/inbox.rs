@@ -24,14 +24,21 @@ impl Inbox {
         self.bytes.extend_from_slice(arrived);
     }
 
+    pub fn has_frame(&self) -> bool {
+        self.announced().is_some_and(|length| self.bytes.len() >= LENGTH_BYTES + length)
+    }
+
+    fn announced(&self) -> Option<usize> {
+        self.bytes.first_chunk().map(|&prefix| u32::from_be_bytes(prefix) as usize)
+    }
+
     pub fn next_frame(&mut self, max_bytes: usize) -> io::Result<Option<Bytes>> {
-        let length = self.bytes.first_chunk().map(|&prefix| u32::from_be_bytes(prefix) as usize);
-        match length {
+        match self.announced() {
             Some(length) if length > max_bytes => Err(io::Error::new(
                 io::ErrorKind::InvalidData,
                 format!("it announced a frame of {length} bytes, and the limit is {max_bytes}"),
             )),
-            Some(length) if self.bytes.len() >= LENGTH_BYTES + length => {
+            Some(length) if self.has_frame() => {
                 self.bytes.advance(LENGTH_BYTES);
                 self.shared = self.bytes.len() > length;
                 let frame =

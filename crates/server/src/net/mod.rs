@@ -5,6 +5,7 @@ mod inbox;
 mod listener;
 mod outbox;
 mod stream;
+mod tls;
 
 pub use framed::{Framed, Scratch};
 pub use listener::{Listener, Port};

@@ -1,6 +1,6 @@
 //! A byte stream that remembers what the kernel last said of it, and so makes no call in vain.
 //!
-//! Nothing above this type touches a connected socket.
+//! Nothing above this type touches a connected socket, or need know whether it is encrypted.
 
 use std::io::{self, ErrorKind, IoSlice, Read, Write};
 use std::net::SocketAddr;
@@ -9,10 +9,18 @@ use std::time::Duration;
 use mio::event::Event;
 use mio::net::TcpStream;
 use mio::{Interest, Registry, Token};
+use shoal_tls::rustls::Connection;
 use socket2::{SockRef, TcpKeepalive};
 
+use super::tls::{Tls, Wire};
+
 pub struct Stream {
-    socket: TcpStream,
+    socket: Socket,
+    tls: Option<Box<Tls>>,
+}
+
+struct Socket {
+    tcp: TcpStream,
     readable: bool,
     writable: bool,
     /// The other side will send no more, though some of what it sent may be unread.
@@ -21,8 +29,11 @@ pub struct Stream {
 }
 
 impl Stream {
-    pub(super) fn accepted(socket: TcpStream) -> Self {
-        Self { socket, readable: false, writable: true, hung_up: false, broken: false }
+    pub(super) fn accepted(tcp: TcpStream) -> Self {
+        Self {
+            socket: Socket { tcp, readable: false, writable: true, hung_up: false, broken: false },
+            tls: None,
+        }
     }
 
     /// Starts to connect. Ask `connected` after the first event.
@@ -31,11 +42,11 @@ impl Stream {
     }
 
     pub fn connected(&self) -> io::Result<()> {
-        if let Some(error) = self.socket.take_error()? {
+        if let Some(error) = self.socket.tcp.take_error()? {
             return Err(error);
         }
         // Dialling a free port of one's own machine now and then connects a socket to itself.
-        if self.socket.peer_addr()? == self.socket.local_addr()? {
+        if self.socket.tcp.peer_addr()? == self.socket.tcp.local_addr()? {
             self.reset_on_close();
             return Err(ErrorKind::ConnectionRefused.into());
         }
@@ -45,7 +56,7 @@ impl Stream {
     /// Sends without delay, and breaks once the other machine has acknowledged nothing for
     /// `give_up_after`, instead of retrying ever more rarely for a quarter of an hour.
     pub fn tune(&self, give_up_after: Duration) -> io::Result<()> {
-        let socket = SockRef::from(&self.socket);
+        let socket = SockRef::from(&self.socket.tcp);
         socket.set_tcp_nodelay(true)?;
         let probes = TcpKeepalive::new().with_time(Duration::from_secs(60));
         socket.set_tcp_keepalive(&probes.with_interval(Duration::from_secs(10)))?;
@@ -56,46 +67,97 @@ impl Stream {
 
     /// A reset leaves nothing behind in either kernel, where a close holds a port for a minute.
     pub fn reset_on_close(&self) {
-        _ = SockRef::from(&self.socket).set_linger(Some(Duration::ZERO));
+        _ = SockRef::from(&self.socket.tcp).set_linger(Some(Duration::ZERO));
     }
 
     /// Once for both directions: events are edge-triggered, so the interest never has to change.
     pub fn register(&mut self, registry: &Registry, token: Token) -> io::Result<()> {
-        registry.register(&mut self.socket, token, Interest::READABLE | Interest::WRITABLE)
+        registry.register(&mut self.socket.tcp, token, Interest::READABLE | Interest::WRITABLE)
     }
 
     pub fn deregister(&mut self, registry: &Registry) -> io::Result<()> {
-        registry.deregister(&mut self.socket)
+        registry.deregister(&mut self.socket.tcp)
     }
 
     pub fn note(&mut self, event: &Event) {
-        self.hung_up |= event.is_read_closed() || event.is_error();
-        self.readable |= event.is_readable() || self.hung_up;
-        self.writable |= event.is_writable();
+        self.socket.hung_up |= event.is_read_closed() || event.is_error();
+        self.socket.readable |= event.is_readable() || self.socket.hung_up;
+        self.socket.writable |= event.is_writable();
     }
 
     pub fn is_readable(&self) -> bool {
-        self.readable
+        self.socket.readable || self.tls.as_ref().is_some_and(|tls| tls.is_readable())
     }
 
     pub fn is_writable(&self) -> bool {
-        self.writable
+        self.socket.writable
     }
 
     pub fn has_hung_up(&self) -> bool {
-        self.hung_up
+        self.socket.hung_up
     }
 
     pub fn is_broken(&self) -> bool {
-        self.broken
+        self.socket.broken
     }
 
     /// Zero means nothing for now. The end of the stream is an error.
     pub fn read(&mut self, into: &mut [u8]) -> io::Result<usize> {
+        match &mut self.tls {
+            None => self.socket.read(into),
+            Some(tls) => tls.read(&mut self.socket, into),
+        }
+    }
+
+    /// How much was taken. A failure shows in `read`, after whatever had already arrived.
+    pub fn write(&mut self, pieces: &[IoSlice<'_>]) -> usize {
+        match &mut self.tls {
+            None => self.socket.write(pieces),
+            Some(tls) => tls.write(&mut self.socket, pieces),
+        }
+    }
+
+    /// What `write` took and the kernel has not, which only TLS leaves.
+    pub fn unwritten_bytes(&self) -> usize {
+        self.tls.as_ref().map_or(0, |tls| tls.unwritten_bytes())
+    }
+
+    pub fn flush(&mut self) {
+        if let Some(tls) = &mut self.tls {
+            tls.flush(&mut self.socket);
+        }
+    }
+
+    /// All that follows is encrypted, once `shake_hands` has said so.
+    pub fn start_tls(&mut self, session: Connection) {
+        self.tls = Some(Box::new(Tls::new(session)));
+    }
+
+    pub fn tls(&self) -> Option<&Connection> {
+        self.tls.as_ref().map(|tls| &tls.session)
+    }
+
+    /// Goes as far as it can without waiting, and says whether that was to the end.
+    pub fn shake_hands(&mut self) -> io::Result<bool> {
+        let Some(tls) = &mut self.tls else { return Ok(true) };
+        tls.flush(&mut self.socket);
+        while tls.session.is_handshaking() && self.socket.readable {
+            tls.read(&mut self.socket, &mut [])?;
+        }
+        Ok(!tls.session.is_handshaking())
+    }
+}
+
+impl Wire for Socket {
+    fn is_writable(&self) -> bool {
+        self.writable
+    }
+
+    fn read(&mut self, into: &mut [u8]) -> io::Result<usize> {
         if !self.readable {
             return Ok(0);
         }
-        match self.socket.read(into) {
+        match self.tcp.read(into) {
             Ok(0) => Err(ErrorKind::UnexpectedEof.into()),
             Ok(count) => {
                 // A short read emptied the socket, and more bytes will bring a new event.
@@ -111,11 +173,10 @@ impl Stream {
         }
     }
 
-    /// How much was taken. A failure shows in `read`, after whatever had already arrived.
-    pub fn write(&mut self, pieces: &[IoSlice<'_>]) -> usize {
+    fn write(&mut self, pieces: &[IoSlice<'_>]) -> usize {
         let result = match pieces {
-            [only] => self.socket.write(only),
-            _ => self.socket.write_vectored(pieces),
+            [only] => self.tcp.write(only),
+            _ => self.tcp.write_vectored(pieces),
         };
         let count = result.unwrap_or_else(|error| {
             if error.kind() != ErrorKind::WouldBlock {

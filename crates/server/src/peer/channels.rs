@@ -1,4 +1,4 @@
-//! Connections between brokers once both have proved themselves: sealed frames, both ways.
+//! Connections between brokers once both have proved themselves: sealed frames or TLS, both ways.
 //! They are always read, since a peer bounds what it sends.
 
 use std::io::{self, ErrorKind};
@@ -12,7 +12,7 @@ use rustc_hash::FxHashMap;
 use shoal_base::{Frame, Moment};
 
 use super::Agreement;
-use super::seal::Seal;
+use super::handshake::Seals;
 use super::secret::TAG_BYTES;
 use crate::events::Source;
 use crate::net::{Framed, Scratch, Stream};
@@ -23,16 +23,18 @@ const READS_A_TURN: usize = 16;
 pub struct Channel {
     framed: Framed,
     address: SocketAddr,
-    sending: Seal,
-    receiving: Seal,
+    seals: Option<Seals>,
     /// It is in `Channels::active`.
     listed: bool,
 }
 
 impl Channel {
     pub fn new(stream: Stream, address: SocketAddr, agreement: Agreement) -> Self {
-        let Agreement { sending, receiving, .. } = agreement;
-        Self { framed: Framed::new(stream), address, sending, receiving, listed: false }
+        Self { framed: Framed::new(stream), address, seals: agreement.seals, listed: false }
+    }
+
+    pub fn is_encrypted(&self) -> bool {
+        self.seals.is_none()
     }
 
     fn read(
@@ -45,9 +47,12 @@ impl Channel {
             if self.framed.fill(scratch)? == 0 {
                 break;
             }
-            while let Some(sealed) = self.framed.next_frame(max_bytes + TAG_BYTES)? {
+            while let Some(frame) = self.framed.next_frame(max_bytes + TAG_BYTES)? {
                 let forged = || io::Error::new(ErrorKind::InvalidData, "a frame was altered on its way");
-                take(self.receiving.open(sealed).ok_or_else(forged)?);
+                take(match &mut self.seals {
+                    Some(seals) => seals.receiving.open(frame).ok_or_else(forged)?,
+                    None => frame,
+                });
             }
         }
         Ok(())
@@ -106,7 +111,10 @@ impl Channels {
     /// Only queues the frame. One for a channel that has ended is dropped.
     pub fn send(&mut self, id: u64, frame: &Frame) {
         if let Some(channel) = self.activate(id) {
-            channel.framed.send(channel.sending.close(frame).into());
+            channel.framed.send(match &mut channel.seals {
+                Some(seals) => seals.sending.close(frame).into(),
+                None => frame.clone(),
+            });
         }
     }
 

@@ -1,13 +1,16 @@
 //! How two brokers show each other that they hold the secret, without sending it.
 //!
 //! ```text
-//! dialler  -> greeting: "SHOAL", version, lane, incarnation, nonce
+//! dialler  -> greeting: "SHOAL", version, lane, whether it has a certificate, incarnation, nonce
 //! acceptor -> greeting
 //! dialler  -> proof: a tag over both greetings
 //! acceptor -> proof, or zeros to say that the dialler's was wrong
 //! ```
 //!
 //! The dialler proves itself first, so a stranger who connects gets nothing to test guesses against.
+//!
+//! If both have a certificate they then start TLS, and give both proofs again inside it, now over a key
+//! of that session too. So no stranger can ask for a signature, and nobody can sit in the middle.
 
 use bytes::{Buf, BufMut};
 use shoal_base::Incarnation;
@@ -19,7 +22,7 @@ use crate::clock;
 
 const MAGIC: &[u8] = b"SHOAL";
 const VERSION: u8 = 1;
-const GREETING_BYTES: usize = MAGIC.len() + 2 + 8 + 16;
+const GREETING_BYTES: usize = MAGIC.len() + 3 + 8 + 16;
 const REJECTION: Tag = [0; TAG_BYTES];
 
 /// Which thread a connection is for.
@@ -37,10 +40,21 @@ pub enum Failure {
     Version(u8),
     #[error("it has a different SHOAL_CLUSTER_SECRET")]
     Secret,
+    #[error("it has no --tls-cert, which --tls-peer-ca demands")]
+    Unencrypted,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Encryption {
+    Unable,
+    Willing,
+    Demanded,
 }
 
 pub enum Step {
     More,
+    /// Start TLS, and then call [`Handshake::bind`].
+    Encrypt,
     Agreed(Agreement),
     Failed(Failure),
 }
@@ -49,8 +63,13 @@ pub struct Agreement {
     pub lane: Lane,
     /// The broker dialled one of its own addresses.
     pub with_itself: bool,
-    pub(super) sending: Seal,
-    pub(super) receiving: Seal,
+    /// TLS needs none.
+    pub(super) seals: Option<Seals>,
+}
+
+pub struct Seals {
+    pub sending: Seal,
+    pub receiving: Seal,
 }
 
 #[derive(Clone, Copy)]
@@ -65,19 +84,38 @@ pub struct Handshake {
     me: Incarnation,
     them: Option<Incarnation>,
     lane: Lane,
-    /// The dialler's, then the acceptor's.
+    encryption: Encryption,
+    both_willing: bool,
+    encrypted: bool,
+    /// The dialler's, then the acceptor's, then the key of the TLS session.
     greetings: Vec<u8>,
 }
 
 impl Handshake {
-    pub fn dial(secret: Secret, me: Incarnation, lane: Lane, say: &mut Vec<u8>) -> Self {
-        let mut handshake = Self { side: Side::Dialler, lane, ..Self::accept(secret, me) };
+    pub fn dial(
+        secret: Secret,
+        me: Incarnation,
+        encryption: Encryption,
+        lane: Lane,
+        say: &mut Vec<u8>,
+    ) -> Self {
+        let mut handshake = Self { side: Side::Dialler, lane, ..Self::accept(secret, me, encryption) };
         handshake.greet(say);
         handshake
     }
 
-    pub fn accept(secret: Secret, me: Incarnation) -> Self {
-        Self { secret, side: Side::Acceptor, me, them: None, lane: Lane::Control, greetings: Vec::new() }
+    pub fn accept(secret: Secret, me: Incarnation, encryption: Encryption) -> Self {
+        Self {
+            secret,
+            side: Side::Acceptor,
+            me,
+            them: None,
+            lane: Lane::Control,
+            encryption,
+            both_willing: false,
+            encrypted: false,
+            greetings: Vec::new(),
+        }
     }
 
     /// The size of the next message to `hear`.
@@ -95,10 +133,23 @@ impl Handshake {
         step.unwrap_or_else(Step::Failed)
     }
 
+    /// Takes a key that only the two ends of the TLS session know.
+    pub fn bind(&mut self, session_key: &[u8], say: &mut Vec<u8>) {
+        self.encrypted = true;
+        self.greetings.put_slice(session_key);
+        if let Side::Dialler = self.side {
+            self.prove_first(say);
+        }
+    }
+
+    fn prove_first(&self, say: &mut Vec<u8>) {
+        say.put_slice(&self.secret.derive("dialler's proof", &self.greetings).tag(&[]));
+    }
+
     fn greet(&mut self, say: &mut Vec<u8>) {
         let start = say.len();
         say.put_slice(MAGIC);
-        say.put_slice(&[VERSION, self.lane as u8]);
+        say.put_slice(&[VERSION, self.lane as u8, u8::from(self.encryption != Encryption::Unable)]);
         [self.me.0, clock::random(), clock::random()].into_iter().for_each(|word| say.put_u64(word));
         self.greetings.put_slice(&say[start..]);
     }
@@ -106,6 +157,7 @@ impl Handshake {
     fn hear_greeting(&mut self, greeting: &[u8], say: &mut Vec<u8>) -> Result<Step, Failure> {
         let mut fields = greeting.strip_prefix(MAGIC).ok_or(Failure::Stranger)?;
         let (version, lane) = (fields.get_u8(), fields.get_u8());
+        self.both_willing = fields.get_u8() != 0 && self.encryption != Encryption::Unable;
         self.them = Some(Incarnation(fields.get_u64()));
         self.greetings.put_slice(greeting);
         if let Side::Acceptor = self.side {
@@ -115,7 +167,7 @@ impl Handshake {
             return Err(Failure::Version(version));
         }
         match self.side {
-            Side::Dialler => say.put_slice(&self.secret.derive("dialler's proof", &self.greetings).tag(&[])),
+            Side::Dialler => self.prove_first(say),
             Side::Acceptor => {
                 let known = [Lane::Control, Lane::Data].into_iter().find(|&known| known as u8 == lane);
                 self.lane = known.ok_or(Failure::Stranger)?;
@@ -137,12 +189,15 @@ impl Handshake {
         if !proven {
             return Err(Failure::Secret);
         }
-        Ok(Step::Agreed(Agreement {
-            lane: self.lane,
-            with_itself: self.them == Some(self.me),
-            sending: Seal::new(key(sending)),
-            receiving: Seal::new(key(receiving)),
-        }))
+        let seals = match (self.encrypted, self.both_willing) {
+            (true, _) => None,
+            (false, true) => return Ok(Step::Encrypt),
+            (false, false) if self.encryption == Encryption::Demanded => return Err(Failure::Unencrypted),
+            (false, false) => {
+                Some(Seals { sending: Seal::new(key(sending)), receiving: Seal::new(key(receiving)) })
+            }
+        };
+        Ok(Step::Agreed(Agreement { lane: self.lane, with_itself: self.them == Some(self.me), seals }))
     }
 }
 
@@ -153,13 +208,19 @@ mod tests {
     use super::*;
 
     fn acceptor() -> Handshake {
-        Handshake::accept(Secret::new(b"secret"), Incarnation(2))
+        Handshake::accept(Secret::new(b"secret"), Incarnation(2), Encryption::Unable)
     }
 
     /// Both sides' last steps, and the messages, each of which `meddle` may change on its way.
     fn shake(words: &str, meddle: impl Fn(usize, &mut Vec<u8>)) -> ([Step; 2], Vec<Vec<u8>>) {
         let mut say = Vec::new();
-        let dialler = Handshake::dial(Secret::new(words.as_bytes()), Incarnation(1), Lane::Data, &mut say);
+        let dialler = Handshake::dial(
+            Secret::new(words.as_bytes()),
+            Incarnation(1),
+            Encryption::Willing,
+            Lane::Data,
+            &mut say,
+        );
         let (mut sides, mut steps, mut said) = ([dialler, acceptor()], [Step::More, Step::More], Vec::new());
         while !say.is_empty() {
             let (mut message, hearer) = (std::mem::take(&mut say), (said.len() + 1) % 2);
@@ -174,10 +235,11 @@ mod tests {
 
     #[test]
     fn holders_of_one_secret_agree_on_a_lane_and_a_key_for_each_direction() {
-        let ([Step::Agreed(mut dialler), Step::Agreed(mut acceptor)], _) = shake("secret", |_, _| {}) else {
+        let ([Step::Agreed(dialler), Step::Agreed(acceptor)], _) = shake("secret", |_, _| {}) else {
             panic!("no agreement");
         };
         assert_eq!((acceptor.lane, acceptor.with_itself), (Lane::Data, false));
+        let (mut dialler, mut acceptor) = (dialler.seals.unwrap(), acceptor.seals.unwrap());
         let sealed = dialler.sending.close(&Bytes::from("hello").into());
         assert_eq!(dialler.receiving.open(sealed.clone()), None, "a reflected frame");
         assert_eq!(acceptor.receiving.open(sealed).unwrap(), "hello");
@@ -202,6 +264,23 @@ mod tests {
                 assert!(!matches!(dialler, Step::Agreed(_)));
                 assert!(!matches!(acceptor, Step::Agreed(_)) || number == 3);
             }
+        }
+    }
+
+    #[test]
+    fn whoever_sits_between_two_tls_sessions_is_found_out() {
+        for (acceptors_key, agrees) in [("same", true), ("other", false)] {
+            let (secret, mut say) = (Secret::new(b"secret"), Vec::new());
+            let dialler =
+                Handshake::dial(secret.clone(), Incarnation(1), Encryption::Willing, Lane::Data, &mut say);
+            let mut sides = [dialler, Handshake::accept(secret, Incarnation(2), Encryption::Willing)];
+            let pass = |hearer: &mut Handshake, say: &mut Vec<u8>| hearer.hear(&std::mem::take(say), say);
+            let steps = [1, 0, 1, 0].map(|hearer| pass(&mut sides[hearer], &mut say));
+            assert!(matches!(steps, [Step::More, Step::More, Step::Encrypt, Step::Encrypt]));
+            sides[0].bind(b"same", &mut say);
+            sides[1].bind(acceptors_key.as_bytes(), &mut say);
+            let steps = [1, 0].map(|hearer| pass(&mut sides[hearer], &mut say));
+            assert!(steps.iter().all(|step| matches!(step, Step::Agreed(_)) == agrees));
         }
     }
 

@@ -11,11 +11,10 @@ use anyhow::{Context, Result, ensure};
 use indicatif::{ProgressBar, ProgressStyle};
 use shoal_bench::{Codec, Phase, Plan, Progress, Report, Share, Stream};
 
+use crate::connect::Connect;
+
 #[derive(clap::Args)]
 pub struct Args {
-    /// Any brokers of the cluster
-    #[arg(long, value_name = "HOST:PORT,...", value_delimiter = ',', default_value = "127.0.0.1:9092")]
-    bootstrap: Vec<String>,
     /// Records a second, from all producers together
     #[arg(long, default_value_t = 10_000.0)]
     rate: f64,
@@ -79,13 +78,16 @@ pub struct Args {
     /// Threads for the load [default: one for each core]
     #[arg(long, help_heading = "Machines")]
     threads: Option<NonZero<usize>>,
+
+    #[command(flatten)]
+    connect: Connect,
 }
 
 pub fn run(args: Args) -> Result<()> {
     let create =
         |path| File::create(path).with_context(|| format!("cannot write {path:?}; choose another --json"));
     let json = args.json.as_ref().map(create).transpose()?;
-    let plan = args.plan();
+    let plan = args.plan()?;
     let mut meter = Meter::new(plan.warm_up + plan.measure);
     let outcome = shoal_bench::run(&plan, |progress| {
         meter.show(progress);
@@ -108,7 +110,8 @@ pub fn conclude(report: &Report) -> Result<()> {
 }
 
 impl Args {
-    fn plan(self) -> Plan {
+    fn plan(self) -> Result<Plan> {
+        let config = self.connect.config()?;
         let seconds = |count: u32| Duration::from_secs(count.into());
         let millis = |count: u32| Duration::from_millis(count.into());
         let stream = Stream {
@@ -124,8 +127,9 @@ impl Args {
             batch_bytes: self.batch_bytes,
             compression: self.compression,
         };
-        let usual = Plan::new(self.bootstrap, vec![stream]);
-        Plan {
+        let usual = Plan::new(config.bootstrap, vec![stream]);
+        Ok(Plan {
+            security: config.security,
             copies: self.copies,
             warm_up: seconds(self.warm_up),
             measure: seconds(self.seconds),
@@ -136,7 +140,7 @@ impl Args {
             threads: self.threads.unwrap_or(usual.threads),
             keep_topics: self.keep_topics,
             ..usual
-        }
+        })
     }
 }
 

@@ -7,7 +7,7 @@ use std::path::PathBuf;
 use clap::builder::NonEmptyStringValueParser;
 use shoal_base::{BrokerId, ClusterId};
 use shoal_metadata::Endpoint;
-use shoal_server::{Config, Secret};
+use shoal_server::{Config, Secret, TlsFiles};
 use tracing::level_filters::LevelFilter;
 use tracing_appender::non_blocking::{NonBlockingBuilder, WorkerGuard};
 
@@ -53,6 +53,37 @@ pub struct Args {
     /// How much to log: off, error, warn, info, debug or trace.
     #[arg(long, env = "SHOAL_LOG", value_name = "LEVEL", default_value = "info")]
     log: LevelFilter,
+
+    /// Take clients over TLS only, and encrypt between brokers. A PEM chain, read again when it changes.
+    #[arg(long, help_heading = "Security", env = "SHOAL_TLS_CERT", value_name = "FILE")]
+    tls_cert: Option<PathBuf>,
+    /// Its key, if that is not in the same file.
+    #[arg(
+        long,
+        help_heading = "Security",
+        env = "SHOAL_TLS_KEY",
+        value_name = "FILE",
+        requires = "tls_cert"
+    )]
+    tls_key: Option<PathBuf>,
+    /// Know clients by certificates that these authorities have signed.
+    #[arg(
+        long,
+        help_heading = "Security",
+        env = "SHOAL_TLS_CLIENT_CA",
+        value_name = "FILE",
+        requires = "tls_cert"
+    )]
+    tls_client_ca: Option<PathBuf>,
+    /// Take only brokers that have, besides the secret, a certificate that these authorities have signed.
+    #[arg(
+        long,
+        help_heading = "Security",
+        env = "SHOAL_TLS_PEER_CA",
+        value_name = "FILE",
+        requires = "tls_cert"
+    )]
+    tls_peer_ca: Option<PathBuf>,
 }
 
 pub fn run(args: Args) -> anyhow::Result<()> {
@@ -69,6 +100,12 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         cluster: args.cluster_id.map(ClusterId),
         take_over: args.take_over,
         secret: secret(),
+        tls: args.tls_cert.map(|certificate| TlsFiles {
+            key: args.tls_key.unwrap_or_else(|| certificate.clone()),
+            certificate,
+            client_authorities: args.tls_client_ca,
+            peer_authorities: args.tls_peer_ca,
+        }),
     })?)
 }
 

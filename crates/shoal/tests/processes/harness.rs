@@ -7,7 +7,7 @@ use std::thread::{panicking, sleep};
 use std::time::{Duration, Instant};
 
 use shoal_client::NewTopic;
-use shoal_local::{Layout, LocalCluster, Process, private_address};
+use shoal_local::{Layout, LocalCluster, Locks, Process, private_address};
 use tempfile::TempDir;
 
 pub const SHOAL: &str = env!("CARGO_BIN_EXE_shoal");
@@ -52,11 +52,14 @@ pub struct Cluster {
 impl Cluster {
     /// Each broker is in a rack of its own.
     pub fn of(brokers: u16) -> Self {
-        let folder = Folder::new();
+        Self::locked(brokers, Folder::new(), Locks::default())
+    }
+
+    pub fn locked(brokers: u16, folder: Folder, locks: Locks) -> Self {
         let (program, first_address) = (SHOAL.into(), private_address(brokers));
         let layout =
             Layout { program, folder: folder.join("cluster"), brokers, racks: brokers, first_address };
-        Self { brokers: LocalCluster::start(layout).unwrap(), folder }
+        Self { brokers: LocalCluster::start_locked(layout, locks).unwrap(), folder }
     }
 
     pub fn bootstrap(&self) -> String {

@@ -5,9 +5,11 @@
 mod bad_frames;
 mod bad_starts;
 mod bench;
+mod certificates;
 mod demo;
 mod harness;
 mod java;
 mod kcat;
+mod tls;
 mod topics;
 mod up;

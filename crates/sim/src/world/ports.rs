@@ -124,10 +124,10 @@ impl World {
                 (Owner::Link, DataInput::LinkUp { link: LinkId(socket.number()), dialed: None })
             }
             (Some(process), None) if process.serving => {
-                let client = ([10, 1, 0, 1], socket.stream as u16).into();
+                let client = SocketAddr::from(([10, 1, 0, 1], socket.stream as u16));
                 (
                     Owner::Server(Served::default()),
-                    DataInput::ClientConnected(ConnectionId(socket.number()), client),
+                    DataInput::ClientConnected(ConnectionId(socket.number()), client.into()),
                 )
             }
             _ => {

@@ -1,0 +1,23 @@
+//! Passwords, SCRAM and PLAIN, for both ends of a connection. Nothing here does I/O or draws on the
+//! system's randomness, and nothing that would help to guess a password can be printed.
+
+mod credential;
+mod nonces;
+pub mod plain;
+pub mod scram;
+
+pub use credential::{Credential, Hash, Password};
+pub use nonces::{Entropy, Nonces};
+
+/// Why an exchange failed. It never quotes the other side.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Error {
+    #[error("the message does not follow the SASL mechanism")]
+    Malformed,
+    #[error("a user cannot act as another")]
+    Impersonation,
+    #[error("invalid username or password")]
+    Wrong,
+    #[error("the broker could not prove that it knows this user")]
+    FalseBroker,
+}

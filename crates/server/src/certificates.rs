@@ -1,0 +1,113 @@
+//! This broker's certificate, and those whom it believes. New connections use whatever the files last
+//! held that made sense, so a renewal needs no restart and a half-written one does no harm.
+
+use std::fs;
+use std::net::IpAddr;
+use std::path::PathBuf;
+use std::sync::{Arc, RwLock};
+use std::time::Duration;
+
+use shoal_tls::rustls::{ClientConfig, ClientConnection, Connection, ServerConfig, ServerConnection};
+use shoal_tls::{Authorities, Callers, Identity};
+
+use crate::Error;
+
+const LOOK_EVERY: Duration = Duration::from_secs(2);
+
+#[derive(Clone, Debug)]
+pub struct TlsFiles {
+    pub certificate: PathBuf,
+    pub key: PathBuf,
+    /// Whose signature on a client's certificate counts.
+    pub client_authorities: Option<PathBuf>,
+    /// Whose signature every other broker's certificate must bear.
+    pub peer_authorities: Option<PathBuf>,
+}
+
+#[derive(Clone)]
+pub struct Certificates {
+    current: Arc<RwLock<Settings>>,
+    /// A peer without TLS is turned away.
+    pub demanded_of_peers: bool,
+}
+
+struct Settings {
+    client_port: Arc<ServerConfig>,
+    peer_port: Arc<ServerConfig>,
+    dialling: Arc<ClientConfig>,
+}
+
+impl Certificates {
+    /// With `sasl`, a client may give a password instead of a certificate.
+    pub fn watch(files: TlsFiles, sasl: bool) -> Result<Self, Error> {
+        let mut seen = files.fingerprint();
+        let current = Arc::new(RwLock::new(files.read(sasl)?));
+        let (shared, demanded_of_peers) = (Arc::downgrade(&current), files.peer_authorities.is_some());
+        // A thread of its own, since the files may be on a disk that hangs.
+        let watch = move || {
+            while let Some(current) = shared.upgrade() {
+                std::thread::sleep(LOOK_EVERY);
+                let latest = files.fingerprint();
+                if std::mem::replace(&mut seen, latest) == latest {
+                    continue;
+                }
+                match files.read(sasl) {
+                    Ok(settings) => {
+                        *current.write().expect("a panic ends the process") = settings;
+                        tracing::info!("reloaded the certificates");
+                    }
+                    Err(why) => tracing::warn!("keeping the old certificates: {why}"),
+                }
+            }
+        };
+        std::thread::Builder::new().name("certificates".into()).spawn(watch).map_err(Error::System)?;
+        Ok(Self { current, demanded_of_peers })
+    }
+
+    pub fn accept_client(&self) -> Connection {
+        Self::accept(self.with(|settings| settings.client_port.clone()))
+    }
+
+    pub fn accept_peer(&self) -> Connection {
+        Self::accept(self.with(|settings| settings.peer_port.clone()))
+    }
+
+    pub fn dial_peer(&self, at: IpAddr) -> Connection {
+        let config = self.with(|settings| settings.dialling.clone());
+        ClientConnection::new(config, at.into()).expect("the settings are ours").into()
+    }
+
+    fn accept(config: Arc<ServerConfig>) -> Connection {
+        ServerConnection::new(config).expect("the settings are ours").into()
+    }
+
+    fn with<T>(&self, pick: impl FnOnce(&Settings) -> T) -> T {
+        pick(&self.current.read().expect("a panic ends the process"))
+    }
+}
+
+impl TlsFiles {
+    fn read(&self, sasl: bool) -> Result<Settings, shoal_tls::Error> {
+        let identity = Identity::read(&self.certificate, &self.key)?;
+        let of_clients = self.client_authorities.as_deref().map(Authorities::read).transpose()?;
+        let of_peers = self.peer_authorities.as_deref().map(Authorities::read).transpose()?;
+        let callers = match &of_clients {
+            None => Callers::Anyone,
+            Some(authorities) if sasl => Callers::MayShow(authorities),
+            Some(authorities) => Callers::MustShow(authorities),
+        };
+        let client_port = shoal_tls::for_client_port(&identity, callers).into();
+        let (dialling, peer_port) = shoal_tls::for_peers(&identity, of_peers.as_ref());
+        Ok(Settings { client_port, peer_port: peer_port.into(), dialling: dialling.into() })
+    }
+
+    /// Of the contents, since a swapped link or a restored file need not change any time.
+    fn fingerprint(&self) -> blake3::Hash {
+        let mut hasher = blake3::Hasher::new();
+        let authorities = self.client_authorities.iter().chain(&self.peer_authorities);
+        for path in [&self.certificate, &self.key].into_iter().chain(authorities) {
+            hasher.update(&fs::read(path).unwrap_or_default());
+        }
+        hasher.finalize()
+    }
+}

@@ -1,0 +1,78 @@
+//! TLS for clients and between brokers.
+
+use std::fs;
+
+use kafka_protocol::messages::MetadataRequest;
+use shoal_client::{Config, Connection, Error, Security};
+
+use crate::certificates::Authority;
+use crate::harness::{Cluster, Expect, Folder, PATIENCE, eventually, shoal};
+
+fn connect(cluster: &Cluster, security: Security) -> Result<Connection, Error> {
+    let (address, config) = (cluster.layout().address(0), Config { security, ..Config::new(Vec::new()) });
+    cluster.ask(async |_| Connection::open(&address.to_string(), &config).await)
+}
+
+fn await_log(cluster: &Cluster, broker: u16, text: &str) {
+    eventually(text, || cluster.process(broker).output().contains(text));
+}
+
+#[test]
+fn records_large_and_small_cross_tls_unharmed_when_a_leader_is_killed() {
+    let folder = Folder::new();
+    let authority = Authority::new(&folder, "authority");
+    let mut locks = authority.locks();
+    locks.environment.push(("SHOAL_TLS_PEER_CA", authority.file.clone().into()));
+    let mut cluster = Cluster::locked(3, folder, locks);
+    let load =
+        "--topics 1 --partitions 6 --producers 4 --rate 200 --bytes 100-400000 --warm-up 1 --seconds 4";
+    let mut bench =
+        shoal(&format!("bench --bootstrap {} {load} --threads 2 --keep-topics", cluster.bootstrap()));
+    let mut bench = cluster.folder.start("bench", bench.arg("--tls-ca").arg(&authority.file));
+    bench.prints("measuring");
+    cluster.kill_a_leader();
+    bench.succeeds();
+}
+
+#[test]
+fn a_new_certificate_is_used_without_a_restart_and_a_broken_one_is_not() {
+    let folder = Folder::new();
+    let (old, new) = (Authority::new(&folder, "old"), Authority::new(&folder, "new"));
+    let cluster = Cluster::locked(1, folder, old.locks());
+    assert!(connect(&cluster, Security::default()).is_err());
+    assert!(matches!(connect(&cluster, new.client(None)), Err(Error::Tls(_))));
+    let mut earlier = connect(&cluster, old.client(None)).unwrap();
+
+    fs::write(cluster.folder.join("broker.pem"), "-----BEGIN CERT").unwrap();
+    await_log(&cluster, 0, "keeping the old certificates");
+    connect(&cluster, old.client(None)).unwrap();
+
+    new.issue("broker");
+    eventually("the new certificate", || connect(&cluster, new.client(None)).is_ok());
+    assert!(matches!(connect(&cluster, old.client(None)), Err(Error::Tls(_))));
+    cluster.ask(async |_| earlier.call(&MetadataRequest::default()).await).unwrap();
+}
+
+#[test]
+fn a_broker_that_has_the_secret_but_not_the_demanded_certificate_stays_out() {
+    let folder = Folder::new();
+    let (authority, forger) = (Authority::new(&folder, "authority"), Authority::new(&folder, "forger"));
+    let mut locks = authority.locks();
+    locks.environment.push(("SHOAL_TLS_PEER_CA", authority.file.clone().into()));
+    let mut cluster = Cluster::locked(3, folder, locks.clone());
+    let forged = vec![("SHOAL_TLS_CERT", forger.issue("forged").into())];
+    for (environment, complaint) in
+        [(forged, "cannot start TLS with peer"), (Vec::new(), "has no --tls-cert")]
+    {
+        cluster.kill(&[2]);
+        cluster.await_all("the loss", PATIENCE, |view| view.live_brokers() == 2).unwrap();
+        cluster.locks.environment = environment;
+        cluster.revive(&[2]).unwrap();
+        eventually(complaint, || (0..3).any(|broker| cluster.process(broker).output().contains(complaint)));
+        assert_eq!(cluster.view(0).unwrap().live_brokers(), 2);
+    }
+    cluster.kill(&[2]);
+    cluster.locks = locks;
+    cluster.revive(&[2]).unwrap();
+    cluster.await_all("the return", PATIENCE, |view| view.live_brokers() == 3).unwrap();
+}

@@ -1,0 +1,105 @@
+//! Certificates from PEM files, as settings for rustls: for clients, for the port that they call, and
+//! between brokers.
+
+mod files;
+mod peers;
+
+use std::path::Path;
+use std::sync::Arc;
+
+use rustls::client::Resumption;
+use rustls::crypto::CryptoProvider;
+use rustls::pki_types::CertificateDer;
+use rustls::server::{NoServerSessionStorage, WebPkiClientVerifier};
+use rustls::sign::SingleCertAndKey;
+use rustls::{CipherSuite, ClientConfig, ConfigBuilder, ServerConfig, WantsVerifier, version};
+use x509_cert::Certificate;
+use x509_cert::der::Decode;
+
+pub use files::{Authorities, Error, Identity};
+pub use rustls;
+
+use crate::peers::AnyName;
+
+/// For a client. Without a file of authorities it trusts the system's.
+pub fn for_client(authorities: Option<&Path>, identity: Option<Identity>) -> Result<ClientConfig, Error> {
+    let Authorities(roots) = authorities.map_or_else(Authorities::of_system, Authorities::read)?;
+    let builder = ClientConfig::builder_with_provider(provider()).with_safe_default_protocol_versions();
+    let builder = builder.expect("ring speaks both versions").with_root_certificates(roots);
+    Ok(match identity {
+        Some(identity) => builder.with_client_cert_resolver(identity.presenter()),
+        None => builder.with_no_client_auth(),
+    })
+}
+
+/// Whether a caller must show a certificate, and whose signature counts.
+#[derive(Clone, Copy)]
+pub enum Callers<'a> {
+    Anyone,
+    MayShow(&'a Authorities),
+    MustShow(&'a Authorities),
+}
+
+pub fn for_client_port(identity: &Identity, callers: Callers) -> ServerConfig {
+    let builder = ServerConfig::builder_with_provider(provider()).with_safe_default_protocol_versions();
+    serve(builder.expect("ring speaks both versions"), identity, callers)
+}
+
+/// Both ends of a connection between brokers. These go on to prove the cluster's secret inside the
+/// session, so signatures are checked only if there are `authorities`, and names never.
+pub fn for_peers(identity: &Identity, authorities: Option<&Authorities>) -> (ClientConfig, ServerConfig) {
+    let mut dialler = ClientConfig::builder_with_provider(provider())
+        .with_protocol_versions(&[&version::TLS13])
+        .expect("ring speaks TLS 1.3")
+        .dangerous()
+        .with_custom_certificate_verifier(Arc::new(AnyName::new(authorities)))
+        .with_client_cert_resolver(identity.presenter());
+    dialler.resumption = Resumption::disabled();
+    let builder = ServerConfig::builder_with_provider(provider()).with_protocol_versions(&[&version::TLS13]);
+    let callers = authorities.map_or(Callers::Anyone, Callers::MustShow);
+    (dialler, serve(builder.expect("ring speaks TLS 1.3"), identity, callers))
+}
+
+/// A certificate's subject as Kafka writes it (RFC 2253), such as `CN=billing,O=Example`.
+pub fn subject(certificate: &CertificateDer) -> Option<String> {
+    let subject = Certificate::from_der(certificate).ok()?.tbs_certificate.subject;
+    (!subject.is_empty()).then(|| subject.to_string())
+}
+
+fn serve(
+    builder: ConfigBuilder<ServerConfig, WantsVerifier>,
+    identity: &Identity,
+    callers: Callers,
+) -> ServerConfig {
+    let signed_by = |Authorities(roots): &Authorities| {
+        WebPkiClientVerifier::builder_with_provider(roots.clone(), provider())
+    };
+    let verifier = match callers {
+        Callers::Anyone => Ok(WebPkiClientVerifier::no_client_auth()),
+        Callers::MayShow(authorities) => signed_by(authorities).allow_unauthenticated().build(),
+        Callers::MustShow(authorities) => signed_by(authorities).build(),
+    };
+    let verifier = verifier.expect("there is at least one authority");
+    let mut config = builder.with_client_cert_verifier(verifier).with_cert_resolver(identity.presenter());
+    // Connections last for hours, so resuming would save little, and it would outlive a certificate.
+    config.session_storage = Arc::new(NoServerSessionStorage {});
+    config.send_tls13_tickets = 0;
+    config
+}
+
+/// Prefers AES-128, which takes ten rounds a block where AES-256 takes fourteen.
+fn provider() -> Arc<CryptoProvider> {
+    #[allow(
+        deprecated,
+        reason = "ring has no post-quantum key exchange, but it builds with a C compiler alone"
+    )]
+    let mut provider = rustls::crypto::ring::default_provider();
+    provider.cipher_suites.sort_by_key(|suite| suite.suite() != CipherSuite::TLS13_AES_128_GCM_SHA256);
+    Arc::new(provider)
+}
+
+impl Identity {
+    fn presenter(&self) -> Arc<SingleCertAndKey> {
+        Arc::new(self.0.clone().into())
+    }
+}
