@@ -161,3 +161,23 @@ fn a_new_leader_whose_disk_hangs_refuses_a_retry_promptly() {
         assert!(matches!(producer.try_write_at(leader).await, Err(Trouble::Refused(_))));
     });
 }
+
+#[test]
+fn a_write_is_refused_promptly_though_its_follower_keeps_restarting() {
+    script(Setup::of(3), async |sim| {
+        let partition = sim.create_partition("t", &[A, B]).await;
+        let mut producer = sim.producer(&partition).await;
+        producer.write().await;
+        sim.cut(&[A], &[B]);
+        let restarts = sim.spawn(async |sim| {
+            loop {
+                sim.sleep(secs(2)).await;
+                sim.crash(B);
+                sim.start(B);
+            }
+        });
+        producer.request_timeout = secs(10);
+        assert!(matches!(producer.try_write_at(A).await, Err(Trouble::Refused(_))));
+        sim.cancel(restarts);
+    });
+}

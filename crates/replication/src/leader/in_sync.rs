@@ -141,7 +141,10 @@ impl Leader {
 
     fn give_up_if_stuck(&mut self, cx: &mut Context, lags: &[Duration]) {
         let counted = self.followers.iter().zip(lags).filter(|(follower, _)| follower.counts());
-        let longest = counted.map(|(_, &lag)| lag).chain(self.own.lag(&cx.clock)).max();
+        // A follower's lag starts afresh when it restarts, and a write's wait does not.
+        let oldest_write =
+            self.waiting.iter().map(|write| write.since).min().map(|since| cx.clock.since(since));
+        let longest = counted.map(|(_, &lag)| lag).chain(self.own.lag(&cx.clock)).chain(oldest_write).max();
         self.stuck = self.has_too_few_in_sync() || longest > Some(GIVE_UP);
         if self.stuck {
             self.fail_waiting(cx, Refusal::TooFewReplicasAfterAppend);

@@ -7,7 +7,7 @@ mod sessions;
 
 use std::collections::VecDeque;
 
-use shoal_base::{BrokerId, LeaderEpoch, NewBatch, Offset, PartitionId};
+use shoal_base::{BrokerId, LeaderEpoch, Moment, NewBatch, Offset, PartitionId};
 use shoal_metadata::{InSyncProposal, Motion, Partition, Standing, TopicConfig};
 use shoal_storage::SequenceCheck;
 use smallvec::SmallVec;
@@ -43,6 +43,7 @@ struct Waiting {
     end: Offset,
     waiter: Waiter,
     written: Written,
+    since: Moment,
 }
 
 impl Leader {
@@ -52,15 +53,13 @@ impl Leader {
         cx.store.stamp(id, epoch);
         cx.after_sync(AfterSync::LeaderHolds(id, epoch, epoch_start));
         cx.notices.push_back(Notice::Elected(id));
-        let mut own = Durability::default();
-        own.owe(epoch_start, cx.now.at);
         Self {
             id,
             epoch,
             epoch_start,
             version: 0,
             least: usize::MAX,
-            own,
+            own: Durability::default(),
             followers: SmallVec::new(),
             waiting: VecDeque::new(),
             confirmations: Confirmations::default(),
@@ -116,8 +115,15 @@ impl Leader {
             SequenceCheck::Next => self.push(cx, batch, waiter),
             SequenceCheck::Duplicate { base_offset, end_offset: end, max_timestamp } => {
                 let place = self.waiting.partition_point(|earlier| earlier.end <= end);
-                self.waiting
-                    .insert(place, Waiting { end, waiter, written: Written { base_offset, max_timestamp } });
+                self.waiting.insert(
+                    place,
+                    Waiting {
+                        end,
+                        waiter,
+                        written: Written { base_offset, max_timestamp },
+                        since: cx.now.at,
+                    },
+                );
                 self.acknowledge(cx);
             }
             // Some producers give up for good on this answer, and a deposed leader would give it wrongly.
@@ -151,7 +157,12 @@ impl Leader {
         cx.store.append(cx.now, self.id, batch);
         cx.after_sync(AfterSync::LeaderHolds(self.id, self.epoch, end));
         self.own.owe(end, now);
-        self.waiting.push_back(Waiting { end, waiter, written: Written { base_offset, max_timestamp } });
+        self.waiting.push_back(Waiting {
+            end,
+            waiter,
+            written: Written { base_offset, max_timestamp },
+            since: cx.now.at,
+        });
     }
 
     pub fn handle_own_sync(&mut self, cx: &mut Context, synced: Offset) {
