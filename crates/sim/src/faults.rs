@@ -16,6 +16,12 @@ impl Sim {
         self.world().start(broker);
     }
 
+    /// A broker that is down begins to recover, and dies after this many calls to each of its disks.
+    pub fn start_partly(&self, broker: BrokerId, calls: u64) {
+        info!("* b{broker} dies {calls} calls into its recovery");
+        self.world().start_partly(broker, calls);
+    }
+
     /// SIGKILL.
     pub fn crash(&self, broker: BrokerId) {
         info!("* b{broker} is killed");

@@ -35,6 +35,7 @@ pub const MISHAPS: &[Mishap] = mishaps![
     4 "power cut, one machine" power_cut,
     2 "power cut, a rack" rack_power_cut,
     2 "power cut, every machine" blackout,
+    1 "power cut during recovery" interrupt_start,
     3 "pause" pause,
     1 "pause of the data thread" pause_data,
     1 "freeze of a machine" freeze,
@@ -60,6 +61,8 @@ pub const MISHAPS: &[Mishap] = mishaps![
     3 "power cut of every machine, and one disk forgets" forget_in_the_dark forgets true,
     1 "topic created and deleted" pass_a_topic,
     2 "reassignment" reassign,
+    2 "drain of a voter" drain,
+    1 "election of preferred leaders" elect_preferred,
 ];
 
 pub struct Blow {
@@ -123,6 +126,12 @@ impl Blow {
             self.sim.start(broker);
             self.sim.sleep(self.dice.span(ms(1), secs(1))).await;
         }
+    }
+
+    async fn interrupt_start(&mut self) {
+        self.sim.crash(self.victim);
+        self.sim.start_partly(self.victim, self.dice.scale(1, 128));
+        self.power_cut().await;
     }
 
     async fn pause(&mut self) {
@@ -343,6 +352,23 @@ impl Blow {
         self.sim.delete_topic(&topic.name).await;
         self.sim.sleep(ms(200)).await;
         guests.disperse(&self.sim);
+    }
+
+    /// The quickest way to change the voters. Three brokers always stay.
+    async fn drain(&mut self) {
+        let staying = self.sim.brokers().into_iter().rev().take(3).collect::<Vec<_>>();
+        let voter = self.dice.pick_any(self.sim.voters().into_iter().filter(|it| !staying.contains(it)));
+        if let Some(voter) = voter
+            && self.sim.drain(voter).await.is_ok()
+        {
+            self.count();
+        }
+    }
+
+    async fn elect_preferred(&mut self) {
+        if self.sim.elect_preferred_leaders().await.is_ok() {
+            self.count();
+        }
     }
 
     async fn reassign(&mut self) {

@@ -9,8 +9,8 @@ use kafka_protocol::messages::create_topics_request::{
 };
 use kafka_protocol::messages::incremental_alter_configs_request::{AlterConfigsResource, AlterableConfig};
 use kafka_protocol::messages::{
-    AlterPartitionReassignmentsRequest, CreateTopicsRequest, DeleteTopicsRequest,
-    IncrementalAlterConfigsRequest,
+    AlterPartitionReassignmentsRequest, CreateTopicsRequest, DeleteTopicsRequest, ElectLeadersRequest,
+    IncrementalAlterConfigsRequest, UnregisterBrokerRequest,
 };
 use kafka_protocol::protocol::Request;
 use shoal_base::BrokerId;
@@ -111,6 +111,20 @@ impl Sim {
         let answer = self.connect(self.any_broker()).call(&request, 0, secs(2)).await?;
         outcome(answer.error_code)?;
         outcome(answer.responses[0].partitions[0].error_code)
+    }
+
+    /// Asks once that the broker give up its copies and its vote for good.
+    pub async fn drain(&self, broker: BrokerId) -> Result<(), Trouble> {
+        info!("* b{broker} is drained");
+        let request = UnregisterBrokerRequest::default().with_broker_id(broker.0.into());
+        outcome(self.connect(self.any_broker()).call(&request, 0, secs(2)).await?.error_code)
+    }
+
+    /// Asks once that every partition be led by its first replica.
+    pub async fn elect_preferred_leaders(&self) -> Result<(), Trouble> {
+        info!("* preferred leaders are elected");
+        let request = ElectLeadersRequest::default().with_topic_partitions(None).with_timeout_ms(TIMEOUT_MS);
+        outcome(self.connect(self.any_broker()).call(&request, 2, secs(2)).await?.error_code)
     }
 
     pub async fn configure_cluster(&self, settings: &[(&str, String)]) {

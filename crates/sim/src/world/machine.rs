@@ -119,6 +119,17 @@ impl World {
         Stamp { at: now, broker: None }.set();
     }
 
+    pub fn start_partly(&mut self, broker: BrokerId, calls: u64) {
+        let (config, machine) = (self.config(broker), self.machine(broker));
+        if machine.process.is_none() {
+            let [metadata, logs] = machine.devices.each_ref().map(|device| &device.disk);
+            [metadata, logs].into_iter().for_each(|disk| disk.fail_calls(disk.calls() + calls..u64::MAX));
+            _ = ControlPlane::recover(&config, metadata, machine.clock.read(self.now));
+            _ = Store::recover_with(logs, self.setup.storage);
+            [metadata, logs].into_iter().for_each(|disk| disk.fail_calls(0..0));
+        }
+    }
+
     fn config(&mut self, id: BrokerId) -> Config {
         let registration = Registration {
             id,
