@@ -1,0 +1,146 @@
+//! What a group tells its clients.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use shoal_base::PartitionId;
+
+use crate::{Assignor, Client, Partitions, Position};
+
+pub type Outcome = Result<Answer, Refusal>;
+pub type Committed = BTreeMap<PartitionId, Position>;
+
+#[derive(Debug, PartialEq)]
+pub enum Answer {
+    Done,
+    /// Join again, with this id.
+    Named(String),
+    Joined(Joined),
+    Synced { protocol_type: String, protocol: String, assignment: Bytes },
+    /// For each who was named.
+    Left(Vec<Result<(), Refusal>>),
+    /// There is an assignment only if it may be news.
+    Beat { member: String, epoch: i32, interval: Duration, assignment: Option<Partitions> },
+    Offsets(Committed),
+    /// The offsets were deleted, except these, whose topics the group still reads.
+    DeletedExcept(Partitions),
+    Described(Description),
+    Listed(Vec<(String, Summary)>),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Refusal {
+    /// A change that is refused so may still take effect.
+    #[error("This broker does not coordinate the group.")]
+    NotCoordinator,
+    #[error("The coordinator is still reading the group's records.")]
+    Loading,
+    #[error("The group's id is empty or too long.")]
+    InvalidGroupId,
+    #[error("The group does not exist.")]
+    UnknownGroup,
+    #[error("The group has members of the other rebalance protocol. Stop them all before changing it.")]
+    OtherKind,
+    #[error("The group still has members.")]
+    NotEmpty,
+    #[error("The group, or its coordinator, has no room for more.")]
+    Full,
+    #[error("The coordinator has no room for more offsets.")]
+    NoRoomForOffsets,
+    #[error("The group has no such member.")]
+    UnknownMember,
+    #[error("Another member has taken this instance id.")]
+    FencedInstance,
+    #[error("The member that has this instance id has not left.")]
+    InstanceInUse,
+    #[error("The group is in another generation.")]
+    WrongGeneration,
+    #[error("The member must give up its partitions and join again.")]
+    FencedEpoch,
+    #[error("The member has another epoch by now.")]
+    StaleEpoch,
+    #[error("The group is rebalancing.")]
+    Rebalancing,
+    #[error("The member has no protocol in common with the group.")]
+    NoCommonProtocol,
+    #[error("The session timeout must be from 6 seconds to 30 minutes.")]
+    InvalidSession,
+    #[error("The pattern is not a regular expression, or is too large.")]
+    InvalidPattern,
+    #[error("{0}")]
+    Invalid(&'static str),
+}
+
+#[derive(Debug, PartialEq)]
+pub struct Joined {
+    pub generation: i32,
+    pub protocol_type: String,
+    pub protocol: String,
+    pub leader: String,
+    pub member: String,
+    pub skip_assigning: bool,
+    /// Told only to the leader.
+    pub members: Vec<ClassicMember>,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Kind {
+    /// So is a group that only keeps offsets.
+    #[default]
+    Classic,
+    Consumer,
+}
+
+/// Under Kafka's names, which tools show and filter by.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum State {
+    Empty,
+    PreparingRebalance,
+    CompletingRebalance,
+    Reconciling,
+    Stable,
+}
+
+#[derive(Debug, PartialEq)]
+pub struct Summary {
+    pub kind: Kind,
+    pub state: State,
+    pub protocol_type: String,
+}
+
+#[derive(Debug, PartialEq)]
+pub struct Description {
+    pub summary: Summary,
+    pub members: Members,
+}
+
+#[derive(Debug, PartialEq)]
+pub enum Members {
+    Classic { protocol: String, members: Vec<ClassicMember> },
+    Consumer { epoch: i32, assignor: Assignor, members: Vec<ConsumerMember> },
+}
+
+#[derive(Debug, PartialEq)]
+pub struct ClassicMember {
+    pub id: String,
+    pub instance: Option<String>,
+    pub client: Client,
+    pub metadata: Bytes,
+    pub assignment: Bytes,
+}
+
+#[derive(Debug, PartialEq)]
+pub struct ConsumerMember {
+    pub id: String,
+    pub instance: Option<String>,
+    pub client: Client,
+    pub rack: Option<String>,
+    /// `None` while a static member has stepped out.
+    pub epoch: Option<i32>,
+    pub topics: BTreeSet<String>,
+    pub pattern: Option<String>,
+    pub assigned: Partitions,
+    pub target: Partitions,
+}

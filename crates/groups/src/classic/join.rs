@@ -1,0 +1,127 @@
+//! Letting a member in, or back in, and deciding whether that takes a rebalance.
+
+use std::time::Duration;
+
+use super::member::Member;
+use super::{CONSUMERS, Classic, Phase};
+use crate::context::Context;
+use crate::limits::{LONGEST_ID, MEMBER_BYTES, MOST_MEMBERS, MOST_PROTOCOLS, SESSIONS};
+use crate::record::Key;
+use crate::{Answer, Join, Joined, Refusal, Ticket};
+
+/// How long the first member waits for those that were started along with it.
+const GATHER: Duration = Duration::from_millis(500);
+
+impl Classic {
+    /// `None` if the member is to wait for the others.
+    pub fn join(&mut self, cx: &mut Context, ticket: Ticket, join: Join) -> Result<Option<Answer>, Refusal> {
+        check(&join)?;
+        let Join { takes_id_first, can_skip_assigning, session, .. } = join;
+        let (caller, protocol_type) = (join.caller.clone(), join.protocol_type.clone());
+        let former_id = match &caller.instance {
+            Some(instance) if caller.member.is_empty() => self.holder_of(instance),
+            None if caller.member.is_empty() || self.promised.contains_key(&caller.member) => None,
+            _ => Some(self.member(&caller).map(|_| caller.member.clone())?),
+        };
+        let id = match caller.member.is_empty() {
+            true => cx.new_member_id(caller.instance.as_ref().unwrap_or(&join.client.name)),
+            false => caller.member.clone(),
+        };
+        let mut member = Member::new(join);
+        if let Some(former) = former_id.as_ref().map(|id| &self.members[id]) {
+            (member.instance, member.assignment) = (former.instance.clone(), former.assignment.clone());
+        }
+        self.promised.remove(&id);
+        cx.reshaped = true;
+        self.check_fit(cx, former_id.as_deref(), &protocol_type, &member)?;
+        member.keep_alive(cx);
+
+        let Some(former_id) = former_id else {
+            if takes_id_first && caller.member.is_empty() && caller.instance.is_none() {
+                self.promised.insert(id.clone(), cx.wake_at(cx.now() + session));
+                return Ok(Some(Answer::Named(id)));
+            }
+            if self.is_empty() {
+                self.gather_until = cx.wake_at(cx.now() + GATHER.min(member.rebalance_timeout));
+            }
+            return Ok(self.await_others(cx, ticket, id, protocol_type, member));
+        };
+        let (former, phase) = (&self.members[&former_id], self.generation.phase);
+        if former_id == id {
+            // A leader joins again to make the group rebalance, as when a topic has grown.
+            let only_missed_its_answer = former.protocols == member.protocols
+                && (phase == Phase::Syncing || phase == Phase::Stable && id != self.generation.leader);
+            if only_missed_its_answer {
+                self.member(&caller)?.keep_alive(cx);
+                return Ok(Some(Answer::Joined(self.joined(&id))));
+            }
+        } else {
+            let fits_its_place = phase == Phase::Stable
+                && protocol_type == self.generation.protocol_type
+                && member.protocols.iter().map(|(name, _)| name).eq(former.protocols.iter().map(|(name, _)| name))
+                && (protocol_type != CONSUMERS || member.topics() == former.topics());
+            if fits_its_place {
+                return Ok(Some(Answer::Joined(self.succeed(cx, former_id, id, member, can_skip_assigning))));
+            }
+            self.begin_joining(cx);
+            self.remove(cx, &former_id, Refusal::FencedInstance);
+        }
+        Ok(self.await_others(cx, ticket, id, protocol_type, member))
+    }
+
+    fn check_fit(&self, cx: &Context, former: Option<&str>, protocol_type: &str, member: &Member) -> Result<(), Refusal> {
+        let others = || self.members.iter().filter(|(id, _)| Some(id.as_str()) != former).map(|(_, other)| other);
+        let is_common = |protocol: &str| others().all(|other| other.metadata(protocol).is_some());
+        if others().next().is_some() && protocol_type != self.generation.protocol_type
+            || !member.protocols.iter().any(|(protocol, _)| is_common(protocol))
+        {
+            return Err(Refusal::NoCommonProtocol);
+        }
+        let growth = member.bytes().saturating_sub(former.map_or(0, |id| self.members[id].bytes()));
+        let crowded = former.is_none() && self.members.len() + self.promised.len() >= MOST_MEMBERS;
+        if crowded || growth > cx.room || member.bytes() > MEMBER_BYTES { Err(Refusal::Full) } else { Ok(()) }
+    }
+
+    fn await_others(&mut self, cx: &mut Context, ticket: Ticket, id: String, protocol_type: String, member: Member) -> Option<Answer> {
+        self.generation.protocol_type = protocol_type;
+        if let Some(mut former) = self.members.insert(id.clone(), member) {
+            former.tell(cx, Err(Refusal::Rebalancing));
+        }
+        self.begin_joining(cx);
+        self.members.get_mut(&id).expect("it was just added").waiting = Some(ticket);
+        self.end_joining_if_ready(cx);
+        None
+    }
+
+    /// A static member has restarted, and takes over its own assignment without the others noticing.
+    fn succeed(&mut self, cx: &mut Context, former_id: String, id: String, member: Member, can_skip: bool) -> Joined {
+        // Should only some of these records last, the next coordinator rebalances.
+        self.enter(cx, Phase::Syncing);
+        self.remove(cx, &former_id, Refusal::FencedInstance);
+        cx.save(Key::ClassicMember(&id), &member);
+        self.members.insert(id.clone(), member);
+        let leads = self.generation.leader == former_id;
+        if leads {
+            self.generation.leader.clone_from(&id);
+        }
+        self.enter(cx, Phase::Stable);
+        match self.joined(&id) {
+            // An old client would assign anew if it knew that it leads, and nobody would hear of it.
+            joined if leads && !can_skip => Joined { leader: former_id, members: Vec::new(), ..joined },
+            joined => Joined { skip_assigning: leads, ..joined },
+        }
+    }
+}
+
+fn check(join: &Join) -> Result<(), Refusal> {
+    let names = join.protocols.iter().map(|(name, _)| name).chain([&join.protocol_type]);
+    if !SESSIONS.contains(&join.session) {
+        Err(Refusal::InvalidSession)
+    } else if join.protocol_type.is_empty() || join.protocols.len() > MOST_PROTOCOLS {
+        Err(Refusal::NoCommonProtocol)
+    } else if names.chain(&join.caller.instance).any(|name| name.len() > LONGEST_ID) {
+        Err(Refusal::Invalid("A name is too long."))
+    } else {
+        Ok(())
+    }
+}

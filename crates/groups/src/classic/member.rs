@@ -1,0 +1,76 @@
+//! A member of a classic group.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use bytes::{Buf, Bytes};
+use serde::{Deserialize, Serialize};
+use shoal_base::Moment;
+
+use crate::context::Context;
+use crate::{ClassicMember, Client, Join, Outcome, Ticket};
+
+#[derive(Serialize, Deserialize)]
+pub struct Member {
+    pub instance: Option<String>,
+    client: Client,
+    session: Duration,
+    pub rebalance_timeout: Duration,
+    pub protocols: Vec<(String, Bytes)>,
+    pub assignment: Bytes,
+    /// Its join while the group is joining, and its sync while the group is syncing.
+    #[serde(skip)]
+    pub waiting: Option<Ticket>,
+    /// Does not count while it waits for us.
+    #[serde(skip)]
+    pub expires: Moment,
+}
+
+impl Member {
+    pub fn new(join: Join) -> Self {
+        let Join { caller, client, session, rebalance_timeout, protocols, .. } = join;
+        let (assignment, waiting, expires) = Default::default();
+        Self { instance: caller.instance, client, session, rebalance_timeout, protocols, assignment, waiting, expires }
+    }
+
+    pub fn keep_alive(&mut self, cx: &mut Context) {
+        self.expires = cx.wake_at(cx.now() + self.session);
+    }
+
+    /// If it waits for an answer.
+    pub fn tell(&mut self, cx: &mut Context, outcome: Outcome) {
+        if let Some(ticket) = self.waiting.take() {
+            cx.answer(ticket, outcome);
+            self.keep_alive(cx);
+        }
+    }
+
+    pub fn metadata(&self, protocol: &str) -> Option<&Bytes> {
+        self.protocols.iter().find(|(name, _)| name == protocol).map(|(_, metadata)| metadata)
+    }
+
+    /// If it is a consumer. Every version of a subscription starts with its version and its topics.
+    pub fn topics(&self) -> Option<BTreeSet<&str>> {
+        let mut rest = self.protocols.first()?.1.get(2..)?;
+        let topics = (0..rest.try_get_u32().ok()?).map(|_| {
+            let length = rest.try_get_u16().ok()?.into();
+            str::from_utf8(rest.split_off(..length)?).ok()
+        });
+        topics.collect()
+    }
+
+    pub fn bytes(&self) -> usize {
+        let protocols: usize = self.protocols.iter().map(|(name, metadata)| 64 + name.len() + metadata.len()).sum();
+        1024 + self.client.name.len() + protocols + self.assignment.len()
+    }
+
+    pub fn describe(&self, id: &str, protocol: &str) -> ClassicMember {
+        ClassicMember {
+            id: id.to_owned(),
+            instance: self.instance.clone(),
+            client: self.client.clone(),
+            metadata: self.metadata(protocol).cloned().unwrap_or_default(),
+            assignment: self.assignment.clone(),
+        }
+    }
+}

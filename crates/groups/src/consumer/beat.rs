@@ -1,0 +1,113 @@
+//! The heartbeat, by which a member joins, subscribes, hears its assignment, lets go and leaves.
+
+use std::time::Duration;
+
+use super::Consumer;
+use super::member::{Member, Profile};
+use crate::context::Context;
+use crate::limits::{LONGEST_ID, MEMBER_BYTES, MOST_MEMBERS};
+use crate::record::Key;
+use crate::{Answer, Beat, Outcome, Partitions, Refusal, Step};
+
+const INTERVAL: Duration = Duration::from_secs(3);
+/// For a member that waits for another to let go.
+const EAGER_INTERVAL: Duration = Duration::from_millis(500);
+
+impl Consumer {
+    pub fn beat(&mut self, cx: &mut Context, mut beat: Beat) -> Outcome {
+        let mut changed = match beat.step {
+            Step::Join => self.admit(cx, &mut beat).map(|()| true)?,
+            Step::Stay(epoch) => {
+                let member = self.member(&beat)?;
+                member.check_epoch(epoch, beat.owned.as_ref())?;
+                let profile = member.profile.updated(&beat);
+                profile.map(|profile| self.set_profile(cx, &beat.member, &beat.member, profile)).transpose()?.is_some()
+            }
+            Step::Leave | Step::StepOut => return self.leave(cx, &beat),
+        };
+        if changed || self.assigned_at != Some(cx.world.topics_version) {
+            self.assign(cx);
+        }
+        let member = self.members.get_mut(&beat.member).expect("it was found or admitted");
+        member.keep_alive(cx);
+        changed |= member.reconcile(cx, self.epoch, beat.owned.as_ref(), &mut self.taken);
+        if changed {
+            cx.save(Key::ConsumerMember(&beat.member), member);
+        }
+        // A client says everything again when it may have missed an answer.
+        let may_have_missed = beat.rebalance_timeout.is_some() || beat.step != Step::Stay(member.epoch);
+        Ok(Answer::Beat {
+            epoch: member.epoch,
+            interval: if member.is_settled(self.epoch) { INTERVAL } else { EAGER_INTERVAL },
+            assignment: (changed || may_have_missed).then(|| member.assigned()),
+            member: beat.member,
+        })
+    }
+
+    fn member(&mut self, beat: &Beat) -> Result<&mut Member, Refusal> {
+        let is_caller = |member: &Member| beat.instance.is_none() || member.profile.instance == beat.instance;
+        if !self.members.get(&beat.member).is_some_and(is_caller) {
+            return Err(self.holder_of(beat).map_or(Refusal::UnknownMember, |_| Refusal::FencedInstance));
+        }
+        self.members.get_mut(&beat.member).ok_or(Refusal::UnknownMember)
+    }
+
+    fn holder_of(&self, beat: &Beat) -> Option<(&String, &Member)> {
+        beat.instance.as_ref()?;
+        self.members.iter().find(|(_, member)| member.profile.instance == beat.instance)
+    }
+
+    /// A member that joins again, or a static one that returns, keeps its assignment.
+    fn admit(&mut self, cx: &mut Context, beat: &mut Beat) -> Result<(), Refusal> {
+        if beat.rebalance_timeout.is_none() || beat.topics.is_none() && beat.pattern.is_none() {
+            return Err(Refusal::Invalid("A member joins with a rebalance timeout and a subscription."));
+        }
+        if beat.instance.iter().chain([&beat.member]).any(|id| id.len() > LONGEST_ID) {
+            return Err(Refusal::Invalid("An id is too long."));
+        }
+        if beat.member.is_empty() {
+            beat.member = cx.new_member_id(&beat.client.name);
+        }
+        let former_id = match self.holder_of(beat) {
+            Some((id, _)) if *id == beat.member => id.clone(),
+            Some((id, holder)) if holder.stepped_out && !self.members.contains_key(&beat.member) => id.clone(),
+            Some(_) => return Err(Refusal::InstanceInUse),
+            None => beat.member.clone(),
+        };
+        let profile = Profile::default().updated(beat).unwrap_or_default();
+        self.set_profile(cx, &former_id, &beat.member, profile)?.stepped_out = false;
+        beat.owned = Some(Partitions::new());
+        Ok(())
+    }
+
+    /// Gives the member that was `former_id`, or else a new one, this id and profile, if there is room.
+    fn set_profile(&mut self, cx: &mut Context, former_id: &str, id: &str, profile: Profile) -> Result<&mut Member, Refusal> {
+        let former = self.members.get(former_id);
+        let growth = profile.bytes().saturating_sub(former.map_or(0, |former| former.profile.bytes()));
+        if growth > cx.room || profile.bytes() > MEMBER_BYTES || former.is_none() && self.members.len() >= MOST_MEMBERS {
+            return Err(Refusal::Full);
+        }
+        profile.pattern.iter().try_for_each(|pattern| self.patterns.check(pattern))?;
+        if former_id != id {
+            cx.erase(Key::ConsumerMember(former_id));
+        }
+        let mut member = self.members.remove(former_id).unwrap_or_default();
+        member.profile = profile;
+        Ok(self.members.entry(id.to_owned()).or_insert(member))
+    }
+
+    fn leave(&mut self, cx: &mut Context, beat: &Beat) -> Outcome {
+        let is_static = self.member(beat)?.profile.instance.is_some();
+        if beat.step == Step::StepOut && is_static {
+            let member = self.members.get_mut(&beat.member).expect("it was just found");
+            member.stepped_out = true;
+            member.release(Some(&Partitions::new()), &mut self.taken);
+            member.keep_alive(cx);
+            cx.save(Key::ConsumerMember(&beat.member), member);
+        } else {
+            self.expel(cx, &beat.member);
+            self.assign(cx);
+        }
+        Ok(Answer::Done)
+    }
+}

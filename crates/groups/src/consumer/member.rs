@@ -1,0 +1,155 @@
+//! A member of a consumer group, and its steps towards its target.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use shoal_base::{Moment, PartitionId};
+
+use crate::context::Context;
+use crate::limits::CONSUMER_SESSION;
+use crate::{Assignor, Beat, Client, ConsumerMember, Partitions, Refusal};
+
+/// What a member says of itself.
+#[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
+pub struct Profile {
+    pub instance: Option<String>,
+    client: Client,
+    rack: Option<String>,
+    rebalance_timeout: Duration,
+    pub topics: BTreeSet<String>,
+    pub pattern: Option<String>,
+    pub assignor: Option<Assignor>,
+}
+
+/// Each partition, with the member's epoch when it got it.
+type Holdings = BTreeMap<PartitionId, i32>;
+
+#[derive(Default, Serialize, Deserialize)]
+pub struct Member {
+    pub profile: Profile,
+    pub epoch: i32,
+    previous_epoch: i32,
+    pub stepped_out: bool,
+    pub target: Partitions,
+    assigned: Holdings,
+    /// It was told to give these up, and has not said that it has.
+    revoking: Holdings,
+    #[serde(skip)]
+    expires: Moment,
+    /// Counts only while it is revoking.
+    #[serde(skip)]
+    revoke_by: Moment,
+}
+
+impl Profile {
+    /// `None` for the usual heartbeat, which says nothing new.
+    pub fn updated(&self, beat: &Beat) -> Option<Self> {
+        let Beat { rack, rebalance_timeout, topics, pattern, assignor, .. } = beat;
+        if rack.is_none() && rebalance_timeout.is_none() && topics.is_none() && pattern.is_none() && assignor.is_none() {
+            return None;
+        }
+        let updated = Self {
+            instance: self.instance.clone().or_else(|| beat.instance.clone()),
+            client: beat.client.clone(),
+            rack: rack.as_ref().or(self.rack.as_ref()).cloned(),
+            rebalance_timeout: rebalance_timeout.unwrap_or(self.rebalance_timeout),
+            topics: topics.as_ref().unwrap_or(&self.topics).clone(),
+            pattern: pattern.as_ref().or(self.pattern.as_ref()).filter(|pattern| !pattern.is_empty()).cloned(),
+            assignor: assignor.or(self.assignor),
+        };
+        Some(updated).filter(|updated| updated != self)
+    }
+
+    pub fn bytes(&self) -> usize {
+        let texts = self.topics.iter().chain(&self.pattern).chain(&self.rack).chain([&self.client.name]);
+        1024 + texts.map(|text| 48 + text.len()).sum::<usize>()
+    }
+}
+
+impl Member {
+    pub fn bytes(&self) -> usize {
+        self.profile.bytes() + 24 * (self.target.len() + self.assigned.len() + self.revoking.len())
+    }
+
+    pub fn assigned(&self) -> Partitions {
+        self.assigned.keys().copied().collect()
+    }
+
+    /// What no other member may be given.
+    pub fn holdings(&self) -> impl Iterator<Item = &PartitionId> {
+        self.assigned.keys().chain(self.revoking.keys())
+    }
+
+    pub fn is_settled(&self, group_epoch: i32) -> bool {
+        // In the group's epoch it holds nothing beyond its target.
+        self.epoch == group_epoch && self.revoking.is_empty() && self.assigned.len() == self.target.len()
+    }
+
+    /// The previous epoch will do if the member merely missed the answer that ended it.
+    pub fn check_epoch(&self, epoch: i32, owned: Option<&Partitions>) -> Result<(), Refusal> {
+        let owns_no_more = || owned.is_some_and(|owned| owned.iter().all(|id| self.assigned.contains_key(id)));
+        let believable = epoch == self.epoch || epoch == self.previous_epoch && owns_no_more();
+        if believable && !self.stepped_out { Ok(()) } else { Err(Refusal::FencedEpoch) }
+    }
+
+    /// A commit may cross the answer that raises the epoch. It is good if the partition has been the
+    /// member's ever since.
+    pub fn has_held_since(&self, epoch: i32, id: PartitionId) -> bool {
+        let since = self.assigned.get(&id).or(self.revoking.get(&id));
+        since.is_some_and(|&since| (since..=self.epoch).contains(&epoch))
+    }
+
+    /// Goes as far towards the target as is safe, and returns whether it moved. It enters the group's epoch
+    /// only once it has let go of what is no longer its own, and takes only what nobody has `taken`.
+    pub fn reconcile(&mut self, cx: &mut Context, group_epoch: i32, owned: Option<&Partitions>, taken: &mut Partitions) -> bool {
+        let mut moved = self.release(owned, taken);
+        if self.revoking.is_empty() && self.epoch != group_epoch {
+            self.revoking.extend(self.assigned.extract_if(.., |id, _| !self.target.contains(id)));
+            self.release(owned, taken);
+            if self.revoking.is_empty() {
+                (self.previous_epoch, self.epoch) = (self.epoch, group_epoch);
+            } else {
+                self.allow_time_to_revoke(cx);
+            }
+            moved = true;
+        }
+        if self.revoking.is_empty() && !self.is_settled(group_epoch) {
+            for &id in self.target.iter().filter(|&&id| taken.insert(id)) {
+                self.assigned.insert(id, self.epoch);
+                moved = true;
+            }
+        }
+        moved
+    }
+
+    /// Frees what it was revoking, if it owns none of that. Returns whether it did.
+    pub fn release(&mut self, owned: Option<&Partitions>, taken: &mut Partitions) -> bool {
+        let done = !self.revoking.is_empty()
+            && owned.is_some_and(|owned| self.revoking.keys().all(|id| !owned.contains(id)));
+        if done {
+            std::mem::take(&mut self.revoking).keys().for_each(|id| _ = taken.remove(id));
+        }
+        done
+    }
+
+    pub fn keep_alive(&mut self, cx: &mut Context) {
+        self.expires = cx.wake_at(cx.now() + CONSUMER_SESSION);
+    }
+
+    pub fn allow_time_to_revoke(&mut self, cx: &mut Context) {
+        self.revoke_by = cx.now() + self.profile.rebalance_timeout;
+        cx.wake_at(self.deadline());
+    }
+
+    /// When it is expelled, unless it speaks up or lets go.
+    pub fn deadline(&self) -> Moment {
+        if self.revoking.is_empty() { self.expires } else { self.expires.min(self.revoke_by) }
+    }
+
+    pub fn describe(&self, id: &str) -> ConsumerMember {
+        let Profile { instance, client, rack, topics, pattern, .. } = self.profile.clone();
+        let (epoch, assigned, target) = ((!self.stepped_out).then_some(self.epoch), self.assigned(), self.target.clone());
+        ConsumerMember { id: id.to_owned(), instance, client, rack, epoch, topics, pattern, assigned, target }
+    }
+}

@@ -1,0 +1,163 @@
+//! The consumer protocol of KIP-848. The coordinator gives each member a target, and each moves towards its
+//! own, heartbeat by heartbeat, while the others read on. A partition reaches its new owner only when the
+//! old one has let go of it or has been expelled.
+
+mod assignor;
+mod beat;
+mod member;
+mod patterns;
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use shoal_base::TopicId;
+use shoal_metadata::{Image, Topic};
+
+pub use self::assignor::Assignor;
+pub(crate) use self::assignor::{Demand, Demands};
+use self::member::Member;
+use self::patterns::Patterns;
+use crate::context::Context;
+use crate::record::Key;
+use crate::{Caller, Kind, Members, Partitions, Refusal, State, Summary};
+
+#[derive(Default)]
+pub struct Consumer {
+    /// Grows whenever a target changes.
+    epoch: i32,
+    members: BTreeMap<String, Member>,
+    /// The holdings of all members. No partition is held by two.
+    taken: Partitions,
+    patterns: Patterns,
+    /// The version of the topics from which the targets were made. A new coordinator makes them again,
+    /// and finds the same ones.
+    assigned_at: Option<u64>,
+}
+
+impl Consumer {
+    pub fn is_empty(&self) -> bool {
+        self.members.is_empty()
+    }
+
+    pub fn bytes(&self) -> usize {
+        self.members.values().map(Member::bytes).sum()
+    }
+
+    pub fn check_committer(&self, caller: &Caller, partitions: &Partitions) -> Result<(), Refusal> {
+        let member = self.members.get(&caller.member).ok_or(Refusal::UnknownMember)?;
+        let epoch = caller.epoch.filter(|_| !member.stepped_out).ok_or(Refusal::StaleEpoch)?;
+        let may = epoch == member.epoch || partitions.iter().all(|&id| member.has_held_since(epoch, id));
+        if may { Ok(()) } else { Err(Refusal::StaleEpoch) }
+    }
+
+    pub fn check_reader(&self, caller: &Caller) -> Result<(), Refusal> {
+        let member = self.members.get(&caller.member).ok_or(Refusal::UnknownMember)?;
+        if caller.epoch == Some(member.epoch) { Ok(()) } else { Err(Refusal::StaleEpoch) }
+    }
+
+    pub fn tick(&mut self, cx: &mut Context) {
+        let late = self.members.iter().filter(|(_, member)| member.deadline() <= cx.now());
+        let late = Vec::from_iter(late.map(|(id, _)| id.clone()));
+        late.iter().for_each(|id| self.expel(cx, id));
+        if !late.is_empty() {
+            self.assign(cx);
+        }
+        self.members.values().for_each(|member| _ = cx.wake_at(member.deadline()));
+    }
+
+    pub fn restore(&mut self, epoch: Option<i32>) {
+        self.epoch = epoch.unwrap_or_default();
+    }
+
+    pub fn restore_member(&mut self, id: &str, member: Option<Member>) {
+        self.members.remove(id);
+        self.members.extend(member.map(|member| (id.to_owned(), member)));
+    }
+
+    pub fn resume(&mut self, cx: &mut Context) {
+        for member in self.members.values_mut() {
+            self.taken.extend(member.holdings());
+            member.keep_alive(cx);
+            member.allow_time_to_revoke(cx);
+        }
+    }
+
+    /// What the members subscribe to.
+    pub fn topics(&mut self, image: &Image) -> BTreeSet<TopicId> {
+        self.update_patterns(image);
+        self.members.values().flat_map(|member| self.subscriptions(image, member)).map(|topic| topic.id).collect()
+    }
+
+    pub fn summary(&self) -> Summary {
+        let state = match self.members.values().all(|member| member.is_settled(self.epoch)) {
+            _ if self.is_empty() => State::Empty,
+            true => State::Stable,
+            false => State::Reconciling,
+        };
+        Summary { kind: Kind::Consumer, state, protocol_type: "consumer".to_owned() }
+    }
+
+    pub fn describe(&self) -> Members {
+        let members = self.members.iter().map(|(id, member)| member.describe(id)).collect();
+        Members::Consumer { epoch: self.epoch, assignor: self.assignor(), members }
+    }
+
+    fn expel(&mut self, cx: &mut Context, id: &str) {
+        if let Some(member) = self.members.remove(id) {
+            member.holdings().for_each(|id| _ = self.taken.remove(id));
+            cx.erase(Key::ConsumerMember(id));
+        }
+    }
+
+    /// The one that most members ask for.
+    fn assignor(&self) -> Assignor {
+        let votes = |assignor| self.members.values().filter(|member| member.profile.assignor == Some(assignor)).count();
+        if votes(Assignor::Range) > votes(Assignor::Uniform) { Assignor::Range } else { Assignor::Uniform }
+    }
+
+    fn update_patterns(&mut self, image: &Image) {
+        let in_use = self.members.values().filter_map(|member| member.profile.pattern.as_deref());
+        self.patterns.update(image, in_use.collect());
+    }
+
+    /// It may name a topic twice.
+    fn subscriptions<'a>(&'a self, image: &'a Image, member: &'a Member) -> impl Iterator<Item = &'a Topic> {
+        let matched = member.profile.pattern.iter().flat_map(|pattern| self.patterns.matches(pattern));
+        let named = member.profile.topics.iter().filter_map(|name| image.topic_named(name));
+        named.chain(matched.filter_map(|&id| image.topic(id)))
+    }
+
+    /// Makes the targets anew, and starts an epoch if any differs.
+    fn assign(&mut self, cx: &mut Context) {
+        let image = cx.world.image;
+        self.assigned_at = Some(cx.world.topics_version);
+        self.update_patterns(image);
+        // By lasting name, so that a static member's restart does not move its range.
+        let mut members = Vec::from_iter(&self.members);
+        members.sort_by_key(|&(id, member)| member.profile.instance.as_ref().unwrap_or(id));
+
+        let mut demands = Demands::new();
+        for (rank, (_, member)) in members.iter().enumerate() {
+            for topic in self.subscriptions(image, member) {
+                let partitions = topic.partitions.len() as u32;
+                let demand = demands.entry(topic.id).or_insert(Demand { partitions, subscribers: Vec::new() });
+                if demand.subscribers.last() != Some(&rank) {
+                    demand.subscribers.push(rank);
+                }
+            }
+        }
+        let before = Vec::from_iter(members.iter().map(|(_, member)| &member.target));
+        let targets = members.iter().zip(self.assignor().assign(&demands, &before));
+        let changed = targets.filter(|((_, member), target)| member.target != *target);
+        let changed = Vec::from_iter(changed.map(|((id, _), target)| (id.to_string(), target)));
+
+        if !changed.is_empty() || self.epoch == 0 {
+            self.epoch = self.epoch.checked_add(1).unwrap_or(1);
+            cx.save(Key::Consumer, &self.epoch);
+        }
+        for (id, target) in changed {
+            let member = self.members.get_mut(&id).expect("targets are for members");
+            member.target = target;
+            cx.save(Key::ConsumerMember(&id), member);
+        }
+    }
+}

@@ -1,0 +1,72 @@
+//! What a group may see and do while it decides something.
+
+use rand::Rng;
+use rand::rngs::SmallRng;
+use serde::Serialize;
+use shoal_base::{Moment, Now, earliest, encode};
+use shoal_metadata::Image;
+
+use crate::record::{Key, Unwritten};
+use crate::{Outcome, Ticket};
+
+/// What all the groups of a broker share.
+pub struct World<'a> {
+    pub now: Now,
+    pub image: &'a Image,
+    /// Grows when a topic is created, grown or deleted.
+    pub topics_version: u64,
+    pub rng: &'a mut SmallRng,
+}
+
+/// What the groups of one partition have decided since the last poll.
+#[derive(Default)]
+pub struct Turn {
+    pub records: Unwritten,
+    pub answers: Vec<(Ticket, Outcome)>,
+}
+
+pub struct Context<'a, 'w> {
+    pub world: &'a mut World<'w>,
+    pub group: &'a str,
+    /// The bytes by which the group may grow.
+    pub room: usize,
+    pub turn: &'a mut Turn,
+    /// When the group next wants a tick. Too early does no harm, so a heartbeat need not move it.
+    pub alarm: Option<Moment>,
+    /// Whether the members may have changed, so that the group must be weighed again.
+    pub reshaped: bool,
+}
+
+impl Context<'_, '_> {
+    pub fn now(&self) -> Moment {
+        self.world.now.at
+    }
+
+    pub fn answer(&mut self, ticket: Ticket, outcome: Outcome) {
+        self.turn.answers.push((ticket, outcome));
+    }
+
+    pub fn save(&mut self, key: Key<'_>, value: &impl Serialize) {
+        self.write(key, Some(&encode(value)));
+    }
+
+    pub fn erase(&mut self, key: Key<'_>) {
+        self.write(key, None);
+    }
+
+    /// Returns its argument, to be kept as a deadline.
+    pub fn wake_at(&mut self, at: Moment) -> Moment {
+        self.alarm = earliest([self.alarm, Some(at)]);
+        at
+    }
+
+    pub fn new_member_id(&mut self, prefix: &str) -> String {
+        let unique = uuid::Builder::from_random_bytes(self.world.rng.random()).into_uuid();
+        format!("{prefix:.100}-{unique}")
+    }
+
+    fn write(&mut self, key: Key<'_>, value: Option<&[u8]>) {
+        self.reshaped |= !matches!(key, Key::Offset(_));
+        self.turn.records.push(self.world.now.unix_ms, self.group, key, value);
+    }
+}

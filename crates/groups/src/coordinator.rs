@@ -1,0 +1,228 @@
+//! Ties the shards to replication: loads one when we are elected, writes what it decides, releases its
+//! answers, and drops it at the first doubt.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use rand::SeedableRng;
+use rand::rngs::SmallRng;
+use shoal_base::{Moment, Now, Offset, PartitionId, earliest};
+use shoal_metadata::{Delta, Image};
+use shoal_replication::{Replicas, Waiter};
+
+use crate::context::World;
+use crate::held::Held;
+use crate::limits::LONGEST_ID;
+use crate::shard::Shard;
+use crate::topic::PARTITIONS;
+use crate::{Outcome, Question, Refusal, TOPIC, Ticket, home_of};
+
+/// Read in one poll, over all shards, so that loading never holds up producers for long.
+const LOAD_BYTES: usize = 64 << 10;
+/// A partition that refuses writes is not read again for every one that is tried.
+const RELOAD_AFTER: Duration = Duration::from_millis(250);
+/// Marks our waiters. Below it are a serial number and, in the lowest byte, the partition.
+const OURS: u64 = 1 << 63;
+const _: () = assert!(PARTITIONS <= 256);
+
+/// A partition of the topic that we lead.
+struct Seat {
+    id: PartitionId,
+    stage: Stage,
+    shard: Shard,
+    held: Held,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Stage {
+    Resting { until: Moment },
+    Loading { next: Offset },
+    Serving,
+    /// Until another broker leads, which may understand the log.
+    Unreadable,
+}
+
+pub struct Coordinator {
+    seats: BTreeMap<u32, Seat>,
+    answers: VecDeque<(Ticket, Outcome)>,
+    topics_version: u64,
+    rng: SmallRng,
+    serial: u64,
+    /// Whether a poll has work though no timer is due. Most polls are for records, and end here.
+    busy: bool,
+    deadline: Option<Moment>,
+}
+
+impl Coordinator {
+    pub fn new(seed: u64) -> Self {
+        let (seats, answers, rng) = (BTreeMap::new(), VecDeque::new(), SmallRng::seed_from_u64(seed));
+        Self { seats, answers, topics_version: 0, rng, serial: 0, busy: false, deadline: None }
+    }
+
+    /// Exactly one answer follows. That to a join or a sync waits for the other members.
+    pub fn ask(&mut self, now: Now, replicas: &Replicas, ticket: Ticket, group: &str, question: Question) {
+        let image = replicas.image();
+        let seat = home_of(image, group).and_then(|id| self.seats.get_mut(&id.index));
+        let shard = match seat {
+            _ if group.len() > LONGEST_ID => Err(Refusal::InvalidGroupId),
+            Some(seat) => seat.serving(replicas),
+            None => Err(Refusal::NotCoordinator),
+        };
+        let world = &mut World { now, image, topics_version: self.topics_version, rng: &mut self.rng };
+        match shard {
+            Ok(shard) => shard.handle(world, ticket, group, question),
+            Err(refusal) => self.answers.push_back((ticket, Err(refusal))),
+        }
+        self.busy = true;
+    }
+
+    /// Asks each shard for its groups. One answer follows for each ticket taken.
+    pub fn list(&mut self, replicas: &Replicas, mut take_ticket: impl FnMut() -> Ticket) {
+        for seat in self.seats.values_mut() {
+            match seat.serving(replicas) {
+                Ok(shard) => shard.list(take_ticket()),
+                Err(refusal) => self.answers.push_back((take_ticket(), Err(refusal))),
+            }
+        }
+        self.busy = true;
+    }
+
+    pub fn next_answer(&mut self) -> Option<(Ticket, Outcome)> {
+        self.answers.pop_front()
+    }
+
+    pub fn handle_image(&mut self, delta: &Delta) {
+        self.topics_version += u64::from(delta.everything || !delta.topics.is_empty());
+    }
+
+    pub fn handle_elected(&mut self, image: &Image, id: PartitionId) {
+        if image.topic(id.topic).is_some_and(|topic| topic.name == TOPIC) {
+            let (stage, shard, held) = (Stage::Loading { next: 0 }, Shard::default(), Held::default());
+            self.seats.insert(id.index, Seat { id, stage, shard, held });
+            self.busy = true;
+        }
+    }
+
+    pub fn handle_deposed(&mut self, id: PartitionId) {
+        if let Some(seat) = self.seats.get_mut(&id.index).filter(|seat| seat.id == id) {
+            seat.clear(&mut self.answers);
+            self.seats.remove(&id.index);
+            self.busy = true;
+        }
+    }
+
+    pub fn owns(waiter: Waiter) -> bool {
+        waiter.0 & OURS != 0
+    }
+
+    /// The end of one of our appends or confirmations.
+    pub fn handle_replicated(&mut self, now: Now, waiter: Waiter, succeeded: bool) {
+        let seat = self.seats.get_mut(&u32::from(waiter.0 as u8));
+        let Some(seat) = seat.filter(|seat| seat.held.awaits(waiter)) else { return };
+        if succeeded {
+            seat.held.open(waiter, &mut self.answers);
+        } else {
+            seat.start_over(now, &mut self.answers);
+            self.busy = true;
+        }
+    }
+
+    /// Replication's notices must have been passed on first, so that no shard writes in another's epoch.
+    pub fn poll(&mut self, now: Now, replicas: &mut Replicas) {
+        if !self.busy && self.deadline.is_none_or(|at| at > now.at) {
+            return;
+        }
+        let (image, mut allowance) = (&replicas.image().clone(), LOAD_BYTES);
+        let world = &mut World { now, image, topics_version: self.topics_version, rng: &mut self.rng };
+        for seat in self.seats.values_mut() {
+            seat.load(world, replicas, &mut allowance);
+            if seat.stage == Stage::Serving {
+                seat.shard.run_timers(world);
+                if seat.write(now, replicas, &mut self.serial).is_err() {
+                    seat.start_over(now, &mut self.answers);
+                }
+            }
+        }
+        self.busy = self.seats.values().any(|seat| matches!(seat.stage, Stage::Loading { .. }));
+        self.deadline = match allowance {
+            0 => Some(now.at),
+            _ => earliest(self.seats.values().map(Seat::deadline)),
+        };
+    }
+
+    pub fn deadline(&self) -> Option<Moment> {
+        self.deadline
+    }
+}
+
+impl Seat {
+    fn serving(&mut self, replicas: &Replicas) -> Result<&mut Shard, Refusal> {
+        replicas.leading(self.id).map_err(|_| Refusal::NotCoordinator)?;
+        if self.stage == Stage::Serving { Ok(&mut self.shard) } else { Err(Refusal::Loading) }
+    }
+
+    /// Reads on, for as long as the allowance lasts and the log is in memory.
+    fn load(&mut self, world: &mut World, replicas: &mut Replicas, allowance: &mut usize) {
+        if matches!(self.stage, Stage::Resting { until } if until <= world.now.at) {
+            self.stage = Stage::Loading { next: 0 };
+        }
+        while let Stage::Loading { next } = self.stage {
+            let Ok(leading) = replicas.leading(self.id) else { return };
+            let (next, committed) = (next.max(leading.log.start()), leading.high_watermark);
+            // What lies above the high watermark may have been acknowledged, or may yet be committed.
+            if next >= leading.log.end() {
+                self.stage = Stage::Serving;
+                return self.shard.resume(world);
+            }
+            if next >= committed || *allowance == 0 {
+                return;
+            }
+            let Ok(Some(batches)) = replicas.read(world.now, self.id, next, *allowance) else { return };
+            let next = batches.last().map_or(committed, |last| last.header().end_offset());
+            self.stage = Stage::Loading { next };
+            *allowance = allowance.saturating_sub(batches.iter().map(|batch| batch.len()).sum());
+            if batches.iter().try_for_each(|batch| self.shard.restore(batch)).is_none() {
+                tracing::error!("partition {} of {TOPIC} holds a record that this version cannot read", self.id.index);
+                (self.stage, self.shard) = (Stage::Unreadable, Shard::default());
+            }
+        }
+    }
+
+    /// An append that commits shows that we still led, so only a turn without records needs a confirmation.
+    fn write(&mut self, now: Now, replicas: &mut Replicas, serial: &mut u64) -> Result<(), shoal_replication::Refusal> {
+        let mut gate = || {
+            *serial += 1;
+            let waiter = Waiter(OURS | *serial << 8 | u64::from(self.id.index));
+            self.held.add_gate(waiter);
+            waiter
+        };
+        let batches = self.shard.turn.records.take();
+        if batches.is_empty() && !self.shard.turn.answers.is_empty() {
+            replicas.confirm(now, self.id, gate())?;
+        }
+        for batch in batches {
+            replicas.append(now, self.id, batch, gate())?;
+        }
+        self.held.hold(&mut self.shard.turn.answers);
+        Ok(())
+    }
+
+    /// Memory may now be ahead of the log, and only the log can say what took effect.
+    fn start_over(&mut self, now: Now, answers: &mut VecDeque<(Ticket, Outcome)>) {
+        self.clear(answers);
+        self.stage = Stage::Resting { until: now.at + RELOAD_AFTER };
+    }
+
+    fn clear(&mut self, answers: &mut VecDeque<(Ticket, Outcome)>) {
+        let tickets = self.held.tickets().chain(self.shard.unanswered());
+        answers.extend(tickets.map(|ticket| (ticket, Err(Refusal::NotCoordinator))));
+        (self.shard, self.held) = Default::default();
+    }
+
+    fn deadline(&self) -> Option<Moment> {
+        match self.stage {
+            Stage::Resting { until } => Some(until),
+            _ => self.shard.deadline(),
+        }
+    }
+}

@@ -1,0 +1,201 @@
+//! One group: its offsets, and members of one protocol or the other. Only an empty group changes protocol.
+
+use std::collections::BTreeSet;
+
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+use shoal_base::{Moment, TopicId, Undecodable, decode};
+
+use crate::classic::Classic;
+use crate::consumer::Consumer;
+use crate::context::Context;
+use crate::limits::LONGEST_ID;
+use crate::offsets::Offsets;
+use crate::record::Key;
+use crate::{Answer, Caller, Description, Kind, Outcome, Partitions, Question, Refusal, Summary, Ticket};
+
+/// Kept from when a group first has a member.
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
+struct Standing {
+    kind: Kind,
+    /// Offsets start to age only when the last member has left.
+    empty_since_ms: Option<i64>,
+}
+
+#[derive(Default)]
+pub struct Group {
+    standing: Option<Standing>,
+    classic: Classic,
+    consumer: Consumer,
+    offsets: Offsets,
+    member_bytes: usize,
+    pub alarm: Option<Moment>,
+}
+
+impl Group {
+    /// Whether nothing would be lost with it.
+    pub fn is_blank(&self) -> bool {
+        !self.exists() && !self.classic.expects_newcomers()
+    }
+
+    pub fn exists(&self) -> bool {
+        self.standing.is_some() || !self.offsets.is_empty()
+    }
+
+    /// Roughly what it takes in memory.
+    pub fn bytes(&self) -> usize {
+        if self.is_blank() { 0 } else { 2 * LONGEST_ID + self.member_bytes + self.offsets.bytes() }
+    }
+
+    pub fn handle(&mut self, cx: &mut Context, ticket: Ticket, question: Question) {
+        if let Some(outcome) = self.decide(cx, ticket, question).transpose() {
+            cx.answer(ticket, outcome);
+        }
+    }
+
+    /// `None` if the group keeps the ticket, to answer later.
+    fn decide(&mut self, cx: &mut Context, ticket: Ticket, question: Question) -> Result<Option<Answer>, Refusal> {
+        let answer = match question {
+            Question::Join(_) | Question::Beat(_) if cx.group.is_empty() => Err(Refusal::InvalidGroupId),
+            Question::Join(_) if !self.consumer.is_empty() => Err(Refusal::NoCommonProtocol),
+            Question::Join(join) => return self.classic.join(cx, ticket, join),
+            Question::Sync(sync) => return self.classic.sync(cx, ticket, sync).map(|()| None),
+            Question::Heartbeat(caller) => self.classic.heartbeat(cx, &caller),
+            Question::Leave(callers) => Ok(self.classic.leave(cx, &callers)),
+            Question::Beat(_) if !self.classic.is_empty() => Err(Refusal::OtherKind),
+            Question::Beat(beat) => self.consumer.beat(cx, beat),
+            Question::Commit(caller, positions) => {
+                self.check_committer(cx, &caller, &positions.keys().copied().collect())?;
+                self.offsets.commit(cx, positions).map(|()| Answer::Done)
+            }
+            Question::Offsets(caller, wanted) => {
+                if self.kind() == Kind::Consumer && caller.epoch.is_some() {
+                    self.consumer.check_reader(&caller)?;
+                }
+                Ok(Answer::Offsets(self.offsets.read(wanted.as_ref())))
+            }
+            _ if !self.exists() => Err(Refusal::UnknownGroup),
+            Question::DeleteOffsets(partitions) => self.delete_offsets(cx, partitions),
+            Question::Describe => Ok(Answer::Described(self.describe())),
+            Question::Delete if self.has_members() => Err(Refusal::NotEmpty),
+            Question::Delete => {
+                self.delete(cx);
+                Ok(Answer::Done)
+            }
+        };
+        answer.map(Some)
+    }
+
+    pub fn tick(&mut self, cx: &mut Context) {
+        self.classic.tick(cx);
+        self.consumer.tick(cx);
+    }
+
+    /// Forgets the offsets of deleted topics, and what nobody has used for a long time.
+    pub fn sweep(&mut self, cx: &mut Context) {
+        let image = cx.world.image;
+        let horizon_ms = cx.world.now.unix_ms - image.settings().offsets_retention.as_millis() as i64;
+        let empty_since_ms = self.standing.map_or(Some(i64::MIN), |standing| standing.empty_since_ms);
+        let abandoned = empty_since_ms.is_some_and(|since| since <= horizon_ms);
+        self.offsets.delete_if(cx, |id, entry| {
+            image.topic(id.topic).is_none() || abandoned && entry.committed_ms <= horizon_ms
+        });
+        if self.offsets.is_empty() && !self.has_members() && !self.classic.expects_newcomers() {
+            self.delete(cx);
+        }
+    }
+
+    /// To be called after anything that may have changed the members.
+    pub fn take_stock(&mut self, cx: &mut Context) {
+        self.member_bytes = self.classic.bytes() + self.consumer.bytes();
+        let occupied = |kind| Some(Standing { kind, empty_since_ms: None });
+        let standing = match self.standing {
+            _ if !self.classic.is_empty() => occupied(Kind::Classic),
+            _ if !self.consumer.is_empty() => occupied(Kind::Consumer),
+            Some(Standing { kind, empty_since_ms: None }) => {
+                Some(Standing { kind, empty_since_ms: Some(cx.world.now.unix_ms) })
+            }
+            unchanged => unchanged,
+        };
+        if let Some(standing) = standing.filter(|&standing| Some(standing) != self.standing) {
+            self.standing = Some(standing);
+            cx.save(Key::Group, &standing);
+        }
+    }
+
+    pub fn restore(&mut self, key: Key<'_>, value: Option<&[u8]>) -> Result<(), Undecodable> {
+        fn read<T: DeserializeOwned>(value: Option<&[u8]>) -> Result<Option<T>, Undecodable> {
+            value.map(decode).transpose()
+        }
+        match key {
+            Key::Group => self.standing = read(value)?,
+            Key::Offset(id) => self.offsets.set(id, read(value)?),
+            Key::Classic => self.classic.restore(read(value)?),
+            Key::ClassicMember(id) => self.classic.restore_member(id, read(value)?),
+            Key::Consumer => self.consumer.restore(read(value)?),
+            Key::ConsumerMember(id) => self.consumer.restore_member(id, read(value)?),
+        }
+        Ok(())
+    }
+
+    /// Once all is restored. Every member gets a whole session in which to find its new coordinator.
+    pub fn resume(&mut self, cx: &mut Context) {
+        self.classic.resume(cx);
+        self.consumer.resume(cx);
+        cx.reshaped = true;
+    }
+
+    pub fn waiting(&self) -> impl Iterator<Item = Ticket> {
+        self.classic.waiting()
+    }
+
+    pub fn summary(&self) -> Summary {
+        match self.kind() {
+            Kind::Classic => self.classic.summary(),
+            Kind::Consumer => self.consumer.summary(),
+        }
+    }
+
+    fn describe(&self) -> Description {
+        let members = match self.kind() {
+            Kind::Classic => self.classic.describe(),
+            Kind::Consumer => self.consumer.describe(),
+        };
+        Description { summary: self.summary(), members }
+    }
+
+    fn kind(&self) -> Kind {
+        self.standing.map(|standing| standing.kind).unwrap_or_default()
+    }
+
+    fn has_members(&self) -> bool {
+        !self.classic.is_empty() || !self.consumer.is_empty()
+    }
+
+    /// An outsider may commit only while the group is empty.
+    fn check_committer(&mut self, cx: &mut Context, caller: &Caller, partitions: &Partitions) -> Result<(), Refusal> {
+        match self.kind() {
+            _ if caller.epoch.is_none() && !self.has_members() => Ok(()),
+            Kind::Classic => self.classic.check_committer(cx, caller),
+            Kind::Consumer => self.consumer.check_committer(caller, partitions),
+        }
+    }
+
+    fn delete_offsets(&mut self, cx: &mut Context, partitions: Partitions) -> Outcome {
+        let in_use: BTreeSet<TopicId> = match self.kind() {
+            Kind::Classic => self.classic.topics(cx.world.image).ok_or(Refusal::NotEmpty)?,
+            Kind::Consumer => self.consumer.topics(cx.world.image),
+        };
+        let (kept, doomed): (Partitions, Partitions) = partitions.iter().partition(|id| in_use.contains(&id.topic));
+        self.offsets.delete_if(cx, |id, _| doomed.contains(&id));
+        Ok(Answer::DeletedExcept(kept))
+    }
+
+    fn delete(&mut self, cx: &mut Context) {
+        self.offsets.delete_if(cx, |_, _| true);
+        if self.standing.is_some() {
+            [Key::Classic, Key::Consumer, Key::Group].into_iter().for_each(|key| cx.erase(key));
+        }
+        *self = Self { alarm: self.alarm, ..Self::default() };
+    }
+}

@@ -1,0 +1,23 @@
+//! How large and how patient a group may be. `docs/compatibility.md` repeats these for people.
+
+use std::ops::RangeInclusive;
+use std::time::Duration;
+
+/// Of a group, member or instance.
+pub const LONGEST_ID: usize = 512;
+/// Of the text that a client may commit along with an offset.
+pub const LONGEST_NOTE: usize = 4096;
+pub const LONGEST_PATTERN: usize = 1024;
+/// Different ones in a group. Each is tried on every topic.
+pub const MOST_PATTERNS: usize = 32;
+/// That one classic member may offer.
+pub const MOST_PROTOCOLS: usize = 32;
+pub const MOST_MEMBERS: usize = 5000;
+/// A member is one record.
+pub const MEMBER_BYTES: usize = 4 << 20;
+/// Of all the groups in one partition of the topic. Past it, nothing may grow.
+pub const SHARD_BYTES: usize = 128 << 20;
+
+/// What a classic member may ask for. These are Kafka's defaults.
+pub const SESSIONS: RangeInclusive<Duration> = Duration::from_secs(6)..=Duration::from_secs(1800);
+pub const CONSUMER_SESSION: Duration = Duration::from_secs(45);

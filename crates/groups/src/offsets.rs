@@ -1,0 +1,75 @@
+//! One group's committed offsets.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+use shoal_base::PartitionId;
+
+use crate::context::Context;
+use crate::record::Key;
+use crate::{Committed, Partitions, Position, Refusal};
+
+#[derive(Serialize, Deserialize)]
+pub struct Entry {
+    position: Position,
+    pub committed_ms: i64,
+}
+
+#[derive(Default)]
+pub struct Offsets {
+    entries: BTreeMap<PartitionId, Entry>,
+    bytes: usize,
+}
+
+impl Offsets {
+    pub fn is_empty(&self) -> bool {
+        self.entries.is_empty()
+    }
+
+    pub fn bytes(&self) -> usize {
+        self.bytes
+    }
+
+    pub fn commit(&mut self, cx: &mut Context, positions: Committed) -> Result<(), Refusal> {
+        let growth = positions.iter().map(|(id, position)| {
+            weight(position).saturating_sub(self.entries.get(id).map_or(0, |old| weight(&old.position)))
+        });
+        if growth.sum::<usize>() > cx.room {
+            return Err(Refusal::NoRoomForOffsets);
+        }
+        for (id, position) in positions {
+            let entry = Entry { position, committed_ms: cx.world.now.unix_ms };
+            cx.save(Key::Offset(id), &entry);
+            self.set(id, Some(entry));
+        }
+        Ok(())
+    }
+
+    pub fn read(&self, wanted: Option<&Partitions>) -> Committed {
+        let copy = |(id, entry): (&PartitionId, &Entry)| (*id, entry.position.clone());
+        match wanted {
+            Some(wanted) => wanted.iter().filter_map(|id| self.entries.get_key_value(id)).map(copy).collect(),
+            None => self.entries.iter().map(copy).collect(),
+        }
+    }
+
+    pub fn delete_if(&mut self, cx: &mut Context, doomed: impl Fn(PartitionId, &Entry) -> bool) {
+        for (id, entry) in self.entries.extract_if(.., |&id, entry| doomed(id, entry)) {
+            self.bytes -= weight(&entry.position);
+            cx.erase(Key::Offset(id));
+        }
+    }
+
+    /// In memory only.
+    pub fn set(&mut self, id: PartitionId, entry: Option<Entry>) {
+        self.bytes -= self.entries.remove(&id).map_or(0, |old| weight(&old.position));
+        if let Some(entry) = entry {
+            self.bytes += weight(&entry.position);
+            self.entries.insert(id, entry);
+        }
+    }
+}
+
+fn weight(position: &Position) -> usize {
+    96 + position.note.len()
+}

@@ -1,0 +1,110 @@
+//! What clients ask of a group.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use shoal_base::{Offset, PartitionId};
+
+use crate::Assignor;
+
+/// The asker's own name for a question.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Ticket(pub u64);
+
+pub type Partitions = BTreeSet<PartitionId>;
+
+#[derive(Debug)]
+pub enum Question {
+    // The classic protocol, in which a member assigns the partitions.
+    Join(Join),
+    Sync(Sync),
+    Heartbeat(Caller),
+    Leave(Vec<Caller>),
+
+    /// The whole of the consumer protocol (KIP-848), in which the coordinator assigns them.
+    Beat(Beat),
+
+    Commit(Caller, BTreeMap<PartitionId, Position>),
+    /// Of these partitions, or of all.
+    Offsets(Caller, Option<Partitions>),
+    DeleteOffsets(Partitions),
+    Describe,
+    Delete,
+}
+
+/// Who a client says it is. The default is an outsider, such as a tool.
+#[derive(Clone, Debug, Default)]
+pub struct Caller {
+    pub member: String,
+    /// A static member's lasting name.
+    pub instance: Option<String>,
+    /// The generation or member epoch that it believes in.
+    pub epoch: Option<i32>,
+}
+
+/// Only for people to see.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Client {
+    pub name: String,
+    pub host: String,
+}
+
+#[derive(Clone, Debug)]
+pub struct Join {
+    pub caller: Caller,
+    pub client: Client,
+    pub session: Duration,
+    pub rebalance_timeout: Duration,
+    pub protocol_type: String,
+    /// In order of preference, each with what the leader is to be told.
+    pub protocols: Vec<(String, Bytes)>,
+    /// Whether a newcomer can be given its id first, so that its retries do not each add a member.
+    pub takes_id_first: bool,
+    /// Whether a static leader that returns can be told not to assign.
+    pub can_skip_assigning: bool,
+}
+
+#[derive(Debug)]
+pub struct Sync {
+    pub caller: Caller,
+    pub protocol_type: Option<String>,
+    pub protocol: Option<String>,
+    /// By member. Only the leader's count.
+    pub assignments: BTreeMap<String, Bytes>,
+}
+
+/// `None` means "as before".
+#[derive(Clone, Debug, Default)]
+pub struct Beat {
+    pub step: Step,
+    pub member: String,
+    pub instance: Option<String>,
+    pub client: Client,
+    pub rack: Option<String>,
+    pub rebalance_timeout: Option<Duration>,
+    pub topics: Option<BTreeSet<String>>,
+    /// An empty one ends the subscription by pattern.
+    pub pattern: Option<String>,
+    pub assignor: Option<Assignor>,
+    pub owned: Option<Partitions>,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum Step {
+    #[default]
+    Join,
+    /// In this member epoch.
+    Stay(i32),
+    Leave,
+    /// A static member restarts, and its partitions wait for it.
+    StepOut,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Position {
+    pub offset: Offset,
+    pub leader_epoch: i32,
+    pub note: String,
+}

@@ -1,0 +1,108 @@
+//! The groups of one partition of the topic, in memory, with their timers.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use shoal_base::{Batch, Moment, earliest};
+use shoal_records::Records;
+
+use crate::context::{Context, Turn, World};
+use crate::group::Group;
+use crate::limits::SHARD_BYTES;
+use crate::record::read_key;
+use crate::{Answer, Question, Ticket};
+
+const SWEEP_EVERY: Duration = Duration::from_secs(600);
+
+#[derive(Default)]
+pub struct Shard {
+    groups: BTreeMap<Arc<str>, Group>,
+    alarms: BTreeSet<(Moment, Arc<str>)>,
+    /// `None` while there is no group.
+    next_sweep: Option<Moment>,
+    bytes: usize,
+    pub turn: Turn,
+}
+
+impl Shard {
+    /// Fails on a record that this version cannot read. Skipping it could bring back an older offset.
+    pub fn restore(&mut self, batch: &Batch) -> Option<()> {
+        let mut records = Records::of(batch).ok()?;
+        while let Some(record) = records.next_record().ok()? {
+            let (name, key) = read_key(record.key?)?;
+            self.groups.entry(name.into()).or_default().restore(key, record.value).ok()?;
+        }
+        Some(())
+    }
+
+    pub fn resume(&mut self, world: &mut World) {
+        self.bytes = self.groups.values().map(Group::bytes).sum();
+        self.visit_all(world, Group::resume);
+    }
+
+    pub fn handle(&mut self, world: &mut World, ticket: Ticket, group: &str, question: Question) {
+        self.visit(world, group, |group, cx| group.handle(cx, ticket, question));
+    }
+
+    pub fn list(&mut self, ticket: Ticket) {
+        let groups = self.groups.iter().filter(|(_, group)| group.exists());
+        let listed = groups.map(|(name, group)| (name.to_string(), group.summary())).collect();
+        self.turn.answers.push((ticket, Ok(Answer::Listed(listed))));
+    }
+
+    pub fn run_timers(&mut self, world: &mut World) {
+        let now = world.now.at;
+        while let Some((_, name)) = self.alarms.first().filter(|(at, _)| *at <= now).cloned() {
+            self.visit(world, &name, |group, cx| {
+                cx.alarm = None;
+                group.tick(cx);
+            });
+        }
+        if self.next_sweep.take_if(|at| *at <= now).is_some() {
+            self.visit_all(world, Group::sweep);
+        }
+    }
+
+    pub fn deadline(&self) -> Option<Moment> {
+        earliest([self.alarms.first().map(|&(at, _)| at), self.next_sweep])
+    }
+
+    /// Every question that has not left the shard with its answer.
+    pub fn unanswered(&self) -> impl Iterator<Item = Ticket> {
+        let decided = self.turn.answers.iter().map(|&(ticket, _)| ticket);
+        decided.chain(self.groups.values().flat_map(Group::waiting))
+    }
+
+    fn visit_all(&mut self, world: &mut World, act: fn(&mut Group, &mut Context)) {
+        for name in Vec::from_iter(self.groups.keys().cloned()) {
+            self.visit(world, &name, act);
+        }
+    }
+
+    /// Lets a group act, and then brings the books up to date. One that does not exist acts as a blank one.
+    fn visit(&mut self, world: &mut World, name: &str, act: impl FnOnce(&mut Group, &mut Context)) {
+        let name = self.groups.get_key_value(name).map_or_else(|| name.into(), |(name, _)| name.clone());
+        let group = self.groups.entry(name.clone()).or_default();
+        let (bytes, room) = (group.bytes(), SHARD_BYTES.saturating_sub(self.bytes));
+        let mut cx = Context { world, group: &name, room, turn: &mut self.turn, alarm: group.alarm, reshaped: false };
+        act(group, &mut cx);
+        if cx.reshaped {
+            group.take_stock(&mut cx);
+        }
+        self.bytes = self.bytes + group.bytes() - bytes;
+
+        let alarm = cx.alarm.filter(|_| !group.is_blank());
+        if alarm != group.alarm {
+            if let Some(at) = std::mem::replace(&mut group.alarm, alarm) {
+                self.alarms.remove(&(at, name.clone()));
+            }
+            self.alarms.extend(alarm.map(|at| (at, name.clone())));
+        }
+        if group.is_blank() {
+            self.groups.remove(&name);
+        } else {
+            self.next_sweep.get_or_insert(world.now.at + SWEEP_EVERY);
+        }
+    }
+}
