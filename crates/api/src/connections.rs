@@ -68,6 +68,10 @@ impl Connections {
         Some(Responder { connection: id, header, turn })
     }
 
+    pub fn address_of(&self, to: &Responder) -> Option<SocketAddr> {
+        self.open.get(&to.connection).map(|connection| connection.from)
+    }
+
     pub fn reply(&mut self, to: Responder, frame: Frame) {
         let Some(connection) = self.open.get_mut(&to.connection) else { return };
         connection.replies[(to.turn - connection.answered) as usize] = Some(frame);

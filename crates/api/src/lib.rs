@@ -6,6 +6,7 @@
 //!
 //! - `data`: writing and reading records. Their cost follows the traffic, never what sits idle.
 //! - `cluster`: questions that this broker's image answers.
+//! - `groups`: consumer groups and their offsets, which `shoal-groups` coordinates.
 //! - `admin`: changes, which the controller decides.
 
 mod admin;
@@ -15,11 +16,13 @@ mod configs;
 mod connections;
 mod data;
 mod failure;
+mod groups;
 mod request;
 mod table;
 mod topics;
 
-use shoal_base::{BrokerId, Frame, Moment, Now, earliest};
+use shoal_base::{BrokerId, Frame, Moment, Now, PartitionId, earliest};
+use shoal_groups::Coordinator;
 use shoal_metadata::{Admin, Delta, QuorumStatus, Reply};
 use shoal_replication::{Notice, Replicas};
 
@@ -27,6 +30,7 @@ use crate::admin::Errands;
 use crate::cluster::MetadataCache;
 use crate::connections::Connections;
 use crate::data::{Fetches, Lookups, ProducerIds, Produces};
+use crate::groups::Inquiries;
 use crate::request::Call;
 
 pub use connections::{ConnectionId, Origin};
@@ -56,6 +60,7 @@ pub struct Api {
     lookups: Lookups,
     metadata: MetadataCache,
     errands: Errands,
+    groups: Inquiries,
 }
 
 impl Api {
@@ -70,6 +75,7 @@ impl Api {
             lookups: Lookups::default(),
             metadata: MetadataCache::default(),
             errands: Errands::default(),
+            groups: Inquiries::new(seed),
         }
     }
 
@@ -98,6 +104,7 @@ impl Api {
     /// To be called once `replicas` has the new image.
     pub fn handle_image(&mut self, _now: Now, delta: &Delta, _replicas: &mut Replicas) {
         self.metadata.invalidate(delta);
+        self.groups.coordinator.handle_image(delta);
     }
 
     pub fn handle_quorum(&mut self, status: QuorumStatus) {
@@ -109,12 +116,13 @@ impl Api {
     }
 
     pub fn poll(&mut self, now: Now, replicas: &mut Replicas, outputs: &mut Vec<Output>) {
-        self.take_notices(replicas);
+        self.take_notices(now, replicas);
         // Reading can itself raise a notice, which must not wait for another poll.
         loop {
+            self.groups.poll(now, replicas, &mut self.connections);
             self.fetches.poll(now, replicas, &mut self.connections);
             self.lookups.poll(now, replicas, &mut self.connections);
-            if !self.take_notices(replicas) {
+            if !self.take_notices(now, replicas) {
                 break;
             }
         }
@@ -128,15 +136,27 @@ impl Api {
     }
 
     pub fn deadline(&self) -> Option<Moment> {
-        earliest([self.fetches.deadline(), self.lookups.deadline(), self.errands.deadline()])
+        earliest([
+            self.fetches.deadline(),
+            self.lookups.deadline(),
+            self.errands.deadline(),
+            self.groups.coordinator.deadline(),
+        ])
     }
 
     /// Whether there were any.
-    fn take_notices(&mut self, replicas: &mut Replicas) -> bool {
+    fn take_notices(&mut self, now: Now, replicas: &mut Replicas) -> bool {
         let mut any = false;
         while let Some(notice) = replicas.next_notice() {
             any = true;
+            let coordinator = &mut self.groups.coordinator;
             match notice {
+                Notice::Written(waiter, outcome) if Coordinator::owns(waiter) => {
+                    coordinator.handle_replicated(now, waiter, outcome.is_ok());
+                }
+                Notice::Confirmed(waiter, outcome) if Coordinator::owns(waiter) => {
+                    coordinator.handle_replicated(now, waiter, outcome.is_ok());
+                }
                 Notice::Written(waiter, outcome) => {
                     self.produces.handle_written(waiter, outcome, replicas, &mut self.connections);
                 }
@@ -144,12 +164,22 @@ impl Api {
                     self.lookups.handle_confirmed(waiter, outcome)
                 }
                 Notice::Confirmed(waiter, outcome) => self.fetches.handle_confirmed(waiter, outcome),
-                Notice::Readable(id) | Notice::Elected(id) | Notice::Deposed(id) => {
-                    self.fetches.wake(id);
-                    self.lookups.wake(id);
+                Notice::Readable(id) => self.wake(id),
+                Notice::Elected(id) => {
+                    coordinator.handle_elected(replicas.image(), id);
+                    self.wake(id);
+                }
+                Notice::Deposed(id) => {
+                    coordinator.handle_deposed(id);
+                    self.wake(id);
                 }
             }
         }
         any
+    }
+
+    fn wake(&mut self, id: PartitionId) {
+        self.fetches.wake(id);
+        self.lookups.wake(id);
     }
 }

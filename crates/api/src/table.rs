@@ -7,7 +7,11 @@ use shoal_wire::messages::*;
 use shoal_wire::{Header, Malformed, Reader};
 
 use crate::data::Produce;
+use crate::groups::Signed;
 use crate::request::Handler;
+
+/// The rest of a longer one is not kept.
+const LONGEST_CLIENT_NAME: usize = 512;
 
 /// Librdkafka before 2.11.1 turns features on only if a range includes some exact old version, so no
 /// range starts later than Kafka's own. `docs/compatibility.md` repeats the table for people.
@@ -17,7 +21,15 @@ static APIS: &[Entry] = &[
     entry::<FetchRequest>(4..=18),
     entry::<ListOffsetsRequest>(1..=8),
     entry::<MetadataRequest>(0..=13),
+    entry::<OffsetCommitRequest>(2..=9),
+    entry::<OffsetFetchRequest>(1..=9),
     entry::<FindCoordinatorRequest>(0..=6),
+    signed::<JoinGroupRequest>(0..=9),
+    entry::<HeartbeatRequest>(0..=4),
+    entry::<LeaveGroupRequest>(0..=5),
+    entry::<SyncGroupRequest>(0..=5),
+    entry::<DescribeGroupsRequest>(0..=6),
+    entry::<ListGroupsRequest>(0..=5),
     entry::<ApiVersionsRequest>(0..=5),
     entry::<CreateTopicsRequest>(2..=7),
     entry::<DeleteTopicsRequest>(1..=6),
@@ -28,13 +40,17 @@ static APIS: &[Entry] = &[
     entry::<AlterConfigsRequest>(0..=2),
     entry::<DescribeLogDirsRequest>(1..=4),
     entry::<CreatePartitionsRequest>(0..=3),
+    entry::<DeleteGroupsRequest>(0..=2),
     entry::<ElectLeadersRequest>(0..=2),
     entry::<IncrementalAlterConfigsRequest>(0..=1),
     entry::<AlterPartitionReassignmentsRequest>(0..=1),
     entry::<ListPartitionReassignmentsRequest>(0..=0),
+    entry::<OffsetDeleteRequest>(0..=0),
     entry::<DescribeQuorumRequest>(0..=2),
     entry::<DescribeClusterRequest>(0..=2),
     entry::<UnregisterBrokerRequest>(0..=0),
+    signed::<ConsumerGroupHeartbeatRequest>(0..=1),
+    entry::<ConsumerGroupDescribeRequest>(0..=1),
     entry::<DescribeTopicPartitionsRequest>(0..=0),
 ];
 
@@ -51,6 +67,20 @@ struct Entry {
 const fn entry<R: shoal_wire::Request + Handler + 'static>(versions: RangeInclusive<i16>) -> Entry {
     let parse: Parse = |header, body, frame| {
         Ok(Box::new(shoal_wire::decode::<R>(frame.slice_ref(body.rest()), header.version)?))
+    };
+    Entry { key: R::KEY, versions, parse }
+}
+
+/// Likewise, for a handler that wants the client's name.
+const fn signed<R: shoal_wire::Request + 'static>(versions: RangeInclusive<i16>) -> Entry
+where
+    Signed<R>: Handler,
+{
+    let parse: Parse = |header, body, frame| {
+        let name = Header::read(frame)?.1;
+        let client = String::from_utf8_lossy(&name[..name.len().min(LONGEST_CLIENT_NAME)]).into_owned();
+        let request = shoal_wire::decode::<R>(frame.slice_ref(body.rest()), header.version)?;
+        Ok(Box::new(Signed { client, request }))
     };
     Entry { key: R::KEY, versions, parse }
 }

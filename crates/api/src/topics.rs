@@ -79,7 +79,7 @@ pub(crate) fn name_of(topic: &Topic) -> TopicName {
 
 /// Whether only brokers may write to it.
 pub(crate) fn is_internal(name: &str) -> bool {
-    name == "__consumer_offsets"
+    name == shoal_groups::TOPIC
 }
 
 pub(crate) fn refuse_internal(topic: &Topic) -> Result<(), Failure> {

@@ -18,11 +18,20 @@ pub enum Answer {
     /// Join again, with this id.
     Named(String),
     Joined(Joined),
-    Synced { protocol_type: String, protocol: String, assignment: Bytes },
+    Synced {
+        protocol_type: String,
+        protocol: String,
+        assignment: Bytes,
+    },
     /// For each who was named.
     Left(Vec<Result<(), Refusal>>),
     /// There is an assignment only if it may be news.
-    Beat { member: String, epoch: i32, interval: Duration, assignment: Option<Partitions> },
+    Beat {
+        member: String,
+        epoch: i32,
+        interval: Duration,
+        assignment: Option<Partitions>,
+    },
     Offsets(Committed),
     /// The offsets were deleted, except these, whose topics the group still reads.
     DeletedExcept(Partitions),

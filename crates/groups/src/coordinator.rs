@@ -35,8 +35,12 @@ struct Seat {
 
 #[derive(Clone, Copy, PartialEq)]
 enum Stage {
-    Resting { until: Moment },
-    Loading { next: Offset },
+    Resting {
+        until: Moment,
+    },
+    Loading {
+        next: Offset,
+    },
     Serving,
     /// Until another broker leads, which may understand the log.
     Unreadable,
@@ -182,14 +186,22 @@ impl Seat {
             self.stage = Stage::Loading { next };
             *allowance = allowance.saturating_sub(batches.iter().map(|batch| batch.len()).sum());
             if batches.iter().try_for_each(|batch| self.shard.restore(batch)).is_none() {
-                tracing::error!("partition {} of {TOPIC} holds a record that this version cannot read", self.id.index);
+                tracing::error!(
+                    "partition {} of {TOPIC} holds a record that this version cannot read",
+                    self.id.index
+                );
                 (self.stage, self.shard) = (Stage::Unreadable, Shard::default());
             }
         }
     }
 
     /// An append that commits shows that we still led, so only a turn without records needs a confirmation.
-    fn write(&mut self, now: Now, replicas: &mut Replicas, serial: &mut u64) -> Result<(), shoal_replication::Refusal> {
+    fn write(
+        &mut self,
+        now: Now,
+        replicas: &mut Replicas,
+        serial: &mut u64,
+    ) -> Result<(), shoal_replication::Refusal> {
         let mut gate = || {
             *serial += 1;
             let waiter = Waiter(OURS | *serial << 8 | u64::from(self.id.index));

@@ -54,7 +54,12 @@ impl Group {
     }
 
     /// `None` if the group keeps the ticket, to answer later.
-    fn decide(&mut self, cx: &mut Context, ticket: Ticket, question: Question) -> Result<Option<Answer>, Refusal> {
+    fn decide(
+        &mut self,
+        cx: &mut Context,
+        ticket: Ticket,
+        question: Question,
+    ) -> Result<Option<Answer>, Refusal> {
         let answer = match question {
             Question::Join(_) | Question::Beat(_) if cx.group.is_empty() => Err(Refusal::InvalidGroupId),
             Question::Join(_) if !self.consumer.is_empty() => Err(Refusal::NoCommonProtocol),
@@ -173,7 +178,12 @@ impl Group {
     }
 
     /// An outsider may commit only while the group is empty.
-    fn check_committer(&mut self, cx: &mut Context, caller: &Caller, partitions: &Partitions) -> Result<(), Refusal> {
+    fn check_committer(
+        &mut self,
+        cx: &mut Context,
+        caller: &Caller,
+        partitions: &Partitions,
+    ) -> Result<(), Refusal> {
         match self.kind() {
             _ if caller.epoch.is_none() && !self.has_members() => Ok(()),
             Kind::Classic => self.classic.check_committer(cx, caller),
@@ -186,7 +196,8 @@ impl Group {
             Kind::Classic => self.classic.topics(cx.world.image).ok_or(Refusal::NotEmpty)?,
             Kind::Consumer => self.consumer.topics(cx.world.image),
         };
-        let (kept, doomed): (Partitions, Partitions) = partitions.iter().partition(|id| in_use.contains(&id.topic));
+        let (kept, doomed): (Partitions, Partitions) =
+            partitions.iter().partition(|id| in_use.contains(&id.topic));
         self.offsets.delete_if(cx, |id, _| doomed.contains(&id));
         Ok(Answer::DeletedExcept(kept))
     }

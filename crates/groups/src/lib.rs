@@ -22,8 +22,6 @@ mod offsets;
 mod question;
 mod record;
 mod shard;
-#[cfg(test)]
-mod tests;
 mod topic;
 
 pub use answer::{

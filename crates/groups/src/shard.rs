@@ -85,7 +85,8 @@ impl Shard {
         let name = self.groups.get_key_value(name).map_or_else(|| name.into(), |(name, _)| name.clone());
         let group = self.groups.entry(name.clone()).or_default();
         let (bytes, room) = (group.bytes(), SHARD_BYTES.saturating_sub(self.bytes));
-        let mut cx = Context { world, group: &name, room, turn: &mut self.turn, alarm: group.alarm, reshaped: false };
+        let mut cx =
+            Context { world, group: &name, room, turn: &mut self.turn, alarm: group.alarm, reshaped: false };
         act(group, &mut cx);
         if cx.reshaped {
             group.take_stock(&mut cx);

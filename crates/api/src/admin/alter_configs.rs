@@ -8,10 +8,10 @@ use shoal_wire::messages::{AlterConfigsRequest, AlterConfigsResponse};
 use shoal_wire::{ErrorCode, StrBytes};
 
 use super::{named_twice, rehearsed_if, repeated};
-use crate::Api;
 use crate::configs::Resource;
 use crate::failure::{Failure, Outcome};
 use crate::request::{Call, Handler};
+use crate::{Api, topics};
 
 impl Handler for AlterConfigsRequest {
     fn handle(self: Box<Self>, api: &mut Api, call: Call<'_>) {
@@ -57,7 +57,10 @@ pub(super) fn configuring<'a>(
         }
     }
     match resource {
-        Resource::Topic(topic) => Ok(Admin::ConfigureTopic { topic: topic.id, changes, replace }),
+        Resource::Topic(topic) => {
+            topics::refuse_internal(topic)?;
+            Ok(Admin::ConfigureTopic { topic: topic.id, changes, replace })
+        }
         Resource::Cluster => Ok(Admin::ConfigureCluster { changes, replace }),
         // Kafka's reassignment tool ends by clearing throttles on every broker. There is nothing to clear.
         Resource::Broker(_) if changes.values().all(Option::is_none) => {

@@ -96,14 +96,20 @@ impl Errands {
         if topics::is_internal(name) {
             return ErrorCode::UnknownTopicOrPartition;
         }
-        if self.first_uses.len() < MAX_FIRST_USES && !self.first_uses.values().any(|other| other == name) {
+        self.create_unasked(name, || {
             let partitions = NewPartitions::Placed { count: None, copies: None };
-            let admin = Admin::CreateTopic { name: name.to_string(), partitions, config: BTreeMap::new() };
-            self.first_uses.insert(self.next_token, name.clone());
-            self.unsent.push(Output::Admin { token: self.next_token, admin });
+            Admin::CreateTopic { name: name.to_string(), partitions, config: BTreeMap::new() }
+        });
+        ErrorCode::LeaderNotAvailable
+    }
+
+    /// Nobody waits for the outcome: the client asks again, and so do we.
+    pub fn create_unasked(&mut self, name: &str, creation: impl FnOnce() -> Admin) {
+        if self.first_uses.len() < MAX_FIRST_USES && !self.first_uses.values().any(|other| **other == *name) {
+            self.first_uses.insert(self.next_token, name.into());
+            self.unsent.push(Output::Admin { token: self.next_token, admin: creation() });
             self.next_token += 1;
         }
-        ErrorCode::LeaderNotAvailable
     }
 
     pub fn handle_reply(&mut self, token: u64, reply: Reply) {

@@ -6,7 +6,6 @@ mod describe_configs;
 mod describe_log_dirs;
 mod describe_quorum;
 mod describe_topic_partitions;
-mod find_coordinator;
 mod list_partition_reassignments;
 mod metadata;
 
@@ -22,7 +21,7 @@ pub(crate) use metadata::{MetadataCache, write_broker};
 impl Api {
     /// Hangs up if this broker hears from no other. Its image may be long out of date, and a client that
     /// got any answer would keep asking here instead of trying another broker.
-    fn unless_cut_off<'a>(&mut self, call: Call<'a>) -> Option<Call<'a>> {
+    pub(crate) fn unless_cut_off<'a>(&mut self, call: Call<'a>) -> Option<Call<'a>> {
         if !call.replicas.is_cut_off() {
             return Some(call);
         }

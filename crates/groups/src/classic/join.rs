@@ -58,7 +58,11 @@ impl Classic {
         } else {
             let fits_its_place = phase == Phase::Stable
                 && protocol_type == self.generation.protocol_type
-                && member.protocols.iter().map(|(name, _)| name).eq(former.protocols.iter().map(|(name, _)| name))
+                && member
+                    .protocols
+                    .iter()
+                    .map(|(name, _)| name)
+                    .eq(former.protocols.iter().map(|(name, _)| name))
                 && (protocol_type != CONSUMERS || member.topics() == former.topics());
             if fits_its_place {
                 return Ok(Some(Answer::Joined(self.succeed(cx, former_id, id, member, can_skip_assigning))));
@@ -69,8 +73,15 @@ impl Classic {
         Ok(self.await_others(cx, ticket, id, protocol_type, member))
     }
 
-    fn check_fit(&self, cx: &Context, former: Option<&str>, protocol_type: &str, member: &Member) -> Result<(), Refusal> {
-        let others = || self.members.iter().filter(|(id, _)| Some(id.as_str()) != former).map(|(_, other)| other);
+    fn check_fit(
+        &self,
+        cx: &Context,
+        former: Option<&str>,
+        protocol_type: &str,
+        member: &Member,
+    ) -> Result<(), Refusal> {
+        let others =
+            || self.members.iter().filter(|(id, _)| Some(id.as_str()) != former).map(|(_, other)| other);
         let is_common = |protocol: &str| others().all(|other| other.metadata(protocol).is_some());
         if others().next().is_some() && protocol_type != self.generation.protocol_type
             || !member.protocols.iter().any(|(protocol, _)| is_common(protocol))
@@ -82,7 +93,14 @@ impl Classic {
         if crowded || growth > cx.room || member.bytes() > MEMBER_BYTES { Err(Refusal::Full) } else { Ok(()) }
     }
 
-    fn await_others(&mut self, cx: &mut Context, ticket: Ticket, id: String, protocol_type: String, member: Member) -> Option<Answer> {
+    fn await_others(
+        &mut self,
+        cx: &mut Context,
+        ticket: Ticket,
+        id: String,
+        protocol_type: String,
+        member: Member,
+    ) -> Option<Answer> {
         self.generation.protocol_type = protocol_type;
         if let Some(mut former) = self.members.insert(id.clone(), member) {
             former.tell(cx, Err(Refusal::Rebalancing));
@@ -94,7 +112,14 @@ impl Classic {
     }
 
     /// A static member has restarted, and takes over its own assignment without the others noticing.
-    fn succeed(&mut self, cx: &mut Context, former_id: String, id: String, member: Member, can_skip: bool) -> Joined {
+    fn succeed(
+        &mut self,
+        cx: &mut Context,
+        former_id: String,
+        id: String,
+        member: Member,
+        can_skip: bool,
+    ) -> Joined {
         // Should only some of these records last, the next coordinator rebalances.
         self.enter(cx, Phase::Syncing);
         self.remove(cx, &former_id, Refusal::FencedInstance);

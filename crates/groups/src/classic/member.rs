@@ -30,7 +30,16 @@ impl Member {
     pub fn new(join: Join) -> Self {
         let Join { caller, client, session, rebalance_timeout, protocols, .. } = join;
         let (assignment, waiting, expires) = Default::default();
-        Self { instance: caller.instance, client, session, rebalance_timeout, protocols, assignment, waiting, expires }
+        Self {
+            instance: caller.instance,
+            client,
+            session,
+            rebalance_timeout,
+            protocols,
+            assignment,
+            waiting,
+            expires,
+        }
     }
 
     pub fn keep_alive(&mut self, cx: &mut Context) {
@@ -60,7 +69,8 @@ impl Member {
     }
 
     pub fn bytes(&self) -> usize {
-        let protocols: usize = self.protocols.iter().map(|(name, metadata)| 64 + name.len() + metadata.len()).sum();
+        let protocols: usize =
+            self.protocols.iter().map(|(name, metadata)| 64 + name.len() + metadata.len()).sum();
         1024 + self.client.name.len() + protocols + self.assignment.len()
     }
 

@@ -80,7 +80,9 @@ impl Classic {
         let outcomes = callers.iter().map(|caller| {
             let id = match &caller.instance {
                 // An operator removes a static member by its lasting name alone.
-                Some(instance) if caller.member.is_empty() => self.holder_of(instance).ok_or(Refusal::UnknownMember)?,
+                Some(instance) if caller.member.is_empty() => {
+                    self.holder_of(instance).ok_or(Refusal::UnknownMember)?
+                }
                 _ if self.promised.remove(&caller.member).is_some() => return Ok(()),
                 _ => self.member(caller).map(|_| caller.member.clone())?,
             };
@@ -102,8 +104,11 @@ impl Classic {
         }
         self.end_joining_if_ready(cx);
 
-        let sessions = self.members.values().filter(|member| member.waiting.is_none()).map(|member| member.expires);
-        let phase = [self.gather_until, self.phase_ends].into_iter().filter(|_| self.generation.phase != Phase::Stable);
+        let sessions =
+            self.members.values().filter(|member| member.waiting.is_none()).map(|member| member.expires);
+        let phase = [self.gather_until, self.phase_ends]
+            .into_iter()
+            .filter(|_| self.generation.phase != Phase::Stable);
         for at in sessions.chain(self.promised.values().copied()).chain(phase).filter(|&at| at > now) {
             cx.wake_at(at);
         }
@@ -155,7 +160,8 @@ impl Classic {
     pub fn describe(&self) -> Members {
         let stable = self.generation.phase == Phase::Stable;
         let protocol = if stable { self.generation.protocol.clone() } else { String::new() };
-        let mut members = Vec::from_iter(self.members.iter().map(|(id, member)| member.describe(id, &protocol)));
+        let mut members =
+            Vec::from_iter(self.members.iter().map(|(id, member)| member.describe(id, &protocol)));
         if !stable {
             members.iter_mut().for_each(|member| member.assignment.clear());
         }

@@ -75,8 +75,12 @@ impl Classic {
         }
         if self.generation.phase == Phase::Stable {
             for member in self.members.values_mut().filter(|member| member.waiting.is_some()) {
-                let (protocol_type, protocol) = (self.generation.protocol_type.clone(), self.generation.protocol.clone());
-                member.tell(cx, Ok(Answer::Synced { protocol_type, protocol, assignment: member.assignment.clone() }));
+                let (protocol_type, protocol) =
+                    (self.generation.protocol_type.clone(), self.generation.protocol.clone());
+                member.tell(
+                    cx,
+                    Ok(Answer::Synced { protocol_type, protocol, assignment: member.assignment.clone() }),
+                );
             }
         }
         Ok(())
@@ -84,7 +88,8 @@ impl Classic {
 
     pub(super) fn joined(&self, id: &str) -> Joined {
         let generation = &self.generation;
-        let everyone = || self.members.iter().map(|(id, member)| member.describe(id, &generation.protocol)).collect();
+        let everyone =
+            || self.members.iter().map(|(id, member)| member.describe(id, &generation.protocol)).collect();
         Joined {
             generation: generation.number,
             protocol_type: generation.protocol_type.clone(),
@@ -122,11 +127,15 @@ impl Classic {
     /// Of those that all members speak, the one that most of them like best.
     fn elect_protocol(&self) -> Option<String> {
         let offered = self.members.values().next()?.protocols.iter().map(|(name, _)| name);
-        let common = offered.filter(|name| self.members.values().all(|member| member.metadata(name).is_some()));
+        let common =
+            offered.filter(|name| self.members.values().all(|member| member.metadata(name).is_some()));
         let common = Vec::from_iter(common);
         let favourites = Vec::from_iter(self.members.values().filter_map(|member| {
             member.protocols.iter().map(|(name, _)| name).find(|name| common.contains(name))
         }));
-        common.into_iter().min_by_key(|name| Reverse(favourites.iter().filter(|&vote| vote == name).count())).cloned()
+        common
+            .into_iter()
+            .min_by_key(|name| Reverse(favourites.iter().filter(|&vote| vote == name).count()))
+            .cloned()
     }
 }

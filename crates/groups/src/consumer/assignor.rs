@@ -66,7 +66,9 @@ fn uniform(demands: &Demands, before: &[&Partitions]) -> Vec<Vec<usize>> {
     let mut topics: BTreeMap<_, _> =
         demands.iter().map(|(&id, demand)| (id, (demand, vec![None; demand.partitions as usize]))).collect();
     let mut loads = vec![0; before.len()];
-    for (member, id) in before.iter().enumerate().flat_map(|(member, had)| had.iter().map(move |id| (member, id))) {
+    for (member, id) in
+        before.iter().enumerate().flat_map(|(member, had)| had.iter().map(move |id| (member, id)))
+    {
         if let Some((demand, owners)) = topics.get_mut(&id.topic)
             && demand.subscribers.binary_search(&member).is_ok()
             && let Some(owner @ None) = owners.get_mut(id.index as usize)

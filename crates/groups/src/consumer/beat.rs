@@ -21,7 +21,10 @@ impl Consumer {
                 let member = self.member(&beat)?;
                 member.check_epoch(epoch, beat.owned.as_ref())?;
                 let profile = member.profile.updated(&beat);
-                profile.map(|profile| self.set_profile(cx, &beat.member, &beat.member, profile)).transpose()?.is_some()
+                profile
+                    .map(|profile| self.set_profile(cx, &beat.member, &beat.member, profile))
+                    .transpose()?
+                    .is_some()
             }
             Step::Leave | Step::StepOut => return self.leave(cx, &beat),
         };
@@ -70,7 +73,9 @@ impl Consumer {
         }
         let former_id = match self.holder_of(beat) {
             Some((id, _)) if *id == beat.member => id.clone(),
-            Some((id, holder)) if holder.stepped_out && !self.members.contains_key(&beat.member) => id.clone(),
+            Some((id, holder)) if holder.stepped_out && !self.members.contains_key(&beat.member) => {
+                id.clone()
+            }
             Some(_) => return Err(Refusal::InstanceInUse),
             None => beat.member.clone(),
         };
@@ -81,10 +86,19 @@ impl Consumer {
     }
 
     /// Gives the member that was `former_id`, or else a new one, this id and profile, if there is room.
-    fn set_profile(&mut self, cx: &mut Context, former_id: &str, id: &str, profile: Profile) -> Result<&mut Member, Refusal> {
+    fn set_profile(
+        &mut self,
+        cx: &mut Context,
+        former_id: &str,
+        id: &str,
+        profile: Profile,
+    ) -> Result<&mut Member, Refusal> {
         let former = self.members.get(former_id);
         let growth = profile.bytes().saturating_sub(former.map_or(0, |former| former.profile.bytes()));
-        if growth > cx.room || profile.bytes() > MEMBER_BYTES || former.is_none() && self.members.len() >= MOST_MEMBERS {
+        if growth > cx.room
+            || profile.bytes() > MEMBER_BYTES
+            || former.is_none() && self.members.len() >= MOST_MEMBERS
+        {
             return Err(Refusal::Full);
         }
         profile.pattern.iter().try_for_each(|pattern| self.patterns.check(pattern))?;

@@ -46,7 +46,12 @@ impl Profile {
     /// `None` for the usual heartbeat, which says nothing new.
     pub fn updated(&self, beat: &Beat) -> Option<Self> {
         let Beat { rack, rebalance_timeout, topics, pattern, assignor, .. } = beat;
-        if rack.is_none() && rebalance_timeout.is_none() && topics.is_none() && pattern.is_none() && assignor.is_none() {
+        if rack.is_none()
+            && rebalance_timeout.is_none()
+            && topics.is_none()
+            && pattern.is_none()
+            && assignor.is_none()
+        {
             return None;
         }
         let updated = Self {
@@ -55,7 +60,11 @@ impl Profile {
             rack: rack.as_ref().or(self.rack.as_ref()).cloned(),
             rebalance_timeout: rebalance_timeout.unwrap_or(self.rebalance_timeout),
             topics: topics.as_ref().unwrap_or(&self.topics).clone(),
-            pattern: pattern.as_ref().or(self.pattern.as_ref()).filter(|pattern| !pattern.is_empty()).cloned(),
+            pattern: pattern
+                .as_ref()
+                .or(self.pattern.as_ref())
+                .filter(|pattern| !pattern.is_empty())
+                .cloned(),
             assignor: assignor.or(self.assignor),
         };
         Some(updated).filter(|updated| updated != self)
@@ -88,7 +97,8 @@ impl Member {
 
     /// The previous epoch will do if the member merely missed the answer that ended it.
     pub fn check_epoch(&self, epoch: i32, owned: Option<&Partitions>) -> Result<(), Refusal> {
-        let owns_no_more = || owned.is_some_and(|owned| owned.iter().all(|id| self.assigned.contains_key(id)));
+        let owns_no_more =
+            || owned.is_some_and(|owned| owned.iter().all(|id| self.assigned.contains_key(id)));
         let believable = epoch == self.epoch || epoch == self.previous_epoch && owns_no_more();
         if believable && !self.stepped_out { Ok(()) } else { Err(Refusal::FencedEpoch) }
     }
@@ -102,7 +112,13 @@ impl Member {
 
     /// Goes as far towards the target as is safe, and returns whether it moved. It enters the group's epoch
     /// only once it has let go of what is no longer its own, and takes only what nobody has `taken`.
-    pub fn reconcile(&mut self, cx: &mut Context, group_epoch: i32, owned: Option<&Partitions>, taken: &mut Partitions) -> bool {
+    pub fn reconcile(
+        &mut self,
+        cx: &mut Context,
+        group_epoch: i32,
+        owned: Option<&Partitions>,
+        taken: &mut Partitions,
+    ) -> bool {
         let mut moved = self.release(owned, taken);
         if self.revoking.is_empty() && self.epoch != group_epoch {
             self.revoking.extend(self.assigned.extract_if(.., |id, _| !self.target.contains(id)));
@@ -149,7 +165,8 @@ impl Member {
 
     pub fn describe(&self, id: &str) -> ConsumerMember {
         let Profile { instance, client, rack, topics, pattern, .. } = self.profile.clone();
-        let (epoch, assigned, target) = ((!self.stepped_out).then_some(self.epoch), self.assigned(), self.target.clone());
+        let (epoch, assigned, target) =
+            ((!self.stepped_out).then_some(self.epoch), self.assigned(), self.target.clone());
         ConsumerMember { id: id.to_owned(), instance, client, rack, epoch, topics, pattern, assigned, target }
     }
 }

@@ -84,7 +84,11 @@ impl Consumer {
     /// What the members subscribe to.
     pub fn topics(&mut self, image: &Image) -> BTreeSet<TopicId> {
         self.update_patterns(image);
-        self.members.values().flat_map(|member| self.subscriptions(image, member)).map(|topic| topic.id).collect()
+        self.members
+            .values()
+            .flat_map(|member| self.subscriptions(image, member))
+            .map(|topic| topic.id)
+            .collect()
     }
 
     pub fn summary(&self) -> Summary {
@@ -110,7 +114,9 @@ impl Consumer {
 
     /// The one that most members ask for.
     fn assignor(&self) -> Assignor {
-        let votes = |assignor| self.members.values().filter(|member| member.profile.assignor == Some(assignor)).count();
+        let votes = |assignor| {
+            self.members.values().filter(|member| member.profile.assignor == Some(assignor)).count()
+        };
         if votes(Assignor::Range) > votes(Assignor::Uniform) { Assignor::Range } else { Assignor::Uniform }
     }
 
@@ -139,7 +145,8 @@ impl Consumer {
         for (rank, (_, member)) in members.iter().enumerate() {
             for topic in self.subscriptions(image, member) {
                 let partitions = topic.partitions.len() as u32;
-                let demand = demands.entry(topic.id).or_insert(Demand { partitions, subscribers: Vec::new() });
+                let demand =
+                    demands.entry(topic.id).or_insert(Demand { partitions, subscribers: Vec::new() });
                 if demand.subscribers.last() != Some(&rank) {
                     demand.subscribers.push(rank);
                 }

@@ -22,6 +22,7 @@ pub struct Settings {
     pub balance_copies: bool,
     pub auto_create_topics: bool,
     pub default_partitions: u32,
+    pub offsets_retention: Duration,
 }
 
 impl Default for Settings {
@@ -37,6 +38,7 @@ impl Default for Settings {
             balance_copies: true,
             auto_create_topics: false,
             default_partitions: 1,
+            offsets_retention: Duration::from_mins(10_080),
         }
     }
 }
@@ -64,6 +66,16 @@ impl Settings {
             set: |settings, value| {
                 between(value, 1, Topic::MOST_PARTITIONS.into())
                     .map(|count| settings.default_partitions = count as u32)
+            },
+        },
+        ConfigKey {
+            name: "offsets.retention.minutes",
+            kind: Int,
+            default: "10080",
+            doc: "How long a group's offsets outlast its last member and their last commit.",
+            set: |settings, value| {
+                between(value, 1, i32::MAX as u64)
+                    .map(|minutes| settings.offsets_retention = Duration::from_mins(minutes))
             },
         },
         ConfigKey {

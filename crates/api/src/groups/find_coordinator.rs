@@ -1,0 +1,57 @@
+//! FindCoordinator. The first use of any group creates the topic that they all live in.
+
+use shoal_groups::{TOPIC, home_of};
+use shoal_metadata::Broker;
+use shoal_replication::Replicas;
+use shoal_wire::messages::find_coordinator_response::Coordinator;
+use shoal_wire::messages::{BrokerId, FindCoordinatorRequest, FindCoordinatorResponse};
+use shoal_wire::{ErrorCode, StrBytes};
+
+use crate::Api;
+use crate::failure::{Failure, Outcome};
+use crate::request::{Call, Handler};
+
+const GROUP: i8 = 0;
+const NOBODY: BrokerId = BrokerId(-1);
+
+impl Handler for FindCoordinatorRequest {
+    fn handle(self: Box<Self>, api: &mut Api, call: Call<'_>) {
+        let Some(Call { replicas, to, .. }) = api.unless_cut_off(call) else { return };
+        if self.key_type == GROUP && replicas.image().topic_named(TOPIC).is_none() {
+            api.errands.create_unasked(TOPIC, shoal_groups::creation);
+        }
+        let kind = self.key_type;
+        let answer = |key: StrBytes| describe(find(replicas, kind, &key)).with_key(key);
+        let response = FindCoordinatorResponse::default();
+        let response = if to.header.version >= 4 {
+            response.with_coordinators(self.coordinator_keys.into_iter().map(answer).collect())
+        } else {
+            let Coordinator { node_id, host, port, error_code, error_message, .. } = answer(self.key);
+            let response = response.with_error_code(error_code).with_error_message(error_message);
+            response.with_node_id(node_id).with_host(host).with_port(port)
+        };
+        api.connections.respond(to, &response);
+    }
+}
+
+fn find<'a>(replicas: &'a Replicas, kind: i8, group: &str) -> Result<&'a Broker, Failure> {
+    if kind != GROUP {
+        // Not an error that clients retry, or they would wait for ever.
+        let why = "Shoal has no transactions or share groups: set no transactional.id.";
+        return Err(Failure::new(ErrorCode::UnsupportedVersion, why));
+    }
+    let image = replicas.image();
+    let leader = home_of(image, group).and_then(|home| image.broker(replicas.leader_of(home)?.0));
+    Ok(leader.filter(|leader| leader.is_live()).ok_or(ErrorCode::CoordinatorNotAvailable)?)
+}
+
+fn describe(found: Result<&Broker, Failure>) -> Coordinator {
+    let coordinator =
+        Coordinator::default().with_error_code(found.code()).with_error_message(found.message());
+    let Ok(broker) = found else { return coordinator.with_node_id(NOBODY).with_port(-1) };
+    let endpoint = &broker.registration.client_endpoint;
+    coordinator
+        .with_node_id(broker.id().0.into())
+        .with_host(endpoint.host.clone().into())
+        .with_port(endpoint.port.into())
+}

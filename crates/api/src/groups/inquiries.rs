@@ -1,0 +1,125 @@
+//! Requests that wait for the coordinator. One may name groups of several shards, which answer apart.
+
+use std::collections::BTreeMap;
+
+use shoal_base::Now;
+use shoal_groups::{Answer, Coordinator, Question, Ticket};
+use shoal_metadata::Image;
+use shoal_replication::Replicas;
+use shoal_wire::{Encodable, ErrorCode};
+use slab::Slab;
+
+use crate::connections::{Connections, Responder};
+use crate::failure::Failure;
+use crate::request::Call;
+
+/// A question for a group, unless it has already been refused.
+pub(super) type Part<'a> = Result<(&'a str, Question), Failure>;
+pub(super) type Answered = Result<Answer, Failure>;
+
+type Finish = Box<dyn FnOnce(&Image, Vec<Answered>, &mut Connections) + Send>;
+
+struct Inquiry {
+    parts: usize,
+    /// By position in the request.
+    answers: BTreeMap<u32, Answered>,
+    finish: Finish,
+}
+
+pub(crate) struct Inquiries {
+    pub coordinator: Coordinator,
+    /// A ticket is a key of this, and a position.
+    open: Slab<Inquiry>,
+    /// Those that had no need of the coordinator.
+    complete: Vec<usize>,
+}
+
+impl Inquiries {
+    pub fn new(seed: u64) -> Self {
+        Self { coordinator: Coordinator::new(seed), open: Slab::new(), complete: Vec::new() }
+    }
+
+    pub(super) fn ask_one<R: Encodable>(
+        &mut self,
+        call: Call<'_>,
+        part: Part<'_>,
+        response: impl FnOnce(&Image, Answered) -> R + Send + 'static,
+    ) {
+        self.ask(call, [part], |image, mut answers| response(image, answers.remove(0)));
+    }
+
+    /// Responds once every part has its answer. They are given in the order of the parts.
+    pub(super) fn ask<'a, R: Encodable>(
+        &mut self,
+        call: Call<'_>,
+        parts: impl IntoIterator<Item = Part<'a>>,
+        response: impl FnOnce(&Image, Vec<Answered>) -> R + Send + 'static,
+    ) {
+        let key = self.begin(call.to, response);
+        let inquiry = &mut self.open[key];
+        for part in parts {
+            let (position, ticket) = inquiry.add_part(key);
+            match part {
+                Ok((group, question)) => {
+                    self.coordinator.ask(call.now, call.replicas, ticket, group, question)
+                }
+                Err(failure) => _ = inquiry.answers.insert(position, Err(failure)),
+            }
+        }
+        self.complete.extend(inquiry.is_complete().then_some(key));
+    }
+
+    /// Responds with an answer from each shard.
+    pub(super) fn list<R: Encodable>(
+        &mut self,
+        call: Call<'_>,
+        response: impl FnOnce(&Image, Vec<Answered>) -> R + Send + 'static,
+    ) {
+        let key = self.begin(call.to, response);
+        let inquiry = &mut self.open[key];
+        self.coordinator.list(call.replicas, || inquiry.add_part(key).1);
+        self.complete.extend(inquiry.is_complete().then_some(key));
+    }
+
+    pub fn poll(&mut self, now: Now, replicas: &mut Replicas, connections: &mut Connections) {
+        self.coordinator.poll(now, replicas);
+        while let Some((Ticket(ticket), outcome)) = self.coordinator.next_answer() {
+            let (key, position) = ((ticket >> 32) as usize, ticket as u32);
+            let inquiry = &mut self.open[key];
+            inquiry.answers.insert(position, outcome.map_err(Failure::from));
+            self.complete.extend(inquiry.is_complete().then_some(key));
+        }
+        for key in self.complete.drain(..) {
+            let Inquiry { answers, finish, .. } = self.open.remove(key);
+            finish(replicas.image(), answers.into_values().collect(), connections);
+        }
+    }
+
+    fn begin<R: Encodable>(
+        &mut self,
+        to: Responder,
+        response: impl FnOnce(&Image, Vec<Answered>) -> R + Send + 'static,
+    ) -> usize {
+        let finish: Finish =
+            Box::new(|image, answers, connections| connections.respond(to, &response(image, answers)));
+        self.open.insert(Inquiry { parts: 0, answers: BTreeMap::new(), finish })
+    }
+}
+
+impl Inquiry {
+    fn add_part(&mut self, key: usize) -> (u32, Ticket) {
+        let position = self.parts as u32;
+        self.parts += 1;
+        (position, Ticket((key as u64) << 32 | u64::from(position)))
+    }
+
+    fn is_complete(&self) -> bool {
+        self.answers.len() == self.parts
+    }
+}
+
+/// The code for one partition of a request about offsets. The group's refusal comes first, because a broker
+/// that is not the coordinator may merely not have heard of the topic.
+pub(super) fn partition_code(group_code: i16, own: Option<ErrorCode>) -> i16 {
+    own.filter(|_| group_code == 0).map_or(group_code, |error| error.code())
+}

@@ -1,0 +1,108 @@
+//! Consumer groups. Each handler puts its request to the coordinator as questions, and words the answers.
+
+mod consumer_group_describe;
+mod consumer_group_heartbeat;
+mod delete_groups;
+mod describe_groups;
+mod find_coordinator;
+mod inquiries;
+mod list_groups;
+mod membership;
+mod offset_commit;
+mod offset_delete;
+mod offset_fetch;
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use shoal_base::PartitionId;
+use shoal_groups::{Caller, Client, Refusal, State};
+use shoal_metadata::{Image, Topic};
+use shoal_wire::messages::GroupId;
+use shoal_wire::{ErrorCode, StrBytes};
+
+use crate::Api;
+use crate::failure::Failure;
+use crate::request::Call;
+
+pub(crate) use inquiries::Inquiries;
+
+/// A request along with its client's name for itself, which a group keeps for people to see.
+pub(crate) struct Signed<R> {
+    pub client: String,
+    pub request: R,
+}
+
+impl Api {
+    fn client(&self, call: &Call<'_>, name: String) -> Client {
+        let host = self.connections.address_of(&call.to).map(|from| format!("/{}", from.ip()));
+        Client { name, host: host.unwrap_or_default() }
+    }
+}
+
+/// A negative epoch is an outsider's.
+fn caller(member: &str, instance: &Option<StrBytes>, epoch: i32) -> Caller {
+    Caller { member: member.to_owned(), instance: owned(instance), epoch: (epoch >= 0).then_some(epoch) }
+}
+
+fn owned(text: &Option<StrBytes>) -> Option<String> {
+    text.as_deref().map(str::to_owned)
+}
+
+fn millis(ms: i32) -> Option<Duration> {
+    u64::try_from(ms).ok().map(Duration::from_millis)
+}
+
+/// Or a small request could ask for a large answer over and over.
+fn each_once(mut groups: Vec<GroupId>) -> Vec<GroupId> {
+    let mut seen = BTreeSet::new();
+    groups.retain(|group| seen.insert(group.clone()));
+    groups
+}
+
+/// Ordered partitions, as topics with their indexes. Deleted topics are left out.
+fn by_topic(image: &Image, partitions: impl IntoIterator<Item = PartitionId>) -> Vec<(&Topic, Vec<i32>)> {
+    let partitions = Vec::from_iter(partitions);
+    let runs = partitions.chunk_by(|a, b| a.topic == b.topic);
+    runs.filter_map(|run| Some((image.topic(run[0].topic)?, run.iter().map(|id| id.index as i32).collect())))
+        .collect()
+}
+
+/// What is shown of a group that does not exist.
+const DEAD: &str = "Dead";
+
+fn name_of_state(state: State) -> &'static str {
+    match state {
+        State::Empty => "Empty",
+        State::PreparingRebalance => "PreparingRebalance",
+        State::CompletingRebalance => "CompletingRebalance",
+        State::Reconciling => "Reconciling",
+        State::Stable => "Stable",
+    }
+}
+
+impl From<Refusal> for Failure {
+    fn from(refusal: Refusal) -> Self {
+        let code = match refusal {
+            Refusal::NotCoordinator => ErrorCode::NotCoordinator,
+            Refusal::Loading => ErrorCode::CoordinatorLoadInProgress,
+            Refusal::InvalidGroupId => ErrorCode::InvalidGroupId,
+            Refusal::UnknownGroup | Refusal::OtherKind => ErrorCode::GroupIdNotFound,
+            Refusal::NotEmpty => ErrorCode::NonEmptyGroup,
+            Refusal::Full => ErrorCode::GroupMaxSizeReached,
+            Refusal::NoRoomForOffsets => ErrorCode::InvalidCommitOffsetSize,
+            Refusal::UnknownMember => ErrorCode::UnknownMemberId,
+            Refusal::FencedInstance => ErrorCode::FencedInstanceId,
+            Refusal::InstanceInUse => ErrorCode::UnreleasedInstanceId,
+            Refusal::WrongGeneration => ErrorCode::IllegalGeneration,
+            Refusal::FencedEpoch => ErrorCode::FencedMemberEpoch,
+            Refusal::StaleEpoch => ErrorCode::StaleMemberEpoch,
+            Refusal::Rebalancing => ErrorCode::RebalanceInProgress,
+            Refusal::NoCommonProtocol => ErrorCode::InconsistentGroupProtocol,
+            Refusal::InvalidSession => ErrorCode::InvalidSessionTimeout,
+            Refusal::InvalidPattern => ErrorCode::InvalidRegularExpression,
+            Refusal::Invalid(_) => ErrorCode::InvalidRequest,
+        };
+        Self::new(code, refusal.to_string())
+    }
+}

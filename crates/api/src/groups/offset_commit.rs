@@ -1,0 +1,58 @@
+//! OffsetCommit. It is answered once the offsets are synced on every in-sync replica, like any write.
+
+use shoal_base::PartitionId;
+use shoal_groups::{Committed, LONGEST_NOTE, Position, Question};
+use shoal_metadata::Topic;
+use shoal_wire::ErrorCode;
+use shoal_wire::messages::offset_commit_request::OffsetCommitRequestPartition;
+use shoal_wire::messages::offset_commit_response::{
+    OffsetCommitResponsePartition, OffsetCommitResponseTopic,
+};
+use shoal_wire::messages::{OffsetCommitRequest, OffsetCommitResponse};
+
+use super::inquiries::partition_code;
+use super::{caller, owned};
+use crate::failure::Outcome;
+use crate::request::{Call, Handler};
+use crate::{Api, topics};
+
+impl Handler for OffsetCommitRequest {
+    fn handle(self: Box<Self>, api: &mut Api, call: Call<'_>) {
+        let (mut positions, mut errors) = (Committed::new(), Vec::new());
+        for asked in &self.topics {
+            let topic = topics::named(call.replicas.image(), &asked.name);
+            for partition in &asked.partitions {
+                let checked = topic.and_then(|topic| position(topic, partition));
+                errors.push(checked.map(|(id, position)| positions.insert(id, position)).err());
+            }
+        }
+        let caller = caller(&self.member_id, &self.group_instance_id, self.generation_id_or_member_epoch);
+        let OffsetCommitRequest { group_id, topics, .. } = *self;
+        api.groups.ask_one(call, Ok((&group_id, Question::Commit(caller, positions))), |_, answer| {
+            let mut errors = errors.into_iter();
+            let topics = topics.into_iter().map(|topic| {
+                let partitions = topic.partitions.iter().zip(&mut errors).map(|(partition, error)| {
+                    OffsetCommitResponsePartition::default()
+                        .with_partition_index(partition.partition_index)
+                        .with_error_code(partition_code(answer.code(), error))
+                });
+                OffsetCommitResponseTopic::default()
+                    .with_partitions(partitions.collect())
+                    .with_name(topic.name)
+            });
+            OffsetCommitResponse::default().with_topics(topics.collect())
+        });
+    }
+}
+
+fn position(
+    topic: &Topic,
+    asked: &OffsetCommitRequestPartition,
+) -> Result<(PartitionId, Position), ErrorCode> {
+    let id = topics::partition_of(topic, asked.partition_index)?;
+    let note = owned(&asked.committed_metadata).unwrap_or_default();
+    if note.len() > LONGEST_NOTE {
+        return Err(ErrorCode::OffsetMetadataTooLarge);
+    }
+    Ok((id, Position { offset: asked.committed_offset, leader_epoch: asked.committed_leader_epoch, note }))
+}

@@ -1,0 +1,45 @@
+//! OffsetDelete, for topics that the group no longer reads.
+
+use shoal_groups::{Answer, Question};
+use shoal_wire::ErrorCode;
+use shoal_wire::messages::offset_delete_response::{
+    OffsetDeleteResponsePartition, OffsetDeleteResponseTopic,
+};
+use shoal_wire::messages::{OffsetDeleteRequest, OffsetDeleteResponse};
+
+use crate::failure::Outcome;
+use crate::request::{Call, Handler};
+use crate::{Api, topics};
+
+impl Handler for OffsetDeleteRequest {
+    fn handle(self: Box<Self>, api: &mut Api, call: Call<'_>) {
+        let OffsetDeleteRequest { group_id, topics, .. } = *self;
+        let image = call.replicas.image();
+        let named = topics
+            .iter()
+            .flat_map(|topic| topic.partitions.iter().map(|each| (&topic.name, each.partition_index)));
+        let found = Vec::from_iter(
+            named.map(|(name, index)| topics::find_partition(image, name, index).map(|(id, _)| id)),
+        );
+        let question = Question::DeleteOffsets(found.iter().flatten().copied().collect());
+        api.groups.ask_one(call, Ok((&group_id, question)), |_, answer| {
+            let response = OffsetDeleteResponse::default().with_error_code(answer.code());
+            let Ok(Answer::DeletedExcept(in_use)) = answer else { return response };
+            let mut errors = found.into_iter().map(|found| match found {
+                Ok(id) => in_use.contains(&id).then_some(ErrorCode::GroupSubscribedToTopic),
+                Err(error) => Some(error),
+            });
+            let topics = topics.into_iter().map(|topic| {
+                let partitions = topic.partitions.iter().zip(&mut errors).map(|(partition, error)| {
+                    OffsetDeleteResponsePartition::default()
+                        .with_partition_index(partition.partition_index)
+                        .with_error_code(error.map_or(0, |error| error.code()))
+                });
+                OffsetDeleteResponseTopic::default()
+                    .with_partitions(partitions.collect())
+                    .with_name(topic.name)
+            });
+            response.with_topics(topics.collect())
+        });
+    }
+}

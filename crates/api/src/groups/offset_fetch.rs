@@ -1,0 +1,114 @@
+//! OffsetFetch. Version 8 took many groups, and so has other types for the same answer.
+
+use std::collections::BTreeSet;
+
+use shoal_groups::{Answer, Committed, Position, Question};
+use shoal_metadata::Image;
+use shoal_wire::messages::offset_fetch_request::{OffsetFetchRequestGroup, OffsetFetchRequestTopics};
+use shoal_wire::messages::offset_fetch_response::*;
+use shoal_wire::messages::{OffsetFetchRequest, OffsetFetchResponse};
+
+use super::inquiries::Answered;
+use super::{by_topic, caller};
+use crate::failure::Outcome;
+use crate::request::{Call, Handler};
+use crate::{Api, topics};
+
+impl Handler for OffsetFetchRequest {
+    fn handle(self: Box<Self>, api: &mut Api, call: Call<'_>) {
+        let version = call.to.header.version;
+        let mut groups = if version >= 8 { self.groups } else { vec![only_group(*self)] };
+        let mut seen = BTreeSet::new();
+        groups.retain(|group| seen.insert(group.group_id.clone()));
+        let questions = Vec::from_iter(groups.iter().map(|asked| question(call.replicas.image(), asked)));
+        let ids = Vec::from_iter(groups.iter().map(|asked| asked.group_id.clone()));
+        let parts = ids.iter().map(|id| id.as_str()).zip(questions).map(Ok);
+        api.groups.ask(call, parts, move |image, answers| {
+            let groups =
+                groups.into_iter().zip(answers).map(|(asked, answer)| group(image, asked, answer, version));
+            let mut groups = Vec::from_iter(groups);
+            match version {
+                8.. => OffsetFetchResponse::default().with_groups(groups),
+                _ => in_old_types(groups.remove(0)),
+            }
+        });
+    }
+}
+
+fn question(image: &Image, asked: &OffsetFetchRequestGroup) -> Question {
+    let caller = caller(asked.member_id.as_deref().unwrap_or_default(), &None, asked.member_epoch);
+    let wanted = asked.topics.as_ref().map(|named| {
+        topics::find_all(image, named.iter().map(|topic| (&topic.name, &topic.partition_indexes)))
+    });
+    Question::Offsets(caller, wanted)
+}
+
+fn group(
+    image: &Image,
+    asked: OffsetFetchRequestGroup,
+    answer: Answered,
+    version: i16,
+) -> OffsetFetchResponseGroup {
+    let code = answer.code();
+    let response = OffsetFetchResponseGroup::default().with_group_id(asked.group_id).with_error_code(code);
+    let committed = match answer {
+        Ok(Answer::Offsets(committed)) => committed,
+        // Version 1 can tell of an error only partition by partition.
+        _ if version < 2 => Committed::new(),
+        _ => return response,
+    };
+    let named = match asked.topics {
+        Some(named) => Vec::from_iter(named.into_iter().map(|topic| (topic.name, topic.partition_indexes))),
+        None => {
+            let all = by_topic(image, committed.keys().copied()).into_iter();
+            all.map(|(topic, indexes)| (topics::name_of(topic), indexes)).collect()
+        }
+    };
+    let mut told = BTreeSet::new();
+    let topics = named.into_iter().map(|(name, indexes)| {
+        let partitions = indexes.into_iter().filter_map(|index| {
+            let id = topics::find_partition(image, &name, index).ok().map(|(id, _)| id);
+            let position = id.and_then(|id| committed.get(&id));
+            let repeated = id.is_some_and(|id| !told.insert(id));
+            (!repeated).then(|| partition(position).with_partition_index(index).with_error_code(code))
+        });
+        OffsetFetchResponseTopics::default().with_partitions(partitions.collect()).with_name(name)
+    });
+    response.with_topics(topics.collect())
+}
+
+fn partition(position: Option<&Position>) -> OffsetFetchResponsePartitions {
+    let none = Position { offset: -1, leader_epoch: -1, note: String::new() };
+    let Position { offset, leader_epoch, note } = position.cloned().unwrap_or(none);
+    OffsetFetchResponsePartitions::default()
+        .with_committed_offset(offset)
+        .with_committed_leader_epoch(leader_epoch)
+        .with_metadata(Some(note.into()))
+}
+
+fn only_group(request: OffsetFetchRequest) -> OffsetFetchRequestGroup {
+    let topics = request.topics.map(|topics| {
+        let topics = topics.into_iter().map(|topic| {
+            OffsetFetchRequestTopics::default()
+                .with_name(topic.name)
+                .with_partition_indexes(topic.partition_indexes)
+        });
+        topics.collect()
+    });
+    OffsetFetchRequestGroup::default().with_group_id(request.group_id).with_topics(topics)
+}
+
+fn in_old_types(group: OffsetFetchResponseGroup) -> OffsetFetchResponse {
+    let topics = group.topics.into_iter().map(|topic| {
+        let partitions = topic.partitions.into_iter().map(|partition| {
+            OffsetFetchResponsePartition::default()
+                .with_partition_index(partition.partition_index)
+                .with_committed_offset(partition.committed_offset)
+                .with_committed_leader_epoch(partition.committed_leader_epoch)
+                .with_metadata(partition.metadata)
+                .with_error_code(partition.error_code)
+        });
+        OffsetFetchResponseTopic::default().with_name(topic.name).with_partitions(partitions.collect())
+    });
+    OffsetFetchResponse::default().with_error_code(group.error_code).with_topics(topics.collect())
+}
