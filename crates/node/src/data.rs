@@ -100,6 +100,7 @@ impl DataPlane {
             }
             DataInput::Control(ToData::AdminReply(token, reply)) => api.handle_admin_reply(token, reply),
             DataInput::Control(ToData::Pulse) => {
+                replicas.sound(now);
                 self.outputs.push(DataOutput::Control(FromData::Pulse(replicas.disk_health(now))));
             }
         }

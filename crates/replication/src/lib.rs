@@ -23,6 +23,7 @@ mod patience;
 mod replicas;
 mod role;
 mod serve;
+mod sounding;
 mod watch;
 
 pub use link::LinkId;

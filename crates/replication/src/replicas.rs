@@ -26,6 +26,7 @@ pub struct Replicas {
     pub(crate) throttle: Throttle,
     pub(crate) cut_off: bool,
     pub(crate) pinged_at: Moment,
+    pub(crate) sounded_at: Moment,
     review_at: Option<Moment>,
     /// Kept from leaders while our disk cannot keep up, which in time stops their sending.
     credits: Vec<(LinkId, usize)>,
@@ -60,6 +61,7 @@ impl Replicas {
             throttle: Throttle::default(),
             cut_off: false,
             pinged_at: Moment::START,
+            sounded_at: Moment::START,
             review_at: None,
             credits: Vec::new(),
             jobs: Vec::new(),

@@ -181,3 +181,23 @@ fn a_write_is_refused_promptly_though_its_follower_keeps_restarting() {
         sim.cancel(restarts);
     });
 }
+
+#[test]
+fn an_idle_leader_whose_disk_hangs_is_replaced() {
+    script(Setup::of(3), async |sim| {
+        let partition = sim.create_partition("t", &[A, B, C]).await;
+        sim.sleep(secs(1)).await;
+        sim.hang_disk(A, Drive::Logs);
+        sim.expect(secs(15), "A is replaced", || sim.leader_of(&partition) != Some(A)).await;
+    });
+}
+
+#[test]
+fn an_idle_leader_that_reaches_no_follower_is_replaced() {
+    script(Setup::of(5), async |sim| {
+        let partition = sim.create_partition("t", &[A, B, C]).await;
+        sim.sleep(secs(1)).await;
+        sim.cut(&[A], &[B, C]);
+        sim.expect(secs(15), "A is replaced", || sim.leader_of(&partition) != Some(A)).await;
+    });
+}

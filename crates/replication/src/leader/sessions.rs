@@ -72,6 +72,18 @@ impl Leader {
         }
     }
 
+    /// These brokers have long had no link. Each now owes us the answer that its next session begins with.
+    pub fn miss(&mut self, cx: &mut Context, lost: &[BrokerId]) {
+        let (log_end, mut any) = (cx.log(self.id).end(), false);
+        for follower in self.followers.iter_mut().filter(|f| f.counts() && lost.contains(&f.broker)) {
+            follower.durability.owe(log_end, cx.now.at);
+            any = true;
+        }
+        if any {
+            self.watch(cx);
+        }
+    }
+
     /// Sends a lagging follower its next piece of the log.
     pub fn feed(&mut self, cx: &mut Context, to: BrokerId, max_bytes: usize, may_rebuild: bool) -> Fed {
         let id = self.id;

@@ -106,6 +106,13 @@ impl Store {
         }
     }
 
+    /// Changes nothing, but goes through the journal, so that [`Health`] shows whether the disk works.
+    pub fn touch(&mut self, id: PartitionId) {
+        if !self.is_full() {
+            self.record(id, Change::Stamp(self.logs[&id].stamp()));
+        }
+    }
+
     /// Cuts the log before its first known damage, and clears its stamp.
     pub fn discard_damage(&mut self, id: PartitionId) {
         self.record(id, Change::Stamp(None));
