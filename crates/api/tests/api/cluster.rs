@@ -165,6 +165,7 @@ impl Cluster {
                     self.replies.get_mut(&connection).unwrap().push_back(frame)
                 }
                 Output::Close(connection) => self.closed.push(connection),
+                Output::Welcome(_) => {}
                 Output::Admin { token, admin } => self.asked.push_back((token, admin)),
             }
         }
@@ -205,7 +206,7 @@ impl Cluster {
     pub fn connect(&mut self, broker: usize) -> Client {
         let id = ConnectionId(self.replies.len() as u64);
         self.replies.insert(id, VecDeque::new());
-        self.brokers[broker].api.handle_connected(id, ([127, 0, 0, 1], 1).into());
+        self.brokers[broker].api.handle_connected(id, SocketAddr::from(([127, 0, 0, 1], 1)));
         Client { broker, id }
     }
 
