@@ -49,11 +49,17 @@ struct Connection {
 pub(crate) struct Connections {
     open: FxHashMap<ConnectionId, Connection>,
     outputs: Vec<Output>,
+    /// Sent in answer to fetches, and not yet metered.
+    pub fetched_bytes: u64,
 }
 
 impl Connections {
     pub fn open(&mut self, id: ConnectionId, from: SocketAddr) {
         self.open.insert(id, Connection { from, answered: 0, replies: VecDeque::new() });
+    }
+
+    pub fn len(&self) -> usize {
+        self.open.len()
     }
 
     pub fn forget(&mut self, id: ConnectionId) {

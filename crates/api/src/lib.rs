@@ -8,6 +8,7 @@
 //! - `cluster`: questions that this broker's image answers.
 //! - `groups`: consumer groups and their offsets, which `shoal-groups` coordinates.
 //! - `admin`: changes, which the controller decides.
+//! - `operator`: what Shoal's own tools ask.
 
 mod admin;
 mod alarms;
@@ -17,6 +18,7 @@ mod connections;
 mod data;
 mod failure;
 mod groups;
+mod operator;
 mod request;
 mod table;
 mod topics;
@@ -25,6 +27,8 @@ use shoal_base::{BrokerId, Frame, Moment, Now, PartitionId, earliest};
 use shoal_groups::Coordinator;
 use shoal_metadata::{Admin, Delta, QuorumStatus, Reply};
 use shoal_replication::{Notice, Replicas};
+use shoal_view::{Load, Meter};
+use shoal_wire::messages::ApiKey;
 
 use crate::admin::Errands;
 use crate::cluster::MetadataCache;
@@ -52,7 +56,11 @@ pub enum Output {
 
 pub struct Api {
     me: BrokerId,
+    /// Until it is, the image is blank, and would mislead clients.
+    registered: bool,
     quorum: QuorumStatus,
+    waiting: Option<String>,
+    meter: Meter,
     connections: Connections,
     produces: Produces,
     producer_ids: ProducerIds,
@@ -67,7 +75,10 @@ impl Api {
     pub fn new(me: BrokerId, seed: u64) -> Self {
         Self {
             me,
+            registered: false,
             quorum: QuorumStatus::default(),
+            waiting: None,
+            meter: Meter::default(),
             connections: Connections::default(),
             produces: Produces::default(),
             producer_ids: ProducerIds::default(),
@@ -97,18 +108,31 @@ impl Api {
         replicas: &mut Replicas,
     ) {
         if let Some(to) = self.connections.admit(connection, request.header) {
+            if !self.registered && to.header.key != ApiKey::Envelope {
+                return self.connections.close(to, "this broker has not registered");
+            }
             request.handler.handle(self, Call { now, replicas, to });
         }
     }
 
     /// To be called once `replicas` has the new image.
     pub fn handle_image(&mut self, _now: Now, delta: &Delta, _replicas: &mut Replicas) {
+        self.registered = true;
         self.metadata.invalidate(delta);
         self.groups.coordinator.handle_image(delta);
     }
 
     pub fn handle_quorum(&mut self, status: QuorumStatus) {
         self.quorum = status;
+    }
+
+    /// What keeps this broker from a controller, in words for an operator.
+    pub fn handle_waiting(&mut self, waiting: Option<String>) {
+        self.waiting = waiting;
+    }
+
+    pub fn load(&mut self, now: Now) -> Load {
+        Load { traffic: self.meter.total(now.unix_ms).clone(), connections: self.connections.len() }
     }
 
     pub fn handle_admin_reply(&mut self, token: u64, reply: Reply) {
@@ -126,6 +150,7 @@ impl Api {
                 break;
             }
         }
+        self.meter.at(now.unix_ms).bytes_out += std::mem::take(&mut self.connections.fetched_bytes);
         self.errands.poll(now, replicas.image(), &mut self.connections, outputs);
         for output in self.connections.drain() {
             if let Output::Close(connection) = output {
@@ -158,7 +183,7 @@ impl Api {
                     coordinator.handle_replicated(now, waiter, outcome.is_ok());
                 }
                 Notice::Written(waiter, outcome) => {
-                    self.produces.handle_written(waiter, outcome, replicas, &mut self.connections);
+                    self.handle_written(now, waiter, outcome, replicas);
                 }
                 Notice::Confirmed(waiter, outcome) if Lookups::awaits(waiter) => {
                     self.lookups.handle_confirmed(waiter, outcome)

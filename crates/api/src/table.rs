@@ -47,6 +47,7 @@ static APIS: &[Entry] = &[
     entry::<ListPartitionReassignmentsRequest>(0..=0),
     entry::<OffsetDeleteRequest>(0..=0),
     entry::<DescribeQuorumRequest>(0..=2),
+    entry::<EnvelopeRequest>(0..=0),
     entry::<DescribeClusterRequest>(0..=2),
     entry::<UnregisterBrokerRequest>(0..=0),
     signed::<ConsumerGroupHeartbeatRequest>(0..=1),

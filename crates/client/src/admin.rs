@@ -1,12 +1,13 @@
 //! The calls that several of our programs make, in plain types.
 
+use kafka_protocol::messages::create_partitions_request::CreatePartitionsTopic;
 use kafka_protocol::messages::create_topics_request::{CreatableTopic, CreatableTopicConfig};
 use kafka_protocol::messages::delete_topics_request::DeleteTopicState;
 use kafka_protocol::messages::describe_quorum_request::{PartitionData, TopicData};
 use kafka_protocol::messages::list_offsets_request::{ListOffsetsPartition, ListOffsetsTopic};
 use kafka_protocol::messages::{
-    BrokerId, CreateTopicsRequest, DeleteTopicsRequest, DescribeQuorumRequest, InitProducerIdRequest,
-    ListOffsetsRequest, ProducerId, TopicName,
+    BrokerId, CreatePartitionsRequest, CreateTopicsRequest, DeleteTopicsRequest, DescribeQuorumRequest,
+    InitProducerIdRequest, ListOffsetsRequest, ProducerId, TopicName,
 };
 use kafka_protocol::protocol::StrBytes;
 
@@ -40,6 +41,20 @@ impl Client {
             CreateTopicsRequest::default().with_topics(vec![topic]).with_timeout_ms(self.timeout_ms());
         self.call(Target::Controller, &request, |response| {
             let topic = only(&response.topics)?;
+            check(topic.error_code, topic.error_message.as_deref())
+        })
+        .await
+    }
+
+    pub async fn grow_topic(&self, name: &str, total: i32) -> Result<()> {
+        let topic = CreatePartitionsTopic::default()
+            .with_name(topic_name(name))
+            .with_count(total)
+            .with_assignments(None);
+        let request =
+            CreatePartitionsRequest::default().with_topics(vec![topic]).with_timeout_ms(self.timeout_ms());
+        self.call(Target::Controller, &request, |response| {
+            let topic = only(&response.results)?;
             check(topic.error_code, topic.error_message.as_deref())
         })
         .await
@@ -110,6 +125,6 @@ pub(crate) fn topic_name(name: &str) -> TopicName {
     TopicName(StrBytes::from_string(name.to_owned()))
 }
 
-fn only<T>(answers: &[T]) -> Result<&T> {
+pub(crate) fn only<T>(answers: &[T]) -> Result<&T> {
     answers.first().ok_or_else(|| Error::missing("what was asked for"))
 }

@@ -44,24 +44,40 @@ struct Sent {
 impl Connection {
     /// Connects, learns which versions the broker speaks, and logs in.
     pub async fn open(address: &str, config: &Config) -> Result<Self> {
+        Self::open_knowing(address, config, Vec::new()).await
+    }
+
+    /// Asks for the broker's versions only if given none.
+    pub(crate) async fn open_knowing(
+        address: &str,
+        config: &Config,
+        versions: Vec<(i16, VersionRange)>,
+    ) -> Result<Self> {
         let socket = connect(address, config)
             .await
             .map_err(|cause| Error::Unreachable { address: address.to_owned(), cause })?;
-        timeout(config.request_timeout, Self::greet(socket, address, config))
+        timeout(config.request_timeout, Self::greet(socket, address, config, versions))
             .await
             .map_err(|_| Error::TimedOut)?
     }
 
-    async fn greet(socket: TcpStream, address: &str, config: &Config) -> Result<Self> {
+    async fn greet(
+        socket: TcpStream,
+        address: &str,
+        config: &Config,
+        versions: Vec<(i16, VersionRange)>,
+    ) -> Result<Self> {
         let mut connection = Self {
             socket: config.security.protect(socket, address).await?,
-            versions: Vec::new(),
+            versions,
             unsent: BytesMut::new(),
             unread: BytesMut::new(),
             unanswered: VecDeque::new(),
             next_correlation_id: 0,
         };
-        connection.negotiate().await?;
+        if connection.versions.is_empty() {
+            connection.negotiate().await?;
+        }
         if let Some(login) = &config.security.login {
             login.perform(&mut connection).await?;
         }

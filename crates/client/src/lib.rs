@@ -2,23 +2,28 @@
 //!
 //! A [`Connection`] pipelines typed requests to one broker. A [`Client`] knows the cluster: it keeps
 //! the brokers' addresses and each [`Topic`]'s leaders, and retries a call until the right broker answers.
-//! It knows nothing of Shoal, and works as well against Apache Kafka.
+//! All but `operator.rs` works as well against Apache Kafka.
 
 mod admin;
 mod client;
+mod configs;
 mod connection;
 mod error;
 mod metadata;
+mod offsets;
+mod operator;
 mod security;
 
 use std::time::Duration;
 
 pub use admin::NewTopic;
 pub use client::{Client, Target};
+pub use configs::{Scope, Setting};
 pub use connection::Connection;
 pub use error::{Error, Result, check};
 pub use kafka_protocol::messages::BrokerId;
 pub use metadata::Topic;
+pub use offsets::{Edge, Offsets};
 pub use security::{Login, Mechanism, Security};
 
 #[derive(Clone, Debug)]

@@ -27,7 +27,7 @@ pub fn fence(draft: &mut Draft, verdicts: impl Iterator<Item = Verdict>) -> Vec<
     }
     if !fenced.is_empty() {
         let tally = sweep(draft, &fenced.iter().copied().collect(), &FxHashSet::default());
-        draft.note(format!("{}{tally}", findings.join("; ")));
+        draft.note_trouble(format!("{}{tally}", findings.join("; ")));
     }
     fenced
 }
@@ -76,7 +76,11 @@ pub fn change_duties(draft: &mut Draft, requests: &[(Sender, Request)]) {
         let ids: Vec<_> = alike.iter().map(|&(_, broker)| broker).collect();
         format!("{} {}", words::brokers(&ids), alike[0].0.in_words())
     });
-    draft.note(format!("{}{tally}", clauses.collect::<Vec<_>>().join("; ")));
+    let text = format!("{}{tally}", clauses.collect::<Vec<_>>().join("; "));
+    match changes.iter().any(|&(change, _)| change == Change::Filled) {
+        true => draft.note_trouble(text),
+        false => draft.note(text),
+    }
 }
 
 pub fn echo(draft: &mut Draft, broker: BrokerId, number: u64) {

@@ -105,7 +105,11 @@ impl<'a> Draft<'a> {
     }
 
     pub fn note(&mut self, text: String) {
-        self.push(Record::Noted(Event { unix_ms: self.now.unix_ms, text }));
+        self.push(Record::Noted(Event::new(self.now.unix_ms, text)));
+    }
+
+    pub fn note_trouble(&mut self, text: String) {
+        self.push(Record::Noted(Event { trouble: true, ..Event::new(self.now.unix_ms, text) }));
     }
 
     /// Runs `decide` on a copy that is then thrown away.

@@ -21,12 +21,11 @@ mod recovery;
 mod repair;
 mod resignation;
 mod voters;
-mod words;
 
 use rand::SeedableRng;
 use rand::rngs::SmallRng;
 use shoal_base::{BrokerId, Incarnation, Moment, Now, Sender, earliest};
-use shoal_metadata::{Admin, Image, Record, Refusal, Request};
+use shoal_metadata::{Admin, Image, Record, Refusal, Request, words};
 
 use crate::admin::Desk;
 use crate::draft::Draft;

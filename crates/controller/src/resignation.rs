@@ -66,7 +66,9 @@ impl Resignations {
             self.given_up.extend(moved.iter().map(|&id| ((id, leader), now)));
             draft.history.observe_resignation(now, leader);
             let moved = words::count(moved.len(), "leader");
-            draft.note(format!("broker {leader} resigned, as it reached no second replica; {moved} moved"));
+            draft.note_trouble(format!(
+                "broker {leader} resigned, as it reached no second replica; {moved} moved"
+            ));
         }
     }
 }

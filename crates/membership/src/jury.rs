@@ -47,6 +47,16 @@ pub struct Jury<'a> {
 }
 
 impl Jury<'_> {
+    pub fn witnesses_against(&self, ordinal: Ordinal) -> usize {
+        self.reports.iter().filter(|(_, report)| report.grade(ordinal).is_some_and(Grade::condemns)).count()
+    }
+
+    pub fn witnesses_against_rack(&self, members: &[BrokerId]) -> usize {
+        let grades =
+            self.reports.iter().map(|(_, it)| it.rack_grade(|id| members.binary_search(&id).is_ok()));
+        grades.filter(|&grade| grade == Some(RackGrade::Dark)).count()
+    }
+
     pub fn condemns_broker(&self, ordinal: Ordinal) -> bool {
         let grades = || self.reports.iter().filter_map(|(_, report)| report.grade(ordinal));
         grades().filter(|grade| grade.condemns()).count() >= self.majority

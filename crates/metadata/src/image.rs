@@ -28,6 +28,7 @@ pub struct Image {
     topics_by_uuid: OrdMap<Uuid, TopicId>,
     settings: Arc<Settings>,
     events: Vector<Event>,
+    last_event: u64,
     registrations: u32,
     next_topic: TopicId,
 }
@@ -96,6 +97,19 @@ impl Image {
         self.events.iter()
     }
 
+    /// Events are numbered from 1, in the order of the log.
+    pub fn last_event(&self) -> u64 {
+        self.last_event
+    }
+
+    pub fn numbered_events(&self) -> impl Iterator<Item = (u64, &Event)> {
+        (self.first_event()..).zip(&self.events)
+    }
+
+    fn first_event(&self) -> u64 {
+        (self.last_event + 1).saturating_sub(self.events.len() as u64)
+    }
+
     /// A record about something that does not exist changes nothing, on every broker alike.
     pub fn apply(&mut self, record: Record, delta: &mut Delta) {
         match record {
@@ -162,7 +176,14 @@ impl Image {
                 self.edit_topic(id, |topic| topic.pinned.extend(indexes))
             }
             Record::SettingsChanged(settings) => self.settings = settings.into(),
+            Record::EventTimed(number, took) => {
+                let position = number.checked_sub(self.first_event());
+                if let Some(event) = position.and_then(|position| self.events.get_mut(position as usize)) {
+                    event.took = Some(took);
+                }
+            }
             Record::Noted(event) => {
+                self.last_event += 1;
                 self.events.push_back(event);
                 if self.events.len() > EVENTS_KEPT {
                     self.events.pop_front();

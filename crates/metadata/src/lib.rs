@@ -15,6 +15,7 @@ mod record;
 mod request;
 mod topic;
 mod waiting;
+pub mod words;
 
 pub use broker::{Broker, Duty, Endpoint, Registration};
 pub use config::{ConfigKey, ConfigKind, Settings, TopicConfig};

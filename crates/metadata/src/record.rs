@@ -2,6 +2,7 @@
 //! so brokers of different versions build the same image. New kinds go at the end.
 
 use std::ops::Range;
+use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use shoal_base::{BrokerId, Offset, PartitionId, TopicId};
@@ -30,4 +31,6 @@ pub enum Record {
     Noted(Event),
     PartitionsPinned(TopicId, Range<u32>),
     Echoed(BrokerId, u64),
+    /// The event of this number took so long to commit.
+    EventTimed(u64, Duration),
 }

@@ -3,19 +3,22 @@
 use shoal_base::BrokerId;
 use shoal_metadata::{Admin, Delta, Image, QuorumStatus, Reply, Request};
 use shoal_storage::Health;
+use shoal_view::Load;
 
 pub enum ToData {
     /// The first comes once this run is registered.
     Image(Box<Image>, Delta),
     Quorum(QuorumStatus),
     AdminReply(u64, Reply),
-    /// Are you still turning?
-    Pulse,
+    /// Are you still turning? And, for operators who ask you: this is what keeps us from a controller.
+    Pulse {
+        waiting: Option<String>,
+    },
 }
 
 pub enum FromData {
     Ask(Request),
     Admin(u64, Admin),
     Suspect(BrokerId),
-    Pulse(Health),
+    Pulse(Health, Box<Load>),
 }

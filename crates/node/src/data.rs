@@ -2,6 +2,7 @@
 
 use std::io;
 use std::net::SocketAddr;
+use std::time::Duration;
 
 use bytes::Bytes;
 use shoal_api::{self as api, Api, ConnectionId};
@@ -11,6 +12,9 @@ use shoal_replication::{self as replication, LinkId, Replicas};
 use shoal_storage::{Done, Job, Store};
 
 use crate::{Config, FromData, ToData};
+
+/// Until then the client port refuses connections, which sends clients elsewhere soonest.
+const SLOW_START: Duration = Duration::from_secs(2);
 
 /// A link is an authenticated, ordered, two-way stream of frames between two brokers.
 pub enum DataInput {
@@ -31,6 +35,8 @@ pub enum DataInput {
 }
 
 pub enum DataOutput {
+    /// The broker is slow to register: listen for clients, if not yet doing so. Only `shoal status` is answered.
+    Listen,
     /// The broker is registered: start listening for clients.
     Serve,
     /// One for each request, in order. An empty one is not sent.
@@ -50,6 +56,7 @@ pub struct DataPlane {
     api: Api,
     replicas: Replicas,
     serving: bool,
+    explain_at: Option<Moment>,
     congested: bool,
     outputs: Vec<DataOutput>,
     from_api: Vec<api::Output>,
@@ -67,6 +74,7 @@ impl DataPlane {
             api: Api::new(config.registration.id, config.seed),
             replicas: Replicas::new(config.registration.sender(), store),
             serving: false,
+            explain_at: None,
             congested: false,
             outputs: Vec::new(),
             from_api: Vec::new(),
@@ -99,9 +107,14 @@ impl DataPlane {
                 api.handle_quorum(status);
             }
             DataInput::Control(ToData::AdminReply(token, reply)) => api.handle_admin_reply(token, reply),
-            DataInput::Control(ToData::Pulse) => {
+            DataInput::Control(ToData::Pulse { waiting }) => {
                 replicas.sound(now);
-                self.outputs.push(DataOutput::Control(FromData::Pulse(replicas.disk_health(now))));
+                api.handle_waiting(waiting);
+                let pulse = FromData::Pulse(replicas.disk_health(now), Box::new(api.load(now)));
+                self.outputs.push(DataOutput::Control(pulse));
+                if !self.serving && *self.explain_at.get_or_insert(now.at + SLOW_START) <= now.at {
+                    self.outputs.push(DataOutput::Listen);
+                }
             }
         }
     }

@@ -3,14 +3,19 @@
 use std::env;
 use std::path::PathBuf;
 use std::sync::Arc;
+use std::time::Duration;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, anyhow, bail, ensure};
+use kafka_protocol::ResponseError;
+use kafka_protocol::messages::metadata_response::MetadataResponseTopic;
 use shoal_auth::Password;
-use shoal_client::{Config, Login, Mechanism, Security};
+use shoal_client::{Client, Config, Error, Login, Mechanism, Security, check};
 use shoal_tls::Identity;
 
 /// Only from the environment, since anyone on the machine can read a command line.
 const PASSWORD: &str = "SHOAL_PASSWORD";
+/// Long enough to ride out a failover, and short enough for a person.
+const PATIENCE: Duration = Duration::from_secs(15);
 
 #[derive(clap::Args)]
 pub struct Connect {
@@ -41,6 +46,30 @@ pub struct Connect {
 }
 
 impl Connect {
+    /// Runs `work` once some broker has answered, so that a wrong address is reported at once.
+    pub fn run(self, work: impl AsyncFnOnce(Client) -> Result<()>) -> Result<()> {
+        self.run_unchecked(async |client| {
+            let mut failure = None;
+            for address in &client.config().bootstrap {
+                match shoal_client::Connection::open(address, client.config()).await {
+                    Ok(_) => return work(client.clone()).await,
+                    Err(error) => _ = failure.get_or_insert((address, error)),
+                }
+            }
+            let (address, error) = failure.expect("there is a default address");
+            Err(match error {
+                Error::Disconnected(_) => anyhow!("{address} hung up; `shoal status` may say why"),
+                error => unreachable(address, error),
+            })
+        })
+    }
+
+    pub fn run_unchecked(self, work: impl AsyncFnOnce(Client) -> Result<()>) -> Result<()> {
+        let config = Config { patience: PATIENCE, ..self.config()? };
+        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+        runtime.block_on(work(Client::new(config)))
+    }
+
     pub fn config(&self) -> Result<Config> {
         let identity = self.client_cert.as_deref().map(|certificate| {
             Identity::read(certificate, self.client_key.as_deref().unwrap_or(certificate))
@@ -64,6 +93,32 @@ impl Connect {
             env::var_os(PASSWORD).with_context(|| format!("set {PASSWORD} to the password of {user}"))?;
         Ok(Login::new(self.mechanism, user, Password::new(password.as_encoded_bytes())))
     }
+}
+
+pub fn unreachable(address: &str, error: Error) -> anyhow::Error {
+    match error {
+        Error::Unreachable { .. } => {
+            anyhow!("{error}; name a running broker with --bootstrap, or start a cluster with `shoal up`")
+        }
+        Error::Disconnected(_) | Error::TimedOut | Error::Protocol(_) => anyhow!(
+            "{address}: {error}; check that it is a Shoal broker's --listen address, and whether it needs --tls or --user"
+        ),
+        _ => error.into(),
+    }
+}
+
+/// A broker may be a moment behind the one that created the topic, so each bootstrap address gets a say.
+pub async fn find_topic(client: &Client, name: &str) -> Result<MetadataResponseTopic> {
+    for _ in 0..=client.config().bootstrap.len() {
+        let Some(topic) = client.metadata(Some(&[name.to_owned()])).await?.topics.pop() else { continue };
+        match check(topic.error_code, None) {
+            Err(error) if error.code() == Some(ResponseError::UnknownTopicOrPartition) => {
+                tokio::time::sleep(client.config().retry_backoff).await;
+            }
+            outcome => return Ok(outcome.map(|()| topic)?),
+        }
+    }
+    bail!("there is no topic {name}; see `shoal topic list`, or make it with `shoal topic create {name}`")
 }
 
 fn mechanism(name: &str) -> Result<Mechanism> {

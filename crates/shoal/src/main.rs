@@ -2,7 +2,9 @@
 
 mod commands;
 mod connect;
+mod print;
 
+use std::io;
 use std::process::ExitCode;
 
 use clap::Parser;
@@ -16,19 +18,33 @@ struct Cli {
     command: commands::Command,
 }
 
+/// Ends a command that has said all there is to say, with this code.
+#[derive(Debug, thiserror::Error)]
+#[error("exit code {0}")]
+struct Exit(u8);
+
 fn main() -> ExitCode {
     match Cli::try_parse().map(|cli| cli.command.run()) {
         Ok(Ok(())) => ExitCode::SUCCESS,
-        Ok(Err(error)) => {
-            eprintln!("error: {error:#}");
-            ExitCode::FAILURE
-        }
+        Ok(Err(error)) => report(&error),
         Err(help) if !help.use_stderr() || help.kind() == DisplayHelpOnMissingArgumentOrSubcommand => {
             help.exit()
         }
         Err(mistake) => {
             eprintln!("{}", in_one_sentence(&mistake));
             ExitCode::from(2)
+        }
+    }
+}
+
+fn report(error: &anyhow::Error) -> ExitCode {
+    match (error.downcast_ref(), error.downcast_ref().map(io::Error::kind)) {
+        (Some(&Exit(code)), _) => code.into(),
+        // Whoever reads our output has seen enough.
+        (_, Some(io::ErrorKind::BrokenPipe)) => ExitCode::SUCCESS,
+        _ => {
+            eprintln!("error: {error:#}");
+            ExitCode::FAILURE
         }
     }
 }

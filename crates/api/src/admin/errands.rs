@@ -22,7 +22,7 @@ const MAX_STEPS: usize = 250_000;
 const MAX_FIRST_USES: usize = 256;
 
 /// What became of each step of an errand, in order.
-pub(super) struct Outcomes(std::vec::IntoIter<Result<(), Failure>>);
+pub(crate) struct Outcomes(std::vec::IntoIter<Result<(), Failure>>);
 
 impl Outcomes {
     pub fn take(&mut self) -> Result<(), Failure> {
@@ -59,7 +59,7 @@ pub(crate) struct Errands {
 
 impl Errands {
     /// Asks the controller for the steps that have not already failed, and then responds.
-    pub(super) fn run<R: Encodable>(
+    pub(crate) fn run<R: Encodable>(
         &mut self,
         now: Now,
         to: Responder,

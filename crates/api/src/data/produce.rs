@@ -6,7 +6,7 @@
 use std::mem;
 
 use bytes::Bytes;
-use shoal_base::{Frame, Now, PartitionId};
+use shoal_base::{Frame, Moment, Now, PartitionId};
 use shoal_records::{Codec, MAX_INFLATED_BYTES, Validated, validate};
 use shoal_replication::{Refusal, Replicas, Waiter, Written};
 use shoal_wire::{ErrorCode, Header, Malformed, Reader, Writer};
@@ -15,7 +15,7 @@ use smallvec::SmallVec;
 
 use super::leadership::Hints;
 use crate::Api;
-use crate::connections::{Connections, Responder};
+use crate::connections::Responder;
 use crate::failure::Failure;
 use crate::request::{Call, Handler};
 use crate::topics::{self, TopicKey};
@@ -40,7 +40,7 @@ struct Entry {
 
 enum Stage {
     Checked(Validated),
-    Appended { broker_time: bool },
+    Appended { broker_time: bool, records: u32, bytes: u32 },
     Written { base_offset: i64, broker_time: Option<i64> },
     Failed(Failure),
 }
@@ -98,8 +98,8 @@ impl Handler for Produce {
             }
         }
         match unwritten {
-            0 => self.answer(to, replicas, &mut api.connections),
-            _ => _ = vacancy.insert(Waiting { to, request: self, unwritten }),
+            0 => self.answer(to, now, replicas, api),
+            _ => _ = vacancy.insert(Waiting { to, request: self, unwritten, since: now.at }),
         }
     }
 }
@@ -110,7 +110,7 @@ impl Entry {
         let id = *self.id.insert(topics::partition_of(topic, self.index)?);
         let broker_time = topic.config.log_append_time;
         let Validated { mut batch, all_keyed } =
-            match mem::replace(&mut self.stage, Stage::Appended { broker_time }) {
+            match mem::replace(&mut self.stage, Stage::Appended { broker_time, records: 0, bytes: 0 }) {
                 Stage::Checked(validated) => validated,
                 Stage::Failed(failure) => return Err(failure),
                 _ => unreachable!("an entry is appended once"),
@@ -125,6 +125,8 @@ impl Entry {
         if broker_time {
             batch.set_log_append_time(now.unix_ms);
         }
+        let (records, bytes) = (batch.header().record_count() as u32, batch.len() as u32);
+        self.stage = Stage::Appended { broker_time, records, bytes };
         Ok(replicas.append(now, id, batch, waiter)?)
     }
 }
@@ -140,40 +142,50 @@ struct Waiting {
     to: Responder,
     request: Box<Produce>,
     unwritten: usize,
+    since: Moment,
 }
 
-impl Produces {
-    pub fn handle_written(
+impl Api {
+    pub(crate) fn handle_written(
         &mut self,
+        now: Now,
         Waiter(waiter): Waiter,
         outcome: Result<Written, Refusal>,
         replicas: &Replicas,
-        connections: &mut Connections,
     ) {
         let (key, position) = (waiter as usize / MAX_ENTRIES, waiter as usize % MAX_ENTRIES);
-        let waiting = &mut self.waiting[key];
+        let waiting = &mut self.produces.waiting[key];
         let stage = &mut waiting.request.entries[position].stage;
-        let Stage::Appended { broker_time } = *stage else { unreachable!("an append has one outcome") };
+        let Stage::Appended { broker_time, records, bytes } = *stage else {
+            unreachable!("an append has one outcome")
+        };
         *stage = match outcome {
             Ok(Written { base_offset, max_timestamp }) => {
+                let traffic = self.meter.at(now.unix_ms);
+                traffic.records_in += u64::from(records);
+                traffic.bytes_in += u64::from(bytes);
                 Stage::Written { base_offset, broker_time: broker_time.then_some(max_timestamp) }
             }
             Err(refusal) => Stage::Failed(refusal.into()),
         };
         waiting.unwritten -= 1;
         if waiting.unwritten == 0 {
-            let Waiting { to, request, .. } = self.waiting.remove(key);
-            request.answer(to, replicas, connections);
+            let Waiting { to, request, since, .. } = self.produces.waiting.remove(key);
+            self.meter.note_wait(now.unix_ms, now.at - since);
+            request.answer(to, now, replicas, self);
         }
     }
 }
 
 impl Produce {
-    fn answer(&self, to: Responder, replicas: &Replicas, connections: &mut Connections) {
+    fn answer(&self, to: Responder, now: Now, replicas: &Replicas, api: &mut Api) {
+        let refused = self.entries.iter().filter(|entry| matches!(entry.stage, Stage::Failed(_))).count();
+        api.meter.at(now.unix_ms).refused += refused as u64;
+        let connections = &mut api.connections;
         if self.acks != 0 {
             let frame = self.encode(to.header, replicas);
             connections.reply(to, frame);
-        } else if self.entries.iter().any(|entry| matches!(entry.stage, Stage::Failed(_))) {
+        } else if refused > 0 {
             // The only way to make a producer that reads no replies ask for metadata.
             connections.close(to, "a write with acks=0 failed");
         } else {

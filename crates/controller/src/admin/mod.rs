@@ -71,11 +71,16 @@ impl<'a> Desk<'a> {
         for (ids, deed) in [
             (self.reassigned, "reassigned on request"),
             (self.preferred, "given to the preferred leader on request"),
-            (self.overridden, "given a leader by an operator's override; acknowledged writes may be lost"),
         ] {
             if !ids.is_empty() {
                 draft.note(format!("{} {deed}", words::partitions(draft.image(), &ids)));
             }
+        }
+        if !self.overridden.is_empty() {
+            let forced = words::partitions(draft.image(), &self.overridden);
+            draft.note_trouble(format!(
+                "{forced} given a leader by an operator's override; acknowledged writes may be lost"
+            ));
         }
     }
 }

@@ -102,7 +102,9 @@ impl Repair {
         let news: Vec<_> = lost.difference(&self.told_lost).copied().collect();
         if !news.is_empty() {
             let (news, wait) = (words::brokers(&news), wait.as_secs());
-            draft.note(format!("{news} down for over {wait} s; copies are rebuilt wherever racks allow"));
+            draft.note_trouble(format!(
+                "{news} down for over {wait} s; copies are rebuilt wherever racks allow"
+            ));
         }
 
         let mut mover = Mover::new(&image, |broker| alarm.is_steady(draft, broker));

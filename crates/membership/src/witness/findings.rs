@@ -120,7 +120,10 @@ impl Witness {
             let members = &self.racks[name].members;
             if jury.condemns_rack(name, members) {
                 dead.extend(members.iter().map(|id| (*id, self.watches[id].broker.incarnation)));
-                evidence.push(format!("rack {name} fell silent, even to TCP"));
+                let silence =
+                    members.iter().map(|id| self.watches[id].silence(now)).min().unwrap_or_default();
+                let reason = format!("rack {name} was silent for {} ms, even to TCP", silence.as_millis());
+                evidence.push((reason, jury.witnesses_against_rack(members)));
             }
         }
         for watch in self.watches.values() {
@@ -135,13 +138,17 @@ impl Witness {
             };
             if jury.condemns_broker(watch.ordinal) {
                 dead.push((watch.broker.id, watch.broker.incarnation));
-                if !evidence.iter().any(|given| given == reason) {
-                    evidence.push(reason.to_owned());
+                if !evidence.iter().any(|(given, _)| given == reason) {
+                    evidence.push((reason.to_owned(), jury.witnesses_against(watch.ordinal)));
                 }
             }
         }
         dead.sort_unstable();
         dead.dedup();
-        (!dead.is_empty()).then(|| (dead, evidence.join("; ")))
+        let evidence = evidence.iter().map(|(reason, witnesses)| match witnesses {
+            1 => format!("{reason}, says 1 witness"),
+            _ => format!("{reason}, say {witnesses} witnesses"),
+        });
+        (!dead.is_empty()).then(|| (dead, evidence.collect::<Vec<_>>().join("; ")))
     }
 }

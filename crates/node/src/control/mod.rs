@@ -1,6 +1,7 @@
 //! The half of a broker that coordinates. It passes events between membership, the quorum and the
 //! controller, none of which knows the others.
 
+mod chronicle;
 mod detour;
 mod envelope;
 mod errands;
@@ -18,6 +19,7 @@ use shoal_disk::Disk;
 use shoal_membership::{self as membership, Membership};
 use shoal_metadata::{Delta, Image, QuorumStatus, Request};
 use shoal_quorum::{self as quorum, Quorum, StartError};
+use shoal_view::Sample;
 
 use self::detour::Detour;
 use self::envelope::{Errand, Letter};
@@ -106,6 +108,19 @@ impl ControlPlane {
         &self.status
     }
 
+    /// Costs no more than a few clones, whatever the cluster's size.
+    pub fn sample(&self, now: Moment) -> Sample {
+        Sample {
+            me: self.me.id,
+            registered: self.serving,
+            image: self.image().clone(),
+            quorum: self.status.clone(),
+            waiting: self.quorum.waiting_for(),
+            stalled_for: self.vitals.stalled_for(now),
+            load: self.vitals.load.clone(),
+        }
+    }
+
     /// See [`Quorum::is_trusted`].
     pub fn is_trusted(&self) -> bool {
         self.quorum.is_trusted()
@@ -114,7 +129,7 @@ impl ControlPlane {
     pub fn poll(&mut self, now: Now, outputs: &mut Vec<ControlOutput>) {
         self.polled_at = now.at;
         if self.vitals.poll(now.at) {
-            self.outputs.push(ControlOutput::Data(ToData::Pulse));
+            self.outputs.push(ControlOutput::Data(ToData::Pulse { waiting: self.quorum.waiting_for() }));
         }
         let stall = self.vitals.stalled_for(now.at).max(self.quorum.stalled_for(now));
         self.membership.set_stall(now, stall);

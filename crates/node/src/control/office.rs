@@ -9,6 +9,7 @@ use shoal_controller::Controller;
 use shoal_metadata::{Admin, Refusal, Reply};
 use shoal_quorum::Quorum;
 
+use super::chronicle::Chronicle;
 use super::envelope::Errand;
 
 const CHOOSE_VOTERS: Duration = Duration::from_millis(500);
@@ -16,6 +17,7 @@ const CHOOSE_VOTERS: Duration = Duration::from_millis(500);
 pub struct Office {
     pub term: u64,
     pub controller: Controller,
+    chronicle: Chronicle,
     errands: BTreeMap<u64, Errand>,
     next_token: u64,
     /// The replies that wait for the entry in flight.
@@ -28,6 +30,7 @@ impl Office {
         Self {
             term,
             controller: Controller::new(me, seed ^ term, now),
+            chronicle: Chronicle::new(me, term, now),
             errands: BTreeMap::new(),
             next_token: 0,
             undelivered: Vec::new(),
@@ -47,11 +50,13 @@ impl Office {
             return Vec::new();
         }
         let mut due = std::mem::take(&mut self.undelivered);
+        self.chronicle.handle_commit(now.at, quorum.image());
         let decision = self.controller.decide(now, quorum.image());
-        if decision.records.is_empty() {
+        let records = self.chronicle.annotate(now.at, quorum.image(), decision.records);
+        if records.is_empty() {
             due.extend(decision.replies);
         } else {
-            quorum.propose(now, decision.records);
+            quorum.propose(now, records);
             self.undelivered = decision.replies;
         }
         if self.choose_voters_at <= now.at {
@@ -66,6 +71,7 @@ impl Office {
     }
 
     pub fn deadline(&self, quorum: &Quorum) -> Option<Moment> {
-        earliest([Some(self.choose_voters_at), self.controller.deadline()]).filter(|_| quorum.can_propose())
+        earliest([Some(self.choose_voters_at), self.controller.deadline(), self.chronicle.deadline()])
+            .filter(|_| quorum.can_propose())
     }
 }

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use shoal_base::Moment;
 use shoal_storage::Health;
+use shoal_view::Load;
 
 const WHEN_WELL: Duration = Duration::from_millis(500);
 const WHEN_STALLED: Duration = Duration::from_millis(100);
@@ -17,13 +18,15 @@ pub struct Vitals {
     /// The data plane answers its first pulse once it has recovered its logs.
     pub has_started: bool,
     pub disk_full: bool,
+    pub load: Load,
 }
 
 impl Vitals {
-    pub fn handle_pulse(&mut self, health: &Health) {
+    pub fn handle_pulse(&mut self, health: &Health, load: Load) {
         (self.has_started, self.unanswered) = (true, false);
         self.disk_stalled_for = health.stalled_for;
         self.disk_full = health.full;
+        self.load = load;
     }
 
     /// Whether to take the data plane's pulse now.

@@ -21,7 +21,7 @@ pub fn last_decision(image: &Image) -> i64 {
 }
 
 pub fn decision(name: i64, image: &Image) -> Record {
-    Record::Noted(Event { unix_ms: name, text: last_decision(image).to_string() })
+    Record::Noted(Event::new(name, last_decision(image).to_string()))
 }
 
 impl Ledger {

@@ -150,6 +150,7 @@ impl DataLoop {
 
     fn carry_out(&mut self, output: DataOutput) -> Result<(), Error> {
         match output {
+            DataOutput::Listen => self.listen()?,
             DataOutput::Serve => self.serve()?,
             DataOutput::Reply(client, frame) => self.clients.reply(client, frame),
             DataOutput::Welcome(client) => self.clients.welcome(client),
@@ -163,7 +164,7 @@ impl DataLoop {
         Ok(())
     }
 
-    fn serve(&mut self) -> Result<(), Error> {
+    fn listen(&mut self) -> Result<(), Error> {
         let Some(port) = self.port.take() else { return Ok(()) };
         let address = port.address;
         let trouble = Error::port("--listen", address);
@@ -175,8 +176,13 @@ impl DataLoop {
         } else {
             self.listener = Some(port.listen(self.reactor.registry()).map_err(trouble)?);
         }
+        tracing::info!("listening for clients on {address}");
+        Ok(())
+    }
+
+    fn serve(&mut self) -> Result<(), Error> {
+        self.listen()?;
         self.control.send(control::Mail::Serving);
-        tracing::info!("serving clients on {address}");
         Ok(())
     }
 

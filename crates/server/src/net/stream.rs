@@ -184,7 +184,7 @@ impl Wire for Socket {
             }
             0
         });
-        self.writable = count == pieces.iter().map(|piece| piece.len()).sum();
+        self.writable = count == pieces.iter().map(|piece| piece.len()).sum::<usize>();
         count
     }
 }

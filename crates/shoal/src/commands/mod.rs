@@ -2,10 +2,18 @@
 
 mod bench;
 mod broker;
+mod consume;
 mod demo;
+mod drain;
+mod events;
+mod force_leader;
+mod produce;
+mod settings;
+mod status;
+mod topic;
 mod up;
 
-use clap::Subcommand;
+use clap::{CommandFactory, Subcommand};
 
 #[derive(Subcommand)]
 pub enum Command {
@@ -15,8 +23,26 @@ pub enum Command {
     Demo(demo::Args),
     /// Run a whole cluster on this machine, until Ctrl-C
     Up(up::Args),
+    /// Say whether the cluster takes writes, what has failed, and whether you must act
+    Status(status::Args),
+    /// Show the controller's decisions in order, each with its evidence
+    Events(events::Args),
+    /// List, create, describe, change and delete topics
+    Topic(topic::Args),
+    /// Write each line of standard input to a topic
+    Produce(produce::Args),
+    /// Print a topic's records
+    Consume(consume::Args),
+    /// Show and change the cluster's settings
+    Settings(settings::Args),
+    /// Move everything off a broker, so that it can be stopped for good
+    Drain(drain::Args),
+    /// Last resort: give a leader to partitions that no copy can vouch for, perhaps losing writes
+    ForceLeader(force_leader::Args),
     /// Put load on any Kafka-protocol cluster, time it, and check every record
     Bench(bench::Args),
+    /// Print completions for your shell, as in `source <(shoal completions bash)`
+    Completions { shell: clap_complete::Shell },
 }
 
 impl Command {
@@ -25,7 +51,20 @@ impl Command {
             Self::Broker(args) => broker::run(args),
             Self::Demo(args) => demo::run(args),
             Self::Up(args) => up::run(args),
+            Self::Status(args) => status::run(args),
+            Self::Events(args) => events::run(args),
+            Self::Topic(args) => topic::run(args),
+            Self::Produce(args) => produce::run(args),
+            Self::Consume(args) => consume::run(args),
+            Self::Settings(args) => settings::run(args),
+            Self::Drain(args) => drain::run(args),
+            Self::ForceLeader(args) => force_leader::run(args),
             Self::Bench(args) => bench::run(args),
+            Self::Completions { shell } => {
+                let mut script = Vec::new();
+                clap_complete::generate(shell, &mut crate::Cli::command(), "shoal", &mut script);
+                crate::print::line(String::from_utf8(script)?)
+            }
         }
     }
 }

@@ -134,7 +134,9 @@ impl World {
 
         for output in outputs {
             match output {
-                DataOutput::Serve => self.process_mut(broker).into_iter().for_each(|it| it.serving = true),
+                DataOutput::Listen | DataOutput::Serve => {
+                    self.process_mut(broker).into_iter().for_each(|it| it.serving = true)
+                }
                 DataOutput::Reply(connection, frame) => self.reply(connection, frame),
                 DataOutput::Welcome(_) => {}
                 DataOutput::Close(connection) => self.close(Socket::numbered(connection.0)),

@@ -161,6 +161,7 @@ impl Fetches {
     ) {
         let Some(session) = self.sessions.get_mut(&connection) else { return };
         if let Some((to, frame)) = session.attempt(now, replicas, &mut self.watch, &mut self.alarms) {
+            connections.fetched_bytes += frame.len() as u64;
             connections.reply(to, frame);
             if session.id == NO_SESSION {
                 self.forget(connection);

@@ -1,14 +1,21 @@
-//! Numbers and lists as people read them in events.
+//! Numbers and lists as people read them.
 
 use shoal_base::{BrokerId, PartitionId};
-use shoal_metadata::Image;
 
-/// "1 leader", "13,333 leaders".
-pub fn count(n: usize, noun: &str) -> String {
+use crate::Image;
+
+/// "13,333".
+pub fn number(n: usize) -> String {
     let mut digits = n.to_string();
     for comma in (1..digits.len()).rev().skip(2).step_by(3) {
         digits.insert(comma, ',');
     }
+    digits
+}
+
+/// "1 leader", "13,333 leaders".
+pub fn count(n: usize, noun: &str) -> String {
+    let digits = number(n);
     match (n, noun.strip_suffix('y')) {
         (1, _) => format!("1 {noun}"),
         (_, Some(stem)) => format!("{digits} {stem}ies"),

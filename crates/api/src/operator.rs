@@ -1,0 +1,81 @@
+//! What Shoal's own tools ask, and Kafka's protocol has no request for.
+//!
+//! It travels as JSON in an Envelope, Kafka's request for opaque bytes, which Kafka takes only from its own
+//! brokers. So it needs no port, login or client of its own. With an error code, the bytes are a sentence.
+
+use serde::Serialize;
+use shoal_base::{BrokerId, PartitionId};
+use shoal_metadata::Admin;
+use shoal_view::{Happening, Leaderless, Question, Status, Viewpoint};
+use shoal_wire::ErrorCode;
+use shoal_wire::messages::{EnvelopeRequest, EnvelopeResponse};
+
+use crate::failure::{Failure, Outcome};
+use crate::request::{Call, Handler};
+use crate::{Api, topics};
+
+impl Handler for EnvelopeRequest {
+    fn handle(self: Box<Self>, api: &mut Api, call: Call<'_>) {
+        let image = call.replicas.image();
+        let response = match read(&self.request_data) {
+            Ok(Question::Status) => answer(&Status::of(Viewpoint {
+                me: api.me,
+                registered: api.registered,
+                image,
+                quorum: &api.quorum,
+                waiting: api.waiting.as_deref(),
+            })),
+            Ok(_) if !api.registered => refuse(Failure::new(
+                ErrorCode::BrokerNotAvailable,
+                "This broker is not serving yet; `shoal status` says why.",
+            )),
+            Ok(Question::Events { after }) => answer(&Happening::after(image, after)),
+            Ok(Question::Traffic { since }) => answer(&api.meter.seconds(call.now.unix_ms, since)),
+            Ok(Question::Leaderless) => answer(&Leaderless::all(image)),
+            Ok(Question::Drain { broker, cancel }) => {
+                return change(api, call, vec![Admin::Drain { broker: BrokerId(broker), cancel }]);
+            }
+            Ok(Question::ForceLeaders { topic, partitions }) => match topics::named(image, &topic) {
+                Ok(topic) => {
+                    let force = |index| Admin::ElectUnvouched(PartitionId { topic: topic.id, index });
+                    let steps = partitions.into_iter().take(topic.partitions.len()).map(force).collect();
+                    return change(api, call, steps);
+                }
+                Err(code) => refuse(code.into()),
+            },
+            Err(failure) => refuse(failure),
+        };
+        api.connections.respond(call.to, &response);
+    }
+}
+
+fn read(bytes: &[u8]) -> Result<Question, Failure> {
+    /// Enough to name every partition of a topic.
+    const LONGEST: usize = 2 << 20;
+    let question =
+        Some(bytes).filter(|it| it.len() <= LONGEST).and_then(|it| serde_json::from_slice(it).ok());
+    question.ok_or(Failure::new(
+        ErrorCode::InvalidRequest,
+        "This broker does not know that request; use a `shoal` of the broker's own version.",
+    ))
+}
+
+/// Answers with the first refusal, if there is any.
+fn change(api: &mut Api, call: Call<'_>, steps: Vec<Admin>) {
+    let count = steps.len();
+    api.errands.run(call.now, call.to, steps.into_iter().map(Ok).collect(), move |_, mut outcomes| {
+        (0..count).try_for_each(|_| outcomes.take()).map_or_else(refuse, |()| answer(&()))
+    });
+}
+
+fn answer(body: &impl Serialize) -> EnvelopeResponse {
+    let json = serde_json::to_vec(body).expect("our own types always encode");
+    EnvelopeResponse::default().with_response_data(Some(json.into()))
+}
+
+fn refuse(failure: Failure) -> EnvelopeResponse {
+    let outcome = Err::<(), _>(failure);
+    EnvelopeResponse::default()
+        .with_error_code(outcome.code())
+        .with_response_data(outcome.message().map(Into::into))
+}

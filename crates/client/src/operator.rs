@@ -1,0 +1,51 @@
+//! Questions that only a Shoal broker answers. They travel as JSON in Kafka's Envelope request.
+
+use kafka_protocol::messages::{ApiKey, EnvelopeRequest, EnvelopeResponse};
+use kafka_protocol::protocol::VersionRange;
+use serde::de::DeserializeOwned;
+use shoal_view::{Question, Status};
+use tokio::time::timeout;
+
+use crate::{Client, Connection, Error, Result, Target, check};
+
+impl Client {
+    /// `T` is what the question says that it gives.
+    pub async fn ask<T: DeserializeOwned>(&self, question: &Question) -> Result<T> {
+        self.call(Target::Any, &seal(question), |response| match open(response) {
+            // The topic's name came from a person, and no retry mends it.
+            Err(error) if error.code() == Some(kafka_protocol::ResponseError::UnknownTopicOrPartition) => {
+                Ok(Err(error))
+            }
+            outcome => outcome.map(Ok),
+        })
+        .await?
+    }
+
+    pub async fn ask_once<T: DeserializeOwned>(&self, target: Target<'_>, question: &Question) -> Result<T> {
+        open(self.call_once(target, &seal(question)).await?)
+    }
+
+    /// One attempt. It works even on a broker that turns other clients away, being cut off or unregistered.
+    pub async fn status_at(&self, address: &str) -> Result<Status> {
+        let speaks = |key: ApiKey, version| (key as i16, VersionRange { min: version, max: version });
+        let versions = [
+            speaks(ApiKey::SaslHandshake, 1),
+            speaks(ApiKey::SaslAuthenticate, 2),
+            speaks(ApiKey::Envelope, 0),
+        ];
+        let mut connection = Connection::open_knowing(address, self.config(), versions.into()).await?;
+        let asking = async { open(connection.call(&seal(&Question::Status)).await?) };
+        timeout(self.config().request_timeout, asking).await.map_err(|_| Error::TimedOut)?
+    }
+}
+
+fn seal(question: &Question) -> EnvelopeRequest {
+    let json = serde_json::to_vec(question).expect("our own types always encode");
+    EnvelopeRequest::default().with_request_data(json.into())
+}
+
+fn open<T: DeserializeOwned>(response: EnvelopeResponse) -> Result<T> {
+    let body = response.response_data.unwrap_or_default();
+    check(response.error_code, str::from_utf8(&body).ok())?;
+    serde_json::from_slice(&body).map_err(|error| Error::Protocol(error.into()))
+}

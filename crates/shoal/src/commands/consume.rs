@@ -1,0 +1,198 @@
+//! `shoal consume`: prints a topic's records. It joins no group and commits nothing, so looking disturbs nobody.
+
+use std::collections::BTreeMap;
+use std::io::{self, BufWriter, Write};
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use kafka_protocol::ResponseError;
+use kafka_protocol::messages::FetchRequest;
+use kafka_protocol::messages::fetch_request::{FetchPartition, FetchTopic};
+use kafka_protocol::messages::fetch_response::PartitionData;
+use serde_json::json;
+use shoal_base::{Batch, Offset};
+use shoal_client::{BrokerId, Client, Edge, Target, Topic, check};
+use shoal_records::{Record, Records};
+use tokio::task::JoinSet;
+use tokio::time::{Instant, sleep};
+
+use crate::connect::{Connect, find_topic};
+use crate::print::Format;
+
+/// All leaders are asked together, so a record may wait this long for an idle one.
+const POLL: Duration = Duration::from_millis(100);
+
+#[derive(clap::Args)]
+pub struct Args {
+    topic: String,
+    /// Where to begin in each partition: start, end, an offset, or -N for the last N
+    #[arg(long, default_value = "start", allow_negative_numbers = true, value_parser = position)]
+    from: Position,
+    /// Wait for new records, instead of stopping at the present end
+    #[arg(short, long)]
+    follow: bool,
+    /// Stop after this many
+    #[arg(short = 'n', long)]
+    count: Option<u64>,
+    /// [default: all]
+    #[arg(short, long)]
+    partition: Option<i32>,
+    /// Print each record's key, and this character, before its value
+    #[arg(short = 's', long, value_name = "CHAR", conflicts_with = "json")]
+    key_separator: Option<char>,
+    #[command(flatten)]
+    format: Format,
+    #[command(flatten)]
+    connect: Connect,
+}
+
+#[derive(Clone, Copy)]
+enum Position {
+    At(Offset),
+    BeforeEnd(Offset),
+}
+
+fn position(text: &str) -> Result<Position, &'static str> {
+    match (text, text.parse::<Offset>()) {
+        ("start", _) => Ok(Position::At(0)),
+        ("end", _) => Ok(Position::BeforeEnd(0)),
+        (_, Ok(offset @ 0..)) => Ok(Position::At(offset)),
+        (_, Ok(back)) => Ok(Position::BeforeEnd(back.saturating_neg())),
+        _ => Err("give start, end, an offset, or -N for the last N"),
+    }
+}
+
+/// What is left to read, by partition.
+type Ranges = BTreeMap<i32, std::ops::Range<Offset>>;
+
+pub fn run(
+    Args { topic: name, from, follow, count, partition, key_separator, format, connect }: Args,
+) -> Result<()> {
+    connect.run(async |client| {
+        let mut ranges = bounds(&client, &name, partition).await?;
+        for range in ranges.values_mut() {
+            let wanted = match from {
+                Position::At(offset) => offset,
+                Position::BeforeEnd(back) => range.end - back,
+            };
+            *range = wanted.clamp(range.start, range.end)..if follow { Offset::MAX } else { range.end };
+        }
+        let mut printer = Printer {
+            out: BufWriter::new(io::stdout()),
+            left: count.unwrap_or(u64::MAX),
+            key_separator,
+            format,
+        };
+        let (topic, mut last_whole_round) = (client.topic(&name).await?, Instant::now());
+        loop {
+            ranges.retain(|_, range| !range.is_empty());
+            if ranges.is_empty() || printer.left == 0 {
+                return Ok(());
+            }
+            let (asked, mut answered) = (ranges.len(), 0);
+            for part in fetch(&client, &topic, &ranges).await {
+                let Some(range) = ranges.get_mut(&part.partition_index) else { continue };
+                match check(part.error_code, None) {
+                    Ok(()) => answered += printer.print(part, range).map(|()| 1)?,
+                    Err(error) if error.is_retriable() => {}
+                    Err(error) if error.code() == Some(ResponseError::OffsetOutOfRange) => {
+                        return Err(error).context("retention has deleted the next records; run it again");
+                    }
+                    Err(error) => return Err(error.into()),
+                }
+            }
+            if answered == asked {
+                last_whole_round = Instant::now();
+                continue;
+            }
+            let is_patient = follow || last_whole_round.elapsed() < client.config().patience;
+            ensure!(is_patient, "some partitions of {name} cannot be read; see `shoal status`");
+            sleep(POLL).await;
+            find_topic(&client, &name).await?;
+        }
+    })
+}
+
+async fn bounds(client: &Client, name: &str, only: Option<i32>) -> Result<Ranges> {
+    let give_up = Instant::now() + client.config().patience;
+    loop {
+        let mut topics = [find_topic(client, name).await?];
+        let last = topics[0].partitions.len() - 1;
+        topics[0].partitions.retain(|it| only.is_none_or(|only| it.partition_index == only));
+        ensure!(!topics[0].partitions.is_empty(), "{name} has partitions 0 to {last}");
+        let starts = client.offsets(&topics, Edge::Start).await.remove(name).unwrap_or_default();
+        let ends = client.offsets(&topics, Edge::End).await.remove(name).unwrap_or_default();
+        let ranges: Ranges =
+            starts.iter().filter_map(|(&at, &start)| Some((at, start..*ends.get(&at)?))).collect();
+        if ranges.len() == topics[0].partitions.len() {
+            return Ok(ranges);
+        }
+        ensure!(Instant::now() < give_up, "some partitions of {name} cannot be read; see `shoal status`");
+        sleep(POLL).await;
+    }
+}
+
+/// One request to each leader. What fails is left out.
+async fn fetch(client: &Client, topic: &Topic, ranges: &Ranges) -> Vec<PartitionData> {
+    let mut by_leader = BTreeMap::<BrokerId, Vec<_>>::new();
+    for (&at, range) in ranges {
+        let wanted = FetchPartition::default().with_partition(at).with_fetch_offset(range.start);
+        let Some(leader) = topic.leader(at) else { continue };
+        by_leader.entry(leader).or_default().push(wanted.with_partition_max_bytes(1 << 20));
+    }
+    let mut calls = JoinSet::new();
+    for (leader, partitions) in by_leader {
+        let wanted = FetchTopic::default().with_topic(topic.name.clone()).with_topic_id(topic.id);
+        let request = FetchRequest::default()
+            .with_max_wait_ms(POLL.as_millis() as i32)
+            .with_min_bytes(1)
+            .with_topics(vec![wanted.with_partitions(partitions)]);
+        let client = client.clone();
+        calls.spawn(async move { client.call_once(Target::Broker(leader), &request).await });
+    }
+    let responses = calls.join_all().await.into_iter().flatten();
+    let mut parts: Vec<_> = responses.flat_map(|it| it.responses).flat_map(|it| it.partitions).collect();
+    parts.sort_by_key(|part| part.partition_index);
+    parts
+}
+
+struct Printer {
+    out: BufWriter<io::Stdout>,
+    left: u64,
+    key_separator: Option<char>,
+    format: Format,
+}
+
+impl Printer {
+    /// Prints what lies in `range`, and moves its start past that.
+    fn print(&mut self, part: PartitionData, range: &mut std::ops::Range<Offset>) -> Result<()> {
+        let mut bytes = part.records.unwrap_or_default();
+        while !bytes.is_empty() {
+            let batch = Batch::split_from(&mut bytes)?;
+            let mut records = Records::of(&batch)?;
+            while let Some(record) = records.next_record()? {
+                if range.contains(&record.offset) && self.left > 0 {
+                    self.left -= 1;
+                    self.print_record(part.partition_index, record)?;
+                }
+            }
+            range.start = batch.header().end_offset();
+        }
+        Ok(self.out.flush()?)
+    }
+
+    fn print_record(&mut self, partition: i32, record: Record<'_>) -> io::Result<()> {
+        let Record { offset, timestamp, key, value, .. } = record;
+        if self.format.json {
+            let (key, value) = (key.map(String::from_utf8_lossy), value.map(String::from_utf8_lossy));
+            let record = json!({"partition": partition, "offset": offset, "unix_ms": timestamp, "key": key, "value": value});
+            return writeln!(self.out, "{record}");
+        }
+        if let Some(separator) = self.key_separator {
+            self.out.write_all(key.unwrap_or_default())?;
+            write!(self.out, "{separator}")?;
+        }
+        self.out.write_all(value.unwrap_or_default())?;
+        writeln!(self.out)
+    }
+}

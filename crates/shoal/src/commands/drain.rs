@@ -1,0 +1,72 @@
+//! `shoal drain`: moves everything off a broker, so that it can be stopped for good.
+
+use std::time::Duration;
+
+use anyhow::{Result, ensure};
+use indicatif::{ProgressBar, ProgressStyle};
+use shoal_client::Client;
+use shoal_metadata::words::count;
+use shoal_view::{Question, Status};
+
+use crate::connect::Connect;
+use crate::print;
+
+#[derive(clap::Args)]
+#[command(
+    after_help = "The cluster does the work, so Ctrl-C only stops the watching. Run it again to go on watching."
+)]
+pub struct Args {
+    /// The broker's id
+    broker: i32,
+    /// Keep the broker after all; it gets its share back
+    #[arg(long)]
+    cancel: bool,
+    /// Start, and do not watch
+    #[arg(long, conflicts_with = "cancel")]
+    no_wait: bool,
+    #[command(flatten)]
+    connect: Connect,
+}
+
+pub fn run(Args { broker, cancel, no_wait, connect }: Args) -> Result<()> {
+    connect.run(async |client| {
+        client.ask::<()>(&Question::Drain { broker, cancel }).await?;
+        if cancel {
+            return print::line(format!("Broker {broker} stays."));
+        }
+        if no_wait {
+            return print::line(format!("Broker {broker} is being drained."));
+        }
+        watch(&client, broker).await?;
+        print::line(format!("Broker {broker} holds nothing now. Once it is stopped, the cluster forgets it."))
+    })
+}
+
+async fn watch(client: &Client, id: i32) -> Result<()> {
+    let look = "{spinner} [{bar:30}] {human_pos} of {human_len} copies moved{msg}";
+    let bar = ProgressBar::new(0).with_style(ProgressStyle::with_template(look)?.progress_chars("=> "));
+    // The broker being drained may be the only one of --bootstrap.
+    client.metadata(Some(&[])).await?;
+    let mut seen_draining = false;
+    loop {
+        tokio::time::sleep(Duration::from_millis(500)).await;
+        let status: Status = client.ask(&Question::Status).await?;
+        let Some(broker) = status.brokers.iter().find(|broker| broker.id == id) else { break };
+        ensure!(broker.draining || !seen_draining, "someone has cancelled the draining of broker {id}");
+        seen_draining = broker.draining;
+        let is_voter = status.voters.contains(&id);
+        if broker.copies == 0 && !is_voter {
+            break;
+        }
+        let all = bar.length().unwrap_or(0).max(broker.copies as u64);
+        bar.set_length(all);
+        bar.set_position(all - broker.copies as u64);
+        bar.set_message(match status.partitions.moving {
+            _ if broker.copies == 0 => "; handing over its vote".to_owned(),
+            0 => "; waiting for a broker that can take the rest".to_owned(),
+            moving => format!("; {} under way", count(moving, "move")),
+        });
+    }
+    bar.finish_and_clear();
+    Ok(())
+}

@@ -1,0 +1,80 @@
+//! `shoal settings`: those of the whole cluster. They take effect at once, on every broker.
+
+use anyhow::Result;
+use console::style;
+use shoal_client::{Scope, Setting};
+
+use crate::connect::Connect;
+use crate::print::{Format, Table};
+
+#[derive(clap::Args)]
+pub struct Args {
+    #[command(subcommand)]
+    action: Option<Action>,
+    #[command(flatten)]
+    format: Format,
+    #[command(flatten)]
+    connect: Connect,
+}
+
+#[derive(clap::Subcommand)]
+enum Action {
+    /// Show every setting and what it means (the default)
+    List,
+    /// Change settings
+    Set {
+        #[arg(value_name = "NAME=VALUE", required = true, value_parser = assignment)]
+        settings: Vec<(String, String)>,
+    },
+    /// Restore defaults
+    Unset {
+        #[arg(value_name = "NAME", required = true)]
+        names: Vec<String>,
+    },
+}
+
+pub fn run(Args { action, format, connect }: Args) -> Result<()> {
+    connect.run(async |client| {
+        let changes = match action.unwrap_or(Action::List) {
+            Action::List => return format.show(&client.settings(Scope::Cluster).await?, |it| table(it)),
+            Action::Set { settings } => Changes::setting(settings),
+            Action::Unset { names } => Changes::unsetting(names),
+        };
+        client.change_settings(Scope::Cluster, &changes.0).await?;
+        format.done(changes.describe())
+    })
+}
+
+pub struct Changes(pub Vec<(String, Option<String>)>);
+
+impl Changes {
+    pub fn setting(settings: Vec<(String, String)>) -> Self {
+        Self(settings.into_iter().map(|(name, value)| (name, Some(value))).collect())
+    }
+
+    pub fn unsetting(names: Vec<String>) -> Self {
+        Self(names.into_iter().map(|name| (name, None)).collect())
+    }
+
+    pub fn describe(&self) -> String {
+        let lines = self.0.iter().map(|(name, value)| match value {
+            Some(value) => format!("{name} is now {value}."),
+            None => format!("{name} has its default again."),
+        });
+        lines.collect::<Vec<_>>().join("\n")
+    }
+}
+
+pub fn assignment(text: &str) -> Result<(String, String), &'static str> {
+    let (name, value) = text.split_once('=').ok_or("write it as NAME=VALUE")?;
+    Ok((name.to_owned(), value.to_owned()))
+}
+
+pub fn table(settings: &[Setting]) -> Table {
+    let mut table = Table::new(&["setting", "value", "meaning"]);
+    for Setting { name, value, is_default, meaning } in settings {
+        let value = if *is_default { style(value.clone()) } else { style(format!("{value} (set)")).bold() };
+        table.row(&[name, &value, &style(meaning).dim()]);
+    }
+    table
+}

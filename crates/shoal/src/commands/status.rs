@@ -1,0 +1,166 @@
+//! `shoal status`: is it taking writes, what failed, and must I act?
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use anyhow::Result;
+use console::{StyledObject, style};
+use shoal_client::Client;
+use shoal_metadata::words::{count, number};
+use shoal_view::{BrokerState, BrokerStatus, Health, Status};
+use tokio::task::JoinSet;
+use tokio::time::{Instant, sleep};
+
+use crate::Exit;
+use crate::connect::{self, Connect};
+use crate::print::{self, Format, Table};
+
+/// A larger cluster is shown by rack.
+const BROKERS_LISTED: usize = 24;
+
+#[derive(clap::Args)]
+#[command(
+    after_help = "Exits with 0 if the cluster is healthy, 3 if degraded, 4 if failing, and 1 if no broker answers."
+)]
+pub struct Args {
+    /// List every broker, however many there are
+    #[arg(long)]
+    brokers: bool,
+    /// Wait up to this long for the cluster to be healthy
+    #[arg(long, value_name = "SECONDS", default_value_t = 0)]
+    wait: u32,
+    #[command(flatten)]
+    format: Format,
+    #[command(flatten)]
+    connect: Connect,
+}
+
+pub fn run(Args { brokers, wait, format, connect }: Args) -> Result<()> {
+    connect.run_unchecked(async |client| {
+        let give_up = Instant::now() + Duration::from_secs(wait.into());
+        let status = loop {
+            let status = best_informed(&client).await;
+            if status.as_ref().is_ok_and(|it| it.health == Health::Healthy) || Instant::now() >= give_up {
+                break status?;
+            }
+            sleep(Duration::from_millis(200)).await;
+        };
+        format.show(&status, |status| describe(status, brokers))?;
+        match status.health {
+            Health::Healthy => Ok(()),
+            Health::Degraded => Err(Exit(3).into()),
+            Health::Failing => Err(Exit(4).into()),
+        }
+    })
+}
+
+/// The word of any broker that has a controller, or else of a voter, which knows best why there is none.
+async fn best_informed(client: &Client) -> Result<Status> {
+    let mut asking = JoinSet::new();
+    for address in client.config().bootstrap.clone() {
+        let client = client.clone();
+        asking.spawn(async move {
+            client.status_at(&address).await.map_err(|error| connect::unreachable(&address, error))
+        });
+    }
+    let mut answers = Vec::new();
+    while let Some(answer) = asking.join_next().await {
+        match answer? {
+            Ok(status) if status.registered && status.controller.is_some() => return Ok(status),
+            answer => answers.push(answer),
+        }
+    }
+    let worth = |answer: &Result<Status>| {
+        answer.as_ref().ok().map(|it| (it.voters.contains(&it.seen_by), -it.seen_by))
+    };
+    answers.into_iter().max_by_key(worth).expect("there is a default address")
+}
+
+fn describe(status: &Status, every_broker: bool) -> String {
+    let verdict = match status.health {
+        Health::Healthy => style("Healthy.").green(),
+        Health::Degraded => style("Degraded.").yellow(),
+        Health::Failing => style("Failing.").red(),
+    };
+    let mut parts = vec![format!("{} {}", verdict.bold(), status.headline)];
+    let findings = status.findings.iter().map(|it| format!("- {}\n  {}", it.what, style(&it.advice).dim()));
+    parts.extend(Some(findings.collect::<Vec<_>>().join("\n")).filter(|text| !text.is_empty()));
+    if !status.brokers.is_empty() {
+        parts.push(facts(status));
+        let listed = every_broker || status.brokers.len() <= BROKERS_LISTED;
+        parts.push(if listed { brokers(status) } else { racks(status) }.to_string());
+    }
+    parts.join("\n\n")
+}
+
+fn facts(status: &Status) -> String {
+    let controller = match status.controller {
+        Some(id) => format!("broker {id}"),
+        None => "none, so the rest is only what was last known".to_owned(),
+    };
+    let counts = status.partitions;
+    let mut partitions = format!("{} in {}", number(counts.total), count(status.topics.len(), "topic"));
+    for (n, state) in [
+        (counts.offline, "offline"),
+        (counts.read_only, "read-only"),
+        (counts.short, "short of a copy"),
+        (counts.moving, "moving"),
+    ] {
+        if n > 0 {
+            partitions += &format!(", {} {state}", number(n));
+        }
+    }
+    let cluster = status.cluster.as_deref().unwrap_or("-");
+    let facts = [
+        ("cluster", format!("{cluster}, as broker {} sees it", status.seen_by)),
+        ("controller", controller),
+        ("voters", print::list(&status.voters)),
+        ("partitions", partitions),
+    ];
+    facts.map(|(name, fact)| format!("{:<12}{fact}", style(name).dim())).join("\n")
+}
+
+fn brokers(status: &Status) -> Table {
+    let mut table = Table::new(&[">broker", "rack", "state", "address", ">leaders", ">copies", "notes"]);
+    let mut brokers: Vec<_> = status.brokers.iter().collect();
+    brokers.sort_by_key(|broker| &broker.rack);
+    for BrokerStatus { id, rack, address, state, draining, leaders, copies, .. } in brokers {
+        let role = match status.controller == Some(*id) {
+            true => Some("controller"),
+            false => status.voters.contains(id).then_some("voter"),
+        };
+        let notes = Vec::from_iter(role.into_iter().chain(draining.then_some("draining"))).join(", ");
+        table.row(&[id, rack, &coloured(*state), address, &number(*leaders), &number(*copies), &notes]);
+    }
+    table
+}
+
+fn racks(status: &Status) -> Table {
+    let mut racks = BTreeMap::<_, Vec<_>>::new();
+    status.brokers.iter().for_each(|broker| racks.entry(&broker.rack).or_default().push(broker));
+    let mut table = Table::new(&["rack", ">brokers", ">leaders", ">copies", "state"]);
+    for (rack, members) in racks {
+        let total = |of: fn(&BrokerStatus) -> usize| number(members.iter().map(|broker| of(broker)).sum());
+        let states = BrokerState::ALL.into_iter().filter_map(|state| {
+            let n = members.iter().filter(|broker| broker.state == state).count();
+            (n > 0).then(|| format!("{n} {}", coloured(state)))
+        });
+        table.row(&[
+            rack,
+            &members.len(),
+            &total(|it| it.leaders),
+            &total(|it| it.copies),
+            &print::list(states),
+        ]);
+    }
+    table
+}
+
+fn coloured(state: BrokerState) -> StyledObject<String> {
+    let name = style(state.name().replace('_', " "));
+    match state {
+        BrokerState::Up => name.green(),
+        BrokerState::Dead => name.red(),
+        BrokerState::CatchingUp | BrokerState::Full | BrokerState::Stopped => name.yellow(),
+    }
+}

@@ -1,0 +1,113 @@
+//! `shoal topic`.
+
+mod describe;
+
+use anyhow::Result;
+use shoal_client::{Client, NewTopic, Scope};
+use shoal_metadata::words::count;
+
+use super::settings::{self, Changes, assignment};
+use crate::connect::{Connect, find_topic};
+use crate::print::{self, Format};
+
+/// Leaves the choice to the cluster.
+const DEFAULT: i16 = -1;
+
+#[derive(clap::Args)]
+pub struct Args {
+    #[command(subcommand)]
+    action: Option<Action>,
+    #[command(flatten)]
+    format: Format,
+    #[command(flatten)]
+    connect: Connect,
+}
+
+#[derive(clap::Subcommand)]
+enum Action {
+    /// Show every topic and its health (the default)
+    List,
+    /// Make a topic
+    Create {
+        topic: String,
+        /// [default: the cluster's num.partitions]
+        #[arg(short, long, value_parser = clap::value_parser!(i32).range(1..))]
+        partitions: Option<i32>,
+        /// Of each partition [default: 3, or as many as there are brokers]
+        #[arg(short, long, value_parser = clap::value_parser!(i16).range(1..))]
+        copies: Option<i16>,
+        /// Such as retention.ms=86400000
+        #[arg(long = "set", value_name = "NAME=VALUE", value_parser = assignment)]
+        settings: Vec<(String, String)>,
+    },
+    /// Show a topic's partitions: their leaders, copies and offsets
+    Describe { topic: String },
+    /// Show a topic's settings and what they mean
+    Settings { topic: String },
+    /// Change a topic's settings
+    Set {
+        topic: String,
+        #[arg(value_name = "NAME=VALUE", required = true, value_parser = assignment)]
+        settings: Vec<(String, String)>,
+    },
+    /// Restore defaults
+    Unset {
+        topic: String,
+        #[arg(value_name = "NAME", required = true)]
+        names: Vec<String>,
+    },
+    /// Add partitions; keys will then map to other partitions than before
+    Grow {
+        topic: String,
+        /// How many there should be in all
+        #[arg(short, long)]
+        partitions: i32,
+    },
+    /// Delete a topic and all its records
+    Delete {
+        topic: String,
+        /// Do not ask first
+        #[arg(long)]
+        yes: bool,
+    },
+}
+
+pub fn run(Args { action, format, connect }: Args) -> Result<()> {
+    connect.run(async |client| match action.unwrap_or(Action::List) {
+        Action::List => describe::all(&client, format).await,
+        Action::Describe { topic } => describe::one(&client, format, &topic).await,
+        Action::Create { topic: name, partitions, copies, settings } => {
+            let (partitions, copies) = (partitions.unwrap_or(DEFAULT.into()), copies.unwrap_or(DEFAULT));
+            client.create_topic(&NewTopic { name: name.clone(), partitions, copies, settings }).await?;
+            let made = find_topic(&client, &name).await?.partitions;
+            let copies = count(made.first().map_or(0, |first| first.replica_nodes.len()), "copy");
+            format.done(format!("Created {name}: {}, {copies} of each.", count(made.len(), "partition")))
+        }
+        Action::Settings { topic } => {
+            find_topic(&client, &topic).await?;
+            format.show(&client.settings(Scope::Topic(&topic)).await?, |it| settings::table(it))
+        }
+        Action::Set { topic, settings } => change(&client, format, &topic, Changes::setting(settings)).await,
+        Action::Unset { topic, names } => change(&client, format, &topic, Changes::unsetting(names)).await,
+        Action::Grow { topic, partitions } => {
+            find_topic(&client, &topic).await?;
+            client.grow_topic(&topic, partitions).await?;
+            format.done(format!("{topic} now has {}.", count(partitions as usize, "partition")))
+        }
+        Action::Delete { topic, yes } => {
+            let partitions = count(find_topic(&client, &topic).await?.partitions.len(), "partition");
+            if !yes {
+                eprintln!("This deletes {topic} and every record in its {partitions}, for good.");
+                print::confirm(&topic)?;
+            }
+            client.delete_topic(&topic).await?;
+            format.done(format!("Deleted {topic}."))
+        }
+    })
+}
+
+async fn change(client: &Client, format: Format, topic: &str, changes: Changes) -> Result<()> {
+    find_topic(client, topic).await?;
+    client.change_settings(Scope::Topic(topic), &changes.0).await?;
+    format.done(changes.describe())
+}

@@ -1,0 +1,86 @@
+//! Tables for people, and JSON for scripts. Colour is used only on a terminal.
+
+use std::fmt::{self, Display};
+use std::io::{self, IsTerminal, Write};
+
+use anyhow::{Result, ensure};
+use console::{Alignment, measure_text_width, pad_str, style};
+use serde::Serialize;
+
+#[derive(clap::Args, Clone, Copy)]
+pub struct Format {
+    /// Print JSON, for scripts
+    #[arg(long, global = true)]
+    pub json: bool,
+}
+
+impl Format {
+    pub fn show<T: Serialize, D: Display>(self, value: &T, for_people: impl FnOnce(&T) -> D) -> Result<()> {
+        if self.json { line(serde_json::to_string(value)?) } else { line(for_people(value)) }
+    }
+
+    /// Scripts have the exit code.
+    pub fn done(self, deed: impl Display) -> Result<()> {
+        if self.json { Ok(()) } else { line(deed) }
+    }
+}
+
+/// Unlike `println!`, it fails without a panic when the reader has gone.
+pub fn line(text: impl Display) -> Result<()> {
+    Ok(writeln!(io::stdout(), "{text}")?)
+}
+
+/// Fails unless a person types `word`.
+pub fn confirm(word: &str) -> Result<()> {
+    ensure!(io::stdin().is_terminal(), "nothing was changed; add --yes to go ahead without being asked");
+    eprint!("Type {} to go ahead: ", style(word).bold().for_stderr());
+    let mut typed = String::new();
+    io::stdin().read_line(&mut typed)?;
+    ensure!(typed.trim() == word, "nothing was changed");
+    Ok(())
+}
+
+/// A dash for none.
+pub fn list<T: ToString>(items: impl IntoIterator<Item = T>) -> String {
+    let items: Vec<_> = items.into_iter().map(|item| item.to_string()).collect();
+    if items.is_empty() { "-".to_owned() } else { items.join(", ") }
+}
+
+pub struct Table {
+    rows: Vec<Vec<String>>,
+    alignments: Vec<Alignment>,
+}
+
+impl Table {
+    /// A heading that starts with `>` makes a column of numbers.
+    pub fn new(headings: &[&str]) -> Self {
+        let heading = |text: &&str| style(text.trim_start_matches('>').to_uppercase()).dim().to_string();
+        let alignment = |text: &&str| if text.starts_with('>') { Alignment::Right } else { Alignment::Left };
+        Self {
+            rows: vec![headings.iter().map(heading).collect()],
+            alignments: headings.iter().map(alignment).collect(),
+        }
+    }
+
+    pub fn row(&mut self, cells: &[&dyn Display]) {
+        assert_eq!(cells.len(), self.alignments.len());
+        self.rows.push(cells.iter().map(ToString::to_string).collect());
+    }
+
+    /// `instead`, if it has no rows.
+    pub fn or(self, instead: &str) -> String {
+        if self.rows.len() == 1 { instead.to_owned() } else { self.to_string() }
+    }
+}
+
+impl Display for Table {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let widest = |column: usize| self.rows.iter().map(|row| measure_text_width(&row[column])).max();
+        let widths: Vec<_> = (0..self.alignments.len()).filter_map(widest).collect();
+        let lines = self.rows.iter().map(|row| {
+            let cells = (0..row.len()).map(|at| pad_str(&row[at], widths[at], self.alignments[at], None));
+            cells.collect::<Vec<_>>().join("  ").trim_end().to_owned()
+        });
+        f.write_str(&lines.collect::<Vec<_>>().join("\n"))
+    }
+}

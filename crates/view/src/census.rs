@@ -1,0 +1,89 @@
+//! One pass over every partition, which finds what state each is in and what each broker holds.
+
+use rustc_hash::FxHashMap;
+use serde::{Deserialize, Serialize};
+use shoal_base::BrokerId;
+use shoal_metadata::{Image, Motion, Standing};
+
+/// A partition counts as at most one of `offline`, `read_only` and `short`: the worst that holds.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Counts {
+    pub total: usize,
+    /// Without a leader.
+    pub offline: usize,
+    /// With a leader, but too few live copies in sync to take a write.
+    pub read_only: usize,
+    /// Taking writes, with fewer copies than it should have.
+    pub short: usize,
+    pub moving: usize,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct TopicSummary {
+    pub name: String,
+    pub copies: usize,
+    pub partitions: Counts,
+}
+
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Holdings {
+    live: bool,
+    pub leaders: usize,
+    pub copies: usize,
+    /// Copies that it ought to have in sync, and has not.
+    pub behind: usize,
+}
+
+pub(crate) struct Census {
+    pub partitions: Counts,
+    pub topics: Vec<TopicSummary>,
+    pub brokers: FxHashMap<BrokerId, Holdings>,
+}
+
+impl Census {
+    pub fn of(image: &Image) -> Self {
+        let nothing_yet = |live| Holdings { live, ..Holdings::default() };
+        let mut brokers: FxHashMap<_, _> =
+            image.brokers().map(|broker| (broker.id(), nothing_yet(broker.is_live()))).collect();
+        let (mut partitions, mut topics) = (Counts::default(), Vec::new());
+        for topic in image.topics() {
+            let mut counts = Counts { total: topic.partitions.len(), ..Counts::default() };
+            for partition in &topic.partitions {
+                let mut sound = 0;
+                for replica in &partition.replicas {
+                    let holder = brokers.entry(replica.broker).or_default();
+                    let is_sound = holder.live && replica.standing == Standing::Trusted;
+                    sound += usize::from(is_sound);
+                    holder.copies += 1;
+                    holder.leaders += usize::from(partition.leader == Some(replica.broker));
+                    holder.behind += usize::from(!is_sound && replica.motion == Motion::Staying);
+                }
+                // A copy on its way makes a partition no weaker than it was.
+                let had = partition.replicas.iter().filter(|it| it.motion != Motion::Arriving).count();
+                if partition.leader.is_none() {
+                    counts.offline += 1;
+                } else if sound < partition.least_in_sync().max(topic.config.min_in_sync) {
+                    counts.read_only += 1;
+                } else if sound < had {
+                    counts.short += 1;
+                }
+                counts.moving += usize::from(partition.is_moving());
+            }
+            partitions.add(counts);
+            let copies = topic.partitions.front().map_or(0, |first| first.destination().count());
+            topics.push(TopicSummary { name: topic.name.clone(), copies, partitions: counts });
+        }
+        topics.sort_unstable_by(|a, b| a.name.cmp(&b.name));
+        Self { partitions, topics, brokers }
+    }
+}
+
+impl Counts {
+    fn add(&mut self, other: Self) {
+        self.total += other.total;
+        self.offline += other.offline;
+        self.read_only += other.read_only;
+        self.short += other.short;
+        self.moving += other.moving;
+    }
+}

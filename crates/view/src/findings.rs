@@ -1,0 +1,131 @@
+//! Numbers into sentences: is it taking writes, what is wrong, and must anyone act?
+
+use std::collections::BTreeMap;
+
+use shoal_base::BrokerId;
+use shoal_metadata::words::{self, count};
+
+use crate::{BrokerState, BrokerStatus, Counts, Finding, Health, Viewpoint};
+
+pub fn verdict(from: Viewpoint<'_>, partitions: Counts, brokers: &[BrokerStatus]) -> (Health, String) {
+    let refusing = partitions.offline + partitions.read_only;
+    if !from.registered {
+        (Health::Failing, format!("Broker {} is not serving yet.", from.me))
+    } else if from.quorum.controller.is_none() {
+        let writes = match from.image.settings().writes_need_controller {
+            true => "It refuses writes",
+            false => "Only partitions whose in-sync copies are all up take writes",
+        };
+        (Health::Failing, format!("Broker {} reaches no controller. {writes}.", from.me))
+    } else if refusing > 0 {
+        (
+            Health::Failing,
+            format!("Writes are refused on {} of {}.", words::number(refusing), all(partitions)),
+        )
+    } else if partitions.short > 0 || brokers.iter().any(is_ailing) {
+        (Health::Degraded, "Every partition takes writes, but with less to spare.".to_owned())
+    } else {
+        (Health::Healthy, "Every partition takes writes, and has all its copies.".to_owned())
+    }
+}
+
+/// A drained broker is meant to be stopped.
+fn is_ailing(broker: &BrokerStatus) -> bool {
+    broker.state != BrokerState::Up && !(broker.draining && broker.copies == 0)
+}
+
+fn all(partitions: Counts) -> String {
+    count(partitions.total, "partition")
+}
+
+pub fn list(from: Viewpoint<'_>, partitions: Counts, brokers: &[BrokerStatus]) -> Vec<Finding> {
+    let mut findings = Vec::new();
+    let mut found = |what: String, advice: &str| {
+        findings.push(Finding { what: sentence(&what), advice: advice.to_owned() });
+    };
+    if !from.registered || from.quorum.controller.is_none() {
+        let waiting = match from.quorum.controller {
+            Some(_) => "waiting to be registered by the controller",
+            None => from.waiting.unwrap_or("waiting for a controller to be elected"),
+        };
+        found(format!("it is {waiting}"), "If other brokers say the same, start those that are missing.");
+        return findings;
+    }
+
+    if partitions.offline > 0 {
+        let mut leaderless = from.image.partitions().filter(|(_, partition)| partition.leader.is_none());
+        let (id, first) = leaderless.next().expect("it was counted");
+        let (name, why) = (words::partitions(from.image, &[id]), from.image.waiting_for(first));
+        found(
+            format!(
+                "no leader for {}; {name} is {}",
+                count(partitions.offline, "partition"),
+                why.unwrap_or_default()
+            ),
+            "Start the missing brokers. If they are gone for good, `shoal force-leader` shows what would be lost.",
+        );
+    }
+    if partitions.read_only > 0 {
+        found(
+            format!("too few copies in sync to take writes on {}", count(partitions.read_only, "partition")),
+            "They can be read. Writes resume when another copy is up and has caught up.",
+        );
+    }
+
+    let wait = from.image.settings().rebuild_after.as_secs();
+    let come_back = format!(
+        "Start what is down, and it catches up by itself. After {wait} s its copies are rebuilt wherever racks allow."
+    );
+    for (state, what, advice) in [
+        (BrokerState::Dead, "dead", come_back.as_str()),
+        (BrokerState::Stopped, "stopped", &come_back),
+        (
+            BrokerState::Full,
+            "out of disk space",
+            "Free some space or shorten retention; service resumes by itself.",
+        ),
+        (BrokerState::CatchingUp, "catching up", "There is nothing to do."),
+    ] {
+        if let Some(who) = subject(brokers, |broker| broker.state == state && is_ailing(broker)) {
+            found(format!("{who} {what}"), advice);
+        }
+    }
+    if partitions.short > 0 {
+        let what =
+            format!("a copy is missing from {} of {}", words::number(partitions.short), all(partitions));
+        found(what, "No acknowledged write is lost, but another failure could stop writes there.");
+    }
+    if let Some(who) = subject(brokers, |broker| broker.draining && broker.copies > 0) {
+        found(format!("{who} being drained"), "`shoal drain ID` shows how far it has come.");
+    }
+    if let Some(who) =
+        subject(brokers, |broker| broker.draining && broker.copies == 0 && broker.state.is_live())
+    {
+        found(format!("{who} drained"), "Stop the process, and the cluster forgets it.");
+    }
+    findings
+}
+
+/// "broker 4 is", "rack b (brokers 1, 4, 7) and broker 2 are". `None` if no broker is `chosen`.
+fn subject(brokers: &[BrokerStatus], chosen: impl Fn(&BrokerStatus) -> bool) -> Option<String> {
+    let mut racks = BTreeMap::<_, Vec<_>>::new();
+    brokers.iter().for_each(|broker| racks.entry(&broker.rack).or_default().push(broker));
+    let (mut names, mut strays) = (Vec::new(), Vec::new());
+    for (rack, members) in racks {
+        let ids: Vec<_> = members.iter().filter(|it| chosen(it)).map(|it| BrokerId(it.id)).collect();
+        if ids.len() == members.len() && ids.len() > 1 {
+            names.push(format!("all of {rack} ({})", words::brokers(&ids)));
+        } else {
+            strays.extend(ids);
+        }
+    }
+    let verb = if names.len() + strays.len() == 1 { "is" } else { "are" };
+    strays.sort_unstable();
+    names.extend((!strays.is_empty()).then(|| words::brokers(&strays)));
+    (!names.is_empty()).then(|| format!("{} {verb}", names.join(" and ")))
+}
+
+fn sentence(text: &str) -> String {
+    let (first, rest) = text.split_at(1);
+    format!("{}{rest}.", first.to_uppercase())
+}

@@ -1,0 +1,19 @@
+//! What an operator sees of a cluster. The command line, the dashboard and the metrics all show these same
+//! judgements, so they cannot disagree.
+//!
+//! The types travel as JSON and are what `--json` prints: fields may be added, but not renamed.
+
+mod census;
+mod findings;
+mod leaderless;
+mod question;
+mod sample;
+mod status;
+mod traffic;
+
+pub use census::{Counts, TopicSummary};
+pub use leaderless::Leaderless;
+pub use question::Question;
+pub use sample::{Load, Sample};
+pub use status::{BrokerState, BrokerStatus, Finding, Happening, Health, Status, Viewpoint};
+pub use traffic::{Meter, Second, Traffic, Waits};

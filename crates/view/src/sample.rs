@@ -1,0 +1,33 @@
+//! A broker's state at one moment, for another thread to study at its leisure.
+
+use std::time::Duration;
+
+use shoal_base::BrokerId;
+use shoal_metadata::{Image, QuorumStatus};
+
+use crate::{Status, Traffic, Viewpoint};
+
+pub struct Sample {
+    pub me: BrokerId,
+    pub registered: bool,
+    pub image: Image,
+    pub quorum: QuorumStatus,
+    pub waiting: Option<String>,
+    /// For how long its data thread or its data disk has been stuck.
+    pub stalled_for: Duration,
+    pub load: Load,
+}
+
+#[derive(Clone, Debug, Default)]
+pub struct Load {
+    /// Since the broker started.
+    pub traffic: Traffic,
+    pub connections: usize,
+}
+
+impl Sample {
+    pub fn status(&self) -> Status {
+        let Self { me, registered, ref image, ref quorum, .. } = *self;
+        Status::of(Viewpoint { me, registered, image, quorum, waiting: self.waiting.as_deref() })
+    }
+}

@@ -1,0 +1,168 @@
+//! The cluster's health, as one broker sees it.
+
+use serde::{Deserialize, Serialize};
+use shoal_base::BrokerId;
+use shoal_metadata::{Duty, Image, QuorumStatus};
+
+use crate::census::Census;
+use crate::{Counts, TopicSummary, findings};
+
+/// All that a broker knows.
+#[derive(Clone, Copy)]
+pub struct Viewpoint<'a> {
+    pub me: BrokerId,
+    pub registered: bool,
+    pub image: &'a Image,
+    pub quorum: &'a QuorumStatus,
+    /// While it cannot found a cluster, join one or elect a controller: why not.
+    pub waiting: Option<&'a str>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Health {
+    Healthy,
+    /// Every partition takes writes, but something is down or short of copies.
+    Degraded,
+    /// Some partition takes no writes, or there is no controller to tell.
+    Failing,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Status {
+    pub health: Health,
+    /// Whether it is taking writes.
+    pub headline: String,
+    /// The worst first.
+    pub findings: Vec<Finding>,
+    pub cluster: Option<String>,
+    pub seen_by: i32,
+    pub registered: bool,
+    /// Of the broker that answered.
+    pub version: String,
+    /// Without one, all that follows is only what was last known.
+    pub controller: Option<i32>,
+    pub voters: Vec<i32>,
+    pub partitions: Counts,
+    pub brokers: Vec<BrokerStatus>,
+    pub topics: Vec<TopicSummary>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Finding {
+    pub what: String,
+    /// What the cluster does about it, and whether a person must act.
+    pub advice: String,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct BrokerStatus {
+    pub id: i32,
+    pub rack: String,
+    pub address: String,
+    pub state: BrokerState,
+    pub draining: bool,
+    pub leaders: usize,
+    pub copies: usize,
+    pub copies_behind: usize,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum BrokerState {
+    Up,
+    CatchingUp,
+    Full,
+    /// Of its own accord.
+    Stopped,
+    Dead,
+}
+
+impl BrokerState {
+    pub const ALL: [Self; 5] = [Self::Up, Self::CatchingUp, Self::Full, Self::Stopped, Self::Dead];
+
+    pub fn is_live(self) -> bool {
+        !matches!(self, Self::Stopped | Self::Dead)
+    }
+
+    pub fn name(self) -> &'static str {
+        match self {
+            Self::Up => "up",
+            Self::CatchingUp => "catching_up",
+            Self::Full => "full",
+            Self::Stopped => "stopped",
+            Self::Dead => "dead",
+        }
+    }
+}
+
+impl Status {
+    /// Visits every partition.
+    pub fn of(from: Viewpoint<'_>) -> Self {
+        let Census { partitions, topics, brokers: holdings } = Census::of(from.image);
+        let brokers = from.image.brokers().map(|broker| {
+            let (held, endpoint) = (holdings[&broker.id()], &broker.registration.client_endpoint);
+            BrokerStatus {
+                id: broker.id().0,
+                rack: broker.rack().to_owned(),
+                address: match endpoint.host.contains(':') {
+                    true => format!("[{}]:{}", endpoint.host, endpoint.port),
+                    false => format!("{}:{}", endpoint.host, endpoint.port),
+                },
+                state: match broker.duty {
+                    Duty::Serving if held.behind > 0 => BrokerState::CatchingUp,
+                    Duty::Serving => BrokerState::Up,
+                    Duty::Full => BrokerState::Full,
+                    Duty::Stopped => BrokerState::Stopped,
+                    Duty::Fenced => BrokerState::Dead,
+                },
+                draining: broker.draining,
+                leaders: held.leaders,
+                copies: held.copies,
+                copies_behind: held.behind,
+            }
+        });
+        let brokers: Vec<_> = brokers.collect();
+        let (health, headline) = findings::verdict(from, partitions, &brokers);
+        Self {
+            health,
+            headline,
+            findings: findings::list(from, partitions, &brokers),
+            cluster: Some(from.image.cluster).filter(|id| !id.0.is_nil()).map(|id| id.to_string()),
+            seen_by: from.me.0,
+            registered: from.registered,
+            version: env!("CARGO_PKG_VERSION").to_owned(),
+            controller: from.quorum.controller.map(|id| id.0),
+            voters: from.quorum.voters.iter().map(|voter| voter.id.0).collect(),
+            partitions,
+            brokers,
+            topics,
+        }
+    }
+}
+
+/// One of the controller's decisions.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Happening {
+    /// Counts the cluster's events from 1.
+    pub number: u64,
+    pub unix_ms: i64,
+    pub trouble: bool,
+    pub text: String,
+    /// For trouble: from the verdict until the decision had committed.
+    pub took_ms: Option<f64>,
+}
+
+impl Happening {
+    pub fn after(image: &Image, number: u64) -> Vec<Self> {
+        let newer = image.numbered_events().filter(|&(its, _)| its > number);
+        let tell = |(number, event): (u64, &shoal_metadata::Event)| Self {
+            number,
+            unix_ms: event.unix_ms,
+            trouble: event.trouble,
+            text: event.text.clone(),
+            took_ms: event.took.map(|took| took.as_micros() as f64 / 1000.0),
+        };
+        newer.map(tell).collect()
+    }
+}
