@@ -1,0 +1,81 @@
+# The simulator
+
+`crates/sim` runs the real control and data planes of 1 to 12 brokers in one thread, from a seed.
+
+    cargo run -p shoal-sim --profile sim -- 0..2000     # a range, on every core; counts the faults of each kind
+    cargo run -p shoal-sim --profile sim -- 17 --trace  # one seed, with faults, decisions and the brokers' logs
+    cargo test -p shoal-sim                             # 100 seeds, the scripts, and one seed giving one trace
+
+## Choices
+
+- **Clients, faults and scripts are `async` tasks** on an executor of about a hundred lines. A pipelining producer or a
+  fault with a beginning and an end reads in order that way, and scripts use the very calls that seeds do.
+- **A seed draws 2 to 16 kinds of fault,** not all of them, so that some runs do one thing many times. Faults aim at
+  leaders, in-sync replicas and the controller, and often strike within milliseconds of a write or a decision.
+- **A disk job touches the disk when it ends.** If the process dies first, the job gets a random number of its calls in.
+- **A failed sync behaves as on Linux:** the write stays readable and never becomes durable. It does not count as a
+  forgetful disk, so the broker must cope with any number of them.
+- **The 15 s are judged from the faults,** not from what brokers believe. The clock runs while a leader is down, paused,
+  on a hung disk or cut from all its followers. It binds if, all that time, enough voters and a successor were well and
+  reached each other, with at most 5% loss and 50 ms of added delay. "Prompt" is read as 5 s.
+- **The checker also looks inside.** With clients' histories alone, 5 of 18 planted bugs got through 600 seeds: a bad
+  replica shows only if it is elected next. We added the rule that every trusted replica holds all that clients know
+  of, and blackouts in which one disk rolls back. Three of those five were then caught.
+
+A seed costs about 80 ms of one core. A profile is flat: no function takes more than 5%.
+
+## Bugs found
+
+Seeds are of the code as it then was. Each bug has a script in `crates/sim/tests/regressions.rs`, and each script
+was seen to fail with its fix undone.
+
+| Bug | Seed | Caught by | Fix |
+|---|--:|---|---|
+| A deposed leader gave a latest offset below one already acknowledged | 526 | Offsets | ListOffsets confirms leadership first |
+| That fix left a leader with a dead in-sync follower unable to answer | none | Reasoning | It has the controller commit a number, and answers once its image shows it |
+| A wall clock that jumped a day expired producers, so a retry was stored twice | 147 | Idempotence | Producers expire by the monotonic clock |
+| After a failed sync and a restart, the metadata log kept a hole that the next power cut exposed | 830 | Survival | Recovery writes its steps again |
+| A damaged replica won an election by reports, could feed nobody, and so was never replaced | 4230 | Progress | It reports the damage, and loses the next election on purpose |
+| No room for a journal overwrite counted as a failed disk | 5679 | Survival | It is retried, as on any full disk |
+| A leader cut off from the controller alone could neither drop a follower nor resign | 15162 | New leader | Unheard requests also go through the other voters |
+| A retry waited without limit on a new leader whose disk hung, or whose follower kept restarting | 15243, 36258 | Refusal | A write is refused by its own age |
+| An idle leader whose disk hung, or that reached no follower, kept its partitions | 17784 | New leader | One small write and one ping a peer, every 4 s |
+
+The last fix costs an idle broker that leads anything one sync every 4 s. The alternative was to start the 15 s at
+the first write, which would have been a weaker promise.
+
+## The checks can fail
+
+Bugs were planted one at a time in a scratch copy, and seeds run from 0. None is in the repository.
+
+| Planted bug | First failing seed | Caught by |
+|---|--:|---|
+| A follower acknowledges before its sync | 29 | The audit of disks |
+| A follower truncates to its high watermark | 5 | Trusted replicas |
+| A restarted follower stays trusted | 2 | Trusted replicas |
+| A follower is admitted before it has caught up | 2 | Trusted replicas |
+| The high watermark does not wait for a proposed member | 83 | Trusted replicas |
+| One report decides an election | 21 | Trusted replicas |
+| A proposal need not name the partition's version | 174 | Trusted replicas |
+| A follower counts before it reaches the epoch's start | 98 | Trusted replicas |
+| A leader skips the check of a follower's last epoch | 42 | A read that changed |
+| A leader keeps a restarted follower's progress | 6 | Progress |
+| Truncation does not rewind producers | 199 | Progress |
+| A new leader gives the latest offset too early | 19 | Offsets |
+| The journal's last frame is not rewritten at a start | 9 | The audit of disks |
+| A checkpoint does not sync its segments | 1 | Progress |
+| A restarted voter counts in full | 37 | One order |
+| A voter acknowledges before its sync | 141 with an earlier mix of faults; none of 1,000 with this one | One order |
+| Reports are ranked without their stamps | none of 3,000 | |
+| A vote is for an id, not an incarnation | none of 3,000 | |
+| A Raft message is taken by any incarnation | none of 3,000 | |
+
+The last three need long, exact sequences. The model check finds each (`model-check.md`).
+
+## Not covered
+
+- Seeded clients use one partition a request and no fetch sessions, and topics keep everything.
+- No run is long enough for the metadata log to be trimmed or rewritten for its size.
+- Nothing reads a follower's old segments, so damage there can stay unfound. The simulator then lets no other disk
+  forget, and leaves that disk out of the audit. A real cluster has no such protection.
+- The sockets, threads and handshakes of `crates/server` are not in it.
