@@ -11,6 +11,7 @@ use anyhow::{Context, Result, bail, ensure};
 const USAGE: &str = "\
 name a task:
   cargo xtask test [ARGS]      fetch what the tests need, then check format and lints, and run them all
+  cargo xtask fetch            only fetch it
   cargo xtask yardstick ARGS   measure Shoal beside Apache Kafka (see yardstick/README.md)";
 
 fn main() -> ExitCode {
@@ -24,14 +25,19 @@ fn main() -> ExitCode {
 fn perform(arguments: &[String]) -> Result<ExitCode> {
     match arguments.split_first() {
         Some((task, rest)) if task == "test" => test(rest).map(|()| ExitCode::SUCCESS),
+        Some((task, [])) if task == "fetch" => fetch().map(|()| ExitCode::SUCCESS),
         Some((task, rest)) if task == "yardstick" => yardstick(rest),
         _ => bail!(USAGE),
     }
 }
 
-fn test(arguments: &[String]) -> Result<()> {
+fn fetch() -> Result<()> {
     tools::install(tools::FOR_TESTS)?;
-    tools::fetch_java_client()?;
+    tools::fetch_clients()
+}
+
+fn test(arguments: &[String]) -> Result<()> {
+    fetch()?;
     run(&mut cargo("fmt --all --check"))?;
     run(&mut cargo("clippy --workspace --all-targets --locked -- --deny warnings"))?;
     run(cargo("test --workspace --locked --no-fail-fast").args(arguments))

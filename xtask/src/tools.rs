@@ -1,8 +1,8 @@
 //! Gets what the tests and the yardstick need, beyond Rust.
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::process::Command;
-use std::{env, fs};
+use std::{env, fs, thread};
 
 use anyhow::{Result, ensure};
 
@@ -13,7 +13,7 @@ type Tool = (&'static str, &'static str);
 
 const JDK: Tool = ("javac", "default-jdk-headless");
 const MAVEN: Tool = ("mvn", "maven");
-pub const FOR_TESTS: &[Tool] = &[JDK, MAVEN, ("kcat", "kcat")];
+pub const FOR_TESTS: &[Tool] = &[JDK, MAVEN, ("kcat", "kcat"), ("pip3", "python3-pip"), ("npm", "npm"), ("go", "golang-go")];
 pub const FOR_YARDSTICK: &[Tool] =
     &[JDK, MAVEN, ("python3", "python3"), ("ip", "iproute2"), ("mkfs.ext4", "e2fsprogs")];
 
@@ -34,21 +34,63 @@ pub fn install(tools: &[Tool]) -> Result<()> {
     run(install.args(missing))
 }
 
-/// Puts the official client's jars in `target/java-client`, unless those of this very list are there.
-pub fn fetch_java_client() -> Result<()> {
-    let (list, jars) = (root().join("crates/shoal/tests/java/pom.xml"), root().join("target/java-client"));
-    let fetched = jars.join("pom.xml");
-    if fs::read(&fetched).ok() == Some(fs::read(&list)?) {
+/// Puts each Kafka client and tool that the tests run in a folder of `target`.
+pub fn fetch_clients() -> Result<()> {
+    type Fetch = fn(&Path, &Path) -> Command;
+    let wanted: [(&str, &str, Fetch); 4] = [
+        ("java/pom.xml", "java-client", maven),
+        ("java/tools/pom.xml", "java-tools", maven),
+        ("clients/python/requirements.txt", "python-client", pip),
+        ("clients/node/package.json", "node-client", npm),
+    ];
+    let (tests, target) = (root().join("crates/shoal/tests"), root().join("target"));
+    // Go keeps track for itself of what it has fetched and built.
+    let mut go = Command::new("go");
+    go.current_dir(tests.join("clients/go")).args(["build", "-buildvcs=false", "-o"]);
+    go.arg(target.join("go-clients/")).arg("./...");
+    thread::scope(|scope| {
+        let built = scope.spawn(|| run(&mut go));
+        for (list, folder, fetch) in wanted {
+            fetch_unless_there(&tests.join(list), &target.join(folder), fetch)?;
+        }
+        built.join().expect("running a command does not panic")
+    })
+}
+
+/// A copy of the list marks a folder that holds all that it names.
+fn fetch_unless_there(list: &Path, folder: &Path, fetch: fn(&Path, &Path) -> Command) -> Result<()> {
+    let fetched = folder.join("fetched");
+    if fs::read(&fetched).ok() == Some(fs::read(list)?) {
         return Ok(());
     }
-    if jars.exists() {
-        fs::remove_dir_all(&jars)?;
+    if folder.exists() {
+        fs::remove_dir_all(folder)?;
     }
-    let mut maven = Command::new("mvn");
-    maven.args(["--quiet", "--batch-mode", "--file"]).arg(&list).arg("dependency:copy-dependencies");
-    run(maven.arg(format!("-DoutputDirectory={}", jars.display())))?;
+    fs::create_dir_all(folder)?;
+    fs::copy(list, folder.join(list.file_name().unwrap_or_default()))?;
+    run(&mut fetch(list, folder))?;
     fs::copy(list, fetched)?;
     Ok(())
+}
+
+fn maven(list: &Path, folder: &Path) -> Command {
+    let mut maven = Command::new("mvn");
+    maven.args(["--quiet", "--batch-mode", "--file"]).arg(list).arg("dependency:copy-dependencies");
+    maven.arg(format!("-DoutputDirectory={}", folder.display()));
+    maven
+}
+
+fn pip(list: &Path, folder: &Path) -> Command {
+    let mut pip = Command::new("pip3");
+    pip.args(["install", "--quiet", "--requirement"]).arg(list).arg("--target").arg(folder);
+    pip
+}
+
+/// It finds the list in the folder.
+fn npm(_list: &Path, folder: &Path) -> Command {
+    let mut npm = Command::new("npm");
+    npm.args(["install", "--silent", "--no-audit", "--ignore-scripts"]).current_dir(folder);
+    npm
 }
 
 fn exists(program: &str) -> bool {
