@@ -1,22 +1,15 @@
 //! The official Java client, with its stock settings. `tests/java/Client.java` does its own checking.
 
-use std::path::Path;
-use std::process::Command;
-
 use shoal_local::Process;
 
+use crate::foreign;
 use crate::harness::{Cluster, Expect};
 
 fn java(cluster: &Cluster, arguments: &[&str]) -> Process {
-    let package = Path::new(env!("CARGO_MANIFEST_DIR"));
-    let jars = package.join("../../target/java-client");
-    assert!(jars.exists(), "the Java client is missing; `cargo xtask test` fetches it");
-    let mut java = Command::new("java");
-    java.arg("-Dorg.slf4j.simpleLogger.defaultLogLevel=warn").arg("-cp").arg(jars.join("*"));
-    cluster.folder.start(
-        "java",
-        java.arg(package.join("tests/java/Client.java")).arg(cluster.bootstrap()).args(arguments),
-    )
+    let mut java = foreign::java("java-client");
+    cluster
+        .folder
+        .start("java", java.arg(foreign::source("java/Client.java")).arg(cluster.bootstrap()).args(arguments))
 }
 
 #[test]

@@ -87,6 +87,35 @@ impl Kcat<'_> {
     }
 }
 
+/// With -E, it does not give up when it has lost the only broker that it was connected to.
+pub fn kcat(cluster: &Cluster, arguments: &str) -> Command {
+    let mut kcat = Command::new("kcat");
+    kcat.args(["-E", "-b", &cluster.bootstrap()]).args(arguments.split(' '));
+    kcat
+}
+
+pub struct Record {
+    pub offset: i64,
+    pub key: String,
+    pub value: Option<String>,
+}
+
+/// All that a topic holds, in order within each partition.
+pub fn records(cluster: &Cluster, topic: &str) -> Vec<Record> {
+    let _ = fs::remove_file(cluster.folder.join("records.log"));
+    let mut kcat =
+        kcat(cluster, &format!("-C -t {topic} -e -q -Z -X auto.offset.reset=earliest -f @%o,%k,%s\n"));
+    let output = cluster.folder.start("records", &mut kcat).succeeds();
+    let records = output.lines().filter_map(|line| {
+        let [offset, key, value] = Vec::from_iter(line.strip_prefix('@')?.split(','))[..] else {
+            panic!("{line}")
+        };
+        let value = (value != "NULL").then(|| value.to_owned());
+        Some(Record { offset: offset.parse().unwrap(), key: key.to_owned(), value })
+    });
+    records.collect()
+}
+
 fn value(offset: u32) -> String {
     format!("{offset} and words enough for a codec to find something to save")
 }
@@ -103,7 +132,7 @@ fn assert_read(output: &str, offsets: Range<u32>) {
     assert_eq!(records.next(), None);
 }
 
-fn stored_codecs(cluster: &Cluster, name: &str) -> Vec<Codec> {
+pub fn stored_codecs(cluster: &Cluster, name: &str) -> Vec<Codec> {
     let fetched = cluster.ask(async |client| {
         let from_start = FetchPartition::default().with_partition_max_bytes(1 << 20);
         let topic = FetchTopic::default().with_topic_id(client.topic(name).await?.id);

@@ -1,15 +1,21 @@
 //! The `shoal` binary as its users meet it: real processes, sockets and disks, and unmodified Kafka clients.
 //!
-//! `cargo xtask test` fetches kcat and the Java client. After that, `cargo test --test processes` will do.
+//! `cargo xtask fetch` gets the clients and tools. After that, `cargo test --test processes` will do.
 
 mod bad_frames;
 mod bad_starts;
 mod bench;
 mod certificates;
+mod clients;
 mod demo;
+mod foreign;
+mod group;
 mod harness;
 mod java;
 mod kcat;
+mod retention;
+mod streams;
 mod tls;
+mod tools;
 mod topics;
 mod up;

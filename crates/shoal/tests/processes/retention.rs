@@ -1,0 +1,84 @@
+//! Retention and compaction, as a client sees them.
+
+use std::collections::BTreeMap;
+use std::fs;
+
+use shoal_client::NewTopic;
+
+use crate::harness::{Cluster, Expect, PATIENCE, eventually, new_topic};
+use crate::kcat::{kcat, records};
+
+const TOPIC: &str = "trips";
+/// With its key and its share of a batch, a record takes a little more.
+const VALUE_BYTES: usize = 100;
+
+#[test]
+fn old_records_are_deleted_and_offsets_go_on() {
+    let mut cluster = cluster_with(&[("retention.ms", "5000"), ("segment.ms", "500")]);
+    write(&cluster, (0..100).map(|number| (number, value(number))));
+    assert_eq!(records(&cluster, TOPIC).len(), 100);
+    eventually("every record to expire", || records(&cluster, TOPIC).is_empty());
+
+    cluster.kill_a_leader();
+    write(&cluster, [(100, value(100))]);
+    assert_eq!(records(&cluster, TOPIC).last().map(|record| record.offset), Some(100));
+}
+
+#[test]
+fn a_partition_is_cut_to_its_size_from_the_front() {
+    let cluster = cluster_with(&[("retention.bytes", "100000"), ("segment.bytes", "20000")]);
+    write(&cluster, (0..5_000).map(|number| (number, value(number))));
+    eventually("the partition to shrink", || records(&cluster, TOPIC).len() * VALUE_BYTES < 130_000);
+
+    let kept = records(&cluster, TOPIC);
+    assert!(kept.len() * VALUE_BYTES > 80_000, "only {} records are left", kept.len());
+    for (record, offset) in kept.into_iter().rev().zip((0..5_000).rev()) {
+        assert_eq!((record.offset, record.value), (offset, value(offset)));
+    }
+}
+
+#[test]
+fn compaction_keeps_each_keys_last_value_and_then_drops_the_tombstones() {
+    let settings = [("cleanup.policy", "compact"), ("segment.ms", "500"), ("delete.retention.ms", "3000")];
+    let mut cluster = cluster_with(&settings);
+    write(&cluster, (0..2_000).map(|number| (number % 100, value(number))));
+    write(&cluster, (0..10).map(|key| (key, None)));
+    let expected = BTreeMap::from_iter(
+        (1_910..2_000).map(|offset| ((offset % 100).to_string(), (offset, value(offset)))),
+    );
+
+    let is_compact = |cluster: &Cluster| {
+        let kept = records(cluster, TOPIC);
+        let count = kept.len();
+        let mut last =
+            BTreeMap::from_iter(kept.into_iter().map(|record| (record.key, (record.offset, record.value))));
+        last.retain(|_, (_, value)| value.is_some());
+        assert_eq!(last, expected, "the last values must be the same at every moment");
+        count == expected.len()
+    };
+    eventually("compaction", || is_compact(&cluster));
+    // Each replica compacts by itself.
+    cluster.kill_a_leader();
+    eventually("compaction on the new leader", || is_compact(&cluster));
+}
+
+fn cluster_with(settings: &[(&str, &str)]) -> Cluster {
+    let mut cluster = Cluster::of(3);
+    let settings = settings.iter().map(|&(key, value)| (key.to_owned(), value.to_owned())).collect();
+    let topic = NewTopic { settings, ..new_topic(TOPIC, 1, 3) };
+    cluster.ask(async |client| client.create_topic(&topic).await).unwrap();
+    cluster.await_all("the topic", PATIENCE, |view| view.has_topic(TOPIC)).unwrap();
+    cluster
+}
+
+fn value(number: i64) -> Option<String> {
+    Some(format!("{number:0VALUE_BYTES$}"))
+}
+
+fn write(cluster: &Cluster, records: impl IntoIterator<Item = (i64, Option<String>)>) {
+    let input = cluster.folder.join("input");
+    let lines = records.into_iter().map(|(key, value)| format!("{key}:{}\n", value.unwrap_or_default()));
+    fs::write(&input, String::from_iter(lines)).unwrap();
+    let mut kcat = kcat(cluster, "-P -t trips -K: -Z -X enable.idempotence=true -X batch.num.messages=50 -l");
+    cluster.folder.start("producer", kcat.arg(input)).succeeds();
+}
