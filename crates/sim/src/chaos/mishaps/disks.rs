@@ -1,0 +1,112 @@
+//! Disks that are slow, hung, full or failing, and disks that forget.
+
+use std::rc::Rc;
+
+use shoal_base::BrokerId;
+
+use super::Blow;
+use crate::{Drive, Sim, ms, secs};
+
+impl Blow {
+    pub(super) async fn slow_disk(&mut self) {
+        let slowness = self.dice.span(ms(20), secs(2));
+        self.trouble_disks(|sim, broker, drive| sim.slow_disk(broker, drive, slowness)).await;
+    }
+
+    pub(super) async fn hang_disk(&mut self) {
+        self.trouble_disks(Sim::hang_disk).await;
+        self.sim.start(self.victim);
+    }
+
+    pub(super) async fn fill_disk(&mut self) {
+        let left = self.dice.scale(1, 1 << 17) - 1;
+        self.trouble_disks(|sim, broker, drive| sim.fill_disk(broker, drive, left)).await;
+    }
+
+    /// Without a reboot, what the failed sync dropped is still there to be read.
+    pub(super) async fn fail_syncs(&mut self) {
+        self.trouble_disks(Sim::fail_syncs).await;
+        if self.dice.chance(0.5) {
+            self.sim.cut_power(self.victim)
+        } else {
+            self.sim.crash(self.victim)
+        }
+        self.sim.start(self.victim);
+    }
+
+    async fn trouble_disks(&mut self, begin: impl Fn(&Sim, BrokerId, Drive)) {
+        let drives = self.drives();
+        drives.iter().for_each(|&drive| begin(&self.sim, self.victim, drive));
+        self.hold().await;
+        drives.iter().for_each(|&drive| self.sim.repair_disk(self.victim, drive));
+    }
+
+    pub(super) async fn flip_bit(&mut self) {
+        self.damage(|sim, broker, drive, file, byte| sim.flip_bit(broker, drive, file, 8 * byte + byte % 8))
+            .await;
+    }
+
+    pub(super) async fn truncate_file(&mut self) {
+        self.damage(Sim::truncate_file).await;
+    }
+
+    /// Often a restart follows, since some files are read only then.
+    async fn damage(&mut self, harm: impl Fn(&Sim, BrokerId, Drive, &str, u64)) {
+        self.choose_forgetful_victim();
+        let drive = self.dice.pick(&[Drive::Logs, Drive::Logs, Drive::Metadata]);
+        let file =
+            self.dice.pick_any(self.sim.files(self.victim, drive).into_iter().filter(|(_, size)| *size > 0));
+        let Some((name, size)) = file.filter(|_| self.sim.may_forget(self.victim)) else { return };
+        let byte = if self.dice.chance(0.5) { self.dice.between(1, size) } else { self.dice.scale(1, size) };
+        harm(&self.sim, self.victim, drive, &name, byte - 1);
+        self.hold().await;
+        if self.dice.chance(0.6) {
+            self.sim.crash(self.victim);
+            self.sim.start(self.victim);
+        }
+    }
+
+    /// While one broker is forgetful, no other may be. It can forget more, though.
+    fn choose_forgetful_victim(&mut self) {
+        if !self.sim.may_forget(self.victim) {
+            self.victim = self.sim.world().checks.forgetful.unwrap_or(self.victim);
+        }
+    }
+
+    pub(super) async fn wipe(&mut self) {
+        self.choose_forgetful_victim();
+        if self.sim.may_forget(self.victim) {
+            let drives = self.drives();
+            self.sim.wipe(self.victim, drives);
+            self.hold().await;
+            self.sim.start(self.victim);
+        }
+    }
+
+    /// To a copy taken now, or at any earlier time.
+    pub(super) async fn roll_back(&mut self) {
+        self.backups.borrow_mut().push(self.sim.copy_disks(self.victim));
+        self.sim.sleep(self.dice.span(ms(20), secs(4))).await;
+        self.choose_forgetful_victim();
+        let (backups, drives) = (Rc::clone(&self.backups), self.drives());
+        match self.dice.pick_any(backups.borrow().iter().filter(|backup| backup.broker == self.victim)) {
+            Some(backup) if self.sim.may_forget(self.victim) => self.sim.restore(backup, drives),
+            _ => return,
+        }
+        self.hold().await;
+        self.sim.start(self.victim);
+    }
+
+    /// Then nobody is left who could vouch for anybody.
+    pub(super) async fn forget_in_the_dark(&mut self) {
+        self.choose_forgetful_victim();
+        let backups = Rc::clone(&self.backups);
+        if self.sim.may_forget(self.victim) {
+            match self.dice.pick_any(backups.borrow().iter().filter(|it| it.broker == self.victim)) {
+                Some(backup) if self.dice.chance(0.8) => self.sim.restore(backup, Drive::BOTH),
+                _ => self.sim.wipe(self.victim, Drive::BOTH),
+            }
+            self.blackout().await;
+        }
+    }
+}

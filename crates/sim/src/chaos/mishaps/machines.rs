@@ -1,0 +1,81 @@
+//! Faults of processes, power and clocks.
+
+use shoal_base::BrokerId;
+
+use super::Blow;
+use crate::{ms, secs};
+
+impl Blow {
+    pub(super) async fn crash(&mut self) {
+        self.sim.crash(self.victim);
+        self.hold().await;
+        self.sim.start(self.victim);
+    }
+
+    pub(super) async fn terminate(&mut self) {
+        self.sim.terminate(self.victim);
+        self.hold().await;
+        while self.sim.world().process(self.victim).is_some_and(|process| process.terminating) {
+            self.sim.sleep(ms(50)).await;
+        }
+        self.sim.start(self.victim);
+    }
+
+    pub(super) async fn power_cut(&mut self) {
+        self.darken(vec![self.victim]).await;
+    }
+
+    pub(super) async fn rack_power_cut(&mut self) {
+        self.darken(self.sim.rack_of(self.victim)).await;
+    }
+
+    pub(super) async fn blackout(&mut self) {
+        self.lasts = self.lasts.min(secs(1));
+        self.darken(self.sim.brokers()).await;
+    }
+
+    /// Machines come back in any order, and not together.
+    async fn darken(&mut self, brokers: Vec<BrokerId>) {
+        brokers.iter().for_each(|&broker| self.sim.cut_power(broker));
+        self.hold().await;
+        for broker in self.dice.several(brokers.len(), brokers) {
+            self.sim.start(broker);
+            self.sim.sleep(self.dice.span(ms(1), secs(1))).await;
+        }
+    }
+
+    pub(super) async fn interrupt_start(&mut self) {
+        self.sim.crash(self.victim);
+        self.sim.start_partly(self.victim, self.dice.scale(1, 128));
+        self.power_cut().await;
+    }
+
+    pub(super) async fn pause(&mut self) {
+        self.sim.pause(self.victim);
+        self.hold().await;
+        self.sim.resume(self.victim);
+    }
+
+    pub(super) async fn pause_data(&mut self) {
+        self.sim.pause_data(self.victim);
+        self.hold().await;
+        self.sim.resume(self.victim);
+    }
+
+    pub(super) async fn freeze(&mut self) {
+        self.sim.pause(self.victim);
+        self.isolate().await;
+        self.sim.resume(self.victim);
+    }
+
+    pub(super) async fn skew_clock(&mut self) {
+        self.sim.set_clock_rate(self.victim, self.dice.between(80, 125));
+        self.count();
+    }
+
+    pub(super) async fn jump_clock(&mut self) {
+        let error_ms = self.dice.scale(100, 30 * 86_400_000) as i64 * self.dice.pick(&[-1, 1]);
+        self.sim.set_wall_clock_error(self.victim, error_ms);
+        self.count();
+    }
+}

@@ -1,0 +1,96 @@
+//! Each kind of fault, from its beginning to its end. They overlap freely.
+
+mod disks;
+mod machines;
+mod network;
+mod operator;
+
+use std::cell::RefCell;
+use std::pin::Pin;
+use std::rc::Rc;
+use std::time::Duration;
+
+use shoal_base::BrokerId;
+
+use crate::{Backup, Dice, Drive, Sim};
+
+pub struct Mishap {
+    pub name: &'static str,
+    pub weight: usize,
+    /// It makes a disk lose what it had synced.
+    pub forgets: bool,
+    pub strike: fn(Blow) -> Pin<Box<dyn Future<Output = ()>>>,
+}
+
+macro_rules! mishaps {
+    ($($weight:literal $name:literal $strike:ident $(forgets $forgets:literal)?,)*) => {
+        &[$(Mishap {
+            name: concat!("fault: ", $name),
+            weight: $weight,
+            forgets: false $(|| $forgets)?,
+            strike: |mut blow| Box::pin(async move { blow.$strike().await }),
+        }),*]
+    };
+}
+
+pub const MISHAPS: &[Mishap] = mishaps![
+    4 "crash" crash,
+    2 "SIGTERM" terminate,
+    4 "power cut, one machine" power_cut,
+    2 "power cut, a rack" rack_power_cut,
+    2 "power cut, every machine" blackout,
+    1 "power cut during recovery" interrupt_start,
+    3 "pause" pause,
+    1 "pause of the data thread" pause_data,
+    1 "freeze of a machine" freeze,
+    3 "cut, one broker" isolate,
+    2 "cut, one way" cut_one_way,
+    2 "cut, two brokers" cut_pair,
+    2 "cut, racks" cut_racks,
+    2 "cut, any split" split,
+    1 "cut, a leader from its followers" strand_leader,
+    1 "connections reset" reset_connections,
+    3 "loss, delay and duplication" bad_weather,
+    2 "metadata delayed" delay_metadata,
+    1 "clock rate" skew_clock,
+    1 "wall clock jump" jump_clock,
+    2 "slow disk" slow_disk,
+    2 "hung disk" hang_disk,
+    2 "failed syncs" fail_syncs,
+    2 "full disk" fill_disk,
+    2 "flipped bit" flip_bit forgets true,
+    1 "truncated file" truncate_file forgets true,
+    2 "wiped disk" wipe forgets true,
+    5 "rolled-back disk" roll_back forgets true,
+    3 "power cut of every machine, and one disk forgets" forget_in_the_dark forgets true,
+    1 "topic created and deleted" pass_a_topic,
+    2 "reassignment" reassign,
+    2 "drain of a voter" drain,
+    1 "election of preferred leaders" elect_preferred,
+];
+
+pub struct Blow {
+    pub sim: Sim,
+    pub dice: Dice,
+    pub name: &'static str,
+    pub victim: BrokerId,
+    pub lasts: Duration,
+    pub least_copies: i16,
+    pub backups: Rc<RefCell<Vec<Backup>>>,
+}
+
+impl Blow {
+    /// The fault is in place: counts it, and waits until it should end.
+    async fn hold(&self) {
+        self.count();
+        self.sim.sleep(self.lasts).await;
+    }
+
+    fn count(&self) {
+        self.sim.world().tally.add(self.name, 1);
+    }
+
+    fn drives(&mut self) -> &'static [Drive] {
+        self.dice.pick(&[Drive::BOTH, Drive::BOTH, &[Drive::Logs], &[Drive::Metadata]])
+    }
+}

@@ -1,0 +1,86 @@
+//! Faults of the network.
+
+use std::time::Duration;
+
+use shoal_base::BrokerId;
+
+use super::Blow;
+use crate::{Weather, ms, secs};
+
+impl Blow {
+    pub(super) async fn isolate(&mut self) {
+        self.part(&[self.victim], &self.sim.all_but(&[self.victim])).await;
+    }
+
+    pub(super) async fn cut_pair(&mut self) {
+        self.part(&[self.victim], &[self.sim.any_broker()]).await;
+    }
+
+    pub(super) async fn cut_racks(&mut self) {
+        let rack = self.sim.rack_of(self.victim);
+        let other = if self.dice.chance(0.5) {
+            self.sim.all_but(&rack)
+        } else {
+            self.sim.rack_of(self.sim.any_broker())
+        };
+        self.part(&rack, &other).await;
+    }
+
+    pub(super) async fn split(&mut self) {
+        let side = self.some_brokers();
+        self.part(&side, &self.sim.all_but(&side)).await;
+    }
+
+    pub(super) async fn strand_leader(&mut self) {
+        let image = self.sim.image();
+        let led =
+            image.partitions().filter_map(|(_, it)| Some((it.leader?, it.brokers().collect::<Vec<_>>())));
+        if let Some((leader, replicas)) = self.dice.pick_any(led) {
+            self.part(&[leader], &replicas).await;
+        }
+    }
+
+    pub(super) async fn cut_one_way(&mut self) {
+        let others = if self.dice.chance(0.5) { self.sim.brokers() } else { self.some_brokers() };
+        let sides = self.dice.several(2, vec![vec![self.victim], others]);
+        self.sim.cut_one_way(&sides[0], &sides[1]);
+        self.hold().await;
+        self.sim.mend(&sides[0], &sides[1]);
+    }
+
+    fn some_brokers(&mut self) -> Vec<BrokerId> {
+        let all = self.sim.brokers();
+        let count = self.dice.between(1, all.len().div_ceil(2) as u64);
+        self.dice.several(count as usize, all)
+    }
+
+    async fn part(&self, one: &[BrokerId], other: &[BrokerId]) {
+        self.sim.cut(one, other);
+        self.hold().await;
+        self.sim.mend(one, other);
+    }
+
+    pub(super) async fn reset_connections(&mut self) {
+        self.sim.reset_connections(self.victim, self.dice.pick(&[0.3, 1.0]));
+        self.count();
+    }
+
+    pub(super) async fn bad_weather(&mut self) {
+        let dice = &mut self.dice;
+        self.sim.set_weather(Weather {
+            loss: dice.pick(&[0.0, 0.01, 0.05, 0.2, 0.5]),
+            duplication: dice.pick(&[0.0, 0.05, 0.5]),
+            straggling: dice.pick(&[0.0, 0.01, 0.1, 0.5]),
+            straggle: dice.span(ms(5), secs(5)),
+            latency: dice.pick(&[ms(0), ms(0), ms(10), ms(40), ms(150)]),
+        });
+        self.hold().await;
+        self.sim.set_weather(Weather::default());
+    }
+
+    pub(super) async fn delay_metadata(&mut self) {
+        self.sim.delay_metadata(self.victim, self.dice.span(ms(50), secs(6)));
+        self.hold().await;
+        self.sim.delay_metadata(self.victim, Duration::ZERO);
+    }
+}
