@@ -1,5 +1,6 @@
 //! The project's chores, run as `cargo xtask`.
 
+mod fuzz;
 mod tools;
 
 use std::env;
@@ -12,6 +13,7 @@ const USAGE: &str = "\
 name a task:
   cargo xtask test [ARGS]      fetch what the tests need, then check format and lints, and run them all
   cargo xtask fetch            only fetch it
+  cargo xtask fuzz [SECONDS]   fuzz every port and file format, or the targets named after the seconds
   cargo xtask yardstick ARGS   measure Shoal beside Apache Kafka (see yardstick/README.md)";
 
 fn main() -> ExitCode {
@@ -26,6 +28,7 @@ fn perform(arguments: &[String]) -> Result<ExitCode> {
     match arguments.split_first() {
         Some((task, rest)) if task == "test" => test(rest).map(|()| ExitCode::SUCCESS),
         Some((task, [])) if task == "fetch" => fetch().map(|()| ExitCode::SUCCESS),
+        Some((task, rest)) if task == "fuzz" => fuzz::fuzz(rest).map(|()| ExitCode::SUCCESS),
         Some((task, rest)) if task == "yardstick" => yardstick(rest),
         _ => bail!(USAGE),
     }

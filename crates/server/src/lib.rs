@@ -22,7 +22,8 @@ mod folder;
 mod lobby;
 mod names;
 mod net;
-mod peer;
+#[doc(hidden)]
+pub mod peer;
 mod process;
 mod start;
 mod workers;

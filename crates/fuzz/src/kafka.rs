@@ -1,0 +1,117 @@
+//! The Kafka port of a live broker that holds some records. The input is a row of requests, each after a
+//! two-byte length.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use kafka_protocol::messages::*;
+use kafka_protocol::protocol::{Request, StrBytes};
+use shoal_records::Codec;
+
+use crate::checksums::seal_batches;
+use crate::files::{RECORDS, lone_broker, used_disks};
+use crate::requests::{TOPICS, WRITTEN_AT, create, encode, encode_as, fetch, find_time, name, produce};
+
+pub fn run(mut input: &[u8]) {
+    let mut frames = Vec::new();
+    while let Some((length, rest)) = input.split_first_chunk() {
+        let (frame, rest) = rest.split_at(rest.len().min(u16::from_be_bytes(*length).into()));
+        let mut frame = frame.to_vec();
+        seal_batches(&mut frame);
+        frames.push(Bytes::from(frame));
+        input = rest;
+    }
+    // Starting a broker costs far more than turning a request away.
+    frames.retain(|frame| shoal_node::Request::parse(frame.clone()).is_ok());
+    if frames.is_empty() {
+        return;
+    }
+    let mut cluster = lone_broker(used_disks());
+    for frame in frames {
+        cluster.ask(0, frame);
+        cluster.pass(Duration::from_millis(10));
+    }
+    cluster.pass(Duration::from_secs(1));
+    let answer = cluster.ask(0, encode(&MetadataRequest::default().with_topics(None), 12));
+    assert!(answer.is_some(), "a client has put the broker out of service");
+}
+
+/// Every version of every API: empty, and where the API has arguments, with some that make sense.
+pub fn seeds() -> Vec<Vec<u8>> {
+    let blank = |(key, versions): (i16, std::ops::RangeInclusive<i16>)| {
+        versions.map(move |version| [&key.to_be_bytes()[..], &version.to_be_bytes(), &[0; 32]].concat().into())
+    };
+    let frames: Vec<Bytes> = shoal_api::supported_versions().flat_map(blank).chain(data()).chain(admin()).collect();
+    let framed = |frame: &Bytes| [&(frame.len() as u16).to_be_bytes(), &frame[..]].concat();
+    let session = [0, 1].map(|epoch| fetch(TOPICS[0], 0).with_session_id(epoch).with_session_epoch(epoch));
+    let session = session.iter().flat_map(|request| framed(&encode(request, 12))).collect();
+    frames.iter().map(framed).chain([session]).collect()
+}
+
+fn every_version<R: Request>(request: R) -> Vec<Bytes> {
+    (R::VERSIONS.min..=R::VERSIONS.max).filter_map(|version| encode_as(&request, version)).collect()
+}
+
+fn data() -> Vec<Bytes> {
+    let mut frames = Codec::ALL.map(|codec| every_version(produce(TOPICS[1], RECORDS, codec))).concat();
+    frames.extend([0, RECORDS].map(|offset| every_version(fetch(TOPICS[0], offset.into()))).concat());
+    frames.extend([-3, -1, WRITTEN_AT + 5].map(|time| every_version(find_time(TOPICS[0], time))).concat());
+    frames.extend(every_version(InitProducerIdRequest::default().with_transactional_id(None)));
+    let epoch = offset_for_leader_epoch_request::OffsetForLeaderTopic::default().with_topic(name(TOPICS[0]));
+    let epoch = epoch.with_partitions(vec![Default::default()]);
+    frames.extend(every_version(OffsetForLeaderEpochRequest::default().with_topics(vec![epoch])));
+    frames
+}
+
+fn admin() -> Vec<Bytes> {
+    /// A default message with some fields changed.
+    macro_rules! with {
+        ($kind:ty $(, $field:ident: $value:expr)*) => {{
+            let mut message = <$kind>::default();
+            $(message.$field = $value;)*
+            message
+        }};
+    }
+    let (topic, text) = (|| name(TOPICS[0]), StrBytes::from_static_str);
+    let settings = [(2, TOPICS[0], "retention.bytes"), (4, "", "rebuild.after.ms")].map(|(kind, of, key)| {
+        use {alter_configs_request as whole, incremental_alter_configs_request as part};
+        let value = || Some(text("100"));
+        let whole = with!(whole::AlterConfigsResource, resource_type: kind, resource_name: text(of),
+            configs: vec![with!(whole::AlterableConfig, name: text(key), value: value())]);
+        let part = with!(part::AlterConfigsResource, resource_type: kind, resource_name: text(of),
+            configs: vec![with!(part::AlterableConfig, name: text(key), value: value())]);
+        let shown = with!(describe_configs_request::DescribeConfigsResource, resource_type: kind,
+            resource_name: text(of), configuration_keys: None);
+        [
+            every_version(with!(AlterConfigsRequest, resources: vec![whole])),
+            every_version(with!(IncrementalAlterConfigsRequest, resources: vec![part])),
+            every_version(with!(DescribeConfigsRequest, resources: vec![shown])),
+        ]
+        .concat()
+    });
+    let cut = with!(delete_records_request::DeleteRecordsTopic, name: topic(),
+        partitions: vec![with!(delete_records_request::DeleteRecordsPartition, offset: 5)]);
+    let grown = with!(create_partitions_request::CreatePartitionsTopic, name: topic(), count: 3, assignments: None);
+    let placed = with!(alter_partition_reassignments_request::ReassignablePartition, replicas: Some(vec![BrokerId(0)]));
+    let moved = with!(alter_partition_reassignments_request::ReassignableTopic, name: topic(), partitions: vec![placed]);
+    let elected = with!(elect_leaders_request::TopicPartitions, topic: topic(), partitions: vec![0]);
+    let looked_up = with!(metadata_request::MetadataRequestTopic, name: Some(topic()));
+    let paged = with!(describe_topic_partitions_request::TopicRequest, name: topic());
+    let quorum = with!(describe_quorum_request::TopicData, topic_name: name("__cluster_metadata"),
+        partitions: vec![Default::default()]);
+    [
+        settings.concat(),
+        every_version(create("c", 2, 1)),
+        every_version(with!(DeleteTopicsRequest, topic_names: vec![topic()])),
+        every_version(with!(DeleteRecordsRequest, topics: vec![cut])),
+        every_version(with!(CreatePartitionsRequest, topics: vec![grown])),
+        every_version(with!(AlterPartitionReassignmentsRequest, topics: vec![moved])),
+        every_version(with!(ElectLeadersRequest, topic_partitions: Some(vec![elected]))),
+        every_version(with!(MetadataRequest, topics: Some(vec![looked_up]))),
+        every_version(with!(DescribeTopicPartitionsRequest, topics: vec![paged])),
+        every_version(with!(DescribeQuorumRequest, topics: vec![quorum])),
+        every_version(with!(DescribeLogDirsRequest, topics: None)),
+        every_version(with!(ListPartitionReassignmentsRequest, topics: None)),
+    ]
+    .concat()
+}
