@@ -8,7 +8,8 @@ use anyhow::{Context, Result, ensure};
 
 use crate::{cargo, root, run};
 
-const TARGETS: [&str; 7] = ["kafka", "doorway", "gossip", "control", "replication", "log-files", "metadata-files"];
+const TARGETS: [&str; 7] =
+    ["kafka", "doorway", "gossip", "control", "replication", "log-files", "metadata-files"];
 const DEFAULT_SECONDS: u32 = 60;
 
 /// What cargo-fuzz passes when it is told to use no sanitizer.
@@ -17,9 +18,13 @@ const COVERAGE: &str = "-Cpasses=sancov-module -Cllvm-args=-sanitizer-coverage-l
 
 /// The arguments are the seconds for each target, and the targets if not all.
 pub fn fuzz(arguments: &[String]) -> Result<()> {
-    let seconds = arguments.first().map_or(Ok(DEFAULT_SECONDS), |text| text.parse()).context("give the seconds first")?;
+    let seconds = arguments
+        .first()
+        .map_or(Ok(DEFAULT_SECONDS), |text| text.parse())
+        .context("give the seconds first")?;
     let chosen = arguments.get(1..).unwrap_or_default();
-    let targets: Vec<_> = TARGETS.into_iter().filter(|name| chosen.is_empty() || chosen.iter().any(|it| it == name)).collect();
+    let targets: Vec<_> =
+        TARGETS.into_iter().filter(|name| chosen.is_empty() || chosen.iter().any(|it| it == name)).collect();
     ensure!(targets.len() >= chosen.len(), "the targets are {}", TARGETS.join(", "));
 
     // With a platform named, the flags spare the build scripts.
@@ -35,11 +40,15 @@ pub fn fuzz(arguments: &[String]) -> Result<()> {
         let passed = child.wait()?.success();
         let log = String::from_utf8_lossy(&fs::read(folder.join(name).join("log"))?).into_owned();
         let lines: Vec<_> = log.lines().collect();
-        let shown = &lines[lines.len().saturating_sub(if passed { 2 } else { 20 })..];
+        let trouble = lines.iter().position(|line| line.contains("panicked") || line.contains("ERROR"));
+        let shown = &lines[trouble.unwrap_or(lines.len().saturating_sub(1))..];
         shown.iter().for_each(|line| eprintln!("{name}: {line}"));
         clean &= passed;
     }
-    ensure!(clean, "the fuzzer found something; once it is fixed, keep its input in crates/fuzz/findings/TARGET");
+    ensure!(
+        clean,
+        "the fuzzer found something; once it is fixed, keep its input in crates/fuzz/findings/TARGET"
+    );
     Ok(())
 }
 
@@ -48,6 +57,8 @@ fn start(fuzzer: &Path, folder: &Path, name: &str, seconds: u32) -> Result<Child
     fs::create_dir_all(&corpus)?;
     let mut command = Command::new(fuzzer);
     command.current_dir(folder).env("SHOAL_FUZZ_TARGET", name).env("SHOAL_FUZZ_CORPUS", &corpus);
-    command.args([&format!("-max_total_time={seconds}"), "-timeout=60", "-max_len=1024"]).arg(&corpus);
+    command
+        .args([&format!("-max_total_time={seconds}"), "-timeout=60", "-max_len=1024", "-len_control=20"])
+        .arg(&corpus);
     Ok(command.stderr(File::create(folder.join("log"))?).spawn()?)
 }

@@ -43,7 +43,8 @@ fn test(arguments: &[String]) -> Result<()> {
     fetch()?;
     run(&mut cargo("fmt --all --check"))?;
     run(&mut cargo("clippy --workspace --all-targets --locked -- --deny warnings"))?;
-    run(cargo("test --workspace --locked --no-fail-fast").args(arguments))
+    run(cargo("test --workspace --locked --no-fail-fast").args(arguments))?;
+    fuzz::fuzz(&["15".into()])
 }
 
 /// Builds `target/release/shoal` first, and ends with the yardstick's own exit code.

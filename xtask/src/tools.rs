@@ -13,10 +13,10 @@ type Tool = (&'static str, &'static str);
 
 const JDK: Tool = ("javac", "default-jdk-headless");
 const MAVEN: Tool = ("mvn", "maven");
-pub const FOR_TESTS: &[Tool] =
-    &[JDK, MAVEN, ("kcat", "kcat"), ("pip3", "python3-pip"), ("npm", "npm"), ("go", "golang-go")];
-pub const FOR_YARDSTICK: &[Tool] =
-    &[JDK, MAVEN, ("python3", "python3"), ("ip", "iproute2"), ("mkfs.ext4", "e2fsprogs")];
+const IP: Tool = ("ip", "iproute2");
+const MKFS: Tool = ("mkfs.ext4", "e2fsprogs");
+pub const FOR_TESTS: &[Tool] = &[JDK, MAVEN, IP, MKFS, ("c++", "g++"), ("kcat", "kcat"), ("pip3", "python3-pip"), ("npm", "npm"), ("go", "golang-go")];
+pub const FOR_YARDSTICK: &[Tool] = &[JDK, MAVEN, IP, MKFS, ("python3", "python3")];
 
 pub fn install(tools: &[Tool]) -> Result<()> {
     let missing: Vec<_> =

@@ -1,6 +1,7 @@
 //! What the tasks of a run share: its clock, and the topics under test.
 
 use std::ops::Range;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
@@ -24,11 +25,18 @@ pub struct Clock {
     start: Instant,
     /// Writes due in here are timed. None falls due after it.
     pub window: Range<Micros>,
+    cut_short: Arc<AtomicBool>,
 }
 
 impl Clock {
     pub fn start(plan: &Plan) -> Self {
-        Self { start: Instant::now(), window: micros(plan.warm_up)..micros(plan.warm_up + plan.measure) }
+        let window = micros(plan.warm_up)..micros(plan.warm_up + plan.measure);
+        Self { start: Instant::now(), window, cut_short: plan.cut_short.clone() }
+    }
+
+    /// Whether the load has ended by then.
+    pub fn is_over(&self, time: Micros) -> bool {
+        time >= self.window.end || self.cut_short.load(Ordering::Relaxed)
     }
 
     pub fn now(&self) -> Micros {

@@ -3,6 +3,8 @@
 use std::num::NonZero;
 use std::ops::RangeInclusive;
 use std::str::FromStr;
+use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, Result, ensure};
@@ -21,6 +23,8 @@ pub struct Plan {
     /// Load that is checked but not timed. Its first half is a ramp.
     pub warm_up: Duration,
     pub measure: Duration,
+    /// Once this is set no more writes fall due, and the run goes on to its check.
+    pub cut_short: Arc<AtomicBool>,
     /// When the warm-up begins, if not as soon as the topics are ready.
     pub start_at: Option<SystemTime>,
     pub share: Share,
@@ -70,6 +74,7 @@ impl Plan {
             copies: 3,
             warm_up: Duration::from_secs(5),
             measure: Duration::from_secs(30),
+            cut_short: Arc::default(),
             start_at: None,
             share: Share { index: 0, of: 1 },
             request_timeout: Duration::from_secs(1),

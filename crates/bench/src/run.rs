@@ -125,7 +125,7 @@ impl<W: FnMut(&Progress) -> Result<()>> Run<W> {
         while self.clock.now() < self.clock.window.start {
             self.tick(Phase::WarmingUp)?;
         }
-        while self.clock.now() < self.clock.window.end || !feeds.iter().all(JoinHandle::is_finished) {
+        while !self.clock.is_over(self.clock.now()) || !feeds.iter().all(JoinHandle::is_finished) {
             self.tick(Phase::Measuring)?;
         }
         while self.tick(Phase::Draining)?.waiting() > 0 {}

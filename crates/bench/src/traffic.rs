@@ -30,7 +30,7 @@ pub async fn feed(context: Arc<Context>, stream: Stream, producers: Vec<Arc<Prod
         let pace = (LEAST_PACE + 2.0 * (exactly_due + 1.0) / clock.window.start as f64).min(1.0);
         exactly_due += random.sample::<f64, _>(Exp1) * mean_gap / pace;
         let due = exactly_due as Micros;
-        if due >= clock.window.end {
+        if clock.is_over(due) {
             return;
         }
         if due > now {

@@ -98,7 +98,8 @@ impl<'a> Cluster<'a> {
     pub fn kill(&mut self, broker: usize) {
         if self.brokers[broker].take().is_some() {
             self.inputs.retain(|(to, _)| *to != broker);
-            let ends: Vec<_> = self.links.iter().filter(|(_, at)| **at == broker).map(|(end, _)| *end).collect();
+            let ends: Vec<_> =
+                self.links.iter().filter(|(_, at)| **at == broker).map(|(end, _)| *end).collect();
             ends.into_iter().for_each(|end| self.hang_up(end));
             let news = |other| (other, Input::Control(ControlInput::Disconnected(address_of(broker))));
             self.inputs.extend((0..self.brokers.len()).map(news));
@@ -131,7 +132,8 @@ impl<'a> Cluster<'a> {
         while self.now.at < end {
             self.deliver();
             let running = self.brokers.iter().flatten();
-            let next = earliest(running.flat_map(|broker| [broker.control.deadline(), broker.data.deadline()]));
+            let next =
+                earliest(running.flat_map(|broker| [broker.control.deadline(), broker.data.deadline()]));
             let step = (next.unwrap_or(end).min(end) - self.now.at).max(TICK);
             self.now = Now { at: self.now.at + step, unix_ms: self.now.unix_ms + step.as_millis() as i64 };
             for number in 0..self.len() {
@@ -182,7 +184,9 @@ impl<'a> Cluster<'a> {
                     let answer = self.running_at(at).map_or(Knock::Refused, |_| Knock::Accepted);
                     (Some(broker), ControlInput::Knocked(at, answer))
                 }
-                ControlOutput::Disk(job) => (Some(broker), ControlInput::Disk(job.run(&self.disks[broker][0]))),
+                ControlOutput::Disk(job) => {
+                    (Some(broker), ControlInput::Disk(job.run(&self.disks[broker][0])))
+                }
                 ControlOutput::Data(word) => {
                     self.tell_data(broker, DataInput::Control(word));
                     continue;
@@ -212,7 +216,9 @@ impl<'a> Cluster<'a> {
                     }
                 }
                 DataOutput::Hangup(LinkId(end)) => self.hang_up(end),
-                DataOutput::Disk(job) => self.tell_data(broker, DataInput::Disk(job.run(&self.disks[broker][1]))),
+                DataOutput::Disk(job) => {
+                    self.tell_data(broker, DataInput::Disk(job.run(&self.disks[broker][1])))
+                }
                 DataOutput::Control(word) => {
                     self.inputs.push_back((broker, Input::Control(ControlInput::Data(word))));
                 }

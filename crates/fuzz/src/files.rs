@@ -76,7 +76,9 @@ fn edit(disk: &MemoryDisk, input: &[u8], forged: bool) {
 }
 
 fn read(cluster: &mut Cluster, topic: &'static str, offset: i32) -> Vec<Batch> {
-    let Some(mut answer) = cluster.ask(0, encode(&fetch(topic, offset.into()), 11)) else { return Vec::new() };
+    let Some(mut answer) = cluster.ask(0, encode(&fetch(topic, offset.into()), 11)) else {
+        return Vec::new();
+    };
     answer.advance(size_of::<i32>());
     let answer = FetchResponse::decode(&mut answer, 11).expect("answers follow the protocol");
     let mut records: Bytes = answer.responses[0].partitions[0].records.clone().unwrap_or_default();
@@ -94,7 +96,8 @@ fn write(cluster: &mut Cluster, numbers: std::ops::Range<i32>) {
 
 pub fn lone_broker(disks: Disks) -> Cluster<'static> {
     let mut cluster = Cluster::start(vec![disks], |_, bytes| bytes);
-    cluster.await_serving(Duration::from_secs(1));
+    cluster.await_serving(Duration::from_secs(5));
+    cluster.pass(Duration::from_millis(100));
     cluster
 }
 

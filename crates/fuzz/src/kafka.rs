@@ -39,9 +39,11 @@ pub fn run(mut input: &[u8]) {
 /// Every version of every API: empty, and where the API has arguments, with some that make sense.
 pub fn seeds() -> Vec<Vec<u8>> {
     let blank = |(key, versions): (i16, std::ops::RangeInclusive<i16>)| {
-        versions.map(move |version| [&key.to_be_bytes()[..], &version.to_be_bytes(), &[0; 32]].concat().into())
+        versions
+            .map(move |version| [&key.to_be_bytes()[..], &version.to_be_bytes(), &[0; 32]].concat().into())
     };
-    let frames: Vec<Bytes> = shoal_api::supported_versions().flat_map(blank).chain(data()).chain(admin()).collect();
+    let frames: Vec<Bytes> =
+        shoal_api::supported_versions().flat_map(blank).chain(data()).chain(admin()).collect();
     let framed = |frame: &Bytes| [&(frame.len() as u16).to_be_bytes(), &frame[..]].concat();
     let session = [0, 1].map(|epoch| fetch(TOPICS[0], 0).with_session_id(epoch).with_session_epoch(epoch));
     let session = session.iter().flat_map(|request| framed(&encode(request, 12))).collect();
@@ -91,7 +93,8 @@ fn admin() -> Vec<Bytes> {
     });
     let cut = with!(delete_records_request::DeleteRecordsTopic, name: topic(),
         partitions: vec![with!(delete_records_request::DeleteRecordsPartition, offset: 5)]);
-    let grown = with!(create_partitions_request::CreatePartitionsTopic, name: topic(), count: 3, assignments: None);
+    let grown =
+        with!(create_partitions_request::CreatePartitionsTopic, name: topic(), count: 3, assignments: None);
     let placed = with!(alter_partition_reassignments_request::ReassignablePartition, replicas: Some(vec![BrokerId(0)]));
     let moved = with!(alter_partition_reassignments_request::ReassignableTopic, name: topic(), partitions: vec![placed]);
     let elected = with!(elect_leaders_request::TopicPartitions, topic: topic(), partitions: vec![0]);

@@ -1,0 +1,105 @@
+//! Flipped bits and truncated files are found, never served, and repaired from a peer.
+
+use std::fs::{self, File};
+use std::os::unix::fs::FileExt;
+use std::path::{Path, PathBuf};
+
+use crate::limits::FAILOVER;
+use crate::rig::{Cluster, Probe, Setup, under_load, wait_for};
+
+const VICTIM: i32 = 0;
+
+fn flip_a_bit(path: &Path, at: u64) {
+    let (file, mut byte) = (File::options().read(true).write(true).open(path).unwrap(), [0]);
+    file.read_exact_at(&mut byte, at).and_then(|()| file.write_all_at(&[byte[0] ^ 4], at)).unwrap();
+}
+
+fn truncate(path: &Path, at: u64) {
+    File::options().write(true).open(path).unwrap().set_len(at).unwrap();
+}
+
+/// Once a checkpoint has made them the only copy on this disk.
+fn await_segments(cluster: &Cluster) -> Vec<PathBuf> {
+    let logs = cluster.disk(VICTIM).data().join("logs");
+    wait_for("there is a checkpoint", || {
+        (fs::metadata(logs.join("checkpoint-1")).ok()?.len() > 0).then_some(())
+    });
+    let files = fs::read_dir(logs).unwrap().map(|file| file.unwrap().path());
+    files.filter(|path| path.extension().is_some_and(|it| it == "log")).collect()
+}
+
+/// Damages every segment of one broker, and in the end reads from that very broker what it leads.
+fn in_segments(damage: fn(&Path, u64), while_stopped: bool) {
+    under_load(Setup { value_bytes: 4000, ..Setup::of(3) }, |cluster| {
+        let (segments, led) = (await_segments(cluster), cluster.led_by(VICTIM));
+        assert!(!segments.is_empty() && !led.is_empty());
+        if while_stopped {
+            cluster.stop(VICTIM);
+        }
+        segments.iter().for_each(|path| damage(path, 10_000));
+        if while_stopped {
+            cluster.start(&[VICTIM]);
+        }
+        for partition in led {
+            cluster.await_whole();
+            let mut probe = Probe::of_the_load(cluster, VICTIM, partition);
+            wait_for("the damaged broker serves the records again", || probe.read_up_to(cluster, 500).ok());
+        }
+        cluster.await_log(VICTIM, "is damaged or missing");
+    });
+}
+
+#[test]
+fn a_bit_flips_in_the_segments_of_a_running_broker() {
+    in_segments(flip_a_bit, false);
+}
+
+#[test]
+fn a_bit_flips_in_the_segments_of_a_stopped_broker() {
+    in_segments(flip_a_bit, true);
+}
+
+#[test]
+fn the_segments_of_a_running_broker_are_truncated() {
+    in_segments(truncate, false);
+}
+
+#[test]
+fn the_segments_of_a_stopped_broker_are_truncated() {
+    in_segments(truncate, true);
+}
+
+/// The repair shows when another voter dies, and no decision can be made without the one that was damaged.
+fn in_metadata(damage: fn(&Path, u64), complaint: Option<&str>) {
+    under_load(Setup::of(3), |cluster| {
+        for file in ["log", "identity"] {
+            let voter = cluster.controller();
+            cluster.kill(&[voter]);
+            let path = cluster.disk(voter).data().join("metadata").join(file);
+            damage(&path, fs::metadata(&path).unwrap().len() / 3);
+            let damaged = fs::read(&path).unwrap();
+            cluster.start(&[voter]);
+            if let Some(words) = complaint.filter(|_| file == "log") {
+                cluster.await_log(voter, words);
+            }
+            cluster.await_whole();
+
+            let other = [cluster.all_but(&[voter])[0]];
+            cluster.assert_failover(&other, FAILOVER, Cluster::kill);
+            cluster.start(&other);
+            cluster.await_whole();
+            assert_ne!(fs::read(&path).unwrap(), damaged, "the {file} file was left as it was");
+        }
+    });
+}
+
+#[test]
+fn a_bit_flips_in_a_voters_metadata() {
+    in_metadata(flip_a_bit, Some("the metadata log is d"));
+}
+
+/// That looks like a torn write or an old disk, so there may be no complaint.
+#[test]
+fn a_voters_metadata_is_truncated() {
+    in_metadata(truncate, None);
+}

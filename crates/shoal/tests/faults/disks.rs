@@ -1,0 +1,52 @@
+//! Disks that are full, or that fail.
+
+use kafka_protocol::ResponseError;
+
+use crate::limits::FAILOVER;
+use crate::rig::{Cluster, Probe, Setup, under_load, wait_for};
+
+#[test]
+fn a_full_disk_refuses_hands_over_still_starts_and_recovers() {
+    under_load(Setup::of(3), |cluster| {
+        let victim = cluster.controller();
+        let mut only_copy = Probe::of_new_topic(cluster, "only-copy", &[victim]);
+        cluster.disk(victim).fill();
+        cluster.assert_failover(&[victim], FAILOVER, |_, _| {});
+        cluster.await_log(victim, "the disk ");
+        assert_eq!(only_copy.assert_refused(cluster), ResponseError::KafkaStorageError);
+
+        cluster.kill(&[victim]);
+        cluster.disk(victim).fill();
+        cluster.start(&[victim]);
+        wait_for("it serves with a full disk", || cluster.view_of(victim));
+        cluster.await_writes(victim);
+        cluster.disk(victim).make_room();
+    });
+}
+
+#[test]
+fn every_disk_fills_and_writes_resume_when_there_is_room() {
+    under_load(Setup::of(3), |cluster| {
+        let mut probe = Probe::of_new_topic(cluster, "probe", &[0, 1, 2]);
+        (0..3).for_each(|broker| cluster.disk(broker).fill());
+        wait_for("writes are refused", || probe.write(cluster).err());
+        (0..3).for_each(|broker| _ = cluster.await_log(broker, "the disk "));
+        probe.assert_refused(cluster);
+        (0..3).for_each(|broker| cluster.disk(broker).make_room());
+    });
+}
+
+#[test]
+fn a_broker_whose_syncs_fail_leaves_service_and_says_why() {
+    under_load(Setup::of(3), |cluster| {
+        for choose in [Cluster::not_the_controller, Cluster::controller] {
+            let victim = choose(cluster);
+            cluster.assert_failover(&[victim], FAILOVER, |cluster, _| cluster.disk(victim).fail());
+            assert_eq!(cluster.await_exit(victim).code(), Some(1));
+            assert!(cluster.await_log(victim, "\nerror: ").contains("disk"));
+            cluster.disk(victim).remount();
+            cluster.start(&[victim]);
+            cluster.await_whole();
+        }
+    });
+}

@@ -1,0 +1,29 @@
+//! Real brokers under load, harmed in every way that one machine allows.
+//!
+//! Each test is a story told to [`rig::under_load`]. Whatever the story asserts, the rig then asserts that no
+//! write failed, and that none was lost, moved, changed, repeated or reordered. The only times asserted are
+//! those in [`limits`]. The tests need root, and say so when they are skipped.
+
+mod damage;
+mod disks;
+mod failover;
+mod forgetting;
+mod refusal;
+mod repair;
+mod rig;
+mod stalls;
+
+mod limits {
+    use std::time::Duration;
+
+    /// With a controller majority, a partition with a live in-sync replica has a new leader by then.
+    pub const FAILOVER: Duration = Duration::from_secs(15);
+    /// A broker whose disk hangs, or that can send but not hear, leads nothing by then.
+    pub const HALF_DEAD: Duration = Duration::from_secs(6);
+    /// A write that cannot be made safe is refused by then.
+    pub const REFUSAL: Duration = Duration::from_secs(5);
+    /// A stall this long moves no leader.
+    pub const STALL: Duration = Duration::from_secs(2);
+    /// No promise: what has no limit of its own, and has not happened by then, is taken never to happen.
+    pub const EVENTUALLY: Duration = Duration::from_secs(60);
+}

@@ -1,0 +1,59 @@
+//! When a write cannot be made safe it is refused promptly, and when it can again, nobody need step in.
+
+use kafka_protocol::ResponseError;
+
+use crate::rig::{Probe, Setup, under_load};
+
+#[test]
+fn the_last_replica_serves_reads_and_refuses_writes_until_a_second_returns() {
+    under_load(Setup::of(6), |cluster| {
+        cluster.await_voters(5);
+        let mut probe = Probe::of_new_topic(cluster, "probe", &[0, 1, 2]);
+        let last = probe.await_acknowledgement(cluster);
+        cluster.kill(&[1, 2]);
+        assert_eq!(probe.assert_refused(cluster), ResponseError::NotEnoughReplicas);
+        assert_eq!(probe.read_up_to(cluster, last + 1), Ok(()));
+
+        cluster.start(&[1]);
+        probe.await_acknowledgement(cluster);
+        cluster.start(&[2]);
+    });
+}
+
+#[test]
+fn without_a_controller_majority_only_partitions_that_need_no_decision_take_writes() {
+    under_load(Setup::of(6), |cluster| {
+        let voters = cluster.await_voters(5);
+        let (lost, left) = (&voters[..3], cluster.all_but(&voters[..3]));
+        let mut untouched = Probe::of_new_topic(cluster, "untouched", &left);
+        let mut needy = Probe::of_new_topic(cluster, "needy", &[left[0], left[1], lost[0]]);
+        cluster.kill(lost);
+        needy.assert_refused(cluster);
+        cluster.await_log(left[0], "waiting for");
+        needy.assert_refused(cluster);
+        assert!(untouched.write(cluster).is_ok());
+
+        cluster.start(lost);
+        needy.await_acknowledgement(cluster);
+    });
+}
+
+#[test]
+fn the_last_voter_names_an_override_and_it_works() {
+    under_load(Setup::of(3), |cluster| {
+        cluster.cut_power(&[1, 2]);
+        let advice = cluster.await_log(0, "--take-over ");
+        let (term, risk) = advice.split_once(", ").unwrap();
+        assert!(risk.contains("loses"));
+
+        cluster.stop(0);
+        cluster.start_with(0, &["--take-over", term]);
+        assert_eq!(cluster.await_voters(1), [0]);
+        // That settles who decides. It does not vouch for the copies on a disk that has restarted.
+        cluster.await_each_partition(0, "nobody leads", |partition| partition.leader_id.0 < 0);
+        Probe::of_new_topic(cluster, "new", &[0]);
+
+        cluster.start(&[1, 2]);
+        cluster.await_voters(3);
+    });
+}

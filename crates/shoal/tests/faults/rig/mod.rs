@@ -1,0 +1,70 @@
+//! A cluster in which each broker has a host and a disk of its own, and a load that is checked at the end.
+//!
+//! Every test gets its own network and mount namespaces, so tests run side by side, and the kernel clears
+//! up after them. The brokers' logs stay in `target/tmp/faults`.
+
+mod cluster;
+mod disk;
+mod harm;
+mod load;
+mod network;
+mod observer;
+mod probe;
+mod system;
+
+use std::io::{self, Write};
+use std::time::Duration;
+use std::{env, panic, thread};
+
+pub use cluster::Cluster;
+use load::Load;
+pub use network::Weather;
+pub use observer::wait_for;
+pub use probe::Probe;
+
+/// A broker's id. Broker `n` stands in rack `n % 3`, and the first three are the join list.
+pub type Broker = i32;
+
+#[derive(Clone, Copy)]
+pub struct Setup {
+    pub brokers: Broker,
+    pub value_bytes: u32,
+    pub request_timeout: Duration,
+}
+
+impl Setup {
+    pub fn of(brokers: Broker) -> Self {
+        Self { brokers, value_bytes: 200, request_timeout: Duration::from_secs(1) }
+    }
+}
+
+/// The story begins on a whole cluster that takes writes, and must leave one that can become so again.
+pub fn under_load(setup: Setup, story: impl FnOnce(&mut Cluster) + Send) {
+    in_private(|| {
+        let mut cluster = Cluster::form(setup.brokers);
+        let load = Load::start(setup, &cluster);
+        cluster.await_whole();
+        story(&mut cluster);
+        cluster.await_whole();
+        let report = load.finish();
+        println!("{report}");
+        assert!(report.failed == 0 && report.violations.is_empty(), "a write failed, or a promise was broken");
+        assert!(report.acknowledged > 0 && report.checked == report.acknowledged);
+        cluster.assert_none_exited();
+    });
+}
+
+/// Namespaces belong to a thread, so the test gets a new one.
+fn in_private(test: impl FnOnce() + Send) {
+    let name = thread::current().name().unwrap_or("test").to_owned();
+    let run = || match system::enter_private_namespaces() {
+        Ok(()) => test(),
+        Err(why) if env::var("CI").is_ok_and(|ci| ci == "true") => panic!("CI skips nothing, but {why}"),
+        // Past the test runner, which would hide it.
+        Err(why) => writeln!(io::stderr(), "SKIPPED {name}: {why}").unwrap(),
+    };
+    let outcome = thread::scope(|scope| {
+        thread::Builder::new().name(name.clone()).spawn_scoped(scope, run).unwrap().join()
+    });
+    outcome.unwrap_or_else(|cause| panic::resume_unwind(cause));
+}

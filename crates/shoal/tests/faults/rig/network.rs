@@ -1,0 +1,199 @@
+//! The router between the hosts. Each host's only link is a TUN device, so every packet passes through here,
+//! to be forwarded, held up, or dropped without a word. Hosts go by the last byte of their address.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::fs::File;
+use std::io::{Read, Write};
+use std::sync::{Arc, Condvar, Mutex, MutexGuard};
+use std::thread;
+use std::time::{Duration, Instant};
+
+use rand::rngs::SmallRng;
+use rand::{Rng, SeedableRng};
+
+use super::{Broker, system};
+
+/// The test's own namespace, and so the load's. No cut or weather comes between it and a broker.
+const CLIENTS: Broker = 200;
+/// How soon an idle thread notices that it is no longer wanted.
+const LOOK_UP_MS: i32 = 100;
+
+/// What happens to each packet between two brokers. Jitter lets packets overtake each other.
+#[derive(Clone, Copy, Default)]
+pub struct Weather {
+    pub delay: Duration,
+    pub jitter: Duration,
+    pub loss: f64,
+}
+
+pub struct Network(Arc<Router>);
+
+struct Router {
+    state: Mutex<State>,
+    newly_held: Condvar,
+}
+
+struct State {
+    links: BTreeMap<Broker, Arc<File>>,
+    /// Senders, with receivers that they cannot reach.
+    cuts: BTreeSet<(Broker, Broker)>,
+    weather: Weather,
+    random: SmallRng,
+    held: BTreeMap<Instant, Vec<(Broker, Vec<u8>)>>,
+}
+
+pub fn address_of(host: Broker) -> String {
+    format!("10.99.0.{}", host + 1)
+}
+
+impl Network {
+    pub fn new() -> Self {
+        let (links, cuts, weather, held) = Default::default();
+        let state = Mutex::new(State { links, cuts, weather, held, random: SmallRng::seed_from_u64(0) });
+        let network = Self(Arc::new(Router { state, newly_held: Condvar::new() }));
+        network.attach(CLIENTS, new_link(CLIENTS));
+        let router = network.0.clone();
+        thread::spawn(move || router.release_held());
+        network
+    }
+
+    /// A host that has just booted, and knows of no connection. Returns its namespace.
+    pub fn plug_in(&self, host: Broker) -> File {
+        let (namespace, link) = system::in_new_network(|| new_link(host));
+        self.attach(host, link);
+        namespace
+    }
+
+    pub fn unplug(&self, hosts: &[Broker]) {
+        self.0.state().links.retain(|host, _| !hosts.contains(host));
+    }
+
+    pub fn cut_one_way(&self, senders: &[Broker], receivers: &[Broker]) {
+        let pairs = senders.iter().flat_map(|&from| receivers.iter().map(move |&to| (from, to)));
+        self.0.state().cuts.extend(pairs);
+    }
+
+    pub fn set_weather(&self, weather: Weather) {
+        self.0.state().weather = weather;
+    }
+
+    pub fn mend(&self) {
+        self.0.state().cuts.clear();
+        self.set_weather(Weather::default());
+    }
+
+    fn attach(&self, host: Broker, link: File) {
+        let (router, link) = (self.0.clone(), Arc::new(link));
+        router.state().links.insert(host, link.clone());
+        thread::spawn(move || router.listen_to(host, &link));
+    }
+}
+
+impl Drop for Network {
+    fn drop(&mut self) {
+        self.0.state().links.clear();
+        self.0.newly_held.notify_one();
+    }
+}
+
+impl Router {
+    fn state(&self) -> MutexGuard<'_, State> {
+        self.state.lock().unwrap()
+    }
+
+    fn listen_to(&self, from: Broker, link: &Arc<File>) {
+        system::run_ahead_of_others();
+        let mut buffer = [0; 2048];
+        loop {
+            let readable = system::is_readable_within(link, LOOK_UP_MS);
+            let length = if readable { link.as_ref().read(&mut buffer).unwrap_or(0) } else { 0 };
+            let mut state = self.state();
+            if !state.links.get(&from).is_some_and(|current| Arc::ptr_eq(current, link)) {
+                return;
+            }
+            let packet = &buffer[..length];
+            let Some(to) = receiver_of(packet) else { continue };
+            match state.travel_time(from, to) {
+                None => {}
+                Some(Duration::ZERO) => state.deliver(to, packet),
+                Some(time) => {
+                    state.held.entry(Instant::now() + time).or_default().push((to, packet.to_vec()));
+                    self.newly_held.notify_one();
+                }
+            }
+        }
+    }
+
+    fn release_held(&self) {
+        system::run_ahead_of_others();
+        let mut state = self.state();
+        while !state.links.is_empty() {
+            while let Some(due) = state.held.first_entry().filter(|first| *first.key() <= Instant::now()) {
+                due.remove().iter().for_each(|(to, packet)| state.deliver(*to, packet));
+            }
+            let wait = state.held.keys().next().map_or(Duration::MAX, |&at| at - Instant::now());
+            state = self.newly_held.wait_timeout(state, wait).unwrap().0;
+        }
+    }
+}
+
+impl State {
+    /// `None` if the packet never arrives.
+    fn travel_time(&mut self, from: Broker, to: Broker) -> Option<Duration> {
+        let Weather { delay, jitter, loss } =
+            if [from, to].contains(&CLIENTS) { Weather::default() } else { self.weather };
+        let arrives = !self.cuts.contains(&(from, to)) && !self.random.random_bool(loss);
+        arrives.then(|| delay + jitter.mul_f64(self.random.random()))
+    }
+
+    fn deliver(&self, to: Broker, packet: &[u8]) {
+        if let Some(link) = self.links.get(&to) {
+            let _ = link.as_ref().write(packet);
+        }
+    }
+}
+
+fn receiver_of(packet: &[u8]) -> Option<Broker> {
+    let is_ipv4 = packet.first()? >> 4 == 4;
+    packet.get(19).filter(|_| is_ipv4).map(|&last| Broker::from(last) - 1)
+}
+
+/// Gives the calling thread's namespace this host's address, and returns the far end of its link.
+fn new_link(host: Broker) -> File {
+    let link = File::options().read(true).write(true).open("/dev/net/tun").unwrap();
+    let mut request = [0u8; size_of::<libc::ifreq>()];
+    request[..4].copy_from_slice(b"tun0");
+    request[libc::IFNAMSIZ..][..2].copy_from_slice(&((libc::IFF_TUN | libc::IFF_NO_PI) as i16).to_ne_bytes());
+    // SAFETY: those are the bytes of an `ifreq` with a name and flags.
+    unsafe { system::ioctl(&link, libc::TUNSETIFF, &mut request) }.unwrap();
+    system::run("ip address add dev tun0", [format!("{}/24", address_of(host))]);
+    system::run("ip link set up txqueuelen 10000 dev", ["tun0"]);
+    system::run("ip link set up dev", ["lo"]);
+    link
+}
+
+#[test]
+fn packets_are_cut_one_way_and_delayed_as_asked() {
+    use std::net::UdpSocket;
+
+    super::in_private(|| {
+        let network = Network::new();
+        let sockets = [0, 1].map(|host| {
+            let open = || (new_link(host), UdpSocket::bind((address_of(host), 1)).unwrap());
+            let (_, (link, socket)) = system::in_new_network(open);
+            network.attach(host, link);
+            socket.set_read_timeout(Some(Duration::from_secs(2))).unwrap();
+            socket
+        });
+        let travel = |from: usize, to: usize| {
+            let sent = Instant::now();
+            sockets[from].send_to(b"x", sockets[to].local_addr().unwrap()).unwrap();
+            sockets[to].recv(&mut [0]).ok().map(|_| sent.elapsed())
+        };
+        let delay = Duration::from_millis(200);
+        network.set_weather(Weather { delay, ..Weather::default() });
+        network.cut_one_way(&[0], &[1]);
+        assert_eq!(travel(0, 1), None);
+        assert!(travel(1, 0) >= Some(delay));
+    });
+}

@@ -1,0 +1,116 @@
+//! Single requests to one broker, for tests of the answer itself, which the load would retry and hide.
+
+use kafka_protocol::ResponseError;
+use kafka_protocol::messages::create_topics_request::{CreatableReplicaAssignment, CreatableTopic};
+use kafka_protocol::messages::fetch_request::{FetchPartition, FetchTopic};
+use kafka_protocol::messages::metadata_response::MetadataResponseTopic;
+use kafka_protocol::messages::produce_request::{PartitionProduceData, TopicProduceData};
+use kafka_protocol::messages::*;
+use kafka_protocol::protocol::Request;
+use shoal_base::{Batch, LeaderEpoch};
+use shoal_client::{Connection, Target, check};
+use shoal_records::{BatchBuilder, Codec};
+use tokio::time::timeout;
+
+use super::cluster::client_address;
+use super::observer::wait_for;
+use super::{Broker, Cluster};
+use crate::limits::REFUSAL;
+
+/// A connection to one broker, about one partition.
+pub struct Probe {
+    connection: Connection,
+    topic: MetadataResponseTopic,
+    partition: i32,
+}
+
+impl Probe {
+    pub fn of_the_load(cluster: &Cluster, broker: Broker, partition: i32) -> Self {
+        Self::open(cluster, broker, cluster.view_of(broker).unwrap(), partition)
+    }
+
+    /// Makes a topic of one partition on these brokers, and returns once the first has taken a write.
+    pub fn of_new_topic(cluster: &Cluster, name: &'static str, brokers: &[Broker]) -> Self {
+        let copies = brokers.iter().copied().map(BrokerId).collect();
+        let topic = CreatableTopic::default()
+            .with_name(TopicName(name.into()))
+            .with_num_partitions(-1)
+            .with_replication_factor(-1)
+            .with_assignments(vec![CreatableReplicaAssignment::default().with_broker_ids(copies)]);
+        let client = || cluster.client_of(brokers[0]);
+        let request = CreateTopicsRequest::default().with_topics(vec![topic]).with_timeout_ms(2000);
+        let answer = cluster.block_on(client().call_once(Target::Any, &request)).unwrap();
+        check(answer.topics[0].error_code, answer.topics[0].error_message.as_deref()).unwrap();
+        let topic = wait_for("the topic is known", || {
+            let topics = cluster.block_on(client().metadata(Some(&[name.into()]))).ok()?.topics;
+            topics.into_iter().find(|topic| topic.error_code == 0)
+        });
+        let mut probe = Self::open(cluster, brokers[0], topic, 0);
+        probe.await_acknowledgement(cluster);
+        probe
+    }
+
+    /// Fails the test unless some answer comes promptly, though the request would allow half a minute.
+    pub fn write(&mut self, cluster: &Cluster) -> Result<i64, ResponseError> {
+        let mut batch = BatchBuilder::default();
+        batch.push(std::time::UNIX_EPOCH.elapsed().unwrap().as_millis() as i64, None, Some(b"probe"));
+        let records = batch.finish(Codec::None, None).place(0, LeaderEpoch(-1)).bytes().clone();
+        let partition =
+            PartitionProduceData::default().with_index(self.partition).with_records(Some(records));
+        let topic = TopicProduceData::default().with_topic_id(self.topic.topic_id);
+        let request = ProduceRequest::default().with_acks(-1).with_timeout_ms(30_000);
+        let answer =
+            self.call(cluster, &request.with_topic_data(vec![topic.with_partition_data(vec![partition])]));
+        let answer = &answer.responses[0].partition_responses[0];
+        ResponseError::try_from_code(answer.error_code).map_or(Ok(answer.base_offset), Err)
+    }
+
+    /// Twice, since the first write may be the one that finds the trouble.
+    pub fn assert_refused(&mut self, cluster: &Cluster) -> ResponseError {
+        let [_, refusal] = [(); 2].map(|()| {
+            let refusal = self.write(cluster).expect_err("the write must not be acknowledged");
+            assert!(refusal.is_retriable(), "{refusal} is not retriable");
+            refusal
+        });
+        refusal
+    }
+
+    pub fn await_acknowledgement(&mut self, cluster: &Cluster) -> i64 {
+        wait_for("a write is acknowledged", || self.write(cluster).ok())
+    }
+
+    /// Reads from the start up to `end` or a refusal. What is served must be sound, and without a gap.
+    pub fn read_up_to(&mut self, cluster: &Cluster, end: i64) -> Result<(), ResponseError> {
+        let mut next = 0;
+        while next < end {
+            let partition = FetchPartition::default().with_partition(self.partition).with_fetch_offset(next);
+            let partitions = vec![partition.with_partition_max_bytes(1 << 20)];
+            let topic = FetchTopic::default().with_topic_id(self.topic.topic_id).with_partitions(partitions);
+            let request = FetchRequest::default().with_min_bytes(1).with_max_wait_ms(30_000);
+            let answer = self.call(cluster, &request.with_topics(vec![topic]));
+            let answer = &answer.responses[0].partitions[0];
+            ResponseError::try_from_code(answer.error_code).map_or(Ok(()), Err)?;
+            let mut records = answer.records.clone().unwrap_or_default();
+            while !records.is_empty() {
+                let batch = Batch::split_from(&mut records).expect("only sound batches are served");
+                assert_eq!(batch.header().base_offset(), next);
+                next = batch.header().end_offset();
+            }
+        }
+        Ok(())
+    }
+
+    fn open(cluster: &Cluster, broker: Broker, topic: MetadataResponseTopic, partition: i32) -> Self {
+        let (address, client) = (client_address(broker), cluster.client_of(broker));
+        Self {
+            connection: cluster.block_on(Connection::open(&address, client.config())).unwrap(),
+            topic,
+            partition,
+        }
+    }
+
+    fn call<R: Request>(&mut self, cluster: &Cluster, request: &R) -> R::Response {
+        let answer = cluster.block_on(async { timeout(REFUSAL, self.connection.call(request)).await });
+        answer.expect("the answer is prompt").expect("the connection stays open")
+    }
+}
