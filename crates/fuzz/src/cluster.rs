@@ -114,7 +114,7 @@ impl<'a> Cluster<'a> {
     pub fn ask(&mut self, broker: usize, request: Bytes) -> Option<Bytes> {
         let request = Request::parse(request).ok().filter(|_| self.is_serving(broker))?;
         let connection = ConnectionId(self.new_number());
-        self.tell_data(broker, DataInput::ClientConnected(connection, address_of(99)));
+        self.tell_data(broker, DataInput::ClientConnected(connection, address_of(99).into()));
         self.tell_data(broker, DataInput::ClientRequest(connection, request));
         self.deliver();
         self.answers.remove(&connection.0)
@@ -207,7 +207,7 @@ impl<'a> Cluster<'a> {
                     self.answers.insert(connection.0, frame.to_bytes());
                     self.tell_data(broker, DataInput::ClientGone(connection));
                 }
-                DataOutput::Close(_) => {}
+                DataOutput::Welcome(_) | DataOutput::Close(_) => {}
                 DataOutput::Dial(address) => self.dial(broker, address),
                 DataOutput::LinkSend(LinkId(end), frame) => {
                     if let Some(&far) = self.links.get(&(end ^ 1)) {

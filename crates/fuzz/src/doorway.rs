@@ -2,7 +2,7 @@
 //! datagrams on their way, and nothing that was changed may be accepted.
 
 use shoal_base::{Incarnation, Moment};
-use shoal_server::peer::{Envelopes, Handshake, Lane, Opened, Secret, Step};
+use shoal_server::peer::{Encryption, Envelopes, Handshake, Lane, Opened, Secret, Step};
 
 use crate::cluster::address_of;
 use crate::edits::Edits;
@@ -19,8 +19,8 @@ pub fn run(input: &[u8]) {
 
 fn shake_hands(secret: &Secret, edits: &Edits) {
     let (mut say, mut changed) = (Vec::new(), false);
-    let dialler = Handshake::dial(secret.clone(), Incarnation(1), Lane::Data, &mut say);
-    let mut sides = [Handshake::accept(secret.clone(), Incarnation(2)), dialler];
+    let dialler = Handshake::dial(secret.clone(), Incarnation(1), Encryption::Unable, Lane::Data, &mut say);
+    let mut sides = [Handshake::accept(secret.clone(), Incarnation(2), Encryption::Unable), dialler];
     for number in 0..HANDSHAKE_MESSAGES {
         let (sent, hearer) = (std::mem::take(&mut say), &mut sides[number % 2]);
         let mut message = sent.clone();
@@ -29,6 +29,7 @@ fn shake_hands(secret: &Secret, edits: &Edits) {
         changed |= message != sent;
         match hearer.hear(&message, &mut say) {
             Step::More => {}
+            Step::Encrypt => panic!("neither side can encrypt"),
             Step::Agreed(_) => assert!(!changed, "a changed handshake was accepted"),
             Step::Failed(_) => return assert!(changed, "a sound handshake was refused"),
         }

@@ -12,6 +12,15 @@ use crate::checksums::seal_batches;
 use crate::files::{RECORDS, lone_broker, used_disks};
 use crate::requests::{TOPICS, WRITTEN_AT, create, encode, encode_as, fetch, find_time, name, produce};
 
+/// A default message with some fields changed.
+macro_rules! with {
+        ($kind:ty $(, $field:ident: $value:expr)*) => {{
+            let mut message = <$kind>::default();
+            $(message.$field = $value;)*
+            message
+        }};
+    }
+
 pub fn run(mut input: &[u8]) {
     let mut frames = Vec::new();
     while let Some((length, rest)) = input.split_first_chunk() {
@@ -47,7 +56,11 @@ pub fn seeds() -> Vec<Vec<u8>> {
     let framed = |frame: &Bytes| [&(frame.len() as u16).to_be_bytes(), &frame[..]].concat();
     let session = [0, 1].map(|epoch| fetch(TOPICS[0], 0).with_session_id(epoch).with_session_epoch(epoch));
     let session = session.iter().flat_map(|request| framed(&encode(request, 12))).collect();
-    frames.iter().map(framed).chain([session]).collect()
+    // A group has no coordinator until somebody has looked for one.
+    let find = framed(&encode(&with!(FindCoordinatorRequest, key: "g".into()), 1));
+    let of_groups =
+        groups().into_iter().map(|frame| [&find[..], &find, &framed(&frame), &framed(&frame)].concat());
+    frames.iter().map(framed).chain([session]).chain(of_groups).collect()
 }
 
 fn every_version<R: Request>(request: R) -> Vec<Bytes> {
@@ -65,15 +78,30 @@ fn data() -> Vec<Bytes> {
     frames
 }
 
+fn groups() -> Vec<Bytes> {
+    use offset_commit_request::{OffsetCommitRequestPartition, OffsetCommitRequestTopic};
+    let (group, topic) = (|| GroupId("g".into()), || name(TOPICS[0]));
+    let protocol = with!(join_group_request::JoinGroupRequestProtocol, name: "range".into());
+    let offset = with!(OffsetCommitRequestTopic, name: topic(), partitions: vec![OffsetCommitRequestPartition::default()]);
+    let asked = with!(offset_fetch_request::OffsetFetchRequestGroup, group_id: group(), topics: None);
+    [
+        every_version(with!(JoinGroupRequest, group_id: group(), protocol_type: "consumer".into(),
+            session_timeout_ms: 10_000, rebalance_timeout_ms: 100, protocols: vec![protocol])),
+        every_version(with!(SyncGroupRequest, group_id: group())),
+        every_version(with!(HeartbeatRequest, group_id: group())),
+        every_version(with!(LeaveGroupRequest, group_id: group())),
+        every_version(with!(ConsumerGroupHeartbeatRequest, group_id: group(), member_id: "m".into(),
+            rebalance_timeout_ms: 100, subscribed_topic_names: Some(vec![topic()]), topic_partitions: Some(vec![]))),
+        every_version(with!(OffsetCommitRequest, group_id: group(), topics: vec![offset])),
+        every_version(with!(OffsetFetchRequest, groups: vec![asked])),
+        every_version(with!(OffsetDeleteRequest, group_id: group())),
+        every_version(with!(DescribeGroupsRequest, groups: vec![group()])),
+        every_version(with!(DeleteGroupsRequest, groups_names: vec![group()])),
+    ]
+    .concat()
+}
+
 fn admin() -> Vec<Bytes> {
-    /// A default message with some fields changed.
-    macro_rules! with {
-        ($kind:ty $(, $field:ident: $value:expr)*) => {{
-            let mut message = <$kind>::default();
-            $(message.$field = $value;)*
-            message
-        }};
-    }
     let (topic, text) = (|| name(TOPICS[0]), StrBytes::from_static_str);
     let settings = [(2, TOPICS[0], "retention.bytes"), (4, "", "rebuild.after.ms")].map(|(kind, of, key)| {
         use {alter_configs_request as whole, incremental_alter_configs_request as part};

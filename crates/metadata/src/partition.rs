@@ -39,6 +39,7 @@ impl Replica {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Partition {
     /// The preferred leader comes first.
+    #[serde(deserialize_with = "crate::careful::replicas")]
     pub replicas: SmallVec<[Replica; 3]>,
     /// Always a trusted replica.
     pub leader: Option<BrokerId>,

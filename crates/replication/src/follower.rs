@@ -60,6 +60,7 @@ impl Follower {
                     None => cx.store.restart_at(id, log.start(), log.forgotten()),
                 }
             }
+            FromLeader::Restart { start: ..0, .. } => {}
             FromLeader::Restart { start, forgotten } => cx.store.restart_at(id, start, forgotten),
             FromLeader::Discard => cx.store.discard_damage(id),
         }

@@ -40,6 +40,10 @@ impl Checkpoint {
         bytes
     }
 
+    fn is_possible(&self) -> bool {
+        self.replay_from.is_possible() && self.logs.iter().all(|(_, log)| log.is_possible())
+    }
+
     /// Finds the newest whole copy, makes it durable, and repairs the other from it. Also returns which
     /// copy to overwrite first, which is never the only whole one.
     pub fn recover(disk: &dyn Disk) -> io::Result<(Option<Self>, usize)> {
@@ -71,8 +75,9 @@ fn read_copy(disk: &dyn Disk, copy: usize) -> io::Result<Option<(Checkpoint, Vec
         return Ok(None);
     };
     bytes.truncate(len);
-    match shoal_base::decode(&bytes[8..]) {
-        Ok((FORMAT, checkpoint)) => Ok(Some((checkpoint, bytes))),
+    match shoal_base::decode::<(_, Checkpoint)>(&bytes[8..]) {
+        Ok((FORMAT, checkpoint)) if checkpoint.is_possible() => Ok(Some((checkpoint, bytes))),
+        Ok((FORMAT, _)) => Err(io::Error::other("the checkpoint contradicts itself")),
         _ => Err(io::Error::other("the checkpoint was written by another version of Shoal")),
     }
 }

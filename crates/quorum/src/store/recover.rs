@@ -56,7 +56,7 @@ pub fn recover(config: &Config, disk: &dyn Disk) -> Result<Found, StartError> {
     let (identity_file, log_file) = (read(IDENTITY)?, read(LOG)?);
     let (filed, logged) = (identity_in(identity_file.as_deref())?, identity_in(log_file.as_deref())?);
     let Some(identity) = filed.clone().or(logged) else {
-        return match (identity_file.or(log_file).is_some(), config.join.is_empty()) {
+        return match (identity_file.is_some() || log_file.is_some(), config.join.is_empty()) {
             (true, true) => Err(StartError::Destroyed),
             (true, false) => Ok(Found::Ruins),
             (false, true) if config.pinned.is_some() => Err(StartError::NobodyToJoin),
@@ -99,7 +99,8 @@ pub fn recover(config: &Config, disk: &dyn Disk) -> Result<Found, StartError> {
         }
     }
     let stored = stored.unwrap_or_else(|| Stored::at(State::blank(identity.cluster)));
-    let writer = Writer::new(identity, filed.is_none()).resuming(snapshot_bytes, sound_bytes);
+    let is_filed_twice = filed.is_some() && identity_file.is_some_and(|file| halves_match(&file));
+    let writer = Writer::new(identity, !is_filed_twice).resuming(snapshot_bytes, sound_bytes);
     Ok(Found::Member(Box::new((stored, writer))))
 }
 
@@ -123,6 +124,11 @@ fn identity_in(file: Option<&[u8]>) -> Result<Option<Identity>, StartError> {
     let mut spare = &file[file.len() / 2..];
     let frame = frames::take(&mut file).or_else(|| frames::take(&mut spare));
     Ok(payload(frame)?.and_then(|bytes| decode(bytes).ok()))
+}
+
+fn halves_match(file: &[u8]) -> bool {
+    let (first, spare) = file.split_at(file.len() / 2);
+    first == spare
 }
 
 /// It follows the log's copy of the identity.

@@ -28,6 +28,11 @@ fn await_segments(cluster: &Cluster) -> Vec<PathBuf> {
     files.filter(|path| path.extension().is_some_and(|it| it == "log")).collect()
 }
 
+/// Segments are named TOPIC-PARTITION-NUMBER.log.
+fn damaged_partition(log_line: &str) -> Option<i32> {
+    log_line.split_once(".log is damaged")?.0.rsplit('-').nth(1)?.parse().ok()
+}
+
 /// Damages every segment of one broker, and in the end reads from that very broker what it leads.
 fn in_segments(damage: fn(&Path, u64), while_stopped: bool) {
     under_load(Setup { value_bytes: 4000, ..Setup::of(3) }, |cluster| {
@@ -39,13 +44,21 @@ fn in_segments(damage: fn(&Path, u64), while_stopped: bool) {
         segments.iter().for_each(|path| damage(path, 10_000));
         if while_stopped {
             cluster.start(&[VICTIM]);
+            cluster.await_whole();
         }
         for partition in led {
-            cluster.await_whole();
             let mut probe = Probe::of_the_load(cluster, VICTIM, partition);
+            // Until the records leave the broker's memory, it has no reason to look at the file.
+            wait_for("the damage is found", || {
+                let _ = probe.read_up_to(cluster, 500);
+                cluster
+                    .log_of(VICTIM)
+                    .lines()
+                    .any(|line| damaged_partition(line) == Some(partition))
+                    .then_some(())
+            });
             wait_for("the damaged broker serves the records again", || probe.read_up_to(cluster, 500).ok());
         }
-        cluster.await_log(VICTIM, "is damaged or missing");
     });
 }
 

@@ -30,8 +30,14 @@ fn every_disk_fills_and_writes_resume_when_there_is_room() {
         let mut probe = Probe::of_new_topic(cluster, "probe", &[0, 1, 2]);
         (0..3).for_each(|broker| cluster.disk(broker).fill());
         wait_for("writes are refused", || probe.write(cluster).err());
-        (0..3).for_each(|broker| _ = cluster.await_log(broker, "the disk "));
-        probe.assert_refused(cluster);
+        // Writes stop with the second, so the third may never use up the room that its journal had taken.
+        let complains = |&broker: &i32| cluster.log_of(broker).contains("the disk ");
+        wait_for("two brokers say why", || ((0..3).filter(complains).count() >= 2).then_some(()));
+        let refusal = probe.assert_refused(cluster);
+        assert!(
+            [ResponseError::KafkaStorageError, ResponseError::NotEnoughReplicas].contains(&refusal),
+            "{refusal}"
+        );
         (0..3).for_each(|broker| cluster.disk(broker).make_room());
     });
 }

@@ -14,7 +14,7 @@ use std::time::Duration;
 use postcard::experimental::serialized_size;
 use serde::{Deserialize, Serialize};
 use shoal_base::Moment;
-use shoal_disk::{Blocks, Disk};
+use shoal_disk::{BLOCK, Blocks, Disk};
 
 pub(crate) use self::replay::Replay;
 use crate::change::Entry;
@@ -41,6 +41,12 @@ pub(crate) struct Mark {
 
 impl Mark {
     pub const FIRST: Self = Self { file: 0, position: 0, number: 1 };
+
+    pub fn is_possible(self) -> bool {
+        self.file < FILES.len()
+            && self.position.is_multiple_of(BLOCK as u64)
+            && self.position.max(self.number) < 1 << 62
+    }
 
     fn after(self, frame_size: u64) -> Self {
         Self { position: self.position + frame_size, number: self.number + 1, ..self }

@@ -53,6 +53,17 @@ pub(crate) struct SavedLog {
     unflushed: Vec<Stored>,
 }
 
+impl SavedLog {
+    /// Whether its parts lie in order and within its bounds, as those of every live log do.
+    pub fn is_possible(&self) -> bool {
+        let State { start, committed, end, segments, .. } = &self.state;
+        let in_segments = segments.iter().map(|segment| segment.end);
+        let in_tail = self.unflushed.iter().map(|batch| batch.0.header().end_offset());
+        [0, *start, *committed, *end].is_sorted()
+            && [*start].into_iter().chain(in_segments).chain(in_tail).chain([*end]).is_sorted()
+    }
+}
+
 impl Log {
     pub fn start(&self) -> Offset {
         self.state.start
@@ -135,8 +146,25 @@ impl Log {
         self.state.producers.expire(now, self.state.end)
     }
 
+    pub(crate) fn admits(&self, change: &Change) -> bool {
+        match change {
+            Change::Append { batch, .. } => self.is_before(&batch.0),
+            Change::Truncate { to } => (0..=self.end()).contains(to),
+            Change::RaiseStart(start) => (self.start()..=self.end()).contains(start),
+            Change::Restart { start, .. } => *start >= 0,
+            Change::Stamp(_) | Change::Remove => true,
+        }
+    }
+
+    /// An empty log may start in the middle of its first batch.
+    fn is_before(&self, batch: &Batch) -> bool {
+        let (header, is_empty) = (batch.header(), self.start() == self.end());
+        self.end() <= if is_empty { header.end_offset() - 1 } else { header.base_offset() }
+    }
+
     /// Returns the segments that the change made useless.
     pub(crate) fn apply(&mut self, change: &Change) -> Vec<Segment> {
+        assert!(self.admits(change), "a change does not fit the log {}..{}", self.start(), self.end());
         match change {
             Change::Append { batch, unix_ms, committed } => {
                 self.commit(*committed);
@@ -156,9 +184,6 @@ impl Log {
 
     fn append(&mut self, batch: Batch, unix_ms: i64) {
         let (state, header) = (&mut self.state, batch.header());
-        // An empty log may start in the middle of its first batch.
-        let lowest = if state.start == state.end { header.end_offset() - 1 } else { header.base_offset() };
-        assert!(lowest >= state.end, "a batch at {lowest} overlaps a log that ends at {}", state.end);
         // A gap that compaction left counts as the new epoch's, since the old one may not have reached it.
         state.epochs.note(header.leader_epoch(), state.end);
         state.end = header.end_offset();

@@ -5,6 +5,7 @@
 //! | Segment files or ends that the checkpoint does not name | Removed: the journal has their batches |
 //! | A torn last frame | Dropped: it was never reported synced |
 //! | Damage earlier in the journal | The store goes back to just before it, and says so |
+//! | A sound frame or checkpoint that makes no sense | The store refuses to start: only a bug can write one |
 //! | One bad copy of the checkpoint | Repaired from the other |
 //! | Two bad copies | Segments are set aside, and the store starts empty, and says so |
 //! | A short or missing segment | Its log is marked damaged from there |
@@ -58,6 +59,9 @@ impl Store {
         let short = store.trim_segments(disk)?;
         while let Some(entries) = frame {
             for (id, change) in entries {
+                if !store.logs.get(&id).unwrap_or(&Log::default()).admits(&change) {
+                    return Err(io::Error::other(format!("the journal contradicts itself about log {id}")));
+                }
                 let useless = store.apply(id, &change);
                 store.remove_when_synced(useless);
             }

@@ -109,11 +109,15 @@ impl Cluster {
         }
     }
 
+    /// Of all its runs.
+    pub fn log_of(&self, broker: Broker) -> String {
+        fs::read_to_string(log_path(broker)).unwrap_or_default()
+    }
+
     /// Waits until the broker has logged these words, and returns the rest of the last line that has them.
     pub fn await_log(&self, broker: Broker, words: &str) -> String {
         wait_for(&format!("broker {broker} logs {words:?}"), || {
-            let log = fs::read_to_string(log_path(broker)).unwrap();
-            Some(log.rsplit_once(words)?.1.lines().next().unwrap_or_default().to_owned())
+            Some(self.log_of(broker).rsplit_once(words)?.1.lines().next().unwrap_or_default().to_owned())
         })
     }
 
@@ -131,7 +135,7 @@ impl Drop for Cluster {
         self.machines.iter().for_each(|machine| machine.disk.thaw());
         if thread::panicking() {
             for id in self.everyone() {
-                let log = fs::read_to_string(log_path(id)).unwrap_or_default();
+                let log = self.log_of(id);
                 let lines: Vec<_> = log.lines().collect();
                 println!(
                     "\n{}\n{}",

@@ -48,7 +48,10 @@ pub fn under_load(setup: Setup, story: impl FnOnce(&mut Cluster) + Send) {
         cluster.await_whole();
         let report = load.finish();
         println!("{report}");
-        assert!(report.failed == 0 && report.violations.is_empty(), "a write failed, or a promise was broken");
+        assert!(
+            report.failed == 0 && report.violations.is_empty(),
+            "a write failed, or a promise was broken"
+        );
         assert!(report.acknowledged > 0 && report.checked == report.acknowledged);
         cluster.assert_none_exited();
     });
