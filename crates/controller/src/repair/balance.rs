@@ -82,7 +82,7 @@ fn reorder(
     group: &[Seat],
 ) -> bool {
     let firsts = |seat: Seat| mover.layout.hosts[seat].firsts;
-    let first = group[0];
+    let Some(&first) = group.first() else { return false };
     let idlest = group.iter().copied().min_by_key(|&seat| firsts(seat)).unwrap_or(first);
     let is_uneven = is_worth_evening(firsts(first), firsts(idlest));
     if is_uneven {

@@ -33,11 +33,13 @@ fn every_disk_fills_and_writes_resume_when_there_is_room() {
         // Writes stop with the second, so the third may never use up the room that its journal had taken.
         let complains = |&broker: &i32| cluster.log_of(broker).contains("the disk ");
         wait_for("two brokers say why", || ((0..3).filter(complains).count() >= 2).then_some(()));
-        let refusal = probe.assert_refused(cluster);
-        assert!(
-            [ResponseError::KafkaStorageError, ResponseError::NotEnoughReplicas].contains(&refusal),
-            "{refusal}"
-        );
+        // Whichever broker leads by now must name the cause.
+        let causes = [ResponseError::KafkaStorageError, ResponseError::NotEnoughReplicas];
+        let mut probes = [0, 1, 2].map(|broker| probe.at(cluster, broker));
+        wait_for("all refuse, and one says why", || {
+            let refusals = probes.each_mut().map(|probe| probe.assert_refused(cluster));
+            refusals.into_iter().find(|refusal| causes.contains(refusal))
+        });
         (0..3).for_each(|broker| cluster.disk(broker).make_room());
     });
 }

@@ -50,6 +50,11 @@ impl Probe {
         probe
     }
 
+    /// The same partition, at another broker.
+    pub fn at(&self, cluster: &Cluster, broker: Broker) -> Self {
+        Self::open(cluster, broker, self.topic.clone(), self.partition)
+    }
+
     /// Fails the test unless some answer comes promptly, though the request would allow half a minute.
     pub fn write(&mut self, cluster: &Cluster) -> Result<i64, ResponseError> {
         let mut batch = BatchBuilder::default();
