@@ -207,7 +207,7 @@ impl<'a> Cluster<'a> {
                     self.answers.insert(connection.0, frame.to_bytes());
                     self.tell_data(broker, DataInput::ClientGone(connection));
                 }
-                DataOutput::Welcome(_) | DataOutput::Close(_) => {}
+                DataOutput::Listen | DataOutput::Welcome(_) | DataOutput::Close(_) => {}
                 DataOutput::Dial(address) => self.dial(broker, address),
                 DataOutput::LinkSend(LinkId(end), frame) => {
                     if let Some(&far) = self.links.get(&(end ^ 1)) {

@@ -64,7 +64,7 @@ fn in_private(test: impl FnOnce() + Send) {
         Ok(()) => test(),
         Err(why) if env::var("CI").is_ok_and(|ci| ci == "true") => panic!("CI skips nothing, but {why}"),
         // Past the test runner, which would hide it.
-        Err(why) => writeln!(io::stderr(), "SKIPPED {name}: {why}").unwrap(),
+        Err(why) => io::stderr().write_all(format!("SKIPPED {name}: {why}\n").as_bytes()).unwrap(),
     };
     let outcome = thread::scope(|scope| {
         thread::Builder::new().name(name.clone()).spawn_scoped(scope, run).unwrap().join()
