@@ -15,7 +15,17 @@ const JDK: Tool = ("javac", "default-jdk-headless");
 const MAVEN: Tool = ("mvn", "maven");
 const IP: Tool = ("ip", "iproute2");
 const MKFS: Tool = ("mkfs.ext4", "e2fsprogs");
-pub const FOR_TESTS: &[Tool] = &[JDK, MAVEN, IP, MKFS, ("c++", "g++"), ("kcat", "kcat"), ("pip3", "python3-pip"), ("npm", "npm"), ("go", "golang-go")];
+pub const FOR_TESTS: &[Tool] = &[
+    JDK,
+    MAVEN,
+    IP,
+    MKFS,
+    ("c++", "g++"),
+    ("kcat", "kcat"),
+    ("pip3", "python3-pip"),
+    ("npm", "npm"),
+    ("go", "golang-go"),
+];
 pub const FOR_YARDSTICK: &[Tool] = &[JDK, MAVEN, IP, MKFS, ("python3", "python3")];
 
 pub fn install(tools: &[Tool]) -> Result<()> {
