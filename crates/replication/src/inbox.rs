@@ -58,7 +58,11 @@ impl Replicas {
     fn greet(&mut self, link: LinkId, frame: &mut FrameReader) -> Option<BrokerId> {
         let cx = &mut self.cx;
         let Ok(Some(Message::Hello(cluster, peer, incarnation))) = frame.message() else { return None };
-        if cluster != cx.image.cluster || !cx.links.greeted(link, peer, incarnation, &cx.clock) {
+        if cluster != cx.image.cluster {
+            return None;
+        }
+        if !cx.links.greeted(link, peer, incarnation, &cx.clock) {
+            cx.links.explain(link, peer, incarnation, &cx.image);
             return None;
         }
         for role in self.roles.values_mut() {
@@ -114,12 +118,24 @@ impl Replicas {
                     }
                     _ => {}
                 },
+                Message::Dismissed(index) if index > cx.image.index => self.stop_leading(),
+                Message::Dismissed(_) => {}
                 Message::Ping => cx.links.send(from, &Message::Credit(0)),
                 Message::Credit(bytes) => cx.links.peer(from).into_iter().for_each(|peer| peer.credit(bytes)),
                 Message::Hello(..) => return Err(BadFrame::Protocol("a second hello")),
             }
         }
         Ok(batch_bytes)
+    }
+
+    /// A fence ends the epoch of every partition that the broker led.
+    fn stop_leading(&mut self) {
+        for role in self.roles.values_mut() {
+            if let Role::Leader(ours) = role {
+                let superseded = Role::Superseded { epoch: ours.epoch.next(), leader: None };
+                std::mem::replace(role, superseded).end(&mut self.cx);
+            }
+        }
     }
 
     fn refuse_if_ended(&mut self, from: BrokerId, partition: PartitionId, theirs: LeaderEpoch) -> bool {

@@ -36,6 +36,8 @@ pub enum Message {
         epoch: LeaderEpoch,
         leader: Option<BrokerId>,
     },
+    /// The last word on a link: at this index of the metadata you are out of service, and lead nothing.
+    Dismissed(u64),
 }
 
 /// One attempt by a follower to follow one leader. What is said in any other session is ignored.

@@ -48,7 +48,8 @@ impl Leader {
             || log.committed() < log.end()
             || self.confirmations.oldest_wait(cx).is_some()
             || self.followers.iter().any(Progress::is_unsettled);
-        if !self.watched {
+        // While batches flow they carry it.
+        if log.committed() == log.end() || self.stuck {
             self.tell_high_watermark(cx);
         }
         self.watched

@@ -60,7 +60,8 @@ impl Links {
             Some(broker.registration.sender())
         };
         let gone: Vec<_> = self.peers.extract_if(.., |&id, peer| current(id) != Some(peer.who)).collect();
-        for link in gone.into_iter().filter_map(|(_, peer)| peer.link()) {
+        for (link, who) in gone.into_iter().filter_map(|(_, peer)| Some((peer.link()?, peer.who))) {
+            self.explain(link, who.id, who.incarnation, image);
             self.hang_up(link, clock);
         }
         for who in wanted.iter().filter_map(|&id| current(id)) {
@@ -70,9 +71,20 @@ impl Links {
 
     pub fn opened(&mut self, link: LinkId, dialed: Option<SocketAddr>, me: Sender, image: &Image) {
         self.ends.insert(link, FarEnd::Stranger { dialed });
-        let mut hello = FrameWriter::default();
-        hello.message(&Message::Hello(image.cluster, me.id, me.incarnation));
-        self.outputs.extend(hello.take().map(|frame| Output::Send(link, frame)));
+        self.send_alone(link, &Message::Hello(image.cluster, me.id, me.incarnation));
+    }
+
+    /// Tells a fenced broker why we hang up. Its own metadata may be late, and its clients are waiting.
+    pub fn explain(&mut self, link: LinkId, id: BrokerId, run: Incarnation, image: &Image) {
+        if image.is_current(id, run) && !image.is_live(id) {
+            self.send_alone(link, &Message::Dismissed(image.index));
+        }
+    }
+
+    fn send_alone(&mut self, link: LinkId, message: &Message) {
+        let mut frame = FrameWriter::default();
+        frame.message(message);
+        self.outputs.extend(frame.take().map(|frame| Output::Send(link, frame)));
     }
 
     pub fn is_open(&self, link: LinkId) -> bool {
