@@ -26,6 +26,7 @@ mod check;
 mod clients;
 mod dice;
 mod faults;
+mod look;
 mod script;
 mod seeds;
 mod tally;
@@ -35,6 +36,7 @@ mod world;
 
 pub use clients::{Connection, Consumer, Lost, NewTopic, Producer, TopicPartition, Trouble};
 pub use dice::{Dice, ms, secs};
+pub use look::{Belief, Extent};
 pub use script::{script, script_from_nothing};
 pub use seeds::{Failure, run_seed, run_seeds};
 pub use tally::Tally;

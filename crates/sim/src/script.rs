@@ -61,6 +61,20 @@ impl Sim {
         .await;
     }
 
+    /// Fails the run unless this stays true for so long. It is asked every millisecond.
+    pub async fn expect_throughout(&self, time: Duration, what: &str, mut is_so: impl FnMut() -> bool) {
+        let until = self.now() + time;
+        while self.now() < until {
+            assert!(is_so(), "no longer so, with {:?} to go: {what}", until - self.now());
+            self.sleep(ms(1)).await;
+        }
+    }
+
+    /// An operator has accepted that the topic may lose writes, so nothing more is promised about it.
+    pub fn waive(&self, topic: &str) {
+        self.world().checks.ledger.close(topic);
+    }
+
     pub fn brokers(&self) -> Vec<BrokerId> {
         self.world().brokers().collect()
     }

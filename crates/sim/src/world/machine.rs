@@ -44,7 +44,7 @@ pub struct Process {
     pub(super) data_inbox: Vec<DataInput>,
     pub(super) congested: bool,
     /// Those that keep a connection to it for control messages, and so hear when it dies.
-    pub(super) callers: BTreeMap<BrokerId, Incarnation>,
+    pub callers: BTreeMap<BrokerId, Incarnation>,
 }
 
 impl Machine {

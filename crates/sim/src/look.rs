@@ -1,0 +1,56 @@
+//! Looking inside one broker, so that a script can show that the danger it is about really arose.
+
+use shoal_base::{BrokerId, ClusterId, LeaderEpoch, Offset};
+use shoal_metadata::{Image, QuorumStatus};
+
+use crate::{Sim, TopicPartition};
+
+/// One replica's log, synced or not.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Extent {
+    pub end: Offset,
+    pub committed: Offset,
+    pub last_epoch: Option<LeaderEpoch>,
+    pub stamp: Option<LeaderEpoch>,
+}
+
+/// What a broker's control plane believes. It has this before it is registered, too.
+pub struct Belief {
+    pub cluster: Option<ClusterId>,
+    pub image: Image,
+    pub quorum: QuorumStatus,
+    /// Whether its vote counts in full.
+    pub is_trusted: bool,
+}
+
+impl Belief {
+    /// How far that voter's metadata log reaches. Only the controller knows of any but its own.
+    pub fn reach_of(&self, voter: BrokerId) -> Option<u64> {
+        self.quorum.voters.iter().find(|it| it.id == voter)?.log_end
+    }
+}
+
+impl Sim {
+    /// `None` until the broker runs and is registered.
+    pub fn log_of(&self, broker: BrokerId, partition: &TopicPartition) -> Option<Extent> {
+        let world = self.world();
+        let id = world.id_of(partition)?;
+        let (_, log) = world.process(broker)?.data.replicas().logs().find(|(held, _)| *held == id)?;
+        let (end, committed) = (log.end(), log.committed());
+        Some(Extent { end, committed, last_epoch: log.last_epoch(), stamp: log.stamp() })
+    }
+
+    pub fn belief_of(&self, broker: BrokerId) -> Belief {
+        let world = self.world();
+        let control = &world.process(broker).expect("only a running broker believes anything").control;
+        let (image, quorum) = (control.image().clone(), control.status().clone());
+        Belief { cluster: control.cluster(), image, quorum, is_trusted: control.is_trusted() }
+    }
+
+    /// Whether a control message from the present run of `from` has reached the present run of `broker`.
+    pub fn has_heard(&self, broker: BrokerId, from: BrokerId) -> bool {
+        let world = self.world();
+        let both = world.process(broker).zip(world.process(from));
+        both.is_some_and(|(listener, speaker)| listener.callers.get(&from) == Some(&speaker.incarnation))
+    }
+}

@@ -1,0 +1,103 @@
+//! The brokers of a story, and the questions that many stories ask.
+
+use std::time::Duration;
+
+use kafka_protocol::ResponseError;
+use kafka_protocol::messages::create_topics_request::CreatableTopic;
+use kafka_protocol::messages::{CreateTopicsRequest, TopicName};
+use shoal_base::BrokerId;
+use shoal_metadata::{Image, Standing};
+use shoal_sim::{Producer, Setup, Sim, TopicPartition, Trouble, ms, script, secs};
+
+/// In [`apart`] these have no vote, and each stands in another rack.
+pub const A: BrokerId = BrokerId(5);
+pub const B: BrokerId = BrokerId(6);
+pub const C: BrokerId = BrokerId(7);
+
+/// Promise 4.
+pub const FAILOVER: Duration = secs(15);
+/// Longer than any patience in a broker, so what has not happened by then will not.
+pub const FOR_GOOD: Duration = secs(20);
+
+/// Five voters besides A, B and C, so that what befalls a replica leaves the controller alone.
+pub fn apart(story: impl AsyncFnOnce(&Sim) + 'static) {
+    apart_on(Setup::of(8), story);
+}
+
+pub fn apart_on(setup: Setup, story: impl AsyncFnOnce(&Sim) + 'static) {
+    script(setup, async |sim| {
+        await_voters(sim, 5).await;
+        assert!(sim.voters().iter().all(|voter| ![A, B, C].contains(voter)), "{:?}", sim.voters());
+        story(sim).await;
+    });
+}
+
+async fn await_voters(sim: &Sim, count: usize) {
+    let are_seated =
+        || sim.voters().into_iter().filter(|&voter| sim.belief_of(voter).is_trusted).count() == count;
+    sim.expect(secs(60), "the voters are seated", are_seated).await;
+    sim.settle().await;
+}
+
+/// The controller, and then the other voters.
+pub async fn voters<const N: usize>(sim: &Sim) -> [BrokerId; N] {
+    await_voters(sim, N).await;
+    let mut voters = sim.voters();
+    voters.sort_by_key(|&voter| Some(voter) != sim.controller());
+    voters.try_into().unwrap()
+}
+
+/// A partition that the first replica leads, and whose offset 0 all know to be committed.
+pub async fn written(sim: &Sim, topic: &str, replicas: &[BrokerId]) -> (TopicPartition, Producer) {
+    let partition = sim.create_partition(topic, replicas).await;
+    let mut producer = sim.producer(&partition).await;
+    assert_eq!(producer.write().await, 0);
+    sim.sleep(ms(100)).await;
+    sim.settle().await;
+    (partition, producer)
+}
+
+pub fn standing(sim: &Sim, partition: &TopicPartition, broker: BrokerId) -> Standing {
+    sim.state_of(partition).unwrap().replica(broker).unwrap().standing
+}
+
+/// Kills a follower, and waits until writes no longer wait for it.
+pub async fn drop_follower(sim: &Sim, partition: &TopicPartition, follower: BrokerId) {
+    sim.crash(follower);
+    sim.expect(FAILOVER, "it is dropped", || standing(sim, partition, follower) == Standing::Behind).await;
+    sim.sleep(ms(100)).await;
+}
+
+pub fn leader_in(image: &Image, partition: &TopicPartition) -> Option<BrokerId> {
+    image.topic_named(&partition.topic)?.partitions().next()?.1.leader
+}
+
+pub fn waiting_for(sim: &Sim, partition: &TopicPartition) -> String {
+    sim.image().waiting_for(&sim.state_of(partition).unwrap()).unwrap_or_default()
+}
+
+/// Ends the power of every machine at once.
+pub fn blackout(sim: &Sim) {
+    sim.brokers().into_iter().for_each(|broker| sim.cut_power(broker));
+}
+
+/// Offers the broker a write, which it must refuse in time and in a way that clients retry.
+pub async fn refusal(sim: &Sim, producer: &mut Producer, at: BrokerId, within: Duration) -> ResponseError {
+    let usual = std::mem::replace(&mut producer.request_timeout, within);
+    let outcome = producer.try_write_at(at).await;
+    producer.request_timeout = usual;
+    match outcome {
+        Err(Trouble::Refused(error)) if error.is_retriable() => error,
+        other => panic!("b{at} gave {other:?} at {:?}, and no refusal within {within:?}", sim.now()),
+    }
+}
+
+/// Asks one broker, once. Returns whether it said yes within the time.
+pub async fn try_create(sim: &Sim, at: BrokerId, topic: &str, within: Duration) -> bool {
+    let topic = CreatableTopic::default()
+        .with_name(TopicName(topic.to_owned().into()))
+        .with_num_partitions(1)
+        .with_replication_factor(2);
+    let request = CreateTopicsRequest::default().with_topics(vec![topic]).with_timeout_ms(2000);
+    sim.connect(at).call(&request, 7, within).await.is_ok_and(|answer| answer.topics[0].error_code == 0)
+}

@@ -1,0 +1,68 @@
+//! Cuts that leave each side with a different story.
+
+use shoal_base::BrokerId;
+use shoal_sim::{Setup, Sim, ms, script, secs};
+
+use crate::cast::*;
+
+fn has_fenced(sim: &Sim, rack: &[BrokerId]) -> bool {
+    let image = sim.image();
+    rack.iter().any(|&broker| !image.is_live(broker))
+}
+
+/// Execution 11, with the controller in each of the three racks in turn.
+#[test]
+fn a_cut_between_two_racks_does_not_get_both_fenced() {
+    for spared in 0..3 {
+        script(Setup::of(9), async move |sim| {
+            voters::<5>(sim).await;
+            let replicas = [1, 2, 3].map(|turn| BrokerId(3 + (spared + turn) % 3));
+            let (_, mut producer) = written(sim, "t", &replicas).await;
+            let [one, other] = [replicas[0], replicas[1]].map(|broker| sim.rack_of(broker));
+            sim.cut(&one, &other);
+            let watch = sim.spawn(async move |sim| {
+                let one_is_spared = || !(has_fenced(&sim, &one) && has_fenced(&sim, &other));
+                sim.expect_throughout(FOR_GOOD, "one of the racks is spared", one_is_spared).await;
+            });
+
+            let began = sim.now();
+            sim.within(FAILOVER, "writes go on", producer.write()).await;
+            assert!(sim.now() - began > ms(100), "the write did cross the cut");
+            while sim.is_running(&watch) {
+                sim.within(FAILOVER, "writes go on", producer.write()).await;
+                sim.sleep(ms(100)).await;
+            }
+        });
+    }
+}
+
+/// Execution 11, the second half. The cut heals before the controller steps down, and after.
+#[test]
+fn an_isolated_controller_fences_nobody_once_the_cut_heals() {
+    for lasts in [300, 600, 900, 1400, 4500, 8000].map(ms) {
+        script(Setup::of(9), async move |sim| {
+            let [controller, ..] = voters::<5>(sim).await;
+            let rack = sim.rack_of(controller);
+            let others = sim.all_but(&rack);
+            sim.isolate(&rack);
+            sim.sleep(ms(300)).await;
+            let still_leads = sim.belief_of(controller).quorum.controller == Some(controller);
+            assert!(still_leads, "it holds office while two racks have been silent for long enough");
+            sim.sleep(lasts - ms(300)).await;
+            sim.heal();
+            sim.expect_throughout(secs(10), "the other racks are spared", || !has_fenced(sim, &others)).await;
+        });
+    }
+}
+
+/// Execution 12.
+#[test]
+fn a_leader_that_reaches_the_controller_but_no_follower_gives_way() {
+    apart(async |sim| {
+        let (partition, mut producer) = written(sim, "t", &[A, B, C]).await;
+        sim.cut(&[A], &[B, C]);
+        sim.within(FAILOVER, "writes resume", producer.write()).await;
+        let gave_way = || sim.image().is_live(A) && sim.leader_of(&partition).is_some_and(|it| it != A);
+        sim.expect_throughout(secs(60), "A is live, and does not get the partition back", gave_way).await;
+    });
+}

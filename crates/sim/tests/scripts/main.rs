@@ -1,0 +1,11 @@
+//! Failures told as stories, over the real code. Each first shows that its danger really arose.
+//!
+//! The numbered executions are those of `docs/design.md`, section 8. Every check of the seeded runs applies
+//! throughout, and at the end the cluster is healed and everything is read again.
+
+mod cast;
+mod cuts;
+mod order;
+mod refusals;
+mod replicas;
+mod voters;
