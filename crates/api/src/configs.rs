@@ -3,11 +3,11 @@
 
 use std::collections::BTreeMap;
 
-use shoal_metadata::{Broker, ConfigKey, ConfigKind, Image, Settings, Topic, TopicConfig};
+use shoal_metadata::{Broker, ConfigKey, ConfigKind, Image, Operation, Settings, Topic, TopicConfig};
 use shoal_wire::ErrorCode;
 
 use crate::failure::Failure;
-use crate::topics;
+use crate::security::Rights;
 
 const TOPIC: i8 = 2;
 const BROKER: i8 = 4;
@@ -37,9 +37,18 @@ pub(crate) struct Config {
 }
 
 impl<'a> Resource<'a> {
-    pub fn find(image: &'a Image, kind: i8, name: &str) -> Result<Self, Failure> {
+    pub fn find(
+        image: &'a Image,
+        rights: &Rights,
+        operation: Operation,
+        kind: i8,
+        name: &str,
+    ) -> Result<Self, Failure> {
+        if kind == BROKER {
+            rights.on_cluster(image, operation)?;
+        }
         match (kind, name) {
-            (TOPIC, _) => Ok(Self::Topic(topics::named(image, name)?)),
+            (TOPIC, _) => Ok(Self::Topic(rights.topic(image, operation, name)?)),
             (BROKER, "") => Ok(Self::Cluster),
             (BROKER, _) => {
                 let broker = name.parse().ok().and_then(|id| image.broker(shoal_base::BrokerId(id)));

@@ -8,6 +8,7 @@ use shoal_base::Frame;
 use shoal_wire::{Encodable, Header, Writer};
 
 use crate::Output;
+use crate::security::{Rights, is_for_strangers};
 
 /// Chosen by the driver, and never used twice.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -33,13 +34,17 @@ impl From<SocketAddr> for Origin {
 pub(crate) struct Responder {
     pub connection: ConnectionId,
     pub header: Header,
+    pub rights: Rights,
     /// How many requests came before it on its connection.
     turn: u64,
 }
 
 /// All that is known of a client because of its connection.
 struct Connection {
-    from: SocketAddr,
+    origin: Origin,
+    /// `None` while it is a stranger.
+    rights: Option<Rights>,
+    has_logged_in: bool,
     answered: u64,
     /// A place for each unanswered request. The first is never filled: its reply leaves at once.
     replies: VecDeque<Option<Frame>>,
@@ -54,8 +59,11 @@ pub(crate) struct Connections {
 }
 
 impl Connections {
-    pub fn open(&mut self, id: ConnectionId, from: SocketAddr) {
-        self.open.insert(id, Connection { from, answered: 0, replies: VecDeque::new() });
+    pub fn open(&mut self, id: ConnectionId, origin: Origin, rights: Option<Rights>) {
+        self.open.insert(
+            id,
+            Connection { origin, rights, has_logged_in: false, answered: 0, replies: VecDeque::new() },
+        );
     }
 
     pub fn len(&self) -> usize {
@@ -66,16 +74,34 @@ impl Connections {
         self.open.remove(&id);
     }
 
-    /// `None` if we have closed the connection since the request was read.
+    /// `None` if we have closed the connection since the request was read, or do so now.
     pub fn admit(&mut self, id: ConnectionId, header: Header) -> Option<Responder> {
         let connection = self.open.get_mut(&id)?;
+        let rights = match &connection.rights {
+            Some(rights) => rights.clone(),
+            None if is_for_strangers(header.key) => Rights::UNBOUND,
+            None => {
+                self.hang_up(id, "it has not logged in");
+                return None;
+            }
+        };
         let turn = connection.answered + connection.replies.len() as u64;
         connection.replies.push_back(None);
-        Some(Responder { connection: id, header, turn })
+        Some(Responder { connection: id, header, rights, turn })
     }
 
-    pub fn address_of(&self, to: &Responder) -> Option<SocketAddr> {
-        self.open.get(&to.connection).map(|connection| connection.from)
+    pub fn origin(&self, id: ConnectionId) -> Option<&Origin> {
+        self.open.get(&id).map(|connection| &connection.origin)
+    }
+
+    pub fn has_logged_in(&self, id: ConnectionId) -> bool {
+        self.open.get(&id).is_some_and(|connection| connection.has_logged_in)
+    }
+
+    pub fn welcome(&mut self, id: ConnectionId, rights: Rights) {
+        let Some(connection) = self.open.get_mut(&id) else { return };
+        (connection.rights, connection.has_logged_in) = (Some(rights), true);
+        self.outputs.push(Output::Welcome(id));
     }
 
     pub fn reply(&mut self, to: Responder, frame: Frame) {
@@ -99,9 +125,19 @@ impl Connections {
 
     /// Answers by hanging up.
     pub fn close(&mut self, to: Responder, why: &str) {
-        if let Some(connection) = self.open.remove(&to.connection) {
-            tracing::debug!(client = %connection.from, request = ?to.header.key, "closing a connection: {why}");
-            self.outputs.push(Output::Close(to.connection));
+        self.hang_up(to.connection, &format!("{why} ({:?})", to.header.key));
+    }
+
+    pub fn respond_and_hang_up(&mut self, to: Responder, response: &impl Encodable) {
+        let id = to.connection;
+        self.respond(to, response);
+        self.hang_up(id, "its login failed");
+    }
+
+    pub fn hang_up(&mut self, id: ConnectionId, why: &str) {
+        if let Some(connection) = self.open.remove(&id) {
+            tracing::debug!(client = %connection.origin.address, "closing a connection: {why}");
+            self.outputs.push(Output::Close(id));
         }
     }
 

@@ -81,6 +81,7 @@ impl From<shoal_metadata::Refusal> for Failure {
             RefusalKind::NoController => ErrorCode::RequestTimedOut,
             RefusalKind::TopicExists => ErrorCode::TopicAlreadyExists,
             RefusalKind::UnknownTopic => ErrorCode::UnknownTopicOrPartition,
+            RefusalKind::UnknownUser => ErrorCode::ResourceNotFound,
             RefusalKind::UnknownBroker => ErrorCode::BrokerIdNotRegistered,
             RefusalKind::InvalidName => ErrorCode::InvalidTopicException,
             RefusalKind::InvalidPartitions => ErrorCode::InvalidPartitions,

@@ -9,6 +9,7 @@
 //! - `groups`: consumer groups and their offsets, which `shoal-groups` coordinates.
 //! - `admin`: changes, which the controller decides.
 //! - `operator`: what Shoal's own tools ask.
+//! - `security`: logging in, users and ACLs, and what each request needs.
 
 mod admin;
 mod alarms;
@@ -20,6 +21,7 @@ mod failure;
 mod groups;
 mod operator;
 mod request;
+mod security;
 mod table;
 mod topics;
 
@@ -36,9 +38,11 @@ use crate::connections::Connections;
 use crate::data::{Fetches, Lookups, ProducerIds, Produces};
 use crate::groups::Inquiries;
 use crate::request::Call;
+use crate::security::Logins;
 
 pub use connections::{ConnectionId, Origin};
 pub use request::Request;
+pub use security::{CheckedPassword, PasswordCheck, Passwords, Policy};
 pub use shoal_wire::Malformed;
 pub use table::supported_versions;
 
@@ -52,6 +56,8 @@ pub enum Output {
     Close(ConnectionId),
     /// For the controller. Each must get one [`Api::handle_admin_reply`] in bounded time.
     Admin { token: u64, admin: Admin },
+    /// Slow work for another thread, one at a time. Each must get one [`Api::handle_checked_password`].
+    CheckPassword(PasswordCheck),
 }
 
 pub struct Api {
@@ -62,6 +68,7 @@ pub struct Api {
     waiting: Option<String>,
     meter: Meter,
     connections: Connections,
+    logins: Logins,
     produces: Produces,
     producer_ids: ProducerIds,
     fetches: Fetches,
@@ -72,7 +79,7 @@ pub struct Api {
 }
 
 impl Api {
-    pub fn new(me: BrokerId, seed: u64) -> Self {
+    pub fn new(me: BrokerId, seed: u64, policy: Policy) -> Self {
         Self {
             me,
             registered: false,
@@ -80,6 +87,7 @@ impl Api {
             waiting: None,
             meter: Meter::default(),
             connections: Connections::default(),
+            logins: Logins::new(policy),
             produces: Produces::default(),
             producer_ids: ProducerIds::default(),
             fetches: Fetches::new(seed),
@@ -90,12 +98,14 @@ impl Api {
         }
     }
 
-    pub fn handle_connected(&mut self, connection: ConnectionId, from: impl Into<Origin>) {
-        self.connections.open(connection, from.into().address);
+    pub fn handle_connected(&mut self, now: Now, connection: ConnectionId, origin: Origin) {
+        let rights = self.logins.greet(now, connection, &origin);
+        self.connections.open(connection, origin, rights);
     }
 
     pub fn handle_gone(&mut self, connection: ConnectionId) {
         self.connections.forget(connection);
+        self.logins.forget(connection);
         self.fetches.forget(connection);
     }
 
@@ -107,16 +117,24 @@ impl Api {
         request: Request,
         replicas: &mut Replicas,
     ) {
-        if let Some(to) = self.connections.admit(connection, request.header) {
-            if !self.registered && to.header.key != ApiKey::Envelope {
-                return self.connections.close(to, "this broker has not registered");
-            }
-            request.handler.handle(self, Call { now, replicas, to });
+        let Some(to) = self.connections.admit(connection, request.header) else { return };
+        // The first administrator needs no image to log in and ask what this broker is waiting for.
+        if !self.registered && !matches!(to.header.key, ApiKey::Envelope | ApiKey::SaslHandshake | ApiKey::SaslAuthenticate) {
+            return self.connections.close(to, "this broker has not registered");
+        }
+        match request.handler.refusal(&to.rights, replicas.image(), to.header.version) {
+            Some(refuse) => refuse(to, &mut self.connections),
+            None => request.handler.handle(self, Call { now, replicas, to }),
         }
     }
 
+    pub fn handle_checked_password(&mut self, now: Now, checked: CheckedPassword) {
+        self.logins.handle_checked(now, checked);
+    }
+
     /// To be called once `replicas` has the new image.
-    pub fn handle_image(&mut self, _now: Now, delta: &Delta, _replicas: &mut Replicas) {
+    pub fn handle_image(&mut self, _now: Now, delta: &Delta, replicas: &mut Replicas) {
+        self.logins.handle_image(replicas.image());
         self.registered = true;
         self.metadata.invalidate(delta);
         self.groups.coordinator.handle_image(delta);
@@ -152,8 +170,10 @@ impl Api {
         }
         self.meter.at(now.unix_ms).bytes_out += std::mem::take(&mut self.connections.fetched_bytes);
         self.errands.poll(now, replicas.image(), &mut self.connections, outputs);
+        self.logins.poll(now, &mut self.connections, outputs);
         for output in self.connections.drain() {
             if let Output::Close(connection) = output {
+                self.logins.forget(connection);
                 self.fetches.forget(connection);
             }
             outputs.push(output);
@@ -165,6 +185,7 @@ impl Api {
             self.fetches.deadline(),
             self.lookups.deadline(),
             self.errands.deadline(),
+            self.logins.deadline(),
             self.groups.coordinator.deadline(),
         ])
     }

@@ -5,7 +5,7 @@
 
 use serde::Serialize;
 use shoal_base::{BrokerId, PartitionId};
-use shoal_metadata::Admin;
+use shoal_metadata::{Admin, Operation};
 use shoal_view::{Happening, Leaderless, Question, Status, Viewpoint};
 use shoal_wire::ErrorCode;
 use shoal_wire::messages::{EnvelopeRequest, EnvelopeResponse};
@@ -17,7 +17,13 @@ use crate::{Api, topics};
 impl Handler for EnvelopeRequest {
     fn handle(self: Box<Self>, api: &mut Api, call: Call<'_>) {
         let image = call.replicas.image();
-        let response = match read(&self.request_data) {
+        let question = read(&self.request_data).and_then(|question| {
+            if question.changes() {
+                call.to.rights.on_cluster(image, Operation::Alter)?;
+            }
+            Ok(question)
+        });
+        let response = match question {
             Ok(Question::Status) => answer(&Status::of(Viewpoint {
                 me: api.me,
                 registered: api.registered,

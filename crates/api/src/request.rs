@@ -10,10 +10,11 @@ use shoal_wire::{Header, Malformed};
 
 use crate::cluster::TooNew;
 use crate::connections::Responder;
+use crate::security::{Guarded, is_for_strangers};
 use crate::{Api, table};
 
 /// The body of a request, which knows how to get itself answered.
-pub(crate) trait Handler: Send {
+pub(crate) trait Handler: Guarded + Send {
     fn handle(self: Box<Self>, api: &mut Api, call: Call<'_>);
 }
 
@@ -43,9 +44,10 @@ impl Request {
 
     /// For a stranger, who must not be able to have records unpacked and checked.
     pub fn parse_login(frame: Bytes) -> Result<Self, Malformed> {
-        match Header::read(&frame)?.0.key {
-            ApiKey::ApiVersions | ApiKey::SaslHandshake | ApiKey::SaslAuthenticate => Self::parse(frame),
-            _ => Err(Malformed::Premature),
+        if is_for_strangers(Header::read(&frame)?.0.key) {
+            Self::parse(frame)
+        } else {
+            Err(Malformed::Premature)
         }
     }
 

@@ -7,7 +7,7 @@ pub mod plain;
 pub mod scram;
 
 pub use credential::{Credential, Hash, Password};
-pub use nonces::{Entropy, Nonces};
+pub use nonces::{Entropy, Fingerprint, Nonces};
 
 /// Why an exchange failed. It never quotes the other side.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]

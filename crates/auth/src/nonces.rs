@@ -2,6 +2,8 @@
 
 use std::fmt;
 
+use crate::{Credential, Password};
+
 /// From the system in a real process, and from the run's seed in a simulated one.
 #[derive(Clone)]
 pub struct Entropy(pub [u8; 32]);
@@ -9,13 +11,27 @@ pub struct Entropy(pub [u8; 32]);
 impl Entropy {
     /// The same for the same words, and not to be told from random without the entropy.
     pub fn salt_for(&self, words: &[&str]) -> [u8; 32] {
-        let mut hasher = blake3::Hasher::new_keyed(&blake3::derive_key("shoal 2027-01 salts", &self.0));
-        for word in words {
-            hasher.update(&(word.len() as u64).to_be_bytes()).update(word.as_bytes());
+        self.hash("shoal 2027-01 salts", words.iter().map(|word| word.as_bytes()))
+    }
+
+    pub fn fingerprint(&self, credential: &Credential, password: &Password) -> Fingerprint {
+        Fingerprint(
+            self.hash("shoal 2027-01 fingerprints", [&credential.stored_key[..], &password.0].into_iter()),
+        )
+    }
+
+    fn hash<'a>(&self, purpose: &str, parts: impl Iterator<Item = &'a [u8]>) -> [u8; 32] {
+        let mut hasher = blake3::Hasher::new_keyed(&blake3::derive_key(purpose, &self.0));
+        for part in parts {
+            hasher.update(&(part.len() as u64).to_be_bytes()).update(part);
         }
         hasher.finalize().into()
     }
 }
+
+/// Of a password along with a credential. It is quick to make, and tells nothing without the entropy.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Fingerprint([u8; 32]);
 
 impl fmt::Debug for Entropy {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {

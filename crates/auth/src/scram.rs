@@ -13,7 +13,7 @@ use base64::Engine;
 use base64::prelude::BASE64_STANDARD as BASE64;
 use constant_time_eq::constant_time_eq;
 
-use crate::{Credential, Error, Hash, Password};
+use crate::{Credential, Error, Hash};
 
 /// A client's first message.
 pub struct Opening {
@@ -125,11 +125,6 @@ impl Signature {
     }
 }
 
-/// A client's side at one go, for those who log in once.
-pub fn stretching(hash: Hash, password: &Password) -> impl FnOnce(&[u8], NonZero<u32>) -> Vec<u8> {
-    move |salt, iterations| hash.stretch(password, salt, iterations)
-}
-
 /// The values of the first fields, none of them empty. Extensions may follow.
 fn fields<'a, const N: usize>(text: &'a str, names: [&str; N]) -> Result<[&'a str; N], Error> {
     let named = text.split(',').zip(names).map_while(|(field, name)| field.strip_prefix(name));
@@ -151,6 +146,7 @@ fn xor(left: &[u8], right: &[u8]) -> Vec<u8> {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::Password;
 
     const PROOF: &str = "c=biws,r=rOprNGfwEbeRWgbNEkqO%hvYDpWUa2RaTCAfuxFIlj)hNlF$k0,\
                          p=dHzbZapWIk4jUhN+Ute9ytag9zjfMHgsqmmiz7AndVQ=";
@@ -169,8 +165,11 @@ mod tests {
     #[test]
     fn both_ends_say_what_rfc_7677_shows() {
         let ((said, challenge), password) = (challenge(MORE_NONCE), Password::new("pencil"));
-        let (proof, expected) =
-            opening().prove(Hash::Sha256, said.as_bytes(), stretching(Hash::Sha256, &password)).unwrap();
+        let (proof, expected) = opening()
+            .prove(Hash::Sha256, said.as_bytes(), |salt, rounds| {
+                Hash::Sha256.stretch(&password, salt, rounds)
+            })
+            .unwrap();
         assert_eq!(proof, PROOF);
         let (user, signature) = challenge.judge(proof.as_bytes()).unwrap();
         assert_eq!((&*user, &*signature), ("user", "v=6rriTRBi23WpRR/wtup+mMhUZUn/dB5nLTJRsjl95G4="));

@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use shoal_base::{BrokerId, ClusterId, Incarnation, PartitionId, TopicId};
 use uuid::Uuid;
 
-use crate::{Broker, Delta, Duty, Event, Partition, Record, Settings, Topic};
+use crate::{Access, Broker, Delta, Duty, Event, Partition, Record, Settings, Topic};
 
 const EVENTS_KEPT: usize = 500;
 
@@ -27,6 +27,7 @@ pub struct Image {
     #[serde(deserialize_with = "crate::careful::map")]
     topics_by_uuid: OrdMap<Uuid, TopicId>,
     settings: Arc<Settings>,
+    access: Access,
     events: Vector<Event>,
     last_event: u64,
     registrations: u32,
@@ -90,6 +91,10 @@ impl Image {
 
     pub fn settings(&self) -> &Settings {
         &self.settings
+    }
+
+    pub fn access(&self) -> &Access {
+        &self.access
     }
 
     /// The newest decisions, oldest first.
@@ -182,6 +187,11 @@ impl Image {
                     event.took = Some(took);
                 }
             }
+            Record::CredentialChanged { user, hash, credential } => {
+                self.access.set_credential(user, hash, credential.map(|new| *new))
+            }
+            Record::AclAdded(acl) => self.access.add(*acl),
+            Record::AclRemoved(acl) => self.access.remove(&acl),
             Record::Noted(event) => {
                 self.last_event += 1;
                 self.events.push_back(event);

@@ -4,6 +4,7 @@
 //! [`Record`]s. Every broker applies the same records in the same order to its [`Image`], and reads its
 //! new roles from the [`Delta`]. Nothing else ever changes an image.
 
+mod access;
 mod broker;
 mod careful;
 mod config;
@@ -17,6 +18,7 @@ mod topic;
 mod waiting;
 pub mod words;
 
+pub use access::{Access, Acl, AclFilter, NameFilter, Operation, ResourceKind, Rule};
 pub use broker::{Broker, Duty, Endpoint, Registration};
 pub use config::{ConfigKey, ConfigKind, Settings, TopicConfig};
 pub use delta::Delta;

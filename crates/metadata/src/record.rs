@@ -5,10 +5,11 @@ use std::ops::Range;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
+use shoal_auth::{Credential, Hash};
 use shoal_base::{BrokerId, Offset, PartitionId, TopicId};
 use uuid::Uuid;
 
-use crate::{Duty, Event, Partition, Registration, Settings, TopicConfig};
+use crate::{Acl, Duty, Event, Partition, Registration, Settings, TopicConfig};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Record {
@@ -33,4 +34,12 @@ pub enum Record {
     Echoed(BrokerId, u64),
     /// The event of this number took so long to commit.
     EventTimed(u64, Duration),
+    /// `None` removes the user's credential of that hash, and with its last the user.
+    CredentialChanged {
+        user: String,
+        hash: Hash,
+        credential: Option<Box<Credential>>,
+    },
+    AclAdded(Box<Acl>),
+    AclRemoved(Box<Acl>),
 }

@@ -7,10 +7,11 @@
 use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
+use shoal_auth::{Credential, Hash};
 use shoal_base::{BrokerId, Incarnation, LeaderEpoch, Offset, PartitionId, TopicId};
 use smallvec::SmallVec;
 
-use crate::Registration;
+use crate::{Acl, AclFilter, Registration};
 
 /// All but `Register` count only from the sender's current incarnation.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -110,6 +111,14 @@ pub enum Admin {
     ElectUnvouched(PartitionId),
     /// Answers as the request would, and changes nothing.
     Rehearse(Box<Admin>),
+    /// `None` removes it.
+    SetCredential {
+        user: String,
+        hash: Hash,
+        credential: Option<Credential>,
+    },
+    CreateAcl(Acl),
+    DeleteAcls(AclFilter),
 }
 
 /// On success, the log index from which images show the outcome.
@@ -145,6 +154,7 @@ pub enum RefusalKind {
     NoReassignment,
     ElectionNotNeeded,
     PreferredUnavailable,
+    UnknownUser,
 }
 
 /// The metadata quorum as one broker sees it.

@@ -31,6 +31,7 @@ pub enum DataInput {
     LinkDown(LinkId),
     DialFailed(SocketAddr),
     Disk(Done),
+    CheckedPassword(api::CheckedPassword),
     Control(ToData),
 }
 
@@ -49,6 +50,8 @@ pub enum DataOutput {
     LinkSend(LinkId, Frame),
     Hangup(LinkId),
     Disk(Job),
+    /// Slow: for another thread.
+    CheckPassword(api::PasswordCheck),
     Control(FromData),
 }
 
@@ -71,7 +74,7 @@ impl DataPlane {
 
     pub fn new(config: &Config, store: Store) -> Self {
         Self {
-            api: Api::new(config.registration.id, config.seed),
+            api: Api::new(config.registration.id, config.seed, config.policy.clone()),
             replicas: Replicas::new(config.registration.sender(), store),
             serving: false,
             explain_at: None,
@@ -85,11 +88,12 @@ impl DataPlane {
     pub fn handle(&mut self, now: Now, input: DataInput) {
         let Self { api, replicas, .. } = self;
         match input {
-            DataInput::ClientConnected(connection, from) => api.handle_connected(connection, from),
+            DataInput::ClientConnected(connection, from) => api.handle_connected(now, connection, from),
             DataInput::ClientRequest(connection, request) => {
                 api.handle_request(now, connection, request, replicas)
             }
             DataInput::ClientGone(connection) => api.handle_gone(connection),
+            DataInput::CheckedPassword(checked) => api.handle_checked_password(now, checked),
             DataInput::LinkUp { link, dialed } => replicas.handle_link_up(now, link, dialed),
             DataInput::LinkFrame(link, frame) => replicas.handle_frame(now, link, frame),
             DataInput::LinkDown(link) => replicas.handle_link_down(now, link),
@@ -138,6 +142,7 @@ impl DataPlane {
         outputs.extend(self.from_api.drain(..).map(|output| match output {
             api::Output::Reply(connection, frame) => DataOutput::Reply(connection, frame),
             api::Output::Welcome(connection) => DataOutput::Welcome(connection),
+            api::Output::CheckPassword(check) => DataOutput::CheckPassword(check),
             api::Output::Close(connection) => DataOutput::Close(connection),
             api::Output::Admin { token, admin } => DataOutput::Control(FromData::Admin(token, admin)),
         }));

@@ -17,7 +17,7 @@ use std::net::SocketAddr;
 pub use between::{FromData, ToData};
 pub use control::{ControlInput, ControlOutput, ControlPlane};
 pub use data::{DataInput, DataOutput, DataPlane};
-pub use shoal_api::{ConnectionId, Malformed, Origin, Request};
+pub use shoal_api::{ConnectionId, Malformed, Origin, PasswordCheck, Passwords, Policy, Request};
 use shoal_base::ClusterId;
 pub use shoal_membership::Knock;
 use shoal_metadata::Registration;
@@ -34,5 +34,6 @@ pub struct Config {
     pub pinned: Option<ClusterId>,
     /// The operator's override for a lost majority: see [`quorum::Config::take_over`].
     pub take_over: Option<u64>,
+    pub policy: Policy,
     pub seed: u64,
 }

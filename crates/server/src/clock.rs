@@ -3,6 +3,7 @@
 use std::sync::LazyLock;
 use std::time::{Instant, SystemTime, UNIX_EPOCH};
 
+use shoal_auth::Entropy;
 use shoal_base::{Moment, Now};
 
 /// Shared by all threads, so that their moments compare.
@@ -15,6 +16,12 @@ pub fn moment() -> Moment {
 pub fn now() -> Now {
     let since_1970 = SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default();
     Now { at: moment(), unix_ms: since_1970.as_millis() as i64 }
+}
+
+pub fn entropy() -> Entropy {
+    let mut entropy = Entropy([0; 32]);
+    getrandom::fill(&mut entropy.0).expect("the system supplies randomness");
+    entropy
 }
 
 pub fn random() -> u64 {

@@ -6,9 +6,10 @@ use std::path::PathBuf;
 use std::thread;
 
 use mio::Interest;
+use shoal_auth::Password;
 use shoal_base::{BrokerId, ClusterId, Incarnation};
 use shoal_metadata::{Endpoint, Registration};
-use shoal_node::{ControlPlane, DataPlane};
+use shoal_node::{ControlPlane, DataPlane, Passwords, Policy};
 use signal_hook::consts::{SIGINT, SIGTERM};
 use signal_hook_mio::v1_0::Signals;
 
@@ -36,6 +37,10 @@ pub struct Config {
     pub take_over: Option<u64>,
     pub secret: Option<Secret>,
     pub tls: Option<TlsFiles>,
+    /// Clients must log in with a password, unless they show a certificate.
+    pub sasl: bool,
+    pub admin_password: Option<Password>,
+    pub super_users: Vec<String>,
 }
 
 /// Runs a broker until a signal or an error ends it. It takes over the process, which should exit
@@ -44,7 +49,8 @@ pub fn run(config: Config) -> Result<(), Error> {
     process::die_on_panic();
     let open_files = process::raise_open_file_limit();
     let Folder { metadata, logs } = Folder::open(&config.data_dir)?;
-    let certificates = config.tls.clone().map(|files| Certificates::watch(files, false)).transpose()?;
+    let certificates = config.tls.clone().map(|files| Certificates::watch(files, config.sasl)).transpose()?;
+    let (policy, limits) = (config.policy(), Limits { sasl: config.sasl, ..Limits::new(open_files) });
     let (client_port, client_endpoint) = config.bind_for_clients()?;
     let (peer_port, peer_address) = config.bind_for_peers()?;
     let peer_trouble = Error::port("--peer-listen", peer_port.tcp.address);
@@ -56,6 +62,7 @@ pub fn run(config: Config) -> Result<(), Error> {
         join: Vec::new(),
         pinned: config.cluster,
         take_over: config.take_over,
+        policy,
         seed: clock::random(),
     };
     node.join = names::resolve_all(&config.join, || {
@@ -85,16 +92,7 @@ pub fn run(config: Config) -> Result<(), Error> {
         .map_err(|why| Error::Fatal(why.to_string()))?;
     let data_thread = move || {
         let result = DataPlane::recover(&node, &*logs).map_err(Error::Logs).and_then(|plane| {
-            DataLoop::new(
-                plane,
-                data_reactor,
-                control.clone(),
-                logs,
-                client_port,
-                certificates,
-                Limits::new(open_files),
-            )
-            .run()
+            DataLoop::new(plane, data_reactor, control.clone(), logs, client_port, certificates, limits).run()
         });
         control.send(control::Mail::DataEnded(result));
     };
@@ -107,14 +105,31 @@ pub fn run(config: Config) -> Result<(), Error> {
 }
 
 impl Config {
+    fn policy(&self) -> Policy {
+        Policy {
+            passwords: self.sasl.then(|| Passwords::new(clock::entropy(), self.admin_password.as_ref())),
+            certificates: self.takes_certificates(),
+            super_users: self.super_users.iter().cloned().collect(),
+        }
+    }
+
+    fn takes_certificates(&self) -> bool {
+        self.tls.as_ref().is_some_and(|files| files.client_authorities.is_some())
+    }
+
     fn bind_for_clients(&self) -> Result<(Port, Endpoint), Error> {
         let address = names::resolve(&self.listen);
         if self.advertise.is_none() && address.ip().is_unspecified() {
             return Err(Error::Unreachable(address, "--advertise"));
         }
         let port = Port::bind(address).map_err(Error::port("--listen", address))?;
-        if !address.ip().is_loopback() {
-            tracing::warn!("clients are NOT authenticated: whoever reaches {address} can read and write");
+        match (self.sasl || self.takes_certificates(), &self.tls) {
+            _ if address.ip().is_loopback() => {}
+            (false, _) => tracing::warn!(
+                "clients are NOT AUTHENTICATED: whoever reaches {address} can read, write and delete everything; see --sasl"
+            ),
+            (true, None) => tracing::warn!("clients' traffic to {address} is NOT encrypted; see --tls-cert"),
+            (true, Some(_)) => {}
         }
         // Clients are given a name as it was written, and look it up themselves.
         let as_bound = Endpoint { host: self.listen.host.clone(), port: port.address.port() };

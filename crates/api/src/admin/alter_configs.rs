@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use shoal_metadata::Admin;
+use shoal_metadata::{Admin, Operation};
 use shoal_wire::messages::alter_configs_response::AlterConfigsResourceResponse;
 use shoal_wire::messages::{AlterConfigsRequest, AlterConfigsResponse};
 use shoal_wire::{ErrorCode, StrBytes};
@@ -21,7 +21,13 @@ impl Handler for AlterConfigsRequest {
             if repeated.contains(&(asked.resource_type, &asked.resource_name)) {
                 return Err(named_twice());
             }
-            let resource = Resource::find(call.replicas.image(), asked.resource_type, &asked.resource_name)?;
+            let resource = Resource::find(
+                call.replicas.image(),
+                &call.to.rights,
+                Operation::AlterConfigs,
+                asked.resource_type,
+                &asked.resource_name,
+            )?;
             let changes = asked
                 .configs
                 .iter()

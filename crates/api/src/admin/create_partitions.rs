@@ -1,6 +1,6 @@
 //! CreatePartitions: more partitions for a topic.
 
-use shoal_metadata::Admin;
+use shoal_metadata::{Admin, Operation};
 use shoal_wire::messages::create_partitions_response::CreatePartitionsTopicResult;
 use shoal_wire::messages::{CreatePartitionsRequest, CreatePartitionsResponse};
 
@@ -16,7 +16,7 @@ impl Handler for CreatePartitionsRequest {
             if repeated.contains(&asked.name) {
                 return Err(named_twice());
             }
-            let topic = topics::named(call.replicas.image(), &asked.name)?;
+            let topic = call.to.rights.topic(call.replicas.image(), Operation::Alter, &asked.name)?;
             topics::refuse_internal(topic)?;
             let assignments = asked.assignments.as_ref().filter(|assignments| !assignments.is_empty());
             let assigned =

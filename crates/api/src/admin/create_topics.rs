@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use shoal_metadata::{Admin, Image, NewPartitions};
+use shoal_metadata::{Admin, Image, NewPartitions, Operation};
 use shoal_wire::ErrorCode;
 use shoal_wire::messages::create_topics_request::CreatableTopic;
 use shoal_wire::messages::create_topics_response::{CreatableTopicConfigs, CreatableTopicResult};
@@ -12,6 +12,7 @@ use super::{named_twice, rehearsed_if, repeated};
 use crate::configs::Resource;
 use crate::failure::{Failure, Outcome};
 use crate::request::{Call, Handler};
+use crate::security::Rights;
 use crate::{Api, topics};
 
 /// In place of a number of partitions or copies.
@@ -20,13 +21,17 @@ const DEFAULT: i32 = -1;
 impl Handler for CreateTopicsRequest {
     fn handle(self: Box<Self>, api: &mut Api, call: Call<'_>) {
         let repeated = repeated(self.topics.iter().map(|topic| &topic.name));
-        let steps = self.topics.iter().map(|topic| match repeated.contains(&topic.name) {
-            true => Err(named_twice()),
-            false => Ok(rehearsed_if(self.validate_only, creation(topic)?)),
+        let rights = call.to.rights.clone();
+        let steps = self.topics.iter().map(|topic| {
+            if repeated.contains(&topic.name) {
+                return Err(named_twice());
+            }
+            rights.to_create(call.replicas.image(), &topic.name)?;
+            Ok(rehearsed_if(self.validate_only, creation(topic)?))
         });
         let steps = steps.collect();
         api.errands.run(call.now, call.to, steps, move |image, mut outcomes| {
-            let results = self.topics.iter().map(|asked| result(image, asked, outcomes.take()));
+            let results = self.topics.iter().map(|asked| result(image, &rights, asked, outcomes.take()));
             CreateTopicsResponse::default().with_topics(results.collect())
         });
     }
@@ -77,7 +82,12 @@ fn partitions(topic: &CreatableTopic) -> Result<NewPartitions, Failure> {
     Ok(NewPartitions::Assigned(assignments.iter().map(|each| topics::from_wire(&each.broker_ids)).collect()))
 }
 
-fn result(image: &Image, asked: &CreatableTopic, outcome: Result<(), Failure>) -> CreatableTopicResult {
+fn result(
+    image: &Image,
+    rights: &Rights,
+    asked: &CreatableTopic,
+    outcome: Result<(), Failure>,
+) -> CreatableTopicResult {
     let result = CreatableTopicResult::default()
         .with_name(asked.name.clone())
         .with_error_code(outcome.code())
@@ -94,6 +104,9 @@ fn result(image: &Image, asked: &CreatableTopic, outcome: Result<(), Failure>) -
             .with_value(Some(config.value.into()))
             .with_config_source(config.source as i8)
     });
+    if let Err(error) = rights.on_topic(image, Operation::DescribeConfigs, &topic.name) {
+        return result.with_topic_id(topic.uuid).with_topic_config_error_code(error.code());
+    }
     result
         .with_configs(Some(configs.collect()))
         .with_topic_id(topic.uuid)

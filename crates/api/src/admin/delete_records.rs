@@ -2,7 +2,7 @@
 //! records do not return with a new leader or an old disk.
 
 use shoal_base::Offset;
-use shoal_metadata::Admin;
+use shoal_metadata::{Admin, Operation};
 use shoal_replication::Replicas;
 use shoal_wire::ErrorCode;
 use shoal_wire::messages::delete_records_request::DeleteRecordsPartition;
@@ -11,6 +11,7 @@ use shoal_wire::messages::{DeleteRecordsRequest, DeleteRecordsResponse};
 
 use crate::failure::{Failure, Outcome};
 use crate::request::{Call, Handler};
+use crate::security::Rights;
 use crate::{Api, topics};
 
 const HIGH_WATERMARK: Offset = -1;
@@ -20,7 +21,7 @@ impl Handler for DeleteRecordsRequest {
         let (mut steps, mut results) = (Vec::new(), Vec::new());
         for topic in self.topics {
             let partitions = topic.partitions.iter().map(|asked| {
-                let planned = plan(call.replicas, &topic.name, asked);
+                let planned = plan(call.replicas, &call.to.rights, &topic.name, asked);
                 let start = planned.as_ref().map_or(-1, |&(_, start)| start);
                 steps.push(planned.map(|(admin, _)| admin));
                 DeleteRecordsPartitionResult::default()
@@ -48,10 +49,11 @@ impl Handler for DeleteRecordsRequest {
 /// What to ask of the controller, and where the log will then start.
 fn plan(
     replicas: &Replicas,
+    rights: &Rights,
     topic: &str,
     asked: &DeleteRecordsPartition,
 ) -> Result<(Admin, Offset), Failure> {
-    let topic = topics::named(replicas.image(), topic)?;
+    let topic = rights.topic(replicas.image(), Operation::Delete, topic)?;
     topics::refuse_internal(topic)?;
     let partition = topics::partition_of(topic, asked.partition_index)?;
     let leading = replicas.leading(partition)?;

@@ -1,6 +1,6 @@
 //! DeleteTopics, by name or by id.
 
-use shoal_metadata::{Admin, Image, Topic};
+use shoal_metadata::{Admin, Image, Operation, Topic};
 use shoal_wire::ErrorCode;
 use shoal_wire::messages::delete_topics_request::DeleteTopicState;
 use shoal_wire::messages::delete_topics_response::DeletableTopicResult;
@@ -8,6 +8,7 @@ use shoal_wire::messages::{DeleteTopicsRequest, DeleteTopicsResponse};
 
 use crate::failure::{Failure, Outcome};
 use crate::request::{Call, Handler};
+use crate::security::Rights;
 use crate::{Api, topics};
 
 impl Handler for DeleteTopicsRequest {
@@ -16,7 +17,7 @@ impl Handler for DeleteTopicsRequest {
             self.topic_names.into_iter().map(|name| DeleteTopicState::default().with_name(Some(name)));
         let (mut steps, mut results) = (Vec::new(), Vec::new());
         for asked in by_name.chain(self.topics) {
-            let found = find(call.replicas.image(), &asked);
+            let found = find(call.replicas.image(), &call.to.rights, &asked);
             let (name, uuid) = match found {
                 Ok(topic) => (Some(topics::name_of(topic)), topic.uuid),
                 Err(_) => (asked.name, asked.topic_id),
@@ -34,12 +35,18 @@ impl Handler for DeleteTopicsRequest {
     }
 }
 
-fn find<'a>(image: &'a Image, asked: &DeleteTopicState) -> Result<&'a Topic, Failure> {
+fn find<'a>(image: &'a Image, rights: &Rights, asked: &DeleteTopicState) -> Result<&'a Topic, Failure> {
+    let may_delete = |name| {
+        rights
+            .on_cluster(image, Operation::Delete)
+            .or_else(|_| rights.on_topic(image, Operation::Delete, name))
+    };
     let topic = match (&asked.name, asked.topic_id.is_nil()) {
-        (Some(name), true) => topics::named(image, name)?,
+        (Some(name), true) => may_delete(name).and_then(|()| topics::named(image, name))?,
         (None, false) => image.topic_with_uuid(asked.topic_id).ok_or(ErrorCode::UnknownTopicId)?,
         _ => return Err(Failure::new(ErrorCode::InvalidRequest, "Give either a topic's name or its id.")),
     };
+    may_delete(&topic.name)?;
     topics::refuse_internal(topic)?;
     Ok(topic)
 }

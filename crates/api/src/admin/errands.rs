@@ -59,7 +59,7 @@ pub(crate) struct Errands {
 
 impl Errands {
     /// Asks the controller for the steps that have not already failed, and then responds.
-    pub(crate) fn run<R: Encodable>(
+    pub fn run<R: Encodable>(
         &mut self,
         now: Now,
         to: Responder,

@@ -1,6 +1,6 @@
 //! IncrementalAlterConfigs, which changes only the configs that it names.
 
-use shoal_metadata::{ConfigKind, Image};
+use shoal_metadata::{ConfigKind, Image, Operation};
 use shoal_wire::ErrorCode;
 use shoal_wire::messages::incremental_alter_configs_request::AlterableConfig;
 use shoal_wire::messages::incremental_alter_configs_response::AlterConfigsResourceResponse;
@@ -27,7 +27,13 @@ impl Handler for IncrementalAlterConfigsRequest {
             if repeated.contains(&(asked.resource_type, &asked.resource_name)) {
                 return Err(named_twice());
             }
-            let resource = Resource::find(image, asked.resource_type, &asked.resource_name)?;
+            let resource = Resource::find(
+                image,
+                &call.to.rights,
+                Operation::AlterConfigs,
+                asked.resource_type,
+                &asked.resource_name,
+            )?;
             let changes =
                 asked.configs.iter().map(|change| Ok((&change.name, new_value(image, resource, change)?)));
             Ok(rehearsed_if(self.validate_only, configuring(resource, changes, false)?))

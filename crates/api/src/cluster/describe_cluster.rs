@@ -31,10 +31,13 @@ impl Handler for DescribeClusterRequest {
                 .with_rack((!broker.rack().is_empty()).then(|| broker.rack().to_owned().into()))
                 .with_is_fenced(!broker.is_live())
         });
-        let response = DescribeClusterResponse::default()
+        let mut response = DescribeClusterResponse::default()
             .with_cluster_id(image.cluster.to_string().into())
             .with_controller_id(api.controller(image).0.into())
             .with_brokers(brokers.collect());
+        if self.include_cluster_authorized_operations {
+            response.cluster_authorized_operations = call.to.rights.cluster_operations(image);
+        }
         api.connections.respond(call.to, &response);
     }
 }

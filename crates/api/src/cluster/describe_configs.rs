@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use shoal_metadata::ConfigKind;
+use shoal_metadata::{ConfigKind, Operation};
 use shoal_wire::messages::describe_configs_response::{
     DescribeConfigsResourceResult, DescribeConfigsResult, DescribeConfigsSynonym,
 };
@@ -21,7 +21,13 @@ impl Handler for DescribeConfigsRequest {
         let distinct =
             self.resources.iter().filter(|asked| seen.insert((asked.resource_type, &asked.resource_name)));
         let results = distinct.map(|asked| {
-            let resource = Resource::find(image, asked.resource_type, &asked.resource_name);
+            let resource = Resource::find(
+                image,
+                &call.to.rights,
+                Operation::DescribeConfigs,
+                asked.resource_type,
+                &asked.resource_name,
+            );
             let keys = asked.configuration_keys.as_deref().unwrap_or_default();
             let configs = resource.iter().flat_map(|resource| resource.configs(image));
             let configs =
@@ -33,7 +39,8 @@ impl Handler for DescribeConfigsRequest {
                 .with_resource_name(asked.resource_name.clone())
                 .with_configs(configs.map(|config| describe(&self, config)).collect())
         });
-        api.connections.respond(call.to, &DescribeConfigsResponse::default().with_results(results.collect()));
+        let response = DescribeConfigsResponse::default().with_results(results.collect());
+        api.connections.respond(call.to, &response);
     }
 }
 

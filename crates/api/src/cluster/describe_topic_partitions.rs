@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use shoal_base::PartitionId;
-use shoal_metadata::{Image, Partition};
+use shoal_metadata::{Image, Operation, Partition, ResourceKind};
 use shoal_wire::messages::describe_topic_partitions_response::{
     Cursor, DescribeTopicPartitionsResponsePartition, DescribeTopicPartitionsResponseTopic,
 };
@@ -18,9 +18,13 @@ const MAX_PAGE: i32 = 2000;
 impl Handler for DescribeTopicPartitionsRequest {
     fn handle(self: Box<Self>, api: &mut Api, call: Call<'_>) {
         let Some(call) = api.unless_cut_off(call) else { return };
-        let image = call.replicas.image();
+        let (image, rights) = (call.replicas.image(), &call.to.rights);
         let names: BTreeSet<&str> = match self.topics.is_empty() {
-            true => image.topics().map(|topic| topic.name.as_str()).collect(),
+            true => image
+                .topics()
+                .filter(|topic| rights.sees(image, topic))
+                .map(|topic| topic.name.as_str())
+                .collect(),
             false => self.topics.iter().map(|topic| topic.name.as_str()).collect(),
         };
         let (first_name, first_index) = self
@@ -34,7 +38,7 @@ impl Handler for DescribeTopicPartitionsRequest {
             let wire_name = TopicName(name.to_owned().into());
             let described =
                 DescribeTopicPartitionsResponseTopic::default().with_name(Some(wire_name.clone()));
-            let topic = match topics::named(image, name) {
+            let topic = match rights.topic(image, Operation::Describe, name) {
                 Ok(topic) => topic,
                 Err(error) => {
                     response.topics.push(described.with_error_code(error.code()));
@@ -46,8 +50,11 @@ impl Handler for DescribeTopicPartitionsRequest {
             let next = from + page.len();
             if room > 0 {
                 room -= page.len();
-                let described =
-                    described.with_topic_id(topic.uuid).with_is_internal(topics::is_internal(name));
+                let operations = rights.operations(image, ResourceKind::Topic, name);
+                let described = described
+                    .with_topic_authorized_operations(operations)
+                    .with_topic_id(topic.uuid)
+                    .with_is_internal(topics::is_internal(name));
                 response.topics.push(described.with_partitions(page));
             }
             if next < topic.partitions.len() {

@@ -6,7 +6,7 @@ use std::collections::BTreeSet;
 use bytes::Bytes;
 use rustc_hash::{FxHashMap, FxHashSet};
 use shoal_base::{BrokerId, TopicId};
-use shoal_metadata::{Broker, Delta, Image, Partition, Topic};
+use shoal_metadata::{Broker, Delta, Image, Operation, Partition, ResourceKind, Topic};
 use shoal_wire::messages::MetadataRequest;
 use shoal_wire::{ErrorCode, Header, Writer};
 use smallvec::SmallVec;
@@ -31,16 +31,37 @@ impl Handler for MetadataRequest {
         if header.version >= 1 {
             writer.i32(api.controller(image).0);
         }
+        let (rights, tell_operations) = (&to.rights, self.include_topic_authorized_operations);
+        let operations = |topic: &Topic| match tell_operations {
+            true => rights.operations(image, ResourceKind::Topic, &topic.name),
+            false => NOT_TOLD,
+        };
+        let mut write_topic = |writer: &mut Writer, topic: &Topic| {
+            writer.share(&api.metadata.topic(header, image, topic));
+            end_topic(writer, operations(topic));
+        };
         match asked(&self, header.version) {
-            None => writer.share(&api.metadata.all_topics(header, image)),
+            None if rights.is_unbound() && !tell_operations => {
+                writer.share(&api.metadata.all_topics(header, image))
+            }
+            None => {
+                let visible = Vec::from_iter(image.topics().filter(|topic| rights.sees(image, topic)));
+                writer.length(visible.len());
+                visible.into_iter().for_each(|topic| write_topic(&mut writer, topic));
+            }
             Some(keys) => {
                 let create = self.allow_auto_topic_creation && image.settings().auto_create_topics;
                 writer.length(keys.len());
                 for key in &keys {
-                    match (key.find(image), key) {
-                        (Ok(topic), _) => writer.share(&api.metadata.topic(header, image, topic)),
-                        (Err(_), TopicKey::Name(name)) if create => {
-                            write_missing(&mut writer, key, api.errands.create_on_first_use(name));
+                    match (
+                        rights.on_topic_key(image, Operation::Describe, key).and_then(|()| key.find(image)),
+                        key,
+                    ) {
+                        (Ok(topic), _) => write_topic(&mut writer, topic),
+                        (Err(ErrorCode::UnknownTopicOrPartition), TopicKey::Name(name)) if create => {
+                            let refusal = rights.to_create(image, name).err();
+                            let error = refusal.unwrap_or_else(|| api.errands.create_on_first_use(name));
+                            write_missing(&mut writer, key, error);
                         }
                         (Err(error), _) => write_missing(&mut writer, key, error),
                     }
@@ -48,7 +69,8 @@ impl Handler for MetadataRequest {
             }
         }
         if (8..=10).contains(&header.version) {
-            writer.i32(NOT_TOLD);
+            let told = self.include_cluster_authorized_operations.then(|| rights.cluster_operations(image));
+            writer.i32(told.unwrap_or(NOT_TOLD));
         }
         if header.version >= 13 {
             writer.error(None);
@@ -122,12 +144,16 @@ impl MetadataCache {
         let mut all = std::mem::take(&mut self.all_topics);
         let encoded = all.get(header, |writer| {
             writer.length(image.topics().count());
-            image.topics().for_each(|topic| writer.share(&self.topic(header, image, topic)));
+            for topic in image.topics() {
+                writer.share(&self.topic(header, image, topic));
+                end_topic(writer, NOT_TOLD);
+            }
         });
         self.all_topics = all;
         encoded
     }
 
+    /// Without its end, which may differ from one client to another.
     fn topic(&mut self, header: Header, image: &Image, topic: &Topic) -> Bytes {
         if self.live.is_empty() {
             self.live.extend(image.brokers().filter(|broker| broker.is_live()).map(Broker::id));
@@ -138,7 +164,6 @@ impl MetadataCache {
             topic
                 .partitions()
                 .for_each(|(id, partition)| write_partition(writer, id.index, partition, &self.live));
-            end_topic(writer);
         })
     }
 }
@@ -161,7 +186,7 @@ fn write_missing(writer: &mut Writer, key: &TopicKey, error: ErrorCode) {
         TopicKey::Id(uuid) => begin_topic(writer, Some(error), (writer.version() < 12).then_some(""), *uuid),
     }
     writer.length(0);
-    end_topic(writer);
+    end_topic(writer, NOT_TOLD);
 }
 
 fn begin_topic(writer: &mut Writer, error: Option<ErrorCode>, name: Option<&str>, uuid: Uuid) {
@@ -175,9 +200,9 @@ fn begin_topic(writer: &mut Writer, error: Option<ErrorCode>, name: Option<&str>
     }
 }
 
-fn end_topic(writer: &mut Writer) {
+fn end_topic(writer: &mut Writer, operations: i32) {
     if writer.version() >= 8 {
-        writer.i32(NOT_TOLD);
+        writer.i32(operations);
     }
     writer.no_tags();
 }

@@ -10,6 +10,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use shoal_base::{Batch, Moment, Now, Offset, PartitionId};
+use shoal_metadata::Operation;
 use shoal_records::Records;
 use shoal_replication::{Refusal, Replicas, Waiter};
 use shoal_wire::ErrorCode;
@@ -22,7 +23,7 @@ use crate::alarms::Alarms;
 use crate::connections::{Connections, Responder};
 use crate::failure::code_of;
 use crate::request::{Call, Handler};
-use crate::{Api, ConnectionId, topics};
+use crate::{Api, ConnectionId};
 
 const LATEST: i64 = -1;
 const EARLIEST: i64 = -2;
@@ -40,9 +41,13 @@ impl Handler for ListOffsetsRequest {
         let (mut questions, mut seen) = (Vec::new(), BTreeSet::new());
         for topic in &self.topics {
             for asked in &topic.partitions {
-                let found = topics::find_partition(replicas.image(), &topic.name, asked.partition_index);
-                let id =
-                    found.and_then(|(id, _)| seen.insert(id).then_some(id).ok_or(ErrorCode::InvalidRequest));
+                let found = to.rights.partition(
+                    replicas.image(),
+                    Operation::Describe,
+                    &topic.name,
+                    asked.partition_index,
+                );
+                let id = found.and_then(|id| seen.insert(id).then_some(id).ok_or(ErrorCode::InvalidRequest));
                 let (index, epoch, time) =
                     (asked.partition_index, asked.current_leader_epoch, asked.timestamp);
                 let topic = topic.name.clone();

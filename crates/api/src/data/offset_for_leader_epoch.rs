@@ -1,6 +1,7 @@
 //! OffsetForLeaderEpoch: where an epoch ended, which a consumer asks after a leader change to be sure
 //! that nothing it has read was cut off. Here nothing ever is, but clients insist.
 
+use shoal_metadata::Operation;
 use shoal_replication::{Leading, Replicas};
 use shoal_wire::ErrorCode;
 use shoal_wire::messages::offset_for_leader_epoch_request::OffsetForLeaderPartition;
@@ -8,15 +9,16 @@ use shoal_wire::messages::offset_for_leader_epoch_response::{EpochEndOffset, Off
 use shoal_wire::messages::{OffsetForLeaderEpochRequest, OffsetForLeaderEpochResponse};
 
 use super::leadership::leading_in;
+use crate::Api;
 use crate::request::{Call, Handler};
-use crate::{Api, topics};
+use crate::security::Rights;
 
 impl Handler for OffsetForLeaderEpochRequest {
     fn handle(self: Box<Self>, api: &mut Api, call: Call<'_>) {
         let topics = self.topics.into_iter().map(|topic| {
             let partitions = topic.partitions.iter().map(|asked| {
                 let answer = EpochEndOffset::default().with_partition(asked.partition);
-                match look_up(call.replicas, &topic.topic, asked) {
+                match look_up(call.replicas, &call.to.rights, &topic.topic, asked) {
                     Ok((epoch, end)) => answer.with_leader_epoch(epoch).with_end_offset(end),
                     Err(error) => answer.with_error_code(error.code()),
                 }
@@ -32,10 +34,11 @@ impl Handler for OffsetForLeaderEpochRequest {
 
 fn look_up(
     replicas: &Replicas,
+    rights: &Rights,
     topic: &str,
     asked: &OffsetForLeaderPartition,
 ) -> Result<(i32, i64), ErrorCode> {
-    let (id, _) = topics::find_partition(replicas.image(), topic, asked.partition)?;
+    let id = rights.partition(replicas.image(), Operation::Describe, topic, asked.partition)?;
     let Leading { epoch, log, .. } = leading_in(replicas, id, asked.current_leader_epoch)?;
     Ok(match asked.leader_epoch {
         asked if asked == epoch.0 => (asked, log.end()),

@@ -7,6 +7,7 @@ use std::mem;
 
 use bytes::Bytes;
 use shoal_base::{Frame, Moment, Now, PartitionId};
+use shoal_metadata::Operation;
 use shoal_records::{Codec, MAX_INFLATED_BYTES, Validated, validate};
 use shoal_replication::{Refusal, Replicas, Waiter, Written};
 use shoal_wire::{ErrorCode, Header, Malformed, Reader, Writer};
@@ -18,6 +19,7 @@ use crate::Api;
 use crate::connections::Responder;
 use crate::failure::Failure;
 use crate::request::{Call, Handler};
+use crate::security::Rights;
 use crate::topics::{self, TopicKey};
 
 /// In one request. This bounds the memory taken by entries that hold no records.
@@ -92,7 +94,7 @@ impl Handler for Produce {
         let mut unwritten = 0;
         for (position, entry) in self.entries.iter_mut().enumerate() {
             let waiter = Waiter((vacancy.key() * MAX_ENTRIES + position) as u64);
-            match entry.append(now, replicas, waiter) {
+            match entry.append(now, replicas, &to.rights, waiter) {
                 Ok(()) => unwritten += 1,
                 Err(failure) => entry.stage = Stage::Failed(failure),
             }
@@ -105,7 +107,14 @@ impl Handler for Produce {
 }
 
 impl Entry {
-    fn append(&mut self, now: Now, replicas: &mut Replicas, waiter: Waiter) -> Result<(), Failure> {
+    fn append(
+        &mut self,
+        now: Now,
+        replicas: &mut Replicas,
+        rights: &Rights,
+        waiter: Waiter,
+    ) -> Result<(), Failure> {
+        rights.on_topic_key(replicas.image(), Operation::Write, &self.topic)?;
         let topic = self.topic.find(replicas.image())?;
         let id = *self.id.insert(topics::partition_of(topic, self.index)?);
         let broker_time = topic.config.log_append_time;

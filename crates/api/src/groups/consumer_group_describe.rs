@@ -1,7 +1,7 @@
 //! ConsumerGroupDescribe. It does not find a classic group, and tools then try DescribeGroups.
 
 use shoal_groups::{Answer, ConsumerMember, Description, Members, Partitions, Question};
-use shoal_metadata::Image;
+use shoal_metadata::{Image, Operation};
 use shoal_wire::ErrorCode;
 use shoal_wire::messages::consumer_group_describe_response::{
     Assignment, DescribedGroup, Member, TopicPartitions,
@@ -10,9 +10,10 @@ use shoal_wire::messages::{ConsumerGroupDescribeRequest, ConsumerGroupDescribeRe
 
 use super::consumer_group_heartbeat::STEPPED_OUT;
 use super::inquiries::Answered;
-use super::{by_topic, each_once, name_of_state};
+use super::{by_topic, each_once, name_of_state, operations};
 use crate::failure::{Failure, Outcome};
 use crate::request::{Call, Handler};
+use crate::security::Rights;
 use crate::{Api, topics};
 
 /// The type of a member that speaks this protocol, as all of them do.
@@ -23,9 +24,13 @@ impl Handler for ConsumerGroupDescribeRequest {
         let groups = each_once(self.group_ids);
         let asked = groups.clone();
         let parts = asked.iter().map(|group| Ok((group.as_str(), Question::Describe)));
-        api.groups.ask(call, parts, |image, answers| {
-            let groups =
-                groups.into_iter().zip(answers).map(|(id, answer)| group(image, answer).with_group_id(id));
+        let (rights, tell) = (call.to.rights.clone(), self.include_authorized_operations);
+        api.groups.ask(call, parts, move |image, answers| {
+            let groups = groups.into_iter().zip(answers).map(|(id, answer)| {
+                let group = unless_secret(image, &rights, group(image, answer));
+                let operations = operations(image, &rights, tell, &id, group.error_code);
+                group.with_authorized_operations(operations).with_group_id(id)
+            });
             ConsumerGroupDescribeResponse::default().with_groups(groups.collect())
         });
     }
@@ -48,6 +53,15 @@ fn group(image: &Image, answer: Answered) -> DescribedGroup {
         refused => refused,
     };
     DescribedGroup::default().with_error_code(refused.code()).with_error_message(refused.message())
+}
+
+/// A description is all or nothing, and must not name a topic that the client may not know of.
+fn unless_secret(image: &Image, rights: &Rights, group: DescribedGroup) -> DescribedGroup {
+    let refusal = (group.members.iter())
+        .flat_map(|member| [&member.assignment, &member.target_assignment])
+        .flat_map(|assignment| &assignment.topic_partitions)
+        .find_map(|topic| rights.on_topic(image, Operation::Describe, &topic.topic_name).err());
+    refusal.map_or(group, |error| DescribedGroup::default().with_error_code(error.code()))
 }
 
 fn member(image: &Image, member: ConsumerMember) -> Member {

@@ -1,7 +1,7 @@
 //! ConsumerGroupHeartbeat: the whole of the consumer protocol (KIP-848).
 
 use shoal_groups::{Answer, Assignor, Beat, Client, Partitions, Question, Step};
-use shoal_metadata::Image;
+use shoal_metadata::{Image, Operation};
 use shoal_wire::ErrorCode;
 use shoal_wire::messages::consumer_group_heartbeat_response::{Assignment, TopicPartitions};
 use shoal_wire::messages::{ConsumerGroupHeartbeatRequest, ConsumerGroupHeartbeatResponse};
@@ -9,6 +9,7 @@ use shoal_wire::messages::{ConsumerGroupHeartbeatRequest, ConsumerGroupHeartbeat
 use super::{Signed, by_topic, millis, owned};
 use crate::failure::{Failure, Outcome};
 use crate::request::{Call, Handler};
+use crate::security::Rights;
 use crate::{Api, topics};
 
 pub(super) const STEPPED_OUT: i32 = -2;
@@ -16,7 +17,9 @@ pub(super) const STEPPED_OUT: i32 = -2;
 impl Handler for Signed<ConsumerGroupHeartbeatRequest> {
     fn handle(self: Box<Self>, api: &mut Api, call: Call<'_>) {
         let Signed { client, request } = *self;
-        let beat = beat(call.replicas.image(), &request, api.client(&call, client));
+        let (image, rights) = (call.replicas.image(), call.to.rights.clone());
+        let beat =
+            allowed(image, &rights, &request).and_then(|()| beat(image, &request, api.client(&call, client)));
         let part = beat.map(|beat| (request.group_id.as_str(), Question::Beat(beat)));
         let (member, epoch) = (request.member_id.clone(), request.member_epoch);
         api.groups.ask_one(call, part, move |image, answer| {
@@ -26,12 +29,18 @@ impl Handler for Signed<ConsumerGroupHeartbeatRequest> {
                     .with_member_id(Some(member.into()))
                     .with_member_epoch(epoch)
                     .with_heartbeat_interval_ms(interval.as_millis() as i32)
-                    .with_assignment(assignment.map(|partitions| to_wire(image, partitions))),
+                    .with_assignment(assignment.map(|partitions| to_wire(image, &rights, partitions))),
                 Ok(_left) => response.with_member_id(Some(member)).with_member_epoch(epoch),
                 refused => response.with_error_code(refused.code()).with_error_message(refused.message()),
             }
         });
     }
+}
+
+fn allowed(image: &Image, rights: &Rights, request: &ConsumerGroupHeartbeatRequest) -> Result<(), Failure> {
+    rights.on_group(image, Operation::Read, &request.group_id)?;
+    let mut named = request.subscribed_topic_names.iter().flatten();
+    Ok(named.try_for_each(|name| rights.on_topic(image, Operation::Describe, name))?)
 }
 
 fn beat(image: &Image, request: &ConsumerGroupHeartbeatRequest, client: Client) -> Result<Beat, Failure> {
@@ -70,8 +79,9 @@ fn beat(image: &Image, request: &ConsumerGroupHeartbeatRequest, client: Client) 
     })
 }
 
-fn to_wire(image: &Image, partitions: Partitions) -> Assignment {
-    let topics = by_topic(image, partitions).into_iter();
+/// A pattern matches topics that the member may not know of, and it is not told of those.
+fn to_wire(image: &Image, rights: &Rights, partitions: Partitions) -> Assignment {
+    let topics = by_topic(image, partitions).into_iter().filter(|(topic, _)| rights.sees(image, topic));
     let topics = topics.map(|(topic, indexes)| {
         TopicPartitions::default().with_topic_id(topic.uuid).with_partitions(indexes)
     });

@@ -6,7 +6,7 @@ use shoal_wire::messages::describe_groups_response::{DescribedGroup, DescribedGr
 use shoal_wire::messages::{DescribeGroupsRequest, DescribeGroupsResponse};
 
 use super::inquiries::Answered;
-use super::{DEAD, each_once, name_of_state};
+use super::{DEAD, each_once, name_of_state, operations};
 use crate::Api;
 use crate::failure::{Failure, Outcome};
 use crate::request::{Call, Handler};
@@ -16,9 +16,13 @@ impl Handler for DescribeGroupsRequest {
         let (groups, version) = (each_once(self.groups), call.to.header.version);
         let asked = groups.clone();
         let parts = asked.iter().map(|group| Ok((group.as_str(), Question::Describe)));
-        api.groups.ask(call, parts, move |_, answers| {
-            let groups =
-                groups.into_iter().zip(answers).map(|(id, answer)| group(answer, version).with_group_id(id));
+        let (rights, tell) = (call.to.rights.clone(), self.include_authorized_operations);
+        api.groups.ask(call, parts, move |image, answers| {
+            let groups = groups.into_iter().zip(answers).map(|(id, answer)| {
+                let group = group(answer, version);
+                let operations = operations(image, &rights, tell, &id, group.error_code);
+                group.with_authorized_operations(operations).with_group_id(id)
+            });
             DescribeGroupsResponse::default().with_groups(groups.collect())
         });
     }

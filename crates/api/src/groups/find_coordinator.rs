@@ -1,7 +1,7 @@
 //! FindCoordinator. The first use of any group creates the topic that they all live in.
 
 use shoal_groups::{TOPIC, home_of};
-use shoal_metadata::Broker;
+use shoal_metadata::{Broker, Operation};
 use shoal_replication::Replicas;
 use shoal_wire::messages::find_coordinator_response::Coordinator;
 use shoal_wire::messages::{BrokerId, FindCoordinatorRequest, FindCoordinatorResponse};
@@ -10,6 +10,7 @@ use shoal_wire::{ErrorCode, StrBytes};
 use crate::Api;
 use crate::failure::{Failure, Outcome};
 use crate::request::{Call, Handler};
+use crate::security::Rights;
 
 const GROUP: i8 = 0;
 const NOBODY: BrokerId = BrokerId(-1);
@@ -17,11 +18,16 @@ const NOBODY: BrokerId = BrokerId(-1);
 impl Handler for FindCoordinatorRequest {
     fn handle(self: Box<Self>, api: &mut Api, call: Call<'_>) {
         let Some(Call { replicas, to, .. }) = api.unless_cut_off(call) else { return };
-        if self.key_type == GROUP && replicas.image().topic_named(TOPIC).is_none() {
-            api.errands.create_unasked(TOPIC, shoal_groups::creation);
-        }
         let kind = self.key_type;
-        let answer = |key: StrBytes| describe(find(replicas, kind, &key)).with_key(key);
+        let mut answer = |key: StrBytes| {
+            let found = find(replicas, &to.rights, kind, &key);
+            if found.code() == ErrorCode::CoordinatorNotAvailable.code()
+                && replicas.image().topic_named(TOPIC).is_none()
+            {
+                api.errands.create_unasked(TOPIC, shoal_groups::creation);
+            }
+            describe(found).with_key(key)
+        };
         let response = FindCoordinatorResponse::default();
         let response = if to.header.version >= 4 {
             response.with_coordinators(self.coordinator_keys.into_iter().map(answer).collect())
@@ -34,13 +40,14 @@ impl Handler for FindCoordinatorRequest {
     }
 }
 
-fn find<'a>(replicas: &'a Replicas, kind: i8, group: &str) -> Result<&'a Broker, Failure> {
+fn find<'a>(replicas: &'a Replicas, rights: &Rights, kind: i8, group: &str) -> Result<&'a Broker, Failure> {
     if kind != GROUP {
         // Not an error that clients retry, or they would wait for ever.
         let why = "Shoal has no transactions or share groups: set no transactional.id.";
         return Err(Failure::new(ErrorCode::UnsupportedVersion, why));
     }
     let image = replicas.image();
+    rights.on_group(image, Operation::Describe, group)?;
     let leader = home_of(image, group).and_then(|home| image.broker(replicas.leader_of(home)?.0));
     Ok(leader.filter(|leader| leader.is_live()).ok_or(ErrorCode::CoordinatorNotAvailable)?)
 }

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use shoal_base::Now;
 use shoal_groups::{Answer, Coordinator, Question, Ticket};
-use shoal_metadata::Image;
+use shoal_metadata::{Image, Operation};
 use shoal_replication::Replicas;
 use shoal_wire::{Encodable, ErrorCode};
 use slab::Slab;
@@ -55,11 +55,16 @@ impl Inquiries {
         parts: impl IntoIterator<Item = Part<'a>>,
         response: impl FnOnce(&Image, Vec<Answered>) -> R + Send + 'static,
     ) {
+        let rights = call.to.rights.clone();
         let key = self.begin(call.to, response);
         let inquiry = &mut self.open[key];
         for part in parts {
             let (position, ticket) = inquiry.add_part(key);
-            match part {
+            let allowed = |(group, question)| {
+                rights.on_group(call.replicas.image(), need(&question), group)?;
+                Ok((group, question))
+            };
+            match part.and_then(allowed) {
                 Ok((group, question)) => {
                     self.coordinator.ask(call.now, call.replicas, ticket, group, question)
                 }
@@ -103,6 +108,20 @@ impl Inquiries {
         let finish: Finish =
             Box::new(|image, answers, connections| connections.respond(to, &response(image, answers)));
         self.open.insert(Inquiry { parts: 0, answers: BTreeMap::new(), finish })
+    }
+}
+
+/// On the group.
+fn need(question: &Question) -> Operation {
+    match question {
+        Question::Describe | Question::Offsets(..) => Operation::Describe,
+        Question::Delete | Question::DeleteOffsets(_) => Operation::Delete,
+        Question::Join(_)
+        | Question::Sync(_)
+        | Question::Heartbeat(_)
+        | Question::Leave(_)
+        | Question::Beat(_)
+        | Question::Commit(..) => Operation::Read,
     }
 }
 

@@ -1,6 +1,7 @@
 //! ListGroups: those that this broker coordinates. Clients ask every broker.
 
 use shoal_groups::{Answer, Kind, Summary};
+use shoal_metadata::Operation;
 use shoal_wire::messages::list_groups_response::ListedGroup;
 use shoal_wire::messages::{GroupId, ListGroupsRequest, ListGroupsResponse};
 use shoal_wire::{ErrorCode, StrBytes};
@@ -11,7 +12,9 @@ use crate::request::{Call, Handler};
 
 impl Handler for ListGroupsRequest {
     fn handle(self: Box<Self>, api: &mut Api, call: Call<'_>) {
-        api.groups.list(call, move |_, answers| {
+        let rights = call.to.rights.clone();
+        api.groups.list(call, move |image, answers| {
+            let sees_all = rights.on_cluster(image, Operation::Describe).is_ok();
             let mut groups = Vec::new();
             for answer in answers {
                 // Part of a list would pass for the whole. This is the error on which tools ask again.
@@ -22,7 +25,8 @@ impl Handler for ListGroupsRequest {
                 groups.extend(listed.into_iter().map(|(id, summary)| group(id, summary)));
             }
             groups.retain(|group| {
-                passes(&self.states_filter, &group.group_state)
+                (sees_all || rights.on_group(image, Operation::Describe, &group.group_id).is_ok())
+                    && passes(&self.states_filter, &group.group_state)
                     && passes(&self.types_filter, &group.group_type)
             });
             ListGroupsResponse::default().with_groups(groups)

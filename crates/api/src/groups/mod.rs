@@ -17,13 +17,14 @@ use std::time::Duration;
 
 use shoal_base::PartitionId;
 use shoal_groups::{Caller, Client, Refusal, State};
-use shoal_metadata::{Image, Topic};
+use shoal_metadata::{Image, ResourceKind, Topic};
 use shoal_wire::messages::GroupId;
 use shoal_wire::{ErrorCode, StrBytes};
 
 use crate::Api;
 use crate::failure::Failure;
 use crate::request::Call;
+use crate::security::Rights;
 
 pub(crate) use inquiries::Inquiries;
 
@@ -35,7 +36,7 @@ pub(crate) struct Signed<R> {
 
 impl Api {
     fn client(&self, call: &Call<'_>, name: String) -> Client {
-        let host = self.connections.address_of(&call.to).map(|from| format!("/{}", from.ip()));
+        let host = self.connections.origin(call.to.connection).map(|from| format!("/{}", from.address.ip()));
         Client { name, host: host.unwrap_or_default() }
     }
 }
@@ -66,6 +67,11 @@ fn by_topic(image: &Image, partitions: impl IntoIterator<Item = PartitionId>) ->
     let runs = partitions.chunk_by(|a, b| a.topic == b.topic);
     runs.filter_map(|run| Some((image.topic(run[0].topic)?, run.iter().map(|id| id.index as i32).collect())))
         .collect()
+}
+
+/// For a response's field of that name, which is left at its default unless the client has `asked`.
+fn operations(image: &Image, rights: &Rights, asked: bool, group: &str, error_code: i16) -> i32 {
+    if asked && error_code == 0 { rights.operations(image, ResourceKind::Group, group) } else { i32::MIN }
 }
 
 /// What is shown of a group that does not exist.

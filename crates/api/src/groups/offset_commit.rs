@@ -2,7 +2,7 @@
 
 use shoal_base::PartitionId;
 use shoal_groups::{Committed, LONGEST_NOTE, Position, Question};
-use shoal_metadata::Topic;
+use shoal_metadata::{Operation, Topic};
 use shoal_wire::ErrorCode;
 use shoal_wire::messages::offset_commit_request::OffsetCommitRequestPartition;
 use shoal_wire::messages::offset_commit_response::{
@@ -20,7 +20,7 @@ impl Handler for OffsetCommitRequest {
     fn handle(self: Box<Self>, api: &mut Api, call: Call<'_>) {
         let (mut positions, mut errors) = (Committed::new(), Vec::new());
         for asked in &self.topics {
-            let topic = topics::named(call.replicas.image(), &asked.name);
+            let topic = call.to.rights.topic(call.replicas.image(), Operation::Read, &asked.name);
             for partition in &asked.partitions {
                 let checked = topic.and_then(|topic| position(topic, partition));
                 errors.push(checked.map(|(id, position)| positions.insert(id, position)).err());

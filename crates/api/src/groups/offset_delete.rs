@@ -1,15 +1,16 @@
 //! OffsetDelete, for topics that the group no longer reads.
 
 use shoal_groups::{Answer, Question};
+use shoal_metadata::Operation;
 use shoal_wire::ErrorCode;
 use shoal_wire::messages::offset_delete_response::{
     OffsetDeleteResponsePartition, OffsetDeleteResponseTopic,
 };
 use shoal_wire::messages::{OffsetDeleteRequest, OffsetDeleteResponse};
 
+use crate::Api;
 use crate::failure::Outcome;
 use crate::request::{Call, Handler};
-use crate::{Api, topics};
 
 impl Handler for OffsetDeleteRequest {
     fn handle(self: Box<Self>, api: &mut Api, call: Call<'_>) {
@@ -19,7 +20,7 @@ impl Handler for OffsetDeleteRequest {
             .iter()
             .flat_map(|topic| topic.partitions.iter().map(|each| (&topic.name, each.partition_index)));
         let found = Vec::from_iter(
-            named.map(|(name, index)| topics::find_partition(image, name, index).map(|(id, _)| id)),
+            named.map(|(name, index)| call.to.rights.partition(image, Operation::Read, name, index)),
         );
         let question = Question::DeleteOffsets(found.iter().flatten().copied().collect());
         api.groups.ask_one(call, Ok((&group_id, question)), |_, answer| {

@@ -3,15 +3,16 @@
 use std::collections::BTreeSet;
 
 use shoal_groups::{Answer, Committed, Position, Question};
-use shoal_metadata::Image;
+use shoal_metadata::{Image, Operation};
 use shoal_wire::messages::offset_fetch_request::{OffsetFetchRequestGroup, OffsetFetchRequestTopics};
 use shoal_wire::messages::offset_fetch_response::*;
 use shoal_wire::messages::{OffsetFetchRequest, OffsetFetchResponse};
 
-use super::inquiries::Answered;
+use super::inquiries::{Answered, partition_code};
 use super::{by_topic, caller};
 use crate::failure::Outcome;
 use crate::request::{Call, Handler};
+use crate::security::Rights;
 use crate::{Api, topics};
 
 impl Handler for OffsetFetchRequest {
@@ -23,9 +24,12 @@ impl Handler for OffsetFetchRequest {
         let questions = Vec::from_iter(groups.iter().map(|asked| question(call.replicas.image(), asked)));
         let ids = Vec::from_iter(groups.iter().map(|asked| asked.group_id.clone()));
         let parts = ids.iter().map(|id| id.as_str()).zip(questions).map(Ok);
+        let rights = call.to.rights.clone();
         api.groups.ask(call, parts, move |image, answers| {
-            let groups =
-                groups.into_iter().zip(answers).map(|(asked, answer)| group(image, asked, answer, version));
+            let groups = groups
+                .into_iter()
+                .zip(answers)
+                .map(|(asked, answer)| group(image, &rights, asked, answer, version));
             let mut groups = Vec::from_iter(groups);
             match version {
                 8.. => OffsetFetchResponse::default().with_groups(groups),
@@ -45,6 +49,7 @@ fn question(image: &Image, asked: &OffsetFetchRequestGroup) -> Question {
 
 fn group(
     image: &Image,
+    rights: &Rights,
     asked: OffsetFetchRequestGroup,
     answer: Answered,
     version: i16,
@@ -61,16 +66,21 @@ fn group(
         Some(named) => Vec::from_iter(named.into_iter().map(|topic| (topic.name, topic.partition_indexes))),
         None => {
             let all = by_topic(image, committed.keys().copied()).into_iter();
-            all.map(|(topic, indexes)| (topics::name_of(topic), indexes)).collect()
+            all.filter(|(topic, _)| rights.sees(image, topic))
+                .map(|(topic, indexes)| (topics::name_of(topic), indexes))
+                .collect()
         }
     };
     let mut told = BTreeSet::new();
     let topics = named.into_iter().map(|(name, indexes)| {
+        let hidden = rights.on_topic(image, Operation::Describe, &name).err();
         let partitions = indexes.into_iter().filter_map(|index| {
-            let id = topics::find_partition(image, &name, index).ok().map(|(id, _)| id);
+            let id = rights.partition(image, Operation::Describe, &name, index).ok();
             let position = id.and_then(|id| committed.get(&id));
             let repeated = id.is_some_and(|id| !told.insert(id));
-            (!repeated).then(|| partition(position).with_partition_index(index).with_error_code(code))
+            (!repeated).then(|| {
+                partition(position).with_partition_index(index).with_error_code(partition_code(code, hidden))
+            })
         });
         OffsetFetchResponseTopics::default().with_partitions(partitions.collect()).with_name(name)
     });

@@ -5,7 +5,7 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use bytes::{Bytes, BytesMut};
-use shoal_api::{Api, ConnectionId, Output, Request};
+use shoal_api::{Api, ConnectionId, Origin, Output, PasswordCheck, Policy, Request};
 use shoal_base::{BrokerId, Frame, Incarnation, Now, PartitionId, TopicId};
 use shoal_disk::MemoryDisk;
 use shoal_metadata::{Admin, Delta, Endpoint, Image, Partition, Record, Registration, TopicConfig};
@@ -26,6 +26,7 @@ pub struct Cluster {
     /// While set, nothing passes between brokers.
     pub silent: bool,
     pub asked: VecDeque<(u64, Admin)>,
+    pub password_checks: VecDeque<PasswordCheck>,
     pub closed: Vec<ConnectionId>,
     in_flight: VecDeque<(LinkId, usize, Bytes)>,
     links: Vec<[usize; 2]>,
@@ -76,12 +77,22 @@ impl Cluster {
             let (me, disk) = (registration(id).sender(), MemoryDisk::new());
             let mut replicas = Replicas::new(me, Store::recover_with(&disk, limits()).unwrap());
             replicas.handle_controller(Now::default(), Some(BrokerId(2)));
-            Broker { api: Api::new(me.id, 1), replicas, disk }
+            Broker { api: Api::new(me.id, 1, Policy::default()), replicas, disk }
         });
-        let (image, asked, closed, in_flight, links, replies) = Default::default();
+        let (image, asked, password_checks, closed, in_flight, links, replies) = Default::default();
         let (now, brokers) = (Now { unix_ms: 5000, ..Now::default() }, brokers.collect());
-        let mut cluster =
-            Self { now, image, brokers, silent: false, asked, closed, in_flight, links, replies };
+        let mut cluster = Self {
+            now,
+            image,
+            brokers,
+            silent: false,
+            asked,
+            password_checks,
+            closed,
+            in_flight,
+            links,
+            replies,
+        };
         cluster.commit((0..3).map(|id| Record::BrokerRegistered(Box::new(registration(id)))));
         cluster.create(TOPIC, UUID, partitions);
         cluster
@@ -166,6 +177,7 @@ impl Cluster {
                 }
                 Output::Close(connection) => self.closed.push(connection),
                 Output::Welcome(_) => {}
+                Output::CheckPassword(check) => self.password_checks.push_back(check),
                 Output::Admin { token, admin } => self.asked.push_back((token, admin)),
             }
         }
@@ -204,9 +216,13 @@ impl Cluster {
     }
 
     pub fn connect(&mut self, broker: usize) -> Client {
+        self.connect_from(broker, SocketAddr::from(([127, 0, 0, 1], 1)).into())
+    }
+
+    pub fn connect_from(&mut self, broker: usize, origin: Origin) -> Client {
         let id = ConnectionId(self.replies.len() as u64);
         self.replies.insert(id, VecDeque::new());
-        self.brokers[broker].api.handle_connected(id, SocketAddr::from(([127, 0, 0, 1], 1)));
+        self.brokers[broker].api.handle_connected(self.now, id, origin);
         Client { broker, id }
     }
 

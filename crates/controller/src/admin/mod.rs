@@ -1,6 +1,7 @@
 //! Requests that a client waits for. Each is checked whole before its first record, so a refusal leaves no
 //! trace.
 
+mod access;
 mod configs;
 mod partitions;
 mod topics;
@@ -26,12 +27,14 @@ pub struct Desk<'a> {
     reassigned: Vec<PartitionId>,
     preferred: Vec<PartitionId>,
     overridden: Vec<PartitionId>,
+    acls_added: usize,
+    acls_removed: usize,
 }
 
 impl<'a> Desk<'a> {
     pub fn new(reports: &'a Reports, rng: &'a mut SmallRng) -> Self {
         let (reassigned, preferred, overridden) = Default::default();
-        Self { reports, rng, layout: None, reassigned, preferred, overridden }
+        Self { reports, rng, layout: None, reassigned, preferred, overridden, acls_added: 0, acls_removed: 0 }
     }
 
     pub fn answer(&mut self, draft: &mut Draft, admin: Admin) -> Answer {
@@ -61,6 +64,18 @@ impl<'a> Desk<'a> {
                 partitions::elect_unvouched(draft, self.reports, id).map(|()| self.overridden.push(id))
             }
             Admin::Drain { broker, cancel } => drain(draft, broker, cancel),
+            Admin::SetCredential { user, hash, credential } => {
+                access::set_credential(draft, user, hash, credential)
+            }
+            Admin::CreateAcl(acl) => {
+                self.acls_added += 1;
+                draft.push(Record::AclAdded(Box::new(acl)));
+                Ok(())
+            }
+            Admin::DeleteAcls(filter) => {
+                self.acls_removed += access::delete_acls(draft, &filter);
+                Ok(())
+            }
             Admin::Rehearse(admin) => {
                 draft.rehearse(|draft| Desk::new(self.reports, self.rng).answer(draft, *admin))
             }
@@ -68,6 +83,9 @@ impl<'a> Desk<'a> {
     }
 
     pub fn close(self, draft: &mut Draft) {
+        if self.acls_added + self.acls_removed > 0 {
+            draft.note(format!("ACLs changed: {} added, {} removed", self.acls_added, self.acls_removed));
+        }
         for (ids, deed) in [
             (self.reassigned, "reassigned on request"),
             (self.preferred, "given to the preferred leader on request"),

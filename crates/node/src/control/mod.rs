@@ -73,7 +73,7 @@ pub struct ControlPlane {
 impl ControlPlane {
     /// Blocks while it reads the metadata log.
     pub fn recover(config: &Config, disk: &dyn Disk, now: Now) -> Result<Self, StartError> {
-        let Config { registration, join, pinned, take_over, seed } = config.clone();
+        let Config { registration, join, pinned, take_over, seed, .. } = config.clone();
         let (me, rack) = (registration.sender(), registration.rack.clone());
         Ok(Self {
             me,

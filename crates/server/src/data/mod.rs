@@ -24,6 +24,7 @@ use crate::events::{Mailbox, Reactor, Source};
 use crate::lobby::Lobby;
 use crate::net::{Listener, Port, Scratch, Stream};
 use crate::peer::{Arrival, Channel, Channels};
+use crate::workers::Workers;
 use crate::{Error, clock, control};
 
 const MAX_LINK_FRAME_BYTES: usize = 128 << 20;
@@ -45,6 +46,7 @@ pub struct DataLoop {
     reactor: Reactor<Mail>,
     control: Mailbox<control::Mail>,
     disk: DiskLanes,
+    passwords: Workers,
     /// The client port is one of these two: it refuses connections until the broker can answer them.
     port: Option<Port>,
     listener: Option<Listener>,
@@ -69,6 +71,7 @@ impl DataLoop {
         Self {
             plane,
             disk: DiskLanes::new(disk, reactor.mailbox()),
+            passwords: Workers::new("passwords", 1),
             reactor,
             control,
             port: Some(port),
@@ -159,6 +162,10 @@ impl DataLoop {
             DataOutput::LinkSend(LinkId(id), frame) => self.links.send(id, &frame),
             DataOutput::Hangup(LinkId(id)) => self.links.close(id),
             DataOutput::Disk(job) => self.disk.run(job),
+            DataOutput::CheckPassword(check) => {
+                let done = self.reactor.mailbox();
+                self.passwords.run(move || done.send(Mail::Input(DataInput::CheckedPassword(check.run()))));
+            }
             DataOutput::Control(word) => self.control.send(control::Mail::Input(ControlInput::Data(word))),
         }
         Ok(())

@@ -5,6 +5,7 @@ use std::io::{self, IsTerminal};
 use std::path::PathBuf;
 
 use clap::builder::NonEmptyStringValueParser;
+use shoal_auth::Password;
 use shoal_base::{BrokerId, ClusterId};
 use shoal_metadata::Endpoint;
 use shoal_server::{Config, Secret, TlsFiles};
@@ -13,6 +14,7 @@ use tracing_appender::non_blocking::{NonBlockingBuilder, WorkerGuard};
 
 /// Only from the environment, since anyone on the machine can read a command line.
 const SECRET: &str = "SHOAL_CLUSTER_SECRET";
+const ADMIN_PASSWORD: &str = "SHOAL_ADMIN_PASSWORD";
 const SHORT_SECRET_BYTES: usize = 16;
 
 #[derive(clap::Args)]
@@ -84,10 +86,22 @@ pub struct Args {
         requires = "tls_cert"
     )]
     tls_peer_ca: Option<PathBuf>,
+    /// Know clients by passwords. SHOAL_ADMIN_PASSWORD sets that of the first user, admin.
+    #[arg(long, help_heading = "Security", env = "SHOAL_SASL")]
+    sasl: bool,
+    /// Those whom no ACL binds.
+    #[arg(long, help_heading = "Security", env = "SHOAL_SUPER_USERS", value_name = "User:NAME;...")]
+    #[arg(value_delimiter = ';', default_value = "User:admin", value_parser = principal)]
+    super_users: Vec<String>,
 }
 
 pub fn run(args: Args) -> anyhow::Result<()> {
     let _flush_at_exit = start_logging(args.log);
+    let admin_password = env::var_os(ADMIN_PASSWORD).filter(|words| !words.is_empty());
+    anyhow::ensure!(
+        args.sasl || admin_password.is_none(),
+        "{ADMIN_PASSWORD} protects nothing by itself; add --sasl"
+    );
     Ok(shoal_server::run(Config {
         id: BrokerId(args.id),
         rack: args.rack,
@@ -100,6 +114,9 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         cluster: args.cluster_id.map(ClusterId),
         take_over: args.take_over,
         secret: secret(),
+        sasl: args.sasl,
+        admin_password: admin_password.map(|words| Password::new(words.as_encoded_bytes())),
+        super_users: args.super_users,
         tls: args.tls_cert.map(|certificate| TlsFiles {
             key: args.tls_key.unwrap_or_else(|| certificate.clone()),
             certificate,
@@ -124,6 +141,10 @@ fn secret() -> Option<Secret> {
         tracing::warn!("{SECRET} is short enough to guess; make one with `openssl rand -hex 16`");
     }
     Some(Secret::new(words.as_encoded_bytes()))
+}
+
+fn principal(text: &str) -> Result<String, &'static str> {
+    text.trim().starts_with("User:").then(|| text.trim().into()).ok_or("write it as User:NAME")
 }
 
 fn endpoint(text: &str) -> Result<Endpoint, &'static str> {

@@ -16,7 +16,7 @@ const CONSUMER: &str = "consumer.ConsoleConsumer";
 const REASSIGN: &str = "reassign.ReassignPartitionsCommand";
 
 impl Cluster {
-    fn start_tool(&self, class: &str, arguments: &str, input: &str) -> Process {
+    pub fn start_tool(&self, class: &str, arguments: &str, input: &str) -> Process {
         static RUNS: AtomicU32 = AtomicU32::new(0);
         let name = format!("tool-{}", RUNS.fetch_add(1, Ordering::Relaxed));
         let (java, input) = (java("java-tools"), self.file(&name, input));
@@ -28,7 +28,7 @@ impl Cluster {
 
     /// Runs a tool, and expects these texts in what it prints. Each run of white space counts as one space.
     #[track_caller]
-    fn tool(&self, class: &str, arguments: &str, expected: &[&str]) -> String {
+    pub fn tool(&self, class: &str, arguments: &str, expected: &[&str]) -> String {
         let output = self.start_tool(class, arguments, "").succeeds();
         let words = Vec::from_iter(output.split_whitespace()).join(" ");
         // Some tools print a failure and still end well.
@@ -44,7 +44,7 @@ impl Cluster {
         self.start_tool("ConsoleProducer", &format!("--topic {topic}"), lines).succeeds();
     }
 
-    fn file(&self, name: &str, text: &str) -> String {
+    pub fn file(&self, name: &str, text: &str) -> String {
         let path = self.folder.join(name);
         fs::write(&path, text).unwrap();
         path.to_str().unwrap().to_owned()

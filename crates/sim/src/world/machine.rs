@@ -140,7 +140,14 @@ impl World {
         };
         let join =
             self.brokers().take(JOIN_LIST).filter(|_| self.setup.brokers > 1).map(address_of).collect();
-        Config { registration, join, pinned: None, take_over: None, seed: self.dice.seed() }
+        Config {
+            registration,
+            join,
+            pinned: None,
+            take_over: None,
+            policy: Default::default(),
+            seed: self.dice.seed(),
+        }
     }
 
     /// The kernel closes its sockets, if the machine still has power, and keeps its unsynced writes.

@@ -3,6 +3,7 @@
 use std::mem;
 
 use shoal_base::{Batch, Now, Offset, PartitionId};
+use shoal_metadata::Operation;
 use shoal_replication::{Refusal, Replicas, Waiter};
 use shoal_wire::ErrorCode;
 use shoal_wire::messages::fetch_request::FetchPartition;
@@ -10,6 +11,7 @@ use shoal_wire::messages::fetch_request::FetchPartition;
 use super::{Place, Watch};
 use crate::data::leadership::leading_in;
 use crate::failure::code_of;
+use crate::security::Rights;
 use crate::topics::{self, TopicKey};
 
 pub(super) struct Cursor {
@@ -127,12 +129,15 @@ impl Cursor {
         &mut self,
         now: Now,
         replicas: &mut Replicas,
+        rights: &Rights,
         watch: &mut Watch,
         part: &mut Part,
         quota: &mut Quota,
     ) -> Progress {
         (part.error, part.expecting) = (None, false);
-        self.try_gather(now, replicas, watch, part, quota).unwrap_or_else(|error| {
+        // Asked each time, since a session outlives any change to the ACLs.
+        let allowed = rights.on_topic_key(replicas.image(), Operation::Read, &self.topic);
+        allowed.and_then(|()| self.try_gather(now, replicas, watch, part, quota)).unwrap_or_else(|error| {
             quota.bytes -= part.bytes;
             *part = Part { error: Some(error), ..Part::new(part.cursor) };
             match error {

@@ -136,7 +136,14 @@ impl Session {
                 self.parts.push(Part::new(key));
                 self.parts.len() - 1
             });
-            let progress = cursor.gather(now, replicas, watch, &mut self.parts[position], &mut poll.quota);
+            let progress = cursor.gather(
+                now,
+                replicas,
+                &poll.to.rights,
+                watch,
+                &mut self.parts[position],
+                &mut poll.quota,
+            );
             poll.urgent |= progress != Progress::Waiting;
             // One that found no room keeps its place, and so goes first next time.
             cursor.marked = progress == Progress::Crowded && self.parts[position].batches.is_empty();

@@ -1,0 +1,129 @@
+//! What each request needs. A request is no `Handler` without a guard, so a new API does not compile until
+//! it is here; and `tests/api/rights.rs` fails until it has been seen to refuse.
+
+use shoal_metadata::Image;
+use shoal_metadata::Operation::*;
+use shoal_wire::messages::alter_user_scram_credentials_response::AlterUserScramCredentialsResult;
+use shoal_wire::messages::create_acls_response::AclCreationResult;
+use shoal_wire::messages::delete_acls_response::DeleteAclsFilterResult;
+use shoal_wire::messages::describe_user_scram_credentials_response::DescribeUserScramCredentialsResult;
+use shoal_wire::messages::elect_leaders_response::{PartitionResult, ReplicaElectionResult};
+use shoal_wire::messages::*;
+use shoal_wire::{Encodable, ErrorCode};
+
+use super::Rights;
+use crate::cluster::TooNew;
+use crate::connections::{Connections, Responder};
+use crate::data::Produce;
+use crate::groups::Signed;
+
+pub(crate) trait Guarded {
+    /// The answer, if the caller may not ask this at all.
+    fn refusal(&self, rights: &Rights, image: &Image, version: i16) -> Option<Refusal>;
+}
+
+pub(crate) type Refusal = Box<dyn FnOnce(Responder, &mut Connections)>;
+
+fn unless<R: Encodable + 'static>(
+    right: Result<(), ErrorCode>,
+    response: impl FnOnce(i16) -> R,
+) -> Option<Refusal> {
+    let response = response(right.err()?.code());
+    Some(Box::new(move |to, connections| connections.respond(to, &response)))
+}
+
+macro_rules! passed {
+    ($($request:ty),+) => {$(
+        impl Guarded for $request {
+            fn refusal(&self, _: &Rights, _: &Image, _: i16) -> Option<Refusal> {
+                None
+            }
+        }
+    )+};
+}
+
+// These tell nothing that a client could do without.
+passed!(ApiVersionsRequest, TooNew, SaslHandshakeRequest, SaslAuthenticateRequest, DescribeClusterRequest);
+
+// These may be granted in part. Their handlers ask the `Rights` about each thing that they name.
+passed!(Produce, FetchRequest, ListOffsetsRequest, OffsetForLeaderEpochRequest, DeleteRecordsRequest);
+passed!(MetadataRequest, DescribeTopicPartitionsRequest, FindCoordinatorRequest);
+passed!(CreateTopicsRequest, CreatePartitionsRequest, DeleteTopicsRequest);
+passed!(DescribeConfigsRequest, AlterConfigsRequest, IncrementalAlterConfigsRequest);
+
+// These go through `Inquiries`, which lets no question reach a group without the right that it needs.
+passed!(Signed<JoinGroupRequest>, SyncGroupRequest, HeartbeatRequest, LeaveGroupRequest);
+passed!(Signed<ConsumerGroupHeartbeatRequest>, OffsetCommitRequest, OffsetFetchRequest, OffsetDeleteRequest);
+passed!(ListGroupsRequest, DescribeGroupsRequest, ConsumerGroupDescribeRequest, DeleteGroupsRequest);
+
+/// A request that needs one right on the cluster, and how it is refused.
+macro_rules! on_cluster {
+    ($request:ty, $operation:expr, $response:expr) => {
+        impl Guarded for $request {
+            fn refusal(&self, rights: &Rights, image: &Image, _: i16) -> Option<Refusal> {
+                let response: fn(&Self, i16) -> <Self as shoal_wire::Request>::Response = $response;
+                unless(rights.on_cluster(image, $operation), |code| response(self, code))
+            }
+        }
+    };
+    ($request:ty, $operation:expr) => {
+        on_cluster!($request, $operation, |_, code| {
+            <$request as shoal_wire::Request>::Response::default().with_error_code(code)
+        });
+    };
+}
+
+on_cluster!(DescribeLogDirsRequest, Describe);
+on_cluster!(DescribeQuorumRequest, Describe);
+on_cluster!(ListPartitionReassignmentsRequest, Describe);
+on_cluster!(DescribeAclsRequest, Describe);
+// Its handler asks for more if the question inside would change something.
+on_cluster!(EnvelopeRequest, Describe);
+on_cluster!(AlterPartitionReassignmentsRequest, Alter);
+on_cluster!(UnregisterBrokerRequest, Alter);
+
+on_cluster!(CreateAclsRequest, Alter, |request, code| {
+    let result = AclCreationResult::default().with_error_code(code);
+    CreateAclsResponse::default().with_results(vec![result; request.creations.len()])
+});
+
+on_cluster!(DeleteAclsRequest, Alter, |request, code| {
+    let result = DeleteAclsFilterResult::default().with_error_code(code);
+    DeleteAclsResponse::default().with_filter_results(vec![result; request.filters.len()])
+});
+
+on_cluster!(DescribeUserScramCredentialsRequest, Describe, |request, code| {
+    let result = DescribeUserScramCredentialsResult::default().with_error_code(code);
+    let results = request.users.iter().flatten().map(|user| result.clone().with_user(user.name.clone()));
+    DescribeUserScramCredentialsResponse::default().with_error_code(code).with_results(results.collect())
+});
+
+on_cluster!(AlterUserScramCredentialsRequest, Alter, |request, code| {
+    let result = AlterUserScramCredentialsResult::default().with_error_code(code);
+    let results = super::users::named_in(request).into_keys().map(|user| result.clone().with_user(user));
+    AlterUserScramCredentialsResponse::default().with_results(results.collect())
+});
+
+impl Guarded for ElectLeadersRequest {
+    fn refusal(&self, rights: &Rights, image: &Image, version: i16) -> Option<Refusal> {
+        unless(rights.on_cluster(image, Alter), |code| {
+            let result = |&index| PartitionResult::default().with_partition_id(index).with_error_code(code);
+            let topics = self.topic_partitions.iter().flatten().map(|topic| {
+                ReplicaElectionResult::default()
+                    .with_topic(topic.topic.clone())
+                    .with_partition_result(topic.partitions.iter().map(result).collect())
+            });
+            ElectLeadersResponse::default()
+                .with_error_code(if version >= 1 { code } else { 0 })
+                .with_replica_election_results(topics.collect())
+        })
+    }
+}
+
+impl Guarded for InitProducerIdRequest {
+    fn refusal(&self, rights: &Rights, image: &Image, _: i16) -> Option<Refusal> {
+        let right =
+            if rights.writes_somewhere(image) { Ok(()) } else { rights.on_cluster(image, IdempotentWrite) };
+        unless(right, |code| InitProducerIdResponse::default().with_error_code(code).with_producer_epoch(-1))
+    }
+}

@@ -1,0 +1,19 @@
+//! Who is calling, and whether they may. `docs/security.md` tells it from the outside.
+//!
+//! A connection begins as a stranger, unless the broker has no authentication or it showed a certificate.
+//! Once it has its [`Rights`], every request passes its guard in `guards.rs` before its handler sees it.
+
+mod acls;
+
+mod guards;
+mod login;
+mod password_checks;
+mod policy;
+mod rights;
+mod users;
+
+pub(crate) use guards::Guarded;
+pub(crate) use login::{Logins, is_for_strangers};
+pub use password_checks::{CheckedPassword, PasswordCheck};
+pub use policy::{Passwords, Policy};
+pub(crate) use rights::Rights;

@@ -1,0 +1,119 @@
+//! What a caller may do. Nothing is cached, so a change to the ACLs holds from the next request on.
+
+use std::net::IpAddr;
+use std::sync::Arc;
+
+use shoal_base::PartitionId;
+use shoal_metadata::{Image, Operation, ResourceKind, Topic};
+use shoal_wire::ErrorCode;
+
+use super::Policy;
+use crate::topics::{self, TopicKey};
+
+/// `None` is one whom no ACL binds, and for whom every check is one branch.
+#[derive(Clone)]
+pub(crate) struct Rights(Option<Arc<Bound>>);
+
+struct Bound {
+    principal: String,
+    host: IpAddr,
+}
+
+impl Rights {
+    pub const UNBOUND: Self = Self(None);
+
+    pub(super) fn new(policy: &Policy, name: &str, host: IpAddr) -> Self {
+        let principal = format!("User:{name}");
+        Self((!policy.super_users.contains(&principal)).then(|| Arc::new(Bound { principal, host })))
+    }
+
+    pub fn is_unbound(&self) -> bool {
+        self.0.is_none()
+    }
+
+    pub fn on_cluster(&self, image: &Image, operation: Operation) -> Result<(), ErrorCode> {
+        let allowed = self.may(image, operation, ResourceKind::Cluster, ResourceKind::CLUSTER_NAME);
+        allowed.then_some(()).ok_or(ErrorCode::ClusterAuthorizationFailed)
+    }
+
+    pub fn on_topic(&self, image: &Image, operation: Operation, name: &str) -> Result<(), ErrorCode> {
+        let allowed = self.may(image, operation, ResourceKind::Topic, name);
+        allowed.then_some(()).ok_or(ErrorCode::TopicAuthorizationFailed)
+    }
+
+    pub fn on_group(&self, image: &Image, operation: Operation, name: &str) -> Result<(), ErrorCode> {
+        let allowed = self.may(image, operation, ResourceKind::Group, name);
+        allowed.then_some(()).ok_or(ErrorCode::GroupAuthorizationFailed)
+    }
+
+    /// An id that names no topic passes, to be found unknown.
+    pub fn on_topic_key(&self, image: &Image, operation: Operation, key: &TopicKey) -> Result<(), ErrorCode> {
+        match key {
+            _ if self.is_unbound() => Ok(()),
+            TopicKey::Name(name) => self.on_topic(image, operation, name),
+            TopicKey::Id(_) => {
+                key.find(image).map_or(Ok(()), |topic| self.on_topic(image, operation, &topic.name))
+            }
+        }
+    }
+
+    /// Rights come first, so that one without them does not learn which topics exist.
+    pub fn topic<'a>(
+        &self,
+        image: &'a Image,
+        operation: Operation,
+        name: &str,
+    ) -> Result<&'a Topic, ErrorCode> {
+        self.on_topic(image, operation, name).and_then(|()| topics::named(image, name))
+    }
+
+    pub fn sees(&self, image: &Image, topic: &Topic) -> bool {
+        self.may(image, Operation::Describe, ResourceKind::Topic, &topic.name)
+    }
+
+    pub fn partition(
+        &self,
+        image: &Image,
+        operation: Operation,
+        topic: &str,
+        index: i32,
+    ) -> Result<PartitionId, ErrorCode> {
+        topics::partition_of(self.topic(image, operation, topic)?, index)
+    }
+
+    pub fn to_create(&self, image: &Image, name: &str) -> Result<(), ErrorCode> {
+        self.on_cluster(image, Operation::Create).or_else(|_| self.on_topic(image, Operation::Create, name))
+    }
+
+    pub fn writes_somewhere(&self, image: &Image) -> bool {
+        self.0.as_deref().is_none_or(|Bound { principal, host }| {
+            image.access().allows_some(principal, *host, Operation::Write, ResourceKind::Topic)
+        })
+    }
+
+    /// As responses tell them: one bit for each operation.
+    pub fn operations(&self, image: &Image, kind: ResourceKind, name: &str) -> i32 {
+        use Operation::*;
+        let meaningful: &[Operation] = match kind {
+            ResourceKind::Topic => {
+                &[Read, Write, Create, Delete, Alter, Describe, DescribeConfigs, AlterConfigs]
+            }
+            ResourceKind::Group => &[Read, Delete, Describe, DescribeConfigs, AlterConfigs],
+            _ => &[Create, Alter, Describe, ClusterAction, DescribeConfigs, AlterConfigs, IdempotentWrite],
+        };
+        let allowed = meaningful.iter().filter(|&&operation| self.may(image, operation, kind, name));
+        allowed.map(|&operation| 1 << operation as i32).sum()
+    }
+
+    /// None are told to one who may not describe the cluster.
+    pub fn cluster_operations(&self, image: &Image) -> i32 {
+        let all = |()| self.operations(image, ResourceKind::Cluster, ResourceKind::CLUSTER_NAME);
+        self.on_cluster(image, Operation::Describe).map_or(0, all)
+    }
+
+    fn may(&self, image: &Image, operation: Operation, kind: ResourceKind, name: &str) -> bool {
+        self.0
+            .as_deref()
+            .is_none_or(|it| image.access().allows(&it.principal, it.host, operation, kind, name))
+    }
+}

@@ -1,0 +1,129 @@
+//! DescribeUserScramCredentials and AlterUserScramCredentials. Clients stretch a password themselves, so it
+//! never reaches a broker, and what they send is hashed again before it goes any further.
+
+use std::collections::BTreeMap;
+use std::num::NonZero;
+
+use shoal_auth::{Credential, Hash};
+use shoal_metadata::Admin;
+use shoal_wire::messages::alter_user_scram_credentials_request::ScramCredentialUpsertion;
+use shoal_wire::messages::alter_user_scram_credentials_response::AlterUserScramCredentialsResult;
+use shoal_wire::messages::describe_user_scram_credentials_response::{
+    CredentialInfo, DescribeUserScramCredentialsResult,
+};
+use shoal_wire::messages::{
+    AlterUserScramCredentialsRequest, AlterUserScramCredentialsResponse, DescribeUserScramCredentialsRequest,
+    DescribeUserScramCredentialsResponse,
+};
+use shoal_wire::{ErrorCode, StrBytes};
+
+use crate::Api;
+use crate::failure::{Failure, Outcome};
+use crate::request::{Call, Handler};
+
+const MECHANISMS: [(i8, Hash); 2] = [(1, Hash::Sha256), (2, Hash::Sha512)];
+/// So that a login fits in what a stranger may send.
+const MAX_FIELD_BYTES: usize = 1024;
+
+impl Handler for DescribeUserScramCredentialsRequest {
+    fn handle(self: Box<Self>, api: &mut Api, call: Call<'_>) {
+        let access = call.replicas.image().access();
+        let asked = match self.users.filter(|users| !users.is_empty()) {
+            Some(users) => tally(users.into_iter().map(|user| user.name)),
+            None => tally(access.users().map(|user| user.to_owned().into())),
+        };
+        let results = asked.into_iter().map(|(user, mentions)| {
+            let found = match access.credentials(&user) {
+                _ if mentions > 1 => Err(named_twice()),
+                [] => Err(Failure::new(ErrorCode::ResourceNotFound, "There is no such user.")),
+                credentials => Ok(credentials),
+            };
+            DescribeUserScramCredentialsResult::default()
+                .with_error_code(found.code())
+                .with_error_message(found.message())
+                .with_credential_infos(found.unwrap_or_default().iter().map(describe).collect())
+                .with_user(user)
+        });
+        let response = DescribeUserScramCredentialsResponse::default().with_error_message(None);
+        api.connections.respond(call.to, &response.with_results(results.collect()));
+    }
+}
+
+fn describe(credential: &Credential) -> CredentialInfo {
+    let (number, _) =
+        MECHANISMS.into_iter().find(|&(_, hash)| hash == credential.hash).expect("each has one");
+    CredentialInfo::default().with_mechanism(number).with_iterations(credential.iterations.get() as i32)
+}
+
+impl Handler for AlterUserScramCredentialsRequest {
+    fn handle(self: Box<Self>, api: &mut Api, call: Call<'_>) {
+        let mentions = named_in(&self);
+        let deletions = self.deletions.iter().map(|asked| (&asked.name, (asked.mechanism, None)));
+        let upsertions = self.upsertions.iter().map(|asked| (&asked.name, (asked.mechanism, Some(asked))));
+        let passwords = api.logins.policy.passwords.as_ref();
+        let steps =
+            BTreeMap::from_iter(deletions.chain(upsertions)).into_iter().map(|(user, (mechanism, new))| {
+                if mentions[user] > 1 {
+                    return Err(named_twice());
+                }
+                if passwords.is_some_and(|passwords| passwords.is_fixed(user)) {
+                    return Err(unacceptable("This user's password is the brokers' SHOAL_ADMIN_PASSWORD."));
+                }
+                change(user, mechanism, new)
+            });
+        let steps = steps.collect();
+        api.errands.run(call.now, call.to, steps, move |_, mut outcomes| {
+            let results = mentions.into_keys().map(|user| {
+                let outcome = outcomes.take();
+                AlterUserScramCredentialsResult::default()
+                    .with_user(user)
+                    .with_error_code(outcome.code())
+                    .with_error_message(outcome.message())
+            });
+            AlterUserScramCredentialsResponse::default().with_results(results.collect())
+        });
+    }
+}
+
+fn change(user: &str, mechanism: i8, new: Option<&ScramCredentialUpsertion>) -> Result<Admin, Failure> {
+    // As a principal, `*` is everyone.
+    if user.is_empty() || user == "*" || user.len() > MAX_FIELD_BYTES {
+        return Err(unacceptable("A user needs a name of at most 1,024 bytes, other than *."));
+    }
+    let (_, hash) = MECHANISMS.into_iter().find(|&(number, _)| number == mechanism).ok_or_else(|| {
+        Failure::new(ErrorCode::UnsupportedSaslMechanism, "Use SCRAM-SHA-256 or SCRAM-SHA-512.")
+    })?;
+    let credential = new.map(|new| credential(hash, new)).transpose()?;
+    Ok(Admin::SetCredential { user: user.into(), hash, credential })
+}
+
+fn credential(hash: Hash, new: &ScramCredentialUpsertion) -> Result<Credential, Failure> {
+    let iterations =
+        u32::try_from(new.iterations).ok().filter(|count| Credential::ITERATIONS.contains(count));
+    let iterations =
+        iterations.and_then(NonZero::new).ok_or(unacceptable("Use 4,096 to 16,384 iterations."))?;
+    if new.salted_password.len() != hash.output_bytes() || !(1..=MAX_FIELD_BYTES).contains(&new.salt.len()) {
+        return Err(unacceptable("The salt or the salted password has an impossible length."));
+    }
+    Ok(Credential::of_stretched(hash, &new.salted_password, &new.salt, iterations))
+}
+
+/// Each user, and how often it is named.
+pub(super) fn named_in(request: &AlterUserScramCredentialsRequest) -> BTreeMap<StrBytes, usize> {
+    let deleted = request.deletions.iter().map(|asked| asked.name.clone());
+    tally(deleted.chain(request.upsertions.iter().map(|asked| asked.name.clone())))
+}
+
+fn tally(users: impl Iterator<Item = StrBytes>) -> BTreeMap<StrBytes, usize> {
+    let mut mentions = BTreeMap::new();
+    users.for_each(|user| *mentions.entry(user).or_default() += 1);
+    mentions
+}
+
+fn named_twice() -> Failure {
+    Failure::new(ErrorCode::DuplicateResource, "The request names this user twice.")
+}
+
+fn unacceptable(message: &'static str) -> Failure {
+    Failure::new(ErrorCode::UnacceptableCredential, message)
+}

@@ -1,0 +1,44 @@
+//! A cluster whose first broker wants to know who is calling.
+
+use shoal_api::{Api, Origin, Passwords, Policy};
+use shoal_auth::{Credential, Entropy, Hash, Password};
+use shoal_base::BrokerId;
+use shoal_metadata::{Acl, Delta, Operation, Record, ResourceKind, Rule};
+
+use crate::cluster::{Client, Cluster};
+
+pub const ADMIN_PASSWORD: &str = "first of all";
+
+pub fn origin(host: u8, encrypted: bool) -> Origin {
+    Origin { address: ([10, 0, 0, host], 1).into(), encrypted, certificate: None }
+}
+
+pub fn allowing(user: &str, operation: Operation, kind: ResourceKind, name: &str) -> Box<Acl> {
+    let rule = Rule { host: "*".into(), operation, allow: true };
+    Box::new(Acl { kind, name: name.into(), prefixed: false, principal: format!("User:{user}"), rule })
+}
+
+impl Cluster {
+    pub fn locked(partitions: usize) -> Self {
+        let passwords = Some(Passwords::new(Entropy([1; 32]), Some(&Password::new(ADMIN_PASSWORD))));
+        let policy = Policy { passwords, certificates: true, super_users: ["User:admin".into()].into() };
+        let mut cluster = Self::new(partitions);
+        cluster.brokers[0].api = Api::new(BrokerId(0), 1, policy);
+        cluster.show_image(0, &Delta::everything());
+        cluster
+    }
+
+    /// By its certificate.
+    pub fn connect_as(&mut self, user: &str) -> Client {
+        self.connect_from(0, Origin { certificate: Some(user.into()), ..origin(1, true) })
+    }
+
+    pub fn set_password(&mut self, user: &str, hash: Hash, password: &str) {
+        let credential = Some(Box::new(Credential::of_password(hash, &Password::new(password), b"salt")));
+        self.commit([Record::CredentialChanged { user: user.into(), hash, credential }]);
+    }
+
+    pub fn has_closed(&self, client: Client) -> bool {
+        self.closed.contains(&client.id)
+    }
+}

@@ -1,0 +1,147 @@
+//! How strangers log in, and what they can cost meanwhile.
+
+use bytes::Bytes;
+use shoal_auth::scram::Opening;
+use shoal_auth::{Hash, Password, plain};
+use shoal_wire::ErrorCode;
+use shoal_wire::messages::*;
+
+use crate::cluster::{Client, Cluster};
+use crate::locked::{ADMIN_PASSWORD, origin};
+
+const FAILED: i16 = ErrorCode::SaslAuthenticationFailed.code();
+
+fn saying(message: impl Into<Bytes>) -> SaslAuthenticateRequest {
+    SaslAuthenticateRequest::default().with_auth_bytes(message.into())
+}
+
+impl Cluster {
+    fn announce(&mut self, client: Client, mechanism: &'static str) -> i16 {
+        self.call(client, 1, &SaslHandshakeRequest::default().with_mechanism(mechanism.into())).error_code
+    }
+
+    /// The client, its proof, and the answer to that.
+    fn scram(
+        &mut self,
+        hash: Hash,
+        user: &str,
+        password: &str,
+    ) -> (Client, String, SaslAuthenticateResponse) {
+        let (client, opening) = (self.connect_from(0, origin(1, false)), Opening::new(user, "nonce".into()));
+        assert_eq!(self.announce(client, hash.mechanism()), 0);
+        let challenge = self.call(client, 2, &saying(opening.write())).auth_bytes;
+        let stretch = |salt: &[u8], iterations| hash.stretch(&Password::new(password), salt, iterations);
+        let (proof, signature) = opening.prove(hash, &challenge, stretch).unwrap();
+        let answer = self.call(client, 2, &saying(proof.clone()));
+        assert_eq!(signature.check(&answer.auth_bytes).is_ok(), answer.error_code == 0);
+        (client, proof, answer)
+    }
+
+    fn offer_plain(&mut self, host: u8, user: &str, password: &str) -> Client {
+        let client = self.connect_from(0, origin(host, true));
+        assert_eq!(self.announce(client, "PLAIN"), 0);
+        self.send(client, 2, &saying(plain::write(user, &Password::new(password))));
+        client
+    }
+
+    fn check_one_password(&mut self) {
+        assert_eq!(self.password_checks.len(), 1);
+        let checked = self.password_checks.pop_front().unwrap().run();
+        self.brokers[0].api.handle_checked_password(self.now, checked);
+        self.settle();
+    }
+
+    fn verdict(&mut self, client: Client) -> Option<i16> {
+        self.receive::<SaslAuthenticateRequest>(client, 2).map(|answer| answer.error_code)
+    }
+
+    fn topics_seen(&mut self, client: Client) -> usize {
+        self.call(client, 12, &MetadataRequest::default().with_topics(None)).topics.len()
+    }
+}
+
+#[test]
+fn scram_lets_in_the_right_password_as_its_own_user_for_good() {
+    let mut cluster = Cluster::locked(1);
+    for hash in Hash::ALL {
+        cluster.set_password("ann", hash, "pencil");
+        let ((ann, ..), (admin, ..)) =
+            (cluster.scram(hash, "ann", "pencil"), cluster.scram(hash, "admin", ADMIN_PASSWORD));
+        cluster.wait(11_000);
+        assert_eq!(cluster.announce(ann, hash.mechanism()), ErrorCode::IllegalSaslState.code());
+        assert_eq!([cluster.topics_seen(ann), cluster.topics_seen(admin)], [0, 1]);
+    }
+}
+
+#[test]
+fn a_wrong_password_and_an_unknown_user_get_the_same_answer_and_no_second_try() {
+    let mut cluster = Cluster::locked(1);
+    cluster.set_password("ann", Hash::Sha256, "pencil");
+    let tries =
+        [(Hash::Sha256, "ann", "pen"), (Hash::Sha512, "ann", "pencil"), (Hash::Sha256, "bob", "pencil")];
+    let tries = tries.map(|(hash, user, password)| cluster.scram(hash, user, password));
+    for (client, _, answer) in &tries {
+        assert!(answer.error_code == FAILED && *answer == tries[0].2 && cluster.has_closed(*client));
+    }
+}
+
+#[test]
+fn a_recorded_login_does_not_work_again() {
+    let mut cluster = Cluster::locked(1);
+    let (_, proof, _) = cluster.scram(Hash::Sha256, "admin", ADMIN_PASSWORD);
+    let thief = cluster.connect_from(0, origin(1, false));
+    cluster.announce(thief, "SCRAM-SHA-256");
+    cluster.call(thief, 2, &saying(Opening::new("admin", "nonce".into()).write()));
+    assert_eq!(cluster.call(thief, 2, &saying(proof)).error_code, FAILED);
+}
+
+#[test]
+fn plain_is_not_offered_in_the_clear() {
+    let mut cluster = Cluster::locked(1);
+    let client = cluster.connect_from(0, origin(1, false));
+    assert_eq!(cluster.announce(client, "PLAIN"), ErrorCode::UnsupportedSaslMechanism.code());
+    assert!(cluster.has_closed(client));
+}
+
+#[test]
+fn a_password_is_stretched_once_until_it_changes() {
+    let mut cluster = Cluster::locked(1);
+    cluster.set_password("ann", Hash::Sha512, "pencil");
+    let mut crowd = Vec::from_iter((0..10).map(|_| cluster.offer_plain(1, "ann", "pencil")));
+    assert!(!format!("{:?}", cluster.password_checks).contains("pencil"));
+    cluster.check_one_password();
+    crowd.push(cluster.offer_plain(1, "ann", "pencil"));
+    assert!(crowd.into_iter().all(|client| cluster.verdict(client) == Some(0)));
+
+    cluster.set_password("ann", Hash::Sha512, "ink");
+    let late = cluster.offer_plain(1, "ann", "pencil");
+    cluster.check_one_password();
+    assert_eq!(cluster.verdict(late), Some(FAILED));
+}
+
+#[test]
+fn guessers_are_checked_slowly_and_do_not_keep_another_address_waiting() {
+    let mut cluster = Cluster::locked(1);
+    (0..100).for_each(|guess| _ = cluster.offer_plain(1, "admin", &guess.to_string()));
+    let honest = cluster.offer_plain(2, "admin", ADMIN_PASSWORD);
+    cluster.check_one_password();
+    cluster.wait(40);
+    assert!(cluster.password_checks.is_empty());
+    cluster.wait(10);
+    cluster.check_one_password();
+    assert_eq!(cluster.verdict(honest), Some(0));
+}
+
+#[test]
+fn strangers_are_bounded_in_number_and_time() {
+    let mut cluster = Cluster::locked(1);
+    let known = cluster.connect_as("ann");
+    let strangers = Vec::from_iter((0..16_386).map(|_| cluster.connect_from(0, origin(1, false))));
+    cluster.settle();
+    assert_eq!(cluster.closed, [strangers[0].id, strangers[1].id]);
+    cluster.wait(9_990);
+    cluster.call(strangers[2], 3, &ApiVersionsRequest::default());
+    cluster.wait(10);
+    assert_eq!(cluster.closed.len(), strangers.len());
+    assert!(!cluster.has_closed(known));
+}

@@ -1,0 +1,209 @@
+//! Every version of every API in the table, as a stranger, as a user without rights, and as one with just enough.
+
+use std::fmt::Debug;
+
+use shoal_api::{Malformed, Request, supported_versions};
+use shoal_metadata::Operation::{self, *};
+use shoal_metadata::ResourceKind::{self, Group, Topic};
+use shoal_metadata::{Partition, Record};
+use shoal_wire::ErrorCode;
+use shoal_wire::messages::*;
+use uuid::Uuid;
+
+use crate::cluster::{Client, Cluster, TOPIC, UUID, frame_of};
+use crate::locked::{allowing, origin};
+use crate::requests::{fetch, fetched, produce, small};
+use crate::samples::{self, GROUP, Visitor};
+
+const FOR_STRANGERS: [ApiKey; 3] = [ApiKey::ApiVersions, ApiKey::SaslHandshake, ApiKey::SaslAuthenticate];
+const CLUSTER: (ResourceKind, &str) = (ResourceKind::Cluster, ResourceKind::CLUSTER_NAME);
+
+type Right = (Operation, (ResourceKind, &'static str));
+
+/// What its sample needs, after Kafka's documentation.
+fn needs(key: ApiKey) -> Vec<Right> {
+    use ApiKey as K;
+    let (topic, group) = ((Topic, TOPIC), (Group, GROUP));
+    match key {
+        K::ApiVersions | K::SaslHandshake | K::SaslAuthenticate | K::DescribeCluster | K::ListGroups => {
+            vec![]
+        }
+        K::Produce | K::InitProducerId => vec![(Write, topic)],
+        K::Fetch => vec![(Read, topic)],
+        K::ListOffsets | K::Metadata | K::OffsetForLeaderEpoch | K::DescribeTopicPartitions => {
+            vec![(Describe, topic)]
+        }
+        K::FindCoordinator | K::DescribeGroups | K::ConsumerGroupDescribe => vec![(Describe, group)],
+        K::JoinGroup | K::SyncGroup | K::Heartbeat | K::LeaveGroup | K::ConsumerGroupHeartbeat => {
+            vec![(Read, group)]
+        }
+        K::OffsetFetch => vec![(Describe, group), (Describe, topic)],
+        K::OffsetCommit => vec![(Read, group), (Read, topic)],
+        K::OffsetDelete => vec![(Delete, group), (Read, topic)],
+        K::DeleteGroups => vec![(Delete, group)],
+        K::CreateTopics => vec![(Create, (Topic, "new"))],
+        K::DeleteTopics | K::DeleteRecords => vec![(Delete, topic)],
+        K::CreatePartitions => vec![(Alter, topic)],
+        K::DescribeConfigs => vec![(DescribeConfigs, topic), (DescribeConfigs, CLUSTER)],
+        K::AlterConfigs | K::IncrementalAlterConfigs => vec![(AlterConfigs, topic), (AlterConfigs, CLUSTER)],
+        K::DescribeLogDirs | K::DescribeQuorum | K::ListPartitionReassignments => vec![(Describe, CLUSTER)],
+        K::DescribeAcls | K::DescribeUserScramCredentials => vec![(Describe, CLUSTER)],
+        _ => vec![(Alter, CLUSTER)],
+    }
+}
+
+fn every_version() -> impl Iterator<Item = (ApiKey, i16)> {
+    let all = supported_versions().flat_map(|(key, versions)| versions.map(move |version| (key, version)));
+    // The oldest of Produce are closed on everyone.
+    all.map(|(key, version)| (key.try_into().unwrap(), version))
+        .filter(|&it| !matches!(it, (ApiKey::Produce, ..3)))
+}
+
+/// With a record in the topic, and a group that has committed an offset.
+fn furnished() -> Cluster {
+    let mut cluster = Cluster::locked(1);
+    let (id, name) = (cluster.image.next_topic_id(), shoal_groups::TOPIC.into());
+    let partitions = vec![Partition::new([0, 1].map(shoal_base::BrokerId))];
+    cluster.commit([
+        Record::TopicCreated { id, uuid: Uuid::max(), name },
+        Record::PartitionsAdded(id, partitions),
+    ]);
+    cluster.wait(200);
+    for (key, version) in [(ApiKey::Produce, 13), (ApiKey::OffsetCommit, 8)] {
+        assert!(!attempt(&mut cluster, "admin", key, version).refused);
+    }
+    cluster
+}
+
+#[derive(Default)]
+struct Outcome {
+    answer: String,
+    refused: bool,
+    reached_controller: bool,
+}
+
+struct Attempt<'a> {
+    cluster: &'a mut Cluster,
+    client: Client,
+    version: i16,
+    outcome: Outcome,
+}
+
+impl Visitor for Attempt<'_> {
+    fn visit<R: shoal_wire::Request<Response: Debug>>(&mut self, request: R) {
+        self.cluster.send(self.client, self.version, &request);
+        while let Some((token, _)) = self.cluster.asked.pop_front() {
+            self.outcome.reached_controller = true;
+            self.cluster.brokers[0].api.handle_admin_reply(token, Ok(0));
+        }
+        self.cluster.settle();
+        let answer =
+            format!("{:?}", self.cluster.receive::<R>(self.client, self.version).expect("an answer"));
+        // For a topic, a group, and the cluster.
+        self.outcome.refused = (29..=31).any(|code| answer.contains(&format!(" error_code: {code}")));
+        self.outcome.answer = answer;
+    }
+}
+
+fn attempt(cluster: &mut Cluster, user: &str, key: ApiKey, version: i16) -> Outcome {
+    let client = cluster.connect_as(user);
+    let mut attempt = Attempt { cluster, client, version, outcome: Outcome::default() };
+    samples::show(key, version, &mut attempt);
+    attempt.outcome
+}
+
+fn log_ends(cluster: &Cluster) -> i64 {
+    cluster.brokers[0].replicas.logs().map(|(_, log)| log.end()).sum()
+}
+
+#[test]
+fn a_stranger_can_only_log_in() {
+    struct Stranger(Cluster, i16);
+    impl Visitor for Stranger {
+        fn visit<R: shoal_wire::Request>(&mut self, request: R) {
+            assert_eq!(Request::parse_login(frame_of(&request, self.1)).unwrap_err(), Malformed::Premature);
+            // Nor does it matter if a transport lets the request through.
+            let client = self.0.connect_from(0, origin(1, true));
+            self.0.send(client, self.1, &request);
+            assert!(self.0.has_closed(client) && self.0.frame(client).is_none() && self.0.asked.is_empty());
+        }
+    }
+    let mut stranger = Stranger(furnished(), 0);
+    for (key, version) in every_version().filter(|(key, _)| !FOR_STRANGERS.contains(key)) {
+        stranger.1 = version;
+        samples::show(key, version, &mut stranger);
+    }
+}
+
+#[test]
+fn a_user_without_rights_is_refused_changes_nothing_and_learns_nothing() {
+    let mut cluster = furnished();
+    cluster.commit([Record::AclAdded(allowing("other", All, Topic, "*"))]);
+    let before = log_ends(&cluster);
+    for (key, version) in every_version() {
+        let Outcome { answer, refused, reached_controller } = attempt(&mut cluster, "nobody", key, version);
+        let context = format!("{key:?} v{version}: {answer}");
+        // The first versions of DescribeLogDirs have no field for an error.
+        let only_empty = key == ApiKey::DescribeLogDirs && version < 3 && answer.contains("results: []");
+        assert!(refused || only_empty || needs(key).is_empty(), "{context}");
+        assert!(!reached_controller && log_ends(&cluster) == before, "{context}");
+        assert!(!(answer.contains(TOPIC) && answer.contains(&UUID.to_string())), "{context}");
+        assert!(!answer.contains("retention.ms") && !answer.contains("ListedGroup"), "{context}");
+    }
+    assert!(attempt(&mut cluster, "admin", ApiKey::ListGroups, 5).answer.contains("ListedGroup"));
+}
+
+#[test]
+fn each_right_that_an_api_needs_is_enough_and_no_other_will_do() {
+    for (key, versions) in supported_versions() {
+        let (key, version) = (ApiKey::try_from(key).unwrap(), if key == 9 { 7 } else { *versions.end() });
+        let (mut cluster, needs) = (furnished(), needs(key));
+        let grant =
+            |user, (operation, (kind, name)): Right| Record::AclAdded(allowing(user, operation, kind, name));
+        cluster.commit(needs.iter().map(|&right| grant("enough", right)));
+        for (&(missing, resource), user) in needs.iter().zip(["first", "second"]) {
+            let stands_in = |other| match missing {
+                Describe => matches!(other, Describe | Read | Write | Delete | Alter),
+                DescribeConfigs => matches!(other, DescribeConfigs | AlterConfigs),
+                _ => other == missing,
+            };
+            let others = (3..).map_while(Operation::numbered).filter(|&other| !stands_in(other));
+            let rest = needs.iter().copied().filter(|right| right.1 != resource);
+            cluster.commit(others.map(|other| (other, resource)).chain(rest).map(|right| grant(user, right)));
+            let outcome = attempt(&mut cluster, user, key, version);
+            assert!(outcome.refused, "{key:?} without {missing:?} on {resource:?}: {}", outcome.answer);
+        }
+        let outcome = attempt(&mut cluster, "enough", key, version);
+        assert!(!outcome.refused, "{key:?}: {}", outcome.answer);
+    }
+}
+
+#[test]
+fn a_fetch_that_is_waiting_gets_no_records_once_its_right_is_gone() {
+    let mut cluster = Cluster::locked(1);
+    let (reader, admin, acl) =
+        (cluster.connect_as("ann"), cluster.connect_as("admin"), allowing("ann", Read, Topic, TOPIC));
+    cluster.commit([Record::AclAdded(acl.clone())]);
+    cluster.send(reader, 18, &fetch(&[(0, 0)]).with_session_epoch(0));
+    assert!(cluster.frame(reader).is_none());
+    cluster.commit([Record::AclRemoved(acl)]);
+    cluster.call(admin, 13, &produce(&[(0, &small())]));
+    let response = cluster.receive::<FetchRequest>(reader, 18).unwrap();
+    assert_eq!(fetched(&response), [(0, ErrorCode::TopicAuthorizationFailed.code(), vec![])]);
+}
+
+#[test]
+fn lists_of_all_topics_hold_only_those_that_the_user_may_describe() {
+    let mut cluster = furnished();
+    cluster.commit([Record::AclAdded(allowing("ann", Write, Topic, TOPIC))]);
+    let (ann, operations) = (cluster.connect_as("ann"), 1 << Write as i32 | 1 << Describe as i32);
+    let all = MetadataRequest::default().with_topics(None).with_include_topic_authorized_operations(true);
+    let topics = cluster.call(ann, 12, &all).topics;
+    assert!(
+        matches!(&topics[..], [only] if only.topic_id == UUID && only.topic_authorized_operations == operations)
+    );
+    let topics = cluster.call(ann, 0, &DescribeTopicPartitionsRequest::default()).topics;
+    assert!(
+        matches!(&topics[..], [only] if only.topic_id == UUID && only.topic_authorized_operations == operations)
+    );
+}

@@ -1,0 +1,153 @@
+//! A request of every API that asks for something real: the test cluster's topic, or the group below.
+
+use std::fmt::Debug;
+
+use shoal_wire::messages::*;
+use shoal_wire::{Request, StrBytes};
+
+use crate::cluster::{TOPIC, UUID};
+use crate::requests::{fetch, produce, small, topic};
+
+pub const GROUP: &str = "dispatch";
+
+pub trait Visitor {
+    fn visit<R: Request<Response: Debug>>(&mut self, request: R);
+}
+
+/// A default value, changed.
+fn of<T: Default>(change: impl FnOnce(&mut T)) -> T {
+    let mut value = T::default();
+    change(&mut value);
+    value
+}
+
+/// Gives a list one more default entry, for the caller to fill in.
+fn add<T: Default>(list: &mut Vec<T>) -> &mut T {
+    list.push_mut(T::default())
+}
+
+pub fn show(key: ApiKey, version: i16, to: &mut impl Visitor) {
+    let (group, name) = (GroupId(GROUP.into()), StrBytes::from(TOPIC));
+    match key {
+        ApiKey::Produce => to.visit(produce(&[(0, &small())])),
+        ApiKey::Fetch => to.visit(fetch(&[(0, 0)])),
+        ApiKey::ListOffsets => to.visit(of(|it: &mut ListOffsetsRequest| {
+            add(&mut it.topics).name = topic();
+            add(&mut it.topics[0].partitions).timestamp = -2;
+        })),
+        ApiKey::Metadata => to.visit(of(|it: &mut MetadataRequest| {
+            let asked = add(it.topics.insert(Vec::new()));
+            if version >= 12 {
+                (asked.name, asked.topic_id) = (None, UUID)
+            } else {
+                asked.name = Some(topic())
+            }
+        })),
+        ApiKey::OffsetForLeaderEpoch => to.visit(of(|it: &mut OffsetForLeaderEpochRequest| {
+            add(&mut it.topics).topic = topic();
+            add(&mut it.topics[0].partitions);
+        })),
+        ApiKey::InitProducerId => to.visit(InitProducerIdRequest::default().with_transactional_id(None)),
+        ApiKey::DescribeTopicPartitions => {
+            to.visit(of(|it: &mut DescribeTopicPartitionsRequest| add(&mut it.topics).name = topic()))
+        }
+
+        ApiKey::FindCoordinator if version < 4 => {
+            to.visit(FindCoordinatorRequest::default().with_key(group.0))
+        }
+        ApiKey::FindCoordinator => {
+            to.visit(FindCoordinatorRequest::default().with_coordinator_keys(vec![group.0]))
+        }
+        ApiKey::JoinGroup => to.visit(JoinGroupRequest::default().with_group_id(group)),
+        ApiKey::SyncGroup => to.visit(SyncGroupRequest::default().with_group_id(group)),
+        ApiKey::Heartbeat => to.visit(HeartbeatRequest::default().with_group_id(group)),
+        ApiKey::LeaveGroup => to.visit(LeaveGroupRequest::default().with_group_id(group)),
+        ApiKey::ConsumerGroupHeartbeat => {
+            to.visit(ConsumerGroupHeartbeatRequest::default().with_group_id(group))
+        }
+        ApiKey::ConsumerGroupDescribe => {
+            to.visit(ConsumerGroupDescribeRequest::default().with_group_ids(vec![group]))
+        }
+        ApiKey::DescribeGroups => to.visit(DescribeGroupsRequest::default().with_groups(vec![group])),
+        ApiKey::DeleteGroups => to.visit(DeleteGroupsRequest::default().with_groups_names(vec![group])),
+        ApiKey::ListGroups => to.visit(ListGroupsRequest::default()),
+        ApiKey::OffsetFetch if version < 8 => to.visit(of(|it: &mut OffsetFetchRequest| {
+            let asked = add(it.topics.insert(Vec::new()));
+            (asked.name, asked.partition_indexes, it.group_id) = (topic(), vec![0], group);
+        })),
+        ApiKey::OffsetFetch => {
+            to.visit(of(|it: &mut OffsetFetchRequest| add(&mut it.groups).group_id = group))
+        }
+        ApiKey::OffsetCommit => to.visit(of(|it: &mut OffsetCommitRequest| {
+            (it.group_id, add(&mut it.topics).name) = (group, topic());
+            add(&mut it.topics[0].partitions);
+        })),
+        ApiKey::OffsetDelete => to.visit(of(|it: &mut OffsetDeleteRequest| {
+            (it.group_id, add(&mut it.topics).name) = (group, topic());
+            add(&mut it.topics[0].partitions);
+        })),
+
+        ApiKey::CreateTopics => to.visit(of(|it: &mut CreateTopicsRequest| {
+            let new = add(&mut it.topics);
+            (new.name, new.num_partitions, new.replication_factor) = (TopicName("new".into()), 1, 1);
+        })),
+        ApiKey::DeleteTopics if version < 6 => {
+            to.visit(DeleteTopicsRequest::default().with_topic_names(vec![topic()]))
+        }
+        ApiKey::DeleteTopics => {
+            to.visit(of(|it: &mut DeleteTopicsRequest| add(&mut it.topics).topic_id = UUID))
+        }
+        ApiKey::CreatePartitions => {
+            to.visit(of(|it: &mut CreatePartitionsRequest| add(&mut it.topics).name = topic()))
+        }
+        ApiKey::DeleteRecords => to.visit(of(|it: &mut DeleteRecordsRequest| {
+            add(&mut it.topics).name = topic();
+            add(&mut it.topics[0].partitions);
+        })),
+        ApiKey::DescribeConfigs => to.visit(of(|it: &mut DescribeConfigsRequest| {
+            add(&mut it.resources).resource_type = 4;
+            let asked = add(&mut it.resources);
+            (asked.resource_type, asked.resource_name) = (2, name);
+        })),
+        ApiKey::AlterConfigs => to.visit(of(|it: &mut AlterConfigsRequest| {
+            add(&mut it.resources).resource_type = 4;
+            let asked = add(&mut it.resources);
+            (asked.resource_type, asked.resource_name) = (2, name);
+        })),
+        ApiKey::IncrementalAlterConfigs => to.visit(of(|it: &mut IncrementalAlterConfigsRequest| {
+            add(&mut it.resources).resource_type = 4;
+            let asked = add(&mut it.resources);
+            (asked.resource_type, asked.resource_name) = (2, name);
+        })),
+        ApiKey::ElectLeaders => to.visit(of(|it: &mut ElectLeadersRequest| {
+            let asked = add(it.topic_partitions.insert(Vec::new()));
+            (asked.topic, asked.partitions) = (topic(), vec![0]);
+        })),
+        ApiKey::AlterPartitionReassignments => to.visit(of(|it: &mut AlterPartitionReassignmentsRequest| {
+            add(&mut it.topics).name = topic();
+            add(&mut it.topics[0].partitions);
+        })),
+        ApiKey::ListPartitionReassignments => to.visit(ListPartitionReassignmentsRequest::default()),
+        ApiKey::DescribeLogDirs => to.visit(DescribeLogDirsRequest::default().with_topics(None)),
+        ApiKey::DescribeQuorum => to.visit(DescribeQuorumRequest::default()),
+        ApiKey::DescribeCluster => to.visit(DescribeClusterRequest::default()),
+        ApiKey::Envelope => {
+            let drain = serde_json::to_vec(&shoal_view::Question::Drain { broker: 1, cancel: false });
+            to.visit(EnvelopeRequest::default().with_request_data(drain.unwrap().into()))
+        }
+        ApiKey::UnregisterBroker => to.visit(UnregisterBrokerRequest::default()),
+
+        ApiKey::ApiVersions => to.visit(ApiVersionsRequest::default()),
+        ApiKey::SaslHandshake => to.visit(SaslHandshakeRequest::default()),
+        ApiKey::SaslAuthenticate => to.visit(SaslAuthenticateRequest::default()),
+        ApiKey::DescribeAcls => to.visit(DescribeAclsRequest::default()),
+        ApiKey::CreateAcls => to.visit(of(|it: &mut CreateAclsRequest| _ = add(&mut it.creations))),
+        ApiKey::DeleteAcls => to.visit(of(|it: &mut DeleteAclsRequest| _ = add(&mut it.filters))),
+        ApiKey::DescribeUserScramCredentials => to.visit(DescribeUserScramCredentialsRequest::default()),
+        ApiKey::AlterUserScramCredentials => to.visit(of(|it: &mut AlterUserScramCredentialsRequest| {
+            let asked = add(&mut it.deletions);
+            (asked.name, asked.mechanism) = ("ann".into(), 1);
+        })),
+        other => panic!("give {other:?} a sample here, so that it is seen to refuse those without rights"),
+    }
+}

@@ -1,0 +1,138 @@
+//! One entry of the access control lists, and the filters that find them. The numbers are Kafka's.
+
+use std::net::IpAddr;
+
+use serde::{Deserialize, Serialize};
+
+/// As a literal name, every name. As a host, every host.
+pub(super) const ANY: &str = "*";
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum ResourceKind {
+    Topic = 2,
+    Group,
+    Cluster,
+    // Nothing asks about these three, but tools make ACLs for them along with the others.
+    TransactionalId,
+    DelegationToken,
+    User,
+}
+
+impl ResourceKind {
+    /// The one name that a cluster has.
+    pub const CLUSTER_NAME: &str = "kafka-cluster";
+
+    pub fn numbered(number: i8) -> Option<Self> {
+        use ResourceKind::*;
+        [Topic, Group, Cluster, TransactionalId, DelegationToken, User]
+            .into_iter()
+            .find(|&it| it as i8 == number)
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Operation {
+    All = 2,
+    Read,
+    Write,
+    Create,
+    Delete,
+    Alter,
+    Describe,
+    ClusterAction,
+    DescribeConfigs,
+    AlterConfigs,
+    IdempotentWrite,
+    CreateTokens,
+    DescribeTokens,
+    TwoPhaseCommit,
+}
+
+impl Operation {
+    pub fn numbered(number: i8) -> Option<Self> {
+        use Operation::*;
+        let usual = [All, Read, Write, Create, Delete, Alter, Describe, ClusterAction, DescribeConfigs];
+        let rare = [AlterConfigs, IdempotentWrite, CreateTokens, DescribeTokens, TwoPhaseCommit];
+        usual.into_iter().chain(rare).find(|&it| it as i8 == number)
+    }
+
+    /// Whoever may use or change a thing may also look at it.
+    fn implies(self, other: Self) -> bool {
+        use Operation::*;
+        matches!((self, other), (Read | Write | Delete | Alter, Describe) | (AlterConfigs, DescribeConfigs))
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Acl {
+    pub kind: ResourceKind,
+    pub name: String,
+    /// It is about every name that starts with `name`.
+    pub prefixed: bool,
+    /// Such as `User:billing`.
+    pub principal: String,
+    pub rule: Rule,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Rule {
+    /// An IP address as it was written, or `*`.
+    pub host: String,
+    pub operation: Operation,
+    pub allow: bool,
+}
+
+impl Rule {
+    pub fn is_host(text: &str) -> bool {
+        text == ANY || text.parse::<IpAddr>().is_ok()
+    }
+
+    pub(super) fn covers(&self, host: IpAddr, operation: Operation) -> bool {
+        let same = |own: IpAddr| own.to_canonical() == host.to_canonical();
+        let named = self.operation == operation || self.operation == Operation::All;
+        (named || self.allow && self.operation.implies(operation))
+            && (self.host == ANY || self.host.parse().is_ok_and(same))
+    }
+}
+
+/// A field that is `None` matches anything.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct AclFilter {
+    pub kind: Option<ResourceKind>,
+    pub name: Option<String>,
+    pub name_filter: NameFilter,
+    pub principal: Option<String>,
+    pub host: Option<String>,
+    pub operation: Option<Operation>,
+    pub allow: Option<bool>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum NameFilter {
+    /// Those written with this name, prefixed or not.
+    Written { prefixed: Option<bool> },
+    /// All that bear on a resource of this name.
+    Bearing,
+}
+
+impl AclFilter {
+    pub fn matches(&self, acl: &Acl) -> bool {
+        fn fits<T: PartialEq>(wanted: &Option<T>, actual: &T) -> bool {
+            wanted.as_ref().is_none_or(|wanted| wanted == actual)
+        }
+        let named = match (self.name_filter, &self.name) {
+            (NameFilter::Written { prefixed }, name) => {
+                fits(&prefixed, &acl.prefixed) && fits(name, &acl.name)
+            }
+            (NameFilter::Bearing, None) => true,
+            (NameFilter::Bearing, Some(name)) if acl.prefixed => name.starts_with(&acl.name),
+            (NameFilter::Bearing, Some(name)) => acl.name == *name || acl.name == ANY,
+        };
+        named
+            && fits(&self.kind, &acl.kind)
+            && fits(&self.principal, &acl.principal)
+            && fits(&self.host, &acl.rule.host)
+            && fits(&self.operation, &acl.rule.operation)
+            && fits(&self.allow, &acl.rule.allow)
+    }
+}

@@ -1,0 +1,109 @@
+//! Who may come in, and what each may do: users' credentials, and Kafka's access control lists.
+
+mod acl;
+mod grants;
+
+use std::net::IpAddr;
+use std::sync::Arc;
+
+use imbl::OrdMap;
+use serde::{Deserialize, Serialize};
+use shoal_auth::{Credential, Hash};
+
+pub use self::acl::{Acl, AclFilter, NameFilter, Operation, ResourceKind, Rule};
+use self::grants::Grants;
+
+/// The principal whose ACLs hold for all.
+const EVERYONE: &str = "User:*";
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Access {
+    /// No list is empty, or has two of one hash.
+    #[serde(deserialize_with = "crate::careful::map")]
+    users: OrdMap<String, Vec<Credential>>,
+    /// By principal, so that a check costs the same however many others there are.
+    #[serde(deserialize_with = "crate::careful::map")]
+    grants: OrdMap<String, Arc<Grants>>,
+}
+
+impl Access {
+    pub fn users(&self) -> impl Iterator<Item = &str> {
+        self.users.keys().map(String::as_str)
+    }
+
+    pub fn credentials(&self, user: &str) -> &[Credential] {
+        self.users.get(user).map_or(&[], Vec::as_slice)
+    }
+
+    pub fn acls(&self) -> impl Iterator<Item = Acl> {
+        self.grants.iter().flat_map(|(principal, grants)| grants.acls(principal))
+    }
+
+    pub fn has_acls(&self) -> bool {
+        !self.grants.is_empty()
+    }
+
+    /// Something must allow it, and nothing deny it.
+    pub fn allows(
+        &self,
+        principal: &str,
+        host: IpAddr,
+        operation: Operation,
+        kind: ResourceKind,
+        name: &str,
+    ) -> bool {
+        let mut allowed = false;
+        for rule in self.grants_of(principal).flat_map(|grants| grants.rules_on(kind, name)) {
+            match rule.allow {
+                _ if !rule.covers(host, operation) => {}
+                true => allowed = true,
+                false => return false,
+            }
+        }
+        allowed
+    }
+
+    /// Whether there is any name on which it [is allowed](Self::allows).
+    pub fn allows_some(
+        &self,
+        principal: &str,
+        host: IpAddr,
+        operation: Operation,
+        kind: ResourceKind,
+    ) -> bool {
+        self.grants_of(principal).flat_map(|grants| grants.patterns(kind)).any(|(name, prefixed)| {
+            // No real name has a zero byte, so no ACL can single this one out.
+            let example = if prefixed { &format!("{name}\0") } else { name };
+            self.allows(principal, host, operation, kind, example)
+        })
+    }
+
+    fn grants_of(&self, principal: &str) -> impl Iterator<Item = &Grants> {
+        [self.grants.get(principal), self.grants.get(EVERYONE)].into_iter().flatten().map(Arc::as_ref)
+    }
+
+    pub(crate) fn set_credential(&mut self, user: String, hash: Hash, credential: Option<Credential>) {
+        let mut credentials = self.users.remove(&user).unwrap_or_default();
+        credentials.retain(|other| other.hash != hash);
+        credentials.extend(credential);
+        credentials.sort_by_key(|credential| credential.hash);
+        if !credentials.is_empty() {
+            self.users.insert(user, credentials);
+        }
+    }
+
+    pub(crate) fn add(&mut self, acl: Acl) {
+        Arc::make_mut(self.grants.entry(acl.principal.clone()).or_default()).add(acl);
+    }
+
+    pub(crate) fn remove(&mut self, acl: &Acl) {
+        let Some(grants) = self.grants.get_mut(&acl.principal) else { return };
+        Arc::make_mut(grants).remove(acl);
+        if grants.is_empty() {
+            self.grants.remove(&acl.principal);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests;
