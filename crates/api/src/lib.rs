@@ -119,7 +119,9 @@ impl Api {
     ) {
         let Some(to) = self.connections.admit(connection, request.header) else { return };
         // The first administrator needs no image to log in and ask what this broker is waiting for.
-        if !self.registered && !matches!(to.header.key, ApiKey::Envelope | ApiKey::SaslHandshake | ApiKey::SaslAuthenticate) {
+        if !self.registered
+            && !matches!(to.header.key, ApiKey::Envelope | ApiKey::SaslHandshake | ApiKey::SaslAuthenticate)
+        {
             return self.connections.close(to, "this broker has not registered");
         }
         match request.handler.refusal(&to.rights, replicas.image(), to.header.version) {
