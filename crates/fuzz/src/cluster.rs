@@ -88,7 +88,8 @@ impl<'a> Cluster<'a> {
             peer_address: address_of(broker),
         };
         let join = (0..self.len().min(3)).filter(|_| self.len() > 1).map(address_of).collect();
-        let config = Config { registration, join, pinned: None, take_over: None, seed };
+        let config =
+            Config { registration, join, pinned: None, take_over: None, policy: Default::default(), seed };
         let Ok(control) = ControlPlane::recover(&config, &metadata, self.now) else { return };
         let Ok(store) = Store::recover_with(&logs, Limits::tiny()) else { return };
         self.brokers[broker] = Some(Broker { control, data: DataPlane::new(&config, store), serving: false });
@@ -207,7 +208,10 @@ impl<'a> Cluster<'a> {
                     self.answers.insert(connection.0, frame.to_bytes());
                     self.tell_data(broker, DataInput::ClientGone(connection));
                 }
-                DataOutput::Listen | DataOutput::Welcome(_) | DataOutput::Close(_) => {}
+                DataOutput::Listen
+                | DataOutput::Welcome(_)
+                | DataOutput::CheckPassword(_)
+                | DataOutput::Close(_) => {}
                 DataOutput::Dial(address) => self.dial(broker, address),
                 DataOutput::LinkSend(LinkId(end), frame) => {
                     if let Some(&far) = self.links.get(&(end ^ 1)) {
