@@ -200,10 +200,10 @@ impl Api {
             let coordinator = &mut self.groups.coordinator;
             match notice {
                 Notice::Written(waiter, outcome) if Coordinator::owns(waiter) => {
-                    coordinator.handle_replicated(now, waiter, outcome.is_ok());
+                    coordinator.handle_replicated(now, replicas, waiter, outcome.is_ok());
                 }
                 Notice::Confirmed(waiter, outcome) if Coordinator::owns(waiter) => {
-                    coordinator.handle_replicated(now, waiter, outcome.is_ok());
+                    coordinator.handle_replicated(now, replicas, waiter, outcome.is_ok());
                 }
                 Notice::Written(waiter, outcome) => {
                     self.handle_written(now, waiter, outcome, replicas);

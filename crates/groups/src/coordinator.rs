@@ -19,8 +19,10 @@ use crate::{Outcome, Question, Refusal, TOPIC, Ticket, home_of};
 
 /// Read in one poll, over all shards, so that loading never holds up producers for long.
 const LOAD_BYTES: usize = 64 << 10;
-/// A partition that refuses writes is not read again for every one that is tried.
-const RELOAD_AFTER: Duration = Duration::from_millis(250);
+/// The rest before a log is read again grows with it, so that a partition that keeps refusing writes takes
+/// a small share of the broker's time.
+const REST: Duration = Duration::from_millis(250);
+const REST_PER_MIB: Duration = Duration::from_millis(100);
 /// Marks our waiters. Below it are a serial number and, in the lowest byte, the partition.
 const OURS: u64 = 1 << 63;
 const _: () = assert!(PARTITIONS <= 256);
@@ -120,13 +122,13 @@ impl Coordinator {
     }
 
     /// The end of one of our appends or confirmations.
-    pub fn handle_replicated(&mut self, now: Now, waiter: Waiter, succeeded: bool) {
+    pub fn handle_replicated(&mut self, now: Now, replicas: &Replicas, waiter: Waiter, succeeded: bool) {
         let seat = self.seats.get_mut(&u32::from(waiter.0 as u8));
         let Some(seat) = seat.filter(|seat| seat.held.awaits(waiter)) else { return };
         if succeeded {
             seat.held.open(waiter, &mut self.answers);
         } else {
-            seat.start_over(now, &mut self.answers);
+            seat.start_over(now, replicas, &mut self.answers);
             self.busy = true;
         }
     }
@@ -143,7 +145,7 @@ impl Coordinator {
             if seat.stage == Stage::Serving {
                 seat.shard.run_timers(world);
                 if seat.write(now, replicas, &mut self.serial).is_err() {
-                    seat.start_over(now, &mut self.answers);
+                    seat.start_over(now, replicas, &mut self.answers);
                 }
             }
         }
@@ -220,9 +222,10 @@ impl Seat {
     }
 
     /// Memory may now be ahead of the log, and only the log can say what took effect.
-    fn start_over(&mut self, now: Now, answers: &mut VecDeque<(Ticket, Outcome)>) {
+    fn start_over(&mut self, now: Now, replicas: &Replicas, answers: &mut VecDeque<(Ticket, Outcome)>) {
         self.clear(answers);
-        self.stage = Stage::Resting { until: now.at + RELOAD_AFTER };
+        let mib = replicas.leading(self.id).map_or(0, |leading| leading.log.bytes() >> 20);
+        self.stage = Stage::Resting { until: now.at + REST + REST_PER_MIB * mib.min(100) as u32 };
     }
 
     fn clear(&mut self, answers: &mut VecDeque<(Ticket, Outcome)>) {

@@ -9,7 +9,7 @@ use shoal_base::{Moment, TopicId, Undecodable, decode};
 use crate::classic::Classic;
 use crate::consumer::Consumer;
 use crate::context::Context;
-use crate::limits::LONGEST_ID;
+use crate::limits::{LONGEST_ID, MOST_MEMBERS};
 use crate::offsets::Offsets;
 use crate::record::Key;
 use crate::{Answer, Caller, Description, Kind, Outcome, Partitions, Question, Refusal, Summary, Ticket};
@@ -66,6 +66,9 @@ impl Group {
             Question::Join(join) => return self.classic.join(cx, ticket, join),
             Question::Sync(sync) => return self.classic.sync(cx, ticket, sync).map(|()| None),
             Question::Heartbeat(caller) => self.classic.heartbeat(cx, &caller),
+            Question::Leave(callers) if callers.len() > MOST_MEMBERS => {
+                Err(Refusal::Invalid("No group has that many members."))
+            }
             Question::Leave(callers) => Ok(self.classic.leave(cx, &callers)),
             Question::Beat(_) if !self.classic.is_empty() => Err(Refusal::OtherKind),
             Question::Beat(beat) => self.consumer.beat(cx, beat),

@@ -13,6 +13,8 @@ pub const MOST_PATTERNS: usize = 32;
 /// That one classic member may offer.
 pub const MOST_PROTOCOLS: usize = 32;
 pub const MOST_MEMBERS: usize = 5000;
+/// Pairs of a member and a topic that it wants, which the assignors walk. A group that has this many takes no more.
+pub const MOST_SUBSCRIPTIONS: usize = 250_000;
 /// A member is one record.
 pub const MEMBER_BYTES: usize = 4 << 20;
 /// Of all the groups in one partition of the topic. Past it, nothing may grow.

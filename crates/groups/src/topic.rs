@@ -1,9 +1,9 @@
 //! The internal topic, and which of its partitions a group belongs to.
 
 use shoal_base::PartitionId;
-use shoal_metadata::{Admin, Image, NewPartitions};
+use shoal_metadata::{Admin, Image, NewPartitions, Topic};
 
-pub const TOPIC: &str = "__consumer_offsets";
+pub const TOPIC: &str = Topic::OF_GROUPS;
 /// For good: another number would part groups from their records.
 pub(crate) const PARTITIONS: u32 = 50;
 

@@ -23,6 +23,10 @@ pub struct Topic {
 }
 
 impl Topic {
+    /// The one topic that the brokers create themselves, to keep consumer groups in.
+    pub const OF_GROUPS: &str = "__consumer_offsets";
+    /// Where the cluster has that many brokers.
+    pub const DEFAULT_COPIES: usize = 3;
     pub const LONGEST_NAME: usize = 249;
     pub const MOST_PARTITIONS: u32 = 200_000;
 

@@ -12,6 +12,7 @@ use shoal_wire::messages::{FetchRequest, MetadataRequest, ProduceRequest, Reques
 use shoal_wire::{Decodable, Encodable};
 
 use crate::cluster::{Cluster, frame_of};
+use crate::groups;
 use crate::requests::{fetch, produce, small};
 
 /// The best of five means, which a busy machine disturbs least.
@@ -82,5 +83,29 @@ fn metadata_for_many_partitions() {
         println!(
             "{partitions} partitions: {cached:?} cached, {changed:?} after a change, {by_library:?} by the library"
         );
+    }
+}
+
+#[test]
+#[ignore = "a measurement"]
+fn loading_a_coordinator() {
+    let mut cluster = groups::cluster(100);
+    for offset in 0..2000 {
+        cluster.ask(0, 9, &groups::commit(&Vec::from_iter((0..100).map(|index| (index, offset)))));
+    }
+    let mut leaders = [1, 0].into_iter().cycle();
+    let took = time(2, || cluster.commit([groups::succession(&cluster, leaders.next().unwrap())]));
+    let bytes = cluster.brokers[0].replicas.logs().map(|(_, log)| log.bytes()).max().unwrap();
+    println!("200,000 offsets in {bytes} bytes: {took:?}");
+}
+
+#[test]
+#[ignore = "a measurement"]
+fn joining_a_large_consumer_group() {
+    for (members, partitions) in [(10, 100), (100, 1000), (1000, 10_000)] {
+        let (mut cluster, mut ids) = (groups::cluster(partitions), 0..);
+        let mut join = || cluster.ask(0, 1, &groups::join_request(&ids.next().unwrap().to_string()));
+        (0..members).for_each(|_| _ = join());
+        println!("{members} members, {partitions} partitions: {:?} a join", time(1, join));
     }
 }

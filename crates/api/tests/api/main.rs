@@ -5,6 +5,7 @@ mod admin;
 mod cluster;
 mod costs;
 mod fetch;
+mod groups;
 mod locked;
 mod login;
 mod metadata;

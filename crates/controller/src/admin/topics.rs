@@ -13,7 +13,6 @@ use crate::layout::Layout;
 use crate::{leadership, placement, words};
 
 pub const MOST_COPIES: usize = 16;
-const DEFAULT_COPIES: usize = 3;
 /// Every broker keeps all partitions' metadata in memory.
 const MOST_PARTITIONS_IN_CLUSTER: usize = 1_000_000;
 
@@ -163,7 +162,7 @@ fn choose_copies(image: &Image, asked: Option<u16>) -> Answer<usize> {
         );
     }
     let most = hosts().take(MOST_COPIES).count();
-    let copies = asked.map_or(most.min(DEFAULT_COPIES), usize::from);
+    let copies = asked.map_or(most.min(Topic::DEFAULT_COPIES), usize::from);
     if !(1..=most).contains(&copies) {
         let message =
             format!("The replication factor must be from 1 to {most} in this cluster, not {copies}.");

@@ -109,6 +109,7 @@ impl Repair {
 
         let mut mover = Mover::new(&image, |broker| alarm.is_steady(draft, broker));
         mover.evacuate(draft, &lost);
+        mover.widen_groups_topic(draft);
         let evacuated = mover.begun();
         if image.settings().balance_copies {
             balance::step(&mut mover, draft);

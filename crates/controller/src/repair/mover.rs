@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use shoal_base::{BrokerId, PartitionId};
-use shoal_metadata::{Broker, Image, Motion, Partition};
+use shoal_metadata::{Broker, Image, Motion, Partition, Topic};
 
 use crate::draft::Draft;
 use crate::layout::{Layout, Seat, Seats};
@@ -85,12 +85,35 @@ impl Mover {
         }
     }
 
+    /// Nobody chose how many copies the groups' topic has, so it gains them as a small cluster grows.
+    pub fn widen_groups_topic(&mut self, draft: &mut Draft) {
+        let image = draft.image().clone();
+        let Some(topic) = image.topic_named(Topic::OF_GROUPS) else { return };
+        for (id, partition) in topic.partitions().filter(|(id, _)| !topic.pinned.contains(&id.index)) {
+            let mut group = self.layout.seats(partition.destination());
+            if group.len() < Topic::DEFAULT_COPIES
+                && partition.leader.is_some()
+                && !partition.is_moving()
+                && let Some(to) = self.host_beside(&group, &group)
+            {
+                self.layout.remove(&group);
+                group.push(to);
+                self.layout.add(&group);
+                reassignment::begin(draft, id, partition, &self.layout.brokers(&group));
+                self.count_move(partition, to);
+            }
+        }
+    }
+
     /// The best host with room that could take the place of `from` in the group.
     pub fn refuge(&self, group: &[Seat], from: Seat) -> Option<Seat> {
-        let rest = without(group, from);
-        let hosts = self.best_racks(&rest).flat_map(|rack| &self.racks[rack].steady).copied();
+        self.host_beside(&without(group, from), group)
+    }
+
+    fn host_beside(&self, rest: &[Seat], group: &[Seat]) -> Option<Seat> {
+        let hosts = self.best_racks(rest).flat_map(|rack| &self.racks[rack].steady).copied();
         let free = hosts.filter(|&seat| !self.is_busy(seat) && !group.contains(&seat));
-        free.min_by_key(|&seat| (self.layout.needless_pairs(seat, &rest), self.layout.hosts[seat].copies))
+        free.min_by_key(|&seat| (self.layout.needless_pairs(seat, rest), self.layout.hosts[seat].copies))
     }
 
     /// The racks where one more copy would have the fewest of the `rest` beside it.
@@ -114,6 +137,10 @@ impl Mover {
         to: Seat,
     ) {
         self.redirect(draft, id, partition, |seat| if seat == from { to } else { seat });
+        self.count_move(partition, to);
+    }
+
+    fn count_move(&mut self, partition: &Partition, to: Seat) {
         self.arrivals[to] += 1;
         self.in_flight += usize::from(!partition.is_moving());
         self.begun += 1;

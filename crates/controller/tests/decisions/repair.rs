@@ -1,7 +1,7 @@
 //! What the cluster does for itself.
 
 use shoal_base::BrokerId;
-use shoal_metadata::{Admin, Motion, NewPartitions, Request};
+use shoal_metadata::{Admin, Motion, NewPartitions, Request, Topic};
 
 use crate::world::{World, ids};
 
@@ -40,6 +40,16 @@ fn leadership_goes_back_in_steps_once_the_broker_is_steady() {
     world.run_to_rest();
     assert_whole(&world, 3);
     assert_eq!(world.last_event(), "preferred replicas are in sync and steady; 120 leaders moved back");
+}
+
+#[test]
+fn the_topic_of_groups_gains_copies_as_a_cluster_of_one_grows() {
+    let mut world = World::new(1, 1);
+    world.create_as(Topic::OF_GROUPS, NewPartitions::Placed { count: Some(50), copies: None }).unwrap();
+    (1..4).for_each(|broker| world.queue_start(broker, format!("other-{broker}")));
+    world.commit();
+    world.run_to_rest();
+    assert_whole(&world, 3);
 }
 
 #[test]

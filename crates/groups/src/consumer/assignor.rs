@@ -111,3 +111,76 @@ fn level(demand: &Demand, owners: &mut [Option<usize>], loads: &mut [usize], spa
     }
     took
 }
+
+#[cfg(test)]
+mod tests {
+    use proptest::prelude::*;
+
+    use super::*;
+
+    /// Each topic's size, and a bit for each member that wants it.
+    fn demands(topics: &[(u32, u8)], members: usize) -> Demands {
+        let demands = (0..).map(TopicId).zip(topics).map(|(id, &(partitions, wanted))| {
+            let subscribers = (0..members).filter(|member| wanted >> member & 1 == 1).collect();
+            (id, Demand { partitions, subscribers })
+        });
+        demands.filter(|(_, demand)| !demand.subscribers.is_empty()).collect()
+    }
+
+    fn assign(
+        assignor: Assignor,
+        demands: &Demands,
+        mut before: Vec<Partitions>,
+        members: usize,
+    ) -> Vec<Partitions> {
+        before.resize(members, Partitions::new());
+        assignor.assign(demands, &Vec::from_iter(&before))
+    }
+
+    fn topics(wanted: impl Strategy<Value = u8>) -> impl Strategy<Value = Vec<(u32, u8)>> {
+        prop::collection::vec((1..20u32, wanted), 1..6)
+    }
+
+    proptest! {
+        #[test]
+        fn every_partition_goes_to_one_subscriber_and_stays_there(
+            first in topics(any::<u8>()),
+            second in topics(any::<u8>()),
+            members in 1..8usize,
+            assignor in prop::sample::select(&[Assignor::Uniform, Assignor::Range]),
+        ) {
+            let before = assign(assignor, &demands(&first, members), Vec::new(), members);
+            let demands = demands(&second, members);
+            let shares = assign(assignor, &demands, before, members);
+            let given: usize = shares.iter().map(Partitions::len).sum();
+            prop_assert_eq!(given as u32, demands.values().map(|demand| demand.partitions).sum::<u32>());
+            for (&topic, Demand { partitions, subscribers }) in &demands {
+                for id in (0..*partitions).map(|index| PartitionId { topic, index }) {
+                    let owner = subscribers.iter().find(|&&member| shares[member].contains(&id));
+                    let load = shares[*owner.expect("a subscriber has it")].len();
+                    let is_fair = subscribers.iter().all(|&member| shares[member].len() + 1 >= load);
+                    prop_assert!(is_fair || assignor == Assignor::Range);
+                }
+            }
+            prop_assert_eq!(assign(assignor, &demands, shares.clone(), members), shares);
+        }
+
+        #[test]
+        fn uniform_moves_only_what_a_newcomer_gets_or_a_leaver_had(topics in topics(Just(!0)), members in 1..8usize) {
+            let uniform = |before, members| assign(Assignor::Uniform, &demands(&topics, members), before, members);
+            let fewer = uniform(Vec::new(), members);
+            let more = uniform(fewer.clone(), members + 1);
+            prop_assert!(fewer.iter().zip(&more).all(|(before, after)| after.is_subset(before)));
+            let fewer = uniform(more.clone(), members);
+            prop_assert!(more.iter().zip(&fewer).all(|(before, after)| after.is_superset(before)));
+        }
+    }
+
+    #[test]
+    fn range_splits_topics_of_one_size_alike() {
+        let shares = assign(Assignor::Range, &demands(&[(5, !0), (5, !0)], 2), Vec::new(), 2);
+        let indexes =
+            Vec::from_iter(shares.iter().map(|share| Vec::from_iter(share.iter().map(|id| id.index))));
+        assert_eq!(indexes, [&[0, 1, 2, 0, 1, 2][..], &[3, 4, 3, 4]]);
+    }
+}

@@ -5,7 +5,7 @@ use std::time::Duration;
 use super::Consumer;
 use super::member::{Member, Profile};
 use crate::context::Context;
-use crate::limits::{LONGEST_ID, MEMBER_BYTES, MOST_MEMBERS};
+use crate::limits::{LONGEST_ID, MEMBER_BYTES, MOST_MEMBERS, MOST_SUBSCRIPTIONS};
 use crate::record::Key;
 use crate::{Answer, Beat, Outcome, Partitions, Refusal, Step};
 
@@ -101,6 +101,13 @@ impl Consumer {
         {
             return Err(Refusal::Full);
         }
+        let wants_more = former.is_none_or(|former| profile.wants_more_than(&former.profile));
+        if wants_more
+            && self.members.values().map(|member| self.count_topics(member)).sum::<usize>()
+                >= MOST_SUBSCRIPTIONS
+        {
+            return Err(Refusal::Full);
+        }
         profile.pattern.iter().try_for_each(|pattern| self.patterns.check(pattern))?;
         if former_id != id {
             cx.erase(Key::ConsumerMember(former_id));
@@ -108,6 +115,11 @@ impl Consumer {
         let mut member = self.members.remove(former_id).unwrap_or_default();
         member.profile = profile;
         Ok(self.members.entry(id.to_owned()).or_insert(member))
+    }
+
+    fn count_topics(&self, Member { profile, .. }: &Member) -> usize {
+        profile.topics.len()
+            + profile.pattern.as_ref().map_or(0, |pattern| self.patterns.matches(pattern).len())
     }
 
     fn leave(&mut self, cx: &mut Context, beat: &Beat) -> Outcome {

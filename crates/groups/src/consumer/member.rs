@@ -70,6 +70,10 @@ impl Profile {
         Some(updated).filter(|updated| updated != self)
     }
 
+    pub fn wants_more_than(&self, before: &Self) -> bool {
+        self.topics.len() > before.topics.len() || self.pattern.is_some() && self.pattern != before.pattern
+    }
+
     pub fn bytes(&self) -> usize {
         let texts = self.topics.iter().chain(&self.pattern).chain(&self.rack).chain([&self.client.name]);
         1024 + texts.map(|text| 48 + text.len()).sum::<usize>()

@@ -38,7 +38,7 @@ fn python_with_the_consumer_protocol() {
 
 #[test]
 fn franz_go() {
-    resumes_in_its_group(&Program(|| Command::new(fetched("go-clients/franz"))), Codec::Snappy);
+    resumes_in_its_group(&Program(franz), Codec::Snappy);
 }
 
 #[test]
@@ -54,6 +54,41 @@ fn kafkajs() {
 #[test]
 fn kcat() {
     resumes_in_its_group(&Kcat, Codec::Lz4);
+}
+
+#[test]
+fn java_and_franz_go_share_a_cooperative_group() {
+    share_a_group(&Program(|| java_member("classic")), &Program(franz));
+}
+
+#[test]
+fn python_and_java_share_a_consumer_group() {
+    share_a_group(&Program(|| python("consumer")), &Program(|| java_member("consumer")));
+}
+
+/// The second takes partitions from the first, and then all of them when the first leaves.
+fn share_a_group(first: &Program, second: &Program) {
+    let mut cluster = Cluster::of(3);
+    cluster.create_topic(TOPIC, 3);
+    let mut written = 0;
+    let mut write_and_await = || {
+        Kcat.produce(&cluster, written..written + 100);
+        written += 100;
+        cluster.await_committed(GROUP, TOPIC, written.into());
+    };
+    let first = cluster.folder.start("first", &mut first.consumer(&cluster));
+    write_and_await();
+    let second = cluster.folder.start("second", &mut second.consumer(&cluster));
+    eventually("the second member to read", || {
+        write_and_await();
+        second.output().contains("freight")
+    });
+    let mut read = BTreeSet::from_iter(stop(first));
+    write_and_await();
+    let taken_over = stop(second);
+    assert!(taken_over[0] >= 100, "it went back past the first member's commit");
+    read.extend(taken_over);
+    assert_eq!(read, BTreeSet::from_iter(0..written));
 }
 
 /// With no offset a consumer starts at the beginning, so a lost one shows as records read twice.
@@ -140,6 +175,10 @@ fn python(protocol: &str) -> Command {
     python.arg(source("clients/python/client.py")).env("GROUP_PROTOCOL", protocol);
     python.env("PYTHONPATH", fetched("python-client"));
     python
+}
+
+fn franz() -> Command {
+    Command::new(fetched("go-clients/franz"))
 }
 
 fn node() -> Command {

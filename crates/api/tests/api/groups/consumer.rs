@@ -1,0 +1,181 @@
+//! The consumer protocol of KIP-848.
+
+use std::collections::BTreeSet;
+
+use shoal_base::TopicId;
+use shoal_wire::messages::consumer_group_heartbeat_request::TopicPartitions;
+
+use super::*;
+
+const REBALANCE_MS: u64 = 3_000;
+const SESSION_MS: u64 = 45_000;
+
+pub fn join_request(id: &str) -> ConsumerGroupHeartbeatRequest {
+    ConsumerGroupHeartbeatRequest::default()
+        .with_group_id(group())
+        .with_member_id(id.to_owned().into())
+        .with_rebalance_timeout_ms(REBALANCE_MS as i32)
+        .with_subscribed_topic_names(Some(vec![TopicName(TOPIC.into())]))
+}
+
+struct Member {
+    /// What it says of itself.
+    full: ConsumerGroupHeartbeatRequest,
+    epoch: i32,
+    /// It lets go as soon as it is told to, and says so in its next heartbeat.
+    owned: BTreeSet<(Uuid, i32)>,
+}
+
+impl Member {
+    fn join(cluster: &mut Cluster, full: ConsumerGroupHeartbeatRequest) -> Self {
+        let mut member = Self { full, epoch: 0, owned: BTreeSet::new() };
+        assert_eq!(member.beat(cluster), OK);
+        member
+    }
+
+    fn send(&self, cluster: &mut Cluster, epoch: i32) -> ConsumerGroupHeartbeatResponse {
+        let owned = self.owned.iter().map(|&(topic, index)| {
+            TopicPartitions::default().with_topic_id(topic).with_partitions(vec![index])
+        });
+        let request = self.full.clone().with_member_epoch(epoch).with_topic_partitions(Some(owned.collect()));
+        let coordinator = cluster.image.partition(home(cluster)).unwrap().leader.unwrap();
+        cluster.ask(coordinator.0 as usize, 1, &request)
+    }
+
+    fn beat(&mut self, cluster: &mut Cluster) -> i16 {
+        let response = self.send(cluster, self.epoch);
+        if let Some(assignment) = response.assignment {
+            let topics = assignment.topic_partitions.iter();
+            self.owned =
+                topics.flat_map(|it| it.partitions.iter().map(|&index| (it.topic_id, index))).collect();
+            self.epoch = response.member_epoch;
+        }
+        response.error_code
+    }
+}
+
+fn shares(cluster: &mut Cluster, members: &mut [&mut Member]) -> Vec<usize> {
+    for _ in 0..3 {
+        members.iter_mut().for_each(|member| assert_eq!(member.beat(cluster), OK));
+    }
+    members.iter().map(|member| member.owned.len()).collect()
+}
+
+fn pair(cluster: &mut Cluster) -> [Member; 2] {
+    ["a", "b"].map(|id| Member::join(cluster, join_request(id)))
+}
+
+#[test]
+fn a_partition_moves_only_once_its_owner_has_let_go_even_across_a_change_of_coordinator() {
+    let mut cluster = cluster(4);
+    let [mut a, mut b] = pair(&mut cluster);
+    a.beat(&mut cluster);
+    move_coordinator(&mut cluster, 1);
+    b.beat(&mut cluster);
+    assert_eq!((a.owned.len(), b.owned.len()), (2, 0));
+    assert_eq!(listed(&mut cluster, 1), ["dispatch Reconciling consumer"]);
+    assert_eq!(shares(&mut cluster, &mut [&mut a, &mut b]), [2, 2]);
+
+    let epoch = a.epoch;
+    move_coordinator(&mut cluster, 0);
+    assert_eq!((shares(&mut cluster, &mut [&mut a, &mut b]), a.epoch), (vec![2, 2], epoch));
+    assert_eq!(listed(&mut cluster, 0), ["dispatch Stable consumer"]);
+}
+
+#[test]
+fn a_member_that_will_not_let_go_or_falls_silent_is_expelled() {
+    let mut cluster = cluster(4);
+    let [a, mut b] = pair(&mut cluster);
+    a.send(&mut cluster, a.epoch);
+    cluster.wait(REBALANCE_MS);
+    assert_eq!(a.send(&mut cluster, a.epoch).error_code, ErrorCode::UnknownMemberId.code());
+    assert_eq!(shares(&mut cluster, &mut [&mut b]), [4]);
+    cluster.wait(SESSION_MS);
+    assert_eq!(listed(&mut cluster, 0), ["dispatch Empty consumer"]);
+}
+
+#[test]
+fn a_commit_from_an_older_epoch_counts_only_for_partitions_held_since() {
+    let mut cluster = cluster(2);
+    let [mut a, mut b] = pair(&mut cluster);
+    let old = a.epoch;
+    shares(&mut cluster, &mut [&mut a, &mut b]);
+    let [kept, lost] = [&a, &b].map(|member| member.owned.first().unwrap().1);
+    b.send(&mut cluster, -1);
+    assert_eq!(shares(&mut cluster, &mut [&mut a]), [2]);
+    let codes = [kept, lost].map(|partition| commit_as(&mut cluster, 0, "a", old, partition));
+    assert_eq!(codes, [OK, ErrorCode::StaleMemberEpoch.code()]);
+    assert_eq!(a.send(&mut cluster, old).error_code, ErrorCode::FencedMemberEpoch.code());
+}
+
+#[test]
+fn a_static_members_partitions_wait_for_it() {
+    let mut cluster = cluster(4);
+    let lasting = |id| join_request(id).with_instance_id(Some("dock-1".into()));
+    let (mut a, mut b) =
+        (Member::join(&mut cluster, lasting("a")), Member::join(&mut cluster, join_request("b")));
+    shares(&mut cluster, &mut [&mut a, &mut b]);
+    assert_eq!(cluster.ask(0, 1, &lasting("c")).error_code, ErrorCode::UnreleasedInstanceId.code());
+
+    a.send(&mut cluster, -2);
+    assert_eq!(shares(&mut cluster, &mut [&mut b]), [2]);
+    let again = Member::join(&mut cluster, lasting("c"));
+    assert_eq!((&again.owned, again.epoch), (&a.owned, a.epoch));
+    assert_eq!(a.beat(&mut cluster), ErrorCode::FencedInstanceId.code());
+}
+
+#[test]
+fn a_pattern_follows_topics_as_they_come_grow_and_go() {
+    let mut cluster = cluster(1);
+    let by = |pattern: &'static str| {
+        join_request("a").with_subscribed_topic_names(None).with_subscribed_topic_regex(Some(pattern.into()))
+    };
+    assert_eq!(cluster.ask(0, 1, &by("a)(b")).error_code, ErrorCode::InvalidRegularExpression.code());
+    let mut member = Member::join(&mut cluster, by(r"freight(-\d+)?"));
+    cluster.create("freight-7", Uuid::from_u128(7), 2);
+    cluster.create("air-freight", Uuid::from_u128(8), 10);
+    assert_eq!(shares(&mut cluster, &mut [&mut member]), [3]);
+    cluster.commit([Record::PartitionsAdded(TopicId(0), vec![Partition::new([BrokerId(0)])])]);
+    assert_eq!(shares(&mut cluster, &mut [&mut member]), [4]);
+    cluster.commit([Record::TopicDeleted(TopicId(0))]);
+    assert_eq!(shares(&mut cluster, &mut [&mut member]), [2]);
+}
+
+#[test]
+fn no_partition_has_two_owners_whatever_is_lost_and_the_group_always_settles() {
+    for mut state in 0..20u64 {
+        let mut below = |bound: usize| {
+            state = state.wrapping_mul(6364136223846793005).wrapping_add(1442695040888963407);
+            (state >> 33) as usize % bound
+        };
+        let (mut cluster, mut members) = (cluster(12), Vec::<Member>::new());
+        for step in 0..300 {
+            let some = below(members.len().max(1));
+            match below(12) {
+                0 if members.len() > 1 => _ = members.remove(some).send(&mut cluster, -1),
+                1 => cluster.commit([succession(&cluster, below(2) as i32)]),
+                choice if choice == 2 || members.is_empty() => {
+                    let assignor = Some(["uniform", "range"][below(2)].into());
+                    members.push(Member::join(
+                        &mut cluster,
+                        join_request(&step.to_string()).with_server_assignor(assignor),
+                    ));
+                }
+                3 | 4 => _ = members[some].send(&mut cluster, members[some].epoch), // the answer is lost
+                _ if members[some].beat(&mut cluster) == ErrorCode::FencedMemberEpoch.code() => {
+                    members[some] = Member::join(&mut cluster, members[some].full.clone());
+                }
+                _ => {}
+            }
+            let owned = Vec::from_iter(members.iter().flat_map(|member| &member.owned));
+            assert_eq!(BTreeSet::from_iter(&owned).len(), owned.len(), "at step {step}");
+        }
+        for member in &mut members {
+            if member.beat(&mut cluster) != OK {
+                *member = Member::join(&mut cluster, member.full.clone());
+            }
+        }
+        let shares = shares(&mut cluster, &mut Vec::from_iter(&mut members));
+        assert_eq!(shares.iter().sum::<usize>(), 12);
+    }
+}

@@ -1,0 +1,211 @@
+//! A committed offset is durable before it is seen, and never goes back.
+
+use std::time::Duration;
+
+use shoal_base::TopicId;
+use shoal_metadata::TopicConfig;
+use shoal_storage::Limits;
+use shoal_wire::messages::offset_fetch_request::{OffsetFetchRequestGroup, OffsetFetchRequestTopic};
+
+use super::*;
+use crate::cluster::UUID;
+
+fn fetch_all() -> OffsetFetchRequest {
+    OffsetFetchRequest::default().with_group_id(group()).with_topics(None)
+}
+
+fn offsets_in(response: OffsetFetchResponse) -> Result<Vec<i64>, ErrorCode> {
+    let offsets = response.topics.iter().flat_map(|topic| &topic.partitions).map(|it| it.committed_offset);
+    ErrorCode::try_from_code(response.error_code).map_or(Ok(offsets.collect()), Err)
+}
+
+fn committed(cluster: &mut Cluster, broker: usize) -> Result<Vec<i64>, ErrorCode> {
+    offsets_in(cluster.ask(broker, 7, &fetch_all()))
+}
+
+#[test]
+fn every_version_reads_what_every_version_wrote() {
+    let mut cluster = cluster(2);
+    for version in 2..=9 {
+        cluster.ask(0, version, &commit(&[(0, version.into())]));
+        let named = OffsetFetchRequestTopic::default()
+            .with_name(TopicName(TOPIC.into()))
+            .with_partition_indexes(vec![0, 1]);
+        for old in 1..=7 {
+            let response = cluster.ask(0, old, &fetch_all().with_topics(Some(vec![named.clone()])));
+            assert_eq!(offsets_in(response), Ok(vec![version.into(), -1]));
+        }
+        for new in 8..=9 {
+            let all = OffsetFetchRequestGroup::default().with_group_id(group()).with_topics(None);
+            let response = cluster.ask(0, new, &OffsetFetchRequest::default().with_groups(vec![all]));
+            assert_eq!(response.groups[0].topics[0].partitions[0].committed_offset, i64::from(version));
+        }
+    }
+}
+
+#[test]
+fn a_bad_partition_does_not_spoil_the_rest_of_a_commit() {
+    let mut cluster = cluster(2);
+    let mut request = commit(&[(0, 5), (1, 6), (2, 7)]);
+    request.topics[0].partitions[1].committed_metadata = Some("x".repeat(4097).into());
+    let codes =
+        Vec::from_iter(cluster.ask(0, 9, &request).topics[0].partitions.iter().map(|it| it.error_code));
+    assert_eq!(
+        codes,
+        [OK, ErrorCode::OffsetMetadataTooLarge.code(), ErrorCode::UnknownTopicOrPartition.code()]
+    );
+    assert_eq!(committed(&mut cluster, 0), Ok(vec![5]));
+}
+
+#[test]
+fn an_offset_is_neither_acknowledged_nor_shown_until_it_is_replicated() {
+    let mut cluster = cluster(1);
+    let (writer, reader) = (cluster.connect(0), cluster.connect(0));
+    cluster.silent = true;
+    cluster.send(writer, 9, &commit(&[(0, 5)]));
+    cluster.send(reader, 7, &fetch_all());
+    cluster.wait(100);
+    assert!(cluster.frame(writer).is_none() && cluster.frame(reader).is_none());
+
+    cluster.silent = false;
+    cluster.settle();
+    assert!(cluster.frame(writer).is_some());
+    assert_eq!(offsets_in(cluster.receive::<OffsetFetchRequest>(reader, 7).unwrap()), Ok(vec![5]));
+}
+
+#[test]
+fn a_deposed_coordinator_that_has_not_heard_of_it_serves_no_old_offset() {
+    let mut cluster = cluster(1);
+    cluster.ask(0, 9, &commit(&[(0, 5)]));
+    // Broker 1 takes over without broker 0, and neither's metadata tells broker 0.
+    let (id, before) = (home(&cluster), cluster.image.partition(home(&cluster)).unwrap().clone());
+    let replicas = Partition::new([BrokerId(1), BrokerId(2)]);
+    let after = Partition { epoch: before.epoch.next(), version: before.version + 1, ..replicas };
+    cluster.commit_at(&[1, 2], [Record::PartitionChanged(id, after)]);
+    cluster.wait(200);
+    assert_eq!(cluster.ask(1, 9, &commit(&[(0, 6)])).topics[0].partitions[0].error_code, OK);
+
+    assert!(cluster.brokers[0].replicas.leading(id).is_ok(), "it still believes that it leads");
+    let reader = cluster.connect(0);
+    cluster.send(reader, 7, &fetch_all());
+    cluster.wait(10_000);
+    assert_eq!(
+        offsets_in(cluster.receive::<OffsetFetchRequest>(reader, 7).unwrap()),
+        Err(ErrorCode::NotCoordinator)
+    );
+}
+
+#[test]
+fn a_new_coordinator_shows_nothing_until_its_whole_log_is_committed() {
+    let mut cluster = cluster(1);
+    cluster.ask(0, 9, &commit(&[(0, 5)]));
+    cluster.silent = true;
+    move_coordinator(&mut cluster, 1);
+    let reader = cluster.connect(1);
+    cluster.send(reader, 7, &fetch_all());
+    let early = cluster.receive::<OffsetFetchRequest>(reader, 7).map(offsets_in);
+    assert!(matches!(early, None | Some(Err(ErrorCode::CoordinatorLoadInProgress))), "{early:?}");
+
+    cluster.silent = false;
+    cluster.wait(100);
+    assert_eq!(committed(&mut cluster, 1), Ok(vec![5]));
+    assert_eq!(committed(&mut cluster, 0), Err(ErrorCode::NotCoordinator));
+}
+
+#[test]
+fn after_a_commit_of_unknown_outcome_every_coordinator_gives_the_same_answer() {
+    let mut cluster = cluster(1);
+    cluster.ask(0, 9, &commit(&[(0, 5)]));
+    let writer = cluster.connect(0);
+    cluster.silent = true;
+    cluster.send(writer, 9, &commit(&[(0, 6)]));
+    cluster.wait(10_000);
+    let refusal = cluster.receive::<OffsetCommitRequest>(writer, 9).unwrap();
+    assert_eq!(refusal.topics[0].partitions[0].error_code, ErrorCode::NotCoordinator.code());
+
+    cluster.silent = false;
+    cluster.wait(3_000);
+    assert_eq!(committed(&mut cluster, 0), Ok(vec![6]));
+    move_coordinator(&mut cluster, 1);
+    assert_eq!(committed(&mut cluster, 1), Ok(vec![6]));
+}
+
+#[test]
+fn a_long_log_is_loaded_over_many_polls() {
+    let mut cluster = cluster(100);
+    for offset in 0..200 {
+        cluster.ask(0, 9, &commit(&Vec::from_iter((0..100).map(|index| (index, offset)))));
+    }
+    move_coordinator(&mut cluster, 1);
+    assert_eq!(committed(&mut cluster, 1), Ok(vec![199; 100]));
+}
+
+#[test]
+fn a_compacted_log_gives_the_last_offsets_and_keeps_a_deleted_group_deleted() {
+    let mut cluster = with_groups(Cluster::with_limits(3, Limits::tiny));
+    let config = [("cleanup.policy", "compact"), ("segment.bytes", "1024"), ("delete.retention.ms", "1")];
+    let config = TopicConfig::parse(config.map(|(key, value)| (key.into(), value.into())).into()).unwrap();
+    cluster.commit([Record::TopicConfigured(home(&cluster).topic, Box::new(config))]);
+    cluster.ask(0, 9, &commit(&[(2, 1)]));
+    cluster.ask(0, 2, &DeleteGroupsRequest::default().with_groups_names(vec![group()]));
+    cluster.ask(0, 9, &commit(&[(0, 7)]));
+    for offset in 0..1000 {
+        cluster.ask(0, 9, &commit(&[(1, offset)]));
+        cluster.now.unix_ms += 20;
+        cluster.wait(20);
+    }
+    cluster.wait(10_000);
+    move_coordinator(&mut cluster, 1);
+    let bytes = cluster.brokers[1].replicas.leading(home(&cluster)).unwrap().log.bytes();
+    assert!(bytes < 10_000, "{bytes} bytes are left");
+    assert_eq!(committed(&mut cluster, 1), Ok(vec![7, 999]));
+}
+
+#[test]
+fn a_topic_does_not_inherit_the_offsets_of_a_deleted_namesake() {
+    let mut cluster = cluster(1);
+    cluster.ask(0, 9, &commit(&[(0, 5)]));
+    cluster.commit([Record::TopicDeleted(TopicId(0))]);
+    cluster.create(TOPIC, UUID, 1);
+    assert_eq!(committed(&mut cluster, 0), Ok(vec![]));
+}
+
+#[test]
+fn unused_offsets_expire_after_a_week_and_stay_gone() {
+    let mut cluster = cluster(2);
+    let mut commit_and_wait = |offsets, days: i64| {
+        cluster.ask(0, 9, &commit(offsets));
+        cluster.now.unix_ms += days * 86_400_000;
+        // In steps that no broker takes for silence.
+        for _ in 0..1300 {
+            cluster.now.at = cluster.now.at + Duration::from_millis(500);
+            cluster.settle();
+        }
+        committed(&mut cluster, 0)
+    };
+    assert_eq!(commit_and_wait(&[(0, 5)], 6), Ok(vec![5]));
+    assert_eq!(commit_and_wait(&[(1, 6)], 2), Ok(vec![6]));
+    assert_eq!(commit_and_wait(&[], 6), Ok(vec![]));
+    move_coordinator(&mut cluster, 1);
+    assert_eq!(listed(&mut cluster, 1), [""; 0]);
+}
+
+#[test]
+fn a_full_coordinator_takes_no_new_offsets_but_moves_those_it_has() {
+    let mut cluster = cluster(1000);
+    let mut request = commit(&Vec::from_iter((0..1000).map(|index| (index, 1))));
+    request.topics[0]
+        .partitions
+        .iter_mut()
+        .for_each(|it| it.committed_metadata = Some("x".repeat(4096).into()));
+    let (image, home) = (cluster.image.clone(), home(&cluster));
+    let names = (0..).map(|number| format!("group-{number}"));
+    let neighbours =
+        Vec::from_iter(names.filter(|name| shoal_groups::home_of(&image, name) == Some(home)).take(40));
+    let mut code = |name: &String| {
+        let request = request.clone().with_group_id(GroupId(name.clone().into()));
+        cluster.ask(0, 9, &request).topics[0].partitions[0].error_code
+    };
+    let refusal = neighbours.iter().map(&mut code).find(|&code| code != OK);
+    assert_eq!((refusal, code(&neighbours[0])), (Some(ErrorCode::InvalidCommitOffsetSize.code()), OK));
+}
