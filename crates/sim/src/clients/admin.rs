@@ -70,13 +70,22 @@ impl Sim {
         TopicPartition { topic: topic.into(), index: 0 }
     }
 
+    /// A drain may leave too few brokers for the copies that were wanted. Then one on each will do.
     async fn create(&self, name: &str, topic: CreatableTopic) {
-        let topics = vec![topic.with_name(topic_name(name))];
-        let request = CreateTopicsRequest::default().with_topics(topics).with_timeout_ms(TIMEOUT_MS);
-        self.insist(&request, 7, |answer| {
-            is_done(answer.topics[0].error_code, ResponseError::TopicAlreadyExists)
-        })
-        .await;
+        let mut topic = topic.with_name(topic_name(name));
+        loop {
+            let staying =
+                self.brokers().len() - self.image().brokers().filter(|broker| broker.draining).count();
+            topic.replication_factor = topic.replication_factor.min(staying as i16);
+            let request =
+                CreateTopicsRequest::default().with_topics(vec![topic.clone()]).with_timeout_ms(TIMEOUT_MS);
+            match self.connect(self.any_broker()).call(&request, 7, secs(2)).await {
+                Ok(answer) if is_done(answer.topics[0].error_code, ResponseError::TopicAlreadyExists) => {
+                    break;
+                }
+                _ => self.sleep(ms(100)).await,
+            }
+        }
         self.world().checks.ledger.open(name);
     }
 
