@@ -8,6 +8,7 @@ mod damage;
 mod disks;
 mod failover;
 mod forgetting;
+mod overrides;
 mod refusal;
 mod repair;
 mod rig;

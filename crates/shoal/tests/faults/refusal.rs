@@ -37,23 +37,3 @@ fn without_a_controller_majority_only_partitions_that_need_no_decision_take_writ
         needy.await_acknowledgement(cluster);
     });
 }
-
-#[test]
-fn the_last_voter_names_an_override_and_it_works() {
-    under_load(Setup::of(3), |cluster| {
-        cluster.cut_power(&[1, 2]);
-        let advice = cluster.await_log(0, "--take-over ");
-        let (term, risk) = advice.split_once(", ").unwrap();
-        assert!(risk.contains("loses"));
-
-        cluster.stop(0);
-        cluster.start_with(0, &["--take-over", term]);
-        assert_eq!(cluster.await_voters(1), [0]);
-        // That settles who decides. It does not vouch for the copies on a disk that has restarted.
-        cluster.await_each_partition(0, "nobody leads", |partition| partition.leader_id.0 < 0);
-        Probe::of_new_topic(cluster, "new", &[0]);
-
-        cluster.start(&[1, 2]);
-        cluster.await_voters(3);
-    });
-}

@@ -19,7 +19,7 @@ fn a_rolling_restart_fails_no_write_of_a_client_with_stock_time_outs() {
 #[test]
 fn the_first_five_voters_die_for_good_and_every_partition_gets_three_copies_again() {
     under_load(Setup::of(12), |cluster| {
-        cluster.set("rebuild.after.ms", "3000");
+        assert!(cluster.shoal(0, &["settings", "set", "rebuild.after.ms=3000"]).status.success());
         for voter in cluster.await_voters(5) {
             cluster.assert_failover(&[voter], FAILOVER, Cluster::kill);
             cluster.await_voters(5);

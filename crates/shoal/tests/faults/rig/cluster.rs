@@ -2,7 +2,7 @@
 
 use std::fs::{self, File};
 use std::path::{Path, PathBuf};
-use std::process::{Command, ExitStatus};
+use std::process::{Command, ExitStatus, Output};
 use std::thread;
 use std::time::Instant;
 
@@ -107,6 +107,12 @@ impl Cluster {
             self.machines[id as usize].host = None;
             self.disk(id).remount();
         }
+    }
+
+    /// Runs an operator's command against this broker, with nothing to read for an answer.
+    pub fn shoal(&self, broker: Broker, words: &[&str]) -> Output {
+        let mut command = Command::new(env!("CARGO_BIN_EXE_shoal"));
+        command.args(words).args(["--bootstrap", &client_address(broker)]).output().unwrap()
     }
 
     /// Of all its runs.

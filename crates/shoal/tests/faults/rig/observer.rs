@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 
 use kafka_protocol::messages::metadata_response::{MetadataResponsePartition, MetadataResponseTopic};
 use kafka_protocol::messages::*;
-use shoal_client::{Client, Config, Target, check};
+use shoal_client::{Client, Config, Target};
 
 use super::cluster::{client_address, note};
 use super::{Broker, Cluster, load};
@@ -80,17 +80,6 @@ impl Cluster {
             let voters: Vec<_> = voters.iter().map(|voter| voter.replica_id.0).collect();
             (voters.len() == count && voters.iter().all(|id| running.contains(id))).then_some(voters)
         })
-    }
-
-    pub fn set(&self, setting: &'static str, value: &'static str) {
-        use incremental_alter_configs_request::{AlterConfigsResource, AlterableConfig};
-        const BROKERS: i8 = 4;
-        let change = AlterableConfig::default().with_name(setting.into()).with_value(Some(value.into()));
-        let cluster = AlterConfigsResource::default().with_resource_type(BROKERS).with_configs(vec![change]);
-        let request = IncrementalAlterConfigsRequest::default().with_resources(vec![cluster]);
-        let answer =
-            self.block_on(self.client_of(self.controller()).call_once(Target::Any, &request)).unwrap();
-        check(answer.responses[0].error_code, answer.responses[0].error_message.as_deref()).unwrap();
     }
 
     /// Does the harm, after which every partition must have a leader among the other brokers within the
