@@ -39,3 +39,24 @@ fn an_old_disk_and_then_an_empty_one_each_while_another_broker_is_behind() {
 fn the_same_while_the_only_broker_that_remembers_has_lost_power() {
     old_then_empty(|cluster, remembering| cluster.cut_power(&[remembering]));
 }
+
+/// Here a controller is at hand all along, and could elect the wrong copy if it believed it.
+#[test]
+fn an_old_disk_is_not_believed_while_the_only_copy_that_remembers_is_away() {
+    under_load(Setup::of(6), |cluster| {
+        cluster.await_voters(5);
+        let copies = &cluster.view_of(0).unwrap().partitions[0].replica_nodes;
+        let [forgetful, behind, remembering] = [0, 1, 2].map(|copy| copies[copy].0);
+        cluster.back_up(forgetful);
+        cluster.assert_failover(&[behind], FAILOVER, Cluster::isolate);
+        cluster.cut_power(&[forgetful, remembering]);
+        cluster.disk(forgetful).restore();
+        cluster.network.mend();
+        cluster.start(&[forgetful]);
+        cluster.await_members();
+        cluster.await_each_partition(forgetful, "the first partition waits", |partition| {
+            partition.partition_index > 0 || partition.leader_id.0 < 0
+        });
+        cluster.start(&[remembering]);
+    });
+}

@@ -138,7 +138,7 @@ impl Cluster {
         wait_for(&format!("broker {witness} sees that {what}"), look);
     }
 
-    pub(super) fn await_members(&mut self) {
+    pub fn await_members(&mut self) {
         let running = self.running();
         wait_for("every broker lists those that run", || {
             self.assert_none_exited();
