@@ -44,6 +44,9 @@ was seen to fail with its fix undone.
 The last fix costs an idle broker that leads anything one sync every 4 s. The alternative was to start the 15 s at
 the first write, which would have been a weaker promise.
 
+With these fixes, a run from seed 0 was stopped after 73,000 seeds with one failure, which was the simulator's own: in seed
+28774 its load kept asking for four copies after a drain had left three brokers. It now asks for one on each.
+
 ## The checks can fail
 
 Bugs were planted one at a time in a scratch copy, and seeds run from 0. None is in the repository.
