@@ -35,6 +35,12 @@ impl Layout {
         SocketAddr::new(self.first_address.ip(), self.address(broker).port() + 1)
     }
 
+    /// The first few brokers serve HTTP, on the ports after the last broker's.
+    pub fn http_address(&self, broker: u16) -> Option<SocketAddr> {
+        let after_all = self.address(self.brokers);
+        (broker < SEEDS).then(|| SocketAddr::new(after_all.ip(), after_all.port() + broker))
+    }
+
     /// What to give a client: brokers from several racks, if there are several.
     pub fn bootstrap(&self) -> Vec<String> {
         self.seeds().map(|broker| self.address(broker).to_string()).collect()
@@ -68,6 +74,9 @@ impl Layout {
         command.arg("--data-dir").arg(self.data_dir(broker));
         command.args(["--listen", &self.address(broker).to_string()]);
         command.args(["--peer-listen", &self.peer_address(broker).to_string(), "--join", &seeds.join(",")]);
+        if let Some(address) = self.http_address(broker) {
+            command.args(["--http", &address.to_string()]);
+        }
         Ok(command)
     }
 
@@ -75,7 +84,7 @@ impl Layout {
     pub(crate) fn prepare(&self) -> Result<()> {
         let folder = self.folder.display();
         ensure!(self.brokers > 0 && self.racks > 0, "a cluster needs at least one broker and one rack");
-        let ports = self.brokers.checked_mul(PORTS_PER_BROKER);
+        let ports = self.brokers.checked_mul(PORTS_PER_BROKER).and_then(|ports| ports.checked_add(SEEDS));
         ensure!(
             ports.and_then(|ports| self.first_address.port().checked_add(ports)).is_some(),
             "there are not enough ports from {} up; start lower, or with fewer brokers",
@@ -126,5 +135,5 @@ impl Layout {
 pub fn private_address(brokers: u16) -> SocketAddr {
     static NEXT_PORT: AtomicU16 = AtomicU16::new(21_000);
     let host = Ipv4Addr::from_bits(Ipv4Addr::new(127, 128, 0, 0).to_bits() | std::process::id());
-    (host, NEXT_PORT.fetch_add(PORTS_PER_BROKER * brokers, Ordering::Relaxed)).into()
+    (host, NEXT_PORT.fetch_add(PORTS_PER_BROKER * brokers + SEEDS, Ordering::Relaxed)).into()
 }

@@ -20,6 +20,8 @@ pub enum Error {
     WrongSecret,
     #[error("{0} is in use by another broker; stop that one, or give this one its own --data-dir")]
     FolderLocked(PathBuf),
+    #[error("{path} was written by a newer Shoal (format {found}; this one knows {known}); run that version")]
+    FolderTooNew { path: PathBuf, found: u32, known: u32 },
     #[error("cannot use {path} ({why}); give --data-dir a folder that this user can write to")]
     Folder { path: PathBuf, why: io::Error },
     #[error(

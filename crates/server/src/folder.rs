@@ -1,13 +1,17 @@
-//! A broker's data folder: `metadata/` for Raft, `logs/` for partitions, and a lock that the kernel
-//! holds for as long as the process lives.
+//! A broker's data folder: `metadata/` for Raft, `logs/` for partitions, a note of their format, and a
+//! lock that the kernel holds for as long as the process lives.
 
-use std::fs::{File, TryLockError};
+use std::fs::{self, File, TryLockError};
 use std::path::Path;
 use std::sync::Arc;
 
 use shoal_disk::{Disk, FolderDisk};
 
 use crate::Error;
+
+/// Raised when any file in the folder changes in a way that older brokers would take for damage.
+const FORMAT: u32 = 1;
+const FORMAT_PREFIX: &str = "Shoal data folder, format ";
 
 pub struct Folder {
     pub metadata: Arc<dyn Disk>,
@@ -16,6 +20,11 @@ pub struct Folder {
 
 impl Folder {
     pub fn open(path: &Path) -> Result<Self, Error> {
+        let noted = fs::read_to_string(path.join("format")).unwrap_or_default();
+        let format = noted.trim_end().strip_prefix(FORMAT_PREFIX).and_then(|number| number.parse().ok());
+        if let Some(found) = format.filter(|&found| found > FORMAT) {
+            return Err(Error::FolderTooNew { path: path.into(), found, known: FORMAT });
+        }
         let unusable = |why| Error::Folder { path: path.into(), why };
         let disk = |name| FolderDisk::new(path.join(name)).map(Arc::new).map_err(unusable);
         let folder = Self { metadata: disk("metadata")?, logs: disk("logs")? };
@@ -27,6 +36,10 @@ impl Folder {
         })?;
         // Never released, since a worker may be writing until the very end.
         std::mem::forget(lock);
+        if format != Some(FORMAT) {
+            // No note means the first format, so a full disk need not keep the broker from starting.
+            _ = fs::write(path.join("format"), format!("{FORMAT_PREFIX}{FORMAT}\n"));
+        }
         Ok(folder)
     }
 }

@@ -29,6 +29,7 @@ mod start;
 mod workers;
 
 pub use certificates::TlsFiles;
+pub use control::Probe;
 pub use error::Error;
 pub use peer::Secret;
 pub use start::{Config, run};

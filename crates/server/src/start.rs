@@ -1,6 +1,7 @@
 //! Starts a broker. All that a wrong setting can break is tried first; the peer port opens next, and
 //! the logs are recovered on the data thread while the control thread is already talking to peers.
 
+use std::io;
 use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::thread;
@@ -14,7 +15,7 @@ use signal_hook::consts::{SIGINT, SIGTERM};
 use signal_hook_mio::v1_0::Signals;
 
 use crate::certificates::Certificates;
-use crate::control::{self, ControlLoop, PeerPort, Peers, Reception};
+use crate::control::{self, ControlLoop, PeerPort, Peers, Probe, Reception};
 use crate::data::{DataLoop, Limits};
 use crate::events::{Reactor, Source};
 use crate::folder::Folder;
@@ -44,8 +45,8 @@ pub struct Config {
 }
 
 /// Runs a broker until a signal or an error ends it. It takes over the process, which should exit
-/// when this returns.
-pub fn run(config: Config) -> Result<(), Error> {
+/// when this returns. `observe` is called once, just before the broker starts to answer probes.
+pub fn run(config: Config, observe: impl FnOnce(Probe) -> io::Result<()>) -> Result<(), Error> {
     process::die_on_panic();
     let open_files = process::raise_open_file_limit();
     let Folder { metadata, logs } = Folder::open(&config.data_dir)?;
@@ -73,6 +74,7 @@ pub fn run(config: Config) -> Result<(), Error> {
     let reactor = Reactor::new().map_err(Error::System)?;
     let data_reactor = Reactor::new().map_err(Error::System)?;
     let (control, data) = (reactor.mailbox(), data_reactor.mailbox());
+    let probe = Probe { control: reactor.mailbox(), policy: node.policy.clone() };
     let me = node.registration.sender();
     let secret = config.secret.unwrap_or_else(|| Secret::new(b""));
     let reception = Reception::new(clock::moment(), me.address, &node.join);
@@ -101,6 +103,7 @@ pub fn run(config: Config) -> Result<(), Error> {
     let mut signals = Signals::new([SIGTERM, SIGINT]).map_err(Error::System)?;
     let token = Source::Signals.token(0);
     reactor.registry().register(&mut signals, token, Interest::READABLE).map_err(Error::System)?;
+    observe(probe).map_err(Error::System)?;
     ControlLoop { plane, reactor, peers, signals, disk: metadata, data }.run()
 }
 

@@ -1,14 +1,16 @@
 //! The `shoal` command: reads the command line, runs one subcommand, and reports a failure in one line.
 
 mod commands;
+mod config_file;
 mod connect;
 mod print;
 
 use std::io;
+use std::path::PathBuf;
 use std::process::ExitCode;
 
-use clap::Parser;
 use clap::error::ErrorKind::DisplayHelpOnMissingArgumentOrSubcommand;
+use clap::{CommandFactory, Parser};
 
 /// A replicated, partitioned message log that speaks the Kafka protocol.
 #[derive(Parser)]
@@ -16,6 +18,9 @@ use clap::error::ErrorKind::DisplayHelpOnMissingArgumentOrSubcommand;
 struct Cli {
     #[command(subcommand)]
     command: commands::Command,
+    /// Read SHOAL_NAME=value settings from this file; flags and the environment come first
+    #[arg(long, global = true, env = "SHOAL_CONFIG", value_name = "FILE")]
+    config: Option<PathBuf>,
 }
 
 /// Ends a command that has said all there is to say, with this code.
@@ -24,6 +29,10 @@ struct Cli {
 struct Exit(u8);
 
 fn main() -> ExitCode {
+    // SAFETY: no other thread has been started.
+    if let Err(error) = unsafe { config_file::load(&Cli::command()) } {
+        return report(&error);
+    }
     match Cli::try_parse().map(|cli| cli.command.run()) {
         Ok(Ok(())) => ExitCode::SUCCESS,
         Ok(Err(error)) => report(&error),

@@ -18,10 +18,7 @@ pub fn verdict(from: Viewpoint<'_>, partitions: Counts, brokers: &[BrokerStatus]
         };
         (Health::Failing, format!("Broker {} reaches no controller. {writes}.", from.me))
     } else if refusing > 0 {
-        (
-            Health::Failing,
-            format!("Writes are refused on {} of {}.", words::number(refusing), all(partitions)),
-        )
+        (Health::Failing, format!("Writes are refused on {}.", share(refusing, partitions)))
     } else if partitions.short > 0 || brokers.iter().any(is_ailing) {
         (Health::Degraded, "Every partition takes writes, but with less to spare.".to_owned())
     } else {
@@ -34,8 +31,11 @@ fn is_ailing(broker: &BrokerStatus) -> bool {
     broker.state != BrokerState::Up && !(broker.draining && broker.copies == 0)
 }
 
-fn all(partitions: Counts) -> String {
-    count(partitions.total, "partition")
+fn share(some: usize, Counts { total, .. }: Counts) -> String {
+    match some == total && total > 1 {
+        true => format!("all {}", count(total, "partition")),
+        false => format!("{} of {}", words::number(some), count(total, "partition")),
+    }
 }
 
 pub fn list(from: Viewpoint<'_>, partitions: Counts, brokers: &[BrokerStatus]) -> Vec<Finding> {
@@ -91,8 +91,7 @@ pub fn list(from: Viewpoint<'_>, partitions: Counts, brokers: &[BrokerStatus]) -
         }
     }
     if partitions.short > 0 {
-        let what =
-            format!("a copy is missing from {} of {}", words::number(partitions.short), all(partitions));
+        let what = format!("a copy is missing from {}", share(partitions.short, partitions));
         found(what, "No acknowledged write is lost, but another failure could stop writes there.");
     }
     if let Some(who) = subject(brokers, |broker| broker.draining && broker.copies > 0) {

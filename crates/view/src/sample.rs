@@ -7,6 +7,7 @@ use shoal_metadata::{Image, QuorumStatus};
 
 use crate::{Status, Traffic, Viewpoint};
 
+#[derive(Default)]
 pub struct Sample {
     pub me: BrokerId,
     pub registered: bool,

@@ -97,6 +97,11 @@ impl BrokerState {
 }
 
 impl Status {
+    /// The one that answered, once it has registered.
+    pub fn own_broker(&self) -> Option<&BrokerStatus> {
+        self.brokers.iter().find(|broker| broker.id == self.seen_by && self.registered)
+    }
+
     /// Visits every partition.
     pub fn of(from: Viewpoint<'_>) -> Self {
         let Census { partitions, topics, brokers: holdings } = Census::of(from.image);

@@ -1,6 +1,8 @@
 //! What control planes send each other. The driver proves that it came from a holder of the secret; the
 //! envelope says from whom, and of which cluster.
 
+use std::sync::Once;
+
 use bytes::Bytes;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -45,9 +47,12 @@ pub fn seal<T: Serialize>(cluster: Option<ClusterId>, from: Sender, body: T) -> 
 }
 
 pub fn open<T: DeserializeOwned>(bytes: &[u8]) -> Option<Envelope<T>> {
-    if bytes.first() != Some(&VERSION) {
-        tracing::debug!(version = bytes.first(), "ignoring a message of another version");
-        return None;
+    static TOLD: Once = Once::new();
+    let envelope =
+        Some(bytes).filter(|it| it.first() == Some(&VERSION)).and_then(|it| shoal_base::decode(it).ok());
+    if envelope.is_none() {
+        // Its sender has proved the secret, so this is no noise.
+        TOLD.call_once(|| tracing::warn!("ignoring messages from a newer Shoal; upgrade this broker"));
     }
-    shoal_base::decode(bytes).inspect_err(|error| tracing::debug!(%error, "ignoring a message")).ok()
+    envelope
 }

@@ -136,8 +136,15 @@ impl Member {
             }
             Body::Snapshot(packed) => {
                 self.catch_up.note_delivery(from.id);
-                if let Some(snapshot) = unpack(&packed).ok().filter(|it| self.is_plausible(it, news.term)) {
-                    self.install(now, snapshot);
+                match unpack(&packed) {
+                    Ok(snapshot) if self.is_plausible(&snapshot, news.term) => self.install(now, snapshot),
+                    Ok(_) => {}
+                    Err(Unreadable) => {
+                        tracing::warn!(
+                            "broker {} sent metadata of a newer Shoal; upgrade this broker",
+                            from.id
+                        )
+                    }
                 }
                 expect_push = false;
             }

@@ -16,7 +16,8 @@ use std::time::Duration;
 
 use shoal_base::{Moment, earliest};
 use shoal_disk::Disk;
-use shoal_node::{ControlInput, ControlOutput, ControlPlane, DataInput};
+use shoal_node::{ControlInput, ControlOutput, ControlPlane, DataInput, Policy};
+use shoal_view::Sample;
 use signal_hook_mio::v1_0::Signals;
 
 pub use self::peers::{PeerPort, Peers};
@@ -31,10 +32,28 @@ const FLUSH_WITHIN: Duration = Duration::from_millis(250);
 pub enum Mail {
     Input(ControlInput),
     Dial(SocketAddr),
+    /// From a [`Probe`].
+    Sample(Delivery),
     /// Clients are being served.
     Serving,
     /// The data thread has ended: because it was asked to, or because it could not start.
     DataEnded(Result<(), Error>),
+}
+
+type Delivery = Box<dyn FnOnce(Sample) + Send>;
+
+/// Lets another thread see how the broker is.
+pub struct Probe {
+    pub(crate) control: Mailbox<Mail>,
+    /// Whom the broker lets in, and so who may be shown what is seen.
+    pub policy: Policy,
+}
+
+impl Probe {
+    /// Returns at once. `deliver` runs on the control thread, and must only pass the sample on.
+    pub fn request(&self, deliver: Delivery) {
+        self.control.send(Mail::Sample(deliver));
+    }
 }
 
 pub struct ControlLoop {
@@ -98,6 +117,7 @@ impl ControlLoop {
             match mail {
                 Mail::Input(input) => inputs.push(input),
                 Mail::Dial(to) => self.peers.dial_link(now, to),
+                Mail::Sample(deliver) => deliver(self.plane.sample(now)),
                 Mail::Serving => self.peers.reception.handle_belonging(),
                 Mail::DataEnded(result) => data_ended = result.map(|()| true)?,
             }

@@ -2,13 +2,15 @@
 
 use std::env;
 use std::io::{self, IsTerminal};
+use std::net::TcpListener;
 use std::path::PathBuf;
 
+use anyhow::anyhow;
 use clap::builder::NonEmptyStringValueParser;
 use shoal_auth::Password;
 use shoal_base::{BrokerId, ClusterId};
 use shoal_metadata::Endpoint;
-use shoal_server::{Config, Secret, TlsFiles};
+use shoal_server::{Config, Probe, Secret, TlsFiles};
 use tracing::level_filters::LevelFilter;
 use tracing_appender::non_blocking::{NonBlockingBuilder, WorkerGuard};
 
@@ -45,6 +47,9 @@ pub struct Args {
     /// Where other brokers are told to connect, if not to --peer-listen.
     #[arg(long, env = "SHOAL_PEER_ADVERTISE", value_name = "HOST:PORT", value_parser = endpoint)]
     peer_advertise: Option<Endpoint>,
+    /// Where it serves the dashboard, /metrics, /livez and /readyz. Without this, nowhere.
+    #[arg(long, env = "SHOAL_HTTP", value_name = "HOST:PORT", value_parser = endpoint)]
+    http: Option<Endpoint>,
     /// Belong to this cluster only, and never found a new one.
     #[arg(long, env = "SHOAL_CLUSTER_ID", value_name = "ID")]
     cluster_id: Option<uuid::Uuid>,
@@ -55,6 +60,9 @@ pub struct Args {
     /// How much to log: off, error, warn, info, debug or trace.
     #[arg(long, env = "SHOAL_LOG", value_name = "LEVEL", default_value = "info")]
     log: LevelFilter,
+    /// How to write the log, which goes to standard error.
+    #[arg(long, env = "SHOAL_LOG_FORMAT", value_name = "FORMAT", default_value = "text")]
+    log_format: LogFormat,
 
     /// Take clients over TLS only, and encrypt between brokers. A PEM chain, read again when it changes.
     #[arg(long, help_heading = "Security", env = "SHOAL_TLS_CERT", value_name = "FILE")]
@@ -95,14 +103,21 @@ pub struct Args {
     super_users: Vec<String>,
 }
 
+#[derive(Clone, Copy, clap::ValueEnum)]
+enum LogFormat {
+    Text,
+    Json,
+}
+
 pub fn run(args: Args) -> anyhow::Result<()> {
-    let _flush_at_exit = start_logging(args.log);
+    let _flush_at_exit = start_logging(args.log, args.log_format);
     let admin_password = env::var_os(ADMIN_PASSWORD).filter(|words| !words.is_empty());
     anyhow::ensure!(
         args.sasl || admin_password.is_none(),
         "{ADMIN_PASSWORD} protects nothing by itself; add --sasl"
     );
-    Ok(shoal_server::run(Config {
+    let http = args.http.as_ref().map(|endpoint| args.http(endpoint)).transpose()?;
+    let config = Config {
         id: BrokerId(args.id),
         rack: args.rack,
         data_dir: args.data_dir,
@@ -123,15 +138,35 @@ pub fn run(args: Args) -> anyhow::Result<()> {
             client_authorities: args.tls_client_ca,
             peer_authorities: args.tls_peer_ca,
         }),
-    })?)
+    };
+    let observe = |probe: Probe| match http {
+        Some(http) => shoal_http::start(http, probe.policy.clone(), move |delivery| probe.request(delivery)),
+        None => Ok(()),
+    };
+    Ok(shoal_server::run(config, observe)?)
+}
+
+impl Args {
+    fn http(&self, Endpoint { host, port }: &Endpoint) -> anyhow::Result<shoal_http::Config> {
+        let listener = TcpListener::bind((host.as_str(), *port))
+            .map_err(|why| anyhow!("cannot listen on {host}:{port} ({why}); give --http another address"))?;
+        let tls = self.tls_cert.clone().map(|certificate| {
+            let key = self.tls_key.clone().unwrap_or_else(|| certificate.clone());
+            shoal_http::Tls::read(certificate, key, self.tls_peer_ca.clone().or(self.tls_client_ca.clone()))
+        });
+        Ok(shoal_http::Config { listener, data_dir: self.data_dir.clone(), tls: tls.transpose()? })
+    }
 }
 
 /// On a thread of its own, dropping lines if need be: a hung disk or a full pipe must not stop gossip.
-fn start_logging(level: LevelFilter) -> WorkerGuard {
+fn start_logging(level: LevelFilter, format: LogFormat) -> WorkerGuard {
     let (writer, guard) =
         NonBlockingBuilder::default().buffered_lines_limit(1024).thread_name("log").finish(io::stderr());
-    let logs = tracing_subscriber::fmt().with_max_level(level).with_target(false);
-    logs.with_writer(writer).with_ansi(io::stderr().is_terminal()).init();
+    let logs = tracing_subscriber::fmt().with_max_level(level).with_target(false).with_writer(writer);
+    match format {
+        LogFormat::Text => logs.with_ansi(io::stderr().is_terminal()).init(),
+        LogFormat::Json => logs.json().flatten_event(true).init(),
+    }
     guard
 }
 

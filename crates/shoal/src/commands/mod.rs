@@ -1,5 +1,6 @@
 //! One file for each subcommand, holding its `Args` and its `run`.
 
+mod acl;
 mod bench;
 mod broker;
 mod consume;
@@ -7,11 +8,13 @@ mod demo;
 mod drain;
 mod events;
 mod force_leader;
+mod group;
 mod produce;
 mod settings;
 mod status;
 mod topic;
 mod up;
+mod user;
 
 use clap::{CommandFactory, Subcommand};
 
@@ -33,6 +36,12 @@ pub enum Command {
     Produce(produce::Args),
     /// Print a topic's records
     Consume(consume::Args),
+    /// List and describe consumer groups, with their lag
+    Group(group::Args),
+    /// List, make and delete the users that can log in
+    User(user::Args),
+    /// Show and change what each user may do
+    Acl(acl::Args),
     /// Show and change the cluster's settings
     Settings(settings::Args),
     /// Move everything off a broker, so that it can be stopped for good
@@ -56,6 +65,9 @@ impl Command {
             Self::Topic(args) => topic::run(args),
             Self::Produce(args) => produce::run(args),
             Self::Consume(args) => consume::run(args),
+            Self::Group(args) => group::run(args),
+            Self::User(args) => user::run(args),
+            Self::Acl(args) => acl::run(args),
             Self::Settings(args) => settings::run(args),
             Self::Drain(args) => drain::run(args),
             Self::ForceLeader(args) => force_leader::run(args),

@@ -50,6 +50,8 @@ fn introduce(layout: &Layout) {
     }
     let bootstrap = layout.bootstrap().join(",");
     println!("\nThe cluster is up. Connect any Kafka client to {bootstrap}, or try");
+    println!("  shoal status --bootstrap {}", layout.address(0));
     println!("  shoal bench --bootstrap {} --copies {}", layout.address(0), layout.brokers.min(3));
-    println!("Ctrl-C stops it.");
+    let dashboard = layout.http_address(0).expect("the first broker serves HTTP");
+    println!("Its dashboard is at http://{dashboard}. Ctrl-C stops it.");
 }

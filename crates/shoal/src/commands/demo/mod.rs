@@ -52,6 +52,10 @@ fn perform(args: &Args, layout: Layout, interrupt: &Interrupt) -> Result<()> {
     let mut cluster = LocalCluster::start(layout)?;
     let (took, controller) = (started.elapsed(), cluster.controller()?);
     println!("They found each other in {took:.1?}, and chose broker {controller} as controller.");
+    // The first three are in different racks, and the controller's is the one that will die.
+    let dashboard =
+        cluster.layout().http_address((controller + 1) % RACKS).expect("the first three serve HTTP");
+    println!("Watch it at http://{dashboard}");
 
     let plan = Plan {
         warm_up: Duration::from_secs(3),

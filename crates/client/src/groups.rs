@@ -1,0 +1,188 @@
+//! Consumer groups as an onlooker sees them: their members, and how far behind they are.
+
+use std::collections::BTreeSet;
+
+use kafka_protocol::messages::offset_commit_request::{
+    OffsetCommitRequestPartition, OffsetCommitRequestTopic,
+};
+use kafka_protocol::messages::offset_fetch_request::OffsetFetchRequestGroup;
+use kafka_protocol::messages::{
+    BrokerId, ConsumerGroupDescribeRequest, DeleteGroupsRequest, DescribeGroupsRequest,
+    FindCoordinatorRequest, GroupId, ListGroupsRequest, OffsetCommitRequest, OffsetFetchRequest,
+};
+use serde::Serialize;
+use tokio::task::JoinSet;
+
+use crate::admin::{only, topic_name};
+use crate::{Client, Edge, Offsets, Result, Target, check};
+
+#[derive(Debug, Default)]
+pub struct Groups {
+    /// By name.
+    pub found: Vec<Group>,
+    /// Brokers whose groups are missing.
+    pub unanswered: Vec<i32>,
+}
+
+#[derive(Debug, Serialize)]
+pub struct Group {
+    pub name: String,
+    pub state: String,
+    /// `classic` or `consumer`.
+    pub protocol: String,
+    pub coordinator: i32,
+    /// Of all its positions together. `None` if it has none, or if some partition's end is not known.
+    pub lag: Option<i64>,
+    pub members: Vec<Member>,
+    pub positions: Vec<Position>,
+}
+
+#[derive(Debug, Serialize)]
+pub struct Member {
+    pub id: String,
+    pub client: String,
+    pub host: String,
+}
+
+#[derive(Debug, Serialize)]
+pub struct Position {
+    pub topic: String,
+    pub partition: i32,
+    pub committed: i64,
+    pub end: Option<i64>,
+    pub lag: Option<i64>,
+}
+
+impl Client {
+    /// Every group, or the one `named`.
+    pub async fn groups(&self, named: Option<&str>) -> Result<Groups> {
+        let mut calls = JoinSet::new();
+        for broker in self.metadata(Some(&[])).await?.brokers {
+            let (client, named, id) = (self.clone(), named.map(str::to_owned), broker.node_id);
+            calls.spawn(async move { client.groups_at(id, named).await.map_err(|_| id.0) });
+        }
+        let mut groups = Groups::default();
+        for answer in calls.join_all().await {
+            match answer {
+                Ok(found) => groups.found.extend(found),
+                Err(broker) => groups.unanswered.push(broker),
+            }
+        }
+        groups.found.sort_by(|a, b| a.name.cmp(&b.name));
+        groups.unanswered.sort_unstable();
+
+        let positions = groups.found.iter().flat_map(|group| &group.positions);
+        let topics = Vec::from_iter(positions.map(|it| it.topic.clone()).collect::<BTreeSet<_>>());
+        let ends = self.offsets(&self.metadata(Some(&topics)).await?.topics, Edge::End).await;
+        groups.found.iter_mut().for_each(|group| group.measure(&ends));
+        Ok(groups)
+    }
+
+    async fn groups_at(&self, broker: BrokerId, named: Option<String>) -> Result<Vec<Group>> {
+        let there = Target::Broker(broker);
+        let mut listed = self.call_once(there, &ListGroupsRequest::default()).await?;
+        check(listed.error_code, None)?;
+        listed.groups.retain(|group| named.as_ref().is_none_or(|name| **group.group_id == **name));
+        if listed.groups.is_empty() {
+            return Ok(Vec::new());
+        }
+        let ids = Vec::from_iter(listed.groups.iter().map(|group| group.group_id.clone()));
+        // Each of the two protocols has its own request, which finds only its own groups.
+        let classic =
+            self.call_once(there, &DescribeGroupsRequest::default().with_groups(ids.clone())).await?;
+        let modern = self
+            .call_once(there, &ConsumerGroupDescribeRequest::default().with_group_ids(ids.clone()))
+            .await?;
+        let everything = |id| OffsetFetchRequestGroup::default().with_group_id(id).with_topics(None);
+        let request = OffsetFetchRequest::default().with_groups(ids.into_iter().map(everything).collect());
+        let committed = self.call_once(there, &request).await?;
+
+        let member = |id: &str, client: &str, host: &str| Member {
+            id: id.into(),
+            client: client.into(),
+            host: host.into(),
+        };
+        let groups = listed.groups.iter().map(|group| {
+            let id = &group.group_id;
+            let classic = classic.groups.iter().filter(|it| it.group_id == *id).flat_map(|it| &it.members);
+            let modern = modern.groups.iter().filter(|it| it.group_id == *id).flat_map(|it| &it.members);
+            let members = classic
+                .map(|it| member(&it.member_id, &it.client_id, &it.client_host))
+                .chain(modern.map(|it| member(&it.member_id, &it.client_id, &it.client_host)));
+            let topics = committed.groups.iter().filter(|it| it.group_id == *id).flat_map(|it| &it.topics);
+            let positions = topics.flat_map(|topic| {
+                topic.partitions.iter().filter(|it| it.committed_offset >= 0).map(|it| Position {
+                    topic: topic.name.to_string(),
+                    partition: it.partition_index,
+                    committed: it.committed_offset,
+                    end: None,
+                    lag: None,
+                })
+            });
+            Group {
+                name: id.to_string(),
+                state: group.group_state.to_string(),
+                protocol: group.group_type.to_string(),
+                coordinator: broker.0,
+                lag: None,
+                members: members.collect(),
+                positions: positions.collect(),
+            }
+        });
+        Ok(groups.collect())
+    }
+
+    /// Refused while the group has members.
+    pub async fn commit_offsets(&self, group: &str, offsets: &Offsets) -> Result<()> {
+        let topics = offsets.iter().map(|(topic, offsets)| {
+            let partitions = offsets.iter().map(|(&index, &offset)| {
+                OffsetCommitRequestPartition::default()
+                    .with_partition_index(index)
+                    .with_committed_offset(offset)
+            });
+            OffsetCommitRequestTopic::default()
+                .with_name(topic_name(topic))
+                .with_partitions(partitions.collect())
+        });
+        let request =
+            OffsetCommitRequest::default().with_group_id(group_id(group)).with_topics(topics.collect());
+        self.call(self.coordinator(group).await?, &request, |response| {
+            response.topics.iter().flat_map(|it| &it.partitions).try_for_each(|it| check(it.error_code, None))
+        })
+        .await
+    }
+
+    pub async fn delete_group(&self, group: &str) -> Result<()> {
+        let request = DeleteGroupsRequest::default().with_groups_names(vec![group_id(group)]);
+        self.call(self.coordinator(group).await?, &request, |it| check(only(&it.results)?.error_code, None))
+            .await
+    }
+
+    async fn coordinator(&self, group: &str) -> Result<Target<'static>> {
+        let request = FindCoordinatorRequest::default().with_coordinator_keys(vec![group_id(group).0]);
+        self.call(Target::Any, &request, |response| {
+            let found = only(&response.coordinators)?;
+            check(found.error_code, found.error_message.as_deref()).map(|()| Target::Broker(found.node_id))
+        })
+        .await
+    }
+}
+
+impl Group {
+    fn measure(&mut self, ends: &Offsets) {
+        for position in &mut self.positions {
+            position.end = ends.get(&position.topic).and_then(|ends| ends.get(&position.partition).copied());
+            position.lag = position.end.map(|end| (end - position.committed).max(0));
+        }
+        self.lag = self
+            .positions
+            .iter()
+            .map(|it| it.lag)
+            .sum::<Option<i64>>()
+            .filter(|_| !self.positions.is_empty());
+    }
+}
+
+fn group_id(name: &str) -> GroupId {
+    GroupId(name.to_owned().into())
+}

@@ -1,0 +1,116 @@
+//! Who may see the dashboard of a cluster that has authentication: a user with a password, who may
+//! describe the cluster. Both are checked anew at every request, so a revoked user is out at once.
+
+use std::net::IpAddr;
+use std::time::Duration;
+
+use base64::prelude::{BASE64_STANDARD, Engine};
+use hyper::StatusCode;
+use shoal_auth::{Hash, Password};
+use shoal_client::{Login, Mechanism};
+use shoal_metadata::{Image, Operation, ResourceKind};
+use shoal_node::Policy;
+use tokio::sync::Mutex;
+use tokio::time::sleep;
+
+/// Between two passwords that have not been seen to work, from whomever. It bounds both guessing and its cost.
+const PAUSE: Duration = Duration::from_millis(100);
+
+pub struct Door {
+    policy: Policy,
+    queue: Mutex<()>,
+}
+
+pub struct Visitor<'a> {
+    pub address: IpAddr,
+    pub encrypted: bool,
+    /// The header, or nothing.
+    pub authorization: &'a str,
+    /// These same words let someone in a moment ago.
+    pub familiar: bool,
+}
+
+pub type Refusal = (StatusCode, &'static str);
+
+const LOG_IN: Refusal = (StatusCode::UNAUTHORIZED, "log in as a user of the cluster");
+
+impl Door {
+    pub fn new(policy: Policy) -> Self {
+        Self { policy, queue: Mutex::default() }
+    }
+
+    /// Gives the login with which to ask other brokers on the visitor's behalf, if one is needed.
+    pub async fn admit(&self, visitor: Visitor<'_>, image: &Image) -> Result<Option<Login>, Refusal> {
+        let forbid = |why| Err((StatusCode::FORBIDDEN, why));
+        let Some(passwords) = &self.policy.passwords else {
+            return match self.policy.authenticates() {
+                true => forbid(
+                    "the dashboard takes passwords, not certificates; start the brokers with --sasl too",
+                ),
+                false => Ok(None),
+            };
+        };
+        if !visitor.encrypted && !visitor.address.to_canonical().is_loopback() {
+            return forbid(
+                "your password would cross the network in the clear; give the broker a --tls-cert, or use a tunnel",
+            );
+        }
+        let (user, password) = credentials(visitor.authorization).ok_or(LOG_IN)?;
+        if !visitor.familiar {
+            let _turn = self.queue.lock().await;
+            sleep(PAUSE).await;
+        }
+        if !passwords.verify(image, &user, &password) {
+            return Err(LOG_IN);
+        }
+        let (principal, cluster) = (format!("User:{user}"), ResourceKind::CLUSTER_NAME);
+        if !self.policy.super_users.contains(&principal)
+            && !image.access().allows(
+                &principal,
+                visitor.address,
+                Operation::Describe,
+                ResourceKind::Cluster,
+                cluster,
+            )
+        {
+            // Not 403, after which a browser would never ask for another name.
+            return Err((
+                StatusCode::UNAUTHORIZED,
+                "this user needs `shoal acl allow USER describe --cluster`",
+            ));
+        }
+        let hash = image.access().credentials(&user).first().map_or(Hash::Sha256, |first| first.hash);
+        Ok(Some(Login::new(Mechanism::Scram(hash), user, password)))
+    }
+}
+
+fn credentials(authorization: &str) -> Option<(String, Password)> {
+    let (_, encoded) =
+        authorization.split_once(' ').filter(|(scheme, _)| scheme.eq_ignore_ascii_case("basic"))?;
+    let both = String::from_utf8(BASE64_STANDARD.decode(encoded).ok()?).ok()?;
+    both.split_once(':').map(|(user, password)| (user.to_owned(), Password::new(password)))
+}
+
+#[cfg(test)]
+mod tests {
+    use shoal_auth::Entropy;
+    use shoal_node::Passwords;
+
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn a_password_is_not_asked_for_where_it_could_be_overheard() {
+        let passwords = Some(Passwords::new(Entropy([7; 32]), Some(&Password::new("tortoise"))));
+        let door =
+            Door::new(Policy { passwords, certificates: false, super_users: ["User:admin".into()].into() });
+        let authorization = &format!("Basic {}", BASE64_STANDARD.encode("admin:tortoise"));
+        for (address, encrypted, refusal) in [
+            ([10, 0, 0, 1], false, Some(StatusCode::FORBIDDEN)),
+            ([10, 0, 0, 1], true, None),
+            ([127, 0, 0, 1], false, None),
+        ] {
+            let visitor = Visitor { address: address.into(), encrypted, authorization, familiar: false };
+            assert_eq!(door.admit(visitor, &Image::default()).await.err().map(|(status, _)| status), refusal);
+        }
+    }
+}

@@ -1,0 +1,100 @@
+//! A broker's HTTP port: Prometheus metrics, health checks and the dashboard.
+//!
+//! It has a thread of its own, and shares no lock with the broker. However many ask, the control thread
+//! hands over at most two [`Sample`]s a second, each a few cloned pointers, and all the counting and
+//! formatting happens here. What only other brokers know it fetches as any client would, and only while
+//! someone is looking.
+
+mod door;
+mod machine;
+mod metrics;
+mod overview;
+mod routes;
+mod sampler;
+mod survey;
+mod tls;
+
+use std::convert::Infallible;
+use std::net::{IpAddr, TcpListener};
+use std::path::PathBuf;
+use std::rc::Rc;
+use std::sync::Arc;
+use std::time::Duration;
+use std::{io, thread};
+
+use hyper::server::conn::http1;
+use hyper::service::service_fn;
+use hyper_util::rt::{TokioIo, TokioTimer};
+use shoal_node::Policy;
+use shoal_view::Sample;
+use tokio::io::{AsyncRead, AsyncWrite};
+use tokio::net::TcpStream;
+use tokio::sync::Semaphore;
+use tokio::task::{LocalSet, spawn_local};
+use tokio::time::{sleep, timeout};
+
+use crate::routes::Site;
+pub use crate::tls::Tls;
+
+/// They share the broker's limit on open files.
+const MAX_CONNECTIONS: usize = 128;
+const MAX_REQUEST_BYTES: usize = 16 << 10;
+const TIME_TO_ASK: Duration = Duration::from_secs(5);
+/// After this a connection makes room, even if its client never reads.
+const LIFETIME: Duration = Duration::from_secs(120);
+
+/// Where a sample is to go. It does not block.
+pub type Delivery = Box<dyn FnOnce(Sample) + Send>;
+
+pub struct Config {
+    pub listener: TcpListener,
+    pub data_dir: PathBuf,
+    pub tls: Option<Tls>,
+}
+
+/// Serves until the process ends. `request_sample` must not block.
+pub fn start(
+    config: Config,
+    policy: Policy,
+    request_sample: impl Fn(Delivery) + Send + 'static,
+) -> io::Result<()> {
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+    config.listener.set_nonblocking(true)?;
+    let listener = runtime.block_on(async { tokio::net::TcpListener::from_std(config.listener) })?;
+    let serve = async move || {
+        let site = Rc::new(Site::new(Box::new(request_sample), policy, config.data_dir, config.tls));
+        let room = Arc::new(Semaphore::new(MAX_CONNECTIONS));
+        loop {
+            let place = room.clone().acquire_owned().await;
+            let Ok((socket, from)) = listener.accept().await else {
+                sleep(Duration::from_millis(100)).await;
+                continue;
+            };
+            let site = site.clone();
+            spawn_local(async move {
+                _ = timeout(LIFETIME, greet(&site, socket, from.ip())).await;
+                drop(place);
+            });
+        }
+    };
+    thread::Builder::new().name("http".into()).spawn(move || LocalSet::new().block_on(&runtime, serve()))?;
+    Ok(())
+}
+
+async fn greet(site: &Site, socket: TcpStream, from: IpAddr) {
+    match &site.tls {
+        None => converse(site, socket, from).await,
+        Some(tls) => {
+            if let Ok(Ok(socket)) = timeout(TIME_TO_ASK, tls.acceptor().accept(socket)).await {
+                converse(site, socket, from).await;
+            }
+        }
+    }
+}
+
+async fn converse(site: &Site, socket: impl AsyncRead + AsyncWrite + Unpin, from: IpAddr) {
+    let service = service_fn(|request| async move { Ok::<_, Infallible>(site.answer(request, from).await) });
+    let mut http = http1::Builder::new();
+    http.timer(TokioTimer::new()).header_read_timeout(TIME_TO_ASK).max_buf_size(MAX_REQUEST_BYTES);
+    _ = http.serve_connection(TokioIo::new(socket), service).await;
+}

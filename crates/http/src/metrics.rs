@@ -1,0 +1,104 @@
+//! Prometheus's text format. No label names a topic, a partition or another broker, so the page is the same
+//! size on every cluster. Every broker reports the `shoal_cluster_` figures as it sees them: take their `max`.
+
+use std::fmt::{Display, Write};
+use std::path::Path;
+
+use shoal_view::{BrokerState, Sample, Status, Waits};
+
+use crate::machine;
+use crate::sampler::Snapshot;
+
+#[rustfmt::skip]
+pub fn render(Snapshot { sample, status }: &Snapshot, data_dir: &Path) -> String {
+    let mut page = Page::default();
+    page.family("shoal_build_info", "gauge", "The version that this broker runs.");
+    page.value(format!("shoal_build_info{{version=\"{}\"}}", status.version), 1);
+    cluster(&mut page, sample, status);
+    broker(&mut page, sample, status);
+
+    let traffic = &sample.load.traffic;
+    page.counter("shoal_written_records_total", "Records acknowledged as leader.", traffic.records_in);
+    page.counter("shoal_written_bytes_total", "Bytes of batches acknowledged as leader.", traffic.bytes_in);
+    page.counter("shoal_fetched_bytes_total", "Bytes of responses to consumers' fetches.", traffic.bytes_out);
+    page.counter("shoal_refused_batches_total", "Produced batches that got an error.", traffic.refused);
+    page.histogram("shoal_write_wait_seconds", "From a produce request's arrival to its answer.", &traffic.waits);
+
+    if let Some(disk) = machine::disk(data_dir) {
+        page.gauge("shoal_disk_size_bytes", "Of the file system that holds the data folder.", disk.size_bytes);
+        page.gauge("shoal_disk_available_bytes", "Free on that file system.", disk.available_bytes);
+    }
+    if let Some(process) = machine::process() {
+        page.counter("process_cpu_seconds_total", "User and system time.", process.cpu_seconds);
+        page.gauge("process_resident_memory_bytes", "Resident memory.", process.resident_bytes);
+    }
+    page.0
+}
+
+#[rustfmt::skip]
+fn cluster(page: &mut Page, sample: &Sample, status: &Status) {
+    page.family("shoal_cluster_brokers", "gauge", "Brokers, by state.");
+    for state in BrokerState::ALL {
+        let count = status.brokers.iter().filter(|broker| broker.state == state).count();
+        page.value(format!("shoal_cluster_brokers{{state=\"{}\"}}", state.name()), count);
+    }
+    let live_voters = status.brokers.iter().filter(|it| it.state.is_live() && status.voters.contains(&it.id));
+    let partitions = status.partitions;
+    page.gauge("shoal_cluster_voters", "Brokers that keep the metadata log.", status.voters.len());
+    page.gauge("shoal_cluster_voters_live", "Those of them that are up.", live_voters.count());
+    page.gauge("shoal_cluster_term", "Grows with every election of a controller.", sample.quorum.term);
+    page.gauge("shoal_cluster_topics", "Topics.", status.topics.len());
+    page.gauge("shoal_cluster_partitions", "Partitions.", partitions.total);
+    page.gauge("shoal_cluster_partitions_offline", "Partitions without a leader.", partitions.offline);
+    page.gauge("shoal_cluster_partitions_read_only", "With too few copies in sync to take writes.", partitions.read_only);
+    page.gauge("shoal_cluster_partitions_short", "Taking writes, but short of a copy.", partitions.short);
+    page.gauge("shoal_cluster_partitions_moving", "With a copy on its way to another broker.", partitions.moving);
+}
+
+#[rustfmt::skip]
+fn broker(page: &mut Page, sample: &Sample, status: &Status) {
+    let me = status.own_broker();
+    let flag = u8::from;
+    page.gauge("shoal_registered", "Whether this run has registered.", flag(status.registered));
+    page.gauge("shoal_has_controller", "Whether it is in touch with a controller.", flag(status.controller.is_some()));
+    page.gauge("shoal_is_controller", "Whether it is the controller.", flag(status.controller == Some(status.seen_by)));
+    page.gauge("shoal_metadata_index", "The last entry of the metadata log that it has applied.", sample.image.index);
+    page.gauge("shoal_leaders", "Partitions that it leads.", me.map_or(0, |me| me.leaders));
+    page.gauge("shoal_copies", "Partitions of which it holds a copy.", me.map_or(0, |me| me.copies));
+    page.gauge("shoal_copies_behind", "Those of them that are not in sync.", me.map_or(0, |me| me.copies_behind));
+    page.gauge("shoal_stalled_seconds", "For how long its data disk or thread has been stuck.", sample.stalled_for.as_secs_f64());
+    page.gauge("shoal_client_connections", "Open connections from clients.", sample.load.connections);
+}
+
+#[derive(Default)]
+struct Page(String);
+
+impl Page {
+    fn gauge(&mut self, name: &str, help: &str, value: impl Display) {
+        self.family(name, "gauge", help);
+        self.value(name, value);
+    }
+
+    fn counter(&mut self, name: &str, help: &str, value: impl Display) {
+        self.family(name, "counter", help);
+        self.value(name, value);
+    }
+
+    fn histogram(&mut self, name: &str, help: &str, waits: &Waits) {
+        self.family(name, "histogram", help);
+        for (bound, count) in waits.by_octave() {
+            self.value(format!("{name}_bucket{{le=\"{}\"}}", bound.as_micros() as f64 / 1e6), count);
+        }
+        self.value(format!("{name}_bucket{{le=\"+Inf\"}}"), waits.count());
+        self.value(format!("{name}_sum"), waits.sum_micros as f64 / 1e6);
+        self.value(format!("{name}_count"), waits.count());
+    }
+
+    fn family(&mut self, name: &str, kind: &str, help: &str) {
+        _ = writeln!(self.0, "# HELP {name} {help}\n# TYPE {name} {kind}");
+    }
+
+    fn value(&mut self, series: impl Display, value: impl Display) {
+        _ = writeln!(self.0, "{series} {value}");
+    }
+}

@@ -1,0 +1,154 @@
+//! What is served where. Nothing here changes anything.
+//!
+//! The metrics and health checks need no login, and name no topic, group or user.
+
+use std::cell::RefCell;
+use std::collections::HashMap;
+use std::net::IpAddr;
+use std::path::PathBuf;
+use std::rc::{Rc, Weak};
+
+use bytes::Bytes;
+use http_body_util::Full;
+use hyper::body::Incoming;
+use hyper::{Method, Request, StatusCode, header};
+use shoal_client::{Login, Security};
+use shoal_node::Policy;
+use shoal_view::{BrokerState, Status};
+
+use crate::door::{Door, Visitor};
+use crate::sampler::{Sampler, Snapshot};
+use crate::survey::Survey;
+use crate::{Delivery, Tls, metrics, overview};
+
+type Response = hyper::Response<Full<Bytes>>;
+
+/// Each keeps a connection to every broker.
+const MAX_SURVEYS: usize = 8;
+
+const TEXT: &str = "text/plain; charset=utf-8";
+const SCRIPT: &str = "text/javascript; charset=utf-8";
+const FILES: &[(&str, &str, &str)] = &[
+    ("/", "text/html; charset=utf-8", include_str!("page/index.html")),
+    ("/style.css", "text/css; charset=utf-8", include_str!("page/style.css")),
+    ("/logo.svg", "image/svg+xml", include_str!("page/logo.svg")),
+    ("/main.js", SCRIPT, include_str!("page/main.js")),
+    ("/dom.js", SCRIPT, include_str!("page/dom.js")),
+    ("/map.js", SCRIPT, include_str!("page/map.js")),
+    ("/chart.js", SCRIPT, include_str!("page/chart.js")),
+    ("/lists.js", SCRIPT, include_str!("page/lists.js")),
+];
+
+pub struct Site {
+    sampler: Rc<Sampler>,
+    data_dir: PathBuf,
+    pub tls: Option<Tls>,
+    door: Door,
+    /// One for each login, since users may see different groups.
+    surveys: RefCell<HashMap<String, Weak<Survey>>>,
+}
+
+impl Site {
+    pub fn new(
+        request_sample: Box<dyn Fn(Delivery)>,
+        policy: Policy,
+        data_dir: PathBuf,
+        tls: Option<Tls>,
+    ) -> Self {
+        Self {
+            sampler: Rc::new(Sampler::new(request_sample)),
+            data_dir,
+            tls,
+            door: Door::new(policy),
+            surveys: RefCell::default(),
+        }
+    }
+
+    pub async fn answer(&self, request: Request<Incoming>, from: IpAddr) -> Response {
+        if !matches!(*request.method(), Method::GET | Method::HEAD) {
+            return say(
+                StatusCode::METHOD_NOT_ALLOWED,
+                "this port only shows; use the `shoal` command to change",
+            );
+        }
+        let Some(snapshot) = self.sampler.take().await else {
+            return say(StatusCode::SERVICE_UNAVAILABLE, "the broker's control thread does not answer");
+        };
+        match request.uri().path() {
+            "/livez" => say(StatusCode::OK, "alive"),
+            "/readyz" => match unready(&snapshot.status) {
+                Some(why) => say(StatusCode::SERVICE_UNAVAILABLE, &why),
+                None => say(StatusCode::OK, "ready"),
+            },
+            "/metrics" => {
+                let page = metrics::render(&snapshot, &self.data_dir);
+                respond(StatusCode::OK, "text/plain; version=0.0.4; charset=utf-8", page)
+            }
+            _ => self.dashboard(&request, from, &snapshot).await,
+        }
+    }
+
+    async fn dashboard(&self, request: &Request<Incoming>, address: IpAddr, snapshot: &Snapshot) -> Response {
+        let authorization = request.headers().get(header::AUTHORIZATION).and_then(|it| it.to_str().ok());
+        let authorization = authorization.unwrap_or_default();
+        let familiar = self.surveys.borrow().contains_key(authorization);
+        let visitor = Visitor { address, encrypted: self.tls.is_some(), authorization, familiar };
+        let login = match self.door.admit(visitor, &snapshot.sample.image).await {
+            Ok(login) => login,
+            Err((status, why)) => return say(status, why),
+        };
+        let path = request.uri().path();
+        if let Some(&(_, kind, body)) = FILES.iter().find(|(its_path, ..)| *its_path == path) {
+            return respond(StatusCode::OK, kind, body);
+        }
+        if path != "/overview.json" {
+            return say(StatusCode::NOT_FOUND, "try /, /metrics, /livez or /readyz");
+        }
+        match self.survey(if login.is_some() { authorization } else { "" }, login) {
+            Some(survey) => respond(StatusCode::OK, "application/json", overview::render(snapshot, &survey)),
+            None => say(StatusCode::TOO_MANY_REQUESTS, "too many users are watching; use another broker"),
+        }
+    }
+
+    fn survey(&self, key: &str, login: Option<Login>) -> Option<Rc<Survey>> {
+        let mut surveys = self.surveys.borrow_mut();
+        surveys.retain(|_, survey| survey.strong_count() > 0);
+        surveys.get(key).and_then(Weak::upgrade).or_else(|| {
+            (surveys.len() < MAX_SURVEYS).then(|| {
+                let tls = self.tls.as_ref().map(Tls::for_client);
+                let survey = Survey::start(self.sampler.clone(), Security { tls, login });
+                surveys.insert(key.to_owned(), Rc::downgrade(&survey));
+                survey
+            })
+        })
+    }
+}
+
+/// Ready means that the next broker may be stopped, which is what a rolling restart needs to know.
+fn unready(status: &Status) -> Option<String> {
+    let Some(me) = status.own_broker().filter(|_| status.controller.is_some()) else {
+        return Some(status.findings.first().map_or(&status.headline, |finding| &finding.what).clone());
+    };
+    (me.state != BrokerState::Up)
+        .then(|| format!("{}; {} of {} copies are behind", me.state.name(), me.copies_behind, me.copies))
+}
+
+fn say(status: StatusCode, text: &str) -> Response {
+    let mut response = respond(status, TEXT, format!("{text}\n"));
+    if status == StatusCode::UNAUTHORIZED {
+        let challenge = header::HeaderValue::from_static(r#"Basic realm="Shoal", charset="UTF-8""#);
+        response.headers_mut().insert(header::WWW_AUTHENTICATE, challenge);
+    }
+    response
+}
+
+fn respond(status: StatusCode, kind: &str, body: impl Into<Bytes>) -> Response {
+    hyper::Response::builder()
+        .status(status)
+        .header(header::CONTENT_TYPE, kind)
+        .header(header::CACHE_CONTROL, "no-store")
+        .header(header::X_CONTENT_TYPE_OPTIONS, "nosniff")
+        .header(header::CONTENT_SECURITY_POLICY, "default-src 'self'; frame-ancestors 'none'")
+        .body(Full::new(body.into()))
+        .expect("the headers are our own")
+}

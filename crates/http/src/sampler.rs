@@ -1,0 +1,82 @@
+//! The only way from here into the broker, and the bound on what HTTP can cost it.
+
+use std::rc::Rc;
+use std::time::Duration;
+
+use shoal_view::{Sample, Status};
+use tokio::sync::{Mutex, oneshot};
+use tokio::time::{Instant, timeout};
+
+use crate::Delivery;
+
+const FRESH_FOR: Duration = Duration::from_millis(500);
+/// A control thread that takes longer is stuck.
+const PATIENCE: Duration = Duration::from_secs(3);
+
+pub struct Snapshot {
+    pub sample: Sample,
+    pub status: Status,
+}
+
+pub struct Sampler {
+    request: Box<dyn Fn(Delivery)>,
+    state: Mutex<State>,
+}
+
+#[derive(Default)]
+struct State {
+    latest: Option<(Rc<Snapshot>, Instant)>,
+    /// It outlasts those who gave up on it, so that requests never pile up before a stuck thread.
+    awaited: Option<oneshot::Receiver<Sample>>,
+}
+
+impl Sampler {
+    pub fn new(request: Box<dyn Fn(Delivery)>) -> Self {
+        Self { request, state: Mutex::default() }
+    }
+
+    /// `None` if the control thread does not answer.
+    pub async fn take(&self) -> Option<Rc<Snapshot>> {
+        timeout(PATIENCE, self.fresh()).await.ok()?
+    }
+
+    async fn fresh(&self) -> Option<Rc<Snapshot>> {
+        let mut state = self.state.lock().await;
+        if state.latest.as_ref().is_none_or(|(_, taken)| taken.elapsed() >= FRESH_FOR) {
+            let awaited = state.awaited.get_or_insert_with(|| {
+                let (sender, receiver) = oneshot::channel();
+                (self.request)(Box::new(|sample| _ = sender.send(sample)));
+                receiver
+            });
+            let delivered = awaited.await;
+            state.awaited = None;
+            let sample = delivered.ok()?;
+            state.latest = Some((Rc::new(Snapshot { status: sample.status(), sample }), Instant::now()));
+        }
+        state.latest.as_ref().map(|(snapshot, _)| snapshot.clone())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::cell::RefCell;
+
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn a_stuck_broker_is_asked_once_however_many_wait_for_it() {
+        let requests = Rc::new(RefCell::new(Vec::new()));
+        let queue = requests.clone();
+        let sampler = Sampler::new(Box::new(move |delivery| queue.borrow_mut().push(delivery)));
+        for _ in 0..100 {
+            assert!(sampler.take().await.is_none());
+        }
+        assert_eq!(requests.borrow().len(), 1);
+
+        requests.borrow_mut().remove(0)(Sample::default());
+        for _ in 0..100 {
+            assert!(sampler.take().await.is_some());
+        }
+        assert_eq!(requests.borrow().len(), 0);
+    }
+}

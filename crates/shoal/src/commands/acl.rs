@@ -1,0 +1,207 @@
+//! `shoal acl`: what each user may do. Something must allow a request, and nothing deny it.
+
+use anyhow::{Result, ensure};
+use clap::ValueEnum;
+use kafka_protocol::messages::create_acls_request::AclCreation;
+use kafka_protocol::messages::delete_acls_request::DeleteAclsFilter;
+use kafka_protocol::messages::{CreateAclsRequest, DeleteAclsRequest, DescribeAclsRequest};
+use serde::Serialize;
+use shoal_client::{Client, Target, check};
+use shoal_metadata::words::count;
+use shoal_metadata::{Operation, ResourceKind};
+
+use crate::connect::Connect;
+use crate::print::{Format, Table};
+
+// Kafka's numbers.
+const ANY: i8 = 1;
+const DENY: i8 = 2;
+const ALLOW: i8 = 3;
+const LITERAL: i8 = 3;
+const PREFIXED: i8 = 4;
+
+#[derive(clap::Args)]
+#[command(after_help = "A producer: shoal acl allow billing write --topic invoices\n\
+                        A consumer: shoal acl allow audit read --topic 'invoices*' --group audit\n\
+                        An onlooker: shoal acl allow oncall describe --cluster --topic '*' --group '*'")]
+pub struct Args {
+    #[command(subcommand)]
+    action: Option<Action>,
+    #[command(flatten)]
+    format: Format,
+    #[command(flatten)]
+    connect: Connect,
+}
+
+#[derive(clap::Subcommand)]
+enum Action {
+    /// Show the ACLs of one user, or of all (the default)
+    List {
+        #[arg(value_name = "USER")]
+        who: Option<String>,
+    },
+    /// Let a user do something
+    Allow(Grant),
+    /// Forbid it, whatever else allows it
+    Deny(Grant),
+    /// Take back an `allow` or a `deny`
+    Remove(Grant),
+}
+
+#[derive(clap::Args)]
+struct Grant {
+    /// A name, a certificate's subject, or * for everyone
+    #[arg(value_name = "USER")]
+    who: String,
+    #[arg(value_delimiter = ',', num_args = 1, required = true, action = clap::ArgAction::Set)]
+    operations: Vec<Deed>,
+    #[command(flatten)]
+    resources: Resources,
+    /// Only from this IP address
+    #[arg(long, default_value = "*")]
+    host: String,
+}
+
+#[derive(clap::Args)]
+#[group(required = true)]
+struct Resources {
+    /// A name, a prefix followed by *, or *
+    #[arg(long)]
+    topic: Vec<String>,
+    /// A name, a prefix followed by *, or *
+    #[arg(long)]
+    group: Vec<String>,
+    /// The cluster itself: its status, settings, users and ACLs
+    #[arg(long)]
+    cluster: bool,
+}
+
+#[derive(Clone, Copy, ValueEnum)]
+enum Deed {
+    All = Operation::All as isize,
+    Read = Operation::Read as isize,
+    Write = Operation::Write as isize,
+    Create = Operation::Create as isize,
+    Delete = Operation::Delete as isize,
+    Alter = Operation::Alter as isize,
+    Describe = Operation::Describe as isize,
+    DescribeConfigs = Operation::DescribeConfigs as isize,
+    AlterConfigs = Operation::AlterConfigs as isize,
+}
+
+#[derive(Serialize, PartialEq, Eq, PartialOrd, Ord)]
+struct Entry {
+    user: String,
+    kind: String,
+    name: String,
+    operation: String,
+    allowed: bool,
+    host: String,
+}
+
+pub fn run(Args { action, format, connect }: Args) -> Result<()> {
+    connect.run(async |client| match action.unwrap_or(Action::List { who: None }) {
+        Action::List { who } => format.show(&list(&client, who).await?, |entries| {
+            let mut table = Table::new(&["user", "may", "operation", "on", "name", "from"]);
+            for Entry { user, kind, name, operation, allowed, host } in entries {
+                table.row(&[user, &if *allowed { "yes" } else { "NO" }, operation, kind, name, host]);
+            }
+            table.or("There are no such ACLs. Add one with `shoal acl allow`.")
+        }),
+        Action::Allow(grant) => format.done(add(&client, grant.acls(ALLOW)).await?),
+        Action::Deny(grant) => format.done(add(&client, grant.acls(DENY)).await?),
+        Action::Remove(grant) => format.done(remove(&client, grant.acls(ANY)).await?),
+    })
+}
+
+impl Grant {
+    fn acls(&self, permission: i8) -> Vec<AclCreation> {
+        let Resources { topic, group, cluster } = &self.resources;
+        let topics = topic.iter().map(|name| (ResourceKind::Topic, name.as_str()));
+        let groups = group.iter().map(|name| (ResourceKind::Group, name.as_str()));
+        let cluster = cluster.then_some((ResourceKind::Cluster, ResourceKind::CLUSTER_NAME));
+        let acls = topics.chain(groups).chain(cluster).flat_map(|(kind, name)| {
+            let prefix = name.strip_suffix('*').filter(|prefix| !prefix.is_empty());
+            self.operations.iter().map(move |&operation| {
+                AclCreation::default()
+                    .with_principal(principal(&self.who).into())
+                    .with_host(self.host.clone().into())
+                    .with_operation(operation as i8)
+                    .with_permission_type(permission)
+                    .with_resource_type(kind as i8)
+                    .with_resource_name(prefix.unwrap_or(name).to_owned().into())
+                    .with_resource_pattern_type(if prefix.is_some() { PREFIXED } else { LITERAL })
+            })
+        });
+        acls.collect()
+    }
+}
+
+fn principal(user: &str) -> String {
+    format!("User:{}", user.strip_prefix("User:").unwrap_or(user))
+}
+
+async fn add(client: &Client, acls: Vec<AclCreation>) -> Result<String> {
+    let request = CreateAclsRequest::default().with_creations(acls);
+    let adding = client.call(Target::Any, &request, |response| {
+        response.results.iter().try_for_each(|it| check(it.error_code, it.error_message.as_deref()))
+    });
+    adding.await?;
+    Ok(format!("Added {}.", count(request.creations.len(), "ACL")))
+}
+
+async fn remove(client: &Client, acls: Vec<AclCreation>) -> Result<String> {
+    let filters = acls.into_iter().map(|acl| {
+        DeleteAclsFilter::default()
+            .with_principal_filter(Some(acl.principal))
+            .with_host_filter(Some(acl.host))
+            .with_operation(acl.operation)
+            .with_permission_type(acl.permission_type)
+            .with_resource_type_filter(acl.resource_type)
+            .with_resource_name_filter(Some(acl.resource_name))
+            .with_pattern_type_filter(acl.resource_pattern_type)
+    });
+    let request = DeleteAclsRequest::default().with_filters(filters.collect());
+    let removing = client.call(Target::Any, &request, |response| {
+        let results = response.filter_results.iter();
+        results
+            .map(|it| check(it.error_code, it.error_message.as_deref()).map(|()| it.matching_acls.len()))
+            .sum()
+    });
+    let removed = removing.await?;
+    ensure!(removed > 0, "there is no ACL written just so; see `shoal acl list`");
+    Ok(format!("Removed {}.", count(removed, "ACL")))
+}
+
+async fn list(client: &Client, user: Option<String>) -> Result<Vec<Entry>> {
+    let request = DescribeAclsRequest::default()
+        .with_principal_filter(user.map(|user| principal(&user).into()))
+        .with_host_filter(None)
+        .with_operation(ANY)
+        .with_permission_type(ANY)
+        .with_resource_type_filter(ANY)
+        .with_resource_name_filter(None)
+        .with_pattern_type_filter(ANY);
+    let listing = client.call(Target::Any, &request, |it| {
+        check(it.error_code, it.error_message.as_deref()).map(|()| it.resources)
+    });
+    let mut entries = Vec::new();
+    for resource in listing.await? {
+        entries.extend(resource.acls.iter().map(|acl| Entry {
+            user: acl.principal.strip_prefix("User:").unwrap_or(&acl.principal).to_owned(),
+            kind: as_typed(ResourceKind::numbered(resource.resource_type)),
+            name: resource.resource_name.to_string()
+                + if resource.pattern_type == PREFIXED { "*" } else { "" },
+            operation: as_typed(Operation::numbered(acl.operation)),
+            allowed: acl.permission_type == ALLOW,
+            host: acl.host.to_string(),
+        }));
+    }
+    entries.sort();
+    Ok(entries)
+}
+
+/// `DescribeConfigs` as `describe-configs`.
+fn as_typed(variant: Option<impl std::fmt::Debug>) -> String {
+    variant.map_or("unknown".to_owned(), |variant| heck::AsKebabCase(format!("{variant:?}")).to_string())
+}

@@ -1,0 +1,124 @@
+//! `shoal group`: consumer groups, and how far behind they are.
+
+use std::collections::BTreeSet;
+
+use anyhow::{Context, Result, ensure};
+use shoal_client::{Client, Edge, Group};
+use shoal_metadata::words::{count, number};
+
+use crate::connect::{Connect, find_topic};
+use crate::print::{self, Format, Table};
+
+#[derive(clap::Args)]
+pub struct Args {
+    #[command(subcommand)]
+    action: Option<Action>,
+    #[command(flatten)]
+    format: Format,
+    #[command(flatten)]
+    connect: Connect,
+}
+
+#[derive(clap::Subcommand)]
+enum Action {
+    /// Show every group and its lag (the default)
+    List,
+    /// Show a group's members, and its lag in each partition
+    Describe { group: String },
+    /// Set where a stopped group will go on reading a topic
+    Seek { group: String, topic: String, to: To },
+    /// Forget a stopped group and its offsets
+    Delete { group: String },
+}
+
+#[derive(Clone, Copy, clap::ValueEnum)]
+enum To {
+    Start,
+    End,
+}
+
+pub fn run(Args { action, format, connect }: Args) -> Result<()> {
+    connect.run(async |client| match action.unwrap_or(Action::List) {
+        Action::List => {
+            let groups = client.groups(None).await?;
+            format.show(&groups.found, |groups| list(groups))?;
+            complete(&groups.unanswered)
+        }
+        Action::Describe { group } => {
+            format.show(&find(&client, &group).await?.context(missing(&group))?, describe)
+        }
+        Action::Seek { group, topic, to } => {
+            let topics = [find_topic(&client, &topic).await?];
+            find(&client, &group).await?.as_ref().map(is_stopped).transpose()?;
+            let (edge, place) = match to {
+                To::Start => (Edge::Start, "start"),
+                To::End => (Edge::End, "end"),
+            };
+            let offsets = client.offsets(&topics, edge).await;
+            let is_whole = offsets.get(&topic).is_some_and(|found| found.len() == topics[0].partitions.len());
+            ensure!(is_whole, "some partitions of {topic} did not answer; see `shoal status`, and try again");
+            client.commit_offsets(&group, &offsets).await?;
+            format.done(format!("{group} will read {topic} from its {place}."))
+        }
+        Action::Delete { group } => {
+            is_stopped(&find(&client, &group).await?.context(missing(&group))?)?;
+            client.delete_group(&group).await?;
+            format.done(format!("Deleted {group}."))
+        }
+    })
+}
+
+async fn find(client: &Client, name: &str) -> Result<Option<Group>> {
+    let mut groups = client.groups(Some(name)).await?;
+    if groups.found.is_empty() {
+        complete(&groups.unanswered)?;
+    }
+    Ok(groups.found.pop())
+}
+
+fn missing(name: &str) -> String {
+    format!("there is no group {name}; see `shoal group list`")
+}
+
+fn complete(unanswered: &[i32]) -> Result<()> {
+    ensure!(
+        unanswered.is_empty(),
+        "no list of groups came from broker {}; try again",
+        print::list(unanswered)
+    );
+    Ok(())
+}
+
+fn is_stopped(group: &Group) -> Result<()> {
+    let members = count(group.members.len(), "member");
+    ensure!(group.members.is_empty(), "{} has {members}; stop its consumers first", group.name);
+    Ok(())
+}
+
+fn records(n: Option<i64>) -> String {
+    print::list(n.map(|n| number(n as usize)))
+}
+
+fn list(groups: &[Group]) -> String {
+    let mut table = Table::new(&["group", "state", ">members", ">lag", "topics"]);
+    for group in groups {
+        let topics = print::list(group.positions.iter().map(|it| &it.topic).collect::<BTreeSet<_>>());
+        table.row(&[&group.name, &group.state, &group.members.len(), &records(group.lag), &topics]);
+    }
+    table.or("There are no groups.")
+}
+
+fn describe(Group { name, state, protocol, coordinator, lag, members, positions }: &Group) -> String {
+    let mut present = Table::new(&["member", "client", "host"]);
+    members.iter().for_each(|it| present.row(&[&it.id, &it.client, &it.host]));
+    let mut progress = Table::new(&["topic", ">partition", ">committed", ">end", ">lag"]);
+    for it in positions {
+        progress.row(&[&it.topic, &it.partition, &it.committed, &print::list(it.end), &records(it.lag)]);
+    }
+    format!(
+        "{name}: {state}, {protocol} protocol, coordinated by broker {coordinator}, lag {}\n\n{}\n\n{}",
+        records(*lag),
+        present.or("It has no members."),
+        progress.or("It has committed no offsets.")
+    )
+}

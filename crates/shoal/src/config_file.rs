@@ -1,0 +1,68 @@
+//! `--config FILE`: settings as `SHOAL_NAME=value` lines. That is also what systemd, Docker and a shell
+//! read, so one file serves them all. A flag beats the environment, and the environment beats the file.
+
+use std::collections::BTreeSet;
+use std::ffi::OsString;
+use std::path::PathBuf;
+use std::{env, fs};
+
+use anyhow::{Context, Result, bail};
+
+/// These have no flag, since anyone on the machine can read a command line.
+const SECRETS: [&str; 3] = ["SHOAL_CLUSTER_SECRET", "SHOAL_ADMIN_PASSWORD", "SHOAL_PASSWORD"];
+
+/// Adds the file's settings to the environment, for the parser to find.
+///
+/// # Safety
+/// No other thread may be running.
+pub unsafe fn load(command: &clap::Command) -> Result<()> {
+    let Some(path) = named_in(env::args_os()).or_else(|| env::var_os("SHOAL_CONFIG").map(Into::into)) else {
+        return Ok(());
+    };
+    let text =
+        fs::read_to_string(&path).with_context(|| format!("cannot read --config {}", path.display()))?;
+    let settings = parse(&text, &names(command)).with_context(|| path.display().to_string())?;
+    // Backwards, so that the last line about a setting is the one that counts.
+    for (name, value) in settings.into_iter().rev().filter(|(name, _)| env::var_os(name).is_none()) {
+        // SAFETY: the caller promises that this is the only thread.
+        unsafe { env::set_var(name, value) };
+    }
+    Ok(())
+}
+
+fn named_in(mut arguments: impl Iterator<Item = OsString>) -> Option<PathBuf> {
+    while let Some(argument) = arguments.next() {
+        match argument.to_str().and_then(|text| text.strip_prefix("--config")) {
+            Some("") => return arguments.next().map(Into::into),
+            Some(rest) if rest.starts_with('=') => return Some(rest[1..].into()),
+            _ => {}
+        }
+    }
+    None
+}
+
+fn names(command: &clap::Command) -> BTreeSet<&str> {
+    let own = command.get_arguments().filter_map(|argument| argument.get_env()?.to_str());
+    own.chain(command.get_subcommands().flat_map(names)).chain(SECRETS).collect()
+}
+
+/// No error quotes a value, which may be a secret.
+fn parse<'a>(text: &'a str, known: &BTreeSet<&str>) -> Result<Vec<(&'a str, &'a str)>> {
+    let lines =
+        (1..).zip(text.lines().map(str::trim)).filter(|(_, line)| !line.is_empty() && !line.starts_with('#'));
+    let setting = |(number, line): (u32, &'a str)| {
+        let sides = line.split_once('=').map(|(name, value)| (name.trim(), value.trim()));
+        match sides.filter(|(name, value)| name.starts_with("SHOAL_") && !value.contains('\0')) {
+            Some((name, value)) if known.contains(name) => Ok((name, unquoted(value))),
+            Some((name, _)) => {
+                bail!("line {number}: there is no setting {name}; `shoal broker --help` names them")
+            }
+            None => bail!("line {number}: write it as SHOAL_NAME=value"),
+        }
+    };
+    lines.map(setting).collect()
+}
+
+fn unquoted(value: &str) -> &str {
+    ['"', '\''].into_iter().find_map(|quote| value.strip_prefix(quote)?.strip_suffix(quote)).unwrap_or(value)
+}
