@@ -1,0 +1,54 @@
+# Fault tests on real processes
+
+The simulator runs everything that decides, but not the server's sockets, threads and files, nor the kernel on whose
+answers the failure detector rests. `crates/shoal/tests/faults` runs real brokers under `shoal bench`'s load and history
+check, and harms them. As root: `cargo test -p shoal --test faults`. The 35 tests take 64 s side by side on 32 cores.
+Without root each prints `SKIPPED`, or fails if `CI=true`.
+
+## The rig
+
+**Network.** The yardstick routes between veth pairs in the kernel, and cuts with routing rules. That cannot add delay
+or jitter where the kernel has no netem, as on the machine that this was built on. Here each broker's namespace has one
+TUN device, and the test itself is the router: cuts, loss and delay are one small function, and need no other tool. The
+price is a copy of every packet, so the load is light (400 records a second) and nothing here measures speed. Cuts and
+weather spare the clients, so that a cut-off leader is still offered writes.
+
+**Power.** The host's link is pulled, the process is killed, and ext4 is shut down without a flush and mounted again.
+The host returns in a new namespace, so its kernel remembers no connection. The images are in memory and the loop device
+has no cache of its own: a missing sync shows, but a disk that tears or reorders writes is left to the simulator.
+
+**Cleaning up.** Each test has its own network and mount namespaces, which the kernel frees. The one thing that can stay
+is a frozen file system, if the test binary itself is killed during a freeze.
+
+**Time.** The only limits are 15 s to a new leader, 6 s for a hung disk or a deaf broker, and 5 s for a refusal (our
+reading of "prompt"). All else gets a minute.
+
+## Can they fail?
+
+| Planted bug | Caught by | How |
+|---|---|---|
+| The journal is written but not synced | everything loses power | 2,867 acknowledged records lost or moved |
+| A stall is fenced after 1.5 s | both tests of repeated stalls | leader epochs rose |
+| A restarted disk is trusted | all three tests of old disks | the history check, a cluster that never healed, a leader where there should be none |
+
+## What they found
+
+One bug. A flipped bit in the first of the two copies in a voter's `identity` file was survived but never repaired, so
+that damage could pile up. The file is now rewritten unless its halves match.
+
+Two tests were wrong as first written, and were replaced:
+
+- *Damaged segments* read each partition once, and expected the damage to be found. The broker answered, rightly, from
+  memory. The test now reads until the broker names the damage, and demands that for each partition that it leads, not
+  for just one.
+- *Every disk fills* expected all three brokers to complain. Writes stop when the second is full, so the third never used
+  up its journal's room. It now expects two, and also that all three refuse and that one answer names the cause. (A draft
+  asked only the first leader for the cause, which had rightly handed over.)
+
+Measured on a shared machine, in one run, looking every 50 ms: other brokers led 0.04 to 0.11 s after a kill, and 3.1 to
+3.2 s after a pause, a cut either way or a hung disk, whether or not the victim was the controller.
+
+## Not covered
+
+Nothing scrubs. Damage in a segment is found when that part is read, or at a start if the file is short, so a flipped
+bit on a follower can lie unseen until it leads.
