@@ -38,7 +38,7 @@ pub use clients::{Connection, Consumer, Lost, NewTopic, Producer, TopicPartition
 pub use dice::{Dice, ms, secs};
 pub use look::{Belief, Extent};
 pub use script::{script, script_from_nothing};
-pub use seeds::{Failure, run_seed, run_seeds};
+pub use seeds::{Failure, run_seed, run_seed_with, run_seeds};
 pub use tally::Tally;
 pub use tasks::{Report, Sim, Task};
 pub use trace::traced;

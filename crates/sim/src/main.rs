@@ -1,11 +1,12 @@
 //! Runs a range of seeds on several threads, or replays one.
 
+use std::num::NonZero;
 use std::ops::Range;
 use std::process::ExitCode;
 use std::time::Instant;
 
 use clap::Parser;
-use shoal_sim::{run_seed, run_seeds, traced};
+use shoal_sim::{run_seed_with, run_seeds, traced};
 use tracing::Level;
 
 /// Runs simulated clusters through faults, and checks every promise.
@@ -20,6 +21,9 @@ struct Args {
     /// How many seeds to run at once [default: one for each core].
     #[arg(long)]
     threads: Option<usize>,
+    /// The size of every cluster [default: each seed draws one, up to 12].
+    #[arg(long)]
+    brokers: Option<NonZero<usize>>,
 }
 
 fn parse_seeds(text: &str) -> Result<Range<u64>, std::num::ParseIntError> {
@@ -32,6 +36,7 @@ fn parse_seeds(text: &str) -> Result<Range<u64>, std::num::ParseIntError> {
 fn main() -> ExitCode {
     let (args, began) = (Args::parse(), Instant::now());
     let count = args.seeds.clone().count();
+    let run_seed = |seed| run_seed_with(seed, args.brokers.map(NonZero::get));
     let (tally, failures) = match args.trace {
         Some(level) => run_seeds(args.seeds, Some(1), |seed| traced(level, || run_seed(seed))),
         None => run_seeds(args.seeds, args.threads, run_seed),

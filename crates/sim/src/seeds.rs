@@ -14,13 +14,18 @@ use crate::{Report, Tally, chaos};
 #[derive(Debug)]
 pub struct Failure {
     pub seed: u64,
+    pub brokers: Option<usize>,
     pub what: String,
 }
 
 impl fmt::Display for Failure {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Self { seed, what } = self;
-        write!(f, "seed {seed}: {what}\n    replay: cargo run -p shoal-sim --profile sim -- {seed} --trace")
+        let Self { seed, brokers, what } = self;
+        let size = brokers.map(|count| format!(" --brokers {count}")).unwrap_or_default();
+        write!(
+            f,
+            "seed {seed}: {what}\n    replay: cargo run -p shoal-sim --profile sim -- {seed}{size} --trace"
+        )
     }
 }
 
@@ -30,6 +35,11 @@ thread_local! {
 }
 
 pub fn run_seed(seed: u64) -> Result<Report, Failure> {
+    run_seed_with(seed, None)
+}
+
+/// With this many brokers, if not with the few that the seed draws.
+pub fn run_seed_with(seed: u64, brokers: Option<usize>) -> Result<Report, Failure> {
     static HOOK: Once = Once::new();
     HOOK.call_once(|| {
         let usual = panic::take_hook();
@@ -40,9 +50,9 @@ pub fn run_seed(seed: u64) -> Result<Report, Failure> {
         }));
     });
     LAST_WORDS.set(Some(String::new()));
-    let outcome = panic::catch_unwind(|| chaos::run(seed));
+    let outcome = panic::catch_unwind(|| chaos::run(seed, brokers));
     let what = LAST_WORDS.take().unwrap_or_default();
-    outcome.map_err(|_| Failure { seed, what })
+    outcome.map_err(|_| Failure { seed, brokers, what })
 }
 
 /// Returns whether the panic was in a seed.

@@ -26,7 +26,9 @@ impl Load {
         let (dice, brokers) = (&mut sim.dice(), sim.brokers().len() as i16);
         let topics = (0..dice.pick(&[1, 1, 2])).map(|number| {
             let copies = dice.pick(&[1, 2, 2, 3, 3, 3, 3, 3, 3, 3, 3, 3, 3, 3, 3, 4, 5]).min(brokers);
-            draw_topic(dice, format!("t{number}"), copies)
+            let topic = draw_topic(dice, format!("t{number}"), copies);
+            // So that faults in a large cluster still strike brokers that hold something.
+            NewTopic { partitions: topic.partitions * i32::from(brokers / 10).max(1), ..topic }
         });
         let topics = topics.collect();
         let settings = [

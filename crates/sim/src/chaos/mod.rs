@@ -15,8 +15,9 @@ use crate::check::TIME_TO_MEND;
 use crate::dice::micros;
 use crate::{Dice, Report, Setup, Sim, ms};
 
-pub fn run(seed: u64) -> Report {
-    Sim::run(draw_setup(seed), storm)
+pub fn run(seed: u64, brokers: Option<usize>) -> Report {
+    let drawn = draw_setup(seed);
+    Sim::run(Setup { brokers: brokers.unwrap_or(drawn.brokers), ..drawn }, storm)
 }
 
 fn draw_setup(seed: u64) -> Setup {

@@ -52,12 +52,14 @@ impl Network {
 }
 
 pub fn address_of(broker: BrokerId) -> SocketAddr {
-    SocketAddrV4::new(Ipv4Addr::new(10, 0, broker.0 as u8, 1), 9093).into()
+    let [high, low] = (broker.0 as u16).to_be_bytes();
+    SocketAddrV4::new(Ipv4Addr::new(10, high, low, 1), 9093).into()
 }
 
 pub fn broker_at(address: SocketAddr) -> BrokerId {
     let SocketAddr::V4(address) = address else { panic!("nobody has the address {address}") };
-    BrokerId(address.ip().octets()[2].into())
+    let [_, high, low, _] = address.ip().octets();
+    BrokerId(u16::from_be_bytes([high, low]).into())
 }
 
 #[derive(Clone)]
