@@ -21,11 +21,13 @@ mod run;
 mod setup;
 mod tally;
 mod traffic;
+mod waits;
 mod workers;
 
 pub use history::{Finding, Violation, Violations};
 pub use plan::{Plan, Share, Stream};
-pub use report::{Report, Waits};
+pub use report::Report;
 pub use run::{Phase, Progress, run};
 pub use shoal_records::Codec;
 pub use tally::Counts;
+pub use waits::Waits;

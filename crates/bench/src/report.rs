@@ -2,15 +2,16 @@
 
 use std::collections::BTreeMap;
 use std::fmt;
-use std::time::Duration;
+use std::ops::Range;
 
-use serde::Serialize;
+use anyhow::{Result, ensure};
+use serde::{Deserialize, Serialize};
 
-use crate::Violations;
-use crate::tally::{Histogram, Tally};
+use crate::tally::{Tally, add_causes};
+use crate::{Violations, Waits};
 
 /// Counts are of the whole run. Waits are of the writes due in the measured window, from when they were due.
-#[derive(Debug, Serialize)]
+#[derive(Debug, Serialize, Deserialize)]
 pub struct Report {
     pub acknowledged: u64,
     pub acknowledged_per_s: u64,
@@ -29,25 +30,13 @@ pub struct Report {
     /// The part of every wait that is the load's own. Much over 2 ms means that it was short of CPU.
     pub load_lateness: Waits,
     pub write_by_second: Vec<Waits>,
-    /// Pairs of microseconds and count, from which the percentiles of several shares together can be had.
-    pub write_histogram: Vec<(u64, u64)>,
-}
-
-#[derive(Debug, Serialize)]
-pub struct Waits {
-    pub count: u64,
-    pub p50_ms: f64,
-    pub p99_ms: f64,
-    pub p999_ms: f64,
-    pub max_ms: f64,
 }
 
 impl Report {
-    pub(crate) fn new(tally: Tally, measured: Duration, violations: Violations) -> Self {
-        let buckets = tally.write_waits.iter_recorded();
+    pub(crate) fn new(tally: Tally, violations: Violations) -> Self {
         Self {
             acknowledged: tally.counts.acknowledged,
-            acknowledged_per_s: (tally.acknowledged_in_window as f64 / measured.as_secs_f64()) as u64,
+            acknowledged_per_s: tally.acknowledged_per_s(),
             failed: tally.counts.failed,
             tailed: tally.counts.tailed,
             checked: tally.counts.checked,
@@ -56,25 +45,37 @@ impl Report {
             read: Waits::of(&tally.read_waits),
             load_lateness: Waits::of(&tally.lateness),
             write_by_second: tally.write_waits_by_second.iter().map(Waits::of).collect(),
-            write_histogram: buckets
-                .map(|bucket| (bucket.value_iterated_to(), bucket.count_at_value()))
-                .collect(),
             failures: tally.failures,
             retries: tally.retries,
         }
     }
-}
 
-impl Waits {
-    fn of(histogram: &Histogram) -> Self {
-        let ms = |quantile| histogram.value_at_quantile(quantile) as f64 / 1e3;
-        Self {
-            count: histogram.len(),
-            p50_ms: ms(0.5),
-            p99_ms: ms(0.99),
-            p999_ms: ms(0.999),
-            max_ms: ms(1.0),
+    /// Adds the report of another share of the same run, which `name` identifies in any violation.
+    pub fn absorb(&mut self, name: &str, share: Self) -> Result<()> {
+        ensure!(
+            self.write_by_second.len() == share.write_by_second.len(),
+            "{name} measured for a different time; give only shares of one run"
+        );
+        self.acknowledged += share.acknowledged;
+        self.acknowledged_per_s += share.acknowledged_per_s;
+        self.failed += share.failed;
+        self.tailed += share.tailed;
+        self.checked += share.checked;
+        add_causes(&mut self.failures, &share.failures);
+        add_causes(&mut self.retries, &share.retries);
+        self.violations.absorb(name, share.violations);
+        let ours = [&mut self.write, &mut self.read, &mut self.load_lateness].into_iter();
+        let theirs = [&share.write, &share.read, &share.load_lateness].into_iter();
+        for (ours, theirs) in ours.chain(&mut self.write_by_second).zip(theirs.chain(&share.write_by_second))
+        {
+            *ours = Waits::together([&*ours, theirs]);
         }
+        Ok(())
+    }
+
+    /// Of the writes due in these seconds of the window, if it has them.
+    pub fn write_during(&self, seconds: Range<usize>) -> Option<Waits> {
+        self.write_by_second.get(seconds).map(Waits::together)
     }
 }
 
@@ -86,8 +87,8 @@ impl fmt::Display for Report {
             ("read", &self.read),
             ("begun (the load's share)", &self.load_lateness),
         ];
-        for (name, Waits { p50_ms, p99_ms, p999_ms, max_ms, .. }) in rows {
-            writeln!(f, "  {name:<24}{p50_ms:>10.1}{p99_ms:>10.1}{p999_ms:>10.1}{max_ms:>10.1}")?;
+        for (name, waits) in rows {
+            writeln!(f, "  {name:<24}{waits}")?;
         }
         let Self { acknowledged, acknowledged_per_s, failed, checked, .. } = self;
         writeln!(
@@ -115,5 +116,32 @@ impl fmt::Display for Report {
         self.violations
             .iter()
             .try_for_each(|(kind, found)| write!(f, "\n  {} {kind} ({})", found.count, found.example))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::record::Write;
+
+    /// Two seconds, in the second of which `count` writes each waited `wait_ms`.
+    fn share(count: usize, wait_ms: u64) -> Report {
+        let mut tally = Tally::new(0..2_000_000);
+        let writes = vec![Write { due: 1_000_000, key: 0, value_bytes: 20 }; count];
+        tally.acknowledged(&writes, 1_000_000 + wait_ms * 1000);
+        Report::new(tally, Violations::default())
+    }
+
+    #[test]
+    fn percentiles_of_shares_are_those_of_all_their_writes() {
+        let mut all = share(995, 10);
+        all.absorb("slow", share(5, 800)).unwrap();
+        assert_eq!(
+            (all.acknowledged, all.write.p99_ms.round(), all.write.p999_ms.round()),
+            (1000, 10.0, 800.0)
+        );
+        assert_eq!(all.write_during(0..1).unwrap().count, 0);
+        assert_eq!(all.write_during(1..2).unwrap().count, 1000);
+        assert!(all.write_during(1..3).is_none());
     }
 }

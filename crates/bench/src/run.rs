@@ -76,7 +76,7 @@ pub fn run(plan: &Plan, mut watch: impl FnMut(&Progress) -> Result<()>) -> Resul
     }
     let mut tally = Tally::new(run.clock.window.clone());
     run.threads.iter().for_each(|(_, context)| tally.absorb(&context.tally()));
-    Ok(Report::new(tally, plan.measure, violations))
+    Ok(Report::new(tally, violations))
 }
 
 struct Run<W> {
@@ -105,9 +105,12 @@ impl<W: FnMut(&Progress) -> Result<()>> Run<W> {
         for stream in &plan.streams {
             let mut hands = vec![Vec::new(); self.threads.len()];
             for topic in prepared.iter().filter(|topic| topic.subject.stream.name == stream.name) {
-                for ((index, &id), turn) in (0..).zip(&topic.producers).zip(&mut turns) {
-                    let context = self.threads[turn].1.clone();
-                    hands[turn].push(Arc::new(Producer::new(context, topic.subject.clone(), index, id)));
+                for ((index, outfit), turn) in (0..).zip(&topic.producers).zip(&mut turns) {
+                    let (handle, context) = &self.threads[turn];
+                    handle.spawn(outfit.client.clone().keep_fresh());
+                    let producer =
+                        Producer::new(context.clone(), topic.subject.clone(), index, outfit.clone());
+                    hands[turn].push(Arc::new(producer));
                 }
             }
             for (hand, (handle, context)) in hands.into_iter().zip(&self.threads) {

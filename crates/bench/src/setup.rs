@@ -6,7 +6,7 @@ use std::time::{Duration, SystemTime, UNIX_EPOCH};
 use anyhow::{Context, Result, ensure};
 use kafka_protocol::ResponseError;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
-use shoal_client::{Client, Config, Error, NewTopic};
+use shoal_client::{Client, Config, Error, NewTopic, Topic};
 
 use crate::Plan;
 use crate::context::Subject;
@@ -14,10 +14,22 @@ use crate::context::Subject;
 /// A wrong address should not take as long to report as a failover may take to end.
 const FIRST_CONTACT: Duration = Duration::from_secs(5);
 
-/// A topic that takes writes, and the id and epoch of each of its producers.
+/// About how many brokers a producer asks for leaders during a failover.
+const LOOK_UP_SOCKETS: u64 = 20;
+
+/// A topic that takes writes, and its producers.
 pub struct Prepared {
     pub subject: Arc<Subject>,
-    pub producers: Vec<(i64, i16)>,
+    pub producers: Vec<Outfit>,
+}
+
+/// What one producer starts with. It learns of leaders by itself, as it would on a machine of its own.
+#[derive(Clone)]
+pub struct Outfit {
+    pub id: i64,
+    pub epoch: i16,
+    pub client: Client,
+    pub topic: Arc<Topic>,
 }
 
 pub fn client(plan: &Plan) -> Client {
@@ -68,8 +80,10 @@ pub async fn prepare(plan: &Plan, client: &Client, nonce: u64) -> Result<Vec<Pre
         end_offsets(client, &subject).await?;
         let mut producers = Vec::new();
         for _ in 0..subject.producers {
+            let client = client.sibling();
             let (id, epoch) = client.new_producer().await.context("cannot get a producer id")?;
-            producers.push((id.0, epoch));
+            let topic = client.topic(&name).await.with_context(|| format!("cannot find topic {name}"))?;
+            producers.push(Outfit { id: id.0, epoch, client, topic });
         }
         prepared.push(Prepared { subject, producers });
     }
@@ -78,12 +92,8 @@ pub async fn prepare(plan: &Plan, client: &Client, nonce: u64) -> Result<Vec<Pre
 
 /// Waits until each partition has a leader that will tell.
 pub async fn end_offsets(client: &Client, subject: &Subject) -> Result<Vec<i64>> {
-    let (topic, mut ends) = (subject.topic.name.as_str(), Vec::new());
-    for partition in subject.partitions() {
-        let end = client.end_offset(topic, partition as i32).await;
-        ends.push(end.with_context(|| format!("partition {partition} of {topic} has no working leader"))?);
-    }
-    Ok(ends)
+    let ends = client.end_offsets(&subject.topic).await;
+    ends.with_context(|| format!("a partition of {} has no working leader", subject.topic.name.as_str()))
 }
 
 async fn create(admin: &Client, name: String, partitions: u32, copies: i16) -> Result<()> {
@@ -102,7 +112,7 @@ fn allow_sockets(plan: &Plan, brokers: usize) -> Result<()> {
     let brokers = brokers as u64;
     let of_topics = plan.topics().map(|(stream, topic)| {
         let producers_and_reader = u64::from(stream.producers_of(topic)) + 1;
-        producers_and_reader * brokers.min(stream.partitions.into())
+        producers_and_reader * (brokers.min(stream.partitions.into()) + brokers.min(LOOK_UP_SOCKETS))
     });
     let needed = of_topics.sum::<u64>() + 2 * brokers + 4 * plan.threads.get() as u64;
     ensure!(

@@ -97,12 +97,15 @@ impl Tally {
         }
     }
 
+    pub fn acknowledged_per_s(&self) -> u64 {
+        self.acknowledged_in_window * SECOND / (self.window.end - self.window.start)
+    }
+
     pub fn absorb(&mut self, other: &Self) {
         self.counts.absorb(other.counts);
         self.acknowledged_in_window += other.acknowledged_in_window;
-        for (ours, theirs) in [(&mut self.failures, &other.failures), (&mut self.retries, &other.retries)] {
-            theirs.iter().for_each(|(cause, count)| *ours.entry(cause.clone()).or_default() += count);
-        }
+        add_causes(&mut self.failures, &other.failures);
+        add_causes(&mut self.retries, &other.retries);
         self.write_waits += &other.write_waits;
         self.read_waits += &other.read_waits;
         self.lateness += &other.lateness;
@@ -110,6 +113,10 @@ impl Tally {
             *ours += theirs;
         }
     }
+}
+
+pub fn add_causes(ours: &mut BTreeMap<String, u64>, theirs: &BTreeMap<String, u64>) {
+    theirs.iter().for_each(|(cause, count)| *ours.entry(cause.clone()).or_default() += count);
 }
 
 impl Counts {

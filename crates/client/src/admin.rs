@@ -1,5 +1,7 @@
 //! The calls that several of our programs make, in plain types.
 
+use std::collections::{BTreeMap, HashMap};
+
 use kafka_protocol::messages::create_partitions_request::CreatePartitionsTopic;
 use kafka_protocol::messages::create_topics_request::{CreatableTopic, CreatableTopicConfig};
 use kafka_protocol::messages::delete_topics_request::DeleteTopicState;
@@ -11,7 +13,7 @@ use kafka_protocol::messages::{
 };
 use kafka_protocol::protocol::StrBytes;
 
-use crate::{Client, Error, Result, Target, check};
+use crate::{Client, Error, Result, Target, Topic, check};
 
 const METADATA_TOPIC: &str = "__cluster_metadata";
 const LATEST_TIMESTAMP: i64 = -1;
@@ -81,16 +83,34 @@ impl Client {
 
     /// The offset after a partition's last committed record.
     pub async fn end_offset(&self, topic: &str, partition: i32) -> Result<i64> {
-        let wanted =
-            ListOffsetsPartition::default().with_partition_index(partition).with_timestamp(LATEST_TIMESTAMP);
-        let request = ListOffsetsRequest::default().with_replica_id(NOT_A_REPLICA).with_topics(vec![
-            ListOffsetsTopic::default().with_name(topic_name(topic)).with_partitions(vec![wanted]),
-        ]);
-        self.call(Target::Leader(topic, partition), &request, |response| {
+        self.call(Target::Leader(topic, partition), &latest(topic, [partition]), |response| {
             let partition = only(&only(&response.topics)?.partitions)?;
             check(partition.error_code, None).map(|()| partition.offset)
         })
         .await
+    }
+
+    /// [`Self::end_offset`] of every partition, with one request to each leader if all is well.
+    pub async fn end_offsets(&self, topic: &Topic) -> Result<Vec<i64>> {
+        let mut by_leader = BTreeMap::<_, Vec<_>>::new();
+        for partition in 0..topic.partitions() as i32 {
+            by_leader.entry(topic.leader(partition)).or_default().push(partition);
+        }
+        let mut known = HashMap::new();
+        for (leader, partitions) in by_leader {
+            let Some(leader) = leader else { continue };
+            let response = self.call_once(Target::Broker(leader), &latest(&topic.name, partitions)).await;
+            let answers = response.into_iter().flat_map(|it| it.topics).flat_map(|it| it.partitions);
+            known.extend(answers.filter(|it| it.error_code == 0).map(|it| (it.partition_index, it.offset)));
+        }
+        let mut ends = Vec::new();
+        for partition in 0..topic.partitions() as i32 {
+            ends.push(match known.get(&partition) {
+                Some(&end) => end,
+                None => self.end_offset(&topic.name, partition).await?,
+            });
+        }
+        Ok(ends)
     }
 
     /// The id and epoch of a new idempotent producer.
@@ -123,6 +143,14 @@ impl Client {
 
 pub(crate) fn topic_name(name: &str) -> TopicName {
     TopicName(StrBytes::from_string(name.to_owned()))
+}
+
+fn latest(topic: &str, partitions: impl IntoIterator<Item = i32>) -> ListOffsetsRequest {
+    let wanted =
+        |index| ListOffsetsPartition::default().with_partition_index(index).with_timestamp(LATEST_TIMESTAMP);
+    let topic = ListOffsetsTopic::default().with_name(topic_name(topic));
+    let topic = topic.with_partitions(partitions.into_iter().map(wanted).collect());
+    ListOffsetsRequest::default().with_replica_id(NOT_A_REPLICA).with_topics(vec![topic])
 }
 
 pub(crate) fn only<T>(answers: &[T]) -> Result<&T> {

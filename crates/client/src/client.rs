@@ -42,6 +42,14 @@ impl Client {
         Self(Arc::new(Shared { config, cache: Mutex::default(), idle: Mutex::default(), turn: 0.into() }))
     }
 
+    /// Another client, which knows the same brokers and shares nothing from now on. Each asks a different one first.
+    pub fn sibling(&self) -> Self {
+        let sibling = Self::new(self.config().clone());
+        sibling.0.cache.lock().unwrap().addresses = self.0.cache.lock().unwrap().addresses.clone();
+        sibling.0.turn.store(self.0.turn.fetch_add(1, Relaxed), Relaxed);
+        sibling
+    }
+
     pub fn config(&self) -> &Config {
         &self.0.config
     }
@@ -112,12 +120,14 @@ impl Client {
 
     /// Looks up the topics marked stale, for ever. No look-up waits for another, as any may meet a silent broker.
     pub async fn keep_fresh(self) {
+        let doubt = self.0.cache.lock().unwrap().doubt.clone();
         loop {
-            sleep(self.config().retry_backoff).await;
+            doubt.notified().await;
             let stale = self.0.cache.lock().unwrap().take_stale();
             if !stale.is_empty() {
                 let client = self.clone();
                 tokio::spawn(async move { client.refresh(&stale).await });
+                sleep(self.config().retry_backoff).await;
             }
         }
     }

@@ -7,6 +7,7 @@ use std::sync::atomic::{AtomicBool, AtomicU64};
 
 use kafka_protocol::messages::metadata_response::MetadataResponseTopic;
 use kafka_protocol::messages::{BrokerId, MetadataResponse, TopicName};
+use tokio::sync::Notify;
 use uuid::Uuid;
 
 /// A topic's leaders, which any thread may read or correct without a lock.
@@ -17,13 +18,14 @@ pub struct Topic {
     /// Epoch + 1 above leader + 1, so that the larger word is the later news and 0 is none.
     leaders: Box<[AtomicU64]>,
     stale: AtomicBool,
+    doubt: Arc<Notify>,
 }
 
 impl Topic {
     /// A topic whose leaders are not known yet.
-    fn new(name: TopicName, id: Uuid, partitions: usize) -> Self {
+    fn new(name: TopicName, id: Uuid, partitions: usize, doubt: Arc<Notify>) -> Self {
         let leaders = (0..partitions).map(|_| AtomicU64::new(0)).collect();
-        Self { name, id, leaders, stale: AtomicBool::new(false) }
+        Self { name, id, leaders, stale: AtomicBool::new(false), doubt }
     }
 
     pub fn partitions(&self) -> usize {
@@ -44,7 +46,9 @@ impl Topic {
 
     /// Asks [`crate::Client::keep_fresh`] to look this topic up again.
     pub fn mark_stale(&self) {
-        self.stale.store(true, Relaxed);
+        if !self.stale.swap(true, Relaxed) {
+            self.doubt.notify_one();
+        }
     }
 
     fn slot(&self, partition: i32) -> Option<&AtomicU64> {
@@ -57,6 +61,8 @@ pub(crate) struct Cache {
     pub addresses: BTreeMap<BrokerId, String>,
     pub controller: Option<BrokerId>,
     pub topics: BTreeMap<String, Arc<Topic>>,
+    /// Rung when a topic turns stale.
+    pub doubt: Arc<Notify>,
 }
 
 impl Cache {
@@ -75,7 +81,8 @@ impl Cache {
         let same =
             |known: &Arc<Topic>| known.id == news.topic_id && known.partitions() >= news.partitions.len();
         if !self.topics.get(name.as_str()).is_some_and(same) {
-            let topic = Topic::new(crate::admin::topic_name(name), news.topic_id, news.partitions.len());
+            let (partitions, doubt) = (news.partitions.len(), self.doubt.clone());
+            let topic = Topic::new(crate::admin::topic_name(name), news.topic_id, partitions, doubt);
             self.topics.insert(name.to_string(), Arc::new(topic));
         }
         let topic = &self.topics[name.as_str()];
@@ -101,7 +108,7 @@ mod tests {
 
     #[test]
     fn a_lagging_broker_cannot_bring_back_an_old_leader() {
-        let topic = Topic::new(TopicName::default(), Uuid::nil(), 1);
+        let topic = Topic::new(TopicName::default(), Uuid::nil(), 1, Arc::default());
         assert_eq!(topic.leader(0), None);
         assert!(topic.learn(0, BrokerId(0), 4));
         assert!(!topic.learn(0, BrokerId(7), 3));

@@ -51,7 +51,7 @@ pub async fn run(producer: Arc<Producer>, broker: BrokerId, bell: Arc<Notify>) {
             }
         }
         link.producer.reroute(broker);
-        sleep(link.producer.context.client.config().retry_backoff).await;
+        sleep(link.producer.client.config().retry_backoff).await;
         link.producer.reroute(broker);
     }
 }
@@ -59,7 +59,7 @@ pub async fn run(producer: Arc<Producer>, broker: BrokerId, bell: Arc<Notify>) {
 impl Link {
     /// While it waits, what is queued here moves on to any new leader.
     async fn connect(&self) -> Option<Connection> {
-        let client = &self.producer.context.client;
+        let client = &self.producer.client;
         let mut connecting = pin!(client.connect(Target::Broker(self.broker)));
         loop {
             tokio::select! {
@@ -121,9 +121,9 @@ impl Link {
             return Ok(());
         }
 
-        let timeout = producer.context.client.config().request_timeout;
+        let timeout = producer.client.config().request_timeout;
         self.in_flight.push_back(Request { deadline: now + micros(timeout), batches });
-        let topic = &producer.subject.topic;
+        let topic = &producer.topic;
         let topic = TopicProduceData::default()
             .with_name(topic.name.clone())
             .with_topic_id(topic.id)
@@ -148,7 +148,7 @@ impl Link {
 
     fn deliver(&mut self, response: &ProduceResponse) {
         for node in &response.node_endpoints {
-            self.producer.context.client.learn_address(node.node_id, &node.host, node.port);
+            self.producer.client.learn_address(node.node_id, &node.host, node.port);
         }
         let request = self.in_flight.pop_front().expect("a connection answers only what was asked");
         for (partition, ticket) in request.batches {

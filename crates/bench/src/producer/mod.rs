@@ -11,12 +11,13 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use kafka_protocol::ResponseError;
 use kafka_protocol::messages::produce_response::PartitionProduceResponse;
 use rustc_hash::FxHashMap;
-use shoal_client::BrokerId;
+use shoal_client::{BrokerId, Client, Topic};
 use tokio::sync::Notify;
 
 use self::lane::{Lane, Ticket};
 use crate::context::{Context, Micros, Subject, micros};
 use crate::record::{RecordId, Write};
+use crate::setup::Outfit;
 
 pub struct Producer {
     context: Arc<Context>,
@@ -24,6 +25,8 @@ pub struct Producer {
     /// Among the producers of its topic.
     index: u32,
     kafka_id: i64,
+    client: Client,
+    topic: Arc<Topic>,
     state: Mutex<State>,
 }
 
@@ -60,17 +63,13 @@ struct Queue {
 }
 
 impl Producer {
-    pub fn new(
-        context: Arc<Context>,
-        subject: Arc<Subject>,
-        index: u32,
-        (kafka_id, epoch): (i64, i16),
-    ) -> Self {
+    pub fn new(context: Arc<Context>, subject: Arc<Subject>, index: u32, outfit: Outfit) -> Self {
+        let Outfit { id: kafka_id, epoch, client, topic } = outfit;
         let lane = || Lane::new(epoch, subject.stream.batch_bytes);
         let route = |_| Route { lane: lane(), broker: BrokerId(-1), place: Place::Idle };
         let routes = subject.partitions().map(route).collect();
         let state = Mutex::new(State { routes, queues: FxHashMap::default(), resting: Vec::new() });
-        Self { context, subject, index, kafka_id, state }
+        Self { context, subject, index, kafka_id, client, topic, state }
     }
 
     pub fn write(self: &Arc<Self>, partition: usize, write: Write) {
@@ -85,7 +84,7 @@ impl Producer {
         let ready_at = route.lane.ready_at(micros(self.subject.stream.linger));
         let Some(ready_at) = ready_at.filter(|_| route.place != Place::Resting) else { return };
         if route.place == Place::Idle && !route.lane.in_flight() {
-            let Some(leader) = self.subject.topic.leader(partition as i32) else {
+            let Some(leader) = self.topic.leader(partition as i32) else {
                 return self.rest(state, partition);
             };
             route.broker = leader;
@@ -107,7 +106,7 @@ impl Producer {
 
     /// Holds a partition back for a moment, while its leader is looked up.
     fn rest(self: &Arc<Self>, state: &mut State, partition: usize) {
-        self.subject.topic.mark_stale();
+        self.topic.mark_stale();
         if state.resting.is_empty() {
             tokio::spawn(self.clone().end_rest());
         }
@@ -116,7 +115,7 @@ impl Producer {
     }
 
     async fn end_rest(self: Arc<Self>) {
-        tokio::time::sleep(self.context.client.config().retry_backoff).await;
+        tokio::time::sleep(self.client.config().retry_backoff).await;
         let state = &mut *self.state();
         let resting = std::mem::take(&mut state.resting);
         self.reschedule(state, resting);
@@ -127,7 +126,7 @@ impl Producer {
         let state = &mut *self.state();
         let waiting = state.take_queue(broker);
         if !waiting.is_empty() {
-            self.subject.topic.mark_stale();
+            self.topic.mark_stale();
         }
         self.reschedule(state, waiting);
     }
@@ -164,8 +163,7 @@ impl Producer {
             Some(_) if !lane.awaits(ticket) => {}
             Some(error) if error.is_retriable() => {
                 let hint = &answer.current_leader;
-                let topic = &self.subject.topic;
-                topic.learn(partition as i32, hint.leader_id, hint.leader_epoch);
+                self.topic.learn(partition as i32, hint.leader_id, hint.leader_epoch);
                 self.retry(state, partition, &error.to_string());
             }
             Some(error) => {
@@ -187,7 +185,7 @@ impl Producer {
         self.context.tally().retried(cause);
         let route = &mut state.routes[partition];
         route.lane.rewind();
-        if self.subject.topic.leader(partition as i32) == Some(route.broker) {
+        if self.topic.leader(partition as i32) == Some(route.broker) {
             self.rest(state, partition);
         } else {
             self.reschedule(state, vec![partition]);

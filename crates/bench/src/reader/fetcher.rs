@@ -8,6 +8,7 @@ use kafka_protocol::messages::fetch_request::{FetchPartition, FetchTopic, Forgot
 use kafka_protocol::messages::{FetchRequest, FetchResponse};
 use shoal_base::Offset;
 use shoal_client::{BrokerId, Error, Result, Target};
+use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout};
 
 use super::Reader;
@@ -20,14 +21,16 @@ const RESPONSE_BYTES: i32 = 4 << 20;
 struct Fetcher {
     reader: Arc<Reader>,
     broker: BrokerId,
+    /// The partitions that it led when the reader last looked.
+    duty: watch::Receiver<Vec<usize>>,
     session: Session,
     /// Partitions that the broker refused, and until when they are left out.
     resting: Vec<(usize, Instant)>,
 }
 
-pub async fn run(reader: Arc<Reader>, broker: BrokerId) {
+pub async fn run(reader: Arc<Reader>, broker: BrokerId, duty: watch::Receiver<Vec<usize>>) {
     let backoff = reader.context.client.config().retry_backoff;
-    let mut fetcher = Fetcher { reader, broker, session: Session::default(), resting: Vec::new() };
+    let mut fetcher = Fetcher { reader, broker, duty, session: Session::default(), resting: Vec::new() };
     loop {
         if !fetcher.positions().is_empty() {
             let Err(_) = fetcher.serve().await;
@@ -63,11 +66,10 @@ impl Fetcher {
 
     fn positions(&mut self) -> Vec<(usize, Offset)> {
         self.resting.retain(|&(_, until)| until > Instant::now());
-        let subject = &self.reader.subject;
-        let led = subject
-            .partitions()
-            .filter(|&partition| subject.topic.leader(partition as i32) == Some(self.broker));
-        led.filter(|&partition| self.resting.iter().all(|&(resting, _)| resting != partition))
+        let duty = self.duty.borrow();
+        duty.iter()
+            .copied()
+            .filter(|&partition| self.resting.iter().all(|&(resting, _)| resting != partition))
             .map(|partition| (partition, self.reader.reading(partition).end()))
             .collect()
     }

@@ -6,9 +6,11 @@ mod session;
 use std::sync::{Arc, Mutex, MutexGuard};
 
 use bytes::Bytes;
-use rustc_hash::FxHashSet;
+use rustc_hash::FxHashMap;
 use shoal_base::{Batch, BatchError};
+use shoal_client::BrokerId;
 use shoal_records::{RecordError, Records};
+use tokio::sync::watch;
 use tokio::task::JoinSet;
 
 use crate::context::{Context, Subject};
@@ -41,19 +43,32 @@ impl Reader {
 
     /// Reads until it is dropped.
     pub async fn run(self: Arc<Self>) {
-        let (mut fetchers, mut brokers) = (JoinSet::new(), FxHashSet::default());
+        let (mut fetchers, mut duties) = (JoinSet::new(), FxHashMap::default());
         loop {
-            for partition in self.subject.partitions() {
-                match self.subject.topic.leader(partition as i32) {
-                    Some(leader) if brokers.insert(leader) => {
-                        drop(fetchers.spawn(fetcher::run(self.clone(), leader)))
-                    }
-                    Some(_) => {}
-                    None => self.subject.topic.mark_stale(),
-                }
+            let mut by_leader = self.by_leader();
+            for &leader in by_leader.keys() {
+                duties.entry(leader).or_insert_with(|| {
+                    let (duty, told) = watch::channel(Vec::new());
+                    fetchers.spawn(fetcher::run(self.clone(), leader, told));
+                    duty
+                });
+            }
+            for (leader, duty) in &duties {
+                duty.send_replace(by_leader.remove(leader).unwrap_or_default());
             }
             tokio::time::sleep(self.context.client.config().retry_backoff).await;
         }
+    }
+
+    fn by_leader(&self) -> FxHashMap<BrokerId, Vec<usize>> {
+        let mut by_leader = FxHashMap::<_, Vec<_>>::default();
+        for partition in self.subject.partitions() {
+            match self.subject.topic.leader(partition as i32) {
+                Some(leader) => by_leader.entry(leader).or_default().push(partition),
+                None => self.subject.topic.mark_stale(),
+            }
+        }
+        by_leader
     }
 
     fn take(&self, partition: usize, mut batches: Bytes) {

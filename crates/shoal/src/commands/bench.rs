@@ -1,10 +1,10 @@
 //! `shoal bench`: load on any Kafka-protocol cluster, and a check of every record.
 
-use std::fs::File;
+use std::fs::{self, File};
 use std::io::{IsTerminal, stderr};
 use std::num::NonZero;
-use std::ops::RangeInclusive;
-use std::path::PathBuf;
+use std::ops::{Range, RangeInclusive};
+use std::path::{Path, PathBuf};
 use std::time::{Duration, UNIX_EPOCH};
 
 use anyhow::{Context, Result, ensure};
@@ -27,6 +27,9 @@ pub struct Args {
     /// Also write the result here, with percentiles for every second
     #[arg(long, value_name = "FILE")]
     json: Option<PathBuf>,
+    /// Also show the waits of the writes due in these seconds of the measurement
+    #[arg(long, value_name = "FROM-TO,...", value_delimiter = ',', value_parser = span)]
+    during: Vec<Range<usize>>,
 
     /// Topics to create; each has one tailing reader
     #[arg(long, help_heading = "Topics", default_value_t = 4)]
@@ -78,6 +81,9 @@ pub struct Args {
     /// Threads for the load [default: one for each core]
     #[arg(long, help_heading = "Machines")]
     threads: Option<NonZero<usize>>,
+    /// Run no load, but add up the --json results of a run's shares
+    #[arg(long, help_heading = "Machines", value_name = "FILE", num_args = 1..)]
+    merge: Vec<PathBuf>,
 
     #[command(flatten)]
     connect: Connect,
@@ -87,18 +93,41 @@ pub fn run(args: Args) -> Result<()> {
     let create =
         |path| File::create(path).with_context(|| format!("cannot write {path:?}; choose another --json"));
     let json = args.json.as_ref().map(create).transpose()?;
-    let plan = args.plan()?;
+    let during = args.during.clone();
+    let report = match args.merge.split_first() {
+        Some((first, others)) => merge(first, others)?,
+        None => load(&args.plan()?)?,
+    };
+    if let Some(file) = json {
+        serde_json::to_writer(std::io::BufWriter::new(file), &report)?;
+    }
+    let verdict = conclude(&report);
+    for seconds in during {
+        let name = format!("due in {} to {} s", seconds.start, seconds.end);
+        let waits = report.write_during(seconds).context("--during goes beyond the time measured")?;
+        println!("  {name:<24}{waits}");
+    }
+    verdict
+}
+
+fn load(plan: &Plan) -> Result<Report> {
     let mut meter = Meter::new(plan.warm_up + plan.measure);
-    let outcome = shoal_bench::run(&plan, |progress| {
+    let outcome = shoal_bench::run(plan, |progress| {
         meter.show(progress);
         Ok(())
     });
     meter.bar.finish_and_clear();
-    let report = outcome?;
-    if let Some(file) = json {
-        serde_json::to_writer(std::io::BufWriter::new(file), &report)?;
-    }
-    conclude(&report)
+    outcome
+}
+
+fn merge(first: &Path, others: &[PathBuf]) -> Result<Report> {
+    let read = |path: &Path| -> Result<Report> {
+        let json = fs::read(path).with_context(|| format!("cannot read {path:?}"))?;
+        serde_json::from_slice(&json).with_context(|| format!("{path:?} is not the result of a finished run"))
+    };
+    let mut all = read(first)?;
+    others.iter().try_for_each(|path| all.absorb(&path.to_string_lossy(), read(path)?))?;
+    Ok(all)
 }
 
 /// Prints a report, and fails unless it is clean.
@@ -147,6 +176,11 @@ impl Args {
 fn sizes(text: &str) -> Result<RangeInclusive<u32>> {
     let (least, most) = text.split_once('-').unwrap_or((text, text));
     Ok(least.parse()?..=most.parse()?)
+}
+
+fn span(text: &str) -> Result<Range<usize>> {
+    let (from, to) = text.split_once('-').context("write FROM-TO, such as 0-60")?;
+    Ok(from.parse()?..to.parse()?)
 }
 
 fn codec(name: &str) -> Result<Codec> {
