@@ -14,7 +14,8 @@ name a task:
   cargo xtask test [ARGS]      fetch what the tests need, then check format and lints, and run them all
   cargo xtask fetch            only fetch it
   cargo xtask fuzz [SECONDS]   fuzz every port and file format, or the targets named after the seconds
-  cargo xtask yardstick ARGS   measure Shoal beside Apache Kafka (see yardstick/README.md)";
+  cargo xtask yardstick ARGS   measure Shoal beside Apache Kafka (see yardstick/README.md)
+  cargo xtask scale N...       measure coordination among N brokers on this machine (see docs/scale.md)";
 
 fn main() -> ExitCode {
     let arguments: Vec<_> = env::args().skip(1).collect();
@@ -29,7 +30,8 @@ fn perform(arguments: &[String]) -> Result<ExitCode> {
         Some((task, rest)) if task == "test" => test(rest).map(|()| ExitCode::SUCCESS),
         Some((task, [])) if task == "fetch" => fetch().map(|()| ExitCode::SUCCESS),
         Some((task, rest)) if task == "fuzz" => fuzz::fuzz(rest).map(|()| ExitCode::SUCCESS),
-        Some((task, rest)) if task == "yardstick" => yardstick(rest),
+        Some((task, rest)) if task == "yardstick" => measure("yardstick/yardstick", rest),
+        Some((task, rest)) if task == "scale" => measure("scale/scale", rest),
         _ => bail!(USAGE),
     }
 }
@@ -47,11 +49,11 @@ fn test(arguments: &[String]) -> Result<()> {
     fuzz::fuzz(&["15".into()])
 }
 
-/// Builds `target/release/shoal` first, and ends with the yardstick's own exit code.
-fn yardstick(arguments: &[String]) -> Result<ExitCode> {
-    tools::install(tools::FOR_YARDSTICK)?;
+/// Builds `target/release/shoal` first, and ends with the script's own exit code.
+fn measure(script: &str, arguments: &[String]) -> Result<ExitCode> {
+    tools::install(tools::FOR_MEASURING)?;
     run(&mut cargo("build --release --locked --package shoal"))?;
-    let status = Command::new(root().join("yardstick/yardstick")).args(arguments).status()?;
+    let status = Command::new(root().join(script)).args(arguments).status()?;
     Ok(status.code().map_or(ExitCode::FAILURE, |code| ExitCode::from(code as u8)))
 }
 

@@ -1,4 +1,4 @@
-//! Gets what the tests and the yardstick need, beyond Rust.
+//! Gets what the tests and the measurements need, beyond Rust.
 
 use std::path::{Path, PathBuf};
 use std::process::Command;
@@ -30,7 +30,7 @@ pub const FOR_TESTS: &[Tool] = &[
     ("npm", "npm"),
     ("go", "golang-go"),
 ];
-pub const FOR_YARDSTICK: &[Tool] = &[JDK, MAVEN, IP, MKFS, ("python3", "python3")];
+pub const FOR_MEASURING: &[Tool] = &[JDK, MAVEN, IP, MKFS, ("python3", "python3"), ("nft", "nftables")];
 
 pub fn install(tools: &[Tool]) -> Result<()> {
     let missing: Vec<_> =
