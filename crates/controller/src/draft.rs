@@ -72,6 +72,7 @@ impl<'a> Draft<'a> {
         self.image.apply(record.clone(), &mut self.delta);
         self.records.push(record);
         self.delta.partitions.clear();
+        self.delta.stirred_topics.clear();
         while let Some(broker) = self.delta.brokers.pop() {
             self.review(broker);
         }

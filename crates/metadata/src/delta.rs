@@ -2,6 +2,8 @@
 
 use shoal_base::{BrokerId, PartitionId, TopicId};
 
+use crate::Partition;
+
 /// The lists may name something twice, or something that has since gone.
 #[derive(Clone, Debug, Default)]
 pub struct Delta {
@@ -10,7 +12,12 @@ pub struct Delta {
     pub brokers: Vec<BrokerId>,
     /// Created, configured, grown or deleted.
     pub topics: Vec<TopicId>,
+    /// Those that the `holder` has a copy of, or had.
     pub partitions: Vec<PartitionId>,
+    /// Topics with any partition that changed, whoever holds it.
+    pub stirred_topics: Vec<TopicId>,
+    /// `None` for any broker. A rack's loss changes every partition, and one broker holds few of them.
+    pub holder: Option<BrokerId>,
 }
 
 impl Delta {
@@ -18,10 +25,24 @@ impl Delta {
         Self { everything: true, ..Self::default() }
     }
 
+    pub fn for_holder(holder: BrokerId) -> Self {
+        Self { holder: Some(holder), ..Self::default() }
+    }
+
+    pub(crate) fn note_change(&mut self, id: PartitionId, before: &Partition, after: &Partition) {
+        if self.holder.is_none_or(|holder| after.replica(holder).or(before.replica(holder)).is_some()) {
+            self.partitions.push(id);
+        }
+        if self.stirred_topics.last() != Some(&id.topic) {
+            self.stirred_topics.push(id.topic);
+        }
+    }
+
     pub fn extend(&mut self, later: Self) {
         self.everything |= later.everything;
         self.brokers.extend(later.brokers);
         self.topics.extend(later.topics);
         self.partitions.extend(later.partitions);
+        self.stirred_topics.extend(later.stirred_topics);
     }
 }

@@ -32,6 +32,7 @@ pub struct Image {
     last_event: u64,
     registrations: u32,
     next_topic: TopicId,
+    partition_count: usize,
 }
 
 impl Image {
@@ -87,6 +88,10 @@ impl Image {
 
     pub fn partitions(&self) -> impl Iterator<Item = (PartitionId, &Partition)> {
         self.topics().flat_map(Topic::partitions)
+    }
+
+    pub fn partition_count(&self) -> usize {
+        self.partition_count
     }
 
     pub fn settings(&self) -> &Settings {
@@ -156,22 +161,26 @@ impl Image {
             }
             Record::TopicDeleted(id) => {
                 if let Some(topic) = self.topics.remove(&id) {
+                    self.partition_count = self.partition_count.saturating_sub(topic.partitions.len());
                     self.topics_by_name.remove(&topic.name);
                     self.topics_by_uuid.remove(&topic.uuid);
                 }
                 delta.topics.push(id);
             }
             Record::PartitionsAdded(id, partitions) => {
+                if self.topics.contains_key(&id) {
+                    self.partition_count = self.partition_count.saturating_add(partitions.len());
+                }
                 self.edit_topic(id, |topic| topic.partitions.extend(partitions));
                 delta.topics.push(id);
             }
             Record::PartitionChanged(id, changed) => {
                 self.edit_topic(id.topic, |topic| {
                     if let Some(partition) = topic.partitions.get_mut(id.index as usize) {
+                        delta.note_change(id, partition, &changed);
                         *partition = changed;
                     }
                 });
-                delta.partitions.push(id);
             }
             Record::FloorRaised(id, floor) => {
                 self.edit_topic(id.topic, |topic| _ = topic.floors.insert(id.index, floor));

@@ -65,6 +65,8 @@ pub enum Body {
     },
     /// Answers an invitation: the sender would be trusted.
     Ready,
+    /// From the neighbour of the receiver's parent, which is passing an entry on to its own children.
+    Nudge,
 }
 
 /// A Raft message, with what it takes to count voters that may have forgotten.

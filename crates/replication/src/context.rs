@@ -1,6 +1,7 @@
 //! What all of a broker's replicas share.
 
 use std::collections::VecDeque;
+use std::time::Duration;
 
 use shoal_base::{BrokerId, LeaderEpoch, Moment, Now, Offset, PartitionId, Sender};
 use shoal_metadata::Image;
@@ -57,8 +58,12 @@ pub struct Asked(Option<Moment>);
 impl Asked {
     /// Whether to ask now. If so, notes it as done.
     pub fn again(&mut self, cx: &Context) -> bool {
+        self.again_after(cx, ASK_AGAIN)
+    }
+
+    pub fn again_after(&mut self, cx: &Context, pause: Duration) -> bool {
         let now = cx.clock.now();
-        let due = self.0.is_none_or(|then| then < cx.controller_since || now - then >= ASK_AGAIN);
+        let due = self.0.is_none_or(|then| then < cx.controller_since || now - then >= pause);
         if due {
             self.0 = Some(now);
         }

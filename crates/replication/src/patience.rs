@@ -14,6 +14,9 @@ pub const QUIET: Duration = Duration::from_millis(150);
 pub const SLOW: Duration = Duration::from_millis(250);
 /// Before a request to the controller is repeated.
 pub const ASK_AGAIN: Duration = Duration::from_millis(300);
+/// The same, if no write waits for it. When a rack returns there is one for every partition, and a
+/// controller that is slow to answer them must not be sent them all again and again.
+pub const ASK_AGAIN_AT_LEISURE: Duration = Duration::from_secs(2);
 /// Before waiting writes are failed. Longer than the stalls that should go unnoticed.
 pub const GIVE_UP: Duration = Duration::from_millis(2_800);
 /// Before a leader that reaches no follower resigns, or a quiet link is redialled. By then the

@@ -122,7 +122,7 @@ impl MetadataCache {
         if delta.everything || !delta.brokers.is_empty() {
             *self = Self::default();
         }
-        for topic in delta.topics.iter().chain(delta.partitions.iter().map(|id| &id.topic)) {
+        for topic in delta.topics.iter().chain(&delta.stirred_topics) {
             self.topics.remove(topic);
             self.all_topics.0.clear();
         }

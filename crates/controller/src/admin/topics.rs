@@ -144,7 +144,7 @@ fn check_count(image: &Image, growing: Option<&Topic>, new: usize) -> Answer {
     if new == 0 || new + growing.map_or(0, |topic| topic.partitions.len()) > Topic::MOST_PARTITIONS as usize {
         return invalid(format!("A topic has from 1 to {} partitions.", Topic::MOST_PARTITIONS));
     }
-    if new + image.topics().map(|topic| topic.partitions.len()).sum::<usize>() > MOST_PARTITIONS_IN_CLUSTER {
+    if new + image.partition_count() > MOST_PARTITIONS_IN_CLUSTER {
         return invalid(format!(
             "A cluster has at most {MOST_PARTITIONS_IN_CLUSTER} partitions; delete a topic."
         ));

@@ -88,7 +88,7 @@ impl Repair {
         self.homecoming.step(draft, &mut alarm);
         self.dismiss_drained(draft, &mut alarm);
 
-        let partitions: usize = draft.image().topics().map(|topic| topic.partitions.len()).sum();
+        let partitions = draft.image().partition_count();
         self.pause = PAUSE + PAUSE_PER_PARTITION * partitions as u32;
         self.due = alarm.next.map(|next| next.max(now + self.pause));
     }

@@ -13,7 +13,7 @@ use self::take_over::TAKE_OVER_AFTER;
 use crate::consensus::Consensus;
 use crate::founding::LISTEN;
 use crate::message::{Body, LARGEST_COUNT, Message, News};
-use crate::spread::{Calling, CatchUp, Pulses, Relay};
+use crate::spread::{Calling, CatchUp, Pulses, Push, Relay};
 use crate::state::{State, Unreadable, unpack};
 use crate::store::{Stored, Writer};
 use crate::{Config, Output, listed};
@@ -119,20 +119,21 @@ impl Member {
         if let Some((pulse, good_for)) = news.pulse.filter(|(pulse, _)| pulse.term <= news.term) {
             self.pulses.hear(now, pulse, good_for);
         }
-        let mut expect_push = self.is_in_tree() || self.consensus.is_voter();
+        let mut push = if self.consensus.is_voter() { Push::Due } else { self.push_by_hearsay() };
         match body {
             Body::Beacon | Body::Unfounded { .. } | Body::Foreign { .. } => {}
+            Body::Nudge => push = if self.is_in_tree() { Push::Due } else { push },
             Body::Call { .. } => self.outbox.push((from.address, Body::Beacon)),
             Body::Pull => {
                 let answer = self.relay.answer_pull(news.applied, &self.state, self.consensus.log());
                 self.outbox.push((from.address, answer));
             }
             Body::Committed(run) => {
-                let fits = self.consensus.learn(now, run);
-                if fits {
+                if self.consensus.learn(now, run) {
                     self.catch_up.note_delivery(from.id);
+                } else {
+                    push = Push::NotComing;
                 }
-                expect_push &= fits;
             }
             Body::Snapshot(packed) => {
                 self.catch_up.note_delivery(from.id);
@@ -146,7 +147,7 @@ impl Member {
                         )
                     }
                 }
-                expect_push = false;
+                push = Push::NotComing;
             }
             Body::Invite { to } => {
                 if self.consensus.handle_invitation(now, to, news.applied, &self.state) {
@@ -160,11 +161,11 @@ impl Member {
                 }
             }
         }
-        self.note_ahead(now, from, news.applied, expect_push);
+        self.note_ahead(now, from, news.applied, push);
     }
 
     pub fn handle_newer_index(&mut self, now: Moment, index: u64, at: Sender) {
-        self.note_ahead(now, at, index, self.is_in_tree());
+        self.note_ahead(now, at, index, self.push_by_hearsay());
     }
 
     pub fn handle_lost(&mut self, now: Moment, id: BrokerId) {
@@ -173,9 +174,17 @@ impl Member {
         self.pulses.handle_lost(now, id);
     }
 
-    fn note_ahead(&mut self, now: Moment, peer: Sender, index: u64, expect_push: bool) {
+    fn note_ahead(&mut self, now: Moment, peer: Sender, index: u64, push: Push) {
         if index > self.consensus.committed() && self.consensus.leading().is_none() {
-            self.catch_up.note_ahead(now, peer, index, expect_push);
+            self.catch_up.note_ahead(now, peer, index, push);
+        }
+    }
+
+    fn push_by_hearsay(&self) -> Push {
+        if self.is_in_tree() {
+            Push::Descending { partitions: self.state.image.partition_count() }
+        } else {
+            Push::NotComing
         }
     }
 
@@ -211,7 +220,7 @@ impl Member {
         if self.state.index() == self.consensus.committed() {
             return Ok(());
         }
-        let (mut delta, voters) = (Delta::default(), self.state.voters.clone());
+        let (mut delta, voters) = (Delta::for_holder(self.me.id), self.state.voters.clone());
         for index in self.state.index() + 1..=self.consensus.committed() {
             let entry = self.consensus.log().entry(index).expect("only applied entries are dropped");
             self.state.apply(entry.term, &entry.data, &mut delta).map_err(|Unreadable| {

@@ -5,16 +5,43 @@ use std::time::Duration;
 
 use shoal_base::{BrokerId, Moment, Sender};
 
-/// News of an entry may outrun the entry by this much before the parent is taken to be stalled.
+/// A nudge may outrun the entry by this much before the parent is taken to be stalled.
 const PUSH_PATIENCE: Duration = Duration::from_millis(50);
+/// For an entry that changes every partition to be applied in each row of the tree, with much to spare.
+const DESCENT_PER_PARTITION: Duration = Duration::from_micros(10);
+const MOST_COUNTED: usize = 200_000;
 /// Doubles with each pull that goes unanswered, so that a large snapshot on a slow link is not asked for
 /// over and over.
 const PULL_PATIENCE: Duration = Duration::from_millis(200);
 const MOST_DOUBLINGS: u32 = 3;
 
+/// What it means that a peer is ahead of us.
+#[derive(Clone, Copy)]
+pub enum Push {
+    NotComing,
+    /// Our parent's row has the entry.
+    Due,
+    /// The peer may be a voter, rows above us, and would be swamped if all who heard from it pulled.
+    Descending {
+        partitions: usize,
+    },
+}
+
+impl Push {
+    fn patience(self) -> Duration {
+        match self {
+            Self::NotComing => Duration::ZERO,
+            Self::Due => PUSH_PATIENCE,
+            Self::Descending { partitions } => {
+                PUSH_PATIENCE + DESCENT_PER_PARTITION * partitions.min(MOST_COUNTED) as u32
+            }
+        }
+    }
+}
+
 #[derive(Default)]
 pub struct CatchUp {
-    /// The last peer that said it was ahead of us, and how far.
+    /// A peer that said it was ahead of us, and how far.
     source: Option<(Sender, u64)>,
     /// Pull at that moment, unless that index has been applied.
     due: Option<(Moment, u64)>,
@@ -25,9 +52,11 @@ pub struct CatchUp {
 
 impl CatchUp {
     /// `peer` has applied more than we have. Only a push that is under way is worth waiting for.
-    pub fn note_ahead(&mut self, now: Moment, peer: Sender, index: u64, expect_push: bool) {
-        self.source = Some((peer, index));
-        let at = if expect_push { now + PUSH_PATIENCE } else { now };
+    pub fn note_ahead(&mut self, now: Moment, peer: Sender, index: u64, push: Push) {
+        if self.source.is_none() || !matches!(push, Push::Descending { .. }) {
+            self.source = Some((peer, index));
+        }
+        let at = now + push.patience();
         if self.due.is_none_or(|(due, _)| at < due) {
             self.due = Some((at, index));
         }
@@ -72,5 +101,29 @@ impl CatchUp {
 
     pub fn deadline(&self) -> Option<Moment> {
         self.pulling.map(|(_, until)| until).or(self.due.map(|(at, _)| at))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use shoal_base::Incarnation;
+
+    use super::*;
+
+    #[test]
+    fn a_large_cluster_pulls_from_the_row_above_and_not_from_the_voter_that_spoke_first() {
+        let peer = |id: u8| Sender {
+            id: BrokerId(id.into()),
+            incarnation: Incarnation(1),
+            address: ([10, 0, 0, id], 9093).into(),
+        };
+        let (voter, neighbour, hearsay) = (peer(0), peer(30), Push::Descending { partitions: 40_000 });
+        let at = |ms| Moment::START + Duration::from_millis(ms);
+        let mut catch_up = CatchUp::default();
+        catch_up.note_ahead(at(0), voter, 8, hearsay);
+        assert_eq!(catch_up.poll(at(100), 7), None);
+        catch_up.note_ahead(at(100), neighbour, 8, Push::Due);
+        catch_up.note_ahead(at(110), voter, 8, hearsay);
+        assert_eq!(catch_up.poll(at(150), 7), Some(neighbour.address));
     }
 }

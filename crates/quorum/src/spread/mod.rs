@@ -11,6 +11,6 @@ mod relay;
 mod tree;
 
 pub use self::calling::Calling;
-pub use self::catch_up::CatchUp;
+pub use self::catch_up::{CatchUp, Push};
 pub use self::pulse::Pulses;
 pub use self::relay::Relay;

@@ -39,9 +39,10 @@ impl Relay {
         let repeated =
             (self.pushed.saturating_sub(REPEATED_ENTRIES) + 1..=self.pushed).rev().take_while(is_small);
         let run = log.run(self.pushed - repeated.count() as u64, state.index()).filter(|_| moved);
+        let aside = if moved { Body::Nudge } else { Body::Beacon };
         let body = run.map_or(Body::Beacon, Body::Committed);
         out.extend(self.branches.children.iter().map(|child| (*child, body.clone())));
-        out.extend(self.branches.neighbours_children.iter().map(|child| (*child, Body::Beacon)));
+        out.extend(self.branches.neighbours_children.iter().map(|child| (*child, aside.clone())));
         self.pushed = state.index();
         self.snapshot.take_if(|(index, _)| *index < log.base().index);
     }

@@ -11,7 +11,7 @@ use super::progress::{Feed, Progress};
 use crate::context::{Asked, Context};
 use crate::message::{FromLeader, Message};
 use crate::notice::Refusal;
-use crate::patience::{GIVE_UP, PROMPT, SLOW, UNREACHABLE};
+use crate::patience::{ASK_AGAIN, ASK_AGAIN_AT_LEISURE, GIVE_UP, PROMPT, SLOW, UNREACHABLE};
 use crate::watch::Asks;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -38,7 +38,7 @@ impl Leader {
         let alone = self.stuck && !lags.is_empty() && lags.iter().all(|&lag| lag > UNREACHABLE);
         if alone && self.has_successor() && self.asked.again(cx) {
             asks.resignations.push((self.id, self.epoch));
-        } else if self.proposal.is_some() && self.asked.again(cx) {
+        } else if self.proposal.is_some() && self.asked.again_after(cx, self.pause_between_asks(&lags)) {
             asks.proposals.extend(self.proposal.clone());
         }
 
@@ -53,6 +53,14 @@ impl Leader {
             self.tell_high_watermark(cx);
         }
         self.watched
+    }
+
+    fn pause_between_asks(&self, lags: &[Duration]) -> Duration {
+        let trusted = self.followers.iter().filter(|it| it.live && it.standing == Standing::Trusted).count();
+        let all_prompt =
+            self.followers.iter().zip(lags).all(|(it, &lag)| !it.counts() || it.live && lag < SLOW);
+        let writable = !self.stuck && 1 + trusted >= self.least && all_prompt;
+        if writable { ASK_AGAIN_AT_LEISURE } else { ASK_AGAIN }
     }
 
     fn has_successor(&self) -> bool {
