@@ -25,6 +25,8 @@ mod security;
 mod table;
 mod topics;
 
+use std::time::Duration;
+
 use shoal_base::{BrokerId, Frame, Moment, Now, PartitionId, earliest};
 use shoal_groups::Coordinator;
 use shoal_metadata::{Admin, Delta, QuorumStatus, Reply};
@@ -35,7 +37,7 @@ use shoal_wire::messages::ApiKey;
 use crate::admin::Errands;
 use crate::cluster::MetadataCache;
 use crate::connections::Connections;
-use crate::data::{Fetches, Lookups, ProducerIds, Produces};
+use crate::data::{Fetches, Lookups, Pace, ProducerIds, Produces};
 use crate::groups::Inquiries;
 use crate::request::Call;
 use crate::security::Logins;
@@ -70,6 +72,7 @@ pub struct Api {
     connections: Connections,
     logins: Logins,
     produces: Produces,
+    pace: Pace,
     producer_ids: ProducerIds,
     fetches: Fetches,
     lookups: Lookups,
@@ -89,6 +92,7 @@ impl Api {
             connections: Connections::default(),
             logins: Logins::new(policy),
             produces: Produces::default(),
+            pace: Pace::default(),
             producer_ids: ProducerIds::default(),
             fetches: Fetches::new(seed),
             lookups: Lookups::default(),
@@ -190,6 +194,11 @@ impl Api {
             self.logins.deadline(),
             self.groups.coordinator.deadline(),
         ])
+    }
+
+    /// How long after one poll the driver should let inputs gather for the next.
+    pub fn pace(&self, now: Moment) -> Duration {
+        self.pace.wait(now)
     }
 
     /// Whether there were any.

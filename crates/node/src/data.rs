@@ -152,6 +152,11 @@ impl DataPlane {
         earliest([self.api.deadline(), self.replicas.deadline()])
     }
 
+    /// How long after one poll the driver should let inputs gather for the next, unless it is behind.
+    pub fn pace(&self, now: Moment) -> Duration {
+        self.api.pace(now)
+    }
+
     /// Whether the disk is so far behind that no more writes should be read from clients for now.
     pub fn is_congested(&self) -> bool {
         self.congested

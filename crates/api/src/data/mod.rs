@@ -5,9 +5,11 @@ mod init_producer_id;
 mod leadership;
 mod list_offsets;
 mod offset_for_leader_epoch;
+mod pace;
 mod produce;
 
 pub(crate) use fetch::Fetches;
 pub(crate) use init_producer_id::ProducerIds;
 pub(crate) use list_offsets::Lookups;
+pub(crate) use pace::Pace;
 pub(crate) use produce::{Produce, Produces};

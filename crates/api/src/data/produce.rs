@@ -90,6 +90,7 @@ fn check(records: &[u8], acks: i16, version: i16, allowance: &mut usize) -> Resu
 
 impl Handler for Produce {
     fn handle(mut self: Box<Self>, api: &mut Api, Call { now, replicas, to }: Call<'_>) {
+        api.pace.note_request(now.at, to.connection, replicas.image().settings().longest_gathering);
         let vacancy = api.produces.waiting.vacant_entry();
         let mut unwritten = 0;
         for (position, entry) in self.entries.iter_mut().enumerate() {

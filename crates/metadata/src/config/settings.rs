@@ -23,6 +23,7 @@ pub struct Settings {
     pub auto_create_topics: bool,
     pub default_partitions: u32,
     pub offsets_retention: Duration,
+    pub longest_gathering: Duration,
 }
 
 impl Default for Settings {
@@ -39,6 +40,7 @@ impl Default for Settings {
             auto_create_topics: false,
             default_partitions: 1,
             offsets_retention: Duration::from_mins(10_080),
+            longest_gathering: Duration::from_millis(1),
         }
     }
 }
@@ -119,6 +121,15 @@ impl Settings {
             default: "200",
             doc: "How long such a rack must be silent, even to TCP, on top of the measured round trip.",
             set: |settings, value| millis(value, 50).map(|wait| settings.rack_silence = wait),
+        },
+        ConfigKey {
+            name: "gather.max.us",
+            kind: Long,
+            default: "1000",
+            doc: "The longest that a broker with many producers lets work gather, to share syncs and packets.",
+            set: |settings, value| {
+                between(value, 0, 20_000).map(|us| settings.longest_gathering = Duration::from_micros(us))
+            },
         },
         ConfigKey {
             name: "writes.need.controller",

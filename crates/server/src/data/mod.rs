@@ -11,6 +11,7 @@ mod tests;
 
 use std::net::SocketAddr;
 use std::sync::Arc;
+use std::thread;
 
 use shoal_base::{Moment, earliest};
 use shoal_disk::Disk;
@@ -91,7 +92,8 @@ impl DataLoop {
             self.reactor.wait(deadline, &mut mail);
             self.note_events();
             mail.drain(..).for_each(|mail| inputs.extend(self.open(mail)));
-            self.read(clock::moment(), &mut inputs);
+            let began = clock::moment();
+            self.read(began, &mut inputs);
 
             let now = clock::now();
             inputs.drain(..).for_each(|input| self.plane.handle(now, input));
@@ -105,8 +107,12 @@ impl DataLoop {
                 return Ok(());
             }
             let accepting = self.listener.as_ref().and_then(Listener::deadline);
-            deadline =
-                earliest([self.plane.deadline(), self.links.deadline(), self.clients.deadline(), accepting]);
+            let unread = earliest([self.links.deadline(), self.clients.deadline()]);
+            deadline = earliest([self.plane.deadline(), unread, accepting]);
+            if unread.is_none() {
+                // Asleep rather than waiting for events, so that nobody pays for waking us.
+                thread::sleep(began + self.plane.pace(now.at) - clock::moment());
+            }
         }
     }
 

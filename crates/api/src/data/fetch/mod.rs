@@ -31,6 +31,9 @@ const MAX_CURSORS: usize = 250_000;
 /// Of one response, unless its first batch alone is larger.
 const MAX_BYTES: usize = 16 << 20;
 
+/// While the broker paces itself, a consumer of a few records at a time is answered only this often.
+const TURNS_A_TRICKLE: u32 = 4;
+
 const NO_SESSION: i32 = 0;
 const OPENING_EPOCH: i32 = 0;
 const CLOSING_EPOCH: i32 = -1;
@@ -65,7 +68,8 @@ impl Handler for FetchRequest {
                 let due = now.at + Duration::from_millis(wait as u64);
                 let max_bytes = MAX_BYTES.min(self.max_bytes.max(0) as usize);
                 let incremental = self.session_epoch > 0;
-                session.begin(Poll::new(to, incremental, due, self.min_bytes.max(1) as usize, max_bytes));
+                let poll = Poll::new(to, incremental, due, self.min_bytes.max(1) as usize, max_bytes);
+                session.begin(poll, api.pace.wait(now.at) * TURNS_A_TRICKLE);
                 fetches.attempt(now, connection, replicas, &mut api.connections);
             }
             Err(error) => {

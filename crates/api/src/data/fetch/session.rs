@@ -21,6 +21,9 @@ use crate::topics::TopicKey;
 /// How long past its time an empty response waits for an answer that is on its way from a disk or a peer.
 const GRACE: Duration = Duration::from_secs(1);
 
+/// A response smaller than this costs both sides far more as a request than as bytes.
+const TRICKLE_BYTES: usize = 16 << 10;
+
 pub(super) struct Session {
     connection: ConnectionId,
     pub id: i32,
@@ -31,6 +34,8 @@ pub(super) struct Session {
     /// The cursors that may have something to say, longest waiting first. No other has.
     marked: Vec<usize>,
     poll: Option<Poll>,
+    /// When it was last answered, if that was with a trickle of records.
+    trickled_at: Option<Moment>,
     /// What the waiting fetch has gathered. It is kept here so that its memory is used again.
     parts: Vec<Part>,
 }
@@ -40,6 +45,8 @@ pub(super) struct Poll {
     to: Responder,
     /// Whether partitions without news are left out.
     incremental: bool,
+    /// Until then it does not even look, so that news gathers.
+    rests_until: Moment,
     due: Moment,
     alarm: Option<Moment>,
     quota: Quota,
@@ -50,14 +57,32 @@ pub(super) struct Poll {
 impl Poll {
     pub fn new(to: Responder, incremental: bool, due: Moment, min_bytes: usize, max_bytes: usize) -> Self {
         let quota = Quota { min_bytes, max_bytes, bytes: 0 };
-        Self { to, incremental, due, alarm: None, quota, urgent: false }
+        Self { to, incremental, rests_until: Moment::START, due, alarm: None, quota, urgent: false }
+    }
+
+    fn set_alarm(&mut self, alarm: Option<Moment>, alarms: &mut Alarms) {
+        if alarm != self.alarm {
+            self.alarm.inspect(|&at| alarms.cancel(at, self.to.connection));
+            self.alarm = alarm.inspect(|&at| alarms.set(at, self.to.connection));
+        }
     }
 }
 
 impl Session {
     pub fn new(connection: ConnectionId, id: i32, topics_by_id: bool) -> Self {
         let (cursors, keys, marked, parts) = Default::default();
-        Self { connection, id, next_epoch: 1, topics_by_id, cursors, keys, marked, poll: None, parts }
+        Self {
+            connection,
+            id,
+            next_epoch: 1,
+            topics_by_id,
+            cursors,
+            keys,
+            marked,
+            poll: None,
+            trickled_at: None,
+            parts,
+        }
     }
 
     pub fn len(&self) -> usize {
@@ -103,8 +128,10 @@ impl Session {
         self.marked.retain(|&key| self.cursors.contains(key));
     }
 
-    pub fn begin(&mut self, poll: Poll) {
-        self.poll = Some(poll);
+    /// Trickles are sent at least `spacing` apart.
+    pub fn begin(&mut self, poll: Poll, spacing: Duration) {
+        let rests_until = self.trickled_at.map_or(Moment::START, |at| poll.due.min(at + spacing));
+        self.poll = Some(Poll { rests_until, ..poll });
     }
 
     /// Whether this is the first news for a waiting fetch since it last looked.
@@ -130,6 +157,10 @@ impl Session {
         alarms: &mut Alarms,
     ) -> Option<(Responder, Frame)> {
         let poll = self.poll.as_mut()?;
+        if now.at < poll.rests_until {
+            poll.set_alarm(Some(poll.rests_until), alarms);
+            return None;
+        }
         self.marked.retain(|&key| {
             let cursor = &mut self.cursors[key];
             let position = *cursor.part.get_or_insert_with(|| {
@@ -156,11 +187,9 @@ impl Session {
         }
         let alarm =
             (!poll.urgent && poll.quota.bytes < poll.quota.min_bytes && now.at < until).then_some(until);
-        if alarm != poll.alarm {
-            poll.alarm.inspect(|&at| alarms.cancel(at, self.connection));
-            poll.alarm = alarm.inspect(|&at| alarms.set(at, self.connection));
-        }
+        poll.set_alarm(alarm, alarms);
         let poll = self.poll.take_if(|poll| poll.alarm.is_none())?;
+        self.trickled_at = (!poll.urgent && (1..TRICKLE_BYTES).contains(&poll.quota.bytes)).then_some(now.at);
         let frame = self.respond(&poll, replicas);
         Some((poll.to, frame))
     }

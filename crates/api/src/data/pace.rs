@@ -1,0 +1,65 @@
+//! How long a busy broker may let work gather, so that one sync and one packet serve many requests.
+//!
+//! A wait pays only when requests come from many producers that are not waiting for us. A producer that
+//! sends again as soon as it is answered would only be slowed. So the wait is a small share of the time
+//! between one producer's requests: if waiting is what spaces them out, the wait shrinks away.
+
+use std::time::Duration;
+
+use rustc_hash::FxHashSet;
+use shoal_base::Moment;
+
+use crate::ConnectionId;
+
+const WINDOW: Duration = Duration::from_millis(100);
+/// A write meets the wait about three times on its way, which makes a quarter of that time.
+const SHARE: u32 = 12;
+/// A wait that would gather fewer requests than this is not worth anyone's time.
+const WORTHWHILE: u32 = 2;
+
+#[derive(Default)]
+pub(crate) struct Pace {
+    window_start: Moment,
+    requests: u32,
+    producers: FxHashSet<ConnectionId>,
+    wait: Duration,
+}
+
+impl Pace {
+    pub fn note_request(&mut self, now: Moment, from: ConnectionId, longest: Duration) {
+        let elapsed = now - self.window_start;
+        if elapsed >= WINDOW {
+            self.wait = wait_for(self.requests, self.producers.len() as u32, elapsed, longest);
+            (self.window_start, self.requests) = (now, 0);
+            self.producers.clear();
+        }
+        self.requests += 1;
+        self.producers.insert(from);
+    }
+
+    pub fn wait(&self, now: Moment) -> Duration {
+        if now - self.window_start < 2 * WINDOW { self.wait } else { Duration::ZERO }
+    }
+}
+
+fn wait_for(requests: u32, producers: u32, elapsed: Duration, longest: Duration) -> Duration {
+    let between_requests = elapsed / requests.max(1);
+    let wait = longest.min(between_requests * producers / SHARE);
+    if wait >= between_requests * WORTHWHILE { wait } else { Duration::ZERO }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const LONGEST: Duration = Duration::from_millis(1);
+
+    #[test]
+    fn only_many_unhurried_producers_are_made_to_wait() {
+        let wait = |requests, producers| wait_for(requests, producers, WINDOW, LONGEST).as_micros();
+        assert_eq!(wait(400, 120), 1000, "many producers, each now and then");
+        assert_eq!(wait(100, 100), 0, "too few requests to gather");
+        assert_eq!(wait(3_000, 8), 0, "a few producers, however eager");
+        assert_eq!(wait(10_000, 60), 50, "many that send as soon as they are answered");
+    }
+}
