@@ -6,10 +6,14 @@ use std::time::Duration;
 
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
-use shoal_base::{BatchHeader, Moment, Offset, Sequence};
+use shoal_base::{BatchHeader, LeaderEpoch, Moment, Offset, Sequence};
 
-/// As many batches as a Kafka producer may have in flight.
+/// As many batches as a Kafka producer may have in flight to one broker.
 const REMEMBERED: usize = 5;
+/// It may still await that many from each earlier leader, while it goes on writing to the next. Those are
+/// kept for this long by the producer's own timestamps, and for a few leaders.
+const AWAITED_MS: i64 = 5 * 60 * 1000;
+const MOST_AWAITED: usize = 4 * REMEMBERED;
 /// A silent producer is forgotten after one to two of these. Kafka's default is one.
 const LAP: Duration = Duration::from_secs(24 * 60 * 60);
 /// Beyond this many in one log, the half that has been silent longest expires early.
@@ -46,6 +50,7 @@ struct Sent {
     epoch: i16,
     first: i32,
     count: u32,
+    leader_epoch: LeaderEpoch,
     base_offset: Offset,
     max_timestamp: i64,
 }
@@ -62,13 +67,43 @@ impl Sent {
 
 #[derive(Clone, Default, Serialize, Deserialize)]
 struct Producer {
-    /// Its uncommitted batches and five before them, so that no truncation leaves too few. Never empty.
+    /// Its uncommitted batches and five before them, so that no truncation leaves too few, and the last
+    /// five of recent leader epochs. Never empty.
     sent: Vec<Sent>,
 }
 
 impl Producer {
     fn end_offset(&self) -> Offset {
         self.sent.last().map_or(0, Sent::end_offset)
+    }
+
+    /// Whether the batch is among the last five that its leader took.
+    fn closes_an_epoch(&self, at: usize) -> bool {
+        self.sent.get(at + REMEMBERED).is_none_or(|later| later.leader_epoch != self.sent[at].leader_epoch)
+    }
+
+    /// The batches that it may send again, newest first.
+    fn awaited(&self) -> impl Iterator<Item = &Sent> {
+        let closing = (0..self.sent.len()).rev().filter(|&at| self.closes_an_epoch(at));
+        closing.take(MOST_AWAITED).map(|at| &self.sent[at])
+    }
+
+    /// Lets go of the batches that it can no longer send again.
+    fn trim(&mut self, committed: Offset) {
+        let mut settled = self.sent.partition_point(|sent| sent.end_offset() <= committed);
+        let mut at = 0;
+        while at + REMEMBERED < settled {
+            let (old, newest) = (&self.sent[at], &self.sent[settled - 1]);
+            let may_be_awaited = self.closes_an_epoch(at)
+                && newest.max_timestamp.saturating_sub(old.max_timestamp) < AWAITED_MS
+                && settled - at <= MOST_AWAITED;
+            if may_be_awaited {
+                at += 1;
+            } else {
+                self.sent.remove(at);
+                settled -= 1;
+            }
+        }
     }
 }
 
@@ -89,39 +124,47 @@ impl Producers {
 
     pub fn check(&self, sequence: Sequence) -> SequenceCheck {
         let next_if = |in_order| if in_order { SequenceCheck::Next } else { SequenceCheck::OutOfOrder };
-        let Some(Producer { sent }) = self.known.get(&sequence.producer) else {
+        let Some(producer) = self.known.get(&sequence.producer) else {
             return next_if(sequence.first == 0 || self.forgotten.covers(sequence.producer));
         };
-        let newest = sent.last().expect("a known producer has written");
+        let newest = producer.sent.last().expect("a known producer has written");
         if sequence.epoch < newest.epoch {
             return SequenceCheck::StaleEpoch;
         }
         if sequence.epoch > newest.epoch {
             return next_if(sequence.first == 0);
         }
-        let asked = (sequence.epoch, sequence.first, sequence.last.wrapping_add(1) & i32::MAX);
-        let mut recent = sent.iter().rev().take(REMEMBERED);
-        match recent.find(|sent| (sent.epoch, sent.first, sent.next_sequence()) == asked) {
-            Some(original) => SequenceCheck::Duplicate {
-                base_offset: original.base_offset,
-                end_offset: original.end_offset(),
-                max_timestamp: original.max_timestamp,
-            },
-            None => next_if(sequence.first == newest.next_sequence()),
+        if sequence.first == newest.next_sequence() {
+            return SequenceCheck::Next;
         }
+        let asked = (sequence.epoch, sequence.first, sequence.last.wrapping_add(1) & i32::MAX);
+        let original =
+            producer.awaited().find(|sent| (sent.epoch, sent.first, sent.next_sequence()) == asked);
+        original.map_or(SequenceCheck::OutOfOrder, |original| SequenceCheck::Duplicate {
+            base_offset: original.base_offset,
+            end_offset: original.end_offset(),
+            max_timestamp: original.max_timestamp,
+        })
     }
 
     pub fn note(&mut self, header: BatchHeader<'_>, committed: Offset) {
         let Some(Sequence { producer, epoch, first, .. }) = header.sequence() else { return };
-        let Producer { sent } = Arc::make_mut(&mut self.known).entry(producer).or_default();
-        let settled = sent.partition_point(|sent| sent.end_offset() <= committed);
-        sent.drain(..settled.saturating_sub(REMEMBERED));
-        if sent.len() <= REMEMBERED {
+        let producer = Arc::make_mut(&mut self.known).entry(producer).or_default();
+        producer.trim(committed);
+        let sent = &mut producer.sent;
+        if sent.len() <= MOST_AWAITED {
             sent.reserve_exact(1);
         }
         let (base_offset, max_timestamp) = (header.base_offset(), header.max_timestamp());
         let count = (header.end_offset() - base_offset) as u32;
-        sent.push(Sent { epoch, first, count, base_offset, max_timestamp });
+        sent.push(Sent {
+            epoch,
+            first,
+            count,
+            leader_epoch: header.leader_epoch(),
+            base_offset,
+            max_timestamp,
+        });
         if self.known.len() > MOST_PRODUCERS {
             let mut ends: Vec<_> = self.known.values().map(Producer::end_offset).collect();
             let median = *ends.select_nth_unstable(MOST_PRODUCERS / 2).1;
@@ -167,5 +210,25 @@ impl Producers {
         let earlier = self.known.iter().filter(|(_, producer)| producer.sent[0].base_offset < start);
         earlier.for_each(|(&id, _)| forgotten.add(id));
         forgotten
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use shoal_base::NewBatch;
+
+    use super::*;
+
+    #[test]
+    fn a_retry_is_recognised_after_any_number_of_writes_to_the_next_leader() {
+        let sequence = |first| Sequence { producer: 1, epoch: 0, first, last: first };
+        let mut producers = Producers::default();
+        for n in 0..100 {
+            let leader_epoch = LeaderEpoch(i32::from(n >= 20));
+            let batch = NewBatch::wrap(b"", 1, 0, Some(sequence(n))).place(n.into(), leader_epoch);
+            producers.note(batch.header(), n.into());
+        }
+        let is_known = |n: &i32| matches!(producers.check(sequence(*n)), SequenceCheck::Duplicate { .. });
+        assert_eq!((0..100).filter(is_known).collect::<Vec<_>>(), [15, 16, 17, 18, 19, 95, 96, 97, 98, 99]);
     }
 }

@@ -155,15 +155,18 @@ impl Script {
 
         let log = rig.store.log(id).unwrap();
         assert_eq!((log.start(), log.end(), log.stamp()), (naive.start, naive.end, naive.stamp));
-        let mut seen = [0; PRODUCERS as usize];
+        // A producer's last five batches of each leader epoch are known, up to twenty in all.
+        let (mut seen, mut known) = (BTreeMap::new(), [0; PRODUCERS as usize]);
         for header in naive.batches.iter().rev().map(Batch::header) {
             assert_eq!(log.epoch_at(header.end_offset() - 1), Some(header.leader_epoch()));
             let sequence = header.sequence().unwrap();
-            seen[sequence.producer as usize] += 1;
+            let in_epoch = seen.entry((sequence.producer, header.leader_epoch())).or_insert(0);
+            *in_epoch += 1;
+            known[sequence.producer as usize] += usize::from(*in_epoch <= 5);
             let (base_offset, end_offset, max_timestamp) =
                 (header.base_offset(), header.end_offset(), header.max_timestamp());
-            let expected = match seen[sequence.producer as usize] {
-                ..=5 => SequenceCheck::Duplicate { base_offset, end_offset, max_timestamp },
+            let expected = match (*in_epoch, known[sequence.producer as usize]) {
+                (..=5, ..=20) => SequenceCheck::Duplicate { base_offset, end_offset, max_timestamp },
                 _ => SequenceCheck::OutOfOrder,
             };
             assert_eq!(log.check_sequence(sequence), expected);
