@@ -52,6 +52,7 @@ static APIS: &[Entry] = &[
     entry::<AlterPartitionReassignmentsRequest>(0..=1),
     entry::<ListPartitionReassignmentsRequest>(0..=0),
     entry::<OffsetDeleteRequest>(0..=0),
+    entry::<DescribeClientQuotasRequest>(0..=1),
     entry::<DescribeUserScramCredentialsRequest>(0..=0),
     entry::<AlterUserScramCredentialsRequest>(0..=0),
     entry::<DescribeQuorumRequest>(0..=2),

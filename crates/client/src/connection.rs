@@ -108,7 +108,7 @@ impl Connection {
         self.send_as(request, self.version::<R>()?)
     }
 
-    fn send_as<R: Request>(&mut self, request: &R, version: i16) -> Result<()> {
+    pub fn send_as<R: Request>(&mut self, request: &R, version: i16) -> Result<()> {
         let correlation_id = self.next_correlation_id;
         self.next_correlation_id = correlation_id.wrapping_add(1);
         let header = RequestHeader::default()

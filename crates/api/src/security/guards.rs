@@ -77,6 +77,7 @@ on_cluster!(DescribeLogDirsRequest, Describe);
 on_cluster!(DescribeQuorumRequest, Describe);
 on_cluster!(ListPartitionReassignmentsRequest, Describe);
 on_cluster!(DescribeAclsRequest, Describe);
+on_cluster!(DescribeClientQuotasRequest, DescribeConfigs);
 // Its handler asks for more if the question inside would change something.
 on_cluster!(EnvelopeRequest, Describe);
 on_cluster!(AlterPartitionReassignmentsRequest, Alter);

@@ -48,6 +48,7 @@ fn needs(key: ApiKey) -> Vec<Right> {
         K::AlterConfigs | K::IncrementalAlterConfigs => vec![(AlterConfigs, topic), (AlterConfigs, CLUSTER)],
         K::DescribeLogDirs | K::DescribeQuorum | K::ListPartitionReassignments => vec![(Describe, CLUSTER)],
         K::DescribeAcls | K::DescribeUserScramCredentials => vec![(Describe, CLUSTER)],
+        K::DescribeClientQuotas => vec![(DescribeConfigs, CLUSTER)],
         _ => vec![(Alter, CLUSTER)],
     }
 }
@@ -108,7 +109,7 @@ impl Visitor for Attempt<'_> {
 fn attempt(cluster: &mut Cluster, user: &str, key: ApiKey, version: i16) -> Outcome {
     let client = cluster.connect_as(user);
     let mut attempt = Attempt { cluster, client, version, outcome: Outcome::default() };
-    samples::show(key, version, &mut attempt);
+    samples::show(key, version, TOPIC, UUID, &mut attempt);
     attempt.outcome
 }
 
@@ -131,7 +132,7 @@ fn a_stranger_can_only_log_in() {
     let mut stranger = Stranger(furnished(), 0);
     for (key, version) in every_version().filter(|(key, _)| !FOR_STRANGERS.contains(key)) {
         stranger.1 = version;
-        samples::show(key, version, &mut stranger);
+        samples::show(key, version, TOPIC, UUID, &mut stranger);
     }
 }
 

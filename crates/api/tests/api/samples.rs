@@ -1,47 +1,55 @@
-//! A request of every API that asks for something real: the test cluster's topic, or the group below.
+//! A request of every API that asks for something real: a given topic, or the group below.
+//!
+//! The comparison with Kafka, among the tests of the `shoal` package, uses this file too.
 
 use std::fmt::Debug;
 
+use shoal_records::{BatchBuilder, Codec};
 use shoal_wire::messages::*;
 use shoal_wire::{Request, StrBytes};
-
-use crate::cluster::{TOPIC, UUID};
-use crate::requests::{fetch, produce, small, topic};
+use uuid::Uuid;
 
 pub const GROUP: &str = "dispatch";
 
 pub trait Visitor {
-    fn visit<R: Request<Response: Debug>>(&mut self, request: R);
+    fn visit<R: Request<Response: Debug + Default>>(&mut self, request: R);
 }
 
 /// A default value, changed.
-fn of<T: Default>(change: impl FnOnce(&mut T)) -> T {
+pub fn of<T: Default>(change: impl FnOnce(&mut T)) -> T {
     let mut value = T::default();
     change(&mut value);
     value
 }
 
 /// Gives a list one more default entry, for the caller to fill in.
-fn add<T: Default>(list: &mut Vec<T>) -> &mut T {
+pub fn add<T: Default>(list: &mut Vec<T>) -> &mut T {
     list.push_mut(T::default())
 }
 
-pub fn show(key: ApiKey, version: i16, to: &mut impl Visitor) {
-    let (group, name) = (GroupId(GROUP.into()), StrBytes::from(TOPIC));
+pub fn show(key: ApiKey, version: i16, topic: &'static str, id: Uuid, to: &mut impl Visitor) {
+    let (group, name) = (GroupId(GROUP.into()), StrBytes::from(topic));
+    let topic = || TopicName(topic.into());
     match key {
-        ApiKey::Produce => to.visit(produce(&[(0, &small())])),
-        ApiKey::Fetch => to.visit(fetch(&[(0, 0)])),
+        ApiKey::Produce => to.visit(of(|it: &mut ProduceRequest| {
+            let mut batch = BatchBuilder::default();
+            batch.push(1, None, Some(b"cargo"));
+            let asked = add(&mut it.topic_data);
+            (asked.name, asked.topic_id, it.acks) = (topic(), id, -1);
+            add(&mut asked.partition_data).records = Some(batch.finish(Codec::None, None).to_vec().into());
+        })),
+        ApiKey::Fetch => to.visit(of(|it: &mut FetchRequest| {
+            let asked = add(&mut it.topics);
+            (asked.topic, asked.topic_id) = (topic(), id);
+            add(&mut asked.partitions).partition_max_bytes = 1 << 20;
+        })),
         ApiKey::ListOffsets => to.visit(of(|it: &mut ListOffsetsRequest| {
             add(&mut it.topics).name = topic();
             add(&mut it.topics[0].partitions).timestamp = -2;
         })),
         ApiKey::Metadata => to.visit(of(|it: &mut MetadataRequest| {
             let asked = add(it.topics.insert(Vec::new()));
-            if version >= 12 {
-                (asked.name, asked.topic_id) = (None, UUID)
-            } else {
-                asked.name = Some(topic())
-            }
+            if version >= 12 { (asked.name, asked.topic_id) = (None, id) } else { asked.name = Some(topic()) }
         })),
         ApiKey::OffsetForLeaderEpoch => to.visit(of(|it: &mut OffsetForLeaderEpochRequest| {
             add(&mut it.topics).topic = topic();
@@ -95,7 +103,7 @@ pub fn show(key: ApiKey, version: i16, to: &mut impl Visitor) {
             to.visit(DeleteTopicsRequest::default().with_topic_names(vec![topic()]))
         }
         ApiKey::DeleteTopics => {
-            to.visit(of(|it: &mut DeleteTopicsRequest| add(&mut it.topics).topic_id = UUID))
+            to.visit(of(|it: &mut DeleteTopicsRequest| add(&mut it.topics).topic_id = id))
         }
         ApiKey::CreatePartitions => {
             to.visit(of(|it: &mut CreatePartitionsRequest| add(&mut it.topics).name = topic()))
@@ -140,9 +148,19 @@ pub fn show(key: ApiKey, version: i16, to: &mut impl Visitor) {
         ApiKey::ApiVersions => to.visit(ApiVersionsRequest::default()),
         ApiKey::SaslHandshake => to.visit(SaslHandshakeRequest::default()),
         ApiKey::SaslAuthenticate => to.visit(SaslAuthenticateRequest::default()),
-        ApiKey::DescribeAcls => to.visit(DescribeAclsRequest::default()),
-        ApiKey::CreateAcls => to.visit(of(|it: &mut CreateAclsRequest| _ = add(&mut it.creations))),
-        ApiKey::DeleteAcls => to.visit(of(|it: &mut DeleteAclsRequest| _ = add(&mut it.filters))),
+        ApiKey::DescribeClientQuotas => to.visit(DescribeClientQuotasRequest::default()),
+        ApiKey::DescribeAcls => to.visit(of(|it: &mut DescribeAclsRequest| {
+            (it.resource_type_filter, it.operation, it.permission_type) = (1, 1, 1);
+        })),
+        ApiKey::CreateAcls => to.visit(of(|it: &mut CreateAclsRequest| {
+            let acl = add(&mut it.creations);
+            (acl.resource_type, acl.resource_name, acl.operation, acl.permission_type) = (2, name, 2, 3);
+            (acl.principal, acl.host) = ("User:*".into(), "*".into());
+        })),
+        ApiKey::DeleteAcls => to.visit(of(|it: &mut DeleteAclsRequest| {
+            let filter = add(&mut it.filters);
+            (filter.resource_type_filter, filter.operation, filter.permission_type) = (1, 1, 1);
+        })),
         ApiKey::DescribeUserScramCredentials => to.visit(DescribeUserScramCredentialsRequest::default()),
         ApiKey::AlterUserScramCredentials => to.visit(of(|it: &mut AlterUserScramCredentialsRequest| {
             let asked = add(&mut it.deletions);

@@ -8,6 +8,7 @@ mod bench;
 mod certificates;
 mod clients;
 mod demo;
+mod differential;
 mod foreign;
 mod forgery;
 mod group;

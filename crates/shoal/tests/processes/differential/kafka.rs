@@ -1,0 +1,57 @@
+//! One broker of Apache Kafka, with SCRAM and ACLs.
+
+use std::fs;
+
+use shoal_local::{Process, private_address};
+
+use super::probe::PASSWORD;
+use crate::foreign::java;
+use crate::harness::{Expect, Folder};
+
+pub struct Kafka {
+    pub address: String,
+    _process: Process,
+}
+
+impl Kafka {
+    pub fn start(folder: &Folder) -> Self {
+        let [address, inner, controller] = [(); 3].map(|()| private_address(1).to_string());
+        let (file, logs) = (folder.join("kafka.properties"), folder.join("kafka"));
+        let settings = format!(
+            "process.roles=broker,controller
+            node.id=0
+            broker.rack=rack0
+            log.dirs={}
+            listeners=SASL_PLAINTEXT://{address},PLAINTEXT://{inner},CONTROLLER://{controller}
+            listener.security.protocol.map=SASL_PLAINTEXT:SASL_PLAINTEXT,PLAINTEXT:PLAINTEXT,CONTROLLER:PLAINTEXT
+            controller.quorum.voters=0@{controller}
+            controller.listener.names=CONTROLLER
+            sasl.enabled.mechanisms=SCRAM-SHA-256,SCRAM-SHA-512
+            listener.name.sasl_plaintext.scram-sha-256.sasl.jaas.config={LOGIN}
+            listener.name.sasl_plaintext.scram-sha-512.sasl.jaas.config={LOGIN}
+            authorizer.class.name=org.apache.kafka.metadata.authorizer.StandardAuthorizer
+            super.users=User:admin;User:ANONYMOUS
+            auto.create.topics.enable=false
+            offsets.topic.replication.factor=1
+            offsets.topic.num.partitions=1
+            group.initial.rebalance.delay.ms=0
+            group.consumer.assignment.interval.ms=0
+            group.consumer.assignor.offload.enable=false
+            log.cleaner.dedupe.buffer.size=2097152",
+            logs.display()
+        );
+        fs::write(&file, settings).unwrap();
+        let mut format = java("java-tools");
+        format.args(["kafka.tools.StorageTool", "format", "-t", "differentialdifferentA", "-c"]).arg(&file);
+        format.args(["--add-scram", &format!("SCRAM-SHA-256=[name=admin,password={PASSWORD}]")]);
+        folder.start("kafka", &mut format).succeeds();
+
+        let mut broker = java("java-tools");
+        broker.args(["-Dorg.slf4j.simpleLogger.log.kafka.server=info", "kafka.Kafka"]).arg(&file);
+        let mut process = folder.start("kafka", &mut broker);
+        process.prints("Kafka Server started");
+        Self { address, _process: process }
+    }
+}
+
+const LOGIN: &str = "org.apache.kafka.common.security.scram.ScramLoginModule required;";
