@@ -8,6 +8,7 @@ use shoal_wire::ErrorCode;
 
 use crate::failure::Failure;
 use crate::security::Rights;
+use crate::topics;
 
 const TOPIC: i8 = 2;
 const BROKER: i8 = 4;
@@ -48,7 +49,10 @@ impl<'a> Resource<'a> {
             rights.on_cluster(image, operation)?;
         }
         match (kind, name) {
-            (TOPIC, _) => Ok(Self::Topic(rights.topic(image, operation, name)?)),
+            (TOPIC, _) => {
+                rights.on_topic(image, operation, name)?;
+                Ok(Self::Topic(image.topic_named(name).ok_or_else(|| topics::missing(name))?))
+            }
             (BROKER, "") => Ok(Self::Cluster),
             (BROKER, _) => {
                 let broker = name.parse().ok().and_then(|id| image.broker(shoal_base::BrokerId(id)));

@@ -65,8 +65,8 @@ impl From<Refusal> for Failure {
 impl From<RecordError> for Failure {
     fn from(error: RecordError) -> Self {
         let code = match error {
-            // These may be the network's doing, so the client is invited to send the batch again.
-            RecordError::Batch(BatchError::Checksum | BatchError::Length) => ErrorCode::CorruptMessage,
+            // This may be the network's doing, so the client is invited to send the batch again.
+            RecordError::Batch(BatchError::Checksum) => ErrorCode::CorruptMessage,
             RecordError::TooLarge => ErrorCode::MessageTooLarge,
             _ => ErrorCode::InvalidRecord,
         };

@@ -47,6 +47,15 @@ pub(crate) fn named<'a>(image: &'a Image, name: &str) -> Result<&'a Topic, Error
     image.topic_named(name).ok_or(ErrorCode::UnknownTopicOrPartition)
 }
 
+/// For the APIs in which Kafka tells a name that could never be from one that merely is not.
+pub(crate) fn missing(name: &str) -> ErrorCode {
+    if Topic::is_legal_name(name) {
+        ErrorCode::UnknownTopicOrPartition
+    } else {
+        ErrorCode::InvalidTopicException
+    }
+}
+
 pub(crate) fn partition_of(topic: &Topic, index: i32) -> Result<PartitionId, ErrorCode> {
     let index = u32::try_from(index).ok().filter(|&index| (index as usize) < topic.partitions.len());
     index.map(|index| PartitionId { topic: topic.id, index }).ok_or(ErrorCode::UnknownTopicOrPartition)

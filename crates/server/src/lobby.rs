@@ -9,10 +9,10 @@ use std::time::Duration;
 use shoal_base::{Moment, earliest};
 
 use crate::certificates::Certificates;
-use crate::clock;
 use crate::complaint::Complaint;
 use crate::events::{Reactor, Source};
 use crate::net::{Listener, Port, Stream};
+use crate::{clock, process};
 
 const PATIENCE: Duration = Duration::from_secs(10);
 /// When they are taken the oldest goes, so squatters cannot keep a quick client out.
@@ -30,6 +30,7 @@ pub struct Lobby {
     certificates: Certificates,
     /// Oldest first.
     waiting: BTreeMap<u64, Caller>,
+    max_waiting: usize,
     last_id: u64,
     failure: Complaint,
 }
@@ -39,7 +40,9 @@ impl Lobby {
         let reactor = Reactor::new()?;
         let listener = port.listen(reactor.registry())?;
         let (waiting, failure) = Default::default();
-        Ok(Self { reactor, listener, certificates, waiting, last_id: 0, failure })
+        // Half of the files that admitted clients leave for peers and logs.
+        let max_waiting = MAX_WAITING.min(process::raise_open_file_limit() / 8);
+        Ok(Self { reactor, listener, certificates, waiting, max_waiting, last_id: 0, failure })
     }
 
     pub fn run(mut self, mut let_in: impl FnMut(Stream, SocketAddr)) {
@@ -51,7 +54,7 @@ impl Lobby {
             for (stream, from) in self.listener.accept(now) {
                 _ = self.admit(Caller { stream, from, expires: now + PATIENCE });
             }
-            while self.waiting.len() > MAX_WAITING
+            while self.waiting.len() > self.max_waiting
                 || self.waiting.values().next().is_some_and(|oldest| oldest.expires <= now)
             {
                 self.waiting.pop_first();

@@ -1,6 +1,6 @@
 //! CreateTopics.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use shoal_metadata::{Admin, Image, NewPartitions, Operation};
 use shoal_wire::ErrorCode;
@@ -19,8 +19,10 @@ use crate::{Api, topics};
 const DEFAULT: i32 = -1;
 
 impl Handler for CreateTopicsRequest {
-    fn handle(self: Box<Self>, api: &mut Api, call: Call<'_>) {
-        let repeated = repeated(self.topics.iter().map(|topic| &topic.name));
+    fn handle(mut self: Box<Self>, api: &mut Api, call: Call<'_>) {
+        let repeated = repeated(self.topics.iter().map(|topic| topic.name.clone()));
+        let mut seen = BTreeSet::new();
+        self.topics.retain(|topic| seen.insert(topic.name.clone()));
         let rights = call.to.rights.clone();
         let steps = self.topics.iter().map(|topic| {
             if repeated.contains(&topic.name) {
@@ -92,8 +94,11 @@ fn result(
         .with_name(asked.name.clone())
         .with_error_code(outcome.code())
         .with_error_message(outcome.message());
+    if outcome.is_err() {
+        return result;
+    }
     // A rehearsal leaves no topic to describe.
-    let Some(topic) = image.topic_named(&asked.name).filter(|_| outcome.is_ok()) else {
+    let Some(topic) = image.topic_named(&asked.name) else {
         return result
             .with_num_partitions(asked.num_partitions)
             .with_replication_factor(asked.replication_factor);

@@ -1,11 +1,14 @@
 //! DeleteTopics, by name or by id.
 
+use std::collections::BTreeSet;
+
 use shoal_metadata::{Admin, Image, Operation, Topic};
 use shoal_wire::ErrorCode;
 use shoal_wire::messages::delete_topics_request::DeleteTopicState;
 use shoal_wire::messages::delete_topics_response::DeletableTopicResult;
 use shoal_wire::messages::{DeleteTopicsRequest, DeleteTopicsResponse};
 
+use super::{named_twice, repeated};
 use crate::failure::{Failure, Outcome};
 use crate::request::{Call, Handler};
 use crate::security::Rights;
@@ -16,8 +19,14 @@ impl Handler for DeleteTopicsRequest {
         let by_name =
             self.topic_names.into_iter().map(|name| DeleteTopicState::default().with_name(Some(name)));
         let (mut steps, mut results) = (Vec::new(), Vec::new());
-        for asked in by_name.chain(self.topics) {
-            let found = find(call.replicas.image(), &call.to.rights, &asked);
+        let (all, mut seen) = (Vec::from_iter(by_name.chain(self.topics)), BTreeSet::new());
+        let key = |asked: &DeleteTopicState| (asked.name.clone(), asked.topic_id);
+        let repeated = repeated(all.iter().map(key));
+        for asked in all.into_iter().filter(|asked| seen.insert(key(asked))) {
+            let found = match repeated.contains(&key(&asked)) {
+                true => Err(named_twice()),
+                false => find(call.replicas.image(), &call.to.rights, &asked),
+            };
             let (name, uuid) = match found {
                 Ok(topic) => (Some(topics::name_of(topic)), topic.uuid),
                 Err(_) => (asked.name, asked.topic_id),

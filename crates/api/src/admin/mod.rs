@@ -25,7 +25,7 @@ fn rehearsed_if(validate_only: bool, admin: Admin) -> Admin {
 }
 
 /// What a request names more than once, which Kafka refuses rather than choose between.
-fn repeated<T: Ord + Clone>(named: impl Iterator<Item = T>) -> BTreeSet<T> {
+pub(crate) fn repeated<T: Ord + Clone>(named: impl Iterator<Item = T>) -> BTreeSet<T> {
     let mut seen = BTreeSet::new();
     named.filter(|name| !seen.insert(name.clone())).collect()
 }

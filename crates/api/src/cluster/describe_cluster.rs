@@ -8,14 +8,18 @@ use crate::Api;
 use crate::request::{Call, Handler};
 
 const BROKER_ENDPOINTS: i8 = 1;
+const CONTROLLER_ENDPOINTS: i8 = 2;
 
 impl Handler for DescribeClusterRequest {
     fn handle(self: Box<Self>, api: &mut Api, call: Call<'_>) {
         let Some(call) = api.unless_cut_off(call) else { return };
         if self.endpoint_type != BROKER_ENDPOINTS {
-            let response = DescribeClusterResponse::default()
-                .with_error_code(ErrorCode::MismatchedEndpointType.code())
-                .with_error_message(Some(
+            let error = match self.endpoint_type {
+                CONTROLLER_ENDPOINTS => ErrorCode::MismatchedEndpointType,
+                _ => ErrorCode::UnsupportedEndpointType,
+            };
+            let response =
+                DescribeClusterResponse::default().with_error_code(error.code()).with_error_message(Some(
                     "Shoal has no separate controllers: use --bootstrap-server.".into(),
                 ));
             return api.connections.respond(call.to, &response);

@@ -38,6 +38,14 @@ impl Handler for DescribeTopicPartitionsRequest {
             let wire_name = TopicName(name.to_owned().into());
             let described =
                 DescribeTopicPartitionsResponseTopic::default().with_name(Some(wire_name.clone()));
+            let described = match rights.on_topic(image, Operation::Describe, name) {
+                Ok(()) => described.with_topic_authorized_operations(rights.operations(
+                    image,
+                    ResourceKind::Topic,
+                    name,
+                )),
+                Err(_) => described,
+            };
             let topic = match rights.topic(image, Operation::Describe, name) {
                 Ok(topic) => topic,
                 Err(error) => {
@@ -50,11 +58,8 @@ impl Handler for DescribeTopicPartitionsRequest {
             let next = from + page.len();
             if room > 0 {
                 room -= page.len();
-                let operations = rights.operations(image, ResourceKind::Topic, name);
-                let described = described
-                    .with_topic_authorized_operations(operations)
-                    .with_topic_id(topic.uuid)
-                    .with_is_internal(topics::is_internal(name));
+                let described =
+                    described.with_topic_id(topic.uuid).with_is_internal(topics::is_internal(name));
                 response.topics.push(described.with_partitions(page));
             }
             if next < topic.partitions.len() {

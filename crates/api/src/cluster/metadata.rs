@@ -63,6 +63,9 @@ impl Handler for MetadataRequest {
                             let error = refusal.unwrap_or_else(|| api.errands.create_on_first_use(name));
                             write_missing(&mut writer, key, error);
                         }
+                        (Err(ErrorCode::UnknownTopicOrPartition), TopicKey::Name(name)) => {
+                            write_missing(&mut writer, key, topics::missing(name));
+                        }
                         (Err(error), _) => write_missing(&mut writer, key, error),
                     }
                 }

@@ -24,7 +24,11 @@ impl ProducerIds {
 impl Handler for InitProducerIdRequest {
     /// A producer that already has an id gets a new one, as it does from Kafka.
     fn handle(self: Box<Self>, api: &mut Api, call: Call<'_>) {
-        let id = match self.transactional_id {
+        let id = match self.transactional_id.as_deref() {
+            Some(id) if id.is_empty() => Err(ErrorCode::InvalidRequest),
+            None if (self.producer_id.0 == -1) != (self.producer_epoch == -1) => {
+                Err(ErrorCode::InvalidRequest)
+            }
             Some(_) => Err(ErrorCode::UnsupportedVersion),
             None => api.producer_ids.next(call.replicas).ok_or(ErrorCode::CoordinatorLoadInProgress),
         };

@@ -19,6 +19,7 @@ use shoal_wire::messages::{ListOffsetsRequest, ListOffsetsResponse, TopicName};
 use slab::Slab;
 
 use super::leadership::leading_in;
+use crate::admin::repeated;
 use crate::alarms::Alarms;
 use crate::connections::{Connections, Responder};
 use crate::failure::code_of;
@@ -38,16 +39,26 @@ const SCAN_BYTES: usize = 1 << 20;
 
 impl Handler for ListOffsetsRequest {
     fn handle(self: Box<Self>, api: &mut Api, Call { now, replicas, to }: Call<'_>) {
-        let (mut questions, mut seen) = (Vec::new(), BTreeSet::new());
+        let named = self
+            .topics
+            .iter()
+            .flat_map(|topic| topic.partitions.iter().map(|it| (&topic.name, it.partition_index)));
+        let (mut questions, mut seen, repeated) = (Vec::new(), BTreeSet::new(), repeated(named));
         for topic in &self.topics {
-            for asked in &topic.partitions {
+            for asked in topic.partitions.iter().filter(|it| seen.insert((&topic.name, it.partition_index))) {
                 let found = to.rights.partition(
                     replicas.image(),
                     Operation::Describe,
                     &topic.name,
                     asked.partition_index,
                 );
-                let id = found.and_then(|id| seen.insert(id).then_some(id).ok_or(ErrorCode::InvalidRequest));
+                let id = found.and_then(|id| match (asked.timestamp, to.header.version) {
+                    _ if repeated.contains(&(&topic.name, asked.partition_index)) => {
+                        Err(ErrorCode::InvalidRequest)
+                    }
+                    (MAX_TIMESTAMP, ..7) | (EARLIEST_LOCAL, ..8) => Err(ErrorCode::UnsupportedVersion),
+                    _ => Ok(id),
+                });
                 let (index, epoch, time) =
                     (asked.partition_index, asked.current_leader_epoch, asked.timestamp);
                 let topic = topic.name.clone();

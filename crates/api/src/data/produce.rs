@@ -117,7 +117,7 @@ impl Entry {
     ) -> Result<(), Failure> {
         rights.on_topic_key(replicas.image(), Operation::Write, &self.topic)?;
         let topic = self.topic.find(replicas.image())?;
-        let id = *self.id.insert(topics::partition_of(topic, self.index)?);
+        let id = topics::partition_of(topic, self.index)?;
         let broker_time = topic.config.log_append_time;
         let Validated { mut batch, all_keyed } =
             match mem::replace(&mut self.stage, Stage::Appended { broker_time, records: 0, bytes: 0 }) {
@@ -129,6 +129,7 @@ impl Entry {
         if batch.len() > topic.config.max_batch_bytes {
             return Err(ErrorCode::MessageTooLarge.into());
         }
+        self.id = Some(id);
         if topic.config.retention.compact && !all_keyed {
             return Err(Failure::new(ErrorCode::InvalidRecord, "A compacted topic's records need keys."));
         }

@@ -18,8 +18,9 @@ impl Handler for Signed<ConsumerGroupHeartbeatRequest> {
     fn handle(self: Box<Self>, api: &mut Api, call: Call<'_>) {
         let Signed { client, request } = *self;
         let (image, rights) = (call.replicas.image(), call.to.rights.clone());
-        let beat =
-            allowed(image, &rights, &request).and_then(|()| beat(image, &request, api.client(&call, client)));
+        let beat = allowed(image, &rights, &request)
+            .and_then(|()| named(&request, call.to.header.version))
+            .and_then(|()| beat(image, &request, api.client(&call, client)));
         let part = beat.map(|beat| (request.group_id.as_str(), Question::Beat(beat)));
         let (member, epoch) = (request.member_id.clone(), request.member_epoch);
         api.groups.ask_one(call, part, move |image, answer| {
@@ -41,6 +42,16 @@ fn allowed(image: &Image, rights: &Rights, request: &ConsumerGroupHeartbeatReque
     rights.on_group(image, Operation::Read, &request.group_id)?;
     let mut named = request.subscribed_topic_names.iter().flatten();
     Ok(named.try_for_each(|name| rights.on_topic(image, Operation::Describe, name))?)
+}
+
+/// From version 1 a member chooses its own id.
+fn named(request: &ConsumerGroupHeartbeatRequest, version: i16) -> Result<(), Failure> {
+    let unnamed = request.group_id.is_empty() || version >= 1 && request.member_id.is_empty();
+    if unnamed {
+        Err(Failure::new(ErrorCode::InvalidRequest, "The group and the member need ids."))
+    } else {
+        Ok(())
+    }
 }
 
 fn beat(image: &Image, request: &ConsumerGroupHeartbeatRequest, client: Client) -> Result<Beat, Failure> {

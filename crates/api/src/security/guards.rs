@@ -3,6 +3,9 @@
 
 use shoal_metadata::Image;
 use shoal_metadata::Operation::*;
+use shoal_wire::messages::alter_partition_reassignments_response::{
+    ReassignablePartitionResponse, ReassignableTopicResponse,
+};
 use shoal_wire::messages::alter_user_scram_credentials_response::AlterUserScramCredentialsResult;
 use shoal_wire::messages::create_acls_response::AclCreationResult;
 use shoal_wire::messages::delete_acls_response::DeleteAclsFilterResult;
@@ -80,8 +83,17 @@ on_cluster!(DescribeAclsRequest, Describe);
 on_cluster!(DescribeClientQuotasRequest, DescribeConfigs);
 // Its handler asks for more if the question inside would change something.
 on_cluster!(EnvelopeRequest, Describe);
-on_cluster!(AlterPartitionReassignmentsRequest, Alter);
 on_cluster!(UnregisterBrokerRequest, Alter);
+
+on_cluster!(AlterPartitionReassignmentsRequest, Alter, |request, code| {
+    let result = ReassignablePartitionResponse::default().with_error_code(code);
+    let topics = request.topics.iter().map(|topic| {
+        let results =
+            topic.partitions.iter().map(|it| result.clone().with_partition_index(it.partition_index));
+        ReassignableTopicResponse::default().with_name(topic.name.clone()).with_partitions(results.collect())
+    });
+    AlterPartitionReassignmentsResponse::default().with_error_code(code).with_responses(topics.collect())
+});
 
 on_cluster!(CreateAclsRequest, Alter, |request, code| {
     let result = AclCreationResult::default().with_error_code(code);

@@ -7,12 +7,13 @@ use std::time::{Duration, Instant};
 use bytes::BytesMut;
 use shoal_api::Request;
 use shoal_base::{Frame, TopicId};
-use shoal_metadata::Delta;
+use shoal_metadata::{Delta, Image, Operation, Record, ResourceKind};
 use shoal_wire::messages::{FetchRequest, MetadataRequest, ProduceRequest, RequestHeader};
 use shoal_wire::{Decodable, Encodable};
 
 use crate::cluster::{Cluster, frame_of};
 use crate::groups;
+use crate::locked::allowing;
 use crate::requests::{fetch, produce, small};
 
 /// The best of five means, which a busy machine disturbs least.
@@ -107,5 +108,34 @@ fn joining_a_large_consumer_group() {
         let mut join = || cluster.ask(0, 1, &groups::join_request(&ids.next().unwrap().to_string()));
         (0..members).for_each(|_| _ = join());
         println!("{members} members, {partitions} partitions: {:?} a join", time(1, join));
+    }
+}
+
+#[test]
+#[ignore = "a measurement"]
+fn checking_a_right() {
+    for (users, each) in [(1, 1), (1000, 10), (10, 10_000)] {
+        let mut image = Image::default();
+        for (user, topic) in (0..users).flat_map(|user| (0..each).map(move |topic| (user, topic))) {
+            let mut acl = allowing(
+                &format!("user{user}"),
+                Operation::Write,
+                ResourceKind::Topic,
+                &format!("topic{topic}"),
+            );
+            acl.prefixed = topic % 2 == 1;
+            image.apply(Record::AclAdded(acl), &mut Delta::default());
+        }
+        let (host, name) = ([10, 0, 0, 1].into(), format!("topic{}", each / 2));
+        let check = || {
+            assert!(image.access().allows(
+                "User:user0",
+                host,
+                Operation::Write,
+                ResourceKind::Topic,
+                black_box(&name)
+            ))
+        };
+        println!("{users} users with {each} ACLs each: {:?}", time(100_000, check));
     }
 }

@@ -113,7 +113,7 @@ fn bad_batches_are_refused_and_nothing_is_stored() {
     let bomb = batch(&[1; 70], 1 << 20, Codec::Zstd, None);
     for (bytes, error) in [
         (flipped, ErrorCode::CorruptMessage),
-        (Vec::new(), ErrorCode::CorruptMessage),
+        (Vec::new(), ErrorCode::InvalidRecord),
         (small().repeat(2), ErrorCode::InvalidRecord),
         (bomb.to_vec(), ErrorCode::MessageTooLarge),
         (batch(&[1], 1 << 20, Codec::None, None).to_vec(), ErrorCode::MessageTooLarge),

@@ -67,7 +67,9 @@ pub fn show(key: ApiKey, version: i16, topic: &'static str, id: Uuid, to: &mut i
             to.visit(FindCoordinatorRequest::default().with_coordinator_keys(vec![group.0]))
         }
         ApiKey::JoinGroup => to.visit(JoinGroupRequest::default().with_group_id(group)),
-        ApiKey::SyncGroup => to.visit(SyncGroupRequest::default().with_group_id(group)),
+        ApiKey::SyncGroup => to.visit(of(|it: &mut SyncGroupRequest| {
+            (it.group_id, it.protocol_type, it.protocol_name) = (group, Some(name.clone()), Some(name))
+        })),
         ApiKey::Heartbeat => to.visit(HeartbeatRequest::default().with_group_id(group)),
         ApiKey::LeaveGroup => to.visit(LeaveGroupRequest::default().with_group_id(group)),
         ApiKey::ConsumerGroupHeartbeat => {
@@ -100,11 +102,11 @@ pub fn show(key: ApiKey, version: i16, topic: &'static str, id: Uuid, to: &mut i
             (new.name, new.num_partitions, new.replication_factor) = (TopicName("new".into()), 1, 1);
         })),
         ApiKey::DeleteTopics if version < 6 => {
-            to.visit(DeleteTopicsRequest::default().with_topic_names(vec![topic()]))
+            to.visit(DeleteTopicsRequest::default().with_timeout_ms(10_000).with_topic_names(vec![topic()]))
         }
-        ApiKey::DeleteTopics => {
-            to.visit(of(|it: &mut DeleteTopicsRequest| add(&mut it.topics).topic_id = id))
-        }
+        ApiKey::DeleteTopics => to.visit(of(|it: &mut DeleteTopicsRequest| {
+            (add(&mut it.topics).topic_id, it.timeout_ms) = (id, 10_000)
+        })),
         ApiKey::CreatePartitions => {
             to.visit(of(|it: &mut CreatePartitionsRequest| add(&mut it.topics).name = topic()))
         }

@@ -65,10 +65,10 @@ fn writes(probe: &mut Probe) {
         ("two batches at once", produce("log", 0, plain.repeat(2))),
         ("a wrong checksum", produce("log", 0, altered(70, 99))),
         ("an old format", produce("log", 0, altered(16, 1))),
-        ("a base offset of its own", produce("small", 0, altered(7, 5))),
+        ("the broker's own time", produce("stamped", 0, plain.clone())),
+        ("a base offset of its own", produce("stamped", 0, altered(7, 5))),
         ("too large a batch", produce("small", 0, batch(&[1], 300, Codec::None, None))),
         ("no key for a compacted topic", produce("compacted", 0, plain.clone())),
-        ("the broker's own time", produce("stamped", 0, plain.clone())),
         ("a time in the far future", produce("compacted", 0, keyed(1 << 50))),
     ] {
         probe.ask_as(what, BY_NAME, request);
