@@ -190,9 +190,13 @@ impl File for FolderFile {
     }
 
     #[cfg(target_os = "linux")]
-    fn start_sync(&self) {
-        // SAFETY: the descriptor is open, and the call touches no memory of ours. It does not wait, so
-        // it leaves any error for `sync` to report.
-        unsafe { libc::sync_file_range(self.file.as_raw_fd(), 0, 0, libc::SYNC_FILE_RANGE_WRITE) };
+    fn write_back(&self) -> io::Result<()> {
+        let flags = libc::SYNC_FILE_RANGE_WRITE | libc::SYNC_FILE_RANGE_WAIT_AFTER;
+        // SAFETY: the descriptor is open, and the call touches no memory of ours.
+        if unsafe { libc::sync_file_range(self.file.as_raw_fd(), 0, 0, flags) } == 0 {
+            return Ok(());
+        }
+        let error = io::Error::last_os_error();
+        if error.kind() == io::ErrorKind::Unsupported { Ok(()) } else { Err(error) }
     }
 }

@@ -46,9 +46,11 @@ pub trait File: Send + Sync {
         self.sync()
     }
 
-    /// Sends what was written on its way to the device, so that a later sync has little to wait for.
-    /// It promises nothing.
-    fn start_sync(&self) {}
+    /// Sends what was written to the device and waits for it, so that writes never pile up there. It
+    /// makes nothing durable, but its failure is that of a sync.
+    fn write_back(&self) -> io::Result<()> {
+        Ok(())
+    }
 }
 
 /// Whether the error only says that there is no room, and so may pass.

@@ -99,17 +99,19 @@ impl Background {
         self.checkpoint = syncs.chain([Step::SyncNames, save]).collect();
     }
 
+    /// Gives the next round a few more steps of the checkpoint.
+    pub fn advance_checkpoint(&mut self) {
+        self.steps.extend(self.checkpoint.drain(..self.checkpoint.len().min(CHECKPOINT_STEPS_A_ROUND)));
+    }
+
     /// Every round measures the free space, and `even_if_empty` asks for one that does nothing else.
     pub fn poll(&mut self, now: Moment, even_if_empty: bool) -> Option<Box<Round>> {
         if self.in_flight || self.retry_at.is_some_and(|at| now < at) {
             return None;
         }
-        if !self.is_stuck() {
-            self.steps.extend(self.checkpoint.drain(..self.checkpoint.len().min(CHECKPOINT_STEPS_A_ROUND)));
-        }
         self.in_flight = even_if_empty || self.is_stuck() || !self.steps.is_empty();
         let steps = mem::take(&mut self.steps);
-        self.in_flight.then(|| Box::new(Round { steps, free_bytes: None, trouble: None }))
+        self.in_flight.then(|| Box::new(Round { began: now, steps, free_bytes: None, trouble: None }))
     }
 
     pub fn handle_done(&mut self, now: Moment, round: Round) -> Result<(), Trouble> {
@@ -121,6 +123,7 @@ impl Background {
 }
 
 pub(crate) struct Round {
+    pub began: Moment,
     /// Those not done yet.
     steps: VecDeque<Step>,
     pub free_bytes: Option<u64>,

@@ -17,6 +17,8 @@ use crate::job::Trouble;
 const SEAL: usize = 4;
 /// A batch's header up to and including its own checksum.
 const SEALED: usize = 21;
+/// Less than this is left in the page cache, where later pieces join it.
+const WORTH_WRITING_BACK: usize = 16 << 10;
 
 fn seal(file: FileId, position: u64, batch: &[u8]) -> [u8; SEAL] {
     (crc32c(&batch[..SEALED]) ^ position as u32 ^ (file.number as u32).reverse_bits()).to_le_bytes()
@@ -143,8 +145,10 @@ impl Piece {
         }
         let file = disk.open(&self.file.log_name()).map_err(Trouble::Passing)?;
         file.write_at(self.position, bytes).map_err(Trouble::of_write)?;
-        // A steady trickle to the device delays the journal less than a flood at each checkpoint.
-        file.start_sync();
+        // One piece at a time: whatever waits at the device, the journal waits behind.
+        if bytes.len() >= WORTH_WRITING_BACK {
+            file.write_back().map_err(Trouble::Fatal)?;
+        }
         index::write(disk, self.file, self.first_point, &self.points)
     }
 }

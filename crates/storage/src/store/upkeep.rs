@@ -16,6 +16,7 @@ use crate::limits::Limits;
 use crate::segment::FileId;
 
 const MEASURE_DELAY: Duration = Duration::from_secs(1);
+const LONGEST_REST: Duration = Duration::from_millis(50);
 
 /// Batches that one flush gave to segments.
 struct Flushed {
@@ -46,6 +47,8 @@ pub(super) struct Upkeep {
     draining_to: Option<u64>,
     /// What the checkpoint in progress covers, and the files that it frees.
     checkpointing: Option<(Ticket, Vec<FileId>)>,
+    /// A checkpoint that is in no hurry leaves the disk to the journal for two thirds of the time.
+    rest_until: Option<Moment>,
     free_bytes: u64,
     measure_at: Option<Moment>,
 }
@@ -75,9 +78,10 @@ impl Store {
     }
 
     pub(super) fn upkeep_deadline(&self) -> Option<Moment> {
-        let Upkeep { cached, checkpoint_at, checkpointing, measure_at, .. } = &self.upkeep;
+        let Upkeep { cached, checkpoint_at, checkpointing, measure_at, rest_until, .. } = &self.upkeep;
         // What needs a round of its own waits for the present one, whose end brings a poll.
-        let rounds = earliest([checkpoint_at.filter(|_| checkpointing.is_none()), *measure_at]);
+        let rounds =
+            earliest([rest_until.or(checkpoint_at.filter(|_| checkpointing.is_none())), *measure_at]);
         let expiry = cached.front().map(|&(expiry, _)| expiry);
         earliest([expiry, rounds.filter(|_| self.background.is_caught_up())])
     }
@@ -112,8 +116,12 @@ impl Store {
             return None;
         }
         if !self.background.is_stuck() {
-            if self.upkeep.draining_to.is_some() || self.is_checkpoint_due(now.at) {
-                self.approach_checkpoint();
+            self.upkeep.rest_until.take_if(|until| *until <= now.at);
+            if self.upkeep.rest_until.is_none() {
+                if self.upkeep.draining_to.is_some() || self.is_checkpoint_due(now.at) {
+                    self.approach_checkpoint();
+                }
+                self.background.advance_checkpoint();
             }
             self.flush_if_crowded();
         }
@@ -130,7 +138,12 @@ impl Store {
 
     pub(super) fn finish_round(&mut self, now: Moment, round: Round) -> Result<(), Trouble> {
         self.upkeep.note_free_bytes(round.free_bytes);
+        let rest = (2 * (now - round.began)).min(LONGEST_REST);
         self.background.handle_done(now, round)?;
+        let has_more = self.upkeep.draining_to.is_some() || self.background.has_checkpoint_steps();
+        if has_more && !self.is_full() && self.journal.length() < self.limits.long_journal / 4 * 3 {
+            self.upkeep.rest_until.get_or_insert(now + rest);
+        }
         let upkeep = &mut self.upkeep;
         upkeep.cached_weight += mem::take(&mut upkeep.flushing_weight);
         upkeep.cached.extend(upkeep.flushing.drain(..).map(|flushed| (now + self.limits.linger, flushed)));
