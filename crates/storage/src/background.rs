@@ -13,14 +13,27 @@ use shoal_disk::Disk;
 
 use crate::checkpoint::{self, Checkpoint};
 use crate::job::Trouble;
-use crate::segment::{FileId, Piece};
+use crate::journal::SharedFile;
+use crate::segment::{FileId, Piece, Segment};
 
 const CHECKPOINT_STEPS_A_ROUND: usize = 16;
 const RETRY: Duration = Duration::from_millis(500);
 
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum Garbage {
+    Segment(FileId),
+    Shared(SharedFile),
+}
+
+impl Garbage {
+    pub fn of(segment: &Segment) -> Self {
+        Self::Segment(segment.file)
+    }
+}
+
 enum Step {
     Write(Piece),
-    Remove(FileId),
+    Remove(Garbage),
     Sync(String),
     SyncNames,
     /// Holds the checkpoint until it is encoded, and then the copies that are still to be written.
@@ -86,8 +99,8 @@ impl Background {
     }
 
     /// Goes ahead of all else, which may be waiting for the room.
-    pub fn remove(&mut self, file: FileId) {
-        self.steps.retain(|step| !matches!(step, Step::Write(piece) if piece.file == file));
+    pub fn remove(&mut self, file: Garbage) {
+        self.steps.retain(|step| !matches!(step, Step::Write(piece) if Garbage::Segment(piece.file) == file));
         self.steps.push_front(Step::Remove(file));
     }
 
@@ -152,7 +165,8 @@ impl Step {
         };
         match self {
             Self::Write(piece) => piece.write(disk, buffer),
-            Self::Remove(file) => {
+            Self::Remove(Garbage::Shared(file)) => disk.remove(&file.name()).or_else(unless_gone),
+            Self::Remove(Garbage::Segment(file)) => {
                 disk.remove(&file.index_name()).or_else(unless_gone)?;
                 disk.remove(&file.log_name()).or_else(unless_gone)
             }

@@ -9,11 +9,12 @@ pub(crate) type Entry = (PartitionId, Change);
 
 #[derive(Serialize, Deserialize)]
 pub(crate) enum Change {
-    /// `committed` rides along, so that recovery knows nearly all of it at no cost.
+    /// `committed` rides along, so that recovery knows nearly all of it at no cost. The batch comes last,
+    /// which is how it is found in a shared frame.
     Append {
-        batch: Stored,
         unix_ms: i64,
         committed: Offset,
+        batch: Stored,
     },
     Truncate {
         to: Offset,

@@ -2,7 +2,7 @@
 //! pass, then copy the log's old segments to new ones without the records that those replace.
 //!
 //! A pass advances one short slice a job, so it never keeps flushes waiting. The old segments are not
-//! touched, and the store swaps in the new ones only if the log still begins with them.
+//! touched, and the store swaps in the new ones only if the log still has them.
 
 use std::collections::HashMap;
 use std::mem;
@@ -20,7 +20,7 @@ const KEY_OVERHEAD: u64 = 64;
 
 /// What the log says a pass may do.
 pub(crate) struct Plan {
-    /// The log's first segments, all closed and committed.
+    /// All closed. For compaction, they are the log's first, and committed.
     pub inputs: Vec<Segment>,
     pub start: Offset,
     /// No two records before this share a key.
@@ -30,6 +30,8 @@ pub(crate) struct Plan {
     /// In order, the base offsets of batches that a new replica needs to know their producers.
     pub pinned: Vec<Offset>,
     pub segment_bytes: u64,
+    /// The pass only copies, to free the shared files that its inputs point into.
+    pub keeps_all: bool,
 }
 
 pub(crate) enum Stop {
@@ -58,11 +60,11 @@ impl Pass {
     pub fn new(plan: Plan, limits: Limits) -> Self {
         Self {
             cursor: plan.cleaned.max(plan.start),
+            noted_until: plan.keeps_all.then_some(plan.start),
             plan,
             limits,
             latest: HashMap::new(),
             latest_weight: 0,
-            noted_until: None,
             kept_new_tombstone: false,
             outputs: Vec::new(),
             spare_file: None,
@@ -143,12 +145,15 @@ impl Pass {
         let mut piece: Option<Piece> = None;
         for (at, batch) in batches.iter().enumerate() {
             // Records that cannot be decoded cannot be judged, and so stay.
-            let batch = retain(batch, |record| self.keeps(record)).unwrap_or_else(|_| batch.clone());
+            let kept =
+                (!self.plan.keeps_all).then(|| retain(batch, |record| self.keeps(record)).ok()).flatten();
+            let batch = kept.as_ref().unwrap_or(batch);
             let base = batch.header().base_offset();
             // Even when empty, the last batch is what brings readers and followers to the end.
             let is_last = is_last_slice && at + 1 == batches.len();
             if batch.header().record_count() == 0
                 && !is_last
+                && !self.plan.keeps_all
                 && self.plan.pinned.binary_search(&base).is_err()
             {
                 continue;
@@ -161,7 +166,7 @@ impl Pass {
             }
             let output = self.outputs.last_mut().expect("one was just made if need be");
             let piece = piece.get_or_insert_with(|| output.begin_piece());
-            output.push(batch, piece, self.limits.index_interval);
+            output.push(batch, None, piece, self.limits.index_interval);
         }
         piece.map_or(Ok(()), |piece| piece.write(disk, &mut Vec::new()))
     }

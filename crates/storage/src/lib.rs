@@ -3,7 +3,8 @@
 //! A change takes effect in memory and enters the *journal*, a write-ahead log whose one sync commits
 //! every partition. Batches wait in their log's *tail*, which also serves followers and tailing readers,
 //! until there are enough to be worth writing to a *segment*. Now and then a *checkpoint* syncs the
-//! segments and records the state of every log, which frees the journal before it for reuse.
+//! segments and records the state of every log, which frees the journal before it for reuse. When
+//! large batches come fast, their part of the journal is kept as *shared files*, and segments point into it.
 //!
 //! Recovery is the last checkpoint plus a prefix of the journal. That is always a state that the store
 //! once had, because bytes that a checkpoint names are never overwritten: segments only grow, and a

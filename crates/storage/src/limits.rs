@@ -27,6 +27,12 @@ pub struct Limits {
     pub(crate) checkpoint_delay: Duration,
     /// The shortest tails ride in the checkpoint, up to this in all, so quiet logs need no file or sync.
     pub(crate) carried: u64,
+    /// A batch this large is worth a read of its own, and so may stay in a shared file.
+    pub(crate) large_batch: u64,
+    /// A frame this large is worth the dearer sync of a file that grows.
+    pub(crate) large_frame: u64,
+    /// A shared file takes no more frames once it is this long.
+    pub(crate) shared_file: u64,
     /// Bytes of a segment for each entry of its index.
     pub(crate) index_interval: u64,
     /// Memory for the keys of one pass of compaction. A log with more new keys takes more passes.
@@ -50,6 +56,9 @@ impl Default for Limits {
             short_journal: MB,
             checkpoint_delay: Duration::from_secs(15),
             carried: 2 * MB,
+            large_batch: 2 * KB,
+            large_frame: 64 * KB,
+            shared_file: 64 * MB,
             index_interval: 64 * KB,
             keys: 16 * MB,
             slice: MB,
@@ -72,6 +81,9 @@ impl Limits {
             short_journal: 16 * KB,
             checkpoint_delay: Duration::from_secs(2),
             carried: 512,
+            large_batch: 200,
+            large_frame: 256,
+            shared_file: 16 * KB,
             index_interval: 256,
             keys: 512,
             slice: 512,

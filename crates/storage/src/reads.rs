@@ -153,9 +153,10 @@ impl Load {
         let Want { segment, from, time } = chunk.want;
         let min_timestamp = time.unwrap_or(i64::MIN);
         let mut scan = Scan::new(disk, segment, from, min_timestamp)?;
-        chunk.until = scan.offset().max(from);
-        while let Some(batch) = scan.next()? {
+        loop {
+            let next = scan.next();
             chunk.until = scan.offset().max(from);
+            let Some(batch) = next? else { break };
             if scan.offset() > from && batch.header().max_timestamp() >= min_timestamp {
                 chunk.weight += (batch.len() + size_of::<Batch>()) as u64;
                 // A few small batches must not pin the whole of the scan's buffer.

@@ -4,8 +4,10 @@
 //! *Every* block starts with the frame's header. Clients' bytes therefore never lie where a header is
 //! looked for, and whatever a recycled file held before has a number that is too low to replay.
 
+use std::io;
+
 use shoal_base::crc32c;
-use shoal_disk::{BLOCK, Blocks};
+use shoal_disk::{BLOCK, Blocks, File};
 
 const HEADER: usize = 16;
 const PAYLOAD: usize = BLOCK - HEADER;
@@ -35,6 +37,23 @@ impl Header {
 
 pub(super) fn size_for(payload: usize) -> u64 {
     (payload.div_ceil(PAYLOAD).max(1) * BLOCK) as u64
+}
+
+/// Where this byte of the payload lies in the frame.
+pub(super) fn position_of(byte: usize) -> u64 {
+    (byte + (byte / PAYLOAD + 1) * HEADER) as u64
+}
+
+/// Part of a payload, unverified, from a position in the file.
+pub(super) fn read_payload(file: &dyn File, position: u64, len: usize) -> io::Result<Vec<u8>> {
+    let first = len.min(BLOCK - position as usize % BLOCK);
+    let mut bytes = vec![0; len + (len - first).div_ceil(PAYLOAD) * HEADER];
+    file.read_at(position, &mut bytes)?;
+    for (to, from) in (first..len).step_by(PAYLOAD).zip((first + HEADER..).step_by(BLOCK)) {
+        bytes.copy_within(from..from + PAYLOAD.min(len - to), to);
+    }
+    bytes.truncate(len);
+    Ok(bytes)
 }
 
 pub(super) fn encode(number: u64, payload: &[u8], blocks: &mut Blocks) {

@@ -2,10 +2,12 @@
 //!
 //! Two files take turns: a checkpoint starts the other one from its beginning, and on finishing frees
 //! this one. They grow by writing zeros ahead and are then overwritten for ever, since a sync that
-//! changes no file size costs a third as much.
+//! changes no file size costs a third as much. A frame full of large batches goes to a [`shared`] file instead.
 
 mod frame;
 mod replay;
+mod shared;
+mod write;
 
 use std::collections::VecDeque;
 use std::mem;
@@ -14,11 +16,16 @@ use std::time::Duration;
 use postcard::experimental::serialized_size;
 use serde::{Deserialize, Serialize};
 use shoal_base::Moment;
-use shoal_disk::{BLOCK, Blocks, Disk};
+use shoal_disk::BLOCK;
 
 pub(crate) use self::replay::Replay;
+use self::shared::Cursor;
+pub(crate) use self::shared::{SharedFile, Spot, Written};
+use self::write::Buffers;
+pub(crate) use self::write::Write;
 use crate::change::Entry;
 use crate::job::Trouble;
+use crate::limits::Limits;
 
 const FILES: [&str; 2] = ["journal-0", "journal-1"];
 const RETRY: Duration = Duration::from_millis(100);
@@ -36,20 +43,37 @@ pub struct Ticket(u64);
 pub(crate) struct Mark {
     file: usize,
     position: u64,
+    /// Where it goes if it is shared.
+    shared: Cursor,
     number: u64,
 }
 
 impl Mark {
-    pub const FIRST: Self = Self { file: 0, position: 0, number: 1 };
+    pub const FIRST: Self = Self { file: 0, position: 0, shared: Cursor::FIRST, number: 1 };
 
     pub fn is_possible(self) -> bool {
+        let is_a_position = |position: u64| position.is_multiple_of(BLOCK as u64) && position < 1 << 62;
         self.file < FILES.len()
-            && self.position.is_multiple_of(BLOCK as u64)
-            && self.position.max(self.number) < 1 << 62
+            && is_a_position(self.position)
+            && is_a_position(self.shared.position)
+            && self.shared.file.0 < 1 << 31
+            && self.number < 1 << 62
     }
 
-    fn after(self, frame_size: u64) -> Self {
-        Self { position: self.position + frame_size, number: self.number + 1, ..self }
+    /// A replay from here reads no earlier shared file.
+    pub fn shared_file(self) -> SharedFile {
+        self.shared.file
+    }
+
+    fn after(self, frame_size: u64, is_shared: bool) -> Self {
+        match is_shared {
+            true => Self { shared: self.shared.after(frame_size), number: self.number + 1, ..self },
+            false => Self { position: self.position + frame_size, number: self.number + 1, ..self },
+        }
+    }
+
+    fn in_next_shared_file(self) -> Self {
+        Self { shared: self.shared.in_next_file(), ..self }
     }
 
     fn in_other_file(self) -> Self {
@@ -59,15 +83,20 @@ impl Mark {
 
 struct Frame {
     mark: Mark,
+    size: u64,
+    is_shared: bool,
     entries: Vec<Entry>,
     weight: u64,
     last: Ticket,
 }
 
 pub(crate) struct Journal {
+    limits: Limits,
     next: Mark,
     /// How much of each file has been written before.
     prepared: [u64; 2],
+    /// The last shared file whose name is known to be durable.
+    named: Option<SharedFile>,
     /// Whether recovery could do without the file that `next` is not in.
     other_is_free: bool,
     /// Bytes of frames since the last checkpoint began.
@@ -85,17 +114,13 @@ pub(crate) struct Journal {
     synced: Ticket,
 }
 
-#[derive(Default)]
-struct Buffers {
-    payload: Vec<u8>,
-    blocks: Blocks,
-}
-
 impl Journal {
-    pub fn new(next: Mark, prepared: [u64; 2], other_is_free: bool, length: u64) -> Self {
+    pub fn new(limits: Limits, next: Mark, prepared: [u64; 2], other_is_free: bool, length: u64) -> Self {
         Self {
+            limits,
             next,
             prepared,
+            named: None,
             other_is_free,
             length,
             gathering: Vec::new(),
@@ -165,7 +190,7 @@ impl Journal {
         self.synced = self.synced.max(covered);
     }
 
-    pub fn poll(&mut self, now: Moment, growth: u64) -> Option<Box<Write>> {
+    pub fn poll(&mut self, now: Moment) -> Option<Box<Write>> {
         if self.in_flight_since.is_some() || self.retry_at.is_some_and(|at| now < at) {
             return None;
         }
@@ -181,13 +206,15 @@ impl Journal {
         };
         self.in_flight_since = Some(now);
         let (prepared, buffers) = (self.prepared[frame.mark.file], mem::take(&mut self.buffers));
-        Some(Box::new(Write { frame, prepared, growth, buffers, free_bytes: None, trouble: None }))
+        let (named, growth) = (self.named, self.limits.journal_growth);
+        Some(Box::new(Write { frame, prepared, named, growth, buffers, free_bytes: None, trouble: None }))
     }
 
-    pub fn handle_done(&mut self, now: Moment, write: Write) -> Result<(), Trouble> {
+    pub fn handle_done(&mut self, now: Moment, write: Write) -> Result<Written, Trouble> {
         self.in_flight_since = None;
         self.prepared[write.frame.mark.file] = write.prepared;
-        if write.buffers.blocks.capacity() <= LARGEST_KEPT_BUFFER {
+        self.named = write.named;
+        if write.buffers.capacity() <= LARGEST_KEPT_BUFFER {
             self.buffers = write.buffers;
         }
         if let Some(trouble) = write.trouble {
@@ -196,9 +223,10 @@ impl Journal {
             return Err(trouble);
         }
         self.retry_at = None;
-        self.weight -= write.frame.weight;
-        self.synced = self.synced.max(write.frame.last);
-        Ok(())
+        let Frame { mark, size, is_shared, entries, weight, last } = write.frame;
+        self.weight -= weight;
+        self.synced = self.synced.max(last);
+        Ok(Written { entries, shared_at: is_shared.then_some((mark.shared, size)) })
     }
 
     fn close_frame(&mut self) {
@@ -206,47 +234,15 @@ impl Journal {
             return;
         }
         let (entries, weight) = (mem::take(&mut self.gathering), mem::take(&mut self.gathered_weight));
-        let size = frame::size_for(serialized_size(&entries).expect("our own types always encode"));
-        self.waiting.push_back(Frame { mark: self.next, entries, weight, last: self.written });
-        self.next = self.next.after(size);
-        self.length += size;
-    }
-}
-
-/// The job that stores one frame.
-pub(crate) struct Write {
-    frame: Frame,
-    prepared: u64,
-    growth: u64,
-    buffers: Buffers,
-    /// Measured whenever the file grows.
-    pub free_bytes: Option<u64>,
-    trouble: Option<Trouble>,
-}
-
-impl Write {
-    pub fn run(&mut self, disk: &dyn Disk) {
-        self.trouble = self.store(disk).err();
-    }
-
-    fn store(&mut self, disk: &dyn Disk) -> Result<(), Trouble> {
-        let Buffers { payload, blocks } = &mut self.buffers;
-        let Mark { file, position, number } = self.frame.mark;
-        payload.clear();
-        postcard::to_io(&self.frame.entries, &mut *payload).expect("our own types always encode");
-        frame::encode(number, payload, blocks);
-
-        let file = disk.open_existing(FILES[file]).map_err(Trouble::Passing)?;
-        let end = position + blocks.len() as u64;
-        if end > self.prepared {
-            // Finding room is a step of its own, so that a full disk seldom leaves half a frame.
-            let ahead = self.prepared.clamp(self.growth / 4, self.growth);
-            let zeros = Blocks::zeroed((end + ahead - self.prepared) as usize);
-            file.write_through(self.prepared, &zeros).map_err(Trouble::of_write)?;
-            self.prepared += zeros.len() as u64;
-            self.free_bytes = disk.free_bytes().ok();
+        let payload = serialized_size(&entries).expect("our own types always encode");
+        // If the very first frame were kept, a store that has lost its checkpoint would look like a young one.
+        let is_shared = self.next.number > 1 && shared::is_worth_sharing(&entries, payload, &self.limits);
+        if is_shared && self.next.shared.position >= self.limits.shared_file {
+            self.next = self.next.in_next_shared_file();
         }
-        // Even an overwrite may find no room, if the file system copies on write. A retry writes all again.
-        file.write_through(position, blocks).map_err(Trouble::of_write)
+        let (mark, size) = (self.next, frame::size_for(payload));
+        self.waiting.push_back(Frame { mark, size, is_shared, entries, weight, last: self.written });
+        self.next = mark.after(size, is_shared);
+        self.length += size;
     }
 }

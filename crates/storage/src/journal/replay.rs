@@ -1,80 +1,98 @@
 //! Reads the journal back, up to the first frame that is missing or not whole.
 
-use std::io;
+use std::io::{self, ErrorKind};
 use std::sync::Arc;
 
 use shoal_disk::{BLOCK, Blocks, Disk, File};
 
 use super::frame::{self, Header};
-use super::{FILES, Journal, Mark};
-use crate::change::Entry;
+use super::{FILES, Journal, Mark, SharedFile, Written};
+use crate::limits::Limits;
 
 const READ_AHEAD: u64 = 1 << 20;
 
-pub(crate) struct Replay {
+pub(crate) struct Replay<'a> {
+    disk: &'a dyn Disk,
     files: [Reader; 2],
+    /// The shared file that was last looked into.
+    shared: Option<(SharedFile, Reader)>,
     first: Mark,
     next: Mark,
     /// Where the frames of `first`'s file ended, once they have gone on in the other.
     left_at: Option<u64>,
-    last_frame: Option<(Mark, u64)>,
+    /// Its file, position and size.
+    last_frame: Option<(Arc<dyn File>, u64, u64)>,
     length: u64,
 }
 
-impl Replay {
-    /// Creates the files if they are missing.
-    pub fn open(disk: &dyn Disk, first: Mark) -> io::Result<Self> {
-        let files = [Reader::open(disk, FILES[0])?, Reader::open(disk, FILES[1])?];
-        Ok(Self { files, first, next: first, left_at: None, last_frame: None, length: 0 })
+impl<'a> Replay<'a> {
+    /// Creates the two files if they are missing.
+    pub fn open(disk: &'a dyn Disk, first: Mark) -> io::Result<Self> {
+        let files = [Reader::new(disk.open(FILES[0])?)?, Reader::new(disk.open(FILES[1])?)?];
+        Ok(Self { disk, files, shared: None, first, next: first, left_at: None, last_frame: None, length: 0 })
     }
 
-    pub fn next_frame(&mut self) -> io::Result<Option<Vec<Entry>>> {
-        let mut found = self.frame_at(self.next)?;
-        if found.is_none() && self.next.file == self.first.file {
-            found = self.frame_at(self.next.in_other_file())?;
-            if found.is_some() {
-                self.left_at = Some(self.next.position);
-                self.next = self.next.in_other_file();
+    pub fn next_frame(&mut self) -> io::Result<Option<Written>> {
+        let next = self.next;
+        let places = [(next, false), (next, true), (next.in_next_shared_file(), true)];
+        let other_file = (next.file == self.first.file).then_some((next.in_other_file(), false));
+        for (mark, is_shared) in places.into_iter().chain(other_file) {
+            let (reader, position) = match is_shared {
+                true => (self.shared_reader(mark.shared.file)?, mark.shared.position),
+                false => (Some(&mut self.files[mark.file]), mark.position),
+            };
+            let Some(reader) = reader else { continue };
+            let Some((payload, size)) = reader.frame_at(position, mark.number)? else { continue };
+            self.last_frame = Some((reader.file.clone(), position, size));
+            self.left_at = self.left_at.or((mark.file != next.file).then_some(next.position));
+            self.next = mark.after(size, is_shared);
+            self.length += size;
+            let entries = shoal_base::decode(&payload)
+                .map_err(|_| io::Error::other("the journal was written by another version of Shoal"))?;
+            return Ok(Some(Written { entries, shared_at: is_shared.then_some((mark.shared, size)) }));
+        }
+        Ok(None)
+    }
+
+    fn shared_reader(&mut self, file: SharedFile) -> io::Result<Option<&mut Reader>> {
+        if self.shared.as_ref().is_none_or(|(open, _)| *open != file) {
+            match self.disk.open_existing(&file.name()) {
+                Ok(opened) => self.shared = Some((file, Reader::new(opened)?)),
+                Err(error) if error.kind() == ErrorKind::NotFound => return Ok(None),
+                Err(error) => return Err(error),
             }
         }
-        let Some((payload, size)) = found else { return Ok(None) };
-        self.last_frame = Some((self.next, size));
-        self.next = self.next.after(size);
-        self.length += size;
-        let entries = shoal_base::decode(&payload);
-        entries.map(Some).map_err(|_| io::Error::other("the journal was written by another version of Shoal"))
-    }
-
-    fn frame_at(&mut self, mark: Mark) -> io::Result<Option<(Vec<u8>, u64)>> {
-        let file = &mut self.files[mark.file];
-        let header = file.read(mark.position, BLOCK as u64)?.map(Header::read);
-        let Some(header) = header.filter(|header| header.number == mark.number) else { return Ok(None) };
-        let size = header.frame_size();
-        Ok(file.read(mark.position, size)?.and_then(frame::decode).map(|payload| (payload, size)))
+        Ok(self.shared.as_mut().map(|(_, reader)| reader))
     }
 
     /// Makes what was replayed durable, and all that lies beyond it impossible to replay.
-    pub fn finish(mut self) -> io::Result<Journal> {
+    pub fn finish(mut self, limits: Limits) -> io::Result<Journal> {
         // A killed process may have left its last frame in the page cache only. If that frame's sync had
         // failed, another sync would store nothing, so it is written again.
-        if let Some((mark, size)) = self.last_frame {
-            let reader = &mut self.files[mark.file];
+        if let Some((file, position, size)) = self.last_frame.take() {
             let mut blocks = Blocks::zeroed(size as usize);
-            reader.file.read_at(mark.position, &mut blocks)?;
-            reader.file.write_through(mark.position, &blocks)?;
+            file.read_at(position, &mut blocks)?;
+            file.write_through(position, &blocks)?;
         }
-        let Mark { file, position, number } = self.next;
-        let here = self.files[file].erase_from(position, number)?;
-        let there = self.files[1 - file].erase_from(self.left_at.unwrap_or(0), number)?;
-        if here.max(there) > number {
+        let Mark { file, position, shared, number } = self.next;
+        let mut highest = self.files[file].erase_from(position, number)?;
+        highest = highest.max(self.files[1 - file].erase_from(self.left_at.unwrap_or(0), number)?);
+        for file in self.disk.list()?.iter().filter_map(|name| SharedFile::parse(name)) {
+            if file >= shared.file
+                && let Some(reader) = self.shared_reader(file)?
+            {
+                let from = if file == shared.file { shared.position } else { 0 };
+                highest = highest.max(reader.erase_from(from, number)?);
+            }
+        }
+        if highest > number {
             tracing::error!(
-                "the journal is damaged at byte {position} of {}: the synced changes after it are lost here, \
-                 and must come back from other replicas",
-                FILES[file]
+                "frame {number} of the journal is damaged: the synced changes after it are lost here, and must \
+                 come back from other replicas"
             );
         }
         let prepared = self.files.map(|reader| reader.size);
-        Ok(Journal::new(self.next, prepared, self.left_at.is_none(), self.length))
+        Ok(Journal::new(limits, self.next, prepared, self.left_at.is_none(), self.length))
     }
 }
 
@@ -87,10 +105,17 @@ struct Reader {
 }
 
 impl Reader {
-    fn open(disk: &dyn Disk, name: &str) -> io::Result<Self> {
-        let file = disk.open(name)?;
+    fn new(file: Arc<dyn File>) -> io::Result<Self> {
         let size = file.size()? / BLOCK as u64 * BLOCK as u64;
         Ok(Self { file, size, window: Vec::new(), window_at: 0 })
+    }
+
+    /// The frame's payload and size, if it is there and whole.
+    fn frame_at(&mut self, position: u64, number: u64) -> io::Result<Option<(Vec<u8>, u64)>> {
+        let header = self.read(position, BLOCK as u64)?.map(Header::read);
+        let Some(header) = header.filter(|header| header.number == number) else { return Ok(None) };
+        let size = header.frame_size();
+        Ok(self.read(position, size)?.and_then(frame::decode).map(|payload| (payload, size)))
     }
 
     /// `None` if the file ends first.

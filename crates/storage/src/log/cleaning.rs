@@ -6,7 +6,7 @@ use shoal_base::{Offset, Retention};
 use super::retention::later;
 use super::{Log, State};
 use crate::compaction::{Pass, Plan};
-use crate::segment::Segment;
+use crate::segment::{FileId, Segment};
 
 /// Each of these costs a pass when it comes of age. Beyond them, the youngest waits longer.
 const MOST_GENERATIONS: usize = 16;
@@ -53,7 +53,7 @@ impl Log {
         let ripe = self.ripe_segments(&retention, unix_ms);
         let Cleaning { cleaned, tombstones } = &self.state.cleaning;
         let (clean, dirty) = ripe.split_at(ripe.partition_point(|segment| segment.end <= *cleaned));
-        let size = |segments: &[Segment]| segments.iter().map(|segment| segment.size).sum::<u64>();
+        let size = |segments: &[Segment]| segments.iter().map(Segment::bytes).sum::<u64>();
         let purge_at = tombstones.first().map(|&(_, since)| later(since, retention.tombstone_life));
         // Waiting until half is new keeps the copying in proportion to the writing.
         let is_worth_it = !dirty.is_empty() && size(clean) <= size(dirty).max(few_bytes);
@@ -93,22 +93,41 @@ impl Log {
             horizon: of_age.last().map_or(-1, |&(end, _)| end),
             pinned: self.state.producers.remembered_batches(),
             segment_bytes: retention.segment_bytes,
+            keeps_all: false,
         }
     }
 
-    /// Whether the pass's inputs are still the log's first segments, whole, and still to be compacted.
+    /// Closes the segment, so that all its batches can be copied to a file of their own.
+    pub(crate) fn plan_copy(&mut self, file: FileId) -> Option<Plan> {
+        let segment = self.state.segments.iter_mut().find(|segment| segment.file == file)?;
+        segment.open = false;
+        let (inputs, start) = (vec![*segment], self.start());
+        let (pinned, segment_bytes) = (Vec::new(), u64::MAX);
+        Some(Plan { inputs, start, cleaned: start, horizon: -1, pinned, segment_bytes, keeps_all: true })
+    }
+
+    fn position_of(&self, plan: &Plan) -> usize {
+        self.segments().iter().take_while(|segment| segment.file != plan.inputs[0].file).count()
+    }
+
+    /// Whether the pass's inputs are still the log's, whole, and still to be compacted.
     pub(crate) fn still_suits(&self, plan: &Plan) -> bool {
         let extent = |segment: &Segment| (segment.file, segment.end);
-        self.retention.is_some_and(|retention| retention.compact)
-            && self.segments().iter().take(plan.inputs.len()).map(extent).eq(plan.inputs.iter().map(extent))
+        let held = self.segments()[self.position_of(plan)..].iter().take(plan.inputs.len());
+        (plan.keeps_all || self.retention.is_some_and(|retention| retention.compact))
+            && held.map(extent).eq(plan.inputs.iter().map(extent))
     }
 
     /// Returns the outputs that the log's start has passed meanwhile.
     pub(crate) fn finish_pass(&mut self, pass: &Pass, unix_ms: i64) -> Vec<Segment> {
+        let first = self.position_of(&pass.plan);
         let State { segments, start, cleaning, .. } = &mut self.state;
         let closed = pass.outputs.iter().map(|output| output.closed());
         let (useful, useless): (Vec<_>, _) = closed.partition(|output| output.end > *start);
-        segments.splice(..pass.plan.inputs.len(), useful);
+        segments.splice(first..first + pass.plan.inputs.len(), useful);
+        if pass.plan.keeps_all {
+            return useless;
+        }
         cleaning.cleaned = pass.noted_until.expect("keys are noted before anything is copied");
         cleaning.tombstones.retain(|&(end, _)| end > pass.plan.horizon);
         if pass.kept_new_tombstone {

@@ -17,7 +17,8 @@ pub use self::producers::{Forgotten, SequenceCheck};
 use self::retention::later;
 use self::tail::Tail;
 use crate::change::{Change, Stored};
-use crate::segment::{FileId, Piece, Segment};
+use crate::journal::SharedFile;
+use crate::segment::{FileId, Piece, Segment, Shared};
 
 #[derive(Default)]
 pub struct Log {
@@ -60,6 +61,7 @@ impl SavedLog {
         let in_segments = segments.iter().map(|segment| segment.end);
         let in_tail = self.unflushed.iter().map(|batch| batch.0.header().end_offset());
         [0, *start, *committed, *end].is_sorted()
+            && segments.iter().filter_map(|segment| segment.shared).all(Shared::is_possible)
             && [*start].into_iter().chain(in_segments).chain(in_tail).chain([*end]).is_sorted()
     }
 }
@@ -96,7 +98,7 @@ impl Log {
     }
 
     pub fn bytes(&self) -> u64 {
-        self.segments().iter().map(|segment| segment.size).sum::<u64>() + self.tail.unflushed_bytes()
+        self.segments().iter().map(Segment::bytes).sum::<u64>() + self.tail.unflushed_bytes()
     }
 
     /// Records that were cut off a segment still count until it goes.
@@ -226,17 +228,23 @@ impl Log {
         std::mem::replace(&mut self.state, empty).segments
     }
 
-    /// Gives every unflushed batch its place in a segment, and returns the writes that put it there.
-    pub(crate) fn flush(&mut self, index_interval: u64, mut new_file: impl FnMut() -> FileId) -> Vec<Piece> {
+    /// Gives unflushed batches their places in segments, and returns the writes that put them there.
+    pub(crate) fn flush(
+        &mut self,
+        all: bool,
+        open_from: SharedFile,
+        index_interval: u64,
+        mut new_file: impl FnMut() -> FileId,
+    ) -> Vec<Piece> {
         let Retention { segment_bytes, segment_age, .. } = self.retention.unwrap_or_default();
         let State { segments, appended_ms, unflushed_since_ms, .. } = &mut self.state;
         if let Some(last) = segments.last_mut() {
             last.open &= *appended_ms < later(last.created_ms, segment_age);
         }
         let mut pieces: Vec<Piece> = Vec::new();
-        for batch in self.tail.unflushed() {
+        for (batch, spot) in self.tail.flush(all) {
             if let Some(last) = segments.last_mut() {
-                last.open &= last.size + batch.len() as u64 <= segment_bytes;
+                last.open &= last.bytes() + batch.len() as u64 <= segment_bytes;
             }
             if segments.last().is_none_or(|last| !last.open) {
                 segments.push(Segment::new(new_file(), batch.header().base_offset(), *unflushed_since_ms));
@@ -245,9 +253,9 @@ impl Log {
             if pieces.last().is_none_or(|piece| piece.file != segment.file) {
                 pieces.push(segment.begin_piece());
             }
-            segment.push(batch.clone(), pieces.last_mut().expect("likewise"), index_interval);
+            let spot = spot.filter(|spot| spot.file >= open_from);
+            segment.push(batch, spot, pieces.last_mut().expect("likewise"), index_interval);
         }
-        self.tail.mark_flushed();
         pieces
     }
 

@@ -20,7 +20,8 @@ impl Log {
         if !retention.delete {
             return (start, None);
         }
-        let segments = self.segments().iter().map(|segment| (segment.end, segment.size, segment.newest_ms()));
+        let segments =
+            self.segments().iter().map(|segment| (segment.end, segment.bytes(), segment.newest_ms()));
         let batches = self.tail.unflushed().map(|batch| {
             let (header, size) = (batch.header(), batch.len() as u64);
             let newest_ms = Some(header.max_timestamp()).filter(|&ms| ms >= 0).unwrap_or(self.appended_ms());

@@ -4,14 +4,16 @@ use std::collections::VecDeque;
 
 use shoal_base::{Batch, Offset};
 
+use crate::journal::Spot;
+
 /// What a batch costs in memory beyond its bytes: its slot here, its count of owners, and the allocator.
 const OVERHEAD: u64 = 128;
 const NEAR: usize = 8;
 
 #[derive(Default)]
 pub(crate) struct Tail {
-    /// Each with its end, so that a search touches no batch.
-    batches: VecDeque<(Offset, Batch)>,
+    /// Each with its end, so that a search touches no batch, and its spot once a shared file holds it.
+    batches: VecDeque<(Offset, Batch, Option<Spot>)>,
     /// Every batch of the log that ends after this is here.
     from: Offset,
     /// This many at the front have been given a place in a segment.
@@ -30,20 +32,31 @@ impl Tail {
 
     pub fn push(&mut self, batch: Batch) {
         self.unflushed_bytes += batch.len() as u64;
-        self.batches.push_back((batch.header().end_offset(), batch));
+        self.batches.push_back((batch.header().end_offset(), batch, None));
+    }
+
+    /// A truncation may have put another batch in its place meanwhile.
+    pub fn note_spot(&mut self, batch: &Batch, spot: Spot) {
+        let at = self.first_ending_after(batch.header().end_offset() - 1);
+        if let Some(held) = self.batches.get_mut(at).filter(|held| held.1.as_ptr() == batch.as_ptr()) {
+            held.2 = Some(spot);
+        }
     }
 
     pub fn ending_after(&self, offset: Offset) -> impl Iterator<Item = &Batch> {
+        self.batches.range(self.first_ending_after(offset)..).map(|(_, batch, _)| batch)
+    }
+
+    fn first_ending_after(&self, offset: Offset) -> usize {
         // Nearly every reader is at the very end, where a binary search would only collect cache misses.
-        let first = match self.batches.iter().rev().take(NEAR).position(|&(end, _)| end <= offset) {
+        match self.batches.iter().rev().take(NEAR).position(|&(end, ..)| end <= offset) {
             Some(later) => self.batches.len() - later,
-            None => self.batches.partition_point(|&(end, _)| end <= offset),
-        };
-        self.batches.range(first..).map(|(_, batch)| batch)
+            None => self.batches.partition_point(|&(end, ..)| end <= offset),
+        }
     }
 
     pub fn unflushed(&self) -> impl Iterator<Item = &Batch> {
-        self.batches.range(self.flushed..).map(|(_, batch)| batch)
+        self.batches.range(self.flushed..).map(|(_, batch, _)| batch)
     }
 
     pub fn unflushed_bytes(&self) -> u64 {
@@ -55,12 +68,18 @@ impl Tail {
         self.unflushed_bytes + (self.batches.len() - self.flushed) as u64 * OVERHEAD
     }
 
-    pub fn mark_flushed(&mut self) {
-        (self.flushed, self.unflushed_bytes) = (self.batches.len(), 0);
+    /// Counts batches as flushed, and returns them. Unless it must take `all`, it leaves those behind the
+    /// last that has a spot, since theirs are likely to follow.
+    pub fn flush(&mut self, all: bool) -> impl Iterator<Item = (&Batch, Option<Spot>)> {
+        let (first, len) = (self.flushed, self.batches.len());
+        let last_spot = (first..len).rev().take_while(|_| !all).find(|&at| self.batches[at].2.is_some());
+        self.flushed = last_spot.map_or(len, |at| at + 1);
+        self.unflushed_bytes = self.unflushed().map(|batch| batch.len() as u64).sum();
+        self.batches.range(first..self.flushed).map(|(_, batch, spot)| (batch, *spot))
     }
 
     pub fn truncate(&mut self, to: Offset) {
-        while let Some((_, batch)) = self.batches.pop_back_if(|(end, _)| *end > to) {
+        while let Some((_, batch, _)) = self.batches.pop_back_if(|(end, ..)| *end > to) {
             match self.batches.len() < self.flushed {
                 true => self.flushed -= 1,
                 false => self.unflushed_bytes -= batch.len() as u64,
@@ -71,7 +90,7 @@ impl Tail {
 
     pub fn raise_start(&mut self, start: Offset) {
         self.evict(start);
-        while let Some((_, batch)) = self.batches.pop_front_if(|(end, _)| *end <= start) {
+        while let Some((_, batch, _)) = self.batches.pop_front_if(|(end, ..)| *end <= start) {
             self.unflushed_bytes -= batch.len() as u64;
         }
         self.from = self.from.max(start);
@@ -79,7 +98,8 @@ impl Tail {
 
     /// Lets go of flushed batches up to `offset`, which must be readable from their segments by now.
     pub fn evict(&mut self, offset: Offset) {
-        while let Some((end, _)) = self.batches.pop_front_if(|(end, _)| self.flushed > 0 && *end <= offset) {
+        while let Some((end, ..)) = self.batches.pop_front_if(|(end, ..)| self.flushed > 0 && *end <= offset)
+        {
             (self.from, self.flushed) = (end, self.flushed - 1);
         }
         if self.batches.len() < self.batches.capacity() / 4 {

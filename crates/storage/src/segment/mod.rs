@@ -1,27 +1,35 @@
 //! A stretch of one log in a file that only grows, with a sparse index in a second file.
 //!
 //! Kafka's checksum leaves out a batch's offset, length and epoch, so each batch is stored behind a
-//! four-byte seal that covers those, and ties it to its file and position.
+//! four-byte seal that covers those, and ties it to its file and position. For a batch that
+//! lies in a shared file there is only a *pointer*: the seal inverted, the batch's header, and its spot.
 
 mod index;
 mod scan;
 
+use std::ops::RangeInclusive;
+
+use bytes::BufMut;
 use serde::{Deserialize, Serialize};
-use shoal_base::{Batch, Offset, PartitionId, crc32c};
+use shoal_base::{Batch, BatchHeader, Offset, PartitionId, crc32c};
 use shoal_disk::Disk;
 
 use self::index::Point;
 pub(crate) use self::scan::{READ_AHEAD, Scan, ScanError};
 use crate::job::Trouble;
+use crate::journal::{SharedFile, Spot};
 
 const SEAL: usize = 4;
+/// A header and a spot. They have a checksum of their own, so that a scan can pass them unfollowed.
+const POINTED: usize = BatchHeader::SIZE + 8;
+const POINTER: usize = SEAL + POINTED + 4;
 /// A batch's header up to and including its own checksum.
 const SEALED: usize = 21;
 /// Less than this is left in the page cache, where later pieces join it.
 const WORTH_WRITING_BACK: usize = 16 << 10;
 
-fn seal(file: FileId, position: u64, batch: &[u8]) -> [u8; SEAL] {
-    (crc32c(&batch[..SEALED]) ^ position as u32 ^ (file.number as u32).reverse_bits()).to_le_bytes()
+fn seal(file: FileId, position: u64, batch: &[u8]) -> u32 {
+    crc32c(&batch[..SEALED]) ^ position as u32 ^ (file.number as u32).reverse_bits()
 }
 
 /// Numbers are not used again while a file could still bear them.
@@ -46,13 +54,33 @@ impl FileId {
     }
 }
 
+/// What a segment's pointers lead to.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct Shared {
+    pub first: SharedFile,
+    pub last: SharedFile,
+    pub bytes: u64,
+}
+
+impl Shared {
+    pub fn is_possible(self) -> bool {
+        self.first <= self.last && self.last.0 < u32::MAX && self.bytes < 1 << 48
+    }
+
+    pub fn files(self) -> RangeInclusive<SharedFile> {
+        self.first..=self.last
+    }
+}
+
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(crate) struct Segment {
     pub file: FileId,
     pub base: Offset,
     /// A truncation lowers this, and so hides batches that the file still holds.
     pub end: Offset,
+    /// Of its own file.
     pub size: u64,
+    pub shared: Option<Shared>,
     /// Hidden batches count too.
     pub max_timestamp: i64,
     /// When its first batch was appended.
@@ -72,12 +100,18 @@ impl Segment {
             base,
             end: base,
             size: 0,
+            shared: None,
             max_timestamp: i64::MIN,
             created_ms,
             index_points: 0,
             open: true,
             last_point_at: 0,
         }
+    }
+
+    /// Wherever they lie.
+    pub fn bytes(&self) -> u64 {
+        self.size + self.shared.map_or(0, |shared| shared.bytes)
     }
 
     pub fn closed(self) -> Self {
@@ -94,13 +128,13 @@ impl Segment {
         Piece {
             file: self.file,
             position: self.size,
-            batches: Vec::new(),
+            items: Vec::new(),
             first_point: self.index_points,
             points: Vec::new(),
         }
     }
 
-    pub fn push(&mut self, batch: Batch, piece: &mut Piece, index_interval: u64) {
+    pub fn push(&mut self, batch: &Batch, spot: Option<Spot>, piece: &mut Piece, index_interval: u64) {
         let header = batch.header();
         if self.size - self.last_point_at >= index_interval {
             let point = Point { offset: self.end, position: self.size, max_timestamp: self.max_timestamp };
@@ -110,25 +144,31 @@ impl Segment {
         }
         self.end = header.end_offset();
         self.max_timestamp = self.max_timestamp.max(header.max_timestamp());
-        self.size += (SEAL + batch.len()) as u64;
-        piece.batches.push(batch);
+        if let Some(Spot { file, .. }) = spot {
+            let Shared { first, last, bytes } =
+                self.shared.unwrap_or(Shared { first: file, last: file, bytes: 0 });
+            let bytes = bytes + batch.len() as u64;
+            self.shared = Some(Shared { first: first.min(file), last: last.max(file), bytes });
+        }
+        self.size += stored_len(batch, spot) as u64;
+        piece.items.push((batch.clone(), spot));
     }
+}
+
+fn stored_len(batch: &Batch, spot: Option<Spot>) -> usize {
+    if spot.is_some() { POINTER } else { SEAL + batch.len() }
 }
 
 /// One write to the end of a segment.
 pub(crate) struct Piece {
     pub file: FileId,
     position: u64,
-    batches: Vec<Batch>,
+    items: Vec<(Batch, Option<Spot>)>,
     first_point: u64,
     points: Vec<Point>,
 }
 
 impl Piece {
-    pub fn size(&self) -> u64 {
-        self.batches.iter().map(|batch| (SEAL + batch.len()) as u64).sum()
-    }
-
     /// Whether it is the index's turn to be synced. Losing its unsynced end only makes a few reads scan
     /// further, which is not worth doubling the syncs of every checkpoint.
     pub fn wants_index_synced(&self) -> bool {
@@ -138,10 +178,19 @@ impl Piece {
 
     pub fn write(&self, disk: &dyn Disk, bytes: &mut Vec<u8>) -> Result<(), Trouble> {
         bytes.clear();
-        bytes.reserve(self.size() as usize);
-        for batch in &self.batches {
-            bytes.extend_from_slice(&seal(self.file, self.position + bytes.len() as u64, batch));
-            bytes.extend_from_slice(batch);
+        bytes.reserve(self.items.iter().map(|(batch, spot)| stored_len(batch, *spot)).sum());
+        for (batch, spot) in &self.items {
+            let seal = seal(self.file, self.position + bytes.len() as u64, batch);
+            if let Some(Spot { file, position }) = spot {
+                bytes.put_u32_le(!seal);
+                bytes.put_slice(&batch[..BatchHeader::SIZE]);
+                bytes.put_u32_le(file.0);
+                bytes.put_u32_le(position.get());
+                bytes.put_u32_le(crc32c(&bytes[bytes.len() - POINTED..]));
+            } else {
+                bytes.put_u32_le(seal);
+                bytes.put_slice(batch);
+            }
         }
         let file = disk.open(&self.file.log_name()).map_err(Trouble::Passing)?;
         file.write_at(self.position, bytes).map_err(Trouble::of_write)?;

@@ -1,14 +1,16 @@
 //! Walks a segment's batches, and lets none through that it has not verified.
 
 use std::io::{self, ErrorKind};
+use std::num::NonZeroU32;
 use std::sync::Arc;
 
 use bytes::{Buf, Bytes, BytesMut};
-use shoal_base::{Batch, BatchHeader, Offset};
+use shoal_base::{Batch, BatchHeader, Offset, crc32c};
 use shoal_disk::{Disk, File};
 
 use super::index::{self, Point};
-use super::{SEAL, Segment, seal};
+use super::{POINTED, POINTER, SEAL, Segment, seal};
+use crate::journal::{SharedFile, Spot};
 
 pub(crate) const READ_AHEAD: usize = 128 << 10;
 
@@ -29,7 +31,10 @@ impl ScanError {
     }
 }
 
-pub(crate) struct Scan {
+pub(crate) struct Scan<'a> {
+    disk: &'a dyn Disk,
+    from: Offset,
+    min_timestamp: i64,
     segment: Segment,
     file: Arc<dyn File>,
     /// Less than the segment's size if its end is lost, or still on its way.
@@ -41,10 +46,10 @@ pub(crate) struct Scan {
     ahead: Bytes,
 }
 
-impl Scan {
+impl<'a> Scan<'a> {
     /// Starts shortly before the first batch that ends after `from` and is as late as `min_timestamp`.
     pub fn new(
-        disk: &dyn Disk,
+        disk: &'a dyn Disk,
         segment: Segment,
         from: Offset,
         min_timestamp: i64,
@@ -56,36 +61,73 @@ impl Scan {
             let passes_nothing_wanted = point.offset <= from || point.max_timestamp < min_timestamp;
             passes_nothing_wanted && point.offset <= segment.end && point.position <= file_size
         });
-        Ok(Self { segment, file, file_size, offset, position, ahead: Bytes::new() })
+        Ok(Self {
+            disk,
+            from,
+            min_timestamp,
+            segment,
+            file,
+            file_size,
+            offset,
+            position,
+            ahead: Bytes::new(),
+        })
     }
 
     pub fn offset(&self) -> Offset {
         self.offset
     }
 
+    /// May pass over batches that were not asked for.
     pub fn next(&mut self) -> Result<Option<Batch>, ScanError> {
-        if self.offset >= self.segment.end {
-            return Ok(None);
+        while self.offset < self.segment.end {
+            let damaged = ScanError::Damaged(self.offset);
+            self.fill(SEAL + BatchHeader::SIZE)?;
+            let mut rest = &self.ahead[..];
+            let (stored, expected) = (rest.get_u32_le(), seal(self.segment.file, self.position, rest));
+            let is_sealed = stored == expected || stored == !expected;
+            let Some(header) = BatchHeader::read(rest).ok().filter(|_| is_sealed) else {
+                return Err(damaged);
+            };
+            if header.base_offset() >= self.segment.end {
+                // The segment was truncated in a gap that compaction left.
+                self.offset = self.segment.end;
+                break;
+            }
+            let (end, size) = (header.end_offset(), header.size());
+            if header.base_offset() < self.offset || end > self.segment.end {
+                return Err(damaged);
+            }
+            let is_wanted = end > self.from && header.max_timestamp() >= self.min_timestamp;
+            let (batch, len) = if stored == expected {
+                self.fill(SEAL + size)?;
+                (Some(Batch::split_from(&mut self.ahead.slice(SEAL..)).map_err(|_| damaged)?), SEAL + size)
+            } else {
+                self.fill(POINTER)?;
+                let (header, checksum) = self.ahead[SEAL..POINTER].split_at(POINTED);
+                if checksum != crc32c(header).to_le_bytes() {
+                    return Err(damaged);
+                }
+                (is_wanted.then(|| self.follow_pointer(size)).transpose()?, POINTER)
+            };
+            self.ahead.advance(len);
+            (self.offset, self.position) = (end, self.position + len as u64);
+            if batch.is_some() {
+                return Ok(batch);
+            }
         }
-        let damaged = ScanError::Damaged(self.offset);
-        self.fill(SEAL + BatchHeader::SIZE)?;
-        let (stored, batch) = self.ahead.split_at(SEAL);
-        let is_sealed = stored == seal(self.segment.file, self.position, batch);
-        let Some(header) = BatchHeader::read(batch).ok().filter(|_| is_sealed) else { return Err(damaged) };
-        if header.base_offset() >= self.segment.end {
-            // The segment was truncated in a gap that compaction left.
-            self.offset = self.segment.end;
-            return Ok(None);
-        }
-        if header.base_offset() < self.offset || header.end_offset() > self.segment.end {
-            return Err(damaged);
-        }
-        self.fill(SEAL + header.size())?;
-        self.ahead.advance(SEAL);
-        let batch = Batch::split_from(&mut self.ahead).map_err(|_| damaged)?;
-        self.offset = batch.header().end_offset();
-        self.position += (SEAL + batch.len()) as u64;
-        Ok(Some(batch))
+        Ok(None)
+    }
+
+    fn follow_pointer(&self, size: usize) -> Result<Batch, ScanError> {
+        let (damaged, trouble) =
+            (|| ScanError::Damaged(self.offset), |error| ScanError::at(self.offset, error));
+        let (header, mut rest) = self.ahead[SEAL..].split_at(BatchHeader::SIZE);
+        let file = SharedFile(rest.get_u32_le());
+        let spot = Spot { file, position: NonZeroU32::new(rest.get_u32_le()).ok_or_else(damaged)? };
+        let file = self.disk.open_existing(&file.name()).map_err(trouble)?;
+        let mut bytes = Bytes::from(spot.read(&*file, size).map_err(trouble)?);
+        Batch::split_from(&mut bytes).ok().filter(|batch| batch.starts_with(header)).ok_or_else(damaged)
     }
 
     fn fill(&mut self, wanted: usize) -> Result<(), ScanError> {

@@ -2,6 +2,7 @@
 
 mod lookup;
 mod recovery;
+mod sharing;
 mod sweep;
 mod upkeep;
 
@@ -12,16 +13,17 @@ use rustc_hash::FxHashMap;
 use shoal_base::{Batch, LeaderEpoch, Moment, Now, Offset, PartitionId, Retention, earliest};
 
 pub use self::lookup::Lookup;
+use self::sharing::Sharing;
 use self::sweep::Sweep;
 use self::upkeep::Upkeep;
-use crate::background::Background;
+use crate::background::{Background, Garbage};
 use crate::change::{Change, Stored};
 use crate::job::{Done, Job, Trouble, Work};
 use crate::journal::{Journal, Ticket};
 use crate::limits::Limits;
 use crate::log::{Forgotten, Log};
 use crate::reads::Reads;
-use crate::segment::FileId;
+use crate::segment::Segment;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Notice {
@@ -52,6 +54,7 @@ pub struct Store {
     reads: Reads,
     upkeep: Upkeep,
     sweep: Sweep,
+    sharing: Sharing,
     notices: VecDeque<Notice>,
     failed: Option<String>,
 }
@@ -161,7 +164,7 @@ impl Store {
         let outcome = match done.0 {
             Work::Journal(write) => {
                 self.upkeep.note_free_bytes(write.free_bytes);
-                self.journal.handle_done(now.at, *write)
+                self.journal.handle_done(now.at, *write).map(|frame| self.note_written(&frame))
             }
             Work::Background(round) => self.finish_round(now.at, *round),
             Work::Compaction(pass) => self.finish_slice(now, pass),
@@ -188,7 +191,7 @@ impl Store {
         }
         self.evict(now.at);
         self.sweep(now);
-        if let Some(write) = self.journal.poll(now.at, self.limits.journal_growth) {
+        if let Some(write) = self.journal.poll(now.at) {
             jobs.push(Job(Work::Journal(write)));
         }
         jobs.extend(self.next_slice(now).map(|pass| Job(Work::Compaction(pass))));
@@ -212,7 +215,7 @@ impl Store {
     }
 
     /// Returns the files that the change made useless.
-    fn apply(&mut self, id: PartitionId, change: &Change) -> Vec<FileId> {
+    fn apply(&mut self, id: PartitionId, change: &Change) -> Vec<Garbage> {
         let log = self.logs.entry(id).or_default();
         self.upkeep.unflushed -= log.tail.weight();
         let useless = log.apply(change);
@@ -226,7 +229,12 @@ impl Store {
                 self.logs.remove(&id);
             }
         }
-        useless.iter().map(|segment| segment.file).collect()
+        self.sweep.touched |= useless.iter().any(|segment| segment.shared.is_some());
+        useless.iter().map(Garbage::of).collect()
+    }
+
+    fn segments(&self) -> impl Iterator<Item = &Segment> {
+        self.logs.values().flat_map(Log::segments)
     }
 
     /// Drops all work that rests on what the log's segments held.

@@ -9,20 +9,22 @@
 //! | One bad copy of the checkpoint | Repaired from the other |
 //! | Two bad copies | Segments are set aside, and the store starts empty, and says so |
 //! | A short or missing segment | Its log is marked damaged from there |
+//! | A short or missing shared file | The same, for each log, once something reads there |
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::io::{self, ErrorKind};
 
 use shoal_base::{Moment, Offset};
 use shoal_disk::Disk;
 
+use super::sharing::Sharing;
 use super::sweep::Sweep;
 use super::upkeep::Upkeep;
 use super::{Notice, Store};
 use crate::background::Background;
 use crate::checkpoint::Checkpoint;
 use crate::job::Trouble;
-use crate::journal::{Journal, Mark, Replay};
+use crate::journal::{Journal, Mark, Replay, SharedFile};
 use crate::limits::Limits;
 use crate::log::Log;
 use crate::reads::Reads;
@@ -39,14 +41,16 @@ impl Store {
         let (checkpoint, first_copy) = Checkpoint::recover(disk)?;
         let has_checkpoint = checkpoint.is_some();
         let Checkpoint { number, replay_from, next_file, logs } = checkpoint.unwrap_or(Checkpoint::NONE);
+        let shared_from = replay_from.shared_file();
         let mut store = Self {
             limits,
             logs: logs.into_iter().map(|(id, saved)| (id, Log::restore(saved))).collect(),
-            journal: Journal::new(Mark::FIRST, [0; 2], false, 0),
+            journal: Journal::new(limits, Mark::FIRST, [0; 2], false, 0),
             background: Background::new(first_copy),
             reads: Reads::default(),
             upkeep: Upkeep::default(),
             sweep: Sweep::default(),
+            sharing: Sharing { sizes: BTreeMap::new(), open_from: shared_from, replayed_from: shared_from },
             notices: VecDeque::new(),
             failed: None,
         };
@@ -57,18 +61,23 @@ impl Store {
         let mut frame = replay.next_frame()?;
         store.clear_strays(disk, has_checkpoint || frame.is_some())?;
         let short = store.trim_segments(disk)?;
-        while let Some(entries) = frame {
-            for (id, change) in entries {
-                if !store.logs.get(&id).unwrap_or(&Log::default()).admits(&change) {
+        while let Some(written) = frame {
+            for (id, change) in &written.entries {
+                if !store.logs.get(id).unwrap_or(&Log::default()).admits(change) {
                     return Err(io::Error::other(format!("the journal contradicts itself about log {id}")));
                 }
-                let useless = store.apply(id, &change);
+                let useless = store.apply(*id, change);
                 store.remove_when_synced(useless);
             }
+            store.note_written(&written);
             store.flush_now(disk)?;
             frame = replay.next_frame()?;
         }
-        store.journal = replay.finish()?;
+        store.journal = replay.finish(limits)?;
+        for file in disk.list()?.iter().filter_map(|name| SharedFile::parse(name)) {
+            store.sharing.sizes.insert(file, disk.open_existing(&file.name())?.size()?);
+            store.sweep.touched = true;
+        }
 
         let damaged = store.logs.iter().filter(|(_, log)| log.is_damaged());
         store.notices.extend(damaged.map(|(&id, _)| Notice::Damaged(id)));
@@ -79,16 +88,16 @@ impl Store {
         Ok(store)
     }
 
-    fn segments(&self) -> impl Iterator<Item = &Segment> {
-        self.logs.values().flat_map(Log::segments)
-    }
-
     /// Clears away the segments that no log names. If the state is not `known`, they may be all that is
     /// left of it.
     fn clear_strays(&self, disk: &dyn Disk, known: bool) -> io::Result<()> {
         let names = |segment: &Segment| [segment.file.log_name(), segment.file.index_name()];
         let named: BTreeSet<String> = self.segments().flat_map(names).collect();
-        for name in disk.list()?.iter().filter(|name| FileId::is_name(name) && !named.contains(*name)) {
+        let is_stray = |name: &&String| match SharedFile::parse(name) {
+            Some(_) => !known,
+            None => FileId::is_name(name) && !named.contains(*name),
+        };
+        for name in disk.list()?.iter().filter(is_stray) {
             if known {
                 disk.remove(name)?;
             } else {

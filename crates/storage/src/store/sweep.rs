@@ -7,10 +7,11 @@ use std::time::Duration;
 use shoal_base::{Moment, Now, PartitionId, earliest};
 
 use super::Store;
+use crate::background::Garbage;
 use crate::compaction::{Pass, Stop};
 use crate::job::Trouble;
 use crate::log::Need;
-use crate::segment::{FileId, Segment};
+use crate::segment::FileId;
 
 const DELAY: Duration = Duration::from_secs(1);
 /// The wall clock, which retention goes by, may jump.
@@ -23,6 +24,8 @@ pub(super) struct Sweep {
     pub due: Option<Moment>,
     /// Logs that want a flush or a pass, in turn.
     needy: VecDeque<PartitionId>,
+    /// A segment that keeps too much of the shared files from being freed.
+    wasteful: Option<FileId>,
     /// The log being compacted. Its pass is in `resting` between two slices.
     compacting: Option<PartitionId>,
     resting: Option<Box<Pass>>,
@@ -60,16 +63,24 @@ impl Store {
         });
         sweep.due = earliest([by_wall_clock, lap_ends.map(|at| at.max(now.at + DELAY))]);
         starts.into_iter().for_each(|(id, start)| self.raise_start(id, start));
+        self.sweep.wasteful = self.sweep_shared_files();
     }
 
     pub(super) fn next_slice(&mut self, now: Now) -> Option<Box<Pass>> {
         // A pass reads its inputs from disk, so none may still be on its way there.
         while self.sweep.compacting.is_none() && self.background.is_caught_up() && !self.is_full() {
+            if let Some(file) = self.sweep.wasteful.take()
+                && let Some(plan) = self.logs.get_mut(&file.partition).and_then(|log| log.plan_copy(file))
+            {
+                self.sweep.resting = Some(Box::new(Pass::new(plan, self.limits)));
+                self.sweep.compacting = Some(file.partition);
+                break;
+            }
             let id = self.sweep.needy.pop_front()?;
             let Some(log) = self.logs.get_mut(&id) else { continue };
             match log.compaction_need(now.unix_ms, self.limits.slice) {
                 Need::Wait(_) => {}
-                Need::Flush => self.flush(id),
+                Need::Flush => self.flush(id, true),
                 Need::Pass => {
                     self.sweep.resting = Some(Box::new(Pass::new(log.plan_pass(now.unix_ms), self.limits)));
                     self.sweep.compacting = Some(id);
@@ -93,7 +104,8 @@ impl Store {
             (Some(Stop::Finished), Some(log)) => {
                 let useless = log.finish_pass(&pass, now.unix_ms);
                 pass.outputs.iter().for_each(|output| self.background.sync_with_checkpoint(output.file));
-                self.remove_after_checkpoint(now.at, files(&pass.plan.inputs).chain(files(&useless)));
+                self.remove_after_checkpoint(now.at, pass.plan.inputs.iter().copied().chain(useless));
+                self.sweep.wasteful = self.sweep_shared_files();
                 self.forget_past(id);
                 return Ok(());
             }
@@ -104,11 +116,7 @@ impl Store {
             (Some(Stop::Trouble(trouble)), _) => Err(trouble),
             (None | Some(Stop::Finished), _) => Ok(()),
         };
-        self.remove_when_synced(files(&pass.outputs));
+        self.remove_when_synced(pass.outputs.iter().map(Garbage::of));
         outcome
     }
-}
-
-fn files(segments: &[Segment]) -> impl Iterator<Item = FileId> {
-    segments.iter().map(|segment| segment.file)
 }

@@ -8,12 +8,13 @@ use std::time::Duration;
 use shoal_base::{Moment, Now, Offset, PartitionId, earliest};
 
 use super::Store;
-use crate::background::Round;
+use crate::background::{Garbage, Round};
 use crate::checkpoint::Checkpoint;
 use crate::job::Trouble;
 use crate::journal::Ticket;
 use crate::limits::Limits;
-use crate::segment::FileId;
+use crate::log::Log;
+use crate::segment::{FileId, Segment};
 
 const MEASURE_DELAY: Duration = Duration::from_secs(1);
 const LONGEST_REST: Duration = Duration::from_millis(50);
@@ -37,16 +38,16 @@ pub(super) struct Upkeep {
     cached: VecDeque<(Moment, Flushed)>,
     cached_weight: u64,
     /// Files that can go once the journal is synced this far.
-    garbage: VecDeque<(Ticket, FileId)>,
-    /// Files that can go after the next checkpoint.
-    replaced: Vec<FileId>,
+    garbage: VecDeque<(Ticket, Garbage)>,
+    /// Segments that can go after the next checkpoint.
+    replaced: Vec<Segment>,
     pub next_file: u64,
     pub checkpoints: u64,
     checkpoint_at: Option<Moment>,
     /// While a checkpoint is due, the weight that the tails have been brought down to so far.
     draining_to: Option<u64>,
-    /// What the checkpoint in progress covers, and the files that it frees.
-    checkpointing: Option<(Ticket, Vec<FileId>)>,
+    /// What the checkpoint in progress covers, and the segments that it frees.
+    checkpointing: Option<(Ticket, Vec<Segment>)>,
     /// A checkpoint that is in no hurry leaves the disk to the journal for two thirds of the time.
     rest_until: Option<Moment>,
     free_bytes: u64,
@@ -57,6 +58,11 @@ impl Upkeep {
     pub fn new_file(&mut self, partition: PartitionId) -> FileId {
         self.next_file += 1;
         FileId { partition, number: self.next_file }
+    }
+
+    /// Those that no log has any more, but recovery would.
+    pub fn replaced_segments(&self) -> impl Iterator<Item = &Segment> {
+        self.replaced.iter().chain(self.checkpointing.iter().flat_map(|(_, freed)| freed))
     }
 
     pub fn note_free_bytes(&mut self, measured: Option<u64>) {
@@ -87,13 +93,13 @@ impl Store {
     }
 
     /// Until the journal says that these files are useless, recovery may still need them.
-    pub(super) fn remove_when_synced(&mut self, files: impl IntoIterator<Item = FileId>) {
+    pub(super) fn remove_when_synced(&mut self, files: impl IntoIterator<Item = Garbage>) {
         self.upkeep.garbage.extend(files.into_iter().map(|file| (self.journal.written(), file)));
     }
 
-    /// For files that only a checkpoint can say are useless.
-    pub(super) fn remove_after_checkpoint(&mut self, now: Moment, files: impl Iterator<Item = FileId>) {
-        self.upkeep.replaced.extend(files);
+    /// For segments that only a checkpoint can say are useless.
+    pub(super) fn remove_after_checkpoint(&mut self, now: Moment, segments: impl Iterator<Item = Segment>) {
+        self.upkeep.replaced.extend(segments);
         self.upkeep.checkpoint_at.get_or_insert(now + self.limits.checkpoint_delay);
     }
 
@@ -151,19 +157,23 @@ impl Store {
             upkeep.checkpointing.take_if(|_| !self.background.has_checkpoint_steps())
         {
             self.journal.finish_checkpoint(covered);
-            freed.into_iter().for_each(|file| self.background.remove(file));
+            freed.iter().for_each(|segment| self.background.remove(Garbage::of(segment)));
+            self.sharing.replayed_from = self.sharing.open_from;
+            self.sweep.touched |= !self.sharing.sizes.is_empty();
         }
         Ok(())
     }
 
     /// Frees only an eighth at a time: the longest tails make the largest writes, in the smallest bursts.
     pub(super) fn flush_if_crowded(&mut self) {
-        if self.upkeep.unflushed > self.limits.unflushed {
-            self.flush_down_to(self.limits.unflushed / 8 * 7);
+        // What the journal has yet to write is in memory anyway, and may need no second copy.
+        let unsynced = self.journal.unsynced_weight();
+        if self.upkeep.unflushed > self.limits.unflushed + unsynced {
+            self.flush_down_to(self.limits.unflushed / 8 * 7 + unsynced, false);
         }
     }
 
-    fn flush_down_to(&mut self, weight: u64) {
+    fn flush_down_to(&mut self, weight: u64, all: bool) {
         let mut longest: Vec<_> =
             self.logs.iter().map(|(&id, log)| (Reverse(log.tail.weight()), id)).collect();
         longest.sort_unstable();
@@ -171,19 +181,22 @@ impl Store {
             if self.upkeep.unflushed <= weight {
                 break;
             }
-            self.flush(id);
+            self.flush(id, all);
         }
     }
 
-    pub(super) fn flush(&mut self, id: PartitionId) {
+    pub(super) fn flush(&mut self, id: PartitionId, all: bool) {
         let (upkeep, log) = (&mut self.upkeep, self.logs.get_mut(&id).expect("only open logs are flushed"));
-        let (from, weight) = (log.segments().last().map_or(log.start(), |last| last.end), log.tail.weight());
-        let pieces = log.flush(self.limits.index_interval, || upkeep.new_file(id));
+        let flushed_end = |log: &Log| log.segments().last().map_or(log.start(), |last| last.end);
+        let (from, before) = (flushed_end(log), log.tail.weight());
+        let pieces =
+            log.flush(all, self.sharing.open_from, self.limits.index_interval, || upkeep.new_file(id));
+        let weight = before - log.tail.weight();
         pieces.into_iter().for_each(|piece| self.background.write(piece));
         self.sweep.touched = true;
         upkeep.unflushed -= weight;
         upkeep.flushing_weight += weight;
-        upkeep.flushing.push(Flushed { id, from, end: log.end(), weight });
+        upkeep.flushing.push(Flushed { id, from, end: flushed_end(log), weight });
     }
 
     fn is_checkpoint_due(&mut self, now: Moment) -> bool {
@@ -204,12 +217,16 @@ impl Store {
     /// Flushing all tails at once would keep the writers waiting, so each round takes a part.
     fn approach_checkpoint(&mut self) {
         let Limits { unflushed, carried, .. } = self.limits;
-        let from = self.upkeep.draining_to.take().unwrap_or(unflushed).min(self.upkeep.unflushed);
-        let target = from.saturating_sub(unflushed / 8).max(carried);
-        self.flush_down_to(target);
-        match target > carried {
-            true => self.upkeep.draining_to = Some(target),
-            false => self.begin_checkpoint(),
+        let unsynced = self.journal.unsynced_weight();
+        let synced = self.upkeep.unflushed.saturating_sub(unsynced);
+        let target =
+            self.upkeep.draining_to.take().unwrap_or(unflushed).min(synced).saturating_sub(unflushed / 8);
+        if target > carried {
+            self.flush_down_to(target + unsynced, false);
+            self.upkeep.draining_to = Some(target);
+        } else {
+            self.flush_down_to(carried, true);
+            self.begin_checkpoint();
         }
     }
 
@@ -218,9 +235,11 @@ impl Store {
         upkeep.checkpoints += 1;
         upkeep.checkpoint_at = None;
         upkeep.checkpointing = Some((self.journal.written(), mem::take(&mut upkeep.replaced)));
+        let replay_from = self.journal.begin_checkpoint();
+        self.sharing.open_from = replay_from.shared_file();
         self.background.begin_checkpoint(Checkpoint {
             number: upkeep.checkpoints,
-            replay_from: self.journal.begin_checkpoint(),
+            replay_from,
             next_file: upkeep.next_file,
             logs: self.logs.iter().filter_map(|(&id, log)| Some((id, log.save()?))).collect(),
         });

@@ -5,4 +5,5 @@ mod compaction;
 mod damage;
 mod faults;
 mod rig;
+mod sharing;
 mod twin;

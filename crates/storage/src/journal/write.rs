@@ -1,0 +1,67 @@
+//! The job that stores one frame.
+
+use shoal_disk::{Blocks, Disk};
+
+use super::{FILES, Frame, Mark, SharedFile, frame};
+use crate::job::Trouble;
+
+#[derive(Default)]
+pub(super) struct Buffers {
+    payload: Vec<u8>,
+    blocks: Blocks,
+}
+
+impl Buffers {
+    pub fn capacity(&self) -> usize {
+        self.blocks.capacity()
+    }
+}
+
+pub(crate) struct Write {
+    pub(super) frame: Frame,
+    pub(super) prepared: u64,
+    pub(super) named: Option<SharedFile>,
+    pub(super) growth: u64,
+    pub(super) buffers: Buffers,
+    /// Measured whenever a file grows.
+    pub free_bytes: Option<u64>,
+    pub(super) trouble: Option<Trouble>,
+}
+
+impl Write {
+    pub fn run(&mut self, disk: &dyn Disk) {
+        let Buffers { payload, blocks } = &mut self.buffers;
+        payload.clear();
+        postcard::to_io(&self.frame.entries, &mut *payload).expect("our own types always encode");
+        frame::encode(self.frame.mark.number, payload, blocks);
+        self.trouble = if self.frame.is_shared { self.append(disk) } else { self.overwrite(disk) }.err();
+    }
+
+    fn overwrite(&mut self, disk: &dyn Disk) -> Result<(), Trouble> {
+        let Mark { file, position, .. } = self.frame.mark;
+        let file = disk.open_existing(FILES[file]).map_err(Trouble::Passing)?;
+        let end = position + self.frame.size;
+        if end > self.prepared {
+            // Finding room is a step of its own, so that a full disk seldom leaves half a frame.
+            let ahead = self.prepared.clamp(self.growth / 4, self.growth);
+            let zeros = Blocks::zeroed((end + ahead - self.prepared) as usize);
+            file.write_through(self.prepared, &zeros).map_err(Trouble::of_write)?;
+            self.prepared += zeros.len() as u64;
+            self.free_bytes = disk.free_bytes().ok();
+        }
+        // Even an overwrite may find no room, if the file system copies on write. A retry writes all again.
+        file.write_through(position, &self.buffers.blocks).map_err(Trouble::of_write)
+    }
+
+    fn append(&mut self, disk: &dyn Disk) -> Result<(), Trouble> {
+        let at = self.frame.mark.shared;
+        let file = disk.open(&at.file.name()).map_err(Trouble::Passing)?;
+        file.write_through(at.position, &self.buffers.blocks).map_err(Trouble::of_write)?;
+        if self.named != Some(at.file) {
+            disk.sync_names().map_err(Trouble::Fatal)?;
+            self.named = Some(at.file);
+        }
+        self.free_bytes = disk.free_bytes().ok();
+        Ok(())
+    }
+}

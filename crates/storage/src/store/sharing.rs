@@ -1,0 +1,71 @@
+//! Gets back the room of shared files. One goes when no segment points into it. When a few long-lived
+//! segments keep too much that is dead, they are copied into files of their own.
+//!
+//! No byte is copied twice, so at worst this costs what never sharing would have.
+
+use std::collections::BTreeMap;
+
+use super::Store;
+use crate::background::Garbage;
+use crate::journal::{SharedFile, Written};
+use crate::log::Log;
+use crate::segment::{FileId, Segment};
+
+pub(super) struct Sharing {
+    pub sizes: BTreeMap<SharedFile, u64>,
+    /// Where the newest checkpoint's replay begins. No new pointer is made into an earlier file.
+    pub open_from: SharedFile,
+    /// The same, of the newest checkpoint that is durable.
+    pub replayed_from: SharedFile,
+}
+
+impl Store {
+    pub(super) fn note_written(&mut self, frame: &Written) {
+        self.sharing.sizes.extend(frame.extent());
+        for (id, batch, spot) in frame.spots(&self.limits) {
+            if let Some(log) = self.logs.get_mut(&id) {
+                log.tail.note_spot(batch, spot);
+            }
+        }
+    }
+
+    /// Removes the files that nothing needs, and returns a segment that is worth copying.
+    pub(super) fn sweep_shared_files(&mut self) -> Option<FileId> {
+        self.sharing.sizes.first_key_value()?;
+        let needed = self.live_bytes(self.segments().chain(self.upkeep.replaced_segments()));
+        let Sharing { sizes, replayed_from, .. } = &mut self.sharing;
+        let dead: Vec<_> = sizes.extract_if(..*replayed_from, |file, _| !needed.contains_key(file)).collect();
+        self.remove_when_synced(dead.into_iter().map(|(file, _)| Garbage::Shared(file)));
+
+        let live = self.live_bytes(self.segments());
+        let files = live.iter().map(|(file, &live)| (*file, live, self.sharing.sizes[file].max(1)));
+        let waste: u64 = files.clone().map(|(_, live, size)| size.saturating_sub(live)).sum();
+        if waste <= self.logs.values().map(Log::bytes).sum::<u64>() / 4 + 2 * self.limits.shared_file {
+            return None;
+        }
+        let (emptiest, ..) = files.min_by_key(|&(_, live, size)| live * 1000 / size)?;
+        let mut sound = self.logs.values().filter(|log| !log.is_damaged()).flat_map(Log::segments);
+        let pins = |segment: &&Segment| segment.shared.is_some_and(|it| it.files().contains(&emptiest));
+        sound.find(pins).map(|segment| segment.file)
+    }
+
+    /// For each file behind the replay that these segments may point into, a guess at how much they do.
+    fn live_bytes<'a>(&self, segments: impl Iterator<Item = &'a Segment>) -> BTreeMap<SharedFile, u64> {
+        // A segment's bytes are taken to lie evenly over its files, so its share rises and falls just once.
+        let mut steps = Vec::new();
+        for shared in segments.filter_map(|segment| segment.shared) {
+            let (first, last) = (shared.first.0, shared.last.0);
+            let share = shared.bytes.div_ceil(u64::from(last - first) + 1) as i64;
+            steps.extend([(first, share), (last + 1, -share)]);
+        }
+        steps.sort_unstable();
+        let (mut steps, mut level) = (steps.into_iter().peekable(), 0);
+        let files = self.sharing.sizes.range(..self.sharing.replayed_from).filter_map(|(&file, _)| {
+            while let Some((_, step)) = steps.next_if(|&(at, _)| at <= file.0) {
+                level += step;
+            }
+            (level > 0).then_some((file, level as u64))
+        });
+        files.collect()
+    }
+}

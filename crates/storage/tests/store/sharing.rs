@@ -1,0 +1,97 @@
+//! Large batches are written once, into files that logs share, and the room still comes back.
+
+use shoal_base::{Batch, LeaderEpoch, NewBatch, Offset, PartitionId, Retention};
+use shoal_storage::Notice;
+
+use crate::rig::{P, Rig, keep_all, partition};
+
+const OTHER: PartitionId = partition(1);
+const SIZE: u64 = 4000;
+
+fn append(rig: &mut Rig, id: PartitionId) -> Batch {
+    let offset = rig.store.log(id).unwrap().end();
+    let records: Vec<u8> = (0..SIZE).map(|at| (at / 7 + offset as u64) as u8).collect();
+    let batch = NewBatch::wrap(&records, 1, 0, None).place(offset, LeaderEpoch(0));
+    rig.store.append(rig.now, id, batch.clone());
+    rig.store.commit(id, Offset::MAX);
+    rig.settle();
+    batch
+}
+
+/// Twenty batches of `P`, each followed by four of `OTHER`.
+fn interleaved() -> (Rig, Vec<Batch>) {
+    let retention = Retention { segment_bytes: 5 * SIZE, ..keep_all() };
+    let mut rig = Rig::new(retention);
+    rig.store.open(OTHER, retention);
+    let mut batches = Vec::new();
+    for _ in 0..20 {
+        batches.push(append(&mut rig, P));
+        (0..4).for_each(|_| drop(append(&mut rig, OTHER)));
+    }
+    rig.wait(5);
+    (rig, batches)
+}
+
+fn shared_files(rig: &Rig) -> Vec<(String, u64)> {
+    rig.disk.files().into_iter().filter(|(name, _)| name.starts_with("journal-shared")).collect()
+}
+
+fn size(files: Vec<(String, u64)>) -> u64 {
+    files.iter().map(|(_, size)| size).sum()
+}
+
+#[test]
+fn large_batches_are_not_copied_to_segments() {
+    let (rig, batches) = interleaved();
+    assert!(size(rig.segment_files()) < 15 * SIZE);
+    let mut after = rig.after_power_cut(0);
+    assert_eq!(after.read_all(P), batches);
+    assert!(after.log().bytes() >= 20 * SIZE);
+}
+
+#[test]
+fn shared_files_go_with_their_last_user_even_from_a_full_disk() {
+    let (mut rig, _) = interleaved();
+    rig.disk.set_capacity(Some(rig.disk.used_bytes()));
+    rig.store.remove(P);
+    rig.store.raise_start(OTHER, Offset::MAX);
+    rig.wait(10);
+    assert_eq!(shared_files(&rig).len(), 1);
+}
+
+#[test]
+fn what_outlives_its_neighbours_is_copied_out_though_power_fails_at_any_disk_call() {
+    for call in 0.. {
+        let (mut rig, batches) = interleaved();
+        rig.store.remove(OTHER);
+        rig.settle();
+        let failing = rig.disk.calls() + call;
+        rig.disk.fail_calls(failing..u64::MAX);
+        rig.wait(10);
+        let finished = rig.disk.calls() <= failing;
+        rig.disk.fail_calls(0..0);
+
+        let mut after = rig.after_power_cut(call);
+        assert_eq!(after.read_all(P), batches);
+        after.wait(10);
+        assert_eq!(after.after_power_cut(call).read_all(P), batches);
+        assert!(size(shared_files(&after)) <= 25 * SIZE);
+        if finished {
+            break;
+        }
+    }
+}
+
+#[test]
+fn damage_to_a_pointer_or_to_what_it_leads_to_is_found_by_reading() {
+    let (rig, batches) = interleaved();
+    let (segment, size) = rig.segment_files().remove(0);
+    let in_pointers = (size - 77..size).map(|at| (segment.clone(), at));
+    for (name, at) in in_pointers.chain([("journal-shared-1".to_owned(), 2000)]) {
+        let mut rig = rig.after_power_cut(0);
+        rig.disk.flip_bit(&name, at * 8 + at % 8);
+        let read = rig.read_all(P);
+        assert!(read.len() < batches.len() && batches.starts_with(&read), "{name} at {at}");
+        assert!(std::iter::from_fn(|| rig.store.next_notice()).any(|notice| notice == Notice::Damaged(P)));
+    }
+}
