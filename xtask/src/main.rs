@@ -15,6 +15,7 @@ name a task:
   cargo xtask fetch            only fetch it
   cargo xtask fuzz [SECONDS]   fuzz every port and file format, or the targets named after the seconds
   cargo xtask yardstick ARGS   measure Shoal beside Apache Kafka (see yardstick/README.md)
+  cargo xtask retention DIR    measure a broker that keeps 30 GB (see docs/retention.md)
   cargo xtask scale N...       measure coordination among N brokers on this machine (see docs/scale.md)";
 
 fn main() -> ExitCode {
@@ -32,6 +33,7 @@ fn perform(arguments: &[String]) -> Result<ExitCode> {
         Some((task, rest)) if task == "fuzz" => fuzz::fuzz(rest).map(|()| ExitCode::SUCCESS),
         Some((task, rest)) if task == "yardstick" => measure("yardstick/yardstick", rest),
         Some((task, rest)) if task == "scale" => measure("scale/scale", rest),
+        Some((task, rest)) if task == "retention" => retention(rest).map(|()| ExitCode::SUCCESS),
         _ => bail!(USAGE),
     }
 }
@@ -55,6 +57,12 @@ fn measure(script: &str, arguments: &[String]) -> Result<ExitCode> {
     run(&mut cargo("build --release --locked --package shoal"))?;
     let status = Command::new(root().join(script)).args(arguments).status()?;
     Ok(status.code().map_or(ExitCode::FAILURE, |code| ExitCode::from(code as u8)))
+}
+
+fn retention(arguments: &[String]) -> Result<()> {
+    run(&mut cargo("build --release --locked --package shoal"))?;
+    run(cargo("run --release --locked --package shoal --example retention target/release/shoal")
+        .args(arguments))
 }
 
 fn root() -> &'static Path {

@@ -1,0 +1,85 @@
+//! Work on the folder of a broker. Filling it through the store is many times quicker than through clients.
+
+use std::path::Path;
+use std::time::{SystemTime, UNIX_EPOCH};
+use std::{fs, thread};
+
+use anyhow::{Context, Result, ensure};
+use rustix::fs::{Advice, fadvise};
+use shoal_base::{Moment, NewBatch, Now, Retention};
+use shoal_disk::FolderDisk;
+use shoal_storage::{Log, Lookup, Store};
+
+use crate::{LOGS, SEGMENT_BYTES};
+
+const RECORD: [u8; 1000] = [7; 1000];
+const DAY_MS: i64 = 24 * 60 * 60 * 1000;
+
+pub fn unix_ms() -> i64 {
+    SystemTime::now().duration_since(UNIX_EPOCH).expect("it is after 1970").as_millis() as i64
+}
+
+/// Records are a second apart in each log, and begin six days ago, within the default retention.
+pub fn fill(data: &Path, bytes: u64, unix_ms: i64) -> Result<()> {
+    let disk = FolderDisk::new(data.join("logs"))?;
+    let (mut store, now) = (Store::recover(&disk)?, Now { at: Moment::START, unix_ms });
+    let logs: Vec<_> = store.partitions().collect();
+    ensure!(logs.len() == LOGS as usize, "the broker has {} logs", logs.len());
+    logs.iter()
+        .for_each(|&id| store.open(id, Retention { segment_bytes: SEGMENT_BYTES, ..Retention::default() }));
+    while logs.iter().filter_map(|&id| store.log(id)).map(Log::bytes).sum::<u64>() < bytes {
+        for &id in logs.iter().cycle().take(4 * logs.len()) {
+            let log = store.log(id).expect("it is open");
+            let (end, epoch) = (log.end(), log.stamp().context("the log has had no leader")?);
+            let timestamp = unix_ms - 6 * DAY_MS + end * 1000;
+            store.append(now, id, NewBatch::wrap(&RECORD, 1, timestamp, None).place(end, epoch));
+            store.commit(id, end);
+        }
+        while store.synced() < store.written() {
+            ensure!(!store.health(now).full && store.health(now).failed.is_none(), "the disk takes no more");
+            work(&mut store, &disk, now);
+        }
+    }
+    Ok(())
+}
+
+/// Of the record in the middle of a log.
+pub fn middle_timestamp(data: &Path) -> Result<i64> {
+    let disk = FolderDisk::new(data.join("logs"))?;
+    let (mut store, now) = (Store::recover(&disk)?, Now::default());
+    let log = store.partitions().filter_map(|id| Some((store.log(id)?.end(), id))).max();
+    let (end, id) = log.context("there are no logs")?;
+    loop {
+        match store.read(now, id, end / 2, end, 0) {
+            Lookup::Found(batches) => return Ok(batches[0].header().max_timestamp()),
+            other => ensure!(other == Lookup::Loading, "the log is damaged"),
+        }
+        work(&mut store, &disk, now);
+    }
+}
+
+fn work(store: &mut Store, disk: &FolderDisk, now: Now) {
+    let mut jobs = Vec::new();
+    store.poll(now, &mut jobs);
+    thread::scope(|scope| {
+        let running: Vec<_> = jobs.into_iter().map(|job| scope.spawn(|| job.run(disk))).collect();
+        running.into_iter().for_each(|job| store.handle_done(now, job.join().expect("jobs do not panic")));
+    });
+}
+
+/// Of the segments.
+pub fn size(data: &Path) -> Result<u64> {
+    let entries = fs::read_dir(data.join("logs"))?.flatten();
+    let segments = entries.filter(|entry| entry.path().extension().is_some_and(|it| it == "log"));
+    Ok(segments.filter_map(|entry| entry.metadata().ok()).map(|metadata| metadata.len()).sum())
+}
+
+/// Leaves the page cache as empty of these files as a power cut would.
+pub fn drop_from_cache(data: &Path) -> Result<()> {
+    for entry in fs::read_dir(data.join("logs"))? {
+        if let Ok(file) = fs::File::open(entry?.path()) {
+            fadvise(&file, 0, None, Advice::DontNeed)?;
+        }
+    }
+    Ok(())
+}
