@@ -22,7 +22,7 @@ const LOAD_BYTES: usize = 64 << 10;
 /// The rest before a log is read again grows with it, so that a partition that keeps refusing writes takes
 /// a small share of the broker's time.
 const REST: Duration = Duration::from_millis(250);
-const REST_PER_MIB: Duration = Duration::from_millis(100);
+const REST_PER_MIB: Duration = Duration::from_millis(25);
 /// Marks our waiters. Below it are a serial number and, in the lowest byte, the partition.
 const OURS: u64 = 1 << 63;
 const _: () = assert!(PARTITIONS <= 256);

@@ -9,15 +9,7 @@ use crate::harness::{Cluster, FAILOVER, eventually};
 impl Cluster {
     /// The sum of the offsets that a group has committed in a topic. `None` while nobody can tell.
     pub fn committed(&self, group: &'static str, topic: &str) -> Option<i64> {
-        let everything =
-            OffsetFetchRequestGroup::default().with_group_id(GroupId(group.into())).with_topics(None);
-        let request = OffsetFetchRequest::default().with_groups(vec![everything]);
-        let response = self.ask(async |client| {
-            client.call_once(Target::Broker(coordinator(&client, group).await?), &request).await.ok()
-        })?;
-        let response = response.groups.first().filter(|group| group.error_code == 0)?;
-        let topics = response.topics.iter().filter(|each| each.name.as_str() == topic);
-        Some(topics.flat_map(|each| &each.partitions).map(|partition| partition.committed_offset).sum())
+        self.ask(async |client| committed(&client, coordinator(&client, group).await?, group, topic).await)
     }
 
     pub fn await_committed(&self, group: &'static str, topic: &str, sum: i64) {
@@ -36,7 +28,17 @@ impl Cluster {
     }
 }
 
-async fn coordinator(client: &Client, group: &'static str) -> Option<BrokerId> {
+pub async fn committed(client: &Client, at: BrokerId, group: &'static str, topic: &str) -> Option<i64> {
+    let everything =
+        OffsetFetchRequestGroup::default().with_group_id(GroupId(group.into())).with_topics(None);
+    let request = OffsetFetchRequest::default().with_groups(vec![everything]);
+    let response = client.call_once(Target::Broker(at), &request).await.ok()?;
+    let response = response.groups.first().filter(|group| group.error_code == 0)?;
+    let topics = response.topics.iter().filter(|each| each.name.as_str() == topic);
+    Some(topics.flat_map(|each| &each.partitions).map(|partition| partition.committed_offset).sum())
+}
+
+pub async fn coordinator(client: &Client, group: &'static str) -> Option<BrokerId> {
     client.metadata(Some(&[])).await.ok()?;
     let request = FindCoordinatorRequest::default().with_coordinator_keys(vec![group.into()]);
     let found =

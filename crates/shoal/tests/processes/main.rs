@@ -7,6 +7,7 @@ mod bad_starts;
 mod bench;
 mod certificates;
 mod clients;
+mod commits;
 mod demo;
 mod differential;
 mod foreign;
