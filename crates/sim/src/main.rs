@@ -3,6 +3,8 @@
 use std::num::NonZero;
 use std::ops::Range;
 use std::process::ExitCode;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Instant;
 
 use clap::Parser;
@@ -24,6 +26,9 @@ struct Args {
     /// The size of every cluster [default: each seed draws one, up to 12].
     #[arg(long)]
     brokers: Option<NonZero<usize>>,
+    /// Begin no more seeds once one has failed.
+    #[arg(long)]
+    fail_fast: bool,
 }
 
 fn parse_seeds(text: &str) -> Result<Range<u64>, std::num::ParseIntError> {
@@ -35,11 +40,14 @@ fn parse_seeds(text: &str) -> Result<Range<u64>, std::num::ParseIntError> {
 
 fn main() -> ExitCode {
     let (args, began) = (Args::parse(), Instant::now());
-    let count = args.seeds.clone().count();
     let run_seed = |seed| run_seed_with(seed, args.brokers.map(NonZero::get));
+    let (mut count, has_failed) = (0, AtomicBool::new(false));
+    let seeds = args.seeds.take_while(|_| !(args.fail_fast && has_failed.load(Relaxed)));
+    let seeds = seeds.inspect(|_| count += 1);
+    let run = |seed| run_seed(seed).inspect_err(|_| has_failed.store(true, Relaxed));
     let (tally, failures) = match args.trace {
-        Some(level) => run_seeds(args.seeds, Some(1), |seed| traced(level, || run_seed(seed))),
-        None => run_seeds(args.seeds, args.threads, run_seed),
+        Some(level) => run_seeds(seeds, Some(1), |seed| traced(level, || run(seed))),
+        None => run_seeds(seeds, args.threads, run),
     };
     println!("{tally}{} of {count} seeds passed in {:.1?}", count - failures.len(), began.elapsed());
     if failures.is_empty() { ExitCode::SUCCESS } else { ExitCode::FAILURE }

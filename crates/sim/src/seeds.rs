@@ -3,7 +3,6 @@
 use std::cell::Cell;
 use std::fmt;
 use std::num::NonZero;
-use std::ops::Range;
 use std::panic::{self, PanicHookInfo};
 use std::sync::{Mutex, Once};
 use std::thread;
@@ -67,7 +66,7 @@ fn keep_last_words(panic: &PanicHookInfo) -> bool {
 
 /// Prints failures as they come, and returns them with the tally of the seeds that passed.
 pub fn run_seeds(
-    seeds: Range<u64>,
+    seeds: impl Iterator<Item = u64> + Send,
     threads: Option<usize>,
     run: impl Fn(u64) -> Result<Report, Failure> + Sync,
 ) -> (Tally, Vec<Failure>) {
