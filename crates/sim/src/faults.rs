@@ -126,7 +126,9 @@ impl Sim {
 
     pub fn set_wall_clock_error(&self, broker: BrokerId, error_ms: i64) {
         info!("* b{broker}'s wall clock is off by {error_ms} ms");
-        self.world().machine_mut(broker).clock.wall_error_ms = error_ms;
+        let world = &mut *self.world();
+        world.machine_mut(broker).clock.wall_error_ms = error_ms;
+        world.checks.ledger.clocks.note_error(error_ms);
     }
 
     pub fn slow_disk(&self, broker: BrokerId, drive: Drive, slowness: Duration) {

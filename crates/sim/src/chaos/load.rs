@@ -4,12 +4,16 @@ use std::cell::{Cell, RefCell};
 use std::rc::Rc;
 use std::time::Duration;
 
-use crate::{Dice, NewTopic, Sim, Task, TopicPartition, ms, secs};
+use shoal_base::BrokerId;
+
+use crate::{Bookmark, Dice, NewTopic, Sim, Task, TopicPartition, ms, secs};
 
 pub struct Load {
     sim: Sim,
     topics: Vec<NewTopic>,
     settings: Vec<(&'static str, String)>,
+    /// Their topic has 50 partitions, which makes a run several times slower.
+    has_groups: bool,
     crowd: Rc<Crowd>,
     opening: Option<Task>,
 }
@@ -39,7 +43,8 @@ impl Load {
         ];
         let settings = settings.into_iter().filter(|(chance, ..)| dice.chance(*chance));
         let settings = settings.map(|(_, name, value)| (name, value)).collect();
-        Self { sim: sim.clone(), topics, settings, crowd: Rc::default(), opening: None }
+        let has_groups = dice.chance(0.15);
+        Self { sim: sim.clone(), topics, settings, has_groups, crowd: Rc::default(), opening: None }
     }
 
     pub fn least_copies(&self) -> i16 {
@@ -48,12 +53,16 @@ impl Load {
 
     pub fn begin(&mut self) {
         let (topics, settings, crowd) = (self.topics.clone(), self.settings.clone(), Rc::clone(&self.crowd));
+        let has_groups = self.has_groups;
         tracing::info!("{topics:?} {settings:?}");
         self.opening = Some(self.sim.spawn(async move |sim| {
             let pace = sim.roll(|dice| dice.span(ms(20), ms(600)));
             for topic in &topics {
                 for partition in sim.create_topic(topic).await {
                     crowd.gather_at(&sim, &partition, pace);
+                    if has_groups {
+                        crowd.keep_bookmark(&sim, partition, pace);
+                    }
                 }
             }
             if !settings.is_empty() {
@@ -87,8 +96,17 @@ pub fn draw_topic(dice: &mut Dice, name: String, copies: i16) -> NewTopic {
     if dice.chance(0.2) {
         config.push(("message.timestamp.type", "LogAppendTime".to_owned()));
     }
-    // The wall clock jumps, and must not take records with it.
-    config.push(("retention.ms", "-1".to_owned()));
+    let policy = dice.pick(&["delete", "delete", "delete", "delete", "delete", "compact", "compact,delete"]);
+    config.push(("cleanup.policy", policy.to_owned()));
+    if dice.chance(0.3) {
+        config.push(("segment.ms", dice.scale(100, 4000).to_string()));
+    }
+    if dice.chance(0.12) {
+        config.push(("retention.bytes", dice.scale(500, 32_000).to_string()));
+    }
+    // Most topics keep every record, however the wall clock jumps.
+    let max_age_ms = if dice.chance(0.08) { dice.scale(200, 8000) as i64 } else { -1 };
+    config.push(("retention.ms", max_age_ms.to_string()));
     NewTopic { name, partitions: dice.scale(1, 4) as i32, copies, config }
 }
 
@@ -105,6 +123,16 @@ impl Crowd {
             let partition = partition.clone();
             self.readers.borrow_mut().push(sim.spawn(async move |sim| consume(&sim, &partition).await));
         }
+    }
+
+    fn keep_bookmark(&self, sim: &Sim, partition: TopicPartition, pace: Duration) {
+        let group = format!("g{}", sim.roll(|dice| dice.between(0, 3))).into();
+        let bookmark = Bookmark { group, partition };
+        let same = bookmark.clone();
+        self.readers.borrow_mut().extend([
+            sim.spawn(async move |sim| commit(&sim, &bookmark, pace).await),
+            sim.spawn(async move |sim| watch_commits(&sim, &same, pace).await),
+        ]);
     }
 
     pub fn disperse(&self, sim: &Sim) {
@@ -142,6 +170,29 @@ async fn consume(sim: &Sim, partition: &TopicPartition) {
             2..4 => _ = consumer.latest_offset().await,
             4..6 => _ = sim.latest_offset(&mut sim.connect(sim.any_broker()), partition).await,
             _ => consumer.poll().await,
+        }
+    }
+}
+
+async fn commit(sim: &Sim, bookmark: &Bookmark, pace: Duration) {
+    let dice = &mut sim.dice();
+    loop {
+        let connection = &mut sim.connect(sim.coordinator(bookmark).await);
+        while sim.commit(connection, bookmark).await.is_ok() {
+            sim.sleep(dice.up_to(2 * pace)).await;
+        }
+        sim.sleep(dice.span(ms(5), ms(400))).await;
+    }
+}
+
+/// Asks the coordinator, and as often one that may have been replaced.
+async fn watch_commits(sim: &Sim, bookmark: &Bookmark, pace: Duration) {
+    let (dice, mut coordinators) = (&mut sim.dice(), Vec::<BrokerId>::new());
+    loop {
+        coordinators.push(sim.coordinator(bookmark).await);
+        for broker in [coordinators[coordinators.len() - 1], dice.pick(&coordinators)] {
+            _ = sim.committed(&mut sim.connect(broker), bookmark).await;
+            sim.sleep(dice.up_to(2 * pace)).await;
         }
     }
 }

@@ -40,6 +40,23 @@ impl Sim {
                 let end = self.world().checks.ledger.end(partition);
                 consumer.read_to(end).await;
                 while consumer.latest_offset().await.is_none() {}
+                let (start, buried) = (consumer.start().await, self.world().checks.ledger.buried(partition));
+                if start < buried {
+                    broken!(Offsets, "{partition} was deleted up to {buried}, and starts at {start}");
+                }
+            })
+            .await;
+        }
+        let bookmarks = self.world().checks.bookmarks.all();
+        for bookmark in &bookmarks {
+            self.within(TIME_TO_MEND, &format!("{bookmark} is read"), async {
+                while self
+                    .committed(&mut self.connect(self.coordinator(bookmark).await), bookmark)
+                    .await
+                    .is_err()
+                {
+                    self.sleep(ms(100)).await;
+                }
             })
             .await;
         }
@@ -114,7 +131,9 @@ impl World {
             let image = &self.checks.order.newest;
             let held = |id: &PartitionId| image.partition(*id).is_some_and(|it| it.replica(broker).is_some());
             let Some(id) = self.id_of(partition).filter(held) else { continue };
-            let (mut position, end) = (0, self.checks.ledger.end(partition));
+            let start = store.log(id).map_or(0, |log| log.start());
+            self.checks.ledger.check_start(partition, start);
+            let (mut position, end) = (start, self.checks.ledger.end(partition));
             while position < end {
                 let Some(batches) =
                     read(&mut store, &disk, id, position, end).filter(|batches| !batches.is_empty())

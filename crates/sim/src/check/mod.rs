@@ -4,6 +4,7 @@
 //! `replicas` at its logs and the `audit` at its disk, which finds a broken promise sooner than a client would.
 
 mod audit;
+mod bookmarks;
 mod forgetting;
 mod ledger;
 mod liveness;
@@ -14,6 +15,7 @@ pub(crate) use audit::TIME_TO_MEND;
 pub(crate) use ledger::{Attempt, RecordId};
 use shoal_base::BrokerId;
 
+use self::bookmarks::Bookmarks;
 use self::ledger::Ledger;
 use self::liveness::Liveness;
 use self::order::Order;
@@ -26,6 +28,8 @@ pub(crate) enum Promise {
     Offsets,
     /// A producer's records are there once each, and in order.
     Idempotence,
+    /// A group's committed offset never goes back, and an acknowledged one is never lost.
+    Commits,
     /// One broker takes the writes of an epoch (promise 3).
     OneLeader,
     /// Every broker applies a prefix of one order (promise 4).
@@ -49,6 +53,7 @@ pub(crate) use broken;
 
 pub(crate) struct Checks {
     pub ledger: Ledger,
+    pub bookmarks: Bookmarks,
     pub order: Order,
     liveness: Liveness,
     /// The broker that last lost something that it had synced.
@@ -58,7 +63,7 @@ pub(crate) struct Checks {
 impl Checks {
     pub fn new(brokers: usize) -> Self {
         let (order, liveness) = (Order::new(brokers), Liveness::new(brokers));
-        Self { ledger: Ledger::default(), order, liveness, forgetful: None }
+        Self { ledger: Ledger::default(), bookmarks: Bookmarks::default(), order, liveness, forgetful: None }
     }
 
     pub fn handle_start(&mut self, broker: BrokerId) {

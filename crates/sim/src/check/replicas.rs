@@ -34,6 +34,7 @@ impl World {
                 }
                 if let Some((offset, epoch)) =
                     ledger.furthest_read(&partition).filter(|&(offset, _)| offset >= log.start())
+                    && !ledger.is_compacted(&partition)
                     && log.epoch_at(offset) != Some(epoch)
                 {
                     broken!(

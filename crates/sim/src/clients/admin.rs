@@ -7,13 +7,14 @@ use kafka_protocol::messages::alter_partition_reassignments_request::{
 use kafka_protocol::messages::create_topics_request::{
     CreatableReplicaAssignment, CreatableTopic, CreatableTopicConfig,
 };
+use kafka_protocol::messages::delete_records_request::{DeleteRecordsPartition, DeleteRecordsTopic};
 use kafka_protocol::messages::incremental_alter_configs_request::{AlterConfigsResource, AlterableConfig};
 use kafka_protocol::messages::{
-    AlterPartitionReassignmentsRequest, CreateTopicsRequest, DeleteTopicsRequest, ElectLeadersRequest,
-    IncrementalAlterConfigsRequest, UnregisterBrokerRequest,
+    AlterPartitionReassignmentsRequest, CreateTopicsRequest, DeleteRecordsRequest, DeleteTopicsRequest,
+    ElectLeadersRequest, IncrementalAlterConfigsRequest, UnregisterBrokerRequest,
 };
 use kafka_protocol::protocol::Request;
-use shoal_base::BrokerId;
+use shoal_base::{BrokerId, Offset};
 use tracing::info;
 
 use super::{TopicPartition, Trouble, outcome, text, topic_name};
@@ -55,6 +56,7 @@ impl Sim {
             .with_num_partitions(topic.partitions)
             .with_replication_factor(topic.copies)
             .with_configs(topic.config.iter().map(config).collect());
+        self.world().checks.ledger.configure(topic);
         self.create(&topic.name, wanted).await;
         (0..topic.partitions)
             .map(|index| TopicPartition { topic: topic.name.as_str().into(), index })
@@ -100,6 +102,26 @@ impl Sim {
             is_done(answer.responses[0].error_code, ResponseError::UnknownTopicOrPartition)
         })
         .await;
+    }
+
+    /// Asks this broker, once.
+    pub async fn delete_records(
+        &self,
+        at: BrokerId,
+        partition: &TopicPartition,
+        before: Offset,
+    ) -> Result<(), Trouble> {
+        info!("* {partition} is deleted up to {before}");
+        self.world().checks.ledger.doom(partition, before);
+        let wanted =
+            DeleteRecordsPartition::default().with_partition_index(partition.index).with_offset(before);
+        let topic =
+            DeleteRecordsTopic::default().with_name(partition.topic_name()).with_partitions(vec![wanted]);
+        let request = DeleteRecordsRequest::default().with_topics(vec![topic]).with_timeout_ms(TIMEOUT_MS);
+        let answer = self.connect(at).call(&request, 2, secs(2)).await?;
+        outcome(answer.topics[0].partitions[0].error_code)?;
+        self.world().checks.ledger.bury(partition, before);
+        Ok(())
     }
 
     /// Asks once. `None` cancels a reassignment.

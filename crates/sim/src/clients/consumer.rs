@@ -15,6 +15,7 @@ use crate::check::broken;
 use crate::{Sim, ms, secs};
 
 const LATEST: i64 = -1;
+const EARLIEST: i64 = -2;
 /// On top of the time that the broker is allowed to wait.
 const PATIENCE: Duration = secs(1);
 
@@ -41,25 +42,17 @@ impl Sim {
         partition: &TopicPartition,
     ) -> Result<Offset, Trouble> {
         let known = self.world().checks.ledger.end(partition);
-        let wanted =
-            ListOffsetsPartition::default().with_partition_index(partition.index).with_timestamp(LATEST);
-        let topic =
-            ListOffsetsTopic::default().with_name(partition.topic_name()).with_partitions(vec![wanted]);
-        let request = ListOffsetsRequest::default().with_replica_id((-1).into()).with_topics(vec![topic]);
-        let answer = connection.call(&request, 7, PATIENCE).await?;
-        let (answer, broker) = (&answer.topics[0].partitions[0], connection.broker);
-        outcome(answer.error_code)?;
+        let (latest, broker) = (list_offset(connection, partition, LATEST).await?, connection.broker);
         let world = &mut *self.world();
-        if answer.offset < known && !world.checks.ledger.is_closed(partition) {
+        if latest < known && !world.checks.ledger.is_closed(partition) {
             broken!(
                 Offsets,
-                "broker {broker} says that {partition} ends at {}, but it had reached {known}",
-                answer.offset
+                "broker {broker} says that {partition} ends at {latest}, but it had reached {known}"
             );
         }
-        world.checks.ledger.reach(partition, answer.offset);
+        world.checks.ledger.reach(partition, latest);
         world.tally.add("clients: latest offsets checked", 1);
-        Ok(answer.offset)
+        Ok(latest)
     }
 }
 
@@ -71,8 +64,26 @@ impl Consumer {
 
     /// One fetch from whoever seems to lead.
     pub async fn poll(&mut self) {
-        let fetched = self.fetch().await;
-        self.note(fetched);
+        match self.fetch().await {
+            Err(Trouble::Refused(ResponseError::OffsetOutOfRange)) => {
+                // A real consumer would now jump, so the log must have had a right to start beyond it.
+                self.sim.world().checks.ledger.check_start(&self.partition, self.position + 1);
+                self.position = self.position.max(self.start().await);
+                self.sim.world().tally.add("clients: readers overtaken by deletion", 1);
+            }
+            fetched => _ = self.note(fetched),
+        }
+    }
+
+    /// Asks whoever seems to lead, until one answers.
+    pub async fn start(&mut self) -> Offset {
+        loop {
+            let start = list_offset(self.route.connection().await, &self.partition, EARLIEST).await;
+            if let Some(start) = self.note(start) {
+                self.sim.world().checks.ledger.check_start(&self.partition, start);
+                return start;
+            }
+        }
     }
 
     pub async fn read_to(&mut self, end: Offset) {
@@ -116,26 +127,38 @@ impl Consumer {
         let (answer, broker) = (&answer.responses[0].partitions[0], connection.broker);
         let world = &mut *self.sim.world();
         let ledger = &mut world.checks.ledger;
-        // A real consumer would now jump to the start or the end.
-        if answer.error_code == ResponseError::OffsetOutOfRange.code() && !ledger.is_closed(partition) {
-            broken!(
-                Offsets,
-                "broker {broker} says that {partition} has no offset {from}, which had been reached"
-            );
-        }
         outcome(answer.error_code)?;
         ledger.reach(partition, answer.high_watermark);
-        let mut records = answer.records.clone().unwrap_or_default();
+        let (mut records, mut served) = (answer.records.clone().unwrap_or_default(), 0);
         while !records.is_empty() {
             match Batch::split_from(&mut records) {
-                Ok(batch) => self.position = ledger.read(partition, self.position, &batch),
+                Ok(batch) => {
+                    served += i64::from(batch.header().record_count());
+                    self.position = ledger.read(partition, self.position, &batch);
+                }
                 Err(why) => broken!(Durability, "broker {broker} served damage in {partition}: {why}"),
             }
         }
         if self.position > from {
             debug!("read {partition} from {from} to {} at b{broker}", self.position);
-            world.tally.add("clients: records read", (self.position - from) as u64);
+            world.tally.add("clients: records read", served as u64);
+            world
+                .tally
+                .add("clients: compacted records passed", (self.position - from - served).max(0) as u64);
         }
         Ok(())
     }
+}
+
+async fn list_offset(
+    connection: &mut Connection,
+    partition: &TopicPartition,
+    which: i64,
+) -> Result<Offset, Trouble> {
+    let wanted = ListOffsetsPartition::default().with_partition_index(partition.index).with_timestamp(which);
+    let topic = ListOffsetsTopic::default().with_name(partition.topic_name()).with_partitions(vec![wanted]);
+    let request = ListOffsetsRequest::default().with_replica_id((-1).into()).with_topics(vec![topic]);
+    let answer = connection.call(&request, 7, PATIENCE).await?;
+    let answer = &answer.topics[0].partitions[0];
+    outcome(answer.error_code).map(|()| answer.offset)
 }

@@ -1,6 +1,7 @@
 //! Kafka clients that tell the ledger all that they send and see.
 
 mod admin;
+mod bookmark;
 mod connection;
 mod consumer;
 mod producer;
@@ -10,6 +11,7 @@ use std::fmt;
 use std::rc::Rc;
 
 pub use admin::NewTopic;
+pub use bookmark::Bookmark;
 pub use connection::{Connection, Lost};
 pub use consumer::Consumer;
 use kafka_protocol::ResponseError;

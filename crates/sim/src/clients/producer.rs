@@ -111,7 +111,7 @@ impl Producer {
             let world = &mut *self.sim.world();
             let size = world.dice.scale(1, self.record_bytes) as usize;
             let value = world.checks.ledger.add_record(&self.partition, self.next, size);
-            builder.push(world.unix_ms(), None, Some(&value));
+            builder.push(world.unix_ms(), Some(&self.next.key()), Some(&value));
             self.next.number += 1;
         }
         let (from, to) = (first.number as i32, self.next.number as i32 - 1);

@@ -148,6 +148,7 @@ impl World {
         loop {
             Stamp { at: self.now, broker: None }.set();
             if let Some(task) = self.woken.pop_front() {
+                self.checks.ledger.clocks.unix_ms = self.unix_ms();
                 return task;
             }
             let (now, event) = self.agenda.next().expect("there is always another inspection");

@@ -64,6 +64,7 @@ pub const MISHAPS: &[Mishap] = mishaps![
     5 "rolled-back disk" roll_back forgets true,
     3 "power cut of every machine, and one disk forgets" forget_in_the_dark forgets true,
     1 "topic created and deleted" pass_a_topic,
+    2 "records deleted" delete_records,
     2 "reassignment" reassign,
     2 "drain of a voter" drain,
     1 "election of preferred leaders" elect_preferred,

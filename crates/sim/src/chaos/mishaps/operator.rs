@@ -20,6 +20,19 @@ impl Blow {
         guests.disperse(&self.sim);
     }
 
+    /// Often all that clients know of, which leaves a log empty or starting inside a batch.
+    pub(super) async fn delete_records(&mut self) {
+        let Some(partition) = self.dice.pick_any(self.sim.partitions()) else { return };
+        let end = self.sim.world().checks.ledger.end(&partition) as u64;
+        let before = end - self.dice.pick(&[0, 0, 1, 3, end / 2]).min(end);
+        let leader = self.sim.leader_of(&partition).unwrap_or(self.victim);
+        if self.sim.world().checks.ledger.takes_deletions(&partition)
+            && self.sim.delete_records(leader, &partition, before as i64).await.is_ok()
+        {
+            self.count();
+        }
+    }
+
     /// The quickest way to change the voters. Three brokers always stay.
     pub(super) async fn drain(&mut self) {
         let staying = self.sim.brokers().into_iter().rev().take(3).collect::<Vec<_>>();

@@ -1,5 +1,9 @@
 //! What clients have been told about each partition. Whatever is told twice must be told the same.
 
+mod cleanup;
+#[cfg(test)]
+mod tests;
+
 use std::collections::BTreeMap;
 use std::fmt;
 use std::rc::Rc;
@@ -7,8 +11,9 @@ use std::rc::Rc;
 use shoal_base::{Batch, BrokerId, LeaderEpoch, Offset};
 use shoal_records::Records;
 
+use self::cleanup::{Cleanup, WallClocks};
 use super::broken;
-use crate::TopicPartition;
+use crate::{NewTopic, TopicPartition};
 
 /// A producer, and which of its records. A record's value begins with this.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -58,6 +63,9 @@ struct Book {
     /// The highest end that any client has been told of.
     end: Offset,
     furthest_read: Option<(Offset, LeaderEpoch)>,
+    /// Deletion has been asked for up to the one, and acknowledged up to the other.
+    doomed: Offset,
+    buried: Offset,
 }
 
 struct Writer {
@@ -69,6 +77,7 @@ struct Writer {
 struct Written {
     partition: TopicPartition,
     padding: usize,
+    sent_ms: i64,
     /// The partition's end before this was sent. It cannot lie below.
     floor: Offset,
     offset: Option<Offset>,
@@ -78,13 +87,19 @@ struct Written {
 pub struct Ledger {
     /// Those that were created, and whether nobody has asked to delete them.
     topics: BTreeMap<Rc<str>, bool>,
+    cleanups: BTreeMap<Rc<str>, Cleanup>,
     books: BTreeMap<TopicPartition, Book>,
     writers: Vec<Writer>,
+    pub clocks: WallClocks,
 }
 
 impl Ledger {
     pub fn open(&mut self, topic: &str) {
         self.topics.entry(topic.into()).or_insert(true);
+    }
+
+    pub fn configure(&mut self, topic: &NewTopic) {
+        self.cleanups.insert(topic.name.as_str().into(), Cleanup::of(topic));
     }
 
     pub fn close(&mut self, topic: &str) {
@@ -122,8 +137,8 @@ impl Ledger {
 
     /// Returns the value to send.
     pub fn add_record(&mut self, partition: &TopicPartition, id: RecordId, padding: usize) -> Vec<u8> {
-        let written =
-            Written { partition: partition.clone(), padding, floor: self.end(partition), offset: None };
+        let (floor, sent_ms) = (self.end(partition), self.clocks.unix_ms);
+        let written = Written { partition: partition.clone(), padding, sent_ms, floor, offset: None };
         self.writers[id.writer as usize].records.push(written);
         id.value(padding)
     }
@@ -157,11 +172,12 @@ impl Ledger {
         if self.is_closed(partition) {
             return end;
         }
-        if !(base..end).contains(&position) || i64::from(header.record_count()) != end - base {
+        if end <= position {
             broken!(Offsets, "offset {position} of {partition} was due, but {base}..{end} came");
         }
         let book = self.books.entry(partition.clone()).or_default();
         book.furthest_read = book.furthest_read.max(Some((end - 1, epoch)));
+        let mut due = position;
         let mut records = Records::of(batch).expect("the batch is as it was sent");
         while let Some(record) = records.next_record().expect("the batch is as it was sent") {
             let (offset, value) = (record.offset, record.value.unwrap_or_default());
@@ -169,10 +185,13 @@ impl Ledger {
                 let written =
                     self.writers.get(id.writer as usize).and_then(|it| it.records.get(id.number as usize));
                 written.is_some_and(|it| it.partition == *partition && id.value(it.padding) == value)
+                    && record.key == Some(&id.key())
             };
             let Some(id) = RecordId::of(value).filter(was_sent) else {
                 broken!(Offsets, "offset {offset} of {partition} holds a record that nobody sent there")
             };
+            self.check_gap(partition, due..offset);
+            due = due.max(offset + 1);
             let entry = self.place(partition, offset, id);
             if let Some(before) = entry.epoch.replace(epoch).filter(|&before| before != epoch) {
                 broken!(
@@ -181,6 +200,7 @@ impl Ledger {
                 );
             }
         }
+        self.check_gap(partition, due..end);
         end
     }
 
@@ -224,76 +244,5 @@ impl Ledger {
             }
             lost => broken!(Offsets, "{lost} was read at offset {offset} of {partition}, where {id} now is"),
         }
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use shoal_records::{BatchBuilder, Codec};
-
-    use super::*;
-
-    const BY: Attempt = Attempt { broker: BrokerId(0), is_only: true };
-
-    fn partition() -> TopicPartition {
-        TopicPartition { topic: "t".into(), index: 0 }
-    }
-
-    fn record(writer: u32, number: u32) -> RecordId {
-        RecordId { writer, number }
-    }
-
-    /// Two writers have sent two records each.
-    fn ledger() -> Ledger {
-        let mut ledger = Ledger::default();
-        for writer in 0..2 {
-            ledger.add_writer(writer.into());
-            (0..2).for_each(|number| _ = ledger.add_record(&partition(), record(writer, number), 3));
-        }
-        ledger
-    }
-
-    fn read(ledger: &mut Ledger, position: Offset, offset: Offset, id: RecordId) {
-        let mut builder = BatchBuilder::default();
-        builder.push(0, None, Some(&id.value(3)));
-        ledger.read(&partition(), position, &builder.finish(Codec::None, None).place(offset, LeaderEpoch(0)));
-    }
-
-    #[test]
-    #[should_panic(expected = "Durability")]
-    fn a_lost_write_is_caught() {
-        let mut ledger = ledger();
-        ledger.acknowledge(&partition(), record(0, 0), 1, 0, BY);
-        read(&mut ledger, 0, 0, record(1, 0));
-    }
-
-    #[test]
-    #[should_panic(expected = "Offsets")]
-    fn a_changed_read_is_caught() {
-        let mut ledger = ledger();
-        read(&mut ledger, 0, 0, record(0, 0));
-        read(&mut ledger, 0, 0, record(1, 0));
-    }
-
-    #[test]
-    #[should_panic(expected = "Offsets")]
-    fn a_gap_is_caught() {
-        read(&mut ledger(), 0, 1, record(0, 0));
-    }
-
-    #[test]
-    #[should_panic(expected = "Idempotence")]
-    fn a_duplicate_is_caught() {
-        let mut ledger = ledger();
-        read(&mut ledger, 0, 0, record(0, 0));
-        read(&mut ledger, 1, 1, record(0, 0));
-    }
-
-    #[test]
-    #[should_panic(expected = "Idempotence")]
-    fn a_swap_is_caught() {
-        let mut ledger = ledger();
-        read(&mut ledger, 0, 0, record(0, 1));
-        read(&mut ledger, 1, 1, record(0, 0));
     }
 }

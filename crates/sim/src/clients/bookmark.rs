@@ -1,0 +1,87 @@
+//! A consumer group's committed offset of one partition, as a client outside the group keeps it.
+
+use std::fmt;
+use std::rc::Rc;
+use std::time::Duration;
+
+use kafka_protocol::messages::offset_commit_request::{
+    OffsetCommitRequestPartition, OffsetCommitRequestTopic,
+};
+use kafka_protocol::messages::offset_fetch_request::OffsetFetchRequestTopic;
+use kafka_protocol::messages::{FindCoordinatorRequest, GroupId, OffsetCommitRequest, OffsetFetchRequest};
+use shoal_base::{BrokerId, Offset};
+use tracing::debug;
+
+use super::{Connection, TopicPartition, Trouble, outcome, text};
+use crate::{Sim, secs};
+
+/// Long enough for most commits to get an answer, which is what orders them.
+const COMMIT_TIMEOUT: Duration = secs(4);
+const FETCH_TIMEOUT: Duration = secs(1);
+
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Bookmark {
+    pub group: Rc<str>,
+    pub partition: TopicPartition,
+}
+
+impl fmt::Display for Bookmark {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "the offset of group {} in {}", self.group, self.partition)
+    }
+}
+
+impl Sim {
+    /// Waits until some broker names one.
+    pub async fn coordinator(&self, bookmark: &Bookmark) -> BrokerId {
+        let request = FindCoordinatorRequest::default().with_key(text(&bookmark.group));
+        BrokerId(self.insist(&request, 3, |answer| answer.error_code == 0).await.node_id.0)
+    }
+
+    /// Commits, once, an offset higher than any before it.
+    pub async fn commit(&self, connection: &mut Connection, bookmark: &Bookmark) -> Result<Offset, Trouble> {
+        let (offset, partition) = (self.world().checks.bookmarks.send(bookmark), &bookmark.partition);
+        let position = OffsetCommitRequestPartition::default()
+            .with_partition_index(partition.index)
+            .with_committed_offset(offset);
+        let topic = OffsetCommitRequestTopic::default()
+            .with_name(partition.topic_name())
+            .with_partitions(vec![position]);
+        let request = OffsetCommitRequest::default()
+            .with_group_id(GroupId(text(&bookmark.group)))
+            .with_generation_id_or_member_epoch(-1)
+            .with_topics(vec![topic]);
+        let answer = connection.call(&request, 8, COMMIT_TIMEOUT).await?;
+        let committed = outcome(answer.topics[0].partitions[0].error_code);
+        debug!("{bookmark} to {offset} at b{}: {committed:?}", connection.broker);
+        let world = &mut *self.world();
+        world.checks.bookmarks.answer(bookmark, offset, committed.is_ok());
+        world.tally.add("clients: offset commits acknowledged", committed.is_ok().into());
+        committed.map(|()| offset)
+    }
+
+    /// Asks once. The answer can be no lower than any that a client had seen by then.
+    pub async fn committed(
+        &self,
+        connection: &mut Connection,
+        bookmark: &Bookmark,
+    ) -> Result<Option<Offset>, Trouble> {
+        let (known, partition) = (self.world().checks.bookmarks.known(bookmark), &bookmark.partition);
+        let topic = OffsetFetchRequestTopic::default()
+            .with_name(partition.topic_name())
+            .with_partition_indexes(vec![partition.index]);
+        let request = OffsetFetchRequest::default()
+            .with_group_id(GroupId(text(&bookmark.group)))
+            .with_topics(Some(vec![topic]));
+        let answer = connection.call(&request, 7, FETCH_TIMEOUT).await?;
+        outcome(answer.error_code)?;
+        let answer = &answer.topics[0].partitions[0];
+        outcome(answer.error_code)?;
+        let offset = Some(answer.committed_offset).filter(|&offset| offset >= 0);
+        debug!("{bookmark} is {offset:?} at b{}", connection.broker);
+        let world = &mut *self.world();
+        world.checks.bookmarks.read(bookmark, known, offset);
+        world.tally.add("clients: committed offsets checked", 1);
+        Ok(offset)
+    }
+}
