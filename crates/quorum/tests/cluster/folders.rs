@@ -71,15 +71,20 @@ fn a_folder_of_another_broker_or_format_or_pinned_cluster_is_refused() {
 
 #[test]
 fn a_folder_of_another_cluster_stops_its_broker_and_nobody_else() {
-    for stray in [0, 3] {
+    for stray in 0..4 {
         let mut other = World::formed(2, 4, 3);
         let mut world = World::formed(1, 4, 3);
+        let (ours, was_leader) = (world.quorum(0).cluster(), world.leader() == Some(stray));
         world.ledger.foreign = other.quorum(0).cluster();
         world.restart_with(stray, other.machines.swap_remove(stray).disk);
         world.until(ms(1000), |world| world.machines[stray].process.is_none());
         assert!(world.machines[stray].last_words.as_ref().unwrap().contains("belongs to cluster"));
         world.settle();
         assert_eq!(world.running().count(), 3);
+        // The ledger overlooks the other cluster's images, so it would not notice a convert.
+        assert!(world.running().all(|(_, it)| it.quorum.cluster() == ours));
+        assert_eq!(world.ledger.elections(), 1 + usize::from(was_leader));
+        world.commit(vec![]);
     }
 }
 

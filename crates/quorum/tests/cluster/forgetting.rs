@@ -163,6 +163,45 @@ fn a_leader_that_rolled_back_does_not_win_its_own_term_again() {
     assert!(world.quorum(new).leading() > Some(before + 1));
 }
 
+/// A trial ballot would teach it the term. An invitation skips that, so only the voter can stop it: also one
+/// that has restarted, and knows for whom it voted but no longer for which run.
+#[test]
+fn a_leader_that_rolled_back_and_is_invited_again_does_not_get_the_same_vote_twice() {
+    for voter_restarts in [false, true] {
+        let mut world = World::formed(1, 3, 3);
+        let [old, new, voter] = roles(&world);
+        let copy = world.machines[new].disk.copy();
+        let term = |world: &World, n| world.quorum(n).status(world.time()).term;
+        let step_aside = |world: &mut World, n| world.with(n, |it, now| it.quorum.step_aside(now, true));
+        let before = term(&world, old);
+        step_aside(&mut world, voter);
+        world.run(ms(200));
+
+        // The old leader never hears of the election, and the winner's first entry reaches nobody.
+        world.latency = ms(5)..ms(6);
+        step_aside(&mut world, old);
+        world.cuts.extend([(new, old), (voter, old)]);
+        world.until(ms(100), |world| term(world, voter) > before);
+        world.cuts.extend([(new, voter)]);
+        world.until(ms(100), |world| world.quorum(new).leading() == Some(before + 1));
+        world.crash(new);
+        world.run(ms(50));
+        if voter_restarts {
+            world.start(voter);
+            step_aside(&mut world, voter);
+        }
+
+        world.cuts.clear();
+        world.cuts.extend([(voter, old), (voter, new)]);
+        world.restart_with(new, copy);
+        assert_eq!([old, new].map(|n| term(&world, n)), [before; 2]);
+        world.until(ms(1000), |world| term(world, new) == before + 1);
+        world.cuts.clear();
+        world.settle();
+        assert!(world.quorum(new).leading() > Some(before + 1));
+    }
+}
+
 #[test]
 fn a_wiped_voter_catches_up_from_peers_that_have_no_leader() {
     let mut world = World::formed(1, 3, 3);

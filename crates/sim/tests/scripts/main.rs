@@ -4,6 +4,7 @@
 //! throughout, and at the end the cluster is healed and everything is read again.
 
 mod cast;
+mod cleanup;
 mod cuts;
 mod order;
 mod refusals;

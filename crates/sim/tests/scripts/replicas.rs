@@ -164,17 +164,21 @@ fn a_report_from_before_the_last_write_elects_nobody() {
         sim.crash(B);
         sim.start(B);
         sim.expect(FAILOVER, "nobody leads", || sim.leader_of(&partition).is_none()).await;
-        sim.sleep(secs(1)).await;
+        // B repeats its report, and one copy takes until the next leaderless epoch.
+        sim.delay_metadata(sim.controller().unwrap(), FOR_GOOD);
+        sim.sleep(ms(400)).await;
+        let arrival = sim.now() + FOR_GOOD;
         sim.heal();
         let w = producer.write().await;
         sim.settle().await;
 
-        sim.isolate(&[B]);
+        sim.pause(B);
         sim.expect(FAILOVER, "B is fenced", || !sim.image().is_live(B)).await;
         sim.restore(&copy, Drive::BOTH);
         sim.start(A);
         sim.expect(FAILOVER, "A is back", || sim.log_of(A, &partition).is_some()).await;
         assert_eq!(sim.log_of(A, &partition).unwrap().end, w, "as far as B once reported");
+        assert!(sim.now() + secs(1) < arrival);
         sim.expect_throughout(FOR_GOOD, "nobody leads", || sim.leader_of(&partition).is_none()).await;
     });
 }

@@ -147,17 +147,21 @@ fn what_is_uncommitted_or_within_the_lag_replaces_nothing() {
 
 #[test]
 fn a_replica_built_from_a_compacted_log_knows_its_producers() {
-    let sequence = |first| Sequence { producer: 7, epoch: 0, first, last: first };
-    let mut leader = Rig::new(compacted());
-    (0..9).for_each(|first| drop(put(&mut leader, &[(1, Some(0))], Codec::None, Some(sequence(first)))));
-    (0..9).for_each(|value| drop(put(&mut leader, &[(1, Some(value))], Codec::None, None)));
-    // Once every segment has closed, a single pass covers them all.
-    leader.wait(5);
-    leader.commit_all();
-    leader.wait(10);
-    let (batches, mut follower) = (leader.read_all(P), Rig::new(compacted()));
-    assert_eq!(records(&batches), [(17, 1, Some(8))]);
-    batches.into_iter().for_each(|batch| follower.store.append(follower.now, P, batch));
-    assert_eq!(follower.log().check_sequence(sequence(9)), SequenceCheck::Next);
-    assert!(matches!(follower.log().check_sequence(sequence(4)), SequenceCheck::Duplicate { .. }));
+    // Once every segment has closed, one pass covers them all. Before, it misses the last segment, whose
+    // three records are then too few to be worth another.
+    for (closing_time, first_kept) in [(5, 17), (0, 15)] {
+        let sequence = |first| Sequence { producer: 7, epoch: 0, first, last: first };
+        let mut leader = Rig::new(compacted());
+        (0..9).for_each(|first| drop(put(&mut leader, &[(1, Some(0))], Codec::None, Some(sequence(first)))));
+        (0..9).for_each(|value| drop(put(&mut leader, &[(1, Some(value))], Codec::None, None)));
+        leader.wait(closing_time);
+        leader.commit_all();
+        leader.wait(10);
+        let (batches, mut follower) = (leader.read_all(P), Rig::new(compacted()));
+        let kept = (first_kept..18).map(|offset| (offset, 1, Some(offset as u8 - 9)));
+        assert_eq!(records(&batches), kept.collect::<Vec<_>>());
+        batches.into_iter().for_each(|batch| follower.store.append(follower.now, P, batch));
+        assert_eq!(follower.log().check_sequence(sequence(9)), SequenceCheck::Next);
+        assert!(matches!(follower.log().check_sequence(sequence(4)), SequenceCheck::Duplicate { .. }));
+    }
 }
