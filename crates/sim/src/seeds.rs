@@ -71,12 +71,11 @@ pub fn run_seeds(
     run: impl Fn(u64) -> Result<Report, Failure> + Sync,
 ) -> (Tally, Vec<Failure>) {
     let threads = threads.unwrap_or_else(|| thread::available_parallelism().map_or(1, NonZero::get));
-    let first = seeds.start;
     let (seeds, results) = (Mutex::new(seeds), Mutex::new((Tally::default(), Vec::new())));
     let next_seed = || seeds.lock().expect("nothing panics under the lock").next();
     let work = || {
         while let Some(seed) = next_seed() {
-            if seed % 10_000 == 0 && seed > first {
+            if seed % 10_000 == 0 && seed > 0 {
                 println!("at seed {seed}");
             }
             let outcome = run(seed).inspect_err(|failure| println!("{failure}"));

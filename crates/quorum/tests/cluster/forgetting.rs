@@ -185,11 +185,12 @@ fn a_leader_that_rolled_back_and_is_invited_again_does_not_get_the_same_vote_twi
         world.cuts.extend([(new, voter)]);
         world.until(ms(100), |world| world.quorum(new).leading() == Some(before + 1));
         world.crash(new);
-        world.run(ms(50));
+        world.cuts.extend([(voter, new)]);
         if voter_restarts {
             world.start(voter);
             step_aside(&mut world, voter);
         }
+        world.run(ms(50));
 
         world.cuts.clear();
         world.cuts.extend([(voter, old), (voter, new)]);
