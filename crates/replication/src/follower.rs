@@ -57,11 +57,11 @@ impl Follower {
                 match shared.filter(|&shared| shared > log.start()) {
                     Some(shared) => cx.store.truncate(id, shared),
                     None if log.start() == 0 => cx.store.truncate(id, 0),
-                    None => cx.store.restart_at(id, log.start(), log.forgotten()),
+                    None => cx.store.restart_at(id, log.start(), log.past_producers()),
                 }
             }
             FromLeader::Restart { start: ..0, .. } => {}
-            FromLeader::Restart { start, forgotten } => cx.store.restart_at(id, start, forgotten),
+            FromLeader::Restart { start, past } => cx.store.restart_at(id, start, past),
             FromLeader::Discard => cx.store.discard_damage(id),
         }
         self.open_session(cx);

@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 use shoal_base::{BrokerId, ClusterId, Incarnation, LeaderEpoch, Offset, PartitionId};
-use shoal_storage::Forgotten;
+use shoal_storage::PastProducers;
 
 #[derive(Debug, Serialize, Deserialize)]
 pub enum Message {
@@ -67,7 +67,7 @@ pub enum FromLeader {
     /// It is not. This is my newest epoch that is not after your last, and where it ends.
     Diverged(Option<(LeaderEpoch, Offset)>),
     /// I no longer hold what you would need: start afresh here.
-    Restart { start: Offset, forgotten: Forgotten },
+    Restart { start: Offset, past: PastProducers },
     /// Nothing rests on your copy: cut the damage away.
     Discard,
     /// The high watermark, when no batch is there to carry it.

@@ -3,7 +3,7 @@
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 use shoal_base::{Batch, LeaderEpoch, Offset, PartitionId};
 
-use crate::log::Forgotten;
+use crate::log::PastProducers;
 
 pub(crate) type Entry = (PartitionId, Change);
 
@@ -23,7 +23,7 @@ pub(crate) enum Change {
     RaiseStart(Offset),
     Restart {
         start: Offset,
-        forgotten: Forgotten,
+        past: PastProducers,
     },
     Remove,
 }

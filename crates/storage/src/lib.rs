@@ -27,5 +27,5 @@ mod store;
 pub use job::{Done, Job, Lane};
 pub use journal::Ticket;
 pub use limits::Limits;
-pub use log::{Forgotten, Log, SequenceCheck};
+pub use log::{Log, PastProducers, SequenceCheck};
 pub use store::{Health, Lookup, Notice, Store};

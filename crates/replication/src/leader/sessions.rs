@@ -159,5 +159,5 @@ fn objection(log: &Log, last_epoch: Option<LeaderEpoch>, end: Offset) -> Option<
 }
 
 fn restart(log: &Log) -> FromLeader {
-    FromLeader::Restart { start: log.start(), forgotten: log.forgotten() }
+    FromLeader::Restart { start: log.start(), past: log.past_producers() }
 }

@@ -13,7 +13,7 @@ use self::cleaning::Cleaning;
 pub(crate) use self::cleaning::Need;
 use self::epochs::Epochs;
 use self::producers::Producers;
-pub use self::producers::{Forgotten, SequenceCheck};
+pub use self::producers::{PastProducers, SequenceCheck};
 use self::retention::later;
 use self::tail::Tail;
 use crate::change::{Change, Stored};
@@ -111,9 +111,9 @@ impl Log {
         self.state.damage.is_some()
     }
 
-    /// Which producers a log that starts at this log's start cannot know.
-    pub fn forgotten(&self) -> Forgotten {
-        self.state.producers.forgotten_from(self.start())
+    /// What a log that starts at this log's start must be told, to recognise the same retries.
+    pub fn past_producers(&self) -> PastProducers {
+        self.state.producers.before(self.start())
     }
 
     pub fn check_sequence(&self, sequence: Sequence) -> SequenceCheck {
@@ -179,8 +179,8 @@ impl Log {
             }
             Change::Truncate { to } => self.truncate(*to),
             Change::RaiseStart(start) => self.raise_start(*start),
-            Change::Restart { start, forgotten } => self.restart(*start, forgotten.clone()),
-            Change::Remove => self.restart(0, Forgotten::default()),
+            Change::Restart { start, past } => self.restart(*start, past),
+            Change::Remove => self.restart(0, &PastProducers::default()),
         }
     }
 
@@ -221,8 +221,8 @@ impl Log {
         state.segments.drain(..state.segments.partition_point(|segment| segment.end <= start)).collect()
     }
 
-    fn restart(&mut self, start: Offset, forgotten: Forgotten) -> Vec<Segment> {
-        let producers = Producers::starting_with(forgotten);
+    fn restart(&mut self, start: Offset, past: &PastProducers) -> Vec<Segment> {
+        let producers = Producers::starting_with(past);
         let empty = State { start, committed: start, end: start, producers, ..State::default() };
         self.tail = Tail::starting_at(start);
         std::mem::replace(&mut self.state, empty).segments

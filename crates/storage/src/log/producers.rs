@@ -32,7 +32,7 @@ pub enum SequenceCheck {
 /// The upper half of a producer id names who gave it out and the lower half grows with time, so the
 /// highest id lost from each giver says enough.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Forgotten(BTreeMap<u32, u32>);
+struct Forgotten(BTreeMap<u32, u32>);
 
 impl Forgotten {
     fn add(&mut self, producer: i64) {
@@ -45,7 +45,15 @@ impl Forgotten {
     }
 }
 
-#[derive(Clone, Copy, Serialize, Deserialize)]
+/// What a log that starts afresh cannot learn from the batches that it is yet to be sent.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct PastProducers {
+    /// By producer, and each one's in order.
+    sent: Vec<(i64, Sent)>,
+    forgotten: Forgotten,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 struct Sent {
     epoch: i16,
     first: i32,
@@ -57,7 +65,7 @@ struct Sent {
 
 impl Sent {
     fn end_offset(&self) -> Offset {
-        self.base_offset + i64::from(self.count)
+        self.base_offset.saturating_add(self.count.into())
     }
 
     fn next_sequence(&self) -> i32 {
@@ -118,8 +126,10 @@ pub(super) struct Producers {
 }
 
 impl Producers {
-    pub fn starting_with(forgotten: Forgotten) -> Self {
-        Self { forgotten, ..Self::default() }
+    pub fn starting_with(past: &PastProducers) -> Self {
+        let mut known = FxHashMap::<_, Producer>::default();
+        past.sent.iter().for_each(|&(id, sent)| known.entry(id).or_default().sent.push(sent));
+        Self { known: Arc::new(known), forgotten: past.forgotten.clone(), lap: None }
     }
 
     pub fn check(&self, sequence: Sequence) -> SequenceCheck {
@@ -205,11 +215,10 @@ impl Producers {
     }
 
     /// What a log would lack if it had only the batches from `start` on.
-    pub fn forgotten_from(&self, start: Offset) -> Forgotten {
-        let mut forgotten = self.forgotten.clone();
-        let earlier = self.known.iter().filter(|(_, producer)| producer.sent[0].base_offset < start);
-        earlier.for_each(|(&id, _)| forgotten.add(id));
-        forgotten
+    pub fn before(&self, start: Offset) -> PastProducers {
+        let all = self.known.iter().flat_map(|(&id, it)| it.sent.iter().map(move |&sent| (id, sent)));
+        let sent = all.filter(|(_, sent)| sent.end_offset() <= start).collect();
+        PastProducers { sent, forgotten: self.forgotten.clone() }
     }
 }
 

@@ -21,7 +21,7 @@ use crate::change::{Change, Stored};
 use crate::job::{Done, Job, Trouble, Work};
 use crate::journal::{Journal, Ticket};
 use crate::limits::Limits;
-use crate::log::{Forgotten, Log};
+use crate::log::{Log, PastProducers};
 use crate::reads::Reads;
 use crate::segment::Segment;
 
@@ -99,8 +99,8 @@ impl Store {
     }
 
     /// Makes the log an empty one that starts at `start` and has no stamp.
-    pub fn restart_at(&mut self, id: PartitionId, start: Offset, forgotten: Forgotten) {
-        self.record(id, Change::Restart { start, forgotten });
+    pub fn restart_at(&mut self, id: PartitionId, start: Offset, past: PastProducers) {
+        self.record(id, Change::Restart { start, past });
     }
 
     pub fn stamp(&mut self, id: PartitionId, epoch: LeaderEpoch) {

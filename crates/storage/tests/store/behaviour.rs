@@ -5,7 +5,7 @@ use std::time::Duration;
 use shoal_base::{LeaderEpoch, NewBatch, Retention, Sequence};
 use shoal_disk::MemoryDisk;
 use shoal_storage::SequenceCheck::{Duplicate, Next, OutOfOrder, StaleEpoch};
-use shoal_storage::{Forgotten, Store};
+use shoal_storage::{PastProducers, Store};
 
 use crate::rig::{P, Rig, keep_all, partition};
 
@@ -54,10 +54,13 @@ fn only_a_producer_that_may_have_been_forgotten_can_start_anywhere() {
     leader.append(Some(sequence(7, 0, 0)));
     leader.store.raise_start(P, 1);
     let mut follower = Rig::new(keep_all());
-    follower.store.restart_at(P, 1, leader.log().forgotten());
+    follower.store.restart_at(P, 1, leader.log().past_producers());
     leader.wait(23 * 3600);
-    assert_eq!(leader.log().check_sequence(sequence(7, 0, 9)), OutOfOrder);
+    for log in [leader.log(), follower.log()] {
+        assert_eq!(log.check_sequence(sequence(7, 0, 9)), OutOfOrder);
+    }
     leader.wait(3 * 3600);
+    follower.store.restart_at(P, 1, leader.log().past_producers());
     for log in [leader.log(), follower.log()] {
         let checks = [7, 8, 1 << 32].map(|producer| log.check_sequence(sequence(producer, 0, 9)));
         assert_eq!(checks, [Next, OutOfOrder, OutOfOrder]);
@@ -80,7 +83,7 @@ fn an_epoch_ends_where_its_records_do_even_after_they_are_deleted() {
 #[test]
 fn an_empty_log_may_start_inside_its_first_batch() {
     let mut rig = Rig::new(keep_all());
-    rig.store.restart_at(P, 12, Forgotten::default());
+    rig.store.restart_at(P, 12, PastProducers::default());
     let mut batches = vec![NewBatch::wrap(b"five", 5, 0, None).place(10, LeaderEpoch(0))];
     rig.store.append(rig.now, P, batches[0].clone());
     batches.extend(rig.fill(40));

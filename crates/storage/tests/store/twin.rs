@@ -6,7 +6,7 @@ use std::time::Duration;
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 use shoal_base::{Batch, LeaderEpoch, NewBatch, Offset, PartitionId, Sequence};
-use shoal_storage::{Forgotten, Lookup, SequenceCheck, Ticket};
+use shoal_storage::{Lookup, PastProducers, SequenceCheck, Ticket};
 
 use crate::rig::{LANES, Rig, keep_all, partition};
 
@@ -98,7 +98,7 @@ impl Script {
                 log.batches.retain(|batch| batch.header().end_offset() > log.start);
             }
             6 if rng.random() => {
-                store.restart_at(id, somewhere + 5, Forgotten::default());
+                store.restart_at(id, somewhere + 5, PastProducers::default());
                 log = NaiveLog { start: somewhere + 5, end: somewhere + 5, ..NaiveLog::default() };
             }
             6 => {
