@@ -1,6 +1,6 @@
 //! Shows that the simulator's checks can fail: plants each bug of `xtask/bugs` in turn, and sees it caught.
 //!
-//! A bug is a patch, applied to a scratch copy in which only the simulator is built. So there is no switch
+//! A bug is a patch, applied to a scratch copy in which only simulators are built. So there is no switch
 //! in the source that could turn one on in a broker.
 
 use std::fs;
@@ -15,6 +15,9 @@ const BUGS: &str = "xtask/bugs";
 const SCRATCH: &str = "target/plant";
 /// As many as every CI run has.
 const SEEDS: &str = "0..2000";
+/// The quorum's own scripts can time a fault to a single Raft message.
+const SIMULATORS: &str = "--package shoal-sim --package shoal-quorum --profile sim";
+const SCRIPTS: &str = "--test scripts --test regressions --test cluster";
 
 #[derive(Default, PartialEq)]
 struct Findings {
@@ -91,10 +94,10 @@ fn hunt() -> Result<Findings> {
         command.current_dir(scratch()).env("CARGO_TARGET_DIR", scratch().join("target"));
         command
     };
-    let (simulator, scripts) = ("--package shoal-sim --profile sim", "--test scripts --test regressions");
-    stdout_of(&mut in_scratch(&format!("build {simulator} --bins {scripts}")))?;
-    let seeds = in_scratch(&format!("run {simulator} -- {SEEDS} --fail-fast")).output()?;
-    let scripts = in_scratch(&format!("test {simulator} {scripts} --no-fail-fast")).output()?;
+    stdout_of(&mut in_scratch(&format!("build {SIMULATORS} --bins {SCRIPTS}")))?;
+    let seeds = Command::new(scratch().join("target/sim/shoal-sim")).args([SEEDS, "--fail-fast"]).output()?;
+    let scripts =
+        in_scratch(&format!("test {SIMULATORS} {SCRIPTS} --no-fail-fast -- --skip chaos::")).output()?;
 
     let failed_seed = |line: &str| {
         let (seed, what) = line.strip_prefix("seed ")?.split_once(": ")?;
