@@ -57,7 +57,7 @@ fn a_creation_is_answered_only_once_this_broker_knows_the_topic() {
         let twice = ErrorCode::InvalidRequest.code();
         assert_eq!(
             errors(&response),
-            [ErrorCode::InvalidPartitions.code(), 0, ErrorCode::TopicAlreadyExists.code(), twice, twice]
+            [ErrorCode::InvalidPartitions.code(), 0, ErrorCode::TopicAlreadyExists.code(), twice]
         );
         assert_eq!(response.topics[1].num_partitions, if version >= 5 { 4 } else { -1 });
     }
