@@ -15,6 +15,7 @@ mod certificates;
 mod clock;
 mod complaint;
 mod control;
+mod crew;
 mod data;
 mod error;
 mod events;

@@ -6,6 +6,7 @@
 
 use std::collections::VecDeque;
 use std::io::{self, ErrorKind};
+use std::mem;
 use std::net::SocketAddr;
 
 use shoal_base::{Frame, Moment};
@@ -22,6 +23,8 @@ const MAX_UNWRITTEN_BYTES: usize = 64 << 10;
 const MAX_PRODUCING_BYTES: usize = 16 << 20;
 /// What a request counts for beyond its own bytes, so that limits on bytes bound numbers too.
 const REQUEST_OVERHEAD_BYTES: usize = 1024;
+/// More than a producer keeps in flight.
+const MAX_REQUESTS_AHEAD: usize = 16;
 
 /// Why a client has no further request for now.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -41,6 +44,10 @@ pub struct Client {
     pub stranger: bool,
     /// Parsed but not yet let in, with its cost.
     next: Option<(Request, usize)>,
+    /// What `read_ahead` found, which comes after `next`. Nothing follows an error.
+    ahead: VecDeque<io::Result<(Request, usize)>>,
+    /// `read_ahead` has had this turn's one read.
+    has_read: bool,
     /// The costs of its unanswered produce requests, oldest first.
     producing: VecDeque<usize>,
     producing_bytes: usize,
@@ -58,10 +65,29 @@ impl Client {
             address,
             stranger,
             next: None,
+            ahead: VecDeque::new(),
+            has_read: false,
             producing,
             producing_bytes: 0,
             alone: None,
             moved_at: now,
+        }
+    }
+
+    /// Does the reading and parsing that `serve` would begin with, which needs nothing but the client.
+    pub fn read_ahead(&mut self, now: Moment, scratch: &mut Scratch) {
+        if self.stranger || self.next.is_some() || !self.ahead.is_empty() {
+            return;
+        }
+        if self.framed.stream.is_readable() && !self.framed.has_frame() {
+            (self.moved_at, self.has_read) = (now, true);
+            self.ahead.extend(self.framed.fill(scratch).err().map(Err));
+        }
+        while self.ahead.len() < MAX_REQUESTS_AHEAD
+            && self.ahead.back().is_none_or(Result::is_ok)
+            && let Some(parsed) = self.parse().transpose()
+        {
+            self.ahead.push_back(parsed);
         }
     }
 
@@ -74,7 +100,7 @@ impl Client {
         room: usize,
         mut take: impl FnMut(Request),
     ) -> io::Result<Pause> {
-        let (full_at, mut has_read) = (self.producing_bytes + room, false);
+        let (full_at, mut has_read) = (self.producing_bytes + room, mem::take(&mut self.has_read));
         loop {
             // Nobody is left to hear the answer. Produce requests, though, may want none.
             if self.framed.stream.is_broken() || self.framed.stream.has_hung_up() && self.alone.is_some() {
@@ -132,7 +158,7 @@ impl Client {
             _ if self.framed.stream.is_broken() => true,
             Some((request, _)) => self.holds_back(request, usize::MAX).is_none(),
             None if self.stranger && self.alone.is_some() => false,
-            None => self.framed.stream.is_readable() || self.framed.has_frame(),
+            None => !self.ahead.is_empty() || self.framed.stream.is_readable() || self.framed.has_frame(),
         }
     }
 
@@ -142,14 +168,19 @@ impl Client {
 
     /// The memory that only the client can set free, by sending, reading or ceasing to wait.
     pub fn held_bytes(&self) -> usize {
-        let requests = self.next.as_ref().map_or(0, |&(_, cost)| cost) + self.alone.unwrap_or(0);
+        let parsed = self.next.iter().chain(self.ahead.iter().flatten()).map(|&(_, cost)| cost);
+        let requests = parsed.sum::<usize>() + self.alone.unwrap_or(0);
         requests + self.framed.unread_bytes() + self.framed.unwritten_bytes()
     }
 
     fn next_request(&mut self) -> io::Result<Option<(Request, usize)>> {
-        if self.next.is_some() {
-            return Ok(self.next.take());
+        match self.next.take().map(Ok).or_else(|| self.ahead.pop_front()) {
+            Some(parsed) => parsed.map(Some),
+            None => self.parse(),
         }
+    }
+
+    fn parse(&mut self) -> io::Result<Option<(Request, usize)>> {
         let max_bytes = if self.stranger { MAX_STRANGERS_REQUEST_BYTES } else { MAX_REQUEST_BYTES };
         let Some(frame) = self.framed.next_frame(max_bytes)? else { return Ok(None) };
         let cost = frame.len() + REQUEST_OVERHEAD_BYTES;

@@ -15,6 +15,7 @@ use shoal_node::{ConnectionId, DataInput, Origin};
 
 use super::client::{Client, Pause};
 use crate::complaint::Complaint;
+use crate::crew;
 use crate::events::Source;
 use crate::net::{Scratch, Stream};
 
@@ -63,9 +64,13 @@ impl Totals {
     fn track<T>(&mut self, client: &mut Client, change: impl FnOnce(&mut Client) -> T) -> T {
         self.subtract(client);
         let result = change(client);
+        self.add(client);
+        result
+    }
+
+    fn add(&mut self, client: &Client) {
         self.producing_bytes += client.producing_bytes();
         self.held_bytes += client.held_bytes();
-        result
     }
 
     fn subtract(&mut self, client: &Client) {
@@ -76,7 +81,7 @@ impl Totals {
 
 pub struct Clients {
     limits: Limits,
-    seats: FxHashMap<u64, Seat>,
+    seats: FxHashMap<u64, Box<Seat>>,
     last_id: u64,
     /// Those that may have something to read or write.
     active: Vec<u64>,
@@ -116,7 +121,7 @@ impl Clients {
         let origin = Origin { address: from, encrypted: stream.tls().is_some(), certificate };
         let seat =
             Seat { client: Client::new(now, stream, from, stranger), active: false, wanting_room: false };
-        self.seats.insert(self.last_id, seat);
+        self.seats.insert(self.last_id, Box::new(seat));
         Some(DataInput::ClientConnected(ConnectionId(self.last_id), origin))
     }
 
@@ -135,6 +140,20 @@ impl Clients {
     /// While true, produce requests wait. Others still go in.
     pub fn set_congested(&mut self, congested: bool) {
         self.congested = congested;
+    }
+
+    pub fn active(&self) -> usize {
+        self.active.len()
+    }
+
+    /// A job for the crew, after which `read` has little left to do.
+    pub fn read_ahead(&mut self, now: Moment) {
+        self.share(|client, scratch| client.read_ahead(now, scratch));
+    }
+
+    /// The same for `flush`.
+    pub fn flush_ahead(&mut self, now: Moment) {
+        self.share(|client, _| client.flush(now));
     }
 
     pub fn read(&mut self, now: Moment, scratch: &mut Scratch, inputs: &mut Vec<DataInput>) {
@@ -174,7 +193,8 @@ impl Clients {
     }
 
     pub fn close(&mut self, ConnectionId(id): ConnectionId) {
-        if let Some(Seat { mut client, wanting_room, .. }) = self.seats.remove(&id) {
+        if let Some(seat) = self.seats.remove(&id) {
+            let Seat { mut client, wanting_room, .. } = *seat;
             self.totals.subtract(&client);
             client.framed.flush();
             if wanting_room {
@@ -190,6 +210,13 @@ impl Clients {
     pub fn deadline(&self) -> Option<Moment> {
         let can_go_on = !self.active.is_empty() || !self.wanting_room.is_empty() && self.room() > 0;
         (can_go_on || self.totals.held_bytes > self.limits.held_bytes).then_some(Moment::START)
+    }
+
+    fn share(&mut self, work: impl Fn(&mut Client, &mut Scratch) + Sync) {
+        let Self { seats, active, totals, .. } = self;
+        active.iter().filter_map(|id| seats.get(id)).for_each(|seat| totals.subtract(&seat.client));
+        crew::share(seats, active, |seat, scratch| work(&mut seat.client, scratch));
+        active.iter().filter_map(|id| seats.get(id)).for_each(|seat| totals.add(&seat.client));
     }
 
     fn room(&self) -> usize {

@@ -1,7 +1,8 @@
 //! The data thread: clients, replication links and the log store.
 //!
 //! A turn reads every socket that has something, polls the data plane once, and writes each socket
-//! once. The busier the broker, the more a turn gathers, and the less each message costs.
+//! once. The busier the broker, the more a turn gathers, and the less each message costs. The
+//! sockets of a large turn are shared out among a [`Crew`].
 
 mod client;
 mod clients;
@@ -9,6 +10,7 @@ mod disk;
 #[cfg(test)]
 mod tests;
 
+use std::mem;
 use std::net::SocketAddr;
 use std::sync::Arc;
 use std::thread;
@@ -21,6 +23,7 @@ use self::clients::Clients;
 pub use self::clients::Limits;
 use self::disk::DiskLanes;
 use crate::certificates::Certificates;
+use crate::crew::Crew;
 use crate::events::{Mailbox, Reactor, Source};
 use crate::lobby::Lobby;
 use crate::net::{Listener, Port, Scratch, Stream};
@@ -56,6 +59,9 @@ pub struct DataLoop {
     clients: Clients,
     links: Channels,
     scratch: Scratch,
+    crew: Crew,
+    /// What the last turn gave to links: the best guess at how much the next will read.
+    link_bytes: usize,
     stop_by: Option<Moment>,
 }
 
@@ -81,6 +87,8 @@ impl DataLoop {
             clients: Clients::new(limits),
             links: Channels::new(MAX_LINK_FRAME_BYTES),
             scratch: Scratch::default(),
+            crew: Crew::default(),
+            link_bytes: 0,
             stop_by: None,
         }
     }
@@ -145,6 +153,8 @@ impl DataLoop {
     }
 
     fn read(&mut self, now: Moment, inputs: &mut Vec<DataInput>) {
+        let (sockets, bytes) = (self.links.active() + self.clients.active(), mem::take(&mut self.link_bytes));
+        self.crew.help(sockets, bytes, || self.links.read_ahead(), || self.clients.read_ahead(now));
         self.links.read(&mut self.scratch, |id, arrival| {
             inputs.push(match arrival {
                 Arrival::Frame(frame) => DataInput::LinkFrame(LinkId(id), frame),
@@ -165,7 +175,10 @@ impl DataLoop {
             DataOutput::Welcome(client) => self.clients.welcome(client),
             DataOutput::Close(client) => self.clients.close(client),
             DataOutput::Dial(to) => self.control.send(control::Mail::Dial(to)),
-            DataOutput::LinkSend(LinkId(id), frame) => self.links.send(id, &frame),
+            DataOutput::LinkSend(LinkId(id), frame) => {
+                self.link_bytes += frame.len();
+                self.links.send(id, &frame);
+            }
             DataOutput::Hangup(LinkId(id)) => self.links.close(id),
             DataOutput::Disk(job) => self.disk.run(job),
             DataOutput::CheckPassword(check) => {
@@ -201,6 +214,8 @@ impl DataLoop {
 
     /// Links first: what they carry has further to go.
     fn flush(&mut self, now: Moment) {
+        let (sockets, bytes) = (self.links.active() + self.clients.active(), self.link_bytes);
+        self.crew.help(sockets, bytes, || self.links.flush_ahead(), || self.clients.flush_ahead(now));
         self.links.flush();
         self.clients.flush(now);
     }

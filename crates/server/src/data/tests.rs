@@ -33,6 +33,8 @@ struct Broker {
     clients: Clients,
     scratch: Scratch,
     seen: Vec<Seen>,
+    /// The crew goes first in every turn.
+    helped: bool,
 }
 
 impl Broker {
@@ -50,12 +52,16 @@ impl Broker {
             clients: Clients::new(limits),
             scratch: Scratch::default(),
             seen: vec![],
+            helped: false,
         }
     }
 
     /// Returns the connection that it accepted, if any.
     fn turn(&mut self) -> Option<ConnectionId> {
         let (now, mut inputs, mut connected) = (clock::moment(), Vec::new(), None);
+        if self.helped {
+            self.clients.flush_ahead(now);
+        }
         self.clients.flush(now);
         let deadline = earliest([Some(now + Duration::from_millis(1)), self.clients.deadline()]);
         self.reactor.wait(deadline, &mut Vec::new());
@@ -64,6 +70,9 @@ impl Broker {
                 Source::Client => self.clients.note(id, event),
                 _ => self.listener.note(),
             }
+        }
+        if self.helped {
+            self.clients.read_ahead(now);
         }
         self.clients.read(now, &mut self.scratch, &mut inputs);
         for (stream, from) in self.listener.accept(now) {
@@ -130,6 +139,21 @@ fn produce_requests_overlap_and_any_other_goes_in_alone() {
     let mut replies = Vec::new();
     socket.read_to_end(&mut replies).unwrap();
     assert_eq!(replies, b"\0\0\0\x01a\0\0\0\x01b\0\0\0\x01c");
+}
+
+#[test]
+fn requests_read_ahead_go_in_by_the_same_rules_and_before_the_error_behind_them() {
+    let mut broker = Broker { helped: true, ..Broker::new() };
+    let (mut socket, id) = broker.connect(&[ASK, ASK, &PRODUCE.repeat(40), &[0xff; 4]]);
+    broker.expect(&[Seen::Ask(id)]);
+    broker.reply(id, "a");
+    broker.expect(&[Seen::Ask(id)]);
+    broker.reply(id, "b");
+    broker.expect(&[vec![Seen::Produce(id); 40], vec![Seen::Gone(id)]].concat());
+
+    let mut replies = Vec::new();
+    socket.read_to_end(&mut replies).unwrap();
+    assert_eq!(replies, b"\0\0\0\x01a\0\0\0\x01b");
 }
 
 #[test]
