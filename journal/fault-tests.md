@@ -45,7 +45,7 @@ Two tests were wrong as first written, and were replaced:
   up its journal's room. It now expects two, and also that all three refuse and that one answer names the cause. (A draft
   asked only the first leader for the cause, which had rightly handed over.)
 
-Measured on a shared machine, in one run, looking every 50 ms: other brokers led 0.04 to 0.11 s after a kill, and 3.1 to
+Measured on a shared machine, in one run, looking every 50 ms: other brokers led 0.04 to 0.11 s after a kill, and 3.0 to
 3.2 s after a pause, a cut either way or a hung disk, whether or not the victim was the controller.
 
 ## Not covered
