@@ -13,6 +13,9 @@ use crate::link::Peer;
 use crate::role::Role;
 
 const ROUND_BYTES: usize = 1 << 20;
+/// What a batch counts for beyond its bytes. A megabyte of one-record batches would hold up both brokers'
+/// loops for several milliseconds.
+pub const BATCH_BYTES: usize = 3 << 10;
 const READS_IN_FLIGHT: usize = 4;
 
 /// The partitions of one link whose followers have not been sent all of the log.
@@ -31,7 +34,7 @@ impl Backlog {
 }
 
 pub enum Fed {
-    Piece { bytes: usize, rebuilding: bool, more: bool },
+    Piece { batches: usize, bytes: usize, rebuilding: bool, more: bool },
     Loading,
     Throttled,
     Nothing,
@@ -96,8 +99,8 @@ impl Replicas {
             let Some(id) = backlog.queue.pop_front_if(|_| has_room) else { break };
             let Some(Role::Leader(leader)) = self.roles.get_mut(&id) else { continue };
             match leader.feed(&mut self.cx, to, left, self.throttle.allows(now)) {
-                Fed::Piece { bytes, rebuilding, more } => {
-                    left = left.saturating_sub(bytes);
+                Fed::Piece { batches, bytes, rebuilding, more } => {
+                    left = left.saturating_sub(bytes + batches * BATCH_BYTES);
                     if rebuilding {
                         self.throttle.charge(now, bytes, self.cx.image.settings().rebuild_bytes_per_second);
                     }

@@ -6,7 +6,7 @@ use shoal_storage::{Log, Lookup};
 
 use super::Leader;
 use super::progress::Feed;
-use crate::catch_up::Fed;
+use crate::catch_up::{BATCH_BYTES, Fed};
 use crate::context::Context;
 use crate::message::{FromFollower, FromLeader, Message, Session};
 
@@ -101,7 +101,7 @@ impl Leader {
         if rebuilding && !may_rebuild {
             return Fed::Throttled;
         }
-        let batches = match cx.store.read(cx.now, id, *sent, end, max_bytes) {
+        let mut batches = match cx.store.read(cx.now, id, *sent, end, max_bytes) {
             Lookup::Found(batches) if !batches.is_empty() => batches,
             Lookup::Loading => return Fed::Loading,
             Lookup::Found(_) => return Fed::Nothing,
@@ -111,11 +111,13 @@ impl Leader {
             }
         };
         let Some(peer) = cx.links.peer(to) else { return Fed::Nothing };
+        batches.truncate(1 + max_bytes / BATCH_BYTES);
         for batch in &batches {
             peer.send_batch(cx.now.at, *session, high_watermark, batch);
             (*sent, *told) = (batch.header().end_offset(), high_watermark);
         }
-        Fed::Piece { bytes: batches.iter().map(|batch| batch.len()).sum(), rebuilding, more: *sent < end }
+        let bytes = batches.iter().map(|batch| batch.len()).sum();
+        Fed::Piece { batches: batches.len(), bytes, rebuilding, more: *sent < end }
     }
 
     /// Whether our damage keeps us from ever vouching for an in-sync follower that could lead instead. It
