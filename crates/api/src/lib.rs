@@ -37,7 +37,7 @@ use shoal_wire::messages::ApiKey;
 use crate::admin::Errands;
 use crate::cluster::MetadataCache;
 use crate::connections::Connections;
-use crate::data::{Fetches, Lookups, Pace, ProducerIds, Produces};
+use crate::data::{Fetches, Lookups, Nudges, Pace, ProducerIds, Produces};
 use crate::groups::Inquiries;
 use crate::request::Call;
 use crate::security::Logins;
@@ -73,6 +73,7 @@ pub struct Api {
     logins: Logins,
     produces: Produces,
     pace: Pace,
+    nudges: Nudges,
     producer_ids: ProducerIds,
     fetches: Fetches,
     lookups: Lookups,
@@ -93,6 +94,7 @@ impl Api {
             logins: Logins::new(policy),
             produces: Produces::default(),
             pace: Pace::default(),
+            nudges: Nudges::new(me),
             producer_ids: ProducerIds::default(),
             fetches: Fetches::new(seed),
             lookups: Lookups::default(),
@@ -139,7 +141,8 @@ impl Api {
     }
 
     /// To be called once `replicas` has the new image.
-    pub fn handle_image(&mut self, _now: Now, delta: &Delta, replicas: &mut Replicas) {
+    pub fn handle_image(&mut self, now: Now, delta: &Delta, replicas: &mut Replicas) {
+        self.nudges.handle_image(now.at, replicas.image(), delta);
         self.logins.handle_image(replicas.image());
         self.registered = true;
         self.metadata.invalidate(delta);
