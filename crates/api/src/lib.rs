@@ -37,7 +37,7 @@ use shoal_wire::messages::ApiKey;
 use crate::admin::Errands;
 use crate::cluster::MetadataCache;
 use crate::connections::Connections;
-use crate::data::{Fetches, Lookups, Nudges, Pace, ProducerIds, Produces};
+use crate::data::{Fetches, Lookups, Pace, ProducerIds, Produces};
 use crate::groups::Inquiries;
 use crate::request::Call;
 use crate::security::Logins;
@@ -73,7 +73,6 @@ pub struct Api {
     logins: Logins,
     produces: Produces,
     pace: Pace,
-    nudges: Nudges,
     producer_ids: ProducerIds,
     fetches: Fetches,
     lookups: Lookups,
@@ -94,7 +93,6 @@ impl Api {
             logins: Logins::new(policy),
             produces: Produces::default(),
             pace: Pace::default(),
-            nudges: Nudges::new(me),
             producer_ids: ProducerIds::default(),
             fetches: Fetches::new(seed),
             lookups: Lookups::default(),
@@ -141,8 +139,7 @@ impl Api {
     }
 
     /// To be called once `replicas` has the new image.
-    pub fn handle_image(&mut self, now: Now, delta: &Delta, replicas: &mut Replicas) {
-        self.nudges.handle_image(now.at, replicas.image(), delta);
+    pub fn handle_image(&mut self, _now: Now, delta: &Delta, replicas: &mut Replicas) {
         self.logins.handle_image(replicas.image());
         self.registered = true;
         self.metadata.invalidate(delta);

@@ -14,7 +14,6 @@ use shoal_wire::{ErrorCode, Header, Malformed, Reader, Writer};
 use slab::Slab;
 use smallvec::SmallVec;
 
-use super::Nudges;
 use super::leadership::Hints;
 use crate::Api;
 use crate::connections::Responder;
@@ -96,7 +95,7 @@ impl Handler for Produce {
         let mut unwritten = 0;
         for (position, entry) in self.entries.iter_mut().enumerate() {
             let waiter = Waiter((vacancy.key() * MAX_ENTRIES + position) as u64);
-            match entry.append(now, replicas, &to.rights, &mut api.nudges, waiter) {
+            match entry.append(now, replicas, &to.rights, waiter) {
                 Ok(()) => unwritten += 1,
                 Err(failure) => entry.stage = Stage::Failed(failure),
             }
@@ -114,7 +113,6 @@ impl Entry {
         now: Now,
         replicas: &mut Replicas,
         rights: &Rights,
-        nudges: &mut Nudges,
         waiter: Waiter,
     ) -> Result<(), Failure> {
         rights.on_topic_key(replicas.image(), Operation::Write, &self.topic)?;
@@ -134,9 +132,6 @@ impl Entry {
         self.id = Some(id);
         if topic.config.retention.compact && !all_keyed {
             return Err(Failure::new(ErrorCode::InvalidRecord, "A compacted topic's records need keys."));
-        }
-        if batch.header().sequence().is_some_and(|it| nudges.is_due(now.at, id.topic, it.producer)) {
-            return Err(Failure::new(ErrorCode::LeaderNotAvailable, "Leaders have moved: ask for metadata."));
         }
         if broker_time {
             batch.set_log_append_time(now.unix_ms);
