@@ -50,3 +50,12 @@ high watermark wait for it, and proposes it a moment later.
 - *A deposed leader's errors are answers too.* "Out of order sequence" stops some producers for good, and
   "offset out of range" makes a consumer start over. A leader that has missed its successor's writes would
   say both wrongly, so it first asks its in-sync set whether it still leads.
+
+The model check settles damage differently, by ending the epoch and cutting only after that record. The code does end the
+epoch, and also waits for the leader's leave. That combination is tested by the simulator, not by the model.
+
+## Catching up
+
+A returning rack raised everyone's p99 from about 15 ms to 60 or 75 ms for a second or two. Old records went out in rounds
+of 1 MB, which is 2,000 one-record batches, and a broker may feed or be fed on six links at once. A round now counts each
+batch as 3 KB more than its bytes.
