@@ -8,9 +8,10 @@ use std::thread::{sleep, spawn};
 use std::time::Duration;
 
 use kafka_protocol::messages::metadata_response::MetadataResponseTopic;
-use shoal_local::private_address;
+use shoal_local::{Locks, private_address};
 
-use crate::harness::{Cluster, PATIENCE, eventually};
+use crate::certificates::Authority;
+use crate::harness::{Cluster, Folder, PATIENCE, eventually};
 
 /// The broker whose incoming traffic is recorded, and the one that is impersonated.
 const TAPPED: u16 = 2;
@@ -26,6 +27,16 @@ struct Tap {
 }
 
 impl Tap {
+    fn splice(cluster: &mut Cluster) -> Self {
+        let front = private_address(1);
+        let tap = Self::start(front, cluster.layout().peer_address(TAPPED));
+        cluster.kill(&[TAPPED]);
+        cluster.locks.environment.push(("SHOAL_PEER_ADVERTISE", front.to_string().into()));
+        cluster.revive(&[TAPPED]).unwrap();
+        cluster.await_all("the return", PATIENCE, |view| view.live_brokers() == 3).unwrap();
+        tap
+    }
+
     fn start(at: SocketAddr, to: SocketAddr) -> Self {
         let (tap, udp, tcp) = (Self::default(), UdpSocket::bind(at).unwrap(), TcpListener::bind(at).unwrap());
         let (of_udp, of_tcp) = (tap.clone(), tap.clone());
@@ -84,12 +95,7 @@ fn lose_the_victim(cluster: &mut Cluster) {
 #[test]
 fn recorded_gossip_and_peer_messages_are_worthless_played_again_or_altered() {
     let mut cluster = Cluster::of(3);
-    let (front, target) = (private_address(1), cluster.layout().peer_address(TAPPED));
-    let tap = Tap::start(front, target);
-    cluster.kill(&[TAPPED]);
-    cluster.locks.environment = vec![("SHOAL_PEER_ADVERTISE", front.to_string().into())];
-    cluster.revive(&[TAPPED]).unwrap();
-    cluster.await_all("the return", PATIENCE, |view| view.live_brokers() == 3).unwrap();
+    let (tap, target) = (Tap::splice(&mut cluster), cluster.layout().peer_address(TAPPED));
     cluster.create_topic("trips", 6);
     let victim = cluster.layout().peer_address(VICTIM);
     let of_victim = || tap.datagrams.lock().unwrap().iter().filter(|(from, _)| *from == victim).count();
@@ -152,4 +158,18 @@ fn an_impostor_with_everything_but_the_secret_is_not_heard() {
     cluster
         .await_all("the true return", PATIENCE, |view| view.live_brokers() == 3 && view.is_in_sync())
         .unwrap();
+}
+
+#[test]
+fn an_eavesdropper_reads_what_brokers_say_only_if_they_have_no_certificates() {
+    for encrypted in [false, true] {
+        let folder = Folder::new();
+        let locks = if encrypted { Authority::new(&folder, "authority").locks() } else { Locks::default() };
+        let mut cluster = Cluster::locked(3, folder, locks);
+        let (tap, name) = (Tap::splice(&mut cluster), "merger-plans");
+        cluster.create_topic(name, 6);
+        let mut heard = tap.streams.lock().unwrap().concat();
+        tap.datagrams.lock().unwrap().iter().for_each(|(_, datagram)| heard.extend(datagram));
+        assert_eq!(heard.windows(name.len()).any(|bytes| bytes == name.as_bytes()), !encrypted);
+    }
 }
