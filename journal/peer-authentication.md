@@ -47,7 +47,7 @@ has never met a holder of its secret, serves no clients, and every join address 
 
 ## What this does not do
 
-It does not encrypt. An eavesdropper can test guesses of the secret, so that must be long and random.
+It does not encrypt; with certificates, [TLS is added](security.md). An eavesdropper can test guesses of the secret, so that must be long and random.
 Every holder of the secret is trusted entirely. A TCP handshake is not tied to the address dialled,
 since a join address may be an alias: whoever controls the network can lead a connection to another
 member, or delay it, but cannot add to it.
