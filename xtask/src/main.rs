@@ -20,6 +20,9 @@ name a task:
   cargo xtask retention DIR    measure a broker that keeps 30 GB (see docs/retention.md)
   cargo xtask scale N...       measure coordination among N brokers on this machine (see docs/scale.md)";
 
+/// The simulator's, in every run of the tests.
+const SEEDS: &str = "0..2000";
+
 fn main() -> ExitCode {
     let arguments: Vec<_> = env::args().skip(1).collect();
     perform(&arguments).unwrap_or_else(|error| {
@@ -51,6 +54,7 @@ fn test(arguments: &[String]) -> Result<()> {
     run(&mut cargo("fmt --all --check"))?;
     run(&mut cargo("clippy --workspace --all-targets --locked -- --deny warnings"))?;
     run(cargo("test --workspace --locked --no-fail-fast").args(arguments))?;
+    run(&mut cargo(&format!("run --locked --package shoal-sim --profile sim -- {SEEDS}")))?;
     fuzz::fuzz(&["15".into()])
 }
 

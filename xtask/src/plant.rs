@@ -9,12 +9,10 @@ use std::process::Command;
 
 use anyhow::{Context, Result, ensure};
 
-use crate::{cargo, root};
+use crate::{SEEDS, cargo, root};
 
 const BUGS: &str = "xtask/bugs";
 const SCRATCH: &str = "target/plant";
-/// As many as every CI run has.
-const SEEDS: &str = "0..2000";
 /// The quorum's own scripts can time a fault to a single Raft message.
 const SIMULATORS: &str = "--package shoal-sim --package shoal-quorum --profile sim";
 const SCRIPTS: &str = "--test scripts --test regressions --test cluster";

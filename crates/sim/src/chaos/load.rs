@@ -144,6 +144,7 @@ impl Crowd {
         while !self.stopping.get() {
             let mut producer = sim.producer(partition).await;
             producer.request_timeout = dice.pick(&[ms(300), secs(1), secs(1), secs(3), secs(8)]);
+            producer.moves_on = dice.chance(0.5);
             producer.acks = dice.pick(&[-1, 1]);
             producer.record_bytes = dice.scale(16, 2000);
             producer.set_staleness(dice.pick(&[0.0, 0.1, 0.5]));

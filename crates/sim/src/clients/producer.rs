@@ -1,5 +1,5 @@
-//! An idempotent producer of one partition. Like Java's, it keeps up to five batches in flight, and sends
-//! each again, unchanged and in order, until it is acknowledged.
+//! An idempotent producer of one partition. Like Java's, it keeps up to five batches in flight to a broker,
+//! and sends each again, unchanged and in order, until it is acknowledged.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -8,7 +8,7 @@ use bytes::Bytes;
 use kafka_protocol::ResponseError;
 use kafka_protocol::messages::produce_request::{PartitionProduceData, TopicProduceData};
 use kafka_protocol::messages::{InitProducerIdRequest, ProduceRequest, ProduceResponse};
-use shoal_base::{BrokerId, Offset, Sequence};
+use shoal_base::{BrokerId, LeaderEpoch, Offset, Sequence};
 use shoal_records::{BatchBuilder, Codec};
 use tracing::debug;
 
@@ -19,6 +19,8 @@ use crate::world::Cue;
 use crate::{Sim, ms, secs};
 
 const WINDOW: usize = 5;
+/// How soon one that moves on hears of a new leader.
+const REFRESH: Duration = ms(50);
 /// The first with hints to the new leader.
 const VERSION: i16 = 10;
 
@@ -27,6 +29,8 @@ pub struct Producer {
     pub acks: i16,
     /// Of each record's value, at most.
     pub record_bytes: u64,
+    /// Whether it goes on writing to a new leader while the old one still owes it answers, as Java's does.
+    pub moves_on: bool,
     sim: Sim,
     partition: TopicPartition,
     route: Route,
@@ -37,7 +41,16 @@ pub struct Producer {
     window: VecDeque<Batch>,
     /// The first record of each request on the route's connection.
     in_flight: VecDeque<(RecordId, Sent)>,
+    left_behind: Option<LeftBehind>,
     last_acknowledged: Option<Offset>,
+}
+
+/// Batches that come before the window, and were in flight to a leader that has been replaced.
+struct LeftBehind {
+    batches: Vec<Batch>,
+    time_out_at: Duration,
+    /// Of the leader that it moved on to.
+    epoch: LeaderEpoch,
 }
 
 struct Batch {
@@ -66,6 +79,7 @@ impl Sim {
             request_timeout: secs(1),
             acks: -1,
             record_bytes: 100,
+            moves_on: false,
             sim: self.clone(),
             partition: partition.clone(),
             route: Route::new(self, partition),
@@ -73,6 +87,7 @@ impl Sim {
             next: RecordId { writer, number: 0 },
             window: VecDeque::new(),
             in_flight: VecDeque::new(),
+            left_behind: None,
             last_acknowledged: None,
         }
     }
@@ -103,8 +118,8 @@ impl Producer {
 
     /// Makes a batch of `count` records, once there is room for it.
     pub async fn enqueue(&mut self, count: u32) {
-        while self.window.len() == WINDOW {
-            self.step(self.request_timeout).await;
+        while self.window.len() >= WINDOW {
+            self.step(if self.moves_on { REFRESH } else { self.request_timeout }).await;
         }
         let (first, mut builder) = (self.next, BatchBuilder::default());
         for _ in 0..count {
@@ -123,6 +138,8 @@ impl Producer {
 
     /// Until every batch is acknowledged.
     pub async fn flush(&mut self) {
+        self.moves_on = false;
+        self.take_back();
         while !self.window.is_empty() {
             self.step(self.request_timeout).await;
         }
@@ -141,7 +158,10 @@ impl Producer {
     /// Sends what is not in flight, and waits at most `patience` for one answer.
     async fn step(&mut self, patience: Duration) {
         let broker = self.route.connection().await.broker;
-        for at in 0..self.window.len() {
+        if self.moves_on && self.heed_the_leader(broker) {
+            return;
+        }
+        for at in 0..self.window.len().min(WINDOW) {
             let batch = &self.window[at];
             let first = batch.first;
             if !batch.acknowledged && self.in_flight.iter().all(|(sent, _)| *sent != first) {
@@ -170,6 +190,35 @@ impl Producer {
         };
         self.in_flight.clear();
         self.route.failed(hint);
+        self.take_back();
+    }
+
+    /// Returns whether it has left `broker` for its successor.
+    fn heed_the_leader(&mut self, broker: BrokerId) -> bool {
+        let Some(state) = self.sim.state_of(&self.partition) else { return false };
+        if let Some(behind) = &self.left_behind {
+            if behind.time_out_at <= self.sim.now() || behind.epoch != state.epoch {
+                self.take_back();
+            }
+            return false;
+        }
+        let owed = self.in_flight.len();
+        let only_it_has_them = self.window.iter().take(owed).all(|batch| batch.attempts == 1);
+        if owed == 0 || !only_it_has_them || state.leader.is_none_or(|leader| leader == broker) {
+            return false;
+        }
+        let time_out_at = self.in_flight[0].1.at + self.request_timeout;
+        let batches = self.window.drain(..owed).collect();
+        self.left_behind = Some(LeftBehind { batches, time_out_at, epoch: state.epoch });
+        self.in_flight.clear();
+        self.route.failed(state.leader);
+        self.sim.world().tally.add("clients: batches left with an old leader", owed as u64);
+        true
+    }
+
+    fn take_back(&mut self) {
+        let batches = self.left_behind.take().into_iter().flat_map(|behind| behind.batches);
+        batches.rev().for_each(|batch| self.window.push_front(batch));
     }
 
     /// Batches behind a refused one have answers of their own, which must be right too.
@@ -195,7 +244,7 @@ impl Producer {
             .with_timeout_ms(30_000)
             .with_topic_data(vec![topic]);
         self.sim.world().give_cue(Cue::WriteSent);
-        (request, Sent { at: self.sim.now(), in_turn: at == 0 })
+        (request, Sent { at: self.sim.now(), in_turn: at == 0 && self.left_behind.is_none() })
     }
 
     fn take_answer(
