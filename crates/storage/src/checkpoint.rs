@@ -14,7 +14,7 @@ use crate::journal::Mark;
 use crate::log::SavedLog;
 
 const COPIES: [&str; 2] = ["checkpoint-0", "checkpoint-1"];
-const FORMAT: u8 = 2;
+const FORMAT: u8 = 3;
 
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Checkpoint {

@@ -208,7 +208,7 @@ impl Log {
         let kept = state.segments.partition_point(|segment| segment.base.max(state.start) < to);
         let useless = state.segments.split_off(kept);
         if let Some(last) = state.segments.last_mut().filter(|last| last.end > to) {
-            (last.end, last.open) = (to, false);
+            (last.end, last.open, last.least_batch_bytes) = (to, false, 0);
         }
         useless
     }

@@ -81,6 +81,8 @@ pub(crate) struct Segment {
     /// Of its own file.
     pub size: u64,
     pub shared: Option<Shared>,
+    /// Its batches as a client would count them, at least. A truncation leaves that unknown, and so zero.
+    pub least_batch_bytes: u64,
     /// Hidden batches count too.
     pub max_timestamp: i64,
     /// When its first batch was appended.
@@ -101,6 +103,7 @@ impl Segment {
             end: base,
             size: 0,
             shared: None,
+            least_batch_bytes: 0,
             max_timestamp: i64::MIN,
             created_ms,
             index_points: 0,
@@ -143,6 +146,7 @@ impl Segment {
             self.last_point_at = self.size;
         }
         self.end = header.end_offset();
+        self.least_batch_bytes += batch.len() as u64;
         self.max_timestamp = self.max_timestamp.max(header.max_timestamp());
         if let Some(Spot { file, .. }) = spot {
             let Shared { first, last, bytes } =
