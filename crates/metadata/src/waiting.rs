@@ -1,5 +1,7 @@
 //! Why a partition has no leader, in words for an operator.
 
+use std::collections::BTreeSet;
+
 use shoal_base::BrokerId;
 
 use crate::{Image, Partition};
@@ -23,6 +25,7 @@ impl Image {
 }
 
 fn list(brokers: &[BrokerId], joint: &str) -> String {
-    let names: Vec<_> = brokers.iter().map(|broker| format!("broker {broker}")).collect();
+    let names: Vec<_> =
+        BTreeSet::from_iter(brokers).iter().map(|broker| format!("broker {broker}")).collect();
     names.join(&format!(" {joint} "))
 }

@@ -67,7 +67,7 @@ impl Connect {
     pub fn run_unchecked(self, work: impl AsyncFnOnce(Client) -> Result<()>) -> Result<()> {
         let config = Config { patience: PATIENCE, ..self.config()? };
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
-        runtime.block_on(work(Client::new(config)))
+        runtime.block_on(work(Client::new(config))).map_err(advise)
     }
 
     pub fn config(&self) -> Result<Config> {
@@ -92,6 +92,23 @@ impl Connect {
         let password =
             env::var_os(PASSWORD).with_context(|| format!("set {PASSWORD} to the password of {user}"))?;
         Ok(Login::new(self.mechanism, user, Password::new(password.as_encoded_bytes())))
+    }
+}
+
+/// Says what to do about the failures that any request may meet.
+fn advise(error: anyhow::Error) -> anyhow::Error {
+    use ResponseError::{ClusterAuthorizationFailed, GroupAuthorizationFailed, TopicAuthorizationFailed};
+    let forbidden =
+        |what| anyhow!("this user may not do that to the {what}; an admin can allow it with `shoal acl`");
+    match error.downcast_ref::<Error>() {
+        Some(Error::Refused { code: TopicAuthorizationFailed, .. }) => forbidden("topic"),
+        Some(Error::Refused { code: GroupAuthorizationFailed, .. }) => forbidden("group"),
+        Some(Error::Refused { code: ClusterAuthorizationFailed, .. }) => forbidden("cluster"),
+        Some(Error::Disconnected(_)) => {
+            anyhow!("{error:#}; the cluster may need --user, or see `shoal status`")
+        }
+        Some(cause) if cause.is_retriable() => anyhow!("{error:#}; see `shoal status`"),
+        _ => error,
     }
 }
 

@@ -68,7 +68,7 @@ pub fn list(from: Viewpoint<'_>, partitions: Counts, brokers: &[BrokerStatus]) -
     if partitions.read_only > 0 {
         found(
             format!("too few copies in sync to take writes on {}", count(partitions.read_only, "partition")),
-            "They can be read. Writes resume when another copy is up and has caught up.",
+            "Bring back a broker that holds a copy. Until it has caught up, reads too may stop short of the end.",
         );
     }
 

@@ -1,5 +1,7 @@
 //! A partition without a leader, and the price of giving it one by force.
 
+use std::collections::BTreeSet;
+
 use serde::{Deserialize, Serialize};
 use shoal_base::BrokerId;
 use shoal_metadata::{Image, Partition, words};
@@ -31,13 +33,14 @@ impl Leaderless {
 
 fn at_risk(image: &Image, partition: &Partition) -> Option<String> {
     let is_live = |broker: &BrokerId| image.is_live(*broker);
-    let (up, down): (Vec<_>, Vec<_>) = partition.in_sync().partition(is_live);
+    let (up, down): (BTreeSet<_>, BTreeSet<_>) = partition.in_sync().partition(is_live);
+    let (up, down) = (Vec::from_iter(up), Vec::from_iter(down));
     let behind: Vec<_> = partition.brokers().filter(is_live).collect();
     if !up.is_empty() {
         let spare = if down.is_empty() {
             String::new()
         } else {
-            format!(", even if {} returns", words::brokers(&down))
+            format!(", even if it is still on {}", words::brokers(&down))
         };
         Some(format!("any acknowledged write that the disk of {} has forgotten{spare}", words::brokers(&up)))
     } else if !behind.is_empty() {

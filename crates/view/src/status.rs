@@ -102,6 +102,18 @@ impl Status {
         self.brokers.iter().find(|broker| broker.id == self.seen_by && self.registered)
     }
 
+    /// The cluster cannot miss a broker that has never joined, but whoever started that broker can.
+    pub fn expecting(mut self, brokers: usize) -> Self {
+        if self.brokers.len() < brokers && self.health != Health::Failing {
+            self.health = Health::Degraded;
+            self.findings.push(Finding {
+                what: format!("Only {} of {brokers} brokers have joined.", self.brokers.len()),
+                advice: "Run `shoal status --bootstrap` on a missing one, or read its log.".to_owned(),
+            });
+        }
+        self
+    }
+
     /// Visits every partition.
     pub fn of(from: Viewpoint<'_>) -> Self {
         let Census { partitions, topics, brokers: holdings } = Census::of(from.image);
@@ -128,6 +140,8 @@ impl Status {
             }
         });
         let brokers: Vec<_> = brokers.collect();
+        let mut voters: Vec<_> = from.quorum.voters.iter().map(|voter| voter.id.0).collect();
+        voters.sort_unstable();
         let (health, headline) = findings::verdict(from, partitions, &brokers);
         Self {
             health,
@@ -138,7 +152,7 @@ impl Status {
             registered: from.registered,
             version: env!("CARGO_PKG_VERSION").to_owned(),
             controller: from.quorum.controller.map(|id| id.0),
-            voters: from.quorum.voters.iter().map(|voter| voter.id.0).collect(),
+            voters,
             partitions,
             brokers,
             topics,

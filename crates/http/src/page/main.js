@@ -42,7 +42,7 @@ function figures({ status, traffic }) {
   const { brokers, partitions, controller, voters } = status;
   const last = traffic.seconds.find(second => second.unix === traffic.until - 1) ?? {};
   const live = brokers.filter(isLive);
-  const figure = (label, value, unit, note) => el("div.panel", el("h2", label), el("b", value, el("small", unit)), el("span.note", note));
+  const figure = (label, value, unit, note) => el("div.panel", el("h2", label), el("b", value, " ", el("small", unit)), el("span.note", note));
   const writable = partitions.total - partitions.offline - partitions.read_only;
   const known = controller !== null;
   return [

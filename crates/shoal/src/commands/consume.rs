@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::io::{self, BufWriter, Write};
 use std::time::Duration;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use kafka_protocol::ResponseError;
 use kafka_protocol::messages::FetchRequest;
 use kafka_protocol::messages::fetch_request::{FetchPartition, FetchTopic};
@@ -21,6 +21,9 @@ use crate::print::Format;
 
 /// All leaders are asked together, so a record may wait this long for an idle one.
 const POLL: Duration = Duration::from_millis(100);
+/// A new leader tells no end until a second copy has confirmed it. Unless none is up, that takes less than this.
+const TIME_TO_SETTLE: Duration = Duration::from_secs(2);
+const UNKNOWN: Offset = Offset::MAX;
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -73,9 +76,10 @@ pub fn run(
         for range in ranges.values_mut() {
             let wanted = match from {
                 Position::At(offset) => offset,
+                Position::BeforeEnd(_) if range.end == UNKNOWN => bail!(lacks_end(&name)),
                 Position::BeforeEnd(back) => range.end - back,
             };
-            *range = wanted.clamp(range.start, range.end)..if follow { Offset::MAX } else { range.end };
+            *range = wanted.clamp(range.start, range.end)..if follow { UNKNOWN } else { range.end };
         }
         let mut printer = Printer {
             out: BufWriter::new(io::stdout()),
@@ -84,16 +88,28 @@ pub fn run(
             format,
         };
         let (topic, mut last_whole_round) = (client.topic(&name).await?, Instant::now());
+        let mut cut_short = false;
         loop {
             ranges.retain(|_, range| !range.is_empty());
             if ranges.is_empty() || printer.left == 0 {
+                ensure!(!cut_short, lacks_end(&name));
                 return Ok(());
             }
             let (asked, mut answered) = (ranges.len(), 0);
             for part in fetch(&client, &topic, &ranges).await {
                 let Some(range) = ranges.get_mut(&part.partition_index) else { continue };
                 match check(part.error_code, None) {
-                    Ok(()) => answered += printer.print(part, range).map(|()| 1)?,
+                    Ok(()) => {
+                        if !follow
+                            && range.end == UNKNOWN
+                            && part.records.as_ref().is_none_or(|it| it.is_empty())
+                        {
+                            cut_short |= part.high_watermark < 0;
+                            range.end = range.start;
+                        }
+                        printer.print(part, range)?;
+                        answered += 1;
+                    }
                     Err(error) if error.is_retriable() => {}
                     Err(error) if error.code() == Some(ResponseError::OffsetOutOfRange) => {
                         return Err(error).context("retention has deleted the next records; run it again");
@@ -113,8 +129,14 @@ pub fn run(
     })
 }
 
+fn lacks_end(topic: &str) -> String {
+    format!(
+        "some partitions of {topic} need a second copy before their last records can be read; see `shoal status`"
+    )
+}
+
 async fn bounds(client: &Client, name: &str, only: Option<i32>) -> Result<Ranges> {
-    let give_up = Instant::now() + client.config().patience;
+    let began = Instant::now();
     loop {
         let mut topics = [find_topic(client, name).await?];
         let last = topics[0].partitions.len() - 1;
@@ -122,12 +144,15 @@ async fn bounds(client: &Client, name: &str, only: Option<i32>) -> Result<Ranges
         ensure!(!topics[0].partitions.is_empty(), "{name} has partitions 0 to {last}");
         let starts = client.offsets(&topics, Edge::Start).await.remove(name).unwrap_or_default();
         let ends = client.offsets(&topics, Edge::End).await.remove(name).unwrap_or_default();
-        let ranges: Ranges =
-            starts.iter().filter_map(|(&at, &start)| Some((at, start..*ends.get(&at)?))).collect();
+        let end = |at| ends.get(&at).copied().or((began.elapsed() >= TIME_TO_SETTLE).then_some(UNKNOWN));
+        let ranges: Ranges = starts.iter().filter_map(|(&at, &start)| Some((at, start..end(at)?))).collect();
         if ranges.len() == topics[0].partitions.len() {
             return Ok(ranges);
         }
-        ensure!(Instant::now() < give_up, "some partitions of {name} cannot be read; see `shoal status`");
+        ensure!(
+            began.elapsed() < client.config().patience,
+            "some partitions of {name} cannot be read; see `shoal status`"
+        );
         sleep(POLL).await;
     }
 }

@@ -131,3 +131,20 @@ fn a_data_folder_of_another_cluster() {
     assert_eq!(cluster.view(0).unwrap().live_brokers(), 1);
     cluster.create_topic("still-works", 1);
 }
+
+#[test]
+fn a_folder_of_a_newer_version_is_left_as_it_is() {
+    let folder = Folder::new();
+    std::fs::write(folder.join("format"), "Shoal data folder, format 2\n").unwrap();
+    refuses(shoal("broker --id 0 --data-dir").arg(folder.join("")), &["newer Shoal", "format 2"]);
+    assert_eq!(std::fs::read_dir(folder.join("")).unwrap().count(), 1);
+}
+
+#[test]
+fn a_misspelt_setting_in_a_file() {
+    let folder = Folder::new();
+    std::fs::write(folder.join("shoal.env"), "SHOAL_ID=0\nSHOAL_CLUSTER_SECERT=hush\n").unwrap();
+    let said =
+        refuses(shoal("broker --config").arg(folder.join("shoal.env")), &["line 2", "SHOAL_CLUSTER_SECERT"]);
+    assert!(!said.contains("hush"));
+}

@@ -55,10 +55,17 @@ impl Cluster {
         Self::locked(brokers, Folder::new(), Locks::default())
     }
 
+    pub fn in_racks(brokers: u16, racks: u16) -> Self {
+        Self::start(brokers, racks, Folder::new(), Locks::default())
+    }
+
     pub fn locked(brokers: u16, folder: Folder, locks: Locks) -> Self {
+        Self::start(brokers, brokers, folder, locks)
+    }
+
+    fn start(brokers: u16, racks: u16, folder: Folder, locks: Locks) -> Self {
         let (program, first_address) = (SHOAL.into(), private_address(brokers));
-        let layout =
-            Layout { program, folder: folder.join("cluster"), brokers, racks: brokers, first_address };
+        let layout = Layout { program, folder: folder.join("cluster"), brokers, racks, first_address };
         Self { brokers: LocalCluster::start_locked(layout, locks).unwrap(), folder }
     }
 
@@ -66,9 +73,15 @@ impl Cluster {
         self.layout().bootstrap().join(",")
     }
 
-    /// With a copy on every broker. Returns once they all know it.
+    /// Runs a line in which `shoal` finds this cluster, and gives what it printed. It must succeed.
+    pub fn shell(&self, line: &str) -> String {
+        let mut bash = crate::documents::bash(&self.folder);
+        Folder::new().start("shell", bash.arg(line).env("SHOAL_BOOTSTRAP", self.bootstrap())).succeeds()
+    }
+
+    /// With three copies, or one on every broker if there are fewer. Returns once they all know it.
     pub fn create_topic(&mut self, name: &str, partitions: i32) {
-        let topic = new_topic(name, partitions, self.layout().brokers as i16);
+        let topic = new_topic(name, partitions, self.layout().brokers.min(3) as i16);
         self.ask(async |client| client.create_topic(&topic).await).unwrap();
         self.await_all("the topic", PATIENCE, |view| view.has_topic(name) && view.is_led_without(&[]))
             .unwrap();

@@ -13,11 +13,11 @@ use crate::certificates::Authority;
 use crate::harness::{Cluster, Expect, Folder, PATIENCE, eventually, shoal};
 use crate::kcat::Kcat;
 
-const ADMIN_PASSWORD: &str = "tortoise-0fa1c3";
+pub const ADMIN_PASSWORD: &str = "tortoise-0fa1c3";
 const PASSWORD: &str = "marmot-77b2e9";
 const CONSUMER: &str = "consumer.ConsoleConsumer";
 
-fn with_passwords(mut locks: Locks) -> Locks {
+pub fn with_passwords(mut locks: Locks) -> Locks {
     let settings = [("SHOAL_SASL", "true"), ("SHOAL_ADMIN_PASSWORD", ADMIN_PASSWORD), ("SHOAL_LOG", "trace")];
     locks.environment.extend(settings.map(|(name, value)| (name, value.into())));
     locks.client.login =

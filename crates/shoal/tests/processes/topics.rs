@@ -5,7 +5,7 @@ use kafka_protocol::ResponseError::{
     UnknownTopicOrPartition,
 };
 
-use crate::harness::{Cluster, Folder, PATIENCE, new_topic};
+use crate::harness::{Cluster, FAILOVER, Folder, PATIENCE, new_topic};
 use crate::kcat::Kcat;
 
 #[test]
@@ -39,4 +39,19 @@ fn impossible_requests_get_kafkas_errors() {
     }
     let refusal = cluster.ask(async |client| client.delete_topic("unknown").await).unwrap_err();
     assert_eq!(refusal.code(), Some(UnknownTopicOrPartition));
+}
+
+#[test]
+fn consume_shows_what_a_lone_leader_serves_and_says_that_there_may_be_more() {
+    let mut cluster = Cluster::of(5);
+    cluster.create_topic("trips", 1);
+    cluster.shell("echo Oslo | shoal produce trips && shoal consume trips");
+    let described = cluster.shell("shoal topic describe trips --json");
+    let copies = serde_json::from_str::<serde_json::Value>(&described).unwrap()[0]["copies"].take();
+    let doomed = [0, 1].map(|nth| copies[nth].as_u64().unwrap() as u16);
+    cluster.shell("until shoal status | grep 'voters *0, 1, 2, 3, 4'; do sleep 0.1; done");
+    cluster.kill(&doomed);
+    cluster.await_all("a new leader", FAILOVER, |view| view.is_led_without(&doomed)).unwrap();
+    let said = cluster.shell("! shoal consume trips");
+    assert!(said.starts_with("Oslo\nerror: some partitions of trips need a second copy"), "{said}");
 }

@@ -29,17 +29,20 @@ pub struct Args {
     /// Wait up to this long for the cluster to be healthy
     #[arg(long, value_name = "SECONDS", default_value_t = 0)]
     wait: u32,
+    /// Count it as degraded until this many brokers have joined
+    #[arg(long, value_name = "BROKERS", default_value_t = 0)]
+    expect: usize,
     #[command(flatten)]
     format: Format,
     #[command(flatten)]
     connect: Connect,
 }
 
-pub fn run(Args { brokers, wait, format, connect }: Args) -> Result<()> {
+pub fn run(Args { brokers, wait, expect, format, connect }: Args) -> Result<()> {
     connect.run_unchecked(async |client| {
         let give_up = Instant::now() + Duration::from_secs(wait.into());
         let status = loop {
-            let status = best_informed(&client).await;
+            let status = best_informed(&client).await.map(|status| status.expecting(expect));
             if status.as_ref().is_ok_and(|it| it.health == Health::Healthy) || Instant::now() >= give_up {
                 break status?;
             }
@@ -164,3 +167,6 @@ fn coloured(state: BrokerState) -> StyledObject<String> {
         BrokerState::CatchingUp | BrokerState::Full | BrokerState::Stopped => name.yellow(),
     }
 }
+
+#[cfg(test)]
+mod tests;

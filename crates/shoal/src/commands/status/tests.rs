@@ -1,0 +1,142 @@
+//! What an operator reads in each kind of trouble. `UPDATE_EXPECT=1` writes down what is printed now.
+
+use expect_test::expect;
+use shoal_base::{BrokerId, Incarnation, PartitionId, TopicId};
+use shoal_metadata::{Delta, Duty, Endpoint, Partition, Record, Registration, Standing, VoterStatus};
+use shoal_view::Sample;
+
+use super::describe;
+
+/// Broker `n` is in rack `n % 3`, and partition `n` on it and the next two.
+fn cluster(brokers: i32) -> Sample {
+    let mut sample = Sample { me: BrokerId(0), registered: true, ..Sample::default() };
+    sample.quorum.controller = Some(BrokerId(0));
+    sample.quorum.voters = (0..3).map(|id| VoterStatus { id: BrokerId(id), log_end: None }).collect();
+    let register = |id| {
+        Record::BrokerRegistered(Box::new(Registration {
+            id: BrokerId(id),
+            incarnation: Incarnation(1),
+            rack: format!("rack{}", id % 3),
+            client_endpoint: Endpoint { host: format!("host{id}"), port: 9092 },
+            peer_address: ([10, 0, 0, 1], 9093).into(),
+        }))
+    };
+    let partition = |first| Partition::new((first..first + 3).map(|id| BrokerId(id % brokers)));
+    let topic = [
+        Record::TopicCreated { id: TopicId(0), uuid: uuid::Uuid::nil(), name: "orders".into() },
+        Record::PartitionsAdded(TopicId(0), (0..brokers).map(partition).collect()),
+    ];
+    apply(&mut sample, (0..brokers).map(register).chain(topic));
+    sample
+}
+
+fn apply(sample: &mut Sample, records: impl IntoIterator<Item = Record>) {
+    records.into_iter().for_each(|record| sample.image.apply(record, &mut Delta::default()));
+}
+
+fn edit(sample: &mut Sample, change: impl Fn(PartitionId, &mut Partition)) {
+    for (id, mut partition) in Vec::from_iter(sample.image.partitions().map(|(id, it)| (id, it.clone()))) {
+        change(id, &mut partition);
+        apply(sample, [Record::PartitionChanged(id, partition)]);
+    }
+}
+
+fn take_down(sample: &mut Sample, brokers: impl IntoIterator<Item = i32>, duty: Duty) {
+    apply(sample, brokers.into_iter().map(|id| Record::DutyChanged(BrokerId(id), duty)));
+    let image = sample.image.clone();
+    edit(sample, |_, it| {
+        it.leader = it.replicas.iter().map(|copy| copy.broker).find(|&id| image.is_live(id))
+    });
+}
+
+fn shown(sample: &Sample) -> String {
+    console::strip_ansi_codes(&describe(&sample.status(), false)).into_owned()
+}
+
+#[test]
+fn a_lost_rack_among_three_hundred_brokers() {
+    let mut sample = cluster(300);
+    take_down(&mut sample, (1..300).step_by(3), Duty::Fenced);
+    expect![[r#"
+        Degraded. Every partition takes writes, but with less to spare.
+
+        - All of rack1 (brokers 1, 4, 7, 10, 13, 16 and 94 more) is dead.
+          Start what is down, and it catches up by itself. After 300 s its copies are rebuilt wherever racks allow.
+        - A copy is missing from all 300 partitions.
+          No acknowledged write is lost, but another failure could stop writes there.
+
+        cluster     -, as broker 0 sees it
+        controller  broker 0
+        voters      0, 1, 2
+        partitions  300 in 1 topic, 300 short of a copy
+
+        RACK   BROKERS  LEADERS  COPIES  STATE
+        rack0      100      100     300  100 up
+        rack1      100        0     300  100 dead
+        rack2      100      200     300  100 up"#]].assert_eq(&shown(&sample));
+}
+
+#[test]
+fn partitions_that_refuse_writes() {
+    let mut sample = cluster(6);
+    take_down(&mut sample, [3, 4], Duty::Fenced);
+    take_down(&mut sample, [1], Duty::Full);
+    apply(&mut sample, [Record::DrainingChanged(BrokerId(4), true)]);
+    edit(&mut sample, |id, partition| {
+        if id.index == 3 {
+            (partition.leader, partition.replicas[2].standing) = (None, Standing::Suspect);
+        }
+    });
+    expect![[r#"
+        Failing. Writes are refused on 2 of 6 partitions.
+
+        - No leader for 1 partition; orders-3 is waiting for broker 3 or broker 4 to return: broker 5 has restarted or found damage, and may lack writes.
+          Start the missing brokers. If they are gone for good, `shoal force-leader` shows what would be lost.
+        - Too few copies in sync to take writes on 1 partition.
+          Bring back a broker that holds a copy. Until it has caught up, reads too may stop short of the end.
+        - Brokers 3, 4 are dead.
+          Start what is down, and it catches up by itself. After 300 s its copies are rebuilt wherever racks allow.
+        - Broker 1 is out of disk space.
+          Free some space or shorten retention; service resumes by itself.
+        - Broker 5 is catching up.
+          There is nothing to do.
+        - A copy is missing from 2 of 6 partitions.
+          No acknowledged write is lost, but another failure could stop writes there.
+        - Broker 4 is being drained.
+          `shoal drain ID` shows how far it has come.
+
+        cluster     -, as broker 0 sees it
+        controller  broker 0
+        voters      0, 1, 2
+        partitions  6 in 1 topic, 1 offline, 1 read-only, 2 short of a copy
+
+        BROKER  RACK   STATE        ADDRESS     LEADERS  COPIES  NOTES
+             0  rack0  up           host0:9092        1       3  controller
+             3  rack0  dead         host3:9092        0       3
+             1  rack1  full         host1:9092        1       3  voter
+             4  rack1  dead         host4:9092        0       3  draining
+             2  rack2  up           host2:9092        1       3  voter
+             5  rack2  catching up  host5:9092        2       3"#]].assert_eq(&shown(&sample));
+}
+
+#[test]
+fn no_controller() {
+    let mut sample = cluster(3);
+    (sample.quorum.controller, sample.waiting) = (None, Some("waiting for voters 1, 2 to return".into()));
+    expect![[r#"
+        Failing. Broker 0 reaches no controller. Only partitions whose in-sync copies are all up take writes.
+
+        - It is waiting for voters 1, 2 to return.
+          If other brokers say the same, start those that are missing.
+
+        cluster     -, as broker 0 sees it
+        controller  none, so the rest is only what was last known
+        voters      0, 1, 2
+        partitions  3 in 1 topic
+
+        BROKER  RACK   STATE  ADDRESS     LEADERS  COPIES  NOTES
+             0  rack0  up     host0:9092        1       3  voter
+             1  rack1  up     host1:9092        1       3  voter
+             2  rack2  up     host2:9092        1       3  voter"#]]
+    .assert_eq(&shown(&sample));
+}

@@ -1,0 +1,66 @@
+//! The commands that the README and the runbook show are run, in order, as they are written.
+
+use std::fs;
+use std::path::{Path, PathBuf};
+use std::process::Command;
+
+use shoal_local::private_address;
+
+use crate::harness::{Expect, Folder, SHOAL};
+
+pub fn repository() -> PathBuf {
+    Path::new(env!("CARGO_MANIFEST_DIR")).join("../..")
+}
+
+/// Blocks of shell, and comments, which hold the mishaps and checks that a reader need not see.
+fn commands_in(document: &str) -> String {
+    let (mut script, mut fence) = (String::new(), None);
+    for line in fs::read_to_string(repository().join(document)).unwrap().lines() {
+        let hidden = line.strip_prefix("<!-- test: ").and_then(|line| line.strip_suffix(" -->"));
+        match (line.strip_prefix("```"), &fence) {
+            (Some(language), None) => fence = Some(matches!(language, "" | "sh")),
+            (Some(_), Some(_)) => fence = None,
+            (None, Some(true)) => script += &format!("{line}\n"),
+            (None, _) => script.extend(hidden.map(|line| format!("{line}\n"))),
+        }
+    }
+    assert!(script.contains("shoal "), "{document} shows no commands");
+    script
+}
+
+/// `bash`, with the `shoal` under test first on its path.
+pub fn bash(folder: &Folder) -> Command {
+    let path = format!("{}:{}", Path::new(SHOAL).parent().unwrap().display(), std::env::var("PATH").unwrap());
+    let mut bash = Command::new("bash");
+    bash.current_dir(folder.join("")).env("PATH", path).env("no_proxy", "*").arg("-c");
+    bash
+}
+
+/// The start of loopback addresses that no other test uses, to which a last number is added.
+fn network(which: u32) -> String {
+    let process = std::process::id();
+    format!("127.{}.{}.", 1 + which * 60 + (process >> 8) % 60, process & 255)
+}
+
+#[test]
+fn the_runbook_works_from_a_first_cluster_to_a_lost_majority() {
+    let folder = Folder::new();
+    let commands = commands_in("docs/operations.md").replace("10.0.0.", &network(0));
+    let script = format!("{}\n{commands}", include_str!("stand_ins/machines.sh"));
+    folder.start("runbook", bash(&folder).arg(script).env("ROOT", folder.join(""))).succeeds();
+}
+
+#[test]
+fn the_readme_works() {
+    let (folder, address, network) = (Folder::new(), private_address(9).to_string(), network(1));
+    let machine = format!("{network}9");
+    let commands = commands_in("README.md")
+        .replace("localhost:9092", &address)
+        .replace("127.0.0.1:9092", &address)
+        .replace("HOST:", &format!("{machine}:"))
+        .replace("HOST", &format!("{network}1"));
+    let script = format!("{}\n{commands}", include_str!("stand_ins/clone.sh"));
+    folder
+        .start("readme", bash(&folder).arg(script).env("SHOAL_BOOTSTRAP", address).env("MACHINE", machine))
+        .succeeds();
+}

@@ -1,0 +1,21 @@
+# A fresh clone for the README's commands, in which `shoal` is already built. What would run until Ctrl-C
+# runs until it answers, and then in the background, on the test's own address.
+set -e
+
+cargo() {
+  if [ "$1" = run ]; then
+    while [ "$1" != -- ]; do shift; done
+    shift
+    shoal "$@"
+  fi
+}
+
+shoal() {
+  case $1 in
+    up) setpriv --pdeathsig KILL shoal "$@" --listen "$SHOAL_BOOTSTRAP" >up.log &
+        until grep 'The cluster is up' up.log; do kill -0 $!; sleep 0.1; done ;;
+    broker) setpriv --pdeathsig KILL shoal "$@" &
+        until command shoal status --bootstrap "$MACHINE:9092" 2>/dev/null; [ $? != 1 ]; do kill -0 $!; sleep 0.1; done ;;
+    *) command shoal "$@" ;;
+  esac
+}

@@ -1,0 +1,36 @@
+# Machines for the runbook's commands: each is a loopback address, with its files under $ROOT/ADDRESS.
+set -e
+declare -A running
+
+ssh() {
+  local host=$1 line
+  shift
+  line="$*"
+  line=${line//\/etc\/shoal/$ROOT/$host/etc}
+  eval "${line//\/var\/lib\/shoal/$ROOT/$host/data}"
+}
+
+systemctl() {
+  case $1 in
+    start | enable)
+      setpriv --pdeathsig KILL shoal broker --config "$ROOT/$host/etc/shoal.env" --data-dir "$ROOT/$host/data" \
+        >>"$ROOT/$host.log" 2>&1 &
+      running[$host]=$! ;;
+    stop | disable)
+      if [ "${running[$host]}" ]; then kill "${running[$host]}" && wait "${running[$host]}"; fi
+      running[$host]= ;;
+    restart) systemctl stop && systemctl start ;;
+    *) return 1 ;;
+  esac
+}
+
+crash() {
+  for victim; do
+    kill -KILL "${running[$victim]}"
+    running[$victim]=
+  done
+}
+
+status_becomes() {
+  until shoal status >/dev/null; [ $? = "$1" ]; do sleep 0.1; done
+}

@@ -1,0 +1,16 @@
+# From the repository's root: docker build -f deploy/Dockerfile -t shoal .
+
+FROM rust:1.95-bookworm AS build
+WORKDIR /src
+COPY . .
+RUN cargo build --release --locked --package shoal
+
+FROM debian:bookworm-slim
+RUN useradd --uid 10001 shoal && install -d -o shoal -g shoal /var/lib/shoal
+COPY --from=build /src/target/release/shoal /usr/local/bin/
+USER 10001
+ENV SHOAL_DATA_DIR=/var/lib/shoal
+VOLUME /var/lib/shoal
+EXPOSE 9092 9093 9093/udp 9094
+ENTRYPOINT ["shoal"]
+CMD ["broker"]

@@ -1,0 +1,37 @@
+# promtool test rules deploy/alerts.test.yaml
+evaluation_interval: 1m
+rule_files: [alerts.yaml]
+tests:
+  - name: a cut-off broker's old news is not taken for the cluster's
+    interval: 1m
+    input_series:
+      - { series: 'shoal_has_controller{job="shoal",instance="a"}', values: 1x10 }
+      - { series: 'shoal_has_controller{job="shoal",instance="b"}', values: 0+0x10 }
+      - { series: 'shoal_cluster_partitions_offline{job="shoal",instance="a"}', values: 0+0x4 7x5 }
+      - { series: 'shoal_cluster_partitions_offline{job="shoal",instance="b"}', values: 99x10 }
+    alert_rule_test:
+      - { eval_time: 4m, alertname: ShoalPartitionsOffline }
+      - { eval_time: 4m, alertname: ShoalNoController }
+      - eval_time: 4m
+        alertname: ShoalBrokerCutOff
+        exp_alerts:
+          - exp_labels: { job: shoal, instance: b, severity: warning }
+            exp_annotations: { summary: "b reaches no controller, though other brokers do." }
+      - eval_time: 7m
+        alertname: ShoalPartitionsOffline
+        exp_alerts:
+          - exp_labels: { job: shoal, severity: critical }
+            exp_annotations: { summary: "7 partitions have no leader, and can be neither written nor read." }
+
+  - name: a cluster that vanishes is noticed, and other jobs are not
+    interval: 1m
+    input_series:
+      - { series: 'up{job="shoal",instance="a"}', values: 1x2 0+0x20 }
+      - { series: 'shoal_build_info{job="shoal",instance="a"}', values: 1x2 stale }
+      - { series: 'up{job="other",instance="z"}', values: 0+0x23 }
+    alert_rule_test:
+      - eval_time: 20m
+        alertname: ShoalNotScraped
+        exp_alerts:
+          - exp_labels: { job: shoal, severity: critical }
+            exp_annotations: { summary: "No broker answers Prometheus, so no other alert can fire." }

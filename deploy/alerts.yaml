@@ -1,0 +1,89 @@
+# Prometheus alert rules. Give each cluster a scrape job of its own. docs/operations.md says what to do about each.
+#
+# Figures about the whole cluster count only from brokers that have a controller: what the others know is old.
+groups:
+  - name: shoal
+    rules:
+      - alert: ShoalPartitionsOffline
+        expr: max by (job) (shoal_cluster_partitions_offline and on (job, instance) shoal_has_controller == 1) > 0
+        for: 30s
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ $value }} partitions have no leader, and can be neither written nor read."
+
+      - alert: ShoalPartitionsReadOnly
+        expr: max by (job) (shoal_cluster_partitions_read_only and on (job, instance) shoal_has_controller == 1) > 0
+        for: 30s
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ $value }} partitions have too few copies in sync to take writes."
+
+      - alert: ShoalNoController
+        expr: max by (job) (shoal_has_controller) == 0
+        for: 30s
+        labels: { severity: critical }
+        annotations:
+          summary: "No broker reaches a controller, so failures are not being repaired."
+
+      - alert: ShoalBrokerCutOff
+        expr: shoal_has_controller == 0 and on (job) max by (job) (shoal_has_controller) == 1
+        for: 2m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} reaches no controller, though other brokers do."
+
+      - alert: ShoalBrokerDown
+        expr: max by (job) (sum by (job, instance) (shoal_cluster_brokers{state=~"dead|stopped"}) and on (job, instance) shoal_has_controller == 1) > 0
+        for: 3m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $value }} brokers are down."
+
+      - alert: ShoalPartitionsShort
+        expr: max by (job) (shoal_cluster_partitions_short and on (job, instance) shoal_has_controller == 1) > 0
+        for: 15m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $value }} partitions have been short of a copy for a long time."
+
+      - alert: ShoalDiskFull
+        expr: max by (job) (shoal_cluster_brokers{state="full"} and on (job, instance) shoal_has_controller == 1) > 0
+        for: 1m
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ $value }} brokers have run out of disk space."
+
+      - alert: ShoalDiskFilling
+        expr: shoal_disk_available_bytes / shoal_disk_size_bytes < 0.15
+        for: 10m
+        labels: { severity: warning }
+        annotations:
+          summary: "The data disk of {{ $labels.instance }} has {{ $value | humanizePercentage }} left."
+
+      - alert: ShoalDiskStalled
+        expr: shoal_stalled_seconds > 1 and shoal_registered == 1
+        for: 1m
+        labels: { severity: warning }
+        annotations:
+          summary: "The data disk of {{ $labels.instance }} keeps writes waiting for {{ $value | humanizeDuration }}."
+
+      - alert: ShoalSlowWrites
+        expr: histogram_quantile(0.99, sum by (job, instance, le) (rate(shoal_write_wait_seconds_bucket[5m]))) > 0.5
+        for: 10m
+        labels: { severity: warning }
+        annotations:
+          summary: "The slowest 1% of writes to {{ $labels.instance }} wait {{ $value | humanizeDuration }}."
+
+      - alert: ShoalControllerFlapping
+        expr: max by (job) (changes(shoal_cluster_term[30m])) > 5
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: "The controller has changed {{ $value }} times in half an hour."
+
+      - alert: ShoalNotScraped
+        expr: max by (job) (up) == 0 and on (job) max by (job) (max_over_time(shoal_build_info[1d]))
+        for: 2m
+        labels: { severity: critical }
+        annotations:
+          summary: "No broker answers Prometheus, so no other alert can fire."
