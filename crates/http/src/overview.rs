@@ -30,7 +30,7 @@ pub fn render(Snapshot { sample, status }: &Snapshot, survey: &Survey) -> Vec<u8
             "seconds": Vec::from_iter(found.seconds.range(..until).map(second)),
             "by_broker": rates,
             "trouble": found.trouble,
-            "lacks_dead": status.brokers.iter().any(|it| !it.state.is_live() && !found.latest.contains_key(&it.id)),
+            "lacks_dead": status.brokers.iter().any(|it| !it.state.is_live() && !found.heard.contains(&it.id)),
         },
         "groups": groups,
     });

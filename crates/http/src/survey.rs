@@ -2,7 +2,7 @@
 //! ports while a dashboard is open, and the survey ends soon after the last one closes.
 
 use std::cell::{Cell, RefCell};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
 
@@ -34,6 +34,8 @@ pub struct Found {
     pub complete_until: Option<i64>,
     /// Each broker's last busy second.
     pub latest: BTreeMap<i32, Second>,
+    /// The brokers that have ever answered.
+    pub heard: BTreeSet<i32>,
     /// Why some live broker's traffic is missing.
     pub trouble: Option<String>,
     pub groups: Option<Result<Groups, String>>,
@@ -93,6 +95,7 @@ impl Found {
     fn absorb(&mut self, asked_at: i64, answers: Vec<(i32, shoal_client::Result<Vec<Second>>)>) {
         self.trouble = None;
         for (broker, answer) in answers {
+            self.heard.extend(answer.is_ok().then_some(broker));
             let seconds = answer.unwrap_or_else(|error| {
                 let advice = match error {
                     shoal_client::Error::Tls(_) => {

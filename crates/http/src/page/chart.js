@@ -13,7 +13,7 @@ export function chart({ width, traffic, events, lines, format, pointer }) {
   const times = Array.from({ length: span + 1 }, (_, at) => to - span + at);
   const value = (line, unix) => byTime.get(unix)?.[line.key] ?? (line.filled ? 0 : null);
 
-  const step = roundUp(Math.max(1, ...lines.flatMap(line => times.map(unix => value(line, unix)))) / 3);
+  const step = roundUp(Math.max(3, ...lines.flatMap(line => times.map(unix => value(line, unix)))) / 3);
   const [right, floor] = [width - PAD.right, HEIGHT - PAD.bottom];
   const x = unix => +(right - ((to - unix) / span) * (right - PAD.left)).toFixed(1);
   const y = amount => +(floor - (amount / (3 * step)) * (floor - PAD.top)).toFixed(1);

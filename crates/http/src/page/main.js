@@ -65,7 +65,7 @@ function drawChart(id, title, format, lines) {
     heading(title, legend([...lines.map(line => [line.kind, line.label]), ...(marked ? [["trouble", "failure"]] : [])])),
     traffic.until && chart({ width, traffic, events, lines, format, pointer: over ? pointer.x - left : -1 }),
     traffic.trouble && el("p.warning", traffic.trouble),
-    marked && traffic.lacks_dead && el("p.note", "Without what brokers carried before they died."));
+    marked && traffic.lacks_dead && el("p.note", "Lacks the traffic of brokers that died before this page was opened."));
 }
 
 function drawCharts() {

@@ -1,5 +1,5 @@
 // Racks and their brokers. A few brokers get a card each; hundreds get a square each, and tell the rest
-// when pointed at. A state is shown by a word or a mark as well as by its colour.
+// when pointed at. A state is shown by a word or a shape as well as by its colour.
 
 import { brief, count, el, heading, legend, whole } from "./dom.js";
 

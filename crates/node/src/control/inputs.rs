@@ -38,7 +38,12 @@ impl ControlPlane {
                     self.handle_letter(now, from, cluster, body);
                 }
             }
-            ControlInput::Knocked(address, knock) => self.membership.handle_knock(now, address, knock),
+            ControlInput::Knocked(address, knock) => {
+                if knock == Knock::Accepted {
+                    self.life.handle_knock_accepted(address);
+                }
+                self.membership.handle_knock(now, address, knock);
+            }
             ControlInput::Disconnected(address) => {
                 let there = self.quorum.image().brokers().filter(|b| b.registration.peer_address == address);
                 there.for_each(|broker| self.membership.handle_hint(now, broker.id()));

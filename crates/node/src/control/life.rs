@@ -1,14 +1,17 @@
 //! A broker's own entry in the metadata, from registration to exit. Whenever the entry differs from the
 //! truth, the broker asks the controller to mend it, and goes on asking until it has.
 
+use std::net::SocketAddr;
 use std::time::Duration;
 
 use shoal_base::{BrokerId, Moment, earliest};
 use shoal_metadata::{Duty, Image, Registration, Request};
 
 const ASK_AGAIN: Duration = Duration::from_millis(200);
-/// A dead broker at another address would have been fenced by now, so it is alive and has our id.
+/// A dead broker at another address would have been fenced by now, unless its witnesses have moved too, as
+/// when all the pods of a cluster are made anew. So we also knock there, and give up only if that is answered.
 const ID_IN_USE: Duration = Duration::from_secs(8);
+const KNOCK_AGAIN: Duration = Duration::from_secs(1);
 const HAND_OVER_LIMIT: Duration = Duration::from_secs(4);
 /// After the handover, for clients to be told the new leaders and for the quorum to pass its lead on.
 const LINGER: Duration = Duration::from_millis(300);
@@ -23,6 +26,7 @@ pub struct Circumstances<'a> {
 
 pub enum Step {
     Ask(Request),
+    Knock(SocketAddr),
     Exit(Result<(), String>),
 }
 
@@ -30,18 +34,30 @@ pub struct Life {
     me: Registration,
     registered: bool,
     handed_over: bool,
-    twin_since: Option<Moment>,
+    twin: Option<Twin>,
     exit_at: Option<Moment>,
     asked: Option<(Request, BrokerId, Moment)>,
 }
 
+/// A broker that is live on record, with our id and another address.
+struct Twin {
+    address: SocketAddr,
+    since: Moment,
+    knock_at: Moment,
+    answered: bool,
+}
+
 impl Life {
     pub fn new(me: Registration) -> Self {
-        Self { me, registered: false, handed_over: false, twin_since: None, exit_at: None, asked: None }
+        Self { me, registered: false, handed_over: false, twin: None, exit_at: None, asked: None }
     }
 
     pub fn has_handed_over(&self) -> bool {
         self.handed_over
+    }
+
+    pub fn handle_knock_accepted(&mut self, address: SocketAddr) {
+        self.twin.iter_mut().filter(|twin| twin.address == address).for_each(|twin| twin.answered = true);
     }
 
     pub fn terminate(&mut self, now: Moment) {
@@ -58,7 +74,9 @@ impl Life {
         };
         let Some((request, controller)) = wish else {
             self.asked = None;
-            return None;
+            let twin = self.twin.as_mut().filter(|twin| twin.knock_at <= now)?;
+            twin.knock_at = now + KNOCK_AGAIN;
+            return Some(Step::Knock(twin.address));
         };
         if matches!(&self.asked, Some((same, of, at)) if *same == request && *of == controller && now - *at < ASK_AGAIN)
         {
@@ -69,7 +87,7 @@ impl Life {
     }
 
     pub fn deadline(&self) -> Option<Moment> {
-        let twin = self.twin_since.map(|since| since + ID_IN_USE);
+        let twin = self.twin.as_ref().filter(|_| self.asked.is_none()).map(|twin| twin.knock_at);
         earliest([self.exit_at, twin, self.asked.as_ref().map(|&(.., at)| at + ASK_AGAIN)])
     }
 
@@ -88,7 +106,7 @@ impl Life {
                 }
             };
         };
-        (self.registered, self.twin_since) = (true, None);
+        (self.registered, self.twin) = (true, None);
         Ok(match ours.duty {
             Duty::Stopped | Duty::Fenced if self.exit_at.is_some() => {
                 self.handed_over = true;
@@ -105,23 +123,23 @@ impl Life {
 
     fn register(&mut self, now: Moment, world: &Circumstances) -> Result<Option<Request>, String> {
         let before = world.image.broker(self.me.id);
-        let Some(twin) =
-            before.filter(|b| b.is_live() && b.registration.peer_address != self.me.peer_address)
-        else {
-            self.twin_since = None;
-            let replaces = before.map(|before| before.incarnation());
-            return Ok(
-                (!world.stalled).then(|| Request::Register { registration: self.me.clone(), replaces })
-            );
-        };
+        let address = before.filter(|it| it.is_live()).map(|it| it.registration.peer_address);
+        let address = address.filter(|&address| address != self.me.peer_address);
         // Without a controller nobody could have fenced it.
-        self.twin_since = world.controller.and(self.twin_since.or(Some(now)));
-        match self.twin_since {
-            Some(since) if now - since >= ID_IN_USE => Err(format!(
-                "broker id {} is already in use by a live broker at {}; choose another --id",
-                self.me.id, twin.registration.peer_address
+        self.twin = world.controller.and(address).map(|address| {
+            let known = self.twin.take().filter(|twin| twin.address == address);
+            known.unwrap_or(Twin { address, since: now, knock_at: now, answered: false })
+        });
+        match &self.twin {
+            Some(twin) if now - twin.since < ID_IN_USE => Ok(None),
+            Some(Twin { address, answered: true, .. }) => Err(format!(
+                "broker id {} is already in use by a live broker at {address}; choose another --id",
+                self.me.id
             )),
-            _ => Ok(None),
+            _ => {
+                let replaces = before.map(|before| before.incarnation());
+                Ok((!world.stalled).then(|| Request::Register { registration: self.me.clone(), replaces }))
+            }
         }
     }
 

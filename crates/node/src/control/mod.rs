@@ -237,6 +237,7 @@ impl ControlPlane {
         let world = Circumstances { image, controller, stalled, disk_full: self.vitals.disk_full };
         match self.life.poll(now.at, &world) {
             Some(life::Step::Ask(request)) => self.ask(now, request),
+            Some(life::Step::Knock(address)) => self.outputs.push(ControlOutput::Knock(address)),
             Some(life::Step::Exit(outcome)) => self.outputs.push(ControlOutput::Exit(outcome)),
             None => {}
         }

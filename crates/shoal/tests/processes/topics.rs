@@ -42,7 +42,7 @@ fn impossible_requests_get_kafkas_errors() {
 }
 
 #[test]
-fn consume_shows_what_a_lone_leader_serves_and_says_that_there_may_be_more() {
+fn consume_reads_from_the_only_copy_left() {
     let mut cluster = Cluster::of(5);
     cluster.create_topic("trips", 1);
     cluster.shell("echo Oslo | shoal produce trips && shoal consume trips");
@@ -52,6 +52,5 @@ fn consume_shows_what_a_lone_leader_serves_and_says_that_there_may_be_more() {
     cluster.shell("until shoal status | grep 'voters *0, 1, 2, 3, 4'; do sleep 0.1; done");
     cluster.kill(&doomed);
     cluster.await_all("a new leader", FAILOVER, |view| view.is_led_without(&doomed)).unwrap();
-    let said = cluster.shell("! shoal consume trips");
-    assert!(said.starts_with("Oslo\nerror: some partitions of trips need a second copy"), "{said}");
+    assert_eq!(cluster.shell("shoal consume trips"), "Oslo\n");
 }

@@ -2,9 +2,9 @@
 
 use std::net::{SocketAddr, TcpStream};
 
-use shoal_local::{Process, Signal, private_address};
+use shoal_local::{Layout, LocalCluster, Process, Signal, private_address};
 
-use crate::harness::{Expect, Folder, eventually, new_topic, shoal};
+use crate::harness::{Cluster, Expect, Folder, eventually, new_topic, shoal};
 use crate::kcat::Kcat;
 
 fn up(folder: &Folder, log: &str, address: SocketAddr) -> Process {
@@ -43,4 +43,18 @@ fn brokers_die_with_it_even_if_it_is_killed() {
     assert!(any_broker_listens(address));
     up.signal(Signal::KILL);
     eventually("the brokers to die", || !any_broker_listens(address));
+}
+
+/// As when Kubernetes makes every pod anew.
+#[test]
+fn a_whole_cluster_comes_back_at_other_addresses() {
+    let mut before = Cluster::of(3);
+    before.create_topic("trips", 1);
+    before.shell("echo Oslo | shoal produce trips");
+    before.kill(&[0, 1, 2]);
+    let after =
+        LocalCluster::start(Layout { first_address: private_address(3), ..before.layout().clone() }).unwrap();
+    let there = format!("export SHOAL_BOOTSTRAP={}", after.layout().address(0));
+    let said = before.shell(&format!("{there}; echo Riga | shoal produce trips && shoal consume trips"));
+    assert!(said.ends_with("Oslo\nRiga\n"), "{said}");
 }
