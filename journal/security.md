@@ -30,9 +30,9 @@ are kept by principal and then by name, and looked up every time (`costs::checki
 
 | ACLs | One check |
 |---|---|
-| 1 | 79 ns |
-| 10 for each of 1,000 users | 286 ns |
-| 10,000 for each of 10 users | 343 ns |
+| 1 | 93 ns |
+| 10 for each of 1,000 users | 264 ns |
+| 10,000 for each of 10 users | 361 ns |
 
 A request type cannot be handled without a guard, but a guard may leave it to the handler, so a test also walks
 the table: every version without rights, and every API with each of its rights withheld in turn.
@@ -47,10 +47,11 @@ alternating. "Locked" is TLS for clients and between brokers, SCRAM, and a user 
 
 | | Cores, three runs | p99, ms |
 |---|---|---|
-| Open | 1.54, 1.57, 1.30 | 80, 64, 147 |
-| Locked | 1.40, 1.64, 1.66 | 167, 90, 86 |
+| Open | 1.66, 1.55, 1.80 | 110, 145, 108 |
+| Locked | 1.44, 1.79, 1.79 | 220, 133, 106 |
 
-The medians differ by 6%, and like runs by about 20%. That rules out a large cost and says no more.
+The medians of the CPU differ by 8%, and like runs by up to 24%, so this does not tell the cost. It needs a
+quiet machine.
 
 ## What the comparison with Kafka found
 

@@ -16,6 +16,7 @@ use crate::harness::{Cluster, Folder, PATIENCE, eventually};
 /// The broker whose incoming traffic is recorded, and the one that is impersonated.
 const TAPPED: u16 = 2;
 const VICTIM: u16 = 1;
+const REPLAYS: usize = 5000;
 
 type Recording<T> = Arc<Mutex<Vec<T>>>;
 
@@ -27,14 +28,19 @@ struct Tap {
 }
 
 impl Tap {
-    fn splice(cluster: &mut Cluster) -> Self {
+    fn splice(cluster: &mut Cluster, broker: u16) -> Self {
         let front = private_address(1);
-        let tap = Self::start(front, cluster.layout().peer_address(TAPPED));
-        cluster.kill(&[TAPPED]);
+        let tap = Self::start(front, cluster.layout().peer_address(broker));
+        cluster.kill(&[broker]);
         cluster.locks.environment.push(("SHOAL_PEER_ADVERTISE", front.to_string().into()));
-        cluster.revive(&[TAPPED]).unwrap();
+        cluster.revive(&[broker]).unwrap();
         cluster.await_all("the return", PATIENCE, |view| view.live_brokers() == 3).unwrap();
         tap
+    }
+
+    fn datagrams_from(&self, sender: SocketAddr) -> Vec<Vec<u8>> {
+        let all = self.datagrams.lock().unwrap();
+        all.iter().filter(|(from, _)| *from == sender).map(|(_, datagram)| datagram.clone()).collect()
     }
 
     fn start(at: SocketAddr, to: SocketAddr) -> Self {
@@ -95,30 +101,35 @@ fn lose_the_victim(cluster: &mut Cluster) {
 #[test]
 fn recorded_gossip_and_peer_messages_are_worthless_played_again_or_altered() {
     let mut cluster = Cluster::of(3);
-    let (tap, target) = (Tap::splice(&mut cluster), cluster.layout().peer_address(TAPPED));
+    let (tap, target) = (Tap::splice(&mut cluster, TAPPED), cluster.layout().peer_address(TAPPED));
+    let answers = Tap::splice(&mut cluster, VICTIM);
     cluster.create_topic("trips", 6);
-    let victim = cluster.layout().peer_address(VICTIM);
-    let of_victim = || tap.datagrams.lock().unwrap().iter().filter(|(from, _)| *from == victim).count();
-    eventually("gossip to record", || of_victim() > 100);
+    let (victim, bystander) = (cluster.layout().peer_address(VICTIM), cluster.layout().peer_address(0));
+    let earlier = tap.datagrams_from(victim).len();
+    eventually("gossip to record", || tap.datagrams_from(victim).len() > earlier + 100);
+    let (attacker, recorded) = (UdpSocket::bind((target.ip(), 0)).unwrap(), tap.datagrams_from(victim));
+    let replay = || {
+        for (count, datagram) in recorded[earlier..].iter().cycle().take(REPLAYS).enumerate() {
+            let mut altered = datagram.clone();
+            altered[count % datagram.len()] ^= 1;
+            [datagram, &altered]
+                .into_iter()
+                .for_each(|datagram| _ = attacker.send_to(datagram, target).unwrap());
+            sleep(Duration::from_micros(100));
+        }
+    };
+
+    // Each ping that was believed would earn the victim an answer, beyond what any peer sends it anyway.
+    answers.datagrams.lock().unwrap().clear();
+    replay();
+    let [answered, usual] = [target, bystander].map(|from| answers.datagrams_from(from).len());
+    assert!(answered < usual + REPLAYS / 10, "{answered} datagrams, where another peer sent {usual}");
+
+    // Nor do the dead come back.
     lose_the_victim(&mut cluster);
     cluster.await_all("new leaders", PATIENCE, |view| view.is_led_without(&[VICTIM])).unwrap();
     let before = topics(&cluster);
-
-    // From the victim's own address, where the answer to any ping that was believed would arrive.
-    let (attacker, datagrams) = (UdpSocket::bind(victim).unwrap(), tap.datagrams.lock().unwrap().clone());
-    attacker.set_nonblocking(true).unwrap();
-    let recorded = datagrams.iter().filter(|(from, _)| *from == victim).map(|(_, datagram)| datagram);
-    let (replays, mut answers) = (5000, 0);
-    for (count, datagram) in recorded.cycle().take(replays).enumerate() {
-        let mut altered = datagram.clone();
-        altered[count % datagram.len()] ^= 1;
-        [datagram, &altered].into_iter().for_each(|datagram| _ = attacker.send_to(datagram, target).unwrap());
-        sleep(Duration::from_micros(100));
-        answers += std::iter::from_fn(|| attacker.recv(&mut [0; 2048]).ok()).count();
-    }
-    // The living go on asking after the dead now and then, and first letters earn a bounce.
-    assert!(answers < replays / 10, "{answers} answers");
-
+    replay();
     let streams = tap.streams.lock().unwrap().clone();
     let streams = Vec::from_iter(streams.into_iter().filter(|stream| stream.len() > 100));
     assert!(!streams.is_empty());
@@ -166,7 +177,7 @@ fn an_eavesdropper_reads_what_brokers_say_only_if_they_have_no_certificates() {
         let folder = Folder::new();
         let locks = if encrypted { Authority::new(&folder, "authority").locks() } else { Locks::default() };
         let mut cluster = Cluster::locked(3, folder, locks);
-        let (tap, name) = (Tap::splice(&mut cluster), "merger-plans");
+        let (tap, name) = (Tap::splice(&mut cluster, TAPPED), "merger-plans");
         cluster.create_topic(name, 6);
         let mut heard = tap.streams.lock().unwrap().concat();
         tap.datagrams.lock().unwrap().iter().for_each(|(_, datagram)| heard.extend(datagram));
