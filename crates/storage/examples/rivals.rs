@@ -64,7 +64,9 @@ fn main() -> io::Result<()> {
             now.at = now.at + Duration::from_secs(1);
             settle(&mut store, &disk, now);
         }
-        let files = fs::read_dir(&dir)?.flatten().filter(|file| file.file_name().len() > "journal-0".len());
+        let files = fs::read_dir(&dir)?
+            .flatten()
+            .filter(|file| file.file_name() != "journal-0" && file.file_name() != "journal-1");
         let held =
             files.filter_map(|file| file.metadata().ok()).map(|file| file.len()).sum::<u64>() / 1_000_000;
         let live =
