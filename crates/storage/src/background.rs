@@ -124,7 +124,9 @@ impl Background {
         }
         self.in_flight = even_if_empty || self.is_stuck() || !self.steps.is_empty();
         let steps = mem::take(&mut self.steps);
-        self.in_flight.then(|| Box::new(Round { began: now, steps, free_bytes: None, trouble: None }))
+        self.in_flight.then(|| {
+            Box::new(Round { began: now, writes_back: true, steps, free_bytes: None, trouble: None })
+        })
     }
 
     pub fn handle_done(&mut self, now: Moment, round: Round) -> Result<(), Trouble> {
@@ -137,6 +139,7 @@ impl Background {
 
 pub(crate) struct Round {
     pub began: Moment,
+    pub writes_back: bool,
     /// Those not done yet.
     steps: VecDeque<Step>,
     pub free_bytes: Option<u64>,
@@ -147,7 +150,7 @@ impl Round {
     pub fn run(&mut self, disk: &dyn Disk) {
         let mut buffer = Vec::new();
         while let Some(step) = self.steps.front_mut() {
-            self.trouble = step.run(disk, &mut buffer).err();
+            self.trouble = step.run(disk, &mut buffer, self.writes_back).err();
             if self.trouble.is_some() {
                 break;
             }
@@ -158,13 +161,13 @@ impl Round {
 }
 
 impl Step {
-    fn run(&mut self, disk: &dyn Disk, buffer: &mut Vec<u8>) -> Result<(), Trouble> {
+    fn run(&mut self, disk: &dyn Disk, buffer: &mut Vec<u8>, writes_back: bool) -> Result<(), Trouble> {
         let unless_gone = |error: std::io::Error| match error.kind() {
             ErrorKind::NotFound => Ok(()),
             _ => Err(Trouble::Passing(error)),
         };
         match self {
-            Self::Write(piece) => piece.write(disk, buffer),
+            Self::Write(piece) => piece.write(disk, buffer, writes_back),
             Self::Remove(Garbage::Shared(file)) => disk.remove(&file.name()).or_else(unless_gone),
             Self::Remove(Garbage::Segment(file)) => {
                 disk.remove(&file.index_name()).or_else(unless_gone)?;

@@ -168,6 +168,6 @@ impl Pass {
             let piece = piece.get_or_insert_with(|| output.begin_piece());
             output.push(batch, None, piece, self.limits.index_interval);
         }
-        piece.map_or(Ok(()), |piece| piece.write(disk, &mut Vec::new()))
+        piece.map_or(Ok(()), |piece| piece.write(disk, &mut Vec::new(), true))
     }
 }

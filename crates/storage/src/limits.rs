@@ -41,6 +41,8 @@ pub struct Limits {
     pub(crate) keys: u64,
     /// Bytes that compaction reads in one job.
     pub(crate) slice: u64,
+    /// From the end of one scrub to the start of the next.
+    pub(crate) scrub_pause: Duration,
     /// Free space, beyond what the batches in memory will need, below which the disk counts as full.
     pub(crate) reserve: u64,
 }
@@ -65,6 +67,7 @@ impl Default for Limits {
             index_interval: 64 * KB,
             keys: 16 * MB,
             slice: MB,
+            scrub_pause: Duration::from_secs(3600),
             reserve: 8 * MB,
         }
     }
@@ -102,6 +105,7 @@ impl Limits {
             index_interval: 256,
             keys: 512,
             slice: 512,
+            scrub_pause: Duration::from_secs(8),
             reserve: 32 * KB,
         }
     }

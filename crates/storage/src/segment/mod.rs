@@ -180,7 +180,7 @@ impl Piece {
         self.first_point / EVERY != (self.first_point + self.points.len() as u64) / EVERY
     }
 
-    pub fn write(&self, disk: &dyn Disk, bytes: &mut Vec<u8>) -> Result<(), Trouble> {
+    pub fn write(&self, disk: &dyn Disk, bytes: &mut Vec<u8>, writes_back: bool) -> Result<(), Trouble> {
         bytes.clear();
         bytes.reserve(self.items.iter().map(|(batch, spot)| stored_len(batch, *spot)).sum());
         for (batch, spot) in &self.items {
@@ -199,7 +199,7 @@ impl Piece {
         let file = disk.open(&self.file.log_name()).map_err(Trouble::Passing)?;
         file.write_at(self.position, bytes).map_err(Trouble::of_write)?;
         // One piece at a time: whatever waits at the device, the journal waits behind.
-        if bytes.len() >= WORTH_WRITING_BACK {
+        if writes_back && bytes.len() >= WORTH_WRITING_BACK {
             file.write_back().map_err(Trouble::Fatal)?;
         }
         index::write(disk, self.file, self.first_point, &self.points)

@@ -2,6 +2,7 @@
 
 mod lookup;
 mod recovery;
+mod scrub;
 mod sharing;
 mod sweep;
 mod upkeep;
@@ -13,6 +14,7 @@ use rustc_hash::FxHashMap;
 use shoal_base::{Batch, LeaderEpoch, Moment, Now, Offset, PartitionId, Retention, earliest};
 
 pub use self::lookup::Lookup;
+use self::scrub::Scrub;
 use self::sharing::Sharing;
 use self::sweep::Sweep;
 use self::upkeep::Upkeep;
@@ -55,6 +57,7 @@ pub struct Store {
     upkeep: Upkeep,
     sweep: Sweep,
     sharing: Sharing,
+    scrub: Scrub,
     notices: VecDeque<Notice>,
     failed: Option<String>,
 }
@@ -183,6 +186,7 @@ impl Store {
     }
 
     pub fn poll(&mut self, now: Now, jobs: &mut Vec<Job>) {
+        self.scrub(now);
         while let Some(load) = self.reads.poll(now.at, &self.limits) {
             jobs.push(Job(Work::Read(load)));
         }

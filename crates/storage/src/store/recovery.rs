@@ -17,6 +17,7 @@ use std::io::{self, ErrorKind};
 use shoal_base::{Moment, Offset};
 use shoal_disk::Disk;
 
+use super::scrub::Scrub;
 use super::sharing::Sharing;
 use super::sweep::Sweep;
 use super::upkeep::Upkeep;
@@ -51,6 +52,7 @@ impl Store {
             upkeep: Upkeep::default(),
             sweep: Sweep::default(),
             sharing: Sharing { sizes: BTreeMap::new(), open_from: shared_from, replayed_from: shared_from },
+            scrub: Scrub::default(),
             notices: VecDeque::new(),
             failed: None,
         };
@@ -128,6 +130,8 @@ impl Store {
             self.flush_if_crowded();
         }
         if let Some(mut round) = self.background.poll(Moment::START, false) {
+            // No writer is waiting yet, and the next checkpoint will sync all of it.
+            round.writes_back = false;
             round.run(disk);
             self.finish_round(Moment::START, *round).or_else(Trouble::unless_full)?;
             self.evict(Moment::START + self.limits.linger);

@@ -64,6 +64,7 @@ impl Store {
         sweep.due = earliest([by_wall_clock, lap_ends.map(|at| at.max(now.at + DELAY))]);
         starts.into_iter().for_each(|(id, start)| self.raise_start(id, start));
         self.sweep.wasteful = self.sweep_shared_files();
+        self.plan_scrub(now.at);
     }
 
     pub(super) fn next_slice(&mut self, now: Now) -> Option<Box<Pass>> {

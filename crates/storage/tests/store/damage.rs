@@ -77,6 +77,21 @@ fn every_flipped_byte_of_a_segment_is_found_by_reading() {
 }
 
 #[test]
+fn damage_that_nobody_reads_is_found_by_the_scrub() {
+    let (rig, batches) = filled();
+    let mut rig = rig.after_power_cut(0);
+    rig.store.open(P, keep_all());
+    (0..60).for_each(|_| rig.wait(1));
+    assert!(!rig.log().is_damaged());
+    let (name, size) = rig.segment_files().remove(2);
+    rig.disk.flip_bit(&name, size * 8 - 1);
+    (0..30).for_each(|_| rig.wait(1));
+    assert!(std::iter::from_fn(|| rig.store.next_notice()).any(|notice| notice == Notice::Damaged(P)));
+    rig.store.discard_damage(P);
+    assert_eq!(rig.read_all(P), batches[..3 * size as usize / (4 + batches[0].len()) - 1]);
+}
+
+#[test]
 fn a_short_segment_is_found_at_start_before_any_read() {
     let (rig, batches) = filled();
     rig.disk.truncate(&rig.segment_files()[0].0, 3 * (4 + batches[0].len() as u64) + 70);

@@ -1,0 +1,59 @@
+//! Reads every segment now and then, slowly, so that damage is found while other replicas can mend it.
+//! It is a reader like any other, which keeps nothing of what it reads. It sets no timer: a pass begins at
+//! the first poll after it is due.
+
+use std::time::Duration;
+
+use shoal_base::{Moment, Now, Offset, PartitionId};
+
+use super::{Lookup, Store};
+
+/// One load, of about a megabyte, in each of these.
+const STEP: Duration = Duration::from_millis(500);
+
+#[derive(Default)]
+pub(super) struct Scrub {
+    /// `None` while there are no segments.
+    due: Option<Moment>,
+    /// What is left of this pass. The last is being read.
+    logs: Vec<PartitionId>,
+    from: Offset,
+}
+
+impl Store {
+    /// Schedules a pass, unless there is one already or nothing to read.
+    pub(super) fn plan_scrub(&mut self, now: Moment) {
+        if self.scrub.due.is_none() && self.segments().next().is_some() {
+            self.scrub.due = Some(now + self.limits.scrub_pause);
+        }
+    }
+
+    pub(super) fn scrub(&mut self, now: Now) {
+        if self.scrub.due.take_if(|due| *due <= now.at).is_none() {
+            return;
+        }
+        if self.scrub.logs.is_empty() {
+            self.scrub.logs = self.partitions().collect();
+            // A broker that never runs for a whole pass must not always read the same logs.
+            let turn = self.upkeep.checkpoints as usize % self.scrub.logs.len().max(1);
+            self.scrub.logs.rotate_left(turn);
+        }
+        while let Some(&id) = self.scrub.logs.last() {
+            let in_memory_from = self.logs.get(&id).map_or(0, |log| log.tail.from());
+            match self.read(now, id, self.scrub.from, in_memory_from, usize::MAX) {
+                Lookup::Loading => {
+                    self.scrub.due = Some(now.at + STEP);
+                    return;
+                }
+                Lookup::Found(batches) if !batches.is_empty() => {
+                    self.scrub.from = batches[batches.len() - 1].header().end_offset();
+                }
+                Lookup::Found(_) | Lookup::Damaged => {
+                    self.scrub.logs.pop();
+                    self.scrub.from = 0;
+                }
+            }
+        }
+        self.plan_scrub(now.at);
+    }
+}
