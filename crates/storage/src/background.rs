@@ -125,7 +125,7 @@ impl Background {
         self.in_flight = even_if_empty || self.is_stuck() || !self.steps.is_empty();
         let steps = mem::take(&mut self.steps);
         self.in_flight.then(|| {
-            Box::new(Round { began: now, writes_back: true, steps, free_bytes: None, trouble: None })
+            Box::new(Round { began: now, writes_back: false, steps, free_bytes: None, trouble: None })
         })
     }
 
@@ -139,6 +139,7 @@ impl Background {
 
 pub(crate) struct Round {
     pub began: Moment,
+    /// Whether each piece goes to the device now, or is left for the next checkpoint.
     pub writes_back: bool,
     /// Those not done yet.
     steps: VecDeque<Step>,

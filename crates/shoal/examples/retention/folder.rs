@@ -28,7 +28,7 @@ pub fn fill(data: &Path, bytes: u64, unix_ms: i64) -> Result<()> {
     logs.iter()
         .for_each(|&id| store.open(id, Retention { segment_bytes: SEGMENT_BYTES, ..Retention::default() }));
     while logs.iter().filter_map(|&id| store.log(id)).map(Log::bytes).sum::<u64>() < bytes {
-        for &id in logs.iter().cycle().take(4 * logs.len()) {
+        for &id in logs.iter().cycle().take(100 * logs.len()) {
             let log = store.log(id).expect("it is open");
             let (end, epoch) = (log.end(), log.stamp().context("the log has had no leader")?);
             let timestamp = unix_ms - 6 * DAY_MS + end * 1000;

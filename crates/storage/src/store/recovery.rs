@@ -130,8 +130,6 @@ impl Store {
             self.flush_if_crowded();
         }
         if let Some(mut round) = self.background.poll(Moment::START, false) {
-            // No writer is waiting yet, and the next checkpoint will sync all of it.
-            round.writes_back = false;
             round.run(disk);
             self.finish_round(Moment::START, *round).or_else(Trouble::unless_full)?;
             self.evict(Moment::START + self.limits.linger);

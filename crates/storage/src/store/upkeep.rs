@@ -139,7 +139,10 @@ impl Store {
         if self.is_full() && !must_measure {
             self.upkeep.measure_at.get_or_insert(now.at + MEASURE_DELAY);
         }
-        self.background.poll(now.at, must_measure)
+        let mut round = self.background.poll(now.at, must_measure)?;
+        // Rounds grow when the disk falls behind. Pieces then gather in the page cache, into larger writes.
+        round.writes_back = self.upkeep.flushing_weight <= self.limits.unflushed / 4;
+        Some(round)
     }
 
     pub(super) fn finish_round(&mut self, now: Moment, round: Round) -> Result<(), Trouble> {
