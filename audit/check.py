@@ -1,0 +1,71 @@
+"""Holds a run's record against each promise. Usage: check.py FOLDER"""
+
+import gc
+import sys
+from collections import Counter
+from pathlib import Path
+from statistics import median
+
+from history import History
+from promises import leaders, records, timing
+
+CHECKS = [
+    ("1", records.acknowledged_writes_stay),
+    ("1", records.one_copy_acknowledges_nothing),
+    ("2", records.offsets_are_dense),
+    ("2", records.offsets_only_grow),
+    ("2", records.reads_stay),
+    ("2", records.nothing_is_invented),
+    ("3", leaders.one_leader_an_epoch),
+    ("3", leaders.stale_leaders_refuse),
+    ("4", leaders.one_order_of_changes),
+    ("4", leaders.created_topics_stay),
+    ("4", timing.writes_resume_within_15_s),
+    ("4", timing.dead_leaders_are_replaced_within_15_s),
+    ("4", timing.refusals_are_prompt_and_retriable),
+    ("5", leaders.views_never_go_back),
+    ("5", leaders.restarts_catch_up_before_answering),
+    ("job", records.once_and_in_order),
+    ("job", records.no_idempotent_write_fails),
+    ("job", timing.stalls_of_2_s_move_no_leader),
+    ("docs", records.committed_offsets_stay),
+    ("docs", timing.brokers_do_not_die_by_themselves),
+    ("run", timing.the_run_was_whole),
+]
+
+
+def tally(things):
+    return ", ".join(f"{count} {thing}" for thing, count in Counter(things).most_common())
+
+
+def describe(history):
+    faults = {(fault["seed"], fault["kind"]): fault for fault in history.faults if fault["kind"] != "backup"}.values()
+    loads, waits = [note["load"] for note in history.notes["machine"]], sorted(timing.waits(history))
+    print(f"{history.run['brokers']} brokers, {history.when(history.run['end'])}")
+    print(f"{len(faults)} faults: {tally(fault['kind'] for fault in faults)}")
+    print(f"  aimed at: {tally(fault['aim'] for fault in faults)}")
+    print(f"{len(history.writes)} writes, {len(history.acknowledged())} acknowledged; others: {tally(w.error for w in history.writes if w.error)}")
+    print(f"{history.seen.total()} records read during the faults, {sum(map(len, history.final))} at the end")
+    print(f"answered: {', '.join(f'{len(history.answered(what))} {what}' for what in ('probe', 'latest', 'commit', 'committed', 'create'))}")
+    print(f"{len(history.views)} views; consumers' errors: {tally(note['error'] for note in history.notes['reader error']) or 'none'}")
+    print(f"longest wait where 15 s are promised: {waits[-1][0]:.1f} s, from {history.when(waits[-1][1])}")
+    print(f"load average: median {median(loads):.0f}, most {max(loads):.0f}; "
+          f"a 1 s sleep was at most {max(note['late'] for note in history.notes['machine']):.2f} s late\n")
+
+
+def main():
+    gc.disable()
+    history, broken = History(Path(sys.argv[1])), 0
+    describe(history)
+    for promise, check in CHECKS:
+        violations, cases = list(check(history)), history.cases[check.__name__]
+        verdict = f"BROKEN {len(violations)} times" if violations else "held" if cases else "not put to the test"
+        print(f"{promise:>4}  {check.__name__.replace('_', ' '):<40}{cases:>9} cases  {verdict}")
+        for violation in violations[:: max(1, len(violations) // 6)]:
+            print(f"        {violation}")
+        broken += bool(violations)
+    sys.exit(broken)
+
+
+if __name__ == "__main__":
+    main()

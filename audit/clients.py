@@ -1,0 +1,104 @@
+"""Unmodified librdkafka producers and consumers, which note all that they send and get."""
+
+import itertools
+import random
+import time
+
+from confluent_kafka import Consumer, Producer, TopicPartition
+
+from record import PARTITIONS, TOPIC, Recorder, name_of, sleep_until
+
+WRITERS = {
+    "idempotent": {"enable.idempotence": True},
+    "acks1": {"acks": 1},
+}
+# Left alone, a client waits a minute on a broker without power, and would sleep through most faults.
+IMPATIENT = {"socket.timeout.ms": 8000, "socket.connection.setup.timeout.ms": 2000, "reconnect.backoff.max.ms": 1000,
+             "topic.metadata.refresh.interval.ms": 2000, "log_level": 2}
+
+
+def write(run, writer):
+    recorder, done = Recorder(run.out, writer), []
+    producer = Producer({"bootstrap.servers": run.bootstrap, "request.timeout.ms": 8000, **IMPATIENT, **WRITERS[writer]})
+
+    def send(number):
+        size = 70_000 if random.random() < 1 / 5000 else random.randrange(40)
+        value, partition, sent = f"{writer}:{number} ".encode() + random.randbytes(size), random.randrange(PARTITIONS), time.time()
+
+        def answered(error, message):
+            done.append([name_of(value), partition, round(sent, 4), time.time(), error.name() if error else 0, message.offset()])
+
+        producer.produce(TOPIC, value, partition=partition, on_delivery=answered)
+
+    numbers = itertools.count()
+    for tick in range(int((run.end - run.start) * 20)):
+        sleep_until(run.start + tick / 20)
+        for number in itertools.islice(numbers, run.rate // 20):
+            send(number)
+        producer.poll(0)
+        recorder.note("writes", writes=done)
+        done.clear()
+    left = producer.flush(30)
+    recorder.note("writes", writes=done)
+    recorder.note("finished", client=writer, unanswered=left)
+
+
+class Reader:
+    def __init__(self, run, name, **settings):
+        self.name, self.recorder = name, Recorder(run.out, name)
+        self.consumer = Consumer({"bootstrap.servers": run.bootstrap, "group.id": name, "check.crcs": True, "fetch.wait.max.ms": 100,
+                                  "enable.auto.commit": False, "auto.offset.reset": "error", **IMPATIENT, **settings})
+
+    def poll(self, most=5000):
+        reads, ended = [], set()
+        for message in self.consumer.consume(most, 0.1):
+            if not message.error():
+                reads.append([message.partition(), message.offset(), name_of(message.value()), message.leader_epoch()])
+            elif message.error().name() == "_PARTITION_EOF":
+                ended.add(message.partition())
+            else:
+                self.recorder.note("reader error", reader=self.name, error=message.error().name(), text=message.error().str())
+        if reads:
+            self.recorder.note("reads", reader=self.name, reads=reads)
+        return reads, ended
+
+    def from_the_start(self):
+        self.consumer.assign([TopicPartition(TOPIC, partition, 0) for partition in range(PARTITIONS)])
+        return self
+
+    def until(self, moment):
+        while time.time() < moment:
+            self.poll()
+        self.recorder.note("finished", client=self.name, unanswered=0)
+
+
+def tail(run):
+    Reader(run, "tail").from_the_start().until(run.end)
+
+
+def member(run):
+    reader = Reader(run, "member", **{"enable.auto.commit": True, "auto.offset.reset": "earliest", "session.timeout.ms": 6000})
+    reader.consumer.subscribe([TOPIC])
+    reader.until(run.end)
+
+
+def reread(run):
+    """Old records, from whoever leads now: a hole in one replica shows only while that replica leads."""
+    reader = Reader(run, "reread", **{"max.partition.fetch.bytes": 30_000, "queued.min.messages": 200, "enable.partition.eof": True})
+    reached = [0] * PARTITIONS
+    while time.time() < run.end:
+        partition = random.randrange(PARTITIONS)
+        offset = random.choice([reached[partition], random.randint(0, reached[partition])])
+        reader.consumer.assign([TopicPartition(TOPIC, partition, offset)])
+        for _ in range(4):
+            for read in reader.poll(150)[0]:
+                reached[read[0]] = max(reached[read[0]], read[1])
+            time.sleep(0.1)
+    reader.until(run.end)
+
+
+def read_everything(run):
+    reader, ended, limit = Reader(run, "final", **{"enable.partition.eof": True}).from_the_start(), set(), time.time() + 180
+    while len(ended) < PARTITIONS and time.time() < limit:
+        ended |= reader.poll()[1]
+    reader.recorder.note("finished", client="final", unanswered=PARTITIONS - len(ended))

@@ -1,0 +1,123 @@
+"""Shows that each check can fail, by planting one lie at a time in a real record. Usage: doctor.py FOLDER"""
+
+import sys
+from pathlib import Path
+
+from check import CHECKS
+from history import History
+from record import TOPIC
+
+
+def fault(history, broker, kind):
+    start, end = history.run["start"], history.run["end"]
+    return {"broker": broker, "kind": kind, "began": start, "held": [start, end], "at": end}
+
+
+def amend(log, index, **changes):
+    log[index] = tuple({**dict(zip(("offset", "name", "epoch"), log[index])), **changes}.values())
+
+
+def acknowledged_writes_stay(history):
+    write = history.acknowledged()[-1]
+    amend(history.final[write.partition], write.offset, name="probe:0:0")
+
+
+def one_copy_acknowledges_nothing(history):
+    history.faults += [fault(history, broker, "crash") for broker in range(1, history.run["brokers"])]
+
+
+def offsets_are_dense(history):
+    del history.batches["tail"][50]
+
+
+def offsets_only_grow(history):
+    history.answered("latest")[-1]["offset"] -= 100
+
+
+def reads_stay(history):
+    history.seen[0, len(history.final[0]), "java:0:0", 0] += 1
+
+
+def nothing_is_invented(history):
+    history.final[0].append((len(history.final[0]), "java:0:0", 0))
+
+
+def one_leader_an_epoch(history):
+    history.answered("probe")[-1]["broker"] += 1
+
+
+def stale_leaders_refuse(history):
+    probe = max(history.answered("probe"), key=lambda probe: history.stored(probe["partition"], probe["offset"])[1])
+    probe.update(sent=history.run["end"], offset=0)
+
+
+def one_order_of_changes(history):
+    history.views[len(history.views) // 2]["partitions"][f"{TOPIC}/0"][1] += 1000
+
+
+def created_topics_stay(history):
+    history.answered("create")[0]["partitions"] += 1
+
+
+def writes_resume_within_15_s(history):
+    history.notes["probe"] = [p for p in history.notes["probe"] if p["partition"] or not 2 < history.run["end"] - p["at"] < 18]
+
+
+def dead_leaders_are_replaced_within_15_s(history):
+    history.faults[:] = [fault(history, 0, "crash")]
+
+
+def refusals_are_prompt_and_retriable(history):
+    history.notes["probe"][-1]["error"] = "silent"
+
+
+def views_never_go_back(history):
+    history.views[-1]["partitions"][f"{TOPIC}/0"][1] = -1
+
+
+def restarts_catch_up_before_answering(history):
+    start = history.notes["start"][-1]
+    history.views.append({**history.views[0], "broker": start["broker"], "sent": start["at"] + 0.2001, "at": start["at"] + 0.2002})
+
+
+def once_and_in_order(history):
+    history.final[0].append(next(entry for entry in history.final[0] if entry[1].startswith("java")))
+
+
+def no_idempotent_write_fails(history):
+    history.writes.append(history.writes[0]._replace(name="java:0:0", error="TimeoutException"))
+
+
+def stalls_of_2_s_move_no_leader(history):
+    leader, moment = history.views[0]["partitions"][f"{TOPIC}/0"][0], history.views[1]["at"]
+    history.views[1:] = [{**history.views[-1], "at": moment}]
+    history.views[1]["partitions"][f"{TOPIC}/0"][1] += 1
+    history.faults[:] = [{"broker": leader, "kind": "pause", "seed": 0, "began": moment - 0.001, "at": moment + 2}]
+
+
+def committed_offsets_stay(history):
+    history.answered("committed")[-1]["offset"] = -1
+
+
+def brokers_do_not_die_by_themselves(history):
+    history.notes["died"].append(history.notes["start"][0])
+
+
+def the_run_was_whole(history):
+    history.notes["finished"].pop()
+
+
+def main():
+    missed = 0
+    for _, check in CHECKS:
+        history = History(Path(sys.argv[1]))
+        before = set(check(history))
+        globals()[check.__name__](history)
+        caught = bool(set(check(history)) - before)
+        print(f"{check.__name__.replace('_', ' '):<40}{'caught its lie' if caught else 'MISSED its lie'}")
+        missed += not caught
+    sys.exit(missed)
+
+
+if __name__ == "__main__":
+    main()

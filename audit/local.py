@@ -1,0 +1,58 @@
+"""A whole run on this machine, as root: each host in a network namespace of its own, and then the check."""
+
+import argparse
+import os
+import shutil
+import subprocess
+import sys
+import time
+from pathlib import Path
+
+from network import ip
+
+HERE = Path(__file__).parent
+ROUTER, CLIENTS = "10.98.0.254", "10.98.0.100"
+
+
+def start_on(name, address, program, *words):
+    ip(f"netns add {name}", f"link add {name} type veth peer name eth0 netns {name}", f"addr add {ROUTER}/32 dev {name}",
+       f"link set {name} up", f"route add {address}/32 dev {name}")
+    for line in ("link set lo up", f"addr add {address}/32 dev eth0", "link set eth0 up", f"route add default via {ROUTER} dev eth0 onlink"):
+        subprocess.run(["ip", "-n", name, *line.split()], check=True)
+    return subprocess.Popen(["ip", "netns", "exec", name, sys.executable, HERE / program, *map(str, words)])
+
+
+def main():
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--out", type=Path, required=True, help="a new folder for the record")
+    parser.add_argument("--shoal", default="target/release/shoal")
+    parser.add_argument("--jars", default="target/java-client/*")
+    parser.add_argument("--brokers", type=int, default=6)
+    parser.add_argument("--seconds", type=int, default=1800)
+    parser.add_argument("--seed", type=int, default=int(time.time()))
+    parser.add_argument("--rate", type=int, default=200)
+    run, for_hosts = parser.parse_known_args()
+    if os.getpid() != 1:  # Whatever the run starts, mounts or routes ends with it.
+        os.execvp("unshare", [*"unshare --net --mount --pid --mount-proc --kill-child".split(), sys.executable, *sys.argv])
+    run.out.mkdir(parents=True)
+    os.makedirs("/run/netns", exist_ok=True)
+    subprocess.run("mount -t tmpfs netns /run/netns".split(), check=True)
+    Path("/proc/sys/net/ipv4/ip_forward").write_text("1")
+
+    print(f"seed {run.seed}", flush=True)
+    addresses = [f"10.98.0.{number + 1}" for number in range(run.brokers)]
+    shared = ["--out", run.out, "--hosts", ",".join(addresses), "--start", int(time.time()) + 15, "--seconds", run.seconds]
+    hosts = [start_on(f"host{number}", address, "host.py", *shared, "--id", number, "--seed", run.seed, "--shoal", run.shoal,
+                      "--clients", CLIENTS, "--scratch", run.out / "disks" / str(number), *for_hosts)
+             for number, address in enumerate(addresses)]
+    start_on("clients", CLIENTS, "load.py", *shared, "--rate", run.rate, "--jars", run.jars).wait()
+    for host in hosts:
+        host.terminate()
+    for host in hosts:
+        host.wait()
+    shutil.rmtree(run.out / "disks")
+    sys.exit(subprocess.run([sys.executable, HERE / "check.py", run.out]).returncode)
+
+
+if __name__ == "__main__":
+    main()

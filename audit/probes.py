@@ -1,0 +1,92 @@
+"""Questions put to each broker directly, whatever the others think of it: this is how a stale leader is caught."""
+
+import itertools
+import random
+import threading
+import time
+from contextlib import suppress
+
+import wire
+from record import PARTITIONS, TOPIC, Recorder, name_of, sleep_until
+
+
+class Probes:
+    def __init__(self, run):
+        self.run, self.recorder = run, Recorder(run.out, "probes")
+        self.views = {}
+        self.numbers = itertools.count()
+
+    def until_the_end(self, pause):
+        while time.time() < self.run.end:
+            yield
+            time.sleep(random.uniform(0.5, 1.5) * pause)
+
+    def ask(self, what, broker, request, *arguments, **fields):
+        sent = time.time()
+        try:
+            error, offset = request(self.run.hosts[broker], *arguments)
+        except wire.Unsent:
+            return
+        except OSError as failure:
+            error, offset = "silent" if isinstance(failure, TimeoutError) else "closed", None
+        self.recorder.note(what, broker=broker, sent=sent, error=error, offset=offset, **fields)
+
+    def watch(self, broker):
+        last, noted = None, 0
+        for _ in self.until_the_end(0.2):
+            sent = time.time()
+            with suppress(OSError):
+                data = wire.metadata(self.run.hosts[broker])
+                if data != last:
+                    last, noted, self.views[broker] = data, sent, wire.view(data)
+                    self.recorder.note("view", broker=broker, sent=sent, **self.views[broker])
+                elif sent > noted + 1:
+                    noted = sent
+                    self.recorder.note("same view", broker=broker, sent=sent)
+
+    def worth_asking(self, broker, partition):
+        """Always if it says that it leads, and now and then if not."""
+        state = self.views.get(broker, {}).get("partitions", {}).get(f"{TOPIC}/{partition}")
+        return (state and state[0] == broker) or random.random() < 0.05
+
+    def write(self, broker, partition):
+        for _ in self.until_the_end(0.3):
+            if self.worth_asking(broker, partition):
+                value, acks = b"probe:%d " % next(self.numbers), random.choice([1, -1])
+                self.ask("probe", broker, wire.produce, TOPIC, partition, acks, value, partition=partition, name=name_of(value))
+
+    def measure(self, broker, partition):
+        for _ in self.until_the_end(0.6):
+            if self.worth_asking(broker, partition):
+                self.ask("latest", broker, wire.latest_offset, TOPIC, partition, partition=partition)
+
+    def with_coordinator(self, group):
+        """Whichever broker some broker names, so a stale coordinator is asked too."""
+        for _ in self.until_the_end(0.3):
+            with suppress(OSError):
+                error, broker = wire.coordinator(random.choice(self.run.hosts), group)
+                if not error:
+                    yield broker
+
+    def commit(self, group):
+        for offset, broker in enumerate(self.with_coordinator(group)):
+            self.ask("commit", broker, wire.commit, group, TOPIC, offset, group=group, value=offset)
+
+    def read_commits(self, group):
+        for broker in self.with_coordinator(group):
+            self.ask("committed", broker, wire.committed, group, TOPIC, group=group)
+
+    def create(self, partitions):
+        """Rivals ask for the same name at the same moment, each with its own number of partitions."""
+        for number, moment in enumerate(range(int(self.run.start), int(self.run.end) - 20, 13)):
+            sleep_until(moment)
+            broker, topic = random.randrange(len(self.run.hosts)), f"race{number}"
+            self.ask("create", broker, wire.create_topic, topic, partitions, topic=topic, partitions=partitions)
+
+    def all(self):
+        brokers = range(len(self.run.hosts))
+        jobs = [(self.watch, broker) for broker in brokers] + [(self.create, 1), (self.create, 2)]
+        jobs += itertools.product([self.write, self.measure], brokers, range(PARTITIONS))
+        jobs += itertools.product([self.commit, self.read_commits], [f"group{number}" for number in range(6)])
+        for work, *arguments in jobs:
+            threading.Thread(target=work, args=arguments).start()

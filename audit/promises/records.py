@@ -1,0 +1,122 @@
+"""Promises 1 and 2: what was acknowledged or read is where it was, in a log that only grows."""
+
+from bisect import bisect_left
+from collections import Counter, defaultdict
+from itertools import accumulate, pairwise
+
+from history import SKEW
+from record import PARTITIONS, TOPIC
+
+IDEMPOTENT = ("idempotent", "java")
+WITHOUT_PROCESS = ("crash", "stop", "power", "empty", "old")
+
+
+def highest_before(pairs):
+    """From (moment, value) pairs, a function that gives the highest value before any moment."""
+    pairs = sorted(pairs)
+    moments, highest = [moment for moment, _ in pairs], [-1, *accumulate((value for _, value in pairs), max)]
+    return lambda moment: highest[bisect_left(moments, moment - 0.001)]
+
+
+def known_offsets(history):
+    """For each partition, the highest offset that any client had been told of, by any moment."""
+    told = [[] for _ in range(PARTITIONS)]
+    for write in history.acknowledged():
+        told[write.partition].append((write.at, write.offset))
+    for at, partition, offsets in (batch for batches in history.batches.values() for batch in batches):
+        told[partition].append((at, max(offsets)))
+    for latest in history.answered("latest"):
+        told[latest["partition"]].append((latest["at"], latest["offset"] - 1))
+    return [highest_before(pairs) for pairs in told]
+
+
+def acknowledged_writes_stay(history):
+    for write in history.counted(acknowledged_writes_stay, history.acknowledged()):
+        found, _ = history.stored(write.partition, write.offset)
+        if found != write.name:
+            yield f"{history.when(write.at)}: {write} but that offset holds {found}"
+
+
+def one_copy_acknowledges_nothing(history):
+    replicas = [{b for view in history.views for b in view["partitions"].get(f"{TOPIC}/{p}", [0, 0, []])[2]} for p in range(PARTITIONS)]
+    stopped = [fault for fault in history.faults if fault["kind"] in (*WITHOUT_PROCESS, "hang")]
+    for probe in history.notes["probe"]:
+        down = {f["broker"] for f in stopped if f["held"][0] + SKEW < probe["sent"] and probe["at"] < f["held"][1] - SKEW}
+        if len(replicas[probe["partition"]] - down) < 2:
+            history.counted(one_copy_acknowledges_nothing, [probe])
+            if probe["error"] == 0:
+                yield f"{history.when(probe['at'])}: {probe} while brokers {down} could sync nothing"
+
+
+def reads_stay(history):
+    for partition, offset, name, epoch in history.counted(reads_stay, history.seen):
+        if history.stored(partition, offset) != (name, epoch):
+            yield f"{name} of epoch {epoch} was read at {partition}@{offset}, which holds {history.stored(partition, offset)}"
+
+
+def offsets_are_dense(history):
+    tailed = [[] for _ in range(PARTITIONS)]
+    for _, partition, offsets in history.batches["tail"]:
+        tailed[partition] += offsets
+    for reader, logs in ("tail", tailed), ("final", [[offset for offset, _, _ in log] for log in history.final]):
+        for partition, offsets in enumerate(logs):
+            for before, offset in history.counted(offsets_are_dense, pairwise([-1, *offsets])):
+                if offset != before + 1:
+                    yield f"{reader} got {partition}@{offset} after {before}"
+    for error in history.notes["reader error"]:
+        if error["error"] in ("_AUTO_OFFSET_RESET", "OFFSET_OUT_OF_RANGE", "_LOG_TRUNCATION", "_BAD_MSG"):
+            yield f"{history.when(error['at'])}: {error}"
+
+
+def offsets_only_grow(history):
+    """A write lands after, and a latest offset counts, all that anyone had been told of before it was sent."""
+    known = known_offsets(history)
+    for write in history.counted(offsets_only_grow, history.acknowledged()):
+        if write.offset <= known[write.partition](write.sent):
+            yield f"{history.when(write.at)}: {write} after offset {known[write.partition](write.sent)} was known"
+    for latest in history.counted(offsets_only_grow, history.answered("latest")):
+        least, most = known[latest["partition"]](latest["sent"]) + 1, len(history.final[latest["partition"]])
+        if not least <= latest["offset"] <= most:
+            yield f"{history.when(latest['at'])}: {latest} is outside {least}..{most}"
+
+
+def nothing_is_invented(history):
+    sent = {write.name: write.partition for write in history.writes}
+    for partition, log in enumerate(history.final):
+        for offset, name, _ in history.counted(nothing_is_invented, log):
+            if sent.get(name) != partition:
+                yield f"nobody sent {name} to {partition}@{offset}"
+
+
+def once_and_in_order(history):
+    """Only a producer that retries without being idempotent may repeat or reorder."""
+    for partition, log in enumerate(history.final):
+        numbers = defaultdict(list)
+        for _, name, _ in log:
+            writer, number, _ = name.split(":")
+            numbers[writer].append(int(number))
+        for writer in IDEMPOTENT:
+            for before, after in history.counted(once_and_in_order, pairwise(numbers[writer])):
+                if after <= before:
+                    yield f"partition {partition} has {writer}:{after} after {writer}:{before}"
+        for writer in "noretry", "probe":
+            for number, copies in history.counted(once_and_in_order, Counter(numbers[writer]).items()):
+                if copies > 1:
+                    yield f"partition {partition} has {writer}:{number} {copies} times"
+
+
+def no_idempotent_write_fails(history):
+    for write in history.counted(no_idempotent_write_fails, (w for w in history.writes if w.name.startswith(IDEMPOTENT))):
+        if write.error:
+            yield f"{history.when(write.at)}: {write}"
+
+
+def committed_offsets_stay(history):
+    """One client commits 0, 1, 2... A commit that was never answered may take effect at any later time."""
+    for group in sorted({commit["group"] for commit in history.notes["commit"]}):
+        commits = {commit["value"]: commit for commit in history.notes["commit"] if commit["group"] == group}
+        floor = highest_before((commit["at"], value) for value, commit in commits.items() if commit["error"] == 0)
+        for read in history.counted(committed_offsets_stay, (r for r in history.answered("committed") if r["group"] == group)):
+            commit = commits.get(read["offset"], {"sent": 0 if read["offset"] == -1 else float("inf"), "error": 0})
+            if commit["sent"] > read["at"] or read["offset"] < floor(read["sent"]) and commit["error"] not in ("silent", "closed"):
+                yield f"{history.when(read['at'])}: {read} after {floor(read['sent'])} was committed"

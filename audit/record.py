@@ -1,0 +1,29 @@
+"""The record of a run: a folder of files, each with one JSON object a line and one process that writes it."""
+
+import json
+import threading
+import time
+import zlib
+
+TOPIC, PARTITIONS, RACKS = "audit", 12, 3
+CLIENT_PORT, PEER_PORT = 9092, 9093
+
+
+class Recorder:
+    def __init__(self, folder, name):
+        self.file = open(folder / f"{name}.jsonl", "a", buffering=1)
+        self.lock = threading.Lock()
+
+    def note(self, what, **fields):
+        line = json.dumps({"what": what, "at": round(time.time(), 4), **fields}, separators=(",", ":"))
+        with self.lock:
+            self.file.write(line + "\n")
+
+
+def name_of(value):
+    """`writer:number:checksum`, so that a record with one changed byte is another record."""
+    return f"{value.split(b' ', 1)[0].decode(errors='replace')}:{zlib.crc32(value):x}"
+
+
+def sleep_until(moment):
+    time.sleep(max(0, moment - time.time()))

@@ -1,0 +1,70 @@
+"""The faults of a run, drawn from its seed: rounds of one to three that overlap, with a rest after each round."""
+
+import random
+from dataclasses import dataclass
+
+from record import PARTITIONS, RACKS
+
+NETWORK = ["isolate", "deafen", "mute", "cut", "delay", "unplug"]
+ANY = [*NETWORK, "crash", "crash", "stop", "pause", "pause", "power", "power", "clock", "full"]
+FORGETFUL = ["empty", "old"]
+
+
+@dataclass
+class Fault:
+    kind: str
+    aim: str  # at "leader", "controller", "broker", "rack", "controller's rack" or "all"
+    number: int  # which partition's leader, which broker or which rack
+    at: float
+    lasts: float
+    seed: int
+
+    def victims(self, brokers, view):
+        leader = view["partitions"].get(f"audit/{self.number % PARTITIONS}", [-1])[0]
+        one = {"leader": leader, "controller": view["controller"], "controller's rack": view["controller"]}.get(self.aim, -1)
+        one = one if one >= 0 else self.number % brokers
+        if self.aim.endswith("rack"):
+            return [broker for broker in range(brokers) if broker % RACKS == one % RACKS]
+        return list(range(brokers)) if self.aim == "all" else [one]
+
+
+def draw_round(dice, at):
+    def fault(kinds, aims, lasts=None):
+        # A third outlast the promised 15 s, or that promise could not fail.
+        lasts = lasts or dice.choice([dice.uniform(0.1, 2), dice.uniform(2, 8), dice.uniform(17, 20)])
+        after = dice.choice([0, dice.uniform(0, 1), dice.uniform(0, 5)])
+        return Fault(dice.choice(kinds), dice.choice(aims), dice.randrange(3600), at + after, lasts, dice.getrandbits(32))
+
+    one = ["leader", "leader", "controller", "controller", "broker"]
+    some = [*one, "rack", "controller's rack"]
+    luck = dice.random()
+    if luck < 0.06:  # A process on a hung disk cannot be killed, so only the network may fail with it.
+        return [fault(["hang"], one)] + [fault(NETWORK, some) for _ in range(dice.randrange(2))]
+    if luck < 0.11:
+        return [fault(["pause"], some, 2)]
+    if luck > 0.9:  # Two of a partition's three replicas at once.
+        aim, lasts = dice.choice(["broker", "broker", "rack"]), dice.choice([6, 20])
+        faults = [fault(["crash", "power", "pause", "stop"], [aim], lasts) for _ in range(2)]
+        faults[1].number, faults[1].at = faults[0].number + 1, faults[0].at + dice.choice([0, 1])
+    elif luck < 0.22:
+        faults = [fault(["power"], ["all"], dice.uniform(1, 5))]
+    elif luck < 0.32:
+        faults = [fault(["power"], ["rack", "controller's rack"])]
+    else:
+        faults = [fault(ANY, some)]
+    faults += [fault(ANY, some) for _ in range(dice.choice([0, 0, 1, 1, 2]))]
+    if dice.random() < 0.35:
+        faults[2:] = [fault(FORGETFUL, one, dice.uniform(0.1, 4))]
+    return faults
+
+
+def rounds(seed, start, seconds):
+    """Yields when each round is aimed, and its faults."""
+    dice, at = random.Random(seed), start + 5
+    while at < start + seconds - 5:
+        faults = draw_round(dice, at + 1.5)
+        for fault in faults:
+            fault.at = min(fault.at, start + seconds - 1)
+            fault.lasts = min(fault.lasts, start + seconds - fault.at)
+        yield at, faults
+        at = max(fault.at + fault.lasts for fault in faults) + dice.choice([1, 4, 6, 8, 17])
