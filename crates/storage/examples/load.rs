@@ -11,7 +11,7 @@ use std::{fs, thread};
 
 use shoal_base::{LeaderEpoch, Moment, NewBatch, Now, PartitionId, Retention, Sequence, TopicId};
 use shoal_disk::FolderDisk;
-use shoal_storage::{Job, Lane, Limits, Lookup, Store};
+use shoal_storage::{Job, Lane, Lookup, Store};
 
 const PRODUCERS: u64 = 120;
 
@@ -26,8 +26,7 @@ fn main() -> std::io::Result<()> {
     let partition = |index: u64| PartitionId { topic: TopicId(1), index: (index % logs) as u32 };
     let disk = &FolderDisk::new(&args[1])?;
     let began = Instant::now();
-    let mut store =
-        Store::recover_with(disk, Limits::of_design(&std::env::var("DESIGN").unwrap_or_default()))?;
+    let mut store = Store::recover(disk)?;
     let kept: u64 = store.partitions().filter_map(|id| store.log(id)).map(|log| log.bytes()).sum();
     println!("recovered {} MB in {:.2?}", kept >> 20, began.elapsed());
     (0..logs).for_each(|index| store.open(partition(index), Retention::default()));

@@ -33,8 +33,6 @@ pub struct Limits {
     pub(crate) large_frame: u64,
     /// A shared file takes no more frames once it is this long.
     pub(crate) shared_file: u64,
-    /// Whether segments that keep much dead room in shared files are copied out of them.
-    pub(crate) copies_out: bool,
     /// Bytes of a segment for each entry of its index.
     pub(crate) index_interval: u64,
     /// Memory for the keys of one pass of compaction. A log with more new keys takes more passes.
@@ -63,7 +61,6 @@ impl Default for Limits {
             large_batch: 2 * KB,
             large_frame: 64 * KB,
             shared_file: 64 * MB,
-            copies_out: true,
             index_interval: 64 * KB,
             keys: 16 * MB,
             slice: MB,
@@ -74,17 +71,6 @@ impl Default for Limits {
 }
 
 impl Limits {
-    /// The designs that `examples/rivals.rs` compares.
-    pub fn of_design(name: &str) -> Self {
-        match name {
-            // Every batch is written twice.
-            "segments" => Self { large_frame: u64::MAX, ..Self::default() },
-            // Every batch stays in the one log, and a partition has only an index into it.
-            "shared" => Self { large_batch: 0, large_frame: 0, copies_out: false, ..Self::default() },
-            _ => Self::default(),
-        }
-    }
-
     /// So small that a few dozen records meet segments, indexes, checkpoints and cold reads. For tests.
     pub fn tiny() -> Self {
         Self {
@@ -101,7 +87,6 @@ impl Limits {
             large_batch: 200,
             large_frame: 256,
             shared_file: 16 * KB,
-            copies_out: true,
             index_interval: 256,
             keys: 512,
             slice: 512,

@@ -40,9 +40,7 @@ impl Store {
         let live = self.live_bytes(self.segments());
         let files = live.iter().map(|(file, &live)| (*file, live, self.sharing.sizes[file].max(1)));
         let waste: u64 = files.clone().map(|(_, live, size)| size.saturating_sub(live)).sum();
-        if !self.limits.copies_out
-            || waste <= self.logs.values().map(Log::bytes).sum::<u64>() / 4 + 2 * self.limits.shared_file
-        {
+        if waste <= self.logs.values().map(Log::bytes).sum::<u64>() / 4 + 2 * self.limits.shared_file {
             return None;
         }
         let (emptiest, ..) = files.min_by_key(|&(_, live, size)| live * 1000 / size)?;
