@@ -3,63 +3,16 @@
 //! Old records share a link, and the follower's journal, with live writes. So they go in small rounds, and
 //! a round starts only when the last has been synced: a live write never queues behind more than one.
 
-use std::collections::VecDeque;
 use std::time::Duration;
 
-use shoal_base::{BrokerId, Moment, PartitionId};
+use shoal_base::{BrokerId, Moment};
 
 use crate::Replicas;
-use crate::link::Peer;
+use crate::leader::{BATCH_BYTES, Fed};
 use crate::role::Role;
 
 const ROUND_BYTES: usize = 1 << 20;
-/// What a batch counts for beyond its bytes. A megabyte of one-record batches would hold up both brokers'
-/// loops for several milliseconds.
-pub const BATCH_BYTES: usize = 3 << 10;
 const READS_IN_FLIGHT: usize = 4;
-
-/// The partitions of one link whose followers have not been sent all of the log.
-#[derive(Default)]
-pub struct Backlog {
-    queue: VecDeque<PartitionId>,
-    loading: Vec<PartitionId>,
-    /// The link's total of bytes sent when the last round ended.
-    round_end: u64,
-}
-
-impl Backlog {
-    pub fn is_empty(&self) -> bool {
-        self.queue.is_empty()
-    }
-}
-
-pub enum Fed {
-    Piece { batches: usize, bytes: usize, rebuilding: bool, more: bool },
-    Loading,
-    Throttled,
-    Nothing,
-}
-
-impl Peer {
-    pub fn fall_behind(&mut self, id: PartitionId) {
-        if let Some(link) = &mut self.link {
-            link.backlog.queue.push_back(id);
-        }
-    }
-
-    pub fn handle_loaded(&mut self, id: PartitionId) {
-        let Some(backlog) = self.link.as_mut().map(|link| &mut link.backlog) else { return };
-        for loaded in backlog.loading.extract_if(.., |loading| *loading == id) {
-            backlog.queue.push_front(loaded);
-        }
-    }
-
-    fn is_ready_for_round(&self) -> bool {
-        self.link
-            .as_ref()
-            .is_some_and(|link| !link.backlog.is_empty() && link.credited >= link.backlog.round_end)
-    }
-}
 
 /// Spaces out what is sent to replicas that are being rebuilt or moved.
 #[derive(Default)]

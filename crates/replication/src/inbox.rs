@@ -3,7 +3,6 @@
 use std::net::SocketAddr;
 
 use bytes::Bytes;
-use rustc_hash::FxHashMap;
 use shoal_base::{BrokerId, LeaderEpoch, Now, PartitionId};
 
 use crate::Replicas;
@@ -11,9 +10,6 @@ use crate::context::AfterSync;
 use crate::link::{BadFrame, FrameReader, LinkId};
 use crate::message::{FromFollower, Message, Session};
 use crate::role::Role;
-
-/// Sessions opened by followers whose metadata is ahead of ours, kept until ours catches up.
-pub type EarlyFollows = FxHashMap<PartitionId, (Session, FromFollower)>;
 
 impl Replicas {
     pub fn handle_link_up(&mut self, now: Now, link: LinkId, dialed: Option<SocketAddr>) {

@@ -25,6 +25,8 @@ pub struct Replicas {
     pub(crate) echo_asked: Asked,
     pub(crate) throttle: Throttle,
     pub(crate) cut_off: bool,
+    /// Every peer has just fallen silent, which may be the start of being cut off.
+    pub(crate) unheard: bool,
     pub(crate) pinged_at: Moment,
     pub(crate) sounded_at: Moment,
     review_at: Option<Moment>,
@@ -60,6 +62,7 @@ impl Replicas {
             echo_asked: Asked::default(),
             throttle: Throttle::default(),
             cut_off: false,
+            unheard: false,
             pinged_at: Moment::START,
             sounded_at: Moment::START,
             review_at: None,

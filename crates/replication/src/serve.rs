@@ -115,6 +115,12 @@ impl Replicas {
         self.cut_off
     }
 
+    /// Whether every peer has fallen silent for longer than a rack takes to be fenced. If it is our rack,
+    /// other brokers know the new leaders already.
+    pub fn may_be_replaced(&self) -> bool {
+        self.unheard
+    }
+
     pub fn next_notice(&mut self) -> Option<Notice> {
         self.cx.notices.pop_front()
     }

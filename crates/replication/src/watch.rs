@@ -7,7 +7,7 @@ use shoal_metadata::{InSyncProposal, LogReport, Request, Standing};
 use crate::Replicas;
 use crate::context::Asked;
 use crate::notice::{Notice, Output, Refusal};
-use crate::patience::{ASK_AGAIN, GIVE_UP};
+use crate::patience::{ASK_AGAIN, GIVE_UP, SLOW};
 use crate::role::Role;
 
 #[derive(Default)]
@@ -48,6 +48,7 @@ impl Replicas {
             || !self.damaged.is_empty()
             || (cx.controller.is_none() && !self.partners.is_empty())
             || self.cut_off
+            || self.unheard
             || cx.links.need_review()
     }
 
@@ -113,6 +114,7 @@ impl Replicas {
             cx.links.peers().for_each(|peer| peer.ping(cx.now.at));
         }
         let shortest_silence = cx.links.peers().map(|peer| peer.silence(&cx.clock)).min();
+        self.unheard = shortest_silence.is_some_and(|silence| (2 * SLOW..=GIVE_UP).contains(&silence));
         let cut_off = adrift && shortest_silence > Some(GIVE_UP);
         if cut_off && !self.cut_off {
             tracing::warn!("cut off from the controller and from every peer: sending clients elsewhere");

@@ -22,6 +22,9 @@ const NOT_TOLD: i32 = i32::MIN;
 impl Handler for MetadataRequest {
     fn handle(self: Box<Self>, api: &mut Api, call: Call<'_>) {
         let Some(Call { replicas, to, .. }) = api.unless_cut_off(call) else { return };
+        if replicas.may_be_replaced() {
+            return api.connections.close(to, "this broker's peers are silent, so another may know better");
+        }
         let (image, header) = (replicas.image(), to.header);
         let mut writer = Writer::responding(header, 256);
         if header.version >= 3 {

@@ -14,6 +14,7 @@ use smallvec::SmallVec;
 
 use self::confirm::{Confirmations, Purpose};
 use self::progress::{Durability, Feed, Progress};
+pub use self::sessions::{BATCH_BYTES, Fed};
 use crate::context::{AfterSync, Asked, Context};
 use crate::notice::{Notice, Refusal, Waiter, Written};
 

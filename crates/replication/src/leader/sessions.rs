@@ -6,9 +6,20 @@ use shoal_storage::{Log, Lookup};
 
 use super::Leader;
 use super::progress::Feed;
-use crate::catch_up::{BATCH_BYTES, Fed};
 use crate::context::Context;
 use crate::message::{FromFollower, FromLeader, Message, Session};
+
+/// What a batch counts for beyond its bytes when feeding. A megabyte of one-record batches would hold up both brokers'
+/// loops for several milliseconds.
+pub const BATCH_BYTES: usize = 3 << 10;
+
+/// What came of feeding a follower that is behind.
+pub enum Fed {
+    Piece { batches: usize, bytes: usize, rebuilding: bool, more: bool },
+    Loading,
+    Throttled,
+    Nothing,
+}
 
 impl Leader {
     pub fn has_follower(&self, broker: BrokerId) -> bool {

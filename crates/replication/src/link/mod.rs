@@ -1,5 +1,6 @@
 //! One link to each broker that shares a partition with this one.
 
+mod backlog;
 mod frames;
 mod peer;
 

@@ -3,13 +3,13 @@
 
 use std::time::Duration;
 
-use shoal_base::{Batch, BrokerId, Moment, Offset, Sender};
+use rustc_hash::FxHashMap;
+use shoal_base::{Batch, BrokerId, Moment, Offset, PartitionId, Sender};
 
+use super::backlog::Backlog;
 use super::{FrameWriter, LinkId};
 use crate::Output;
-use crate::catch_up::Backlog;
-use crate::inbox::EarlyFollows;
-use crate::message::{Message, Session};
+use crate::message::{FromFollower, Message, Session};
 use crate::patience::{QUIET, Stopwatch, UNREACHABLE};
 
 /// Bytes of batches that may be unconfirmed on a link. Beyond it, partitions wait in the backlog.
@@ -46,7 +46,8 @@ pub struct Link {
     pub sent: u64,
     pub credited: u64,
     pub backlog: Backlog,
-    pub early: EarlyFollows,
+    /// Sessions opened by followers whose metadata is ahead of ours, kept until ours catches up.
+    pub early: FxHashMap<PartitionId, (Session, FromFollower)>,
 }
 
 impl Peer {
@@ -91,6 +92,24 @@ impl Peer {
         link.outbox.batch(batch);
         link.sent += batch.len() as u64;
         self.silent_since.get_or_insert(now);
+    }
+
+    pub fn fall_behind(&mut self, id: PartitionId) {
+        if let Some(link) = &mut self.link {
+            link.backlog.queue.push_back(id);
+        }
+    }
+
+    pub fn handle_loaded(&mut self, id: PartitionId) {
+        if let Some(link) = &mut self.link {
+            link.backlog.handle_loaded(id);
+        }
+    }
+
+    pub fn is_ready_for_round(&self) -> bool {
+        self.link
+            .as_ref()
+            .is_some_and(|link| !link.backlog.is_empty() && link.credited >= link.backlog.round_end)
     }
 
     pub fn credit(&mut self, bytes: usize) {
