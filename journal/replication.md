@@ -58,4 +58,4 @@ epoch, and also waits for the leader's leave. That combination is tested by the 
 
 A returning rack raised everyone's p99 from about 15 ms to 60 or 75 ms for a second or two. Old records went out in rounds
 of 1 MB, which is 2,000 one-record batches, and a broker may feed or be fed on six links at once. A round now counts each
-batch as 3 KB more than its bytes.
+batch as 3 KB more than its bytes. We have not measured that change by itself.
