@@ -23,8 +23,8 @@ pub const GIVE_UP: Duration = Duration::from_millis(2_800);
 /// controller would have fenced the other side if the fault were theirs.
 pub const UNREACHABLE: Duration = Duration::from_secs(4);
 
-/// Measures waits, leaving out what passed while this process was not running: after its own stall, a
-/// broker cannot tell who was late.
+/// Measures how late others are, and starts again after each stall of this process, which then cannot tell
+/// who was late. So it is not for a client's wait, which would never end at a broker that keeps stalling.
 #[derive(Clone, Copy, Default)]
 pub struct Stopwatch {
     now: Moment,

@@ -46,7 +46,7 @@ pub(super) struct Confirmations {
 
 impl Confirmations {
     pub fn oldest_wait(&self, cx: &Context) -> Option<Duration> {
-        self.open.front().map(|oldest| cx.clock.since(oldest.since))
+        self.open.front().map(|oldest| cx.now.at - oldest.since)
     }
 }
 

@@ -150,9 +150,8 @@ impl Leader {
 
     fn give_up_if_stuck(&mut self, cx: &mut Context, lags: &[Duration]) {
         let counted = self.followers.iter().zip(lags).filter(|(follower, _)| follower.counts());
-        // A follower's lag starts afresh when it restarts, and a write's wait does not.
-        let oldest_write =
-            self.waiting.iter().map(|write| write.since).min().map(|since| cx.clock.since(since));
+        // A follower's lag starts afresh when it restarts or when we stall, and a client's wait does not.
+        let oldest_write = self.waiting.iter().map(|write| cx.now.at - write.since).max();
         let longest = counted.map(|(_, &lag)| lag).chain(self.own.lag(&cx.clock)).chain(oldest_write).max();
         self.stuck = self.has_too_few_in_sync() || longest > Some(GIVE_UP);
         if self.stuck {

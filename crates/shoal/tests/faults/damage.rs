@@ -18,14 +18,24 @@ fn truncate(path: &Path, at: u64) {
     File::options().write(true).open(path).unwrap().set_len(at).unwrap();
 }
 
-/// Once a checkpoint has made them the only copy on this disk.
-fn await_segments(cluster: &Cluster) -> Vec<PathBuf> {
+/// Returns the folder, in which no journal holds the early records a second time any more.
+fn await_checkpoint(cluster: &Cluster) -> PathBuf {
     let logs = cluster.disk(VICTIM).data().join("logs");
     wait_for("there is a checkpoint", || {
         (fs::metadata(logs.join("checkpoint-1")).ok()?.len() > 0).then_some(())
     });
-    let files = fs::read_dir(logs).unwrap().map(|file| file.unwrap().path());
-    files.filter(|path| path.extension().is_some_and(|it| it == "log")).collect()
+    logs
+}
+
+/// Each with a place in it to damage. One that mostly points into shared files is short.
+fn await_segments(cluster: &Cluster) -> Vec<(PathBuf, u64)> {
+    let files = fs::read_dir(await_checkpoint(cluster)).unwrap().map(|file| file.unwrap().path());
+    let segments = files.filter(|path| path.extension().is_some_and(|it| it == "log"));
+    let with_place = |path: PathBuf| {
+        let last = fs::metadata(&path).unwrap().len().checked_sub(1)?;
+        Some((path, 10_000.min(last / 2)))
+    };
+    segments.filter_map(with_place).collect()
 }
 
 /// Segments are named TOPIC-PARTITION-NUMBER.log.
@@ -41,7 +51,7 @@ fn in_segments(damage: fn(&Path, u64), while_stopped: bool) {
         if while_stopped {
             cluster.stop(VICTIM);
         }
-        segments.iter().for_each(|path| damage(path, 10_000));
+        segments.iter().for_each(|(path, at)| damage(path, *at));
         if while_stopped {
             cluster.start(&[VICTIM]);
             cluster.await_whole();
@@ -80,6 +90,55 @@ fn the_segments_of_a_running_broker_are_truncated() {
 #[test]
 fn the_segments_of_a_stopped_broker_are_truncated() {
     in_segments(truncate, true);
+}
+
+/// Large batches are written once, to a shared file, and segments only point there.
+fn in_a_shared_file(damage: fn(&Path, u64), while_stopped: bool) {
+    under_load(Setup::of(3), |cluster| {
+        let mut probe = Probe::of_new_topic(cluster, "large", &[VICTIM, 1, 2]);
+        // More than a checkpoint would carry itself.
+        let (value, mut end) = (vec![b'L'; 400 << 10], 0);
+        for _ in 0..10 {
+            end = 1 + wait_for("a large write is acknowledged", || probe.write_value(cluster, &value).ok());
+        }
+        let path = await_checkpoint(cluster).join("journal-shared-0");
+        let at = fs::read(&path).unwrap().windows(100).position(|bytes| bytes == &value[..100]).unwrap();
+        if while_stopped {
+            cluster.stop(VICTIM);
+        }
+        damage(&path, at as u64);
+        if while_stopped {
+            cluster.start(&[VICTIM]);
+            cluster.await_whole();
+        }
+        let mut probe = probe.at(cluster, VICTIM);
+        wait_for("the damage is found", || {
+            let _ = probe.read_up_to(cluster, end);
+            let tells = |&broker: &i32| cluster.log_of(broker).contains("broker 0 found damage in large-0");
+            cluster.everyone().iter().any(tells).then_some(())
+        });
+        wait_for("the damaged broker serves the records again", || probe.read_up_to(cluster, end).ok());
+    });
+}
+
+#[test]
+fn a_bit_flips_in_a_shared_file_of_a_running_broker() {
+    in_a_shared_file(flip_a_bit, false);
+}
+
+#[test]
+fn a_bit_flips_in_a_shared_file_of_a_stopped_broker() {
+    in_a_shared_file(flip_a_bit, true);
+}
+
+#[test]
+fn a_shared_file_of_a_running_broker_is_truncated() {
+    in_a_shared_file(truncate, false);
+}
+
+#[test]
+fn a_shared_file_of_a_stopped_broker_is_truncated() {
+    in_a_shared_file(truncate, true);
 }
 
 /// The repair shows when another voter dies, and no decision can be made without the one that was damaged.

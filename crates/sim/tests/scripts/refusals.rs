@@ -50,6 +50,27 @@ fn without_a_controller_only_partitions_that_need_a_decision_refuse() {
     });
 }
 
+/// A starved process is late again and again, and its clients wait all the while.
+#[test]
+fn a_leader_that_keeps_stalling_still_refuses_promptly() {
+    apart(async |sim| {
+        let (_, mut producer) = written(sim, "needs-a-smaller-set", &[A, B, C]).await;
+        lose_the_majority(sim).await;
+        sim.cut_power(C);
+        sim.spawn(async |sim| {
+            for _ in 0..20 {
+                sim.sleep(ms(800)).await;
+                sim.pause(A);
+                sim.sleep(ms(200)).await;
+                sim.resume(A);
+            }
+        });
+        for _ in 0..3 {
+            refusal(sim, &mut producer, A, PROMPTLY).await;
+        }
+    });
+}
+
 #[test]
 fn a_setting_makes_every_write_refuse_without_a_controller() {
     apart(async |sim| {

@@ -57,8 +57,12 @@ impl Probe {
 
     /// Fails the test unless some answer comes promptly, though the request would allow half a minute.
     pub fn write(&mut self, cluster: &Cluster) -> Result<i64, ResponseError> {
+        self.write_value(cluster, b"probe")
+    }
+
+    pub fn write_value(&mut self, cluster: &Cluster, value: &[u8]) -> Result<i64, ResponseError> {
         let mut batch = BatchBuilder::default();
-        batch.push(std::time::UNIX_EPOCH.elapsed().unwrap().as_millis() as i64, None, Some(b"probe"));
+        batch.push(std::time::UNIX_EPOCH.elapsed().unwrap().as_millis() as i64, None, Some(value));
         let records = batch.finish(Codec::None, None).place(0, LeaderEpoch(-1)).bytes().clone();
         let partition =
             PartitionProduceData::default().with_index(self.partition).with_records(Some(records));
