@@ -2,7 +2,7 @@
 
 The simulator runs everything that decides, but not the server's sockets, threads and files, nor the kernel on whose
 answers the failure detector rests. `crates/shoal/tests/faults` runs real brokers under `shoal bench`'s load and history
-check, and harms them. As root: `cargo test -p shoal --test faults`. The 35 tests take 64 s side by side on 32 cores.
+check, and harms them. As root: `cargo test -p shoal --test faults`. Side by side they take a little over a minute on 32 cores.
 Without root each prints `SKIPPED`, or fails if `CI=true`.
 
 ## The rig
@@ -48,7 +48,31 @@ Two tests were wrong as first written, and were replaced:
 Measured on a shared machine, in one run, looking every 50 ms: other brokers led 0.04 to 0.11 s after a kill, and 3.0 to
 3.2 s after a pause, a cut either way or a hung disk, whether or not the victim was the controller.
 
+## On a starved machine
+
+Seven failed in a run at a load average of 180 on 32 cores. No record was lost or wrong, and no leader moved for a
+stall, for loss or for delay.
+
+| Test | What the logs show | Cause |
+|---|---|---|
+| No controller majority | A write had no answer for 5 s | A bug, as far as we can tell: see below |
+| A bit flips, running broker | The test flipped byte 10,000 of a shorter file | The test's: see below |
+| A bit flips, and truncation, stopped broker | The damage was found and repaired. Then writes timed out: the load itself began them up to 25 s late, and they were acknowledged 95 s after they were due | Starvation |
+| Truncation, running broker | The damage was found. Then a fetch for 500 records waited 5 s | Not shown. Probably there were not yet 500 |
+| Loss and jitter | Sixteen terms in two minutes, and each broker in turn heard from nobody for seconds | Starvation |
+| Slow network | The rack was replaced in 15.4 s. The voters had no lasting controller for the 45 s before | Starvation |
+
+In those last two it took the rig up to 5 s to make a host, which is three `ip` commands, and in another test 25 s.
+
+**The bug.** Replication starts its clocks again whenever its own process was 100 ms late, since it then cannot tell who
+else was. It did that to a write's wait too, so a leader that was late once in every 2.8 s never refused. The logs do
+not show such short stalls, but a script that pauses the leader for 200 ms in each second failed in the same way. A
+client's wait now runs on the plain clock. Judgements of other brokers still start again, so no leader moves sooner.
+
+**The test.** When syncs are slow, frames grow large enough for shared files, and a segment holds only short pointers.
+The test now damages byte 10,000 or the middle, whichever comes first. Four new tests write batches that are sure to lie
+in a shared file, and damage one of them there.
+
 ## Not covered
 
-Nothing scrubs. Damage in a segment is found when that part is read, or at a start if the file is short, so a flipped
-bit on a follower can lie unseen until it leads.
+The scrub, which first runs after an hour. It is left to the storage tests and the simulator.
