@@ -102,16 +102,18 @@ class Rig:
         file = self.folder / f"{len(self.loads)}.json"
         words = [word for name, value in options.items() for word in (f"--{name.replace('_', '-')}", value)]
         load = self.client("bench", "--json", file, *flags, *words)
-        lines = iter(load.stderr)
+        said = []
+        lines = (said.append(line) or line for line in load.stderr)
         any(line.startswith("measuring") for line in lines)
         began = self.usage(load)
 
         def report():
             any(line.startswith("draining") for line in lines)
-            ended, complaint = self.usage(load), "".join(lines)
+            ended = self.usage(load)
+            said.extend(load.stderr)
             load.wait()
             if not file.read_text():
-                raise RuntimeError(f"the load failed: {complaint}")
+                raise RuntimeError(f"the load failed: {said[-1]}")
             found = json.loads(file.read_text())
             if found["violations"]:
                 raise SystemExit(f"a promise was broken: {found['violations']}")
