@@ -74,10 +74,6 @@ impl Client {
         }
     }
 
-    pub fn wants_bytes(&self) -> bool {
-        !self.stranger && self.next.is_none() && self.ahead.is_empty() && !self.framed.has_frame()
-    }
-
     /// Does the reading and parsing that `serve` would begin with, which needs nothing but the client.
     pub fn read_ahead(&mut self, now: Moment, scratch: &mut Scratch) {
         if self.stranger || self.next.is_some() || !self.ahead.is_empty() {

@@ -17,7 +17,7 @@ use super::client::{Client, Pause};
 use crate::complaint::Complaint;
 use crate::crew;
 use crate::events::Source;
-use crate::net::{Framed, Scratch, Stream};
+use crate::net::{Scratch, Stream};
 
 /// For a client whose machine has vanished, or that has stopped reading altogether.
 const GIVE_UP_AFTER: Duration = Duration::from_secs(120);
@@ -210,16 +210,6 @@ impl Clients {
     pub fn deadline(&self) -> Option<Moment> {
         let can_go_on = !self.active.is_empty() || !self.wanting_room.is_empty() && self.room() > 0;
         (can_go_on || self.totals.held_bytes > self.limits.held_bytes).then_some(Moment::START)
-    }
-
-    /// Lends the streams of the active clients that `pick` chooses.
-    pub fn lend(&mut self, pick: fn(&Client) -> bool, work: impl FnOnce(&mut [&mut Framed])) {
-        let mut lent: Vec<_> = self.active.iter().filter_map(|id| self.seats.remove_entry(id)).collect();
-        lent.iter().for_each(|(_, seat)| self.totals.subtract(&seat.client));
-        let picked = lent.iter_mut().filter(|(_, seat)| pick(&seat.client));
-        work(&mut picked.map(|(_, seat)| &mut seat.client.framed).collect::<Vec<_>>());
-        lent.iter().for_each(|(_, seat)| self.totals.add(&seat.client));
-        self.seats.extend(lent);
     }
 
     fn share(&mut self, work: impl Fn(&mut Client, &mut Scratch) + Sync) {

@@ -19,7 +19,6 @@ use shoal_base::{Moment, earliest};
 use shoal_disk::Disk;
 use shoal_node::{ControlInput, DataInput, DataOutput, DataPlane, LinkId};
 
-use self::client::Client;
 use self::clients::Clients;
 pub use self::clients::Limits;
 use self::disk::DiskLanes;
@@ -27,7 +26,7 @@ use crate::certificates::Certificates;
 use crate::crew::Crew;
 use crate::events::{Mailbox, Reactor, Source};
 use crate::lobby::Lobby;
-use crate::net::{Listener, Port, Ring, Scratch, Stream};
+use crate::net::{Listener, Port, Scratch, Stream};
 use crate::peer::{Arrival, Channel, Channels};
 use crate::workers::Workers;
 use crate::{Error, clock, control};
@@ -61,7 +60,6 @@ pub struct DataLoop {
     links: Channels,
     scratch: Scratch,
     crew: Crew,
-    ring: Option<Ring>,
     /// What the last turn gave to links: the best guess at how much the next will read.
     link_bytes: usize,
     stop_by: Option<Moment>,
@@ -90,7 +88,6 @@ impl DataLoop {
             links: Channels::new(MAX_LINK_FRAME_BYTES),
             scratch: Scratch::default(),
             crew: Crew::default(),
-            ring: Ring::new(),
             link_bytes: 0,
             stop_by: None,
         }
@@ -164,9 +161,6 @@ impl DataLoop {
                 Arrival::End => DataInput::LinkDown(LinkId(id)),
             });
         });
-        if let Some(ring) = &mut self.ring {
-            self.clients.lend(Client::wants_bytes, |streams| ring.receive(streams));
-        }
         self.clients.read(now, &mut self.scratch, inputs);
         for (stream, from) in self.listener.iter_mut().flat_map(|listener| listener.accept(now)) {
             inputs.extend(self.clients.admit(now, self.reactor.registry(), stream, from));
@@ -223,9 +217,6 @@ impl DataLoop {
         let (sockets, bytes) = (self.links.active() + self.clients.active(), self.link_bytes);
         self.crew.help(sockets, bytes, || self.links.flush_ahead(), || self.clients.flush_ahead(now));
         self.links.flush();
-        if let Some(ring) = &mut self.ring {
-            self.clients.lend(|_| true, |streams| ring.send(streams));
-        }
         self.clients.flush(now);
     }
 

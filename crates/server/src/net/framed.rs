@@ -37,21 +37,6 @@ impl Framed {
         Ok(count)
     }
 
-    pub(super) fn received(&mut self, bytes: &[u8], emptied: bool) {
-        self.inbox.extend(bytes);
-        if emptied {
-            self.stream.emptied();
-        }
-    }
-
-    pub(super) fn only_piece(&mut self) -> Option<&Bytes> {
-        self.outbox.only_piece().filter(|_| self.stream.is_writable())
-    }
-
-    pub(super) fn sent(&mut self, count: usize) {
-        self.outbox.advance(count);
-    }
-
     pub fn next_frame(&mut self, max_bytes: usize) -> io::Result<Option<Bytes>> {
         self.inbox.next_frame(max_bytes)
     }

@@ -4,13 +4,11 @@ mod framed;
 mod inbox;
 mod listener;
 mod outbox;
-mod ring;
 mod stream;
 mod tls;
 
 pub use framed::{Framed, Scratch};
 pub use listener::{Listener, Port};
-pub use ring::Ring;
 pub use stream::Stream;
 
 /// Kafka's four big-endian bytes, used between brokers too.

@@ -58,18 +58,13 @@ impl Outbox {
         }
     }
 
-    pub fn only_piece(&mut self) -> Option<&Bytes> {
-        self.end_copy();
-        self.pieces.front().filter(|_| self.pieces.len() == 1)
-    }
-
     fn end_copy(&mut self) {
         if !self.copied.is_empty() {
             self.pieces.push_back(mem::take(&mut self.copied).into());
         }
     }
 
-    pub fn advance(&mut self, mut written: usize) {
+    fn advance(&mut self, mut written: usize) {
         self.len -= written;
         while let Some(whole) = self.pieces.pop_front_if(|piece| piece.len() <= written) {
             written -= whole.len();

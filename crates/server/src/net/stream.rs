@@ -4,7 +4,6 @@
 
 use std::io::{self, ErrorKind, IoSlice, Read, Write};
 use std::net::SocketAddr;
-use std::os::fd::{AsRawFd, RawFd};
 use std::time::Duration;
 
 use mio::event::Event;
@@ -88,15 +87,6 @@ impl Stream {
 
     pub fn is_readable(&self) -> bool {
         self.socket.readable || self.tls.as_ref().is_some_and(|tls| tls.is_readable())
-    }
-
-    /// The socket, unless it is encrypted.
-    pub(super) fn plain(&self) -> Option<RawFd> {
-        self.tls.is_none().then(|| self.socket.tcp.as_raw_fd())
-    }
-
-    pub(super) fn emptied(&mut self) {
-        self.socket.readable = self.socket.hung_up;
     }
 
     pub fn is_writable(&self) -> bool {
