@@ -13,16 +13,18 @@ use shoal_disk::Disk;
 
 use crate::checkpoint::{self, Checkpoint};
 use crate::job::Trouble;
-use crate::journal::SharedFile;
 use crate::segment::{FileId, Piece, Segment};
 
 const CHECKPOINT_STEPS_A_ROUND: usize = 16;
 const RETRY: Duration = Duration::from_millis(500);
 
-#[derive(Clone, Copy, PartialEq)]
+#[derive(PartialEq)]
 pub(crate) enum Garbage {
     Segment(FileId),
-    Shared(SharedFile),
+    /// Any other file, by its name.
+    File(String),
+    /// What a closed segment's file holds beyond this size.
+    End(FileId, u64),
 }
 
 impl Garbage {
@@ -169,7 +171,10 @@ impl Step {
         };
         match self {
             Self::Write(piece) => piece.write(disk, buffer, writes_back),
-            Self::Remove(Garbage::Shared(file)) => disk.remove(&file.name()).or_else(unless_gone),
+            Self::Remove(Garbage::File(name)) => disk.remove(name).or_else(unless_gone),
+            Self::Remove(Garbage::End(file, size)) => {
+                disk.open_existing(&file.log_name()).and_then(|file| file.resize(*size)).or_else(unless_gone)
+            }
             Self::Remove(Garbage::Segment(file)) => {
                 disk.remove(&file.index_name()).or_else(unless_gone)?;
                 disk.remove(&file.log_name()).or_else(unless_gone)

@@ -165,6 +165,11 @@ impl Journal {
         self.in_flight_since.map_or(Duration::ZERO, |since| now - since)
     }
 
+    /// Whether whole frames are queueing for a shared file.
+    pub fn has_shared_backlog(&self) -> bool {
+        !self.is_stuck() && self.waiting.iter().any(|frame| frame.is_shared)
+    }
+
     /// Whether the last write found no room.
     pub fn is_stuck(&self) -> bool {
         self.retry_at.is_some()

@@ -48,9 +48,10 @@ impl FileId {
         format!("{}-{}.index", self.partition, self.number)
     }
 
-    pub fn is_name(name: &str) -> bool {
-        name.starts_with(|first: char| first.is_ascii_digit())
-            && (name.ends_with(".log") || name.ends_with(".index"))
+    /// `None` unless it is the name of a segment or its index.
+    pub fn number_in(name: &str) -> Option<u64> {
+        let stem = name.strip_suffix(".log").or_else(|| name.strip_suffix(".index"))?;
+        stem.rsplit_once('-')?.1.parse().ok().filter(|&number| number < 1 << 62)
     }
 }
 

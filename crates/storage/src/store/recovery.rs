@@ -22,7 +22,7 @@ use super::sharing::Sharing;
 use super::sweep::Sweep;
 use super::upkeep::Upkeep;
 use super::{Notice, Store};
-use crate::background::Background;
+use crate::background::{Background, Garbage};
 use crate::checkpoint::Checkpoint;
 use crate::job::Trouble;
 use crate::journal::{Journal, Mark, Replay, SharedFile};
@@ -90,37 +90,36 @@ impl Store {
         Ok(store)
     }
 
-    /// Clears away the segments that no log names. If the state is not `known`, they may be all that is
-    /// left of it.
-    fn clear_strays(&self, disk: &dyn Disk, known: bool) -> io::Result<()> {
+    /// Has the segments that no log names removed later, since freeing blocks would take most of a start. If
+    /// the state is not `known`, they may be all that is left of it.
+    fn clear_strays(&mut self, disk: &dyn Disk, known: bool) -> io::Result<()> {
         let names = |segment: &Segment| [segment.file.log_name(), segment.file.index_name()];
         let named: BTreeSet<String> = self.segments().flat_map(names).collect();
-        let is_stray = |name: &&String| match SharedFile::parse(name) {
-            Some(_) => !known,
-            None => FileId::is_name(name) && !named.contains(*name),
-        };
-        for name in disk.list()?.iter().filter(is_stray) {
-            if known {
-                disk.remove(name)?;
-            } else {
+        for name in disk.list()?.into_iter().filter(|name| !named.contains(name)) {
+            let number = FileId::number_in(&name);
+            if !known && (number.is_some() || SharedFile::parse(&name).is_some()) {
                 tracing::error!("no checkpoint is left to say what {name} holds: it is now {name}.lost");
-                disk.rename(name, &format!("{name}.lost"))?;
+                disk.rename(&name, &format!("{name}.lost"))?;
+            } else if let Some(number) = number {
+                self.upkeep.next_file = self.upkeep.next_file.max(number);
+                self.remove_when_synced([Garbage::File(name)]);
             }
         }
         disk.sync_names()
     }
 
-    /// Cuts off what was written after the checkpoint, and returns the files that lack some of the rest.
-    fn trim_segments(&self, disk: &dyn Disk) -> io::Result<Vec<FileId>> {
-        let mut short = Vec::new();
+    /// Has what was written after the checkpoint cut off later, and returns the files that lack some of the rest.
+    fn trim_segments(&mut self, disk: &dyn Disk) -> io::Result<Vec<FileId>> {
+        let (mut short, mut ends) = (Vec::new(), Vec::new());
         for segment in self.segments() {
-            match disk.open_existing(&segment.file.log_name()).and_then(|file| Ok((file.size()?, file))) {
-                Ok((size, file)) if size > segment.size => file.resize(segment.size)?,
-                Ok((size, _)) if size == segment.size => {}
+            match disk.open_existing(&segment.file.log_name()).and_then(|file| file.size()) {
+                Ok(size) if size > segment.size => ends.push(Garbage::End(segment.file, segment.size)),
+                Ok(size) if size == segment.size => {}
                 Err(error) if error.kind() != ErrorKind::NotFound => return Err(error),
                 _ => short.push(segment.file),
             }
         }
+        self.remove_when_synced(ends);
         Ok(short)
     }
 

@@ -35,7 +35,7 @@ impl Store {
         let needed = self.live_bytes(self.segments().chain(self.upkeep.replaced_segments()));
         let Sharing { sizes, replayed_from, .. } = &mut self.sharing;
         let dead: Vec<_> = sizes.extract_if(..*replayed_from, |file, _| !needed.contains_key(file)).collect();
-        self.remove_when_synced(dead.into_iter().map(|(file, _)| Garbage::Shared(file)));
+        self.remove_when_synced(dead.into_iter().map(|(file, _)| Garbage::File(file.name())));
 
         let live = self.live_bytes(self.segments());
         let files = live.iter().map(|(file, &live)| (*file, live, self.sharing.sizes[file].max(1)));

@@ -2,8 +2,8 @@
 
 use std::cmp::Reverse;
 use std::collections::VecDeque;
-use std::mem;
 use std::time::Duration;
+use std::{iter, mem};
 
 use shoal_base::{Moment, Now, Offset, PartitionId, earliest};
 
@@ -17,6 +17,8 @@ use crate::log::Log;
 use crate::segment::{FileId, Segment};
 
 const MEASURE_DELAY: Duration = Duration::from_secs(1);
+/// Freeing a file's blocks can take milliseconds, and flushes wait behind it.
+const REMOVALS_A_ROUND: usize = 16;
 const LONGEST_REST: Duration = Duration::from_millis(50);
 
 /// Batches that one flush gave to segments.
@@ -84,10 +86,10 @@ impl Store {
     }
 
     pub(super) fn upkeep_deadline(&self) -> Option<Moment> {
-        let Upkeep { cached, checkpoint_at, checkpointing, measure_at, rest_until, .. } = &self.upkeep;
+        let Upkeep { cached, checkpoint_at, measure_at, rest_until, .. } = &self.upkeep;
         // What needs a round of its own waits for the present one, whose end brings a poll.
         let rounds =
-            earliest([rest_until.or(checkpoint_at.filter(|_| checkpointing.is_none())), *measure_at]);
+            earliest([rest_until.or(checkpoint_at.filter(|_| self.may_begin_checkpoint())), *measure_at]);
         let expiry = cached.front().map(|&(expiry, _)| expiry);
         earliest([expiry, rounds.filter(|_| self.background.is_caught_up())])
     }
@@ -124,7 +126,9 @@ impl Store {
         if !self.background.is_stuck() {
             self.upkeep.rest_until.take_if(|until| *until <= now.at);
             if self.upkeep.rest_until.is_none() {
-                if self.upkeep.draining_to.is_some() || self.is_checkpoint_due(now.at) {
+                if self.may_begin_checkpoint()
+                    && (self.upkeep.draining_to.is_some() || self.is_checkpoint_due(now.at))
+                {
                     self.approach_checkpoint();
                 }
                 self.background.advance_checkpoint();
@@ -132,9 +136,10 @@ impl Store {
             self.flush_if_crowded();
         }
         let synced = self.journal.synced();
-        while let Some((_, file)) = self.upkeep.garbage.pop_front_if(|(ticket, _)| *ticket <= synced) {
-            self.background.remove(file);
-        }
+        let garbage = iter::from_fn(|| self.upkeep.garbage.pop_front_if(|(ticket, _)| *ticket <= synced));
+        // On a full disk, the next round may be a while.
+        let most = if self.background.is_stuck() { usize::MAX } else { REMOVALS_A_ROUND };
+        garbage.take(most).for_each(|(_, file)| self.background.remove(file));
         let must_measure = self.upkeep.measure_at.take_if(|at| *at <= now.at).is_some();
         if self.is_full() && !must_measure {
             self.upkeep.measure_at.get_or_insert(now.at + MEASURE_DELAY);
@@ -202,11 +207,14 @@ impl Store {
         upkeep.flushing.push(Flushed { id, from, end: flushed_end(log), weight });
     }
 
+    /// A backlog would be written twice, when the disk is already behind. It does end: a journal that has
+    /// grown too long holds the writers back.
+    fn may_begin_checkpoint(&self) -> bool {
+        self.upkeep.checkpointing.is_none() && !self.journal.has_shared_backlog()
+    }
+
     fn is_checkpoint_due(&mut self, now: Moment) -> bool {
         let (limits, length) = (&self.limits, self.journal.length());
-        if self.upkeep.checkpointing.is_some() {
-            return false;
-        }
         if length >= limits.short_journal {
             self.upkeep.checkpoint_at.get_or_insert(now + limits.checkpoint_delay);
         }
