@@ -53,9 +53,17 @@ A reader replaying 920 MB/s from the page cache did not show in the writers' p99
 1.3 to 2.6 s whether the folder held 60 MB or 2.4 GB (0.85 s and 6 s in the best and worst single runs); it goes to replaying
 the journal and to removing and making again the segments written since the checkpoint.
 
-## The rival
+## Keeping out of the journal's way
 
-One shared log with an index for each partition writes each byte once. It has **not been built**. The background column bounds
-what it could save: under a quarter of the disk threads' CPU with one-record batches, but half to two thirds with full ones,
-and half of the bytes. Against that, by reasoning, it cannot free one topic's bytes without copying the others', and a replay of
-one partition reads a block for every record.
+Pieces were at first sent to the device without waiting, so a journal write could queue behind megabytes of them. Now each is
+waited for before the next, and a checkpoint that is in no hurry rests for twice as long as it works. With nine stores on one shared
+disk at 15,000 batches a second each, in one run of each, p99 went from 31-40 ms to 16-17 ms. The worst wait did not improve (73-85 ms,
+then 107-114 ms), and its cause was not found.
+
+One piece at a time is slow on a busy machine: filling a store managed 20 MB/s on six crowded cores. So once a round exceeds 4 MB, its
+pieces stay in the page cache for the checkpoint.
+
+Under `strace`, 60% of a recovery's time in system calls went to removing the segments written since the checkpoint, at 2.5 ms a
+file on a file system that discards freed blocks. Recovery now frees nothing, and the background does it, 16 files a round.
+
+The rival, one shared log, is in [shared-log.md](shared-log.md).
