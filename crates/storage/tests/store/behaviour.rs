@@ -121,6 +121,20 @@ fn size_deletes_whole_segments_and_leaves_at_least_the_limit() {
 }
 
 #[test]
+fn batches_that_were_cut_off_do_not_count_towards_the_size() {
+    for cut in 0..24 {
+        let mut rig = Rig::new(Retention { delete: true, max_bytes: Some(5000), ..keep_all() });
+        rig.fill(100);
+        rig.wait(2);
+        rig.store.truncate(P, 100 - cut);
+        rig.commit_all();
+        rig.wait(2);
+        assert!(rig.log().start() > 0);
+        assert!(rig.read_all(P).iter().map(|batch| batch.len()).sum::<usize>() >= 5000, "{cut} were cut");
+    }
+}
+
+#[test]
 fn a_filling_disk_is_noticed_while_writes_still_succeed() {
     let mut rig = Rig::new(keep_all());
     rig.disk.set_capacity(Some(200_000));
