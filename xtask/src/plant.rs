@@ -70,11 +70,26 @@ fn scratch() -> PathBuf {
 /// Writes only what differs, so that the last run's build stays good.
 fn copy_sources() -> Result<()> {
     let files = stdout_of(&mut git(&["ls-files", "--cached", "--others", "--exclude-standard"]))?;
+    remove_leftovers(Path::new("crates"))?;
     for file in files.lines().map(Path::new) {
         let (Ok(source), copy) = (fs::read(root().join(file)), scratch().join(file)) else { continue };
         if fs::read(&copy).ok().as_ref() != Some(&source) {
             fs::create_dir_all(copy.parent().expect("it lies in the scratch folder"))?;
             fs::write(copy, source)?;
+        }
+    }
+    Ok(())
+}
+
+/// Of sources that have since been moved or deleted.
+fn remove_leftovers(folder: &Path) -> Result<()> {
+    for entry in fs::read_dir(scratch().join(folder)).into_iter().flatten().flatten() {
+        let path = folder.join(entry.file_name());
+        match (root().join(&path).exists(), entry.path().is_dir()) {
+            (true, true) => remove_leftovers(&path)?,
+            (true, false) => {}
+            (false, true) => fs::remove_dir_all(entry.path())?,
+            (false, false) => fs::remove_file(entry.path())?,
         }
     }
     Ok(())
