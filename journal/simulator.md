@@ -21,6 +21,12 @@
 - **The checker also looks inside.** With clients' histories alone, 5 of 18 planted bugs got through 600 seeds: a bad
   replica shows only if it is elected next. We added the rule that every trusted replica holds all that clients know
   of, and blackouts in which one disk rolls back. Three of those five were then caught.
+- **A missing record needs an excuse, judged from what clients sent:** its deletion was asked for, it may have been old
+  enough by some broker's clock, enough bytes came after it, or its key has a later value. About half of all topics
+  compact or have a limit.
+- **Every offset commit carries a new offset,** so a read names the attempt that it saw. It may fall only to an attempt
+  that got no answer, which like any request can arrive late. 15% of seeds have groups, whose topic makes a run slower.
+- **Half the producers move on to a new leader** while the old one still owes them answers, as Java's does.
 
 A seed costs about 80 ms of one core. A profile is flat: no function takes more than 5%.
 
@@ -47,37 +53,23 @@ the first write, which would have been a weaker promise.
 With these fixes, a run from seed 0 was stopped after 73,000 seeds with one failure, which was the simulator's own: in seed
 28774 its load kept asking for four copies after a drain had left three brokers. It now asks for one on each.
 
+Two more came with retention and deletion:
+
+- **A replica built after a deletion stored a retry twice.** It was told only which producers it could not know, and
+  let those start anywhere. Now it is sent their remembered batches. 5,000 seeds missed this; it was found by reading,
+  and `tests/scripts/cleanup.rs` failed until the fix.
+- **`retention.bytes` could keep less than it promised** (seeds 839 and 1311). It counted files' sizes, which include
+  our framing and batches that a truncation had hidden. Now it counts batches, and a segment that was cut as none.
+  The test is `batches_that_were_cut_off_do_not_count_towards_the_size`, in `crates/storage`.
+
 ## The checks can fail
 
-Bugs were planted one at a time in a scratch copy, and seeds run from 0. None is in the repository.
-
-| Planted bug | First failing seed | Caught by |
-|---|--:|---|
-| A follower acknowledges before its sync | 29 | The audit of disks |
-| A follower truncates to its high watermark | 5 | Trusted replicas |
-| A restarted follower stays trusted | 2 | Trusted replicas |
-| A follower is admitted before it has caught up | 2 | Trusted replicas |
-| The high watermark does not wait for a proposed member | 83 | Trusted replicas |
-| One report decides an election | 21 | Trusted replicas |
-| A proposal need not name the partition's version | 174 | Trusted replicas |
-| A follower counts before it reaches the epoch's start | 98 | Trusted replicas |
-| A leader skips the check of a follower's last epoch | 42 | A read that changed |
-| A leader keeps a restarted follower's progress | 6 | Progress |
-| Truncation does not rewind producers | 199 | Progress |
-| A new leader gives the latest offset too early | 19 | Offsets |
-| The journal's last frame is not rewritten at a start | 9 | The audit of disks |
-| A checkpoint does not sync its segments | 1 | Progress |
-| A restarted voter counts in full | 37 | One order |
-| A voter acknowledges before its sync | 141 with an earlier mix of faults; none of 1,000 with this one | One order |
-| Reports are ranked without their stamps | none of 3,000 | |
-| A vote is for an id, not an incarnation | none of 3,000 | |
-| A Raft message is taken by any incarnation | none of 3,000 | |
-
-The last three need long, exact sequences. The model check finds each (`model-check.md`).
+`cargo xtask plant` shows that, bug by bug: see `planted-bugs.md`.
 
 ## Not covered
 
-- Seeded clients use one partition a request and no fetch sessions, and topics keep everything.
+- Seeded clients use one partition a request and no fetch sessions. They send no tombstones,
+  and commit offsets from outside any group, so no seed has a rebalance or compacts the groups' topic.
 - No run is long enough for the metadata log to be trimmed or rewritten for its size.
 - Nothing reads a follower's old segments, so damage there can stay unfound. The simulator then lets no other disk
   forget, and leaves that disk out of the audit. A real cluster has no such protection.
