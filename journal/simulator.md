@@ -56,7 +56,7 @@ With these fixes, a run from seed 0 was stopped after 73,000 seeds with one fail
 Two more came with retention and deletion:
 
 - **A replica built after a deletion stored a retry twice.** It was told only which producers it could not know, and
-  let those start anywhere. Now it is sent their remembered batches. 5,000 seeds missed this; it was found by reading,
+  let those start anywhere. Now it is sent their remembered batches. 5,000 seeds of the load as it then was missed this; it was found by reading,
   and `tests/scripts/cleanup.rs` failed until the fix.
 - **`retention.bytes` could keep less than it promised** (seeds 839 and 1311). It counted files' sizes, which include
   our framing and batches that a truncation had hidden. Now it counts batches, and a segment that was cut as none.

@@ -1,0 +1,76 @@
+# Planted bugs
+
+A check that has never failed may be unable to. So `xtask/bugs` holds 35 bugs, each a patch of a line or a few, with a
+sentence that says what it does.
+
+    cargo xtask plant                     # all of them: about half a minute each on 8 cores
+    cargo xtask plant one-report-elects   # or those named
+
+It copies the sources to `target/plant`, and first sees the simulator pass there. Then it applies one patch at a time,
+runs seeds 0 to 1999 until one fails, and runs the scripts. It fails if any bug gets through.
+
+Feature flags would keep the bugs compiling as the code changes, but would put a switch in the broker's source. A patch
+cannot be switched on in any binary. The price is that it goes stale when its own line changes; the task then names it.
+
+## What caught each
+
+A seed's trace changes with the code, so these numbers show only how soon a bug tends to be found. Seeds count from 0.
+"Trusted replicas" is the rule that every replica that could be elected holds all that clients know of.
+
+Measured at f57f6e2, when the load had no cleanup or commits yet:
+
+| Bug | First failing seed | Its check | Scripts that fail |
+|---|--:|---|---|
+| `broker-serves-before-it-registers` | 9 | Progress | 2 |
+| `duplicate-is-acknowledged-at-once` | 8 | Trusted replicas | 3 |
+| `follower-acknowledges-before-its-sync` | 29 | The audit of disks | 0 |
+| `follower-is-admitted-early` | 2 | Trusted replicas | 0 |
+| `leader-acknowledges-before-its-sync` | 25 | Trusted replicas | 2 |
+| `leader-skips-the-epoch-check` | 423 | Progress | 0 |
+| `log-epochs-are-not-compared` | 8 | Offsets | 5 |
+| `one-report-elects` | 37 | Trusted replicas | 5 |
+| `progress-outlives-a-restart` | 58 | Trusted replicas | 0 |
+| `proposal-ignores-incarnations` | 635 | Trusted replicas | 0 |
+| `proposal-ignores-the-version` | 284 | Trusted replicas | 0 |
+| `proposed-member-is-ignored` | 50 | Trusted replicas | 0 |
+| `reports-rank-by-last-epoch` | none of 2,000 |  | `a_restored_log_does_not_win_on_the_epoch_of_its_last_record` |
+| `restarted-disk-is-trusted` | 2 | Trusted replicas | 9 |
+| `stamp-comes-before-the-epoch-start` | 5 | Trusted replicas | 0 |
+| `stranded-leader-never-resigns` | none of 2,000 |  | `an_idle_leader_that_reaches_no_follower_is_replaced` and 2 more |
+| `suspect-member-is-ignored` | 5 | Trusted replicas | 2 |
+| `suspect-voters-count-in-full` | 39 | One order | 2 |
+| `truncate-to-the-high-watermark` | 5 | Trusted replicas | 6 |
+| `truncation-keeps-producer-state` | 199 | Progress | 0 |
+| `uncommitted-records-are-served` | 4 | Offsets | 0 |
+| `voter-acknowledges-before-its-sync` | 133 | One order | 0 |
+
+Measured with the present load:
+
+| Bug | First failing seed | Its check | Scripts that fail |
+|---|--:|---|---|
+| `checkpoint-does-not-sync-segments` | 0 | The audit of disks | 4 |
+| `commit-is-answered-before-it-is-replicated` | 19 | Commits | 0 |
+| `compaction-drops-the-last-value` | 1 | A record missing without excuse | 0 |
+| `coordinator-loads-only-to-the-high-watermark` | 22 | Commits | 0 |
+| `last-journal-frame-is-not-rewritten` | 239 | The audit of disks | 0 |
+| `latest-offset-comes-too-early` | 38 | Offsets | 0 |
+| `old-reports-count` | none of 2,000 |  | `a_report_from_before_the_last_write_elects_nobody` |
+| `raft-message-suits-any-incarnation` | none of 2,000 |  | `a_restored_tail_is_not_committed_on_the_strength_of_an_earlier_runs_acknowledgement` and 1 more |
+| `rebuilt-log-forgets-its-producers` | 1108 | Refusal | 1 |
+| `retention-deletes-a-segment-too-many` | 3 | A record missing without excuse | 0 |
+| `retry-to-an-old-leader-is-forgotten` | 35 | Refusal | 0 |
+| `vote-is-for-an-id` | none of 2,000 |  | `a_leader_that_rolled_back_and_is_invited_again_does_not_get_the_same_vote_twice` |
+| `voter-progress-outlives-a-restart` | none of 2,000 |  | `a_restored_tail_is_not_committed_on_the_strength_of_an_earlier_runs_acknowledgement` |
+
+## What the misses taught
+
+- **`old-reports-count` first got through everything,** even the script of execution 7: the controller drops a
+  partition's reports once it has a leader, which hid the missing check. The script now holds one report up on the
+  network until the next leaderless epoch.
+- **`voter-progress-outlives-a-restart` got through the seeds and the script of execution 8.** Our reading is that a voter
+  also fetches committed entries as any broker does, which hides a missing resend. What is left is the false commit, and
+  that needs a fault timed to one heartbeat. The quorum's own scripts can do that, so the task runs them too.
+- **No test could fail for `vote-is-for-an-id`,** not even the one named for it. Every reply carries the term, so a
+  rolled-back candidate learns it from its trial ballot and stands in the next. Only an invitation to succeed the leader
+  skips the trial, and a new script in `crates/quorum` goes that way.
+- The seeds were not sharpened for these. Each needs a long, exact sequence, which a script gives at no cost to the mix.
