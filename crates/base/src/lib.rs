@@ -7,7 +7,7 @@ mod retention;
 mod time;
 
 pub use batch::{Batch, BatchError, BatchHeader, NewBatch, Sequence};
-pub use frame::{Frame, Undecodable, decode, encode};
+pub use frame::{Frame, Undecodable, decode, decode_next, encode};
 pub use ids::{BrokerId, ClusterId, Incarnation, LeaderEpoch, Offset, PartitionId, Sender, TopicId};
 pub use retention::Retention;
 pub use time::{Moment, Now, earliest};

@@ -211,6 +211,34 @@ impl Image {
         }
     }
 
+    /// The same as [`Self::apply`] of each, but finds a topic once for a whole stretch of its partitions.
+    pub fn apply_all(&mut self, mut records: impl Iterator<Item = Record>, delta: &mut Delta) {
+        let mut next = records.next();
+        while let Some(record) = next {
+            let stretch = if let Record::PartitionChanged(id, _) = &record {
+                self.topics.get_mut(&id.topic)
+            } else {
+                None
+            };
+            let Some(topic) = stretch.map(Arc::make_mut) else {
+                self.apply(record, delta);
+                next = records.next();
+                continue;
+            };
+            let mut partitions = topic.partitions.focus_mut();
+            next = Some(record);
+            while let Some(Record::PartitionChanged(id, changed)) =
+                next.take_if(|it| matches!(it, Record::PartitionChanged(id, _) if id.topic == topic.id))
+            {
+                if let Some(partition) = partitions.get_mut(id.index as usize) {
+                    delta.note_change(id, partition, &changed);
+                    *partition = changed;
+                }
+                next = records.next();
+            }
+        }
+    }
+
     fn edit_broker(&mut self, id: BrokerId, edit: impl FnOnce(&mut Broker)) {
         if let Some(broker) = self.brokers.get_mut(&id) {
             edit(Arc::make_mut(broker));

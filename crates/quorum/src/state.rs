@@ -5,12 +5,14 @@ use std::net::SocketAddr;
 use bytes::Bytes;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
-use shoal_base::{BrokerId, ClusterId};
+use shoal_base::{BrokerId, ClusterId, decode_next};
 use shoal_metadata::{Delta, Image, Record};
 
 /// No LZ4 block expands by more than this, so a larger claim is refused before anything is allocated.
 const GREATEST_EXPANSION: usize = 255;
 const LARGEST_UNPACKED: usize = 1 << 30;
+/// The first byte of a [`Change::Records`].
+const RECORDS: u8 = 0;
 
 /// A voter, and where to find it until it registers.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -71,16 +73,27 @@ impl State {
     /// Applies the next entry. A new Raft leader's first entry is empty.
     pub fn apply(&mut self, term: u64, data: &[u8], delta: &mut Delta) -> Result<(), Unreadable> {
         if !data.is_empty() {
-            match unpack(data)? {
-                Change::Records(records) => records.into_iter().for_each(|it| self.image.apply(it, delta)),
-                Change::Voters(voters) if voters.is_empty() => return Err(Unreadable),
-                Change::Voters(voters) => self.voters = voters,
+            let plain = expand(data)?;
+            match plain.split_first() {
+                Some((&RECORDS, records)) => self.image = applied(self.image.clone(), records, delta)?,
+                _ => match shoal_base::decode(&plain) {
+                    Ok(Change::Voters(voters)) if !voters.is_empty() => self.voters = voters,
+                    _ => return Err(Unreadable),
+                },
             }
         }
         self.image.index += 1;
         self.term = term;
         Ok(())
     }
+}
+
+/// Decodes as it goes: a list of a rack's records would be larger than the image.
+fn applied(mut image: Image, mut records: &[u8], delta: &mut Delta) -> Result<Image, Unreadable> {
+    let mut left: usize = decode_next(&mut records).map_err(|_| Unreadable)?;
+    let decoded = (0..left).map_while(|_| decode_next(&mut records).ok());
+    image.apply_all(decoded.inspect(|_| left -= 1), delta);
+    if left == 0 { Ok(image) } else { Err(Unreadable) }
 }
 
 /// An entry is packed once, by its proposer, and stored and relayed as it is.
@@ -91,10 +104,42 @@ pub fn pack(value: &impl Serialize) -> Bytes {
 }
 
 pub fn unpack<T: DeserializeOwned>(packed: &[u8]) -> Result<T, Unreadable> {
+    shoal_base::decode(&expand(packed)?).map_err(|_| Unreadable)
+}
+
+fn expand(packed: &[u8]) -> Result<Vec<u8>, Unreadable> {
     let (size, block) = lz4_flex::block::uncompressed_size(packed).map_err(|_| Unreadable)?;
     if size > block.len().saturating_mul(GREATEST_EXPANSION).min(LARGEST_UNPACKED) {
         return Err(Unreadable);
     }
-    let plain = lz4_flex::decompress(block, size).map_err(|_| Unreadable)?;
-    shoal_base::decode(&plain).map_err(|_| Unreadable)
+    lz4_flex::decompress(block, size).map_err(|_| Unreadable)
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Instant;
+
+    use shoal_base::{PartitionId, TopicId};
+    use shoal_metadata::Partition;
+
+    use super::*;
+
+    #[test]
+    #[ignore = "a measurement"]
+    fn applying_an_entry_that_changes_every_partition() {
+        let partition =
+            |n: u32| Partition::new([n * 7, n * 11 + 1, n * 13 + 2].map(|n| BrokerId(n as i32 % 1000)));
+        let (id, mut before) = (TopicId(0), State::blank(ClusterId::default()));
+        let created = Record::TopicCreated { id, uuid: Default::default(), name: "all".into() };
+        let added = Record::PartitionsAdded(id, (0..200_000).map(partition).collect());
+        before.apply(1, &pack(&Change::Records(vec![created, added])), &mut Delta::default()).unwrap();
+        let change = |index| Record::PartitionChanged(PartitionId { topic: id, index }, partition(index + 1));
+        let entry = pack(&Change::Records((0..200_000).map(change).collect()));
+        let time = |_| {
+            let (mut state, began) = (before.clone(), Instant::now());
+            state.apply(1, &entry, &mut Delta::for_holder(BrokerId(7))).unwrap();
+            began.elapsed()
+        };
+        println!("{:?}", (0..8).map(time).collect::<Vec<_>>());
+    }
 }
