@@ -1,8 +1,8 @@
 //! Work on the folder of a broker. Filling it through the store is many times quicker than through clients.
 
+use std::fs;
 use std::path::Path;
 use std::time::{SystemTime, UNIX_EPOCH};
-use std::{fs, thread};
 
 use anyhow::{Context, Result, ensure};
 use rustix::fs::{Advice, fadvise};
@@ -35,10 +35,8 @@ pub fn fill(data: &Path, bytes: u64, unix_ms: i64) -> Result<()> {
             store.append(now, id, NewBatch::wrap(&RECORD, 1, timestamp, None).place(end, epoch));
             store.commit(id, end);
         }
-        while store.synced() < store.written() {
-            ensure!(!store.health(now).full && store.health(now).failed.is_none(), "the disk takes no more");
-            work(&mut store, &disk, now);
-        }
+        work(&mut store, &disk, now);
+        ensure!(!store.health(now).full && store.health(now).failed.is_none(), "the disk takes no more");
     }
     Ok(())
 }
@@ -58,13 +56,14 @@ pub fn middle_timestamp(data: &Path) -> Result<i64> {
     }
 }
 
+/// Runs jobs until there are none. The journal's go first, which makes the writes to segments large.
 fn work(store: &mut Store, disk: &FolderDisk, now: Now) {
     let mut jobs = Vec::new();
-    store.poll(now, &mut jobs);
-    thread::scope(|scope| {
-        let running: Vec<_> = jobs.into_iter().map(|job| scope.spawn(|| job.run(disk))).collect();
-        running.into_iter().for_each(|job| store.handle_done(now, job.join().expect("jobs do not panic")));
-    });
+    loop {
+        store.poll(now, &mut jobs);
+        let Some(first) = (0..jobs.len()).min_by_key(|&at| jobs[at].lane()) else { return };
+        store.handle_done(now, jobs.remove(first).run(disk));
+    }
 }
 
 /// Of the segments.
