@@ -50,7 +50,7 @@ hold the emptiest file are copied out. No byte is copied twice, so the worst cas
 - **Shared files through the page cache,** to help readers who are a little behind: 5.1 to 6.8 s of journal CPU for 1.7 GB, against
   1.4 to 1.8 s written directly. So a reader more than about 48 MB behind goes to the disk.
 - **Checkpoints over a backlog** copied batches that were still waiting for their shared frame: 2,140 MB written for 1,720, just when
-  the disk was behind. A checkpoint now waits for such a backlog to end.
+  the disk was behind. A checkpoint now waits for such a backlog to end; that was not measured again.
 
 ## Not shown
 

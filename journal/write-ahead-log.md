@@ -60,8 +60,8 @@ waited for before the next, and a checkpoint that is in no hurry rests for twice
 disk at 15,000 batches a second each, in one run of each, p99 went from 31-40 ms to 16-17 ms. The worst wait did not improve (73-85 ms,
 then 107-114 ms), and its cause was not found.
 
-One piece at a time is slow on a busy machine: filling a store managed 20 MB/s on six crowded cores. So once a round exceeds 4 MB, its
-pieces stay in the page cache for the checkpoint.
+One piece at a time would cap a broker that is catching up, so once a round exceeds 4 MB its pieces stay in the page cache for the
+checkpoint. That is reasoning: its gain was not measured.
 
 Under `strace`, 60% of a recovery's time in system calls went to removing the segments written since the checkpoint, at 2.5 ms a
 file on a file system that discards freed blocks. Recovery now frees nothing, and the background does it, 16 files a round.

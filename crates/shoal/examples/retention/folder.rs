@@ -12,7 +12,8 @@ use shoal_storage::{Log, Lookup, Store};
 
 use crate::{LOGS, SEGMENT_BYTES};
 
-const RECORD: [u8; 1000] = [7; 1000];
+/// Bytes appended at once.
+const STEP: usize = 40 << 20;
 const DAY_MS: i64 = 24 * 60 * 60 * 1000;
 
 pub fn unix_ms() -> i64 {
@@ -20,7 +21,7 @@ pub fn unix_ms() -> i64 {
 }
 
 /// Records are a second apart in each log, and begin six days ago, within the default retention.
-pub fn fill(data: &Path, bytes: u64, unix_ms: i64) -> Result<()> {
+pub fn fill(data: &Path, bytes: u64, record: &[u8], unix_ms: i64) -> Result<()> {
     let disk = FolderDisk::new(data.join("logs"))?;
     let (mut store, now) = (Store::recover(&disk)?, Now { at: Moment::START, unix_ms });
     let logs: Vec<_> = store.partitions().collect();
@@ -28,11 +29,11 @@ pub fn fill(data: &Path, bytes: u64, unix_ms: i64) -> Result<()> {
     logs.iter()
         .for_each(|&id| store.open(id, Retention { segment_bytes: SEGMENT_BYTES, ..Retention::default() }));
     while logs.iter().filter_map(|&id| store.log(id)).map(Log::bytes).sum::<u64>() < bytes {
-        for &id in logs.iter().cycle().take(100 * logs.len()) {
+        for &id in logs.iter().cycle().take(STEP / record.len() / logs.len() * logs.len()) {
             let log = store.log(id).expect("it is open");
             let (end, epoch) = (log.end(), log.stamp().context("the log has had no leader")?);
             let timestamp = unix_ms - 6 * DAY_MS + end * 1000;
-            store.append(now, id, NewBatch::wrap(&RECORD, 1, timestamp, None).place(end, epoch));
+            store.append(now, id, NewBatch::wrap(record, 1, timestamp, None).place(end, epoch));
             store.commit(id, end);
         }
         work(&mut store, &disk, now);
@@ -66,10 +67,12 @@ fn work(store: &mut Store, disk: &FolderDisk, now: Now) {
     }
 }
 
-/// Of the segments.
+/// Of the segments and the shared files.
 pub fn size(data: &Path) -> Result<u64> {
     let entries = fs::read_dir(data.join("logs"))?.flatten();
-    let segments = entries.filter(|entry| entry.path().extension().is_some_and(|it| it == "log"));
+    let segments = entries.filter(|entry| {
+        entry.file_name().to_str().is_some_and(|it| it.ends_with(".log") || it.contains("shared"))
+    });
     Ok(segments.filter_map(|entry| entry.metadata().ok()).map(|metadata| metadata.len()).sum())
 }
 

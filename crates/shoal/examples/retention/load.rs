@@ -44,7 +44,7 @@ pub async fn delete_other_topics(client: &Client) -> Result<()> {
 
 /// The waits, in order.
 pub async fn read_at_random(client: &Client, reads: u64) -> Result<Vec<Duration>> {
-    let (mut reader, end) = (Reader::new(client).await?, client.end_offset(TOPIC, 0).await?);
+    let (mut reader, end) = (Reader::new(client).await?, client.end_offset(TOPIC, 0).await? - 1);
     let mut waits = Vec::new();
     for scattered in (1..=reads).map(|read| read.wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 1) {
         let began = Instant::now();
@@ -57,13 +57,13 @@ pub async fn read_at_random(client: &Client, reads: u64) -> Result<Vec<Duration>
 
 /// Reads log after log from its start, as fast as it can and never from the cache. Returns bytes a second.
 pub async fn replay(client: &Client, data: &Path, stop: &AtomicBool) -> Result<f64> {
-    let (mut reader, end) = (Reader::new(client).await?, client.end_offset(TOPIC, 0).await?);
+    let mut reader = Reader::new(client).await?;
     let began = Instant::now();
     for partition in (0..LOGS).cycle().take_while(|_| !stop.load(Ordering::Relaxed)) {
         if partition == 0 {
             folder::drop_from_cache(data)?;
         }
-        let mut offset = 0;
+        let (mut offset, end) = (0, client.end_offset(TOPIC, partition).await?);
         while offset < end {
             offset = reader.fetch(partition, offset).await?;
         }

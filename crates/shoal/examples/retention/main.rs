@@ -2,7 +2,8 @@
 //!
 //! | Step | |
 //! |---|---|
-//! | `fill=GB` | Brings a lone broker's 400 logs up to this size. |
+//! | `fill=GB` | Brings a lone broker's 400 logs up to this size, with batches of 1 KB. |
+//! | `pour=GB` | The same with batches of 32 KB, which stay in shared files. |
 //! | `measure` | Restart, memory, old reads, and what a replay costs writers. |
 //! | `delete` | Deletes half by age, and half of the rest by size. |
 //! | `rebuild=GB` | Times an empty broker's return to two full ones. |
@@ -24,8 +25,10 @@ const LOGS: i32 = 400;
 /// Far below the default, so that 30 GB make more segments than 200 GB would.
 const SEGMENT_BYTES: u64 = 16 << 20;
 const GB: u64 = 1_000_000_000;
+const SMALL: &[u8] = &[7; 1000];
+const LARGE: &[u8] = &[7; 32_000];
 const PATIENCE: Duration = Duration::from_secs(600);
-const ALL_STEPS: &str = "rebuild=2 fill=3 measure fill=10 measure fill=30 measure delete";
+const ALL_STEPS: &str = "rebuild=2 fill=2 measure fill=10 measure pour=30 measure delete";
 
 fn main() -> Result<()> {
     let arguments: Vec<String> = env::args().skip(1).collect();
@@ -40,7 +43,8 @@ fn main() -> Result<()> {
     let steps = if steps.is_empty() { ALL_STEPS.to_owned() } else { steps.join(" ") };
     for step in steps.split(' ') {
         match step.split_once('=').unwrap_or((step, "")) {
-            ("fill", size) => fill(&layout(1), &[0], size.parse::<u64>()? * GB)?,
+            ("fill", size) => fill(&layout(1), &[0], size.parse::<u64>()? * GB, SMALL)?,
+            ("pour", size) => fill(&layout(1), &[0], size.parse::<u64>()? * GB, LARGE)?,
             ("measure", "") => measure(layout(1))?,
             ("delete", "") => delete(layout(1))?,
             ("rebuild", size) => rebuild(layout(3), size.parse::<u64>()? * GB)?,
@@ -50,7 +54,7 @@ fn main() -> Result<()> {
     Ok(())
 }
 
-fn fill(layout: &Layout, brokers: &[u16], bytes: u64) -> Result<()> {
+fn fill(layout: &Layout, brokers: &[u16], bytes: u64, record: &[u8]) -> Result<()> {
     if !layout.folder.exists() {
         let mut cluster = LocalCluster::start(layout.clone())?;
         let settings = vec![("segment.bytes".into(), SEGMENT_BYTES.to_string())];
@@ -61,7 +65,7 @@ fn fill(layout: &Layout, brokers: &[u16], bytes: u64) -> Result<()> {
         thread::sleep(Duration::from_secs(1));
     }
     let now_ms = folder::unix_ms();
-    brokers.iter().try_for_each(|&broker| folder::fill(&layout.data_dir(broker), bytes, now_ms))
+    brokers.iter().try_for_each(|&broker| folder::fill(&layout.data_dir(broker), bytes, record, now_ms))
 }
 
 fn measure(layout: Layout) -> Result<()> {
@@ -136,7 +140,7 @@ fn delete(layout: Layout) -> Result<()> {
 }
 
 fn rebuild(layout: Layout, bytes: u64) -> Result<()> {
-    fill(&layout, &[1, 2], bytes)?;
+    fill(&layout, &[1, 2], bytes, SMALL)?;
     fs::remove_dir_all(layout.data_dir(0))?;
     [1, 2].into_iter().try_for_each(|broker| folder::drop_from_cache(&layout.data_dir(broker)))?;
     let began = Instant::now();
