@@ -8,7 +8,7 @@ use std::time::Duration;
 use shoal_base::{BrokerId, Moment};
 
 use crate::Replicas;
-use crate::leader::{BATCH_BYTES, Fed};
+use crate::leader::{BATCH_OVERHEAD, Fed};
 use crate::role::Role;
 
 const ROUND_BYTES: usize = 1 << 20;
@@ -53,7 +53,7 @@ impl Replicas {
             let Some(Role::Leader(leader)) = self.roles.get_mut(&id) else { continue };
             match leader.feed(&mut self.cx, to, left, self.throttle.allows(now)) {
                 Fed::Piece { batches, bytes, rebuilding, more } => {
-                    left = left.saturating_sub(bytes + batches * BATCH_BYTES);
+                    left = left.saturating_sub(bytes + batches * BATCH_OVERHEAD);
                     if rebuilding {
                         self.throttle.charge(now, bytes, self.cx.image.settings().rebuild_bytes_per_second);
                     }

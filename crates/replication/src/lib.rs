@@ -13,18 +13,20 @@
 
 mod catch_up;
 mod context;
+mod damage;
 mod follower;
 mod inbox;
+mod isolation;
 mod leader;
 mod link;
 mod message;
 mod notice;
 mod patience;
 mod replicas;
+mod review;
 mod role;
 mod serve;
 mod sounding;
-mod watch;
 
 pub use link::LinkId;
 pub use notice::{Notice, Output, Refusal, Waiter, Written};

@@ -9,12 +9,12 @@ use shoal_storage::{self as storage, Done, Health, Job, Store};
 
 use crate::catch_up::Throttle;
 use crate::context::{AfterSync, Asked, Context};
+use crate::damage::Damage;
 use crate::link::{LinkId, Links};
 use crate::message::{FromFollower, Message};
 use crate::notice::{Notice, Output};
 use crate::patience::{REVIEW, Stopwatch};
 use crate::role::Role;
-use crate::watch::Damage;
 
 pub struct Replicas {
     pub(crate) roles: FxHashMap<PartitionId, Role>,
@@ -24,9 +24,10 @@ pub struct Replicas {
     pub(crate) damaged: BTreeMap<PartitionId, Damage>,
     pub(crate) echo_asked: Asked,
     pub(crate) throttle: Throttle,
+    /// Neither a controller nor any peer has been heard for seconds.
     pub(crate) cut_off: bool,
-    /// Every peer has just fallen silent, which may be the start of being cut off.
-    pub(crate) unheard: bool,
+    /// All of them, which may be the start of being cut off.
+    pub(crate) peers_just_fell_silent: bool,
     pub(crate) pinged_at: Moment,
     pub(crate) sounded_at: Moment,
     review_at: Option<Moment>,
@@ -62,7 +63,7 @@ impl Replicas {
             echo_asked: Asked::default(),
             throttle: Throttle::default(),
             cut_off: false,
-            unheard: false,
+            peers_just_fell_silent: false,
             pinged_at: Moment::START,
             sounded_at: Moment::START,
             review_at: None,

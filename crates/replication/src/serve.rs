@@ -118,7 +118,7 @@ impl Replicas {
     /// Whether every peer has fallen silent for longer than a rack takes to be fenced. If it is our rack,
     /// other brokers know the new leaders already.
     pub fn may_be_replaced(&self) -> bool {
-        self.unheard
+        self.peers_just_fell_silent
     }
 
     pub fn next_notice(&mut self) -> Option<Notice> {

@@ -35,7 +35,7 @@ impl Replicas {
         }
         for role in self.roles.values_mut() {
             if let Role::Leader(leader) = role {
-                leader.miss(cx, &lost);
+                leader.handle_lost_links(cx, &lost);
             }
         }
     }

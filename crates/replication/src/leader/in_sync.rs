@@ -12,7 +12,7 @@ use crate::context::{Asked, Context};
 use crate::message::{FromLeader, Message};
 use crate::notice::Refusal;
 use crate::patience::{ASK_AGAIN, ASK_AGAIN_AT_LEISURE, GIVE_UP, PROMPT, SLOW, UNREACHABLE};
-use crate::watch::Asks;
+use crate::review::Asks;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Fitness {

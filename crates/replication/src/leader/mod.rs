@@ -14,7 +14,7 @@ use smallvec::SmallVec;
 
 use self::confirm::{Confirmations, Purpose};
 use self::progress::{Durability, Feed, Progress};
-pub use self::sessions::{BATCH_BYTES, Fed};
+pub use self::sessions::{BATCH_OVERHEAD, Fed};
 use crate::context::{AfterSync, Asked, Context};
 use crate::notice::{Notice, Refusal, Waiter, Written};
 
@@ -37,6 +37,7 @@ pub struct Leader {
     asked: Asked,
     /// Writes have waited too long, and new ones are refused until that changes.
     stuck: bool,
+    /// It is listed for the next review.
     watched: bool,
 }
 
@@ -116,15 +117,8 @@ impl Leader {
             SequenceCheck::Next => self.push(cx, batch, waiter),
             SequenceCheck::Duplicate { base_offset, end_offset: end, max_timestamp } => {
                 let place = self.waiting.partition_point(|earlier| earlier.end <= end);
-                self.waiting.insert(
-                    place,
-                    Waiting {
-                        end,
-                        waiter,
-                        written: Written { base_offset, max_timestamp },
-                        since: cx.now.at,
-                    },
-                );
+                let written = Written { base_offset, max_timestamp };
+                self.waiting.insert(place, Waiting { end, waiter, written, since: cx.now.at });
                 self.acknowledge(cx);
             }
             // Some producers give up for good on this answer, and a deposed leader would give it wrongly.
@@ -158,12 +152,8 @@ impl Leader {
         cx.store.append(cx.now, self.id, batch);
         cx.after_sync(AfterSync::LeaderHolds(self.id, self.epoch, end));
         self.own.owe(end, now);
-        self.waiting.push_back(Waiting {
-            end,
-            waiter,
-            written: Written { base_offset, max_timestamp },
-            since: cx.now.at,
-        });
+        let written = Written { base_offset, max_timestamp };
+        self.waiting.push_back(Waiting { end, waiter, written, since: now });
     }
 
     pub fn handle_own_sync(&mut self, cx: &mut Context, synced: Offset) {

@@ -9,9 +9,9 @@ use super::progress::Feed;
 use crate::context::Context;
 use crate::message::{FromFollower, FromLeader, Message, Session};
 
-/// What a batch counts for beyond its bytes when feeding. A megabyte of one-record batches would hold up both brokers'
-/// loops for several milliseconds.
-pub const BATCH_BYTES: usize = 3 << 10;
+/// What a batch counts for beyond its bytes when feeding. A megabyte of one-record batches would hold up both
+/// brokers' loops for several milliseconds.
+pub const BATCH_OVERHEAD: usize = 3 << 10;
 
 /// What came of feeding a follower that is behind.
 pub enum Fed {
@@ -84,7 +84,7 @@ impl Leader {
     }
 
     /// These brokers have long had no link. Each now owes us the answer that its next session begins with.
-    pub fn miss(&mut self, cx: &mut Context, lost: &[BrokerId]) {
+    pub fn handle_lost_links(&mut self, cx: &mut Context, lost: &[BrokerId]) {
         let (log_end, mut any) = (cx.log(self.id).end(), false);
         for follower in self.followers.iter_mut().filter(|f| f.counts() && lost.contains(&f.broker)) {
             follower.durability.owe(log_end, cx.now.at);
@@ -122,7 +122,7 @@ impl Leader {
             }
         };
         let Some(peer) = cx.links.peer(to) else { return Fed::Nothing };
-        batches.truncate(1 + max_bytes / BATCH_BYTES);
+        batches.truncate(1 + max_bytes / BATCH_OVERHEAD);
         for batch in &batches {
             peer.send_batch(cx.now.at, *session, high_watermark, batch);
             (*sent, *told) = (batch.header().end_offset(), high_watermark);

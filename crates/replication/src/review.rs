@@ -2,12 +2,10 @@
 //! looks at just those partitions, and gathers what they need from the controller into a few requests.
 
 use shoal_base::{LeaderEpoch, PartitionId};
-use shoal_metadata::{InSyncProposal, LogReport, Request, Standing};
+use shoal_metadata::{InSyncProposal, LogReport, Request};
 
 use crate::Replicas;
-use crate::context::Asked;
-use crate::notice::{Notice, Output, Refusal};
-use crate::patience::{ASK_AGAIN, GIVE_UP, SLOW};
+use crate::notice::Output;
 use crate::role::Role;
 
 #[derive(Default)]
@@ -17,13 +15,6 @@ pub struct Asks {
     pub needs_echo: bool,
     reports: Vec<LogReport>,
     damage: Vec<PartitionId>,
-}
-
-#[derive(Default)]
-pub struct Damage {
-    asked: Asked,
-    /// We won an election with records that we cannot pass on, so we must lose the next.
-    yields: bool,
 }
 
 impl Asks {
@@ -48,7 +39,7 @@ impl Replicas {
             || !self.damaged.is_empty()
             || (cx.controller.is_none() && !self.partners.is_empty())
             || self.cut_off
-            || self.unheard
+            || self.peers_just_fell_silent
             || cx.links.need_review()
     }
 
@@ -63,7 +54,7 @@ impl Replicas {
         watched.dedup();
         watched.retain(|&id| self.review_partition(id, &mut asks));
         self.cx.watched.append(&mut watched);
-        self.review_damage(&mut asks);
+        self.review_damage(&mut asks.damage);
         if asks.needs_echo && self.echo_asked.again(&self.cx) {
             outputs.push(Output::Ask(Request::Echo(self.cx.rounds)));
         }
@@ -85,46 +76,5 @@ impl Replicas {
             }
             _ => false,
         }
-    }
-
-    /// A damaged copy gives up its standing, but only if another can take over: most of it is still good.
-    fn review_damage(&mut self, asks: &mut Asks) {
-        let cx = &self.cx;
-        self.damaged.retain(|&id, _| cx.store.log(id).is_some_and(|log| log.is_damaged()));
-        for (&id, Damage { asked, yields }) in &mut self.damaged {
-            *yields |=
-                matches!(self.roles.get(&id), Some(Role::Leader(leader)) if leader.strands_a_suspect(cx));
-            let replicas = cx.image.partition(id).into_iter().flat_map(|partition| &partition.replicas);
-            let trusted = replicas.filter(|r| r.standing == Standing::Trusted && cx.image.is_live(r.broker));
-            let (ours, others): (Vec<_>, Vec<_>) =
-                trusted.map(|r| r.broker).partition(|&broker| broker == cx.me.id);
-            if !ours.is_empty() && (*yields || !others.is_empty()) && asked.again(cx) {
-                asks.damage.push(id);
-            }
-        }
-    }
-
-    /// A broker that hears from nobody has probably been replaced, and would never learn of it. It sends
-    /// its clients away, to brokers that know.
-    fn review_isolation(&mut self) {
-        let cx = &mut self.cx;
-        let adrift = cx.controller.is_none();
-        if adrift && cx.now.at - self.pinged_at >= ASK_AGAIN {
-            self.pinged_at = cx.now.at;
-            cx.links.peers().for_each(|peer| peer.ping(cx.now.at));
-        }
-        let shortest_silence = cx.links.peers().map(|peer| peer.silence(&cx.clock)).min();
-        self.unheard = shortest_silence.is_some_and(|silence| (2 * SLOW..=GIVE_UP).contains(&silence));
-        let cut_off = adrift && shortest_silence > Some(GIVE_UP);
-        if cut_off && !self.cut_off {
-            tracing::warn!("cut off from the controller and from every peer: sending clients elsewhere");
-            for (&id, role) in &mut self.roles {
-                if let Role::Leader(leader) = role {
-                    leader.fail_waiting(cx, Refusal::NotLeader);
-                    cx.notices.push_back(Notice::Readable(id));
-                }
-            }
-        }
-        self.cut_off = cut_off;
     }
 }
