@@ -19,6 +19,7 @@ mod connections;
 mod data;
 mod failure;
 mod groups;
+mod handler;
 mod operator;
 mod request;
 mod security;
@@ -39,7 +40,7 @@ use crate::cluster::MetadataCache;
 use crate::connections::Connections;
 use crate::data::{Fetches, Lookups, Pace, ProducerIds, Produces};
 use crate::groups::Inquiries;
-use crate::request::Call;
+use crate::handler::Call;
 use crate::security::Logins;
 
 pub use connections::{ConnectionId, Origin};

@@ -11,7 +11,7 @@ use shoal_wire::ErrorCode;
 use shoal_wire::messages::{EnvelopeRequest, EnvelopeResponse};
 
 use crate::failure::{Failure, Outcome};
-use crate::request::{Call, Handler};
+use crate::handler::{Call, Handler};
 use crate::{Api, topics};
 
 impl Handler for EnvelopeRequest {

@@ -3,26 +3,13 @@
 use std::fmt;
 
 use bytes::Bytes;
-use shoal_base::Now;
-use shoal_replication::Replicas;
 use shoal_wire::messages::ApiKey;
 use shoal_wire::{Header, Malformed};
 
 use crate::cluster::TooNew;
-use crate::connections::Responder;
-use crate::security::{Guarded, is_for_strangers};
-use crate::{Api, table};
-
-/// The body of a request, which knows how to get itself answered.
-pub(crate) trait Handler: Guarded + Send {
-    fn handle(self: Box<Self>, api: &mut Api, call: Call<'_>);
-}
-
-pub(crate) struct Call<'a> {
-    pub now: Now,
-    pub replicas: &'a mut Replicas,
-    pub to: Responder,
-}
+use crate::handler::Handler;
+use crate::security::is_for_strangers;
+use crate::table;
 
 pub struct Request {
     pub(crate) header: Header,

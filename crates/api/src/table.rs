@@ -8,7 +8,7 @@ use shoal_wire::{Header, Malformed, Reader};
 
 use crate::data::Produce;
 use crate::groups::Signed;
-use crate::request::Handler;
+use crate::handler::Handler;
 
 /// The rest of a longer one is not kept.
 const LONGEST_CLIENT_NAME: usize = 512;

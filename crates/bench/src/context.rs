@@ -1,52 +1,15 @@
 //! What the tasks of a run share: its clock, and the topics under test.
 
 use std::ops::Range;
-use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard};
-use std::time::Duration;
 
 use shoal_client::Client;
-use tokio::time::Instant;
 
+use crate::clock::{Clock, Micros, micros};
 use crate::history::Ledger;
 use crate::record::Seal;
 use crate::tally::Tally;
 use crate::{Plan, Stream};
-
-/// A time since the load began, or a length of time.
-pub type Micros = u64;
-
-pub fn micros(duration: Duration) -> Micros {
-    duration.as_micros() as Micros
-}
-
-#[derive(Clone)]
-pub struct Clock {
-    start: Instant,
-    /// Writes due in here are timed. None falls due after it.
-    pub window: Range<Micros>,
-    cut_short: Arc<AtomicBool>,
-}
-
-impl Clock {
-    pub fn start(plan: &Plan) -> Self {
-        let window = micros(plan.warm_up)..micros(plan.warm_up + plan.measure);
-        Self { start: Instant::now(), window, cut_short: plan.cut_short.clone() }
-    }
-
-    /// Whether the load has ended by then.
-    pub fn is_over(&self, time: Micros) -> bool {
-        time >= self.window.end || self.cut_short.load(Ordering::Relaxed)
-    }
-
-    pub fn now(&self) -> Micros {
-        micros(self.start.elapsed())
-    }
-
-    pub fn instant(&self, time: Micros) -> Instant {
-        self.start + Duration::from_micros(time)
-    }
-}
 
 /// What the tasks of one thread share.
 pub struct Context {

@@ -15,7 +15,7 @@ use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 use shoal_base::crc32c;
 
-use crate::context::Micros;
+use crate::clock::Micros;
 
 pub const LEAST_VALUE_BYTES: u32 = 20;
 const CHECKSUM_BYTES: usize = 4;

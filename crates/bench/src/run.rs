@@ -9,7 +9,8 @@ use shoal_client::Client;
 use tokio::runtime::Handle;
 use tokio::task::JoinHandle;
 
-use crate::context::{Clock, Context, Subject};
+use crate::clock::Clock;
+use crate::context::{Context, Subject};
 use crate::producer::Producer;
 use crate::reader::{Purpose, Reader};
 use crate::setup::{self, Prepared};

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 
-use crate::context::Micros;
+use crate::clock::Micros;
 use crate::record::Write;
 
 pub type Histogram = hdrhistogram::Histogram<u64>;

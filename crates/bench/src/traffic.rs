@@ -12,7 +12,8 @@ use rand_distr::{Exp1, Zipf};
 use rustc_hash::FxBuildHasher;
 
 use crate::Stream;
-use crate::context::{Context, Micros};
+use crate::clock::Micros;
+use crate::context::Context;
 use crate::producer::Producer;
 use crate::record::Write;
 

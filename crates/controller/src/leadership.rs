@@ -6,11 +6,11 @@ use shoal_base::BrokerId;
 use shoal_metadata::{Motion, Partition, Standing};
 
 use crate::draft::{Candidate, Draft, Lead};
-use crate::{reassignment, words};
+use crate::words;
 
 /// Restores the rule that a leader is live and trusted, then lets go of whatever replicas it safely can.
 pub fn settle(draft: &Draft, partition: &mut Partition) {
-    reassignment::complete(draft, partition);
+    complete_move(draft, partition);
     elect(draft, partition);
     // After a blackout the members that would remain only look live. If one of them never came back, the
     // member dropped here would be missed as the second witness. Leaders, who hear them, may still shrink.
@@ -31,6 +31,21 @@ pub fn successor(
         Some(((full, shunned, draining || replica.motion == Motion::Leaving, gained), replica.broker))
     });
     ranked.min_by_key(|(rank, _)| *rank).map(|(_, broker)| broker)
+}
+
+/// Ends a move whose arrivals are trusted and whose destination can take writes. The leader may have left.
+fn complete_move(draft: &Draft, partition: &mut Partition) {
+    if !partition.is_moving() {
+        return;
+    }
+    let remaining = || partition.replicas.iter().filter(|replica| replica.motion != Motion::Leaving);
+    let arrived = remaining().all(|it| it.motion == Motion::Staying || it.standing == Standing::Trusted);
+    let able = remaining().filter(|replica| draft.can_lead(replica)).count();
+    if arrived && able >= remaining().count().min(2) {
+        partition.replicas.retain(|replica| replica.motion != Motion::Leaving);
+        partition.replicas.iter_mut().for_each(|replica| replica.motion = Motion::Staying);
+        partition.replicas.shrink_to_fit();
+    }
 }
 
 fn elect(draft: &Draft, partition: &mut Partition) {

@@ -76,7 +76,7 @@ impl Controller {
         self.inbox.add_request(now.at, from, request);
     }
 
-    pub fn handle_admin(&mut self, _now: Now, token: u64, admin: Admin) {
+    pub fn handle_admin(&mut self, token: u64, admin: Admin) {
         self.inbox.add_admin(token, admin);
     }
 

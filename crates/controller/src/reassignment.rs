@@ -1,4 +1,5 @@
 //! Moving a partition's copies: the new ones arrive first, and the old ones leave once they can be spared.
+//! [`leadership::settle`] notices when that is.
 
 use shoal_base::{BrokerId, PartitionId};
 use shoal_metadata::{Motion, Partition, Replica, Standing};
@@ -28,19 +29,4 @@ pub fn begin(draft: &mut Draft, id: PartitionId, before: &Partition, destination
 pub fn origin(partition: &Partition) -> Vec<BrokerId> {
     let original = partition.replicas.iter().filter(|replica| replica.motion != Motion::Arriving);
     original.map(|replica| replica.broker).collect()
-}
-
-/// Ends a move whose arrivals are trusted and whose destination can take writes. The leader may have left.
-pub fn complete(draft: &Draft, partition: &mut Partition) {
-    if !partition.is_moving() {
-        return;
-    }
-    let remaining = || partition.replicas.iter().filter(|replica| replica.motion != Motion::Leaving);
-    let arrived = remaining().all(|it| it.motion == Motion::Staying || it.standing == Standing::Trusted);
-    let able = remaining().filter(|replica| draft.can_lead(replica)).count();
-    if arrived && able >= remaining().count().min(2) {
-        partition.replicas.retain(|replica| replica.motion != Motion::Leaving);
-        partition.replicas.iter_mut().for_each(|replica| replica.motion = Motion::Staying);
-        partition.replicas.shrink_to_fit();
-    }
 }

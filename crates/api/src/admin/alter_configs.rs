@@ -10,7 +10,7 @@ use shoal_wire::{ErrorCode, StrBytes};
 use super::{named_twice, rehearsed_if, repeated};
 use crate::configs::Resource;
 use crate::failure::{Failure, Outcome};
-use crate::request::{Call, Handler};
+use crate::handler::{Call, Handler};
 use crate::{Api, topics};
 
 impl Handler for AlterConfigsRequest {

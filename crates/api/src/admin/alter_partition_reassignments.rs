@@ -9,7 +9,7 @@ use shoal_wire::messages::alter_partition_reassignments_response::{
 use shoal_wire::messages::{AlterPartitionReassignmentsRequest, AlterPartitionReassignmentsResponse};
 
 use crate::failure::{Failure, Outcome};
-use crate::request::{Call, Handler};
+use crate::handler::{Call, Handler};
 use crate::{Api, topics};
 
 impl Handler for AlterPartitionReassignmentsRequest {

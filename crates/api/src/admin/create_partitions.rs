@@ -6,7 +6,7 @@ use shoal_wire::messages::{CreatePartitionsRequest, CreatePartitionsResponse};
 
 use super::{named_twice, rehearsed_if, repeated};
 use crate::failure::Outcome;
-use crate::request::{Call, Handler};
+use crate::handler::{Call, Handler};
 use crate::{Api, topics};
 
 impl Handler for CreatePartitionsRequest {

@@ -11,7 +11,7 @@ use shoal_wire::messages::{CreateTopicsRequest, CreateTopicsResponse};
 use super::{named_twice, rehearsed_if, repeated};
 use crate::configs::Resource;
 use crate::failure::{Failure, Outcome};
-use crate::request::{Call, Handler};
+use crate::handler::{Call, Handler};
 use crate::security::Rights;
 use crate::{Api, topics};
 

@@ -10,7 +10,7 @@ use shoal_wire::messages::delete_records_response::{DeleteRecordsPartitionResult
 use shoal_wire::messages::{DeleteRecordsRequest, DeleteRecordsResponse};
 
 use crate::failure::{Failure, Outcome};
-use crate::request::{Call, Handler};
+use crate::handler::{Call, Handler};
 use crate::security::Rights;
 use crate::{Api, topics};
 

@@ -10,7 +10,7 @@ use shoal_wire::messages::{DeleteTopicsRequest, DeleteTopicsResponse};
 
 use super::{named_twice, repeated};
 use crate::failure::{Failure, Outcome};
-use crate::request::{Call, Handler};
+use crate::handler::{Call, Handler};
 use crate::security::Rights;
 use crate::{Api, topics};
 

@@ -7,7 +7,7 @@ use shoal_wire::messages::elect_leaders_response::{PartitionResult, ReplicaElect
 use shoal_wire::messages::{ElectLeadersRequest, ElectLeadersResponse};
 
 use crate::failure::{Failure, Outcome};
-use crate::request::{Call, Handler};
+use crate::handler::{Call, Handler};
 use crate::{Api, topics};
 
 const PREFERRED: i8 = 0;

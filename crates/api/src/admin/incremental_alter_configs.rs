@@ -11,7 +11,7 @@ use super::{named_twice, rehearsed_if, repeated};
 use crate::Api;
 use crate::configs::Resource;
 use crate::failure::{Failure, Outcome};
-use crate::request::{Call, Handler};
+use crate::handler::{Call, Handler};
 
 const SET: i8 = 0;
 const DELETE: i8 = 1;

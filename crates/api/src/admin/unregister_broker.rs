@@ -7,7 +7,7 @@ use shoal_wire::messages::{UnregisterBrokerRequest, UnregisterBrokerResponse};
 
 use crate::Api;
 use crate::failure::Outcome;
-use crate::request::{Call, Handler};
+use crate::handler::{Call, Handler};
 
 impl Handler for UnregisterBrokerRequest {
     fn handle(self: Box<Self>, api: &mut Api, call: Call<'_>) {

@@ -5,7 +5,7 @@ use shoal_wire::ErrorCode;
 use shoal_wire::messages::api_versions_response::ApiVersion;
 use shoal_wire::messages::{ApiVersionsRequest, ApiVersionsResponse};
 
-use crate::request::{Call, Handler};
+use crate::handler::{Call, Handler};
 use crate::{Api, supported_versions};
 
 impl Handler for ApiVersionsRequest {

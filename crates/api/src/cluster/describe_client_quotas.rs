@@ -3,7 +3,7 @@
 use shoal_wire::messages::{DescribeClientQuotasRequest, DescribeClientQuotasResponse};
 
 use crate::Api;
-use crate::request::{Call, Handler};
+use crate::handler::{Call, Handler};
 
 impl Handler for DescribeClientQuotasRequest {
     fn handle(self: Box<Self>, api: &mut Api, call: Call<'_>) {

@@ -5,7 +5,7 @@ use shoal_wire::messages::describe_cluster_response::DescribeClusterBroker;
 use shoal_wire::messages::{DescribeClusterRequest, DescribeClusterResponse};
 
 use crate::Api;
-use crate::request::{Call, Handler};
+use crate::handler::{Call, Handler};
 
 const BROKER_ENDPOINTS: i8 = 1;
 const CONTROLLER_ENDPOINTS: i8 = 2;

@@ -11,7 +11,7 @@ use shoal_wire::messages::{DescribeConfigsRequest, DescribeConfigsResponse};
 use crate::Api;
 use crate::configs::{Config, Resource, Source};
 use crate::failure::Outcome;
-use crate::request::{Call, Handler};
+use crate::handler::{Call, Handler};
 
 impl Handler for DescribeConfigsRequest {
     fn handle(self: Box<Self>, api: &mut Api, call: Call<'_>) {

@@ -8,7 +8,7 @@ use shoal_wire::messages::describe_log_dirs_response::{
 };
 use shoal_wire::messages::{DescribeLogDirsRequest, DescribeLogDirsResponse};
 
-use crate::request::{Call, Handler};
+use crate::handler::{Call, Handler};
 use crate::{Api, topics};
 
 /// Clients have no use for the real path.

@@ -10,7 +10,7 @@ use shoal_wire::messages::describe_quorum_response::{
 use shoal_wire::messages::{DescribeQuorumRequest, DescribeQuorumResponse};
 
 use crate::Api;
-use crate::request::{Call, Handler};
+use crate::handler::{Call, Handler};
 
 const METADATA_TOPIC: &str = "__cluster_metadata";
 

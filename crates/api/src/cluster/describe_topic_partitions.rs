@@ -9,7 +9,7 @@ use shoal_wire::messages::describe_topic_partitions_response::{
 };
 use shoal_wire::messages::{DescribeTopicPartitionsRequest, DescribeTopicPartitionsResponse, TopicName};
 
-use crate::request::{Call, Handler};
+use crate::handler::{Call, Handler};
 use crate::{Api, topics};
 
 /// In partitions.

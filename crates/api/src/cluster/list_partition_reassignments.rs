@@ -9,7 +9,7 @@ use shoal_wire::messages::list_partition_reassignments_response::{
 };
 use shoal_wire::messages::{ListPartitionReassignmentsRequest, ListPartitionReassignmentsResponse};
 
-use crate::request::{Call, Handler};
+use crate::handler::{Call, Handler};
 use crate::{Api, topics};
 
 impl Handler for ListPartitionReassignmentsRequest {

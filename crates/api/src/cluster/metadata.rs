@@ -13,7 +13,7 @@ use smallvec::SmallVec;
 use uuid::Uuid;
 
 use crate::Api;
-use crate::request::{Call, Handler};
+use crate::handler::{Call, Handler};
 use crate::topics::{self, TopicKey};
 
 /// In place of the operations that the client is authorised for.

@@ -14,7 +14,7 @@ use shoal_base::BrokerId;
 use shoal_metadata::Image;
 
 use crate::Api;
-use crate::request::Call;
+use crate::handler::Call;
 
 pub(crate) use api_versions::TooNew;
 pub(crate) use metadata::{MetadataCache, write_broker};

@@ -6,7 +6,7 @@ use shoal_wire::ErrorCode;
 use shoal_wire::messages::{InitProducerIdRequest, InitProducerIdResponse};
 
 use crate::Api;
-use crate::request::{Call, Handler};
+use crate::handler::{Call, Handler};
 
 #[derive(Default)]
 pub(crate) struct ProducerIds {

@@ -23,7 +23,7 @@ use crate::admin::repeated;
 use crate::alarms::Alarms;
 use crate::connections::{Connections, Responder};
 use crate::failure::code_of;
-use crate::request::{Call, Handler};
+use crate::handler::{Call, Handler};
 use crate::{Api, ConnectionId};
 
 const LATEST: i64 = -1;

@@ -10,7 +10,7 @@ use shoal_wire::messages::{OffsetForLeaderEpochRequest, OffsetForLeaderEpochResp
 
 use super::leadership::leading_in;
 use crate::Api;
-use crate::request::{Call, Handler};
+use crate::handler::{Call, Handler};
 use crate::security::Rights;
 
 impl Handler for OffsetForLeaderEpochRequest {

@@ -18,7 +18,7 @@ use super::leadership::Hints;
 use crate::Api;
 use crate::connections::Responder;
 use crate::failure::Failure;
-use crate::request::{Call, Handler};
+use crate::handler::{Call, Handler};
 use crate::security::Rights;
 use crate::topics::{self, TopicKey};
 

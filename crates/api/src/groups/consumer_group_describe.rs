@@ -12,7 +12,7 @@ use super::consumer_group_heartbeat::STEPPED_OUT;
 use super::inquiries::Answered;
 use super::{by_topic, each_once, name_of_state, operations};
 use crate::failure::{Failure, Outcome};
-use crate::request::{Call, Handler};
+use crate::handler::{Call, Handler};
 use crate::security::Rights;
 use crate::{Api, topics};
 

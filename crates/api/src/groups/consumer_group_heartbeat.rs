@@ -8,7 +8,7 @@ use shoal_wire::messages::{ConsumerGroupHeartbeatRequest, ConsumerGroupHeartbeat
 
 use super::{Signed, by_topic, millis, owned};
 use crate::failure::{Failure, Outcome};
-use crate::request::{Call, Handler};
+use crate::handler::{Call, Handler};
 use crate::security::Rights;
 use crate::{Api, topics};
 

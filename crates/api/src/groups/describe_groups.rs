@@ -9,7 +9,7 @@ use super::inquiries::Answered;
 use super::{DEAD, each_once, name_of_state, operations};
 use crate::Api;
 use crate::failure::{Failure, Outcome};
-use crate::request::{Call, Handler};
+use crate::handler::{Call, Handler};
 
 impl Handler for DescribeGroupsRequest {
     fn handle(self: Box<Self>, api: &mut Api, call: Call<'_>) {

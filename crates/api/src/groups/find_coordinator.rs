@@ -9,7 +9,7 @@ use shoal_wire::{ErrorCode, StrBytes};
 
 use crate::Api;
 use crate::failure::{Failure, Outcome};
-use crate::request::{Call, Handler};
+use crate::handler::{Call, Handler};
 use crate::security::Rights;
 
 const GROUP: i8 = 0;

@@ -11,7 +11,7 @@ use slab::Slab;
 
 use crate::connections::{Connections, Responder};
 use crate::failure::Failure;
-use crate::request::Call;
+use crate::handler::Call;
 
 /// A question for a group, unless it has already been refused.
 pub(super) type Part<'a> = Result<(&'a str, Question), Failure>;

@@ -8,7 +8,7 @@ use shoal_wire::{ErrorCode, StrBytes};
 
 use super::name_of_state;
 use crate::Api;
-use crate::request::{Call, Handler};
+use crate::handler::{Call, Handler};
 
 impl Handler for ListGroupsRequest {
     fn handle(self: Box<Self>, api: &mut Api, call: Call<'_>) {

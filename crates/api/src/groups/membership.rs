@@ -12,7 +12,7 @@ use shoal_wire::messages::*;
 use super::{Signed, caller, millis, owned};
 use crate::Api;
 use crate::failure::{Failure, Outcome};
-use crate::request::{Call, Handler};
+use crate::handler::{Call, Handler};
 
 const NO_GENERATION: i32 = -1;
 

@@ -23,7 +23,7 @@ use shoal_wire::{ErrorCode, StrBytes};
 
 use crate::Api;
 use crate::failure::Failure;
-use crate::request::Call;
+use crate::handler::Call;
 use crate::security::Rights;
 
 pub(crate) use inquiries::Inquiries;

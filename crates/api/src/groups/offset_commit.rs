@@ -13,7 +13,7 @@ use shoal_wire::messages::{OffsetCommitRequest, OffsetCommitResponse};
 use super::inquiries::partition_code;
 use super::{caller, owned};
 use crate::failure::Outcome;
-use crate::request::{Call, Handler};
+use crate::handler::{Call, Handler};
 use crate::{Api, topics};
 
 impl Handler for OffsetCommitRequest {

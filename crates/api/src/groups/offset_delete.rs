@@ -10,7 +10,7 @@ use shoal_wire::messages::{OffsetDeleteRequest, OffsetDeleteResponse};
 
 use crate::Api;
 use crate::failure::Outcome;
-use crate::request::{Call, Handler};
+use crate::handler::{Call, Handler};
 
 impl Handler for OffsetDeleteRequest {
     fn handle(self: Box<Self>, api: &mut Api, call: Call<'_>) {

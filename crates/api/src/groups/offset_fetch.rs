@@ -11,7 +11,7 @@ use shoal_wire::messages::{OffsetFetchRequest, OffsetFetchResponse};
 use super::inquiries::{Answered, partition_code};
 use super::{by_topic, caller};
 use crate::failure::Outcome;
-use crate::request::{Call, Handler};
+use crate::handler::{Call, Handler};
 use crate::security::Rights;
 use crate::{Api, topics};
 

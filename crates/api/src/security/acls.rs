@@ -14,7 +14,7 @@ use shoal_wire::messages::{
 
 use crate::Api;
 use crate::failure::{Failure, Outcome};
-use crate::request::{Call, Handler};
+use crate::handler::{Call, Handler};
 
 /// In any field of a filter.
 const ANY: i8 = 1;

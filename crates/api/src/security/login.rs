@@ -18,7 +18,7 @@ use super::password_checks::{CheckedPassword, PasswordChecks};
 use super::{Policy, Rights};
 use crate::alarms::Alarms;
 use crate::connections::{Connections, Responder};
-use crate::request::{Call, Handler};
+use crate::handler::{Call, Handler};
 use crate::{Api, ConnectionId, Origin, Output};
 
 const PATIENCE: Duration = Duration::from_secs(10);

@@ -19,7 +19,7 @@ use shoal_wire::{ErrorCode, StrBytes};
 
 use crate::Api;
 use crate::failure::{Failure, Outcome};
-use crate::request::{Call, Handler};
+use crate::handler::{Call, Handler};
 
 const MECHANISMS: [(i8, Hash); 2] = [(1, Hash::Sha256), (2, Hash::Sha512)];
 /// So that a login fits in what a stranger may send.

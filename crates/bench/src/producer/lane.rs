@@ -7,7 +7,7 @@ use std::collections::VecDeque;
 
 use smallvec::SmallVec;
 
-use crate::context::Micros;
+use crate::clock::Micros;
 use crate::record::Write;
 
 /// A broker remembers this many batches of a producer, so it could not recognise an older one's retry.

@@ -18,7 +18,7 @@ use tokio::time::{sleep, sleep_until};
 
 use super::Producer;
 use super::lane::{Batch, MAX_IN_FLIGHT, Ticket};
-use crate::context::{Micros, micros};
+use crate::clock::{Micros, micros};
 
 const ALL_REPLICAS: i16 = -1;
 /// A request takes no more batches once it is this large.

@@ -15,7 +15,8 @@ use shoal_client::{BrokerId, Client, Topic};
 use tokio::sync::Notify;
 
 use self::lane::{Lane, Ticket};
-use crate::context::{Context, Micros, Subject, micros};
+use crate::clock::{Micros, micros};
+use crate::context::{Context, Subject};
 use crate::record::{RecordId, Write};
 use crate::setup::Outfit;
 

@@ -66,7 +66,7 @@ fn a_request_sees_those_before_it_but_not_their_rehearsals() {
     let mut world = World::new(3, 3);
     let real = create("t", placed(3, 3));
     for admin in [Admin::Rehearse(Box::new(real.clone())), real.clone(), real] {
-        world.controller.handle_admin(world.now, 0, admin);
+        world.controller.handle_admin(0, admin);
     }
     assert_eq!(world.commit(), [Ok(()), Ok(()), Err(RefusalKind::TopicExists)]);
     assert_eq!(world.last_event(), "topic t created with 3 partitions of 3 copies");

@@ -106,7 +106,7 @@ impl Chaos {
                     self.world.wait(600);
                 }
             }
-            Event::Admin(admin) => self.world.controller.handle_admin(self.world.now, 0, admin),
+            Event::Admin(admin) => self.world.controller.handle_admin(0, admin),
             Event::Write => self.write(),
             Event::Wait(millis) => self.world.wait(millis),
             Event::NewTerm => self.world.controller = Controller::new(BrokerId(0), 2, self.world.now),

@@ -189,7 +189,7 @@ impl World {
     }
 
     pub fn admin(&mut self, admin: Admin) -> Result<(), RefusalKind> {
-        self.controller.handle_admin(self.now, 0, admin);
+        self.controller.handle_admin(0, admin);
         let [reply] = self.commit()[..] else { panic!("one request has one reply") };
         reply
     }

@@ -90,7 +90,7 @@ impl ControlPlane {
                 _ => self.take_request(now, origin, request),
             },
             Letter::Admin(errand, admin) => match &mut self.office {
-                Some(office) => office.handle_admin(now, errand, admin),
+                Some(office) => office.handle_admin(errand, admin),
                 None => self.send(now, from, Letter::AdminReply(errand, None)),
             },
             Letter::AdminReply(errand, reply) if errand.origin == self.me => {

@@ -38,10 +38,10 @@ impl Office {
         }
     }
 
-    pub fn handle_admin(&mut self, now: Now, errand: Errand, admin: Admin) {
+    pub fn handle_admin(&mut self, errand: Errand, admin: Admin) {
         self.next_token += 1;
         self.errands.insert(self.next_token, errand);
-        self.controller.handle_admin(now, self.next_token, admin);
+        self.controller.handle_admin(self.next_token, admin);
     }
 
     /// Returns the replies that are now due.

@@ -9,12 +9,9 @@ use shoal_base::{BrokerId, Moment};
 use super::counting::{held_by_enough, is_enough};
 use super::seating::Seating;
 use super::translate::raft_id;
-use super::{APPENDS_IN_FLIGHT, Consensus};
+use super::{APPENDS_IN_FLIGHT, Consensus, HEARTBEAT, LATELY};
 use crate::state::{Change, State, pack};
 
-pub const HEARTBEAT: Duration = Duration::from_millis(100);
-/// A voter or a newcomer that answered this lately is taken to be there.
-pub const LATELY: Duration = Duration::from_millis(400);
 /// A leader that too few have answered for this long steps down (Raft's check-quorum).
 const ABANDONED: Duration = Duration::from_millis(1500);
 /// Proposals pause this long for each attempt to hand over, so that the successor's log stays whole.

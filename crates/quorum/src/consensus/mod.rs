@@ -17,12 +17,13 @@ mod translate;
 use std::collections::BTreeMap;
 use std::mem;
 use std::net::SocketAddr;
+use std::time::Duration;
 
 use raft::{Raft, StateRole};
 use shoal_base::{BrokerId, Moment, Sender, earliest};
 
 use self::election::Election;
-use self::leading::{LATELY, Leadership};
+use self::leading::Leadership;
 use self::translate::{broker_id, from_raft, raft_id, to_raft};
 use crate::log::{Log, Position, Run};
 use crate::message::{Envelope, Rpc};
@@ -30,6 +31,9 @@ use crate::state::State;
 use crate::store::{Done, Job, Promise, Stored, Ticket, Writer};
 
 const APPENDS_IN_FLIGHT: usize = 64;
+const HEARTBEAT: Duration = Duration::from_millis(100);
+/// A voter or a newcomer that answered this lately is taken to be there.
+const LATELY: Duration = Duration::from_millis(400);
 
 pub struct Consensus {
     me: Sender,

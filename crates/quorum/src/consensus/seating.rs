@@ -8,8 +8,7 @@ use std::net::SocketAddr;
 
 use shoal_base::{BrokerId, Incarnation, Moment, Sender};
 
-use super::Consensus;
-use super::leading::{HEARTBEAT, LATELY};
+use super::{Consensus, HEARTBEAT, LATELY};
 use crate::listed;
 use crate::message::Body;
 use crate::state::{Change, Seat, State};

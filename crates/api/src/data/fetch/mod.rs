@@ -23,7 +23,7 @@ use slab::Slab;
 use self::session::{Poll, Session};
 use crate::alarms::Alarms;
 use crate::connections::Connections;
-use crate::request::{Call, Handler};
+use crate::handler::{Call, Handler};
 use crate::{Api, ConnectionId};
 
 /// In all sessions together. Beyond this, consumers must name all their partitions in every fetch.

@@ -1,0 +1,19 @@
+//! What every API implements, and what it is given to work with.
+
+use shoal_base::Now;
+use shoal_replication::Replicas;
+
+use crate::Api;
+use crate::connections::Responder;
+use crate::security::Guarded;
+
+/// The body of a request, which knows how to get itself answered.
+pub(crate) trait Handler: Guarded + Send {
+    fn handle(self: Box<Self>, api: &mut Api, call: Call<'_>);
+}
+
+pub(crate) struct Call<'a> {
+    pub now: Now,
+    pub replicas: &'a mut Replicas,
+    pub to: Responder,
+}
