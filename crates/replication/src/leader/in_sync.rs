@@ -36,7 +36,9 @@ impl Leader {
         asks.needs_echo |= self.needs_echo();
 
         let alone = self.stuck && !lags.is_empty() && lags.iter().all(|&lag| lag > UNREACHABLE);
-        if alone && self.has_successor() && self.asked.again(cx) {
+        // What cost the cluster its controller may have silenced every link, and a successor's too.
+        let is_our_fault = alone && cx.now.at - cx.controller_since > UNREACHABLE;
+        if is_our_fault && self.has_successor() && self.asked.again(cx) {
             asks.resignations.push((self.id, self.epoch));
         } else if self.proposal.is_some() && self.asked.again_after(cx, self.pause_between_asks(&lags)) {
             asks.proposals.extend(self.proposal.clone());

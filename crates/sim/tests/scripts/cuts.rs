@@ -11,6 +11,25 @@ fn has_fenced(sim: &Sim, rack: &[BrokerId]) -> bool {
 }
 
 /// Execution 11, with the controller in each of the three racks in turn.
+/// Links come back later than gossip and elections do, since TCP has backed off.
+#[test]
+fn an_outage_of_the_whole_network_makes_no_leader_resign() {
+    apart(async |sim| {
+        let (partition, mut producer) = written(sim, "t", &[A, B, C]).await;
+        sim.all_but(&[]).iter().for_each(|&broker| sim.isolate(&[broker]));
+        refusal(sim, &mut producer, A, secs(5)).await;
+        sim.sleep(secs(2)).await;
+        sim.heal();
+        sim.cut(&[A], &[B, C]);
+        sim.expect(FAILOVER, "it knows a controller", || sim.belief_of(A).quorum.controller.is_some()).await;
+        sim.sleep(secs(2)).await;
+        sim.heal();
+        sim.sleep(secs(2)).await;
+        assert_eq!(leader_in(&sim.image_of(A).unwrap(), &partition), Some(A));
+        sim.within(FAILOVER, "writes resume", producer.flush()).await;
+    });
+}
+
 #[test]
 fn a_cut_between_two_racks_does_not_get_both_fenced() {
     for spared in 0..3 {

@@ -4,19 +4,20 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs::File;
 use std::io::{Read, Write};
-use std::sync::{Arc, Condvar, Mutex, MutexGuard};
+use std::sync::{Arc, Mutex, MutexGuard};
 use std::thread;
 use std::time::{Duration, Instant};
 
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 
+use super::cluster::note;
 use super::{Broker, system};
 
 /// The test's own namespace, and so the load's. No cut or weather comes between it and a broker.
 const CLIENTS: Broker = 200;
 /// How soon an idle thread notices that it is no longer wanted.
-const LOOK_UP_MS: i32 = 100;
+const LOOK_UP: Duration = Duration::from_millis(100);
 
 /// What happens to each packet between two brokers. Jitter lets packets overtake each other.
 #[derive(Clone, Copy, Default)]
@@ -28,10 +29,7 @@ pub struct Weather {
 
 pub struct Network(Arc<Router>);
 
-struct Router {
-    state: Mutex<State>,
-    newly_held: Condvar,
-}
+struct Router(Mutex<State>);
 
 struct State {
     links: BTreeMap<Broker, Arc<File>>,
@@ -39,7 +37,6 @@ struct State {
     cuts: BTreeSet<(Broker, Broker)>,
     weather: Weather,
     random: SmallRng,
-    held: BTreeMap<Instant, Vec<(Broker, Vec<u8>)>>,
 }
 
 pub fn address_of(host: Broker) -> String {
@@ -48,12 +45,10 @@ pub fn address_of(host: Broker) -> String {
 
 impl Network {
     pub fn new() -> Self {
-        let (links, cuts, weather, held) = Default::default();
-        let state = Mutex::new(State { links, cuts, weather, held, random: SmallRng::seed_from_u64(0) });
-        let network = Self(Arc::new(Router { state, newly_held: Condvar::new() }));
+        let (links, cuts, weather) = Default::default();
+        let state = Mutex::new(State { links, cuts, weather, random: SmallRng::seed_from_u64(0) });
+        let network = Self(Arc::new(Router(state)));
         network.attach(CLIENTS, new_link(CLIENTS));
-        let router = network.0.clone();
-        thread::spawn(move || router.release_held());
         network
     }
 
@@ -92,47 +87,49 @@ impl Network {
 impl Drop for Network {
     fn drop(&mut self) {
         self.0.state().links.clear();
-        self.0.newly_held.notify_one();
     }
 }
 
 impl Router {
     fn state(&self) -> MutexGuard<'_, State> {
-        self.state.lock().unwrap()
+        self.0.lock().unwrap()
     }
 
+    /// Each host's packets have a thread of their own, since a delivery does the work of the receiver's kernel.
     fn listen_to(&self, from: Broker, link: &Arc<File>) {
         system::run_ahead_of_others();
-        let mut buffer = [0; 2048];
-        loop {
-            let readable = system::is_readable_within(link, LOOK_UP_MS);
+        let (mut buffer, mut latest) = ([0; 2048], Duration::from_millis(50));
+        let mut held = BTreeMap::<Instant, Vec<(Broker, Vec<u8>)>>::new();
+        let mut plugged_in = true;
+        while plugged_in || !held.is_empty() {
+            let wait = held.keys().next().map_or(LOOK_UP, |&at| at - Instant::now());
+            let readable = system::is_readable_within(link, wait.as_micros().div_ceil(1000) as i32);
             let length = if readable { link.as_ref().read(&mut buffer).unwrap_or(0) } else { 0 };
-            let mut state = self.state();
-            if !state.links.get(&from).is_some_and(|current| Arc::ptr_eq(current, link)) {
-                return;
-            }
+            plugged_in = self.state().links.get(&from).is_some_and(|current| Arc::ptr_eq(current, link));
             let packet = &buffer[..length];
-            let Some(to) = receiver_of(packet) else { continue };
-            match state.travel_time(from, to) {
-                None => {}
-                Some(Duration::ZERO) => state.deliver(to, packet),
-                Some(time) => {
-                    state.held.entry(Instant::now() + time).or_default().push((to, packet.to_vec()));
-                    self.newly_held.notify_one();
+            if let Some(to) = receiver_of(packet).filter(|_| plugged_in) {
+                let travel_time = self.state().travel_time(from, to);
+                match travel_time {
+                    None => {}
+                    Some(Duration::ZERO) => self.deliver(to, packet),
+                    Some(time) => held.entry(Instant::now() + time).or_default().push((to, packet.to_vec())),
                 }
+            }
+            while let Some(due) = held.first_entry().filter(|first| *first.key() <= Instant::now()) {
+                // The weather is then worse than the test asked for, which whoever reads its failure must know.
+                if due.key().elapsed() > 2 * latest {
+                    latest = due.key().elapsed();
+                    note(format_args!("the router is {latest:?} late with the packets of {from}"));
+                }
+                due.remove().iter().for_each(|(to, packet)| self.deliver(*to, packet));
             }
         }
     }
 
-    fn release_held(&self) {
-        system::run_ahead_of_others();
-        let mut state = self.state();
-        while !state.links.is_empty() {
-            while let Some(due) = state.held.first_entry().filter(|first| *first.key() <= Instant::now()) {
-                due.remove().iter().for_each(|(to, packet)| state.deliver(*to, packet));
-            }
-            let wait = state.held.keys().next().map_or(Duration::MAX, |&at| at - Instant::now());
-            state = self.newly_held.wait_timeout(state, wait).unwrap().0;
+    fn deliver(&self, to: Broker, packet: &[u8]) {
+        let link = self.state().links.get(&to).cloned();
+        if let Some(link) = link {
+            let _ = link.as_ref().write(packet);
         }
     }
 }
@@ -144,12 +141,6 @@ impl State {
             if [from, to].contains(&CLIENTS) { Weather::default() } else { self.weather };
         let arrives = !self.cuts.contains(&(from, to)) && !self.random.random_bool(loss);
         arrives.then(|| delay + jitter.mul_f64(self.random.random()))
-    }
-
-    fn deliver(&self, to: Broker, packet: &[u8]) {
-        if let Some(link) = self.links.get(&to) {
-            let _ = link.as_ref().write(packet);
-        }
     }
 }
 
