@@ -189,7 +189,8 @@ fn without_passwords_only_a_certificate_of_the_authority_gets_in() {
         cluster.folder.start(name, &mut command)
     };
     events("root", Some(&authority.issue("root"))).succeeds();
-    assert!(events("guest", Some(&authority.issue("guest"))).fails().contains("ClusterAuthorizationFailed"));
+    let refusal = events("guest", Some(&authority.issue("guest"))).fails();
+    assert!(refusal.contains("this user may not do that to the cluster"), "{refusal}");
     events("forged", Some(&forger.issue("root"))).fails();
     events("nobody", None).fails();
 }
