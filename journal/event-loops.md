@@ -10,7 +10,8 @@ idle brokers must fit on one machine. And gossip and Raft must never wait for da
 - **tokio**, which was the first plan. The deciding code is two state machines, each with one owner.
   A task for each connection would pass every request and reply through a channel to that owner, and
   the scheduler, not we, would decide when a batch is complete.
-- **io_uring.** Fewer calls, but often blocked in containers, so the plain path is needed anyway.
+- **io_uring.** Fewer calls, but often blocked in containers, so the plain path is needed anyway. It was
+  [built and measured later](io-uring.md).
 - **mio, with one thread for each state machine.** Chosen. A turn reads every socket that has
   something, polls the state machine once, and writes each socket once.
 
@@ -49,4 +50,5 @@ broker to a peak of 527 MB, and all 5,000 others were still answered.
 tried mimalloc with its defaults: three brokers, 120,000 records from 400 producers, three runs each in
 turn. User time fell (3.5 to 4.0 s, against 2.5 to 3.0 s) but system time rose by more (3.5 to 4.8 s,
 against 4.8 to 6.2 s), peak memory doubled to over 120 MB, and an idle broker took 10.7 MB instead of
-0.5. We kept glibc's. Allocating less is the better lead.
+0.5. We kept glibc's. Allocating less is the better lead. That held for a light load only: at
+saturation mimalloc [doubles the rate](many-cores.md).

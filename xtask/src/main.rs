@@ -18,6 +18,8 @@ name a task:
   cargo xtask plant [BUGS]     plant each bug of xtask/bugs in a scratch copy, and see the simulator catch it
   cargo xtask yardstick ARGS   measure Shoal beside Apache Kafka (see yardstick/README.md)
   cargo xtask compare run      repeat the published series (see docs/benchmarks.md)
+  cargo xtask capacity SYSTEM  find the highest rate that three brokers hold (see docs/capacity.md)
+  cargo xtask neighbours       measure what bad neighbours and overload do to other writers
   cargo xtask retention DIR    measure a broker that keeps 30 GB (see docs/retention.md)
   cargo xtask scale N...       measure coordination among N brokers on this machine (see docs/scale.md)";
 
@@ -40,6 +42,8 @@ fn perform(arguments: &[String]) -> Result<ExitCode> {
         Some((task, rest)) if task == "plant" => plant::plant(rest).map(|()| ExitCode::SUCCESS),
         Some((task, rest)) if task == "yardstick" => measure("yardstick/yardstick", rest),
         Some((task, rest)) if task == "compare" => measure("yardstick/compare", rest),
+        Some((task, rest)) if task == "capacity" => measure("yardstick/capacity", rest),
+        Some((task, rest)) if task == "neighbours" => measure("yardstick/neighbours", rest),
         Some((task, rest)) if task == "scale" => measure("scale/scale", rest),
         Some((task, rest)) if task == "retention" => retention(rest).map(|()| ExitCode::SUCCESS),
         _ => bail!(USAGE),

@@ -12,6 +12,11 @@ use std::process::ExitCode;
 use clap::error::ErrorKind::DisplayHelpOnMissingArgumentOrSubcommand;
 use clap::{CommandFactory, Parser};
 
+/// Doubles the rate that a busy broker holds, for more memory: see docs/capacity.md.
+#[cfg(feature = "mimalloc")]
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
 /// A replicated, partitioned message log that speaks the Kafka protocol.
 #[derive(Parser)]
 #[command(name = "shoal", version)]
