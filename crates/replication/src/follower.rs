@@ -1,6 +1,7 @@
 //! A replica that copies its leader's log.
 
 use shoal_base::{Batch, BrokerId, LeaderEpoch, Offset, PartitionId};
+use shoal_storage::PastProducers;
 
 use crate::context::{AfterSync, Context};
 use crate::link::BadFrame;
@@ -49,22 +50,28 @@ impl Follower {
                 return self.confirm_when_synced(cx);
             }
             FromLeader::Committed(high_watermark) => return self.commit(cx, high_watermark),
-            FromLeader::Diverged(theirs) => {
-                // Logs agree no further than the end that both give to an epoch that both have. If we
-                // lack the leader's epoch, the next round tries an earlier one.
-                let log = cx.log(id);
-                let shared = theirs.and_then(|(epoch, end)| Some(log.end_of_epoch(epoch)?.1.min(end)));
-                match shared.filter(|&shared| shared > log.start()) {
-                    Some(shared) => cx.store.truncate(id, shared),
-                    None if log.start() == 0 => cx.store.truncate(id, 0),
-                    None => cx.store.restart_at(id, log.start(), log.past_producers()),
-                }
-            }
+            FromLeader::Diverged(theirs) => self.cut_back(cx, theirs),
             FromLeader::Restart { start: ..0, .. } => {}
             FromLeader::Restart { start, past } => cx.store.restart_at(id, start, past),
             FromLeader::Discard => cx.store.discard_damage(id),
         }
         self.open_session(cx);
+    }
+
+    /// Logs agree no further than the end that both give to an epoch that both have. If we lack the leader's
+    /// epoch, the next round tries an earlier one.
+    fn cut_back(&self, cx: &mut Context, theirs: Option<(LeaderEpoch, Offset)>) {
+        let id = self.session.partition;
+        let log = cx.log(id);
+        let start = log.start();
+        match theirs.and_then(|(epoch, end)| Some(log.end_of_epoch(epoch)?.1.min(end))) {
+            Some(shared) if shared >= start => cx.store.truncate(id, shared),
+            _ if start == 0 => cx.store.truncate(id, 0),
+            // A deletion has covered records that only we had, so what we recall of their producers is false.
+            _ if log.epoch_at(start - 1).is_some() => cx.store.restart_at(id, 0, PastProducers::default()),
+            // A leader started us here, and told us of all that came before.
+            _ => cx.store.restart_at(id, start, log.past_producers()),
+        }
     }
 
     pub fn append(&mut self, cx: &mut Context, batch: Batch, high_watermark: Offset) -> Result<(), BadFrame> {
