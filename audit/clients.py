@@ -22,7 +22,7 @@ def write(run, writer):
     producer = Producer({"bootstrap.servers": run.bootstrap, "request.timeout.ms": 8000, **IMPATIENT, **WRITERS[writer]})
 
     def send(number):
-        size = 70_000 if random.random() < 1 / 5000 else random.randrange(40)
+        size = 70_000 if random.random() < 1 / run.large_every else random.randrange(40)
         value, partition, sent = f"{writer}:{number} ".encode() + random.randbytes(size), random.randrange(PARTITIONS), time.time()
 
         def answered(error, message):

@@ -33,6 +33,7 @@ def java(run, writer):
 def main():
     parser = options.parser(__doc__)
     parser.add_argument("--rate", type=int, default=200, help="records a second, for each of four producers")
+    parser.add_argument("--large-every", type=int, default=5000, help="one record in so many has 70 KB")
     parser.add_argument("--jars", required=True, help="a class path with kafka-clients and slf4j-api")
     run = options.parse(parser)
     recorder = Recorder(run.out, "run")

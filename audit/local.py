@@ -31,6 +31,7 @@ def main():
     parser.add_argument("--seconds", type=int, default=1800)
     parser.add_argument("--seed", type=int, default=int(time.time()))
     parser.add_argument("--rate", type=int, default=200)
+    parser.add_argument("--large-every", type=int, default=5000)
     run, for_hosts = parser.parse_known_args()
     if os.getpid() != 1:  # Whatever the run starts, mounts or routes ends with it.
         os.execvp("unshare", [*"unshare --net --mount --pid --mount-proc --kill-child".split(), sys.executable, *sys.argv])
@@ -45,7 +46,7 @@ def main():
     hosts = [start_on(f"host{number}", address, "host.py", *shared, "--id", number, "--seed", run.seed, "--shoal", run.shoal,
                       "--clients", CLIENTS, "--scratch", run.out / "disks" / str(number), *for_hosts)
              for number, address in enumerate(addresses)]
-    start_on("clients", CLIENTS, "load.py", *shared, "--rate", run.rate, "--jars", run.jars).wait()
+    start_on("clients", CLIENTS, "load.py", *shared, "--rate", run.rate, "--large-every", run.large_every, "--jars", run.jars).wait()
     for host in hosts:
         host.terminate()
     for host in hosts:
