@@ -8,6 +8,7 @@ use shoal_base::Frame;
 use shoal_wire::{Encodable, Header, Writer};
 
 use crate::Output;
+use crate::data::Gaps;
 use crate::security::{Rights, is_for_strangers};
 
 /// Chosen by the driver, and never used twice.
@@ -45,6 +46,7 @@ struct Connection {
     /// `None` while it is a stranger.
     rights: Option<Rights>,
     has_logged_in: bool,
+    gaps: Gaps,
     answered: u64,
     /// A place for each unanswered request. The first is never filled: its reply leaves at once.
     replies: VecDeque<Option<Frame>>,
@@ -60,10 +62,8 @@ pub(crate) struct Connections {
 
 impl Connections {
     pub fn open(&mut self, id: ConnectionId, origin: Origin, rights: Option<Rights>) {
-        self.open.insert(
-            id,
-            Connection { origin, rights, has_logged_in: false, answered: 0, replies: VecDeque::new() },
-        );
+        let (gaps, replies) = (Gaps::default(), VecDeque::new());
+        self.open.insert(id, Connection { origin, rights, has_logged_in: false, gaps, answered: 0, replies });
     }
 
     pub fn len(&self) -> usize {
@@ -96,6 +96,10 @@ impl Connections {
 
     pub fn has_logged_in(&self, id: ConnectionId) -> bool {
         self.open.get(&id).is_some_and(|connection| connection.has_logged_in)
+    }
+
+    pub fn gaps(&mut self, id: ConnectionId) -> Option<&mut Gaps> {
+        self.open.get_mut(&id).map(|connection| &mut connection.gaps)
     }
 
     pub fn welcome(&mut self, id: ConnectionId, rights: Rights) {

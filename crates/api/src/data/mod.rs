@@ -1,6 +1,7 @@
 //! Writing and reading records, on the partitions that this broker leads.
 
 mod fetch;
+mod gaps;
 mod init_producer_id;
 mod leadership;
 mod list_offsets;
@@ -9,6 +10,7 @@ mod pace;
 mod produce;
 
 pub(crate) use fetch::Fetches;
+pub(crate) use gaps::Gaps;
 pub(crate) use init_producer_id::ProducerIds;
 pub(crate) use list_offsets::Lookups;
 pub(crate) use pace::Pace;

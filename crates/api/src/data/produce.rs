@@ -177,7 +177,10 @@ impl Api {
                 traffic.bytes_in += u64::from(bytes);
                 Stage::Written { base_offset, broker_time: broker_time.then_some(max_timestamp) }
             }
-            Err(refusal) => Stage::Failed(refusal.into()),
+            Err(refusal) => Stage::Failed(match self.connections.gaps(waiting.to.connection) {
+                Some(gaps) if refusal == Refusal::OutOfOrderSequence => gaps.refuse(now.at),
+                _ => refusal.into(),
+            }),
         };
         waiting.unwritten -= 1;
         if waiting.unwritten == 0 {

@@ -86,8 +86,25 @@ fn a_repeated_batch_gets_its_first_offset_and_a_gap_is_refused() {
         let response = cluster.write(0, &batch(&[1], 5, Codec::None, Some(sequence)));
         (response.error_code, response.base_offset)
     };
-    let gap = (ErrorCode::OutOfOrderSequenceNumber.code(), -1);
+    let gap = (ErrorCode::NotEnoughReplicas.code(), -1);
     assert_eq!([0, 1, 0, 3, 2].map(&mut write), [(0, 0), (0, 1), (0, 0), gap, (0, 2)]);
+}
+
+#[test]
+fn a_gap_can_be_retried_until_it_has_lasted() {
+    let mut cluster = Cluster::new(1);
+    let client = cluster.connect(0);
+    let sequence = Sequence { producer: 1, epoch: 0, first: 1, last: 1 };
+    let request = produce(&[(0, &batch(&[1], 5, Codec::None, Some(sequence)))]);
+    let write_after = |milliseconds| {
+        cluster.wait(milliseconds);
+        outcomes(&cluster.call(client, 9, &request))[0].0
+    };
+    let (again, never) = (ErrorCode::NotEnoughReplicas.code(), ErrorCode::OutOfOrderSequenceNumber.code());
+    assert_eq!(
+        [0, 2500, 2500, 2500, 2500, 4000].map(write_after),
+        [again, again, again, again, never, again]
+    );
 }
 
 #[test]
