@@ -54,6 +54,16 @@ high watermark wait for it, and proposes it a moment later.
 The model check settles damage differently, by ending the epoch and cutting only after that record. The code does end the
 epoch, and also waits for the leader's leave. That combination is tested by the simulator, not by the model.
 
+## A hole found by reading, after the seeds had passed
+
+DeleteRecords raises every replica's start as soon as that replica hears of it, even a deposed leader's whose tail nobody
+else has. If it then met a leader that had yet to hear, it found that their logs part below its start, and began afresh
+there, keeping what it knew of producers. Part of that came from the tail. Elected again, it took the retry of a refused
+batch for a duplicate, and acknowledged it at another record's offset without storing it.
+
+It now starts from nothing in that case, and learns of the producers from its leader. The story needs a diverged replica, a
+deletion and late metadata at once; it is in `crates/sim/tests/scripts/cleanup.rs`, and failed before the change.
+
 ## Catching up
 
 A returning rack raised everyone's p99 from about 15 ms to 60 or 75 ms for a second or two. Old records went out in rounds
