@@ -59,10 +59,10 @@ stall, for loss or for delay.
 | A bit flips, running broker | The test flipped byte 10,000 of a shorter file | The test's: see below |
 | A bit flips, and truncation, stopped broker | The damage was found and repaired. Then writes timed out: the load itself began them up to 25 s late, and they were acknowledged 95 s after they were due | Starvation |
 | Truncation, running broker | The damage was found. Then a fetch for 500 records waited 5 s | Not shown. Probably there were not yet 500 |
-| Loss and jitter | Sixteen terms in two minutes, and each broker in turn heard from nobody for seconds | Starvation |
-| Slow network | The rack was replaced in 15.4 s. The voters had no lasting controller for the 45 s before | Starvation |
+| Loss and jitter | Sixteen terms in two minutes, and each broker in turn heard from nobody for seconds | Starvation, probably of the router: see below |
+| Slow network | The rack was replaced in 15.4 s. The voters had no lasting controller for the 45 s before | The same |
 
-In those last two it took the rig up to 5 s to make a host, which is three `ip` commands, and in another test 25 s.
+In those last two it took the rig up to 5 s to run three `ip` commands and start a broker, and in another test 25 s.
 
 **The bug.** Replication starts its clocks again whenever its own process was 100 ms late, since it then cannot tell who
 else was. It did that to a write's wait too, so a leader that was late once in every 2.8 s never refused. The logs do
@@ -72,6 +72,18 @@ client's wait now runs on the plain clock. Judgements of other brokers still sta
 **The test.** When syncs are slow, frames grow large enough for shared files, and a segment holds only short pointers.
 The test now damages byte 10,000 or the middle, whichever comes first. Four new tests write batches that are sure to lie
 in a shared file, and damage one of them there.
+
+**The router.** Of the tests without cuts, only those two had brokers that heard from nobody. One thread delivered every
+delayed packet, under the lock that every other packet needs, and it took 22% of a core even when all was well. Once it
+reported its own lateness, it was seen 1.1 s behind, so the brokers got far worse weather than the test names. Now each
+host's thread holds its own packets and delivers them outside the lock. In the next run it reported 0.2 s at worst. (It
+reports only when the lateness has doubled.) The weather, the load and the limits are as they were.
+
+**A second bug.** The run with that late router failed: under loss and jitter the cluster lost its controller for 5 s,
+and 0.6 s after the next took office, a leader whose links were still silent resigned. A resignation is meant for a leader
+that alone reaches no follower. Its 4 s now count from the last change of controller too, since what cost the cluster its
+controller may have silenced every link. A script cuts the whole network and mends one leader's links last: the leader
+moved before the change, and stays after it. The price is up to 4 s more for a leader that really is alone just then.
 
 ## Not covered
 
