@@ -16,8 +16,7 @@ acknowledged record must be checked. The same load must run against Kafka.
 partition in a request, five requests in flight, and a request to a silent broker waited out even when the new
 leader is known. It differs in three ways:
 
-- The producers of a process share what they know of leaders. So brokers see fewer Metadata requests than real
-  clients would send, and one producer's news helps the rest. Quote failover figures from the yardstick.
+- Each producer learns of leaders by itself, as Java's does, but asks the brokers in turn and not the least busy one.
 - A producer's first batch to a partition goes alone. Kafka lets an unknown producer start at any sequence, so
   a second batch could overtake a refused first. The load therefore does not test that case.
 - A batch refused as out of sequence fails, where Java would renumber it. It means that the broker forgot an
