@@ -13,7 +13,7 @@ We built only the last of these; the objections to the others are reasoning.
   has eight children, so 1,000 brokers are three hops from a voter. The price is that each hop applies before it passes on.
 
 A relay may also stall without being fenced. So its neighbour tells its children that the entry exists, and they pull it
-after 50 ms. A push repeats up to three small entries before it, because the new controller's first entry went down the
+after 50 ms (from anyone else, [later](scale.md)). A push repeats up to three small entries before it, because the new controller's first entry went down the
 old tree. Fenced and unregistered brokers are outside the tree, and ask around. Only voters keep the log on disk.
 
 The controller's pulse takes the same tree once a second. A broker names no controller 3.5 s after the last new one.
