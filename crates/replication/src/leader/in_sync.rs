@@ -35,7 +35,9 @@ impl Leader {
         self.give_up_if_stuck(cx, &lags);
         asks.needs_echo |= self.needs_echo();
 
-        let alone = self.stuck && !lags.is_empty() && lags.iter().all(|&lag| lag > UNREACHABLE);
+        let mut followers = self.followers.iter().zip(&lags);
+        let alone =
+            self.stuck && followers.all(|(follower, &lag)| lag > UNREACHABLE && !is_fed(cx, follower));
         // What cost the cluster its controller may have silenced every link, and a successor's too.
         let is_our_fault = alone && cx.now.at - cx.controller_since > UNREACHABLE;
         if is_our_fault && self.has_successor() && self.asked.again(cx) {
@@ -169,6 +171,13 @@ impl Leader {
 fn lag(cx: &mut Context, follower: &Progress) -> Duration {
     let Some(lag) = follower.durability.lag(&cx.clock) else { return Duration::ZERO };
     cx.links.peer(follower.broker).map_or(lag, |peer| lag.max(peer.silence(&cx.clock)))
+}
+
+/// A follower that is in session and still talks to us is overloaded, and would be for any other leader too.
+fn is_fed(cx: &mut Context, follower: &Progress) -> bool {
+    matches!(follower.feed, Feed::Streaming { .. })
+        && follower.stranded_at.is_none()
+        && cx.links.peer(follower.broker).is_some_and(|peer| peer.silence(&cx.clock) < UNREACHABLE / 2)
 }
 
 fn put_on_probation(cx: &mut Context, follower: &Progress) {
