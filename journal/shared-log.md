@@ -57,3 +57,9 @@ hold the emptiest file are copied out. No byte is copied twice, so the worst cas
 Three stores at once never held the firehose's wait on this machine. In two sittings the hybrid's p99 was 0.6 to 0.8 s and 7.3 s,
 and that of segments 3.3 to 5.0 s and 12 s. The yardstick gave 1.4 µs of CPU a message and a p99 of 12 and 17 s, with 1.41 and 1.17
 million a second, while other work kept its cores full. Whether it holds on a quiet machine was not measured here.
+
+## The size of a frame
+
+With frames of at most 2 MB the firehose fell behind, at 1.17 to 1.41 million messages a second, on a shared machine. Three
+writers that append and sync as ours do (`dd oflag=direct,dsync`) got 356 to 368 MB/s together in pieces of 2 MB, and 401 to
+471 MB/s in pieces of 8 MB, in three alternating pairs. So a backlog now goes out in frames of 8 MB.

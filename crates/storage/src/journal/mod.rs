@@ -30,9 +30,9 @@ use crate::limits::Limits;
 const FILES: [&str; 2] = ["journal-0", "journal-1"];
 const RETRY: Duration = Duration::from_millis(100);
 /// A backlog goes out in frames of about this size. One huge frame would need fresh memory, take longer
-/// for that, and leave a larger backlog still.
-const FRAME_WEIGHT: u64 = 2 << 20;
-const LARGEST_KEPT_BUFFER: usize = 4 << 20;
+/// for that, and leave a larger backlog still. Much smaller ones spend the disk's time on syncs.
+const FRAME_WEIGHT: u64 = 8 << 20;
+const LARGEST_KEPT_BUFFER: usize = 10 << 20;
 
 /// A place in the order of changes.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
