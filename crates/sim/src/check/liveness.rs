@@ -21,13 +21,15 @@ const ANSWER_WITHIN: Duration = secs(5);
 pub struct Liveness {
     /// By broker: since when it has been well, and in touch with all others that have this.
     steady_since: Vec<Option<Duration>>,
+    /// Since when enough of the voters of the day have been among those.
+    majority_since: Option<Duration>,
     /// Since when each has lacked a working leader, and the epoch of the last leader that it had.
     leaderless: BTreeMap<PartitionId, (Duration, LeaderEpoch)>,
 }
 
 impl Liveness {
     pub fn new(brokers: usize) -> Self {
-        Self { steady_since: vec![None; brokers], leaderless: BTreeMap::new() }
+        Self { steady_since: vec![None; brokers], majority_since: None, leaderless: BTreeMap::new() }
     }
 
     pub fn handle_start(&mut self, broker: BrokerId) {
@@ -43,6 +45,9 @@ impl World {
         for (broker, since) in self.brokers().zip(&mut self.checks.liveness.steady_since) {
             *since = core.contains(&broker).then(|| since.unwrap_or(now));
         }
+        let since = self.checks.liveness.majority_since.unwrap_or(now);
+        self.checks.liveness.majority_since =
+            self.has_majority(|voter| core.contains(&voter)).then_some(since);
         self.check_leaders();
     }
 
@@ -147,15 +152,21 @@ impl World {
             || steady().filter(|replica| replica.is_in_sync()).count() >= partition.least_in_sync()
     }
 
-    /// Voters that have restarted count only towards a majority plus one.
+    /// Brokers that have long been well are not enough: they may only just have become voters, or trusted.
     fn has_steady_majority(&self) -> bool {
+        self.checks.liveness.majority_since.is_some_and(|since| self.now - since > NEW_LEADER_WITHIN)
+            && self.has_majority(|voter| self.is_steady(voter))
+    }
+
+    /// Voters that have restarted count only towards a majority plus one.
+    fn has_majority(&self, counts: impl Fn(BrokerId) -> bool) -> bool {
         let voters = self.voters();
         let majority = voters.len() / 2 + 1;
-        let steady = || voters.iter().copied().filter(|&voter| self.is_steady(voter));
+        let counted = || voters.iter().copied().filter(|&voter| counts(voter));
         let is_trusted = |voter| self.process(voter).is_some_and(|process| process.control.is_trusted());
         !voters.is_empty()
-            && (steady().count() >= voters.len().min(majority + 1)
-                || steady().filter(|&it| is_trusted(it)).count() >= majority)
+            && (counted().count() >= voters.len().min(majority + 1)
+                || counted().filter(|&it| is_trusted(it)).count() >= majority)
     }
 
     /// By the word of the running broker that has applied the most.
