@@ -25,6 +25,14 @@ class History:
             notes.sort(key=lambda note: note["at"])
         self.run, self.faults, self.views = self.notes["run"][0], self.notes["fault"], self.notes["view"]
         self.writes += [Write(*(probe[field] for field in Write._fields)) for probe in self.notes["probe"]]
+        self.place_implicit_acknowledgements()
+
+    def place_implicit_acknowledgements(self):
+        """librdkafka takes a later batch's success for an earlier one's, and then tells no offset. It must be somewhere."""
+        for index, write in enumerate(self.writes):
+            if not write.error and write.offset is None:
+                places = (offset for offset, name, _ in self.final[write.partition] if name == write.name)
+                self.writes[index] = write._replace(offset=next(places, -1))
 
     def take(self, note):
         if note["what"] == "writes":

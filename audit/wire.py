@@ -7,7 +7,7 @@ from contextlib import closing
 
 from record import CLIENT_PORT
 
-PATIENCE = 10  # seconds: the most that "an outcome within a few seconds" can mean
+PATIENCE = 10  # seconds: twice what a refusal may take
 
 
 class Unsent(OSError):

@@ -8,7 +8,7 @@ from promises.leaders import progress
 from promises.records import WITHOUT_PROCESS
 from record import PARTITIONS, RACKS, TOPIC
 
-PROMISED = 15
+PROMISED, PROMPT = 15, 5
 DEAD = (*WITHOUT_PROCESS, "pause", "unplug", "isolate")
 RETRIABLE = {3, 5, 6, 7, 14, 15, 16, 19, 20, 56, 78}  # of the codes that Kafka's protocol guide calls so
 
@@ -79,14 +79,14 @@ def stalls_of_2_s_move_no_leader(history):
 
 
 def refusals_are_prompt_and_retriable(history):
-    """Silence is excused only where the broker did not run, or no packet passed between it and the client."""
+    """Lateness is excused only where the broker did not run, or no packet passed between it and the client."""
     for call in history.counted(refusals_are_prompt_and_retriable, (c for what in ("probe", "latest", "commit", "committed")
                                                                     for c in history.notes[what] if c["error"])):
-        if call["error"] == "silent":
+        if call["error"] == "silent" or call["at"] - call["sent"] > PROMPT:
             faults = history.faults_during(call["sent"], call["at"])
             if not any(fault["broker"] == call["broker"] and fault["kind"] in ("pause", "power", "unplug") for fault in faults):
-                yield f"{history.when(call['sent'])}: no answer to {call}"
-        elif call["error"] != "closed" and call["error"] not in RETRIABLE:
+                yield f"{history.when(call['sent'])}: {call} took {call['at'] - call['sent']:.1f} s"
+        if call["error"] not in ("silent", "closed", *RETRIABLE):
             yield f"{history.when(call['sent'])}: {call} cannot be retried"
 
 
