@@ -259,8 +259,11 @@ impl Producer {
         if let Err(trouble @ Trouble::Refused(error)) = outcome(answer.error_code) {
             debug!("{first} of {partition} at b{broker}: {error:?}");
             world.tally.add("clients: writes refused", 1);
-            let overtook = error == ResponseError::OutOfOrderSequenceNumber && !sent.in_turn;
-            if !error.is_retriable() && !overtook && !world.checks.ledger.is_closed(partition) {
+            // A gap can be retried at first, but a batch in its turn must not be told of one even then.
+            let is_gap = error == ResponseError::OutOfOrderSequenceNumber
+                || answer.error_message.as_ref().is_some_and(|why| why.contains("batch is missing"));
+            let is_wrong = if is_gap { sent.in_turn } else { !error.is_retriable() };
+            if is_wrong && !world.checks.ledger.is_closed(partition) {
                 broken!(Refusal, "broker {broker} refused {first} of {partition} for good, with {error:?}");
             }
             return Err(trouble);
