@@ -1,0 +1,64 @@
+# The independent check
+
+The tests and the simulator were written with the code, and share its assumptions; the simulator's producer, above all,
+does what we believed that producers do. So [audit/](../audit/README.md) was written from the documents alone, with real
+clients. Its author read the code only after it had found something. The last pass is in
+[guarantees.md](../docs/guarantees.md#the-independent-check).
+
+Each broker's machine draws the same schedule from a seed and harms only itself. So one program serves for network
+namespaces and for real machines, and no orchestrator has to reach a machine through the cut that it has just made.
+
+## The first pass
+
+On a shared machine of 32 cores, with a load average of 120 to 150, and at times 600.
+
+| Brokers | Minutes | Faults | Acknowledged | Found |
+|---|---|---|---|---|
+| 6 | 4 | 21 | 216,261 | a fault of the check: `retries=0` |
+| 3 | 10 | 59 | 506,020 | the same; and the Java producer's last 10 s were missing, since its file was edited during the run |
+| 6 | 13 | 65 | 661,089 | nothing |
+| 3 | 13 | 78 | 656,523 | **an idempotent producer's records stored twice**, in two episodes |
+| 6 | 9 | 59 | 461,863 | nothing, with 125 times as many large records |
+
+Nothing that was acknowledged or read was lost or moved, and the longest wait where 15 s are promised was 5.4 s.
+
+## Stored twice
+
+After a blackout, and after a pause with a power cut, a few of librdkafka's records were in the log twice, in several
+partitions at once. Each batch was valid. Its source has the reason: told OUT_OF_ORDER_SEQUENCE_NUMBER for a batch behind
+one that failed, it takes a new epoch and renumbers all that is unacknowledged, in every partition, including what was
+stored and not yet confirmed. Kafka gives that answer too, so it presumably has the same hole; we did not try.
+
+- **First guess: our own refusals make the gap.** The fix would have softened the answer only on a connection that had just
+  been refused. Then a run of nothing but such faults, with the client's debug log, showed otherwise: the missing batch had
+  died with *another* broker's connection 15 ms before. The new leader cannot know of that.
+- **So every gap is retriable at first** (`api/src/data/gaps.rs`). The client then starts again at its oldest batch. A gap that
+  is retried for 10 s is real, as after a forced leader, and gets the final answer. That delay is the price.
+- The evidence that it works is thin, since the race is rare. Two such runs of 150 s without the fix had one new epoch each
+  and no duplicate; one with it had neither. The failing run's seed was used again in the last pass. The log of the two
+  episodes themselves was not kept by the client, so that they had this cause is inference.
+- **The fix blunted the simulator**, which took every retriable refusal for harmless. It now fails on either answer to a
+  batch in its turn, and catches the planted `retry-to-an-old-leader-is-forgotten` at seed 35, as before.
+
+A client that takes a new epoch for its own reasons, as when a record times out, can still store others twice.
+
+## Faults of the check itself
+
+- **librdkafka retries with `retries=0`.** It takes NOT_LEADER_OR_FOLLOWER to mean "not stored", and does not count that
+  retry. It does not mean so, here or in Kafka: 23 of the 6,232 probes refused with it in two runs were in the log. The
+  rule stayed, and the producer became Java's, which really sends once.
+- **librdkafka can acknowledge without an offset**, when a later batch's success implies an earlier one's. The check called
+  four such records lost. It now looks them up by name, and they must be there, once and in order.
+- **Two checks had next to nothing to look at:** two replicas down at once, and a lone stall of 2 s. The schedule now has
+  rounds of each, and every verdict comes with its number of cases.
+- A refusal was first allowed 10 s. That became 5 s when the guarantees said so, and the three later runs above met it too.
+
+## That it can fail
+
+`doctor.py` planted one lie for each of the 21 checks in a real record, and each was caught. With all three disks of a cluster
+wiped at once, the check reported all 4,399 acknowledged writes lost, and ten other checks broke too.
+
+## What it is poor at
+
+The load is light: 800 records a second, in 12 partitions. Faults are aimed at a broker, not at a moment, so a window of
+microseconds is the simulator's to find. And it sees only leaders: a follower's wrong copy shows once that follower leads.
