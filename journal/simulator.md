@@ -67,6 +67,18 @@ and a partition rightly had no leader. A tenth of a second after the majority re
 became voters, or trusted, and the checker took them for a majority of long standing. It now also requires that a majority
 existed throughout the 15 s.
 
+A later run of over 70,000 seeds, with producers that move on, found two more, and one mistake of its own:
+
+- **A stored batch's retry was refused for good** (seed 64976). An old leader's last batches were remembered for five
+  minutes by their timestamps, and that leader had stamped them with a clock five days slow. Now only their number
+  bounds them. The test is `a_retry_is_recognised_whatever_the_timestamps_say`, in `crates/storage`.
+- **A cancelled move left a partition without a leader for ever** (seed 30057). Its single copy had fallen behind an
+  arrival. Cancelling made them count as two copies with one in sync, and after a restart the election waited for a
+  second report. Now it counts as one copy, on its way back. The script is in `tests/regressions.rs`.
+- **The simulator's producer had up to ten batches in flight to one broker** (seeds 8333, 49488, 70803, 71357). Having
+  left some with an old leader, it followed a stale route back there and sent five more. The protocol allows five, so it
+  now sends the earlier ones again first, as a client does that has lost its connection. No check changed.
+
 ## The checks can fail
 
 `cargo xtask plant` shows that, bug by bug: see `planted-bugs.md`.

@@ -31,7 +31,7 @@ If the batch in flight to the dead leader *was* replicated, the later ones succe
 last retried it is no longer among the producer's last five, which is all that we kept, so it was refused as out of order
 until the client gave up. Nothing was lost, but a stored write was reported as failed. We worked that out from the
 client's rules, not from a trace, and have not seen the failure since. Replicas now keep a producer's last five batches
-*of each leader epoch*, for five minutes.
+*of each leader epoch*, up to twenty in all.
 
 ## Not tried: making the client start over
 

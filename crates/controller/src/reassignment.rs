@@ -20,9 +20,21 @@ pub fn begin(draft: &mut Draft, id: PartitionId, before: &Partition, destination
         .filter(|replica| replica.motion != Motion::Arriving || replica.is_in_sync())
         .map(|&replica| Replica { motion: Motion::Leaving, ..replica });
     let mut after = Partition { replicas: wanted.chain(unwanted).collect(), ..*before };
+    if after.in_sync().count() < after.least_in_sync() {
+        start_from_the_arrival(&mut after);
+    }
     leadership::settle(draft, &mut after);
     if after != *before {
         draft.change(id, before, after);
+    }
+}
+
+/// A single copy has fallen behind an arrival, which alone holds the writes and is now to leave. Counted as two
+/// copies, they would need a second report for an election, and only one is in sync to give any.
+fn start_from_the_arrival(partition: &mut Partition) {
+    partition.replicas.retain(|replica| replica.is_in_sync() || replica.motion != Motion::Leaving);
+    for replica in partition.replicas.iter_mut().filter(|replica| !replica.is_in_sync()) {
+        replica.motion = Motion::Arriving;
     }
 }
 

@@ -201,3 +201,28 @@ fn an_idle_leader_that_reaches_no_follower_is_replaced() {
         sim.expect(secs(15), "A is replaced", || sim.leader_of(&partition) != Some(A)).await;
     });
 }
+
+#[test]
+fn a_single_copy_that_fell_behind_its_arrival_survives_a_cancelled_move() {
+    for destination in [None, Some([BrokerId(3)])] {
+        script(Setup::of(5), async move |sim| {
+            let partition = sim.create_partition("t", &[A]).await;
+            let mut producer = sim.producer(&partition).await;
+            producer.write().await;
+            sim.pause_data(C);
+            sim.reassign(&partition, Some(&[B, C, A])).await.unwrap();
+            let stands = |broker, wanted| standing(sim, &partition, broker) == Some(wanted);
+            sim.expect(secs(15), "B arrives", || stands(B, Standing::Trusted)).await;
+            sim.crash(A);
+            sim.expect(secs(15), "A is dropped", || stands(A, Standing::Behind)).await;
+            producer.write().await;
+            sim.pause_data(BrokerId(3));
+            sim.reassign(&partition, destination.as_ref().map(|it| &it[..])).await.unwrap();
+            sim.crash(B);
+            sim.heal();
+            assert_eq!(sim.within(secs(30), "a write is acknowledged", producer.write()).await, 2);
+            let is_over = || sim.state_of(&partition).is_some_and(|it| !it.is_moving());
+            sim.expect(secs(30), "the move ends", is_over).await;
+        });
+    }
+}

@@ -48,6 +48,7 @@ pub struct Producer {
 /// Batches that come before the window, and were in flight to a leader that has been replaced.
 struct LeftBehind {
     batches: Vec<Batch>,
+    with: BrokerId,
     time_out_at: Duration,
     /// Of the leader that it moved on to.
     epoch: LeaderEpoch,
@@ -197,7 +198,8 @@ impl Producer {
     fn heed_the_leader(&mut self, broker: BrokerId) -> bool {
         let Some(state) = self.sim.state_of(&self.partition) else { return false };
         if let Some(behind) = &self.left_behind {
-            if behind.time_out_at <= self.sim.now() || behind.epoch != state.epoch {
+            // A client has one connection to a broker, so to call that one again is to have lost its answers.
+            if behind.with == broker || behind.time_out_at <= self.sim.now() || behind.epoch != state.epoch {
                 self.take_back();
             }
             return false;
@@ -209,7 +211,7 @@ impl Producer {
         }
         let time_out_at = self.in_flight[0].1.at + self.request_timeout;
         let batches = self.window.drain(..owed).collect();
-        self.left_behind = Some(LeftBehind { batches, time_out_at, epoch: state.epoch });
+        self.left_behind = Some(LeftBehind { batches, with: broker, time_out_at, epoch: state.epoch });
         self.in_flight.clear();
         self.route.failed(state.leader);
         self.sim.world().tally.add("clients: batches left with an old leader", owed as u64);

@@ -11,8 +11,7 @@ use shoal_base::{BatchHeader, LeaderEpoch, Moment, Offset, Sequence};
 /// As many batches as a Kafka producer may have in flight to one broker.
 const REMEMBERED: usize = 5;
 /// It may still await that many from each earlier leader, while it goes on writing to the next. Those are
-/// kept for this long by the producer's own timestamps, and for a few leaders.
-const AWAITED_MS: i64 = 5 * 60 * 1000;
+/// kept for a few leaders, and not for a time: a batch's timestamp can come from any clock.
 const MOST_AWAITED: usize = 4 * REMEMBERED;
 /// A silent producer is forgotten after one to two of these. Kafka's default is one.
 const LAP: Duration = Duration::from_secs(24 * 60 * 60);
@@ -101,10 +100,7 @@ impl Producer {
         let mut settled = self.sent.partition_point(|sent| sent.end_offset() <= committed);
         let mut at = 0;
         while at + REMEMBERED < settled {
-            let (old, newest) = (&self.sent[at], &self.sent[settled - 1]);
-            let may_be_awaited = self.closes_an_epoch(at)
-                && newest.max_timestamp.saturating_sub(old.max_timestamp) < AWAITED_MS
-                && settled - at <= MOST_AWAITED;
+            let may_be_awaited = self.closes_an_epoch(at) && settled - at <= MOST_AWAITED;
             if may_be_awaited {
                 at += 1;
             } else {
@@ -228,16 +224,27 @@ mod tests {
 
     use super::*;
 
-    #[test]
-    fn a_retry_is_recognised_after_any_number_of_writes_to_the_next_leader() {
+    /// Of 20 batches that one leader took and 80 that the next did, each `apart_ms` after the last.
+    fn recognised(apart_ms: i64) -> Vec<i32> {
         let sequence = |first| Sequence { producer: 1, epoch: 0, first, last: first };
         let mut producers = Producers::default();
         for n in 0..100 {
             let leader_epoch = LeaderEpoch(i32::from(n >= 20));
-            let batch = NewBatch::wrap(b"", 1, 0, Some(sequence(n))).place(n.into(), leader_epoch);
+            let timestamp = i64::from(n) * apart_ms;
+            let batch = NewBatch::wrap(b"", 1, timestamp, Some(sequence(n))).place(n.into(), leader_epoch);
             producers.note(batch.header(), n.into());
         }
         let is_known = |n: &i32| matches!(producers.check(sequence(*n)), SequenceCheck::Duplicate { .. });
-        assert_eq!((0..100).filter(is_known).collect::<Vec<_>>(), [15, 16, 17, 18, 19, 95, 96, 97, 98, 99]);
+        (0..100).filter(is_known).collect()
+    }
+
+    #[test]
+    fn a_retry_is_recognised_after_any_number_of_writes_to_the_next_leader() {
+        assert_eq!(recognised(0), [15, 16, 17, 18, 19, 95, 96, 97, 98, 99]);
+    }
+
+    #[test]
+    fn a_retry_is_recognised_whatever_the_timestamps_say() {
+        assert_eq!(recognised(24 * 60 * 60 * 1000), recognised(0));
     }
 }
