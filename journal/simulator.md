@@ -62,7 +62,7 @@ Two more came with retention and deletion:
   our framing and batches that a truncation had hidden. Now it counts batches, and a segment that was cut as none.
   The test is `batches_that_were_cut_off_do_not_count_towards_the_size`, in `crates/storage`.
 
-Seeds 55819 and 59021 of a later run were the checker's own mistake. In each, no controller could be elected for over 15 s,
+Seeds 55819, 59021 and 79985 of a later run were the checker's own mistake. In each, no controller could be elected for over 15 s,
 and a partition rightly had no leader. A tenth of a second after the majority returned, brokers that had been well all along
 became voters, or trusted, and the checker took them for a majority of long standing. It now also requires that a majority
 existed throughout the 15 s.

@@ -119,7 +119,7 @@ fn the_journal_is_not_reused_while_checkpoints_keep_being_cut_short() {
 #[test]
 fn a_backlog_becomes_durable_part_by_part() {
     let mut rig = Rig::new(keep_all());
-    let batch = |offset| NewBatch::wrap(&[7; 500_000], 1, 0, None).place(offset, LeaderEpoch(0));
+    let batch = |offset| NewBatch::wrap(&vec![7; 2_000_000], 1, 0, None).place(offset, LeaderEpoch(0));
     (0..12).for_each(|offset| rig.store.append(rig.now, P, batch(offset)));
     assert!(rig.store.health(rig.now).congested);
     rig.poll();
