@@ -50,6 +50,8 @@ fn consume_reads_from_the_only_copy_left() {
     let copies = serde_json::from_str::<serde_json::Value>(&described).unwrap()[0]["copies"].take();
     let doomed = [0, 1].map(|nth| copies[nth].as_u64().unwrap() as u16);
     cluster.shell("until shoal status | grep 'voters *0, 1, 2, 3, 4'; do sleep 0.1; done");
+    // Followers hear that the last write is committed some 25 ms later, and no request shows when they have.
+    std::thread::sleep(std::time::Duration::from_secs(1));
     cluster.kill(&doomed);
     cluster.await_all("a new leader", FAILOVER, |view| view.is_led_without(&doomed)).unwrap();
     assert_eq!(cluster.shell("shoal consume trips"), "Oslo\n");
