@@ -88,3 +88,9 @@ moved before the change, and stays after it. The price is up to 4 s more for a l
 ## Not covered
 
 The scrub, which first runs after an hour. It is left to the storage tests and the simulator.
+
+## They need a share of the machine
+
+One run, made beside a yardstick at the highest priority and 100,000 seeds (load average 180 to 236), failed five tests on their
+time limits. We read the logs of two: starting a broker took up to 5 s there, and changing a setting 21 s. None of the five
+failed on the history check. The limits stand; the tests are not to be run beside a load that outranks them.
