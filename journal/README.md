@@ -23,6 +23,7 @@ what was measured and what is only reasoning. Read [the design](../docs/design.m
 - [event-loops](event-loops.md): two plain loops, and no async runtime.
 - [gathering](gathering.md): why a busy broker sleeps between turns.
 - [many-cores](many-cores.md): how far one broker goes with more cores.
+- [scale](scale.md): each bottleneck on the way to 300 and 1,000 brokers.
 - [io-uring](io-uring.md): tried, and removed.
 
 ## The path of a failure
