@@ -56,7 +56,7 @@ A client that takes a new epoch for its own reasons, as when a record times out,
 ## That it can fail
 
 `doctor.py` planted one lie for each of the 21 checks in a real record, and each was caught. With all three disks of a cluster
-wiped at once, the check reported all 4,399 acknowledged writes lost, and ten other checks broke too.
+wiped at once, the check reported all 4,399 acknowledged writes lost, and eleven other checks broke too.
 
 ## What it is poor at
 
