@@ -52,6 +52,9 @@ A client that takes a new epoch for its own reasons, as when a record times out,
 - **Two checks had next to nothing to look at:** two replicas down at once, and a lone stall of 2 s. The schedule now has
   rounds of each, and every verdict comes with its number of cases.
 - A refusal was first allowed 10 s. That became 5 s when the guarantees said so, and the three later runs above met it too.
+- In the last pass's run of six brokers on one machine, a librdkafka client hung while exiting, after its last note. It was
+  killed by hand so that the last reading could begin. `load.py` still has no time limit for that. That run's tailing consumer
+  had stopped getting records earlier, which failed `the_run_was_whole`. A deadlock in the client is a guess; this is open.
 
 ## That it can fail
 
