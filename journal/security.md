@@ -50,8 +50,8 @@ alternating. "Locked" is TLS for clients and between brokers, SCRAM, and a user 
 | Open | 1.66, 1.55, 1.80 | 110, 145, 108 |
 | Locked | 1.44, 1.79, 1.79 | 220, 133, 106 |
 
-The medians of the CPU differ by 8%, and like runs by up to 24%, so this does not tell the cost. It needs a
-quiet machine.
+The medians of the CPU differ by 8%, and like runs by up to 24%, so this does not tell the cost. Later runs on a
+quieter machine could not tell it from the noise either: see [benchmarks.md](../docs/benchmarks.md).
 
 ## What the comparison with Kafka found
 
