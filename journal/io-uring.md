@@ -3,7 +3,7 @@
 **Problem.** A turn of a busy broker makes one `read` and one `write` for each of hundreds of clients. io_uring can
 make each lot one call.
 
-**What was built** (commit 521f8ad, taken out by 0ff8e73). epoll still said which sockets were ready. The turn's
+**What was built** (commit 14d847c, taken out by 488d2e5). epoll still said which sockets were ready. The turn's
 receives went into one submission and its sends into another, none of them allowed to wait. Whatever the ring could
 not do (TLS, long replies, errors, a kernel that blocks it) fell through to the ordinary calls. It took 140 lines, one
 `unsafe` block, and 1 MB of buffers.

@@ -17,7 +17,7 @@ cannot be switched on in any binary. The price is that it goes stale when its ow
 A seed's trace changes with the code, so these numbers show only how soon a bug tends to be found. Seeds count from 0.
 "Trusted replicas" is the rule that every replica that could be elected holds all that clients know of.
 
-Measured at f57f6e2, when the load had no cleanup or commits yet:
+Measured at 9408366, when the load had no cleanup or commits yet:
 
 | Bug | First failing seed | Its check | Scripts that fail |
 |---|--:|---|---|

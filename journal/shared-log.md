@@ -16,7 +16,7 @@ mean what they say. Waits and speeds are single runs that only rank the designs.
 - **Hybrid.** A frame of 64 KB or more, that is seven eighths batches of 2 KB or more, goes to a shared file and stays there.
   Segments hold 77-byte pointers to those batches, and copies of all others.
 
-Commit `3d042f4` runs the first, second and last (`DESIGN=segments|shared|hybrid`, examples `load` and `rivals` of `storage`). With
+Commit `98b919f` runs the first, second and last (`DESIGN=segments|shared|hybrid`, examples `load` and `rivals` of `storage`). With
 large batches the last two write and read alike, so the hybrid was run for both. With small ones the hybrid is the first.
 
 | One store | Small: segments | Small: shared | Large: segments | Large: hybrid |

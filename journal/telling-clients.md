@@ -6,7 +6,7 @@ Shoal has new leaders a quarter of a second after a rack loses power. The produc
 requests to the dead time out, and with stock settings half a minute after. Until then a third of all writes queue in
 the clients. Kafka's protocol has no way to push metadata.
 
-## Tried: a nudge (commit 2f713ec, since removed)
+## Tried: a nudge (commit 1c03452, since removed)
 
 A producer fetches metadata after any error about leadership. So for 200 ms after a fence, survivors refused one batch of
 each idempotent producer, before appending it. We expected that to free the half or so of a dead broker's traffic that
