@@ -3,7 +3,7 @@
 from math import log10
 
 WIDTH, HEIGHT, LEFT, RIGHT, TOP, BOTTOM = 860, 420, 64, 840, 64, 370
-COLOURS = ["#d55e00", "#0072b2", "#999999", "#009e73"]
+KAFKA_COLOUR, COLOURS = "#d55e00", {"baseline": "#999999", "shoal": "#0072b2"}
 LEAST_MS, MOST_MS = 5, 50_000
 GRID = {10: "10 ms", 100: "100 ms", 1_000: "1 s", 10_000: "10 s"}
 
@@ -15,7 +15,7 @@ def text(x, y, words, anchor="start", colour="#333"):
 def waits_by_second(runs, fault_at_s, fault_for_s):
     """Each run is a system's name, and the p99 in milliseconds of the writes due in each second."""
     seconds = max(len(waits) for _, waits in runs)
-    colours = dict(zip(dict.fromkeys(name for name, _ in runs), COLOURS))
+    colours = {name: COLOURS.get(name, KAFKA_COLOUR) for name, _ in runs}
 
     def x(second):
         return LEFT + (RIGHT - LEFT) * second / seconds
@@ -36,7 +36,7 @@ def waits_by_second(runs, fault_at_s, fault_for_s):
         parts += [f'<path d="M{LEFT} {y(ms):.0f}H{RIGHT}" stroke="#ddd"/>', text(LEFT - 8, y(ms) + 5, label, "end")]
     parts += [text(x(second), BOTTOM + 20, second, "middle") for second in range(0, seconds + 1, 10)]
     parts += [text(LEFT + 140 * place, 48, f"— {name}", colour=colour) for place, (name, colour) in enumerate(colours.items())]
-    for name, waits in runs:
+    for name, waits in sorted(runs, key=lambda run: run[0] == "shoal"):
         points = " ".join(f"{x(second + 0.5):.0f},{y(ms):.0f}" for second, ms in enumerate(waits))
         parts.append(f'<polyline points="{points}" fill="none" stroke="{colours[name]}" stroke-width="1.5" opacity="0.85"/>')
     return "\n".join([*parts, "</svg>\n"])

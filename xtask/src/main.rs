@@ -4,9 +4,9 @@ mod fuzz;
 mod plant;
 mod tools;
 
-use std::env;
 use std::path::Path;
 use std::process::{Command, ExitCode};
+use std::{env, fs};
 
 use anyhow::{Context, Result, bail, ensure};
 
@@ -25,6 +25,8 @@ name a task:
 
 /// The simulator's, in every run of the tests.
 const SEEDS: &str = "0..2000";
+/// The first whole version, as in `yardstick/series.py`.
+const BASELINE: &str = "6c9468c";
 
 fn main() -> ExitCode {
     let arguments: Vec<_> = env::args().skip(1).collect();
@@ -41,7 +43,7 @@ fn perform(arguments: &[String]) -> Result<ExitCode> {
         Some((task, rest)) if task == "fuzz" => fuzz::fuzz(rest).map(|()| ExitCode::SUCCESS),
         Some((task, rest)) if task == "plant" => plant::plant(rest).map(|()| ExitCode::SUCCESS),
         Some((task, rest)) if task == "yardstick" => measure("yardstick/yardstick", rest),
-        Some((task, rest)) if task == "compare" => measure("yardstick/compare", rest),
+        Some((task, rest)) if task == "compare" => compare(rest),
         Some((task, rest)) if task == "capacity" => measure("yardstick/capacity", rest),
         Some((task, rest)) if task == "neighbours" => measure("yardstick/neighbours", rest),
         Some((task, rest)) if task == "scale" => measure("scale/scale", rest),
@@ -70,6 +72,24 @@ fn measure(script: &str, arguments: &[String]) -> Result<ExitCode> {
     run(&mut cargo("build --release --locked --package shoal"))?;
     let status = Command::new(root().join(script)).args(arguments).status()?;
     Ok(status.code().map_or(ExitCode::FAILURE, |code| ExitCode::from(code as u8)))
+}
+
+fn compare(arguments: &[String]) -> Result<ExitCode> {
+    let given = |word: &str| arguments.iter().any(|argument| argument == word);
+    if given("run") && !given("--baseline") {
+        build_baseline()?;
+    }
+    measure("yardstick/compare", arguments)
+}
+
+/// The archive's files bear the commit's time, so unpacking them again rebuilds nothing.
+fn build_baseline() -> Result<()> {
+    let folder = root().join("target/baseline");
+    let archive = folder.join("sources.tar");
+    fs::create_dir_all(&folder)?;
+    run(Command::new("git").args(["archive", BASELINE, "--output"]).arg(&archive).current_dir(root()))?;
+    run(Command::new("tar").arg("-xf").arg(&archive).current_dir(&folder))?;
+    run(cargo("build --release --locked --package shoal --target-dir target").current_dir(&folder))
 }
 
 fn retention(arguments: &[String]) -> Result<()> {
