@@ -10,6 +10,7 @@
 //!               +--> history, tally <---+      run leads them through the phases, into a report
 //! ```
 
+mod audit;
 mod clock;
 mod context;
 mod history;

@@ -4,13 +4,14 @@ use std::sync::Arc;
 use std::thread::sleep;
 use std::time::{Duration, Instant, SystemTime};
 
-use anyhow::{Context as _, Result, ensure};
+use anyhow::{Context as _, Result};
 use shoal_client::Client;
 use tokio::runtime::Handle;
 use tokio::task::JoinHandle;
 
+use crate::audit::Audit;
 use crate::clock::Clock;
-use crate::context::{Context, Subject};
+use crate::context::Context;
 use crate::producer::Producer;
 use crate::reader::{Purpose, Reader};
 use crate::setup::{self, Prepared};
@@ -146,37 +147,17 @@ impl<W: FnMut(&Progress) -> Result<()>> Run<W> {
     /// Reads every partition again, up to its end, and holds it against the history.
     fn check(&mut self, prepared: &[Prepared], tails: &[Arc<Reader>]) -> Result<Violations> {
         let audits = self.start_readers(prepared, Purpose::Audit);
-        for (Prepared { subject, .. }, (audit, _)) in prepared.iter().zip(&audits) {
-            self.await_end(subject, audit)?;
-        }
-        let mut violations = Violations::default();
-        for ((Prepared { subject, .. }, tail), audit) in prepared.iter().zip(tails).zip(stop(audits)) {
-            for partition in subject.partitions() {
-                let found =
-                    subject.ledger(partition).check(&tail.reading(partition), &audit.reading(partition));
-                violations.absorb(&format!("{} partition {partition}", subject.topic.name.as_str()), found);
+        let mut audit = Audit::new(audits.iter().map(|(reader, _)| reader.clone()));
+        let (mut best, mut last_progress) = (0, Instant::now());
+        while !audit.is_finished() && last_progress.elapsed() < self.client.config().patience {
+            let ends_known = self.threads[0].0.block_on(audit.ask_for_ends(&self.client));
+            let progress = self.tick(Phase::Checking)?.checked + ends_known;
+            if progress > best {
+                (best, last_progress) = (progress, Instant::now());
             }
         }
-        Ok(violations)
-    }
-
-    fn await_end(&mut self, subject: &Subject, audit: &Reader) -> Result<()> {
-        let ends = self.threads[0].0.block_on(setup::end_offsets(&self.client, subject))?;
-        let (mut checked, mut last_progress) = (0, Instant::now());
-        while let Some(behind) = subject.partitions().find(|&it| audit.reading(it).end() < ends[it]) {
-            let counts = self.tick(Phase::Checking)?;
-            if counts.checked > checked {
-                (checked, last_progress) = (counts.checked, Instant::now());
-            }
-            ensure!(
-                last_progress.elapsed() < self.client.config().patience,
-                "the check cannot finish: partition {behind} of {} ends at {} but cannot be read past {}",
-                subject.topic.name.as_str(),
-                ends[behind],
-                audit.reading(behind).end(),
-            );
-        }
-        Ok(())
+        stop(audits);
+        Ok(audit.findings(tails))
     }
 
     fn tick(&mut self, phase: Phase) -> Result<Counts> {

@@ -14,8 +14,8 @@ use crate::context::Subject;
 /// A wrong address should not take as long to report as a failover may take to end.
 const FIRST_CONTACT: Duration = Duration::from_secs(5);
 
-/// About how many brokers a producer asks for leaders during a failover.
-const LOOK_UP_SOCKETS: u64 = 20;
+/// About how many look-ups a producer has under way while brokers are silent.
+const LOOK_UP_SOCKETS: u64 = 10;
 
 /// A topic that takes writes, and its producers.
 pub struct Prepared {
@@ -77,7 +77,7 @@ pub async fn prepare(plan: &Plan, client: &Client, nonce: u64) -> Result<Vec<Pre
         let name = name(&stream.name, topic);
         let routes = client.topic(&name).await.with_context(|| format!("cannot find topic {name}"))?;
         let subject = Arc::new(Subject::new(stream.clone(), routes, stream.producers_of(topic)));
-        end_offsets(client, &subject).await?;
+        await_leaders(client, &subject).await?;
         let mut producers = Vec::new();
         for _ in 0..subject.producers {
             let client = client.sibling();
@@ -91,8 +91,8 @@ pub async fn prepare(plan: &Plan, client: &Client, nonce: u64) -> Result<Vec<Pre
 }
 
 /// Waits until each partition has a leader that will tell.
-pub async fn end_offsets(client: &Client, subject: &Subject) -> Result<Vec<i64>> {
-    let ends = client.end_offsets(&subject.topic).await;
+async fn await_leaders(client: &Client, subject: &Subject) -> Result<()> {
+    let ends = client.end_offsets(&subject.topic).await.map(drop);
     ends.with_context(|| format!("a partition of {} has no working leader", subject.topic.name.as_str()))
 }
 

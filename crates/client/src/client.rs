@@ -11,6 +11,7 @@ use kafka_protocol::protocol::Request;
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::admin::topic_name;
+use crate::informants::{Informant, Informants};
 use crate::metadata::Cache;
 use crate::{Config, Connection, Error, Result, Topic, check};
 
@@ -33,13 +34,15 @@ struct Shared {
     cache: Mutex<Cache>,
     /// At most one for each address, with no request outstanding.
     idle: Mutex<HashMap<String, Connection>>,
-    /// Takes [`Target::Any`] round the brokers, so that a retry never meets the same dead one.
+    informants: Mutex<Informants>,
+    /// Takes new connections for [`Target::Any`] round the brokers, so that a retry never meets the same dead one.
     turn: AtomicUsize,
 }
 
 impl Client {
     pub fn new(config: Config) -> Self {
-        Self(Arc::new(Shared { config, cache: Mutex::default(), idle: Mutex::default(), turn: 0.into() }))
+        let (cache, idle, informants, turn) = Default::default();
+        Self(Arc::new(Shared { config, cache, idle, informants, turn }))
     }
 
     /// Another client, which knows the same brokers and shares nothing from now on. Each asks a different one first.
@@ -82,16 +85,33 @@ impl Client {
 
     /// One attempt, on what the cache says now.
     pub async fn call_once<R: Request>(&self, target: Target<'_>, request: &R) -> Result<R::Response> {
+        if matches!(target, Target::Any) {
+            return self.call_any(request).await;
+        }
         let address = self.address(target).ok_or(Error::NoRoute)?;
         let idle = self.0.idle.lock().unwrap().remove(&address);
         let mut connection = match idle {
             Some(connection) => connection,
             None => Connection::open(&address, self.config()).await?,
         };
-        let call = timeout(self.config().request_timeout, connection.call(request));
-        let response = call.await.map_err(|_| Error::TimedOut)??;
+        let response = self.call_on(&mut connection, request).await?;
         self.0.idle.lock().unwrap().insert(address, connection);
         Ok(response)
+    }
+
+    async fn call_any<R: Request>(&self, request: &R) -> Result<R::Response> {
+        let idle = self.0.informants.lock().unwrap().take();
+        let mut informant = match idle {
+            Some(informant) => informant,
+            None => Informant::new(self.connect(Target::Any).await?),
+        };
+        let response = self.call_on(&mut informant.connection, request).await?;
+        self.0.informants.lock().unwrap().put_back(informant);
+        Ok(response)
+    }
+
+    async fn call_on<R: Request>(&self, connection: &mut Connection, request: &R) -> Result<R::Response> {
+        timeout(self.config().request_timeout, connection.call(request)).await.map_err(|_| Error::TimedOut)?
     }
 
     /// A connection of the caller's own.

@@ -10,6 +10,7 @@ mod configs;
 mod connection;
 mod error;
 mod groups;
+mod informants;
 mod metadata;
 mod offsets;
 mod operator;

@@ -43,10 +43,23 @@ impl Ledger {
 
     /// `tail` was read while the load ran, and `log` after it.
     pub fn check(&self, tail: &Reading, log: &Reading) -> Violations {
+        self.check_up_to(Offset::MAX, tail, log)
+    }
+
+    /// For a `log` that could not be read to its end. That is a finding, but does not show that the rest is lost.
+    pub fn check_start(&self, tail: &Reading, log: &Reading) -> Violations {
+        let mut found = self.check_up_to(log.end() - 1, tail, log);
+        found.add(Violation::Unreadable, || format!("it was read only as far as offset {}", log.end()));
+        found
+    }
+
+    fn check_up_to(&self, last: Offset, tail: &Reading, log: &Reading) -> Violations {
         let mut found = Violations::default();
-        self.check_acknowledgements(log, &mut found);
+        self.check_acknowledgements(last, log, &mut found);
         self.check_order(log, &mut found);
-        for (offset, seen) in tail.records().filter(|&(offset, seen)| log.at(offset) != Some(seen)) {
+        for (offset, seen) in
+            tail.records().filter(|&(offset, seen)| offset <= last && log.at(offset) != Some(seen))
+        {
             let now = describe(log.at(offset));
             found.add(Violation::Changed, || {
                 format!("offset {offset} was read as {seen}, and now holds {now}")
@@ -57,7 +70,7 @@ impl Ledger {
         found
     }
 
-    fn check_acknowledgements(&self, log: &Reading, found: &mut Violations) {
+    fn check_acknowledgements(&self, last: Offset, log: &Reading, found: &mut Violations) {
         let mut promised: Vec<_> = self.acknowledged.iter().flat_map(Acknowledgement::records).collect();
         promised.sort_unstable_by_key(|&(offset, id)| (offset, id.producer, id.number));
         // A retry may be acknowledged as well as its original.
@@ -71,7 +84,9 @@ impl Ledger {
                 });
             }
         }
-        for (offset, id) in promised.into_iter().filter(|&(offset, id)| log.at(offset) != Some(id)) {
+        for (offset, id) in
+            promised.into_iter().filter(|&(offset, id)| offset <= last && log.at(offset) != Some(id))
+        {
             let now = describe(log.at(offset));
             found.add(Violation::Lost, || format!("offset {offset} was promised to {id}, and holds {now}"));
         }

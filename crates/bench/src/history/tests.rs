@@ -78,6 +78,19 @@ fn finds_a_record_that_changed_or_vanished_after_it_was_read() {
 }
 
 #[test]
+fn a_log_that_was_read_in_part_is_checked_that_far_and_never_passes() {
+    let mut ledger = Ledger::new(1);
+    ledger.sent(RecordId { producer: 0, number: 0 }, 5);
+    records("abcd").for_each(|(offset, id)| ledger.acknowledged(offset, id, 1));
+    let check = |log| {
+        let found = ledger.check_start(&reading("abcd"), &reading(log));
+        found.iter().map(|(&kind, finding)| (kind, finding.count)).collect::<Vec<_>>()
+    };
+    assert_eq!(check("ab"), [(Unreadable, 1)]);
+    assert_eq!(check("ac"), [(Lost, 1), (Changed, 1), (Unreadable, 1)]);
+}
+
+#[test]
 fn finds_a_duplicate() {
     assert_eq!(check("ab", "", "abbca"), [(Duplicate, 2)]);
 }

@@ -16,6 +16,7 @@ pub enum Violation {
     Reordered,
     Corrupt,
     NeverSent,
+    Unreadable,
 }
 
 impl fmt::Display for Violation {
@@ -29,6 +30,7 @@ impl fmt::Display for Violation {
             Self::Reordered => "records out of their producer's order",
             Self::Corrupt => "corrupt records",
             Self::NeverSent => "records that were never sent",
+            Self::Unreadable => "partitions that could not be read to their end",
         })
     }
 }

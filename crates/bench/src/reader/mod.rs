@@ -26,7 +26,7 @@ pub enum Purpose {
 
 pub struct Reader {
     context: Arc<Context>,
-    subject: Arc<Subject>,
+    pub subject: Arc<Subject>,
     purpose: Purpose,
     readings: Vec<Mutex<Reading>>,
 }
