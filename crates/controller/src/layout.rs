@@ -5,10 +5,6 @@ use shoal_base::BrokerId;
 use shoal_metadata::{Duty, Image};
 use smallvec::SmallVec;
 
-/// The peers that a broker should share partitions with. Fewer make fuller replication batches and fewer
-/// fatal triples; more spread a dead broker's load wider.
-pub const SCATTER_WIDTH: usize = 20;
-
 /// An index into [`Layout::hosts`].
 pub type Seat = usize;
 /// A partition's hosts, the preferred leader first.
@@ -30,6 +26,9 @@ pub struct Layout {
     pub hosts: Vec<Host>,
     /// The racks that have a broker which is not draining.
     pub racks: usize,
+    /// The peers that a broker should share partitions with. Fewer make fuller replication batches and fewer
+    /// fatal triples; more spread a dead broker's load wider.
+    scatter_width: usize,
     seats: FxHashMap<BrokerId, Seat>,
     /// For each pair of hosts, the partitions that both hold.
     shared: Vec<u32>,
@@ -51,6 +50,7 @@ impl Layout {
         }
         let mut layout = Self {
             racks: names.values().filter(|(_, open)| *open).count(),
+            scatter_width: image.settings().scatter_width as usize,
             seats: hosts.iter().enumerate().map(|(seat, host)| (host.id, seat)).collect(),
             shared: vec![0; hosts.len() * hosts.len()],
             led: vec![0; hosts.len() * hosts.len()],
@@ -124,7 +124,7 @@ impl Layout {
     }
 
     pub fn has_enough_peers(&self, seat: Seat) -> bool {
-        self.hosts[seat].peers.len() >= SCATTER_WIDTH
+        self.hosts[seat].peers.len() >= self.scatter_width
     }
 
     /// How many new pairs the candidate would form in the `group` between hosts that both have enough peers.

@@ -24,6 +24,7 @@ pub struct Settings {
     pub default_partitions: u32,
     pub offsets_retention: Duration,
     pub longest_gathering: Duration,
+    pub scatter_width: u32,
 }
 
 impl Default for Settings {
@@ -41,6 +42,7 @@ impl Default for Settings {
             default_partitions: 1,
             offsets_retention: Duration::from_mins(10_080),
             longest_gathering: Duration::from_millis(1),
+            scatter_width: 20,
         }
     }
 }
@@ -129,6 +131,15 @@ impl Settings {
             doc: "The longest that a broker with many producers lets work gather, to share syncs and packets.",
             set: |settings, value| {
                 between(value, 0, 20_000).map(|us| settings.longest_gathering = Duration::from_micros(us))
+            },
+        },
+        ConfigKey {
+            name: "placement.peers",
+            kind: Int,
+            default: "20",
+            doc: "How many brokers each shares partitions with: fewer save packets, and more spread a dead one's load.",
+            set: |settings, value| {
+                between(value, 2, 1_000).map(|peers| settings.scatter_width = peers as u32)
             },
         },
         ConfigKey {
