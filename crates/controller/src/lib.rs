@@ -85,6 +85,11 @@ impl Controller {
         self.inbox.add_verdict(Verdict { at: now.at, dead, evidence });
     }
 
+    /// A verdict may be moments away. A survey, which passes over every partition, must not be in its way.
+    pub fn expect_verdict(&mut self, now: Now) {
+        self.repair.give_way(now.at);
+    }
+
     /// To be called whenever a proposal is possible, with an image that holds every earlier decision.
     pub fn decide(&mut self, now: Now, image: &Image) -> Decision {
         if !self.inbox.is_ripe(now.at, image) && !self.repair.is_due(now.at) {

@@ -157,6 +157,11 @@ impl Membership {
         self.witness.as_ref().is_some_and(|witness| witness.vouches_for(now.at, id))
     }
 
+    /// At a voter: has a whole rack stopped answering, so that a verdict may follow shortly?
+    pub fn doubts_a_rack(&self) -> bool {
+        self.witness.as_ref().is_some_and(Witness::doubts_a_rack)
+    }
+
     pub fn poll(&mut self, now: Now, outputs: &mut Vec<Output>) {
         let outbox = &mut Outbox { index: self.image.index, outputs };
         self.replies.drain(..).for_each(|(to, body)| outbox.send(to, body));

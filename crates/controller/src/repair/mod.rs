@@ -22,6 +22,9 @@ use crate::words;
 /// The pause between surveys grows with their cost, so that they take a small share of the controller's time.
 const PAUSE: Duration = Duration::from_millis(250);
 const PAUSE_PER_PARTITION: Duration = Duration::from_micros(5);
+/// A survey gives way to a verdict in steps, and not for ever: a rack may stay silent to the controller alone.
+const GIVE_WAY: Duration = Duration::from_millis(50);
+const LONGEST_GIVING_WAY: Duration = Duration::from_secs(2);
 /// How long a broker must have served before it is given anything.
 const STEADY_AFTER: Duration = Duration::from_secs(3);
 /// How long a drained broker must have been down to be forgotten. A mere restart leaves it draining.
@@ -30,6 +33,7 @@ const FORGET_AFTER: Duration = Duration::from_secs(30);
 pub struct Repair {
     due: Option<Moment>,
     pause: Duration,
+    giving_way_since: Option<Moment>,
     homecoming: Homecoming,
     /// What events have already told, so that each repair is told of once as it begins and once as it ends.
     told_lost: BTreeSet<BrokerId>,
@@ -65,7 +69,8 @@ impl Alarm {
 impl Repair {
     pub fn new(now: Moment) -> Self {
         let (homecoming, told_lost, told_empty) = Default::default();
-        Self { due: Some(now + PAUSE), pause: PAUSE, homecoming, told_lost, told_empty, copies_moved: 0 }
+        let due = Some(now + PAUSE);
+        Self { due, pause: PAUSE, giving_way_since: None, homecoming, told_lost, told_empty, copies_moved: 0 }
     }
 
     pub fn deadline(&self) -> Option<Moment> {
@@ -81,7 +86,14 @@ impl Repair {
         self.due = earliest([self.due, Some(now + self.pause)]);
     }
 
+    pub fn give_way(&mut self, now: Moment) {
+        if self.is_due(now) && now - *self.giving_way_since.get_or_insert(now) < LONGEST_GIVING_WAY {
+            self.due = Some(now + GIVE_WAY);
+        }
+    }
+
     pub fn survey(&mut self, draft: &mut Draft) {
+        self.giving_way_since = None;
         let now = draft.now();
         let mut alarm = Alarm { now, next: None };
         self.move_copies(draft, &mut alarm);

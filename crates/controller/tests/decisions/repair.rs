@@ -1,5 +1,7 @@
 //! What the cluster does for itself.
 
+use std::time::Duration;
+
 use shoal_base::BrokerId;
 use shoal_metadata::{Admin, Motion, NewPartitions, Request, Topic};
 
@@ -40,6 +42,24 @@ fn leadership_goes_back_in_steps_once_the_broker_is_steady() {
     world.run_to_rest();
     assert_whole(&world, 3);
     assert_eq!(world.last_event(), "preferred replicas are in sync and steady; 120 leaders moved back");
+}
+
+#[test]
+fn repairs_wait_while_a_verdict_is_expected_but_not_for_ever() {
+    let mut world = world(3, 3);
+    world.fence([1]);
+    world.restart([1]);
+    world.run(3);
+    let mut expect_verdict_for = |tenths| {
+        for _ in 0..tenths {
+            world.now.at = world.now.at + Duration::from_millis(100);
+            world.controller.expect_verdict(world.now);
+            world.commit();
+        }
+        world.leaders().least
+    };
+    assert_eq!(expect_verdict_for(15), 0);
+    assert!(expect_verdict_for(15) > 0);
 }
 
 #[test]

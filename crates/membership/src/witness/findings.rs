@@ -61,6 +61,10 @@ impl Witness {
         }
     }
 
+    pub fn doubts_a_rack(&self) -> bool {
+        !self.report.racks.is_empty()
+    }
+
     pub(super) fn announce_lost_voters(&mut self, now: Moment, outbox: &mut Outbox) {
         let is_lost = |id: BrokerId, dark: Duration| {
             self.watches.get(&id).is_some_and(|watch| {

@@ -258,6 +258,9 @@ impl ControlPlane {
 
     fn poll_office(&mut self, now: Now) {
         let Some(office) = &mut self.office else { return };
+        if self.membership.doubts_a_rack() {
+            office.controller.expect_verdict(now);
+        }
         let could_propose = self.quorum.can_propose();
         let replies = office.poll(now, &mut self.quorum);
         self.stirred |= could_propose && !self.quorum.can_propose();
