@@ -12,8 +12,8 @@ use shoal_base::Moment;
 use shoal_disk::Disk;
 
 use crate::checkpoint::{self, Checkpoint};
-use crate::job::Trouble;
 use crate::segment::{FileId, Piece, Segment};
+use crate::trouble::Trouble;
 
 const CHECKPOINT_STEPS_A_ROUND: usize = 16;
 const RETRY: Duration = Duration::from_millis(500);

@@ -9,9 +9,9 @@ use serde::{Deserialize, Serialize};
 use shoal_base::{PartitionId, crc32c};
 use shoal_disk::Disk;
 
-use crate::job::Trouble;
 use crate::journal::Mark;
 use crate::log::SavedLog;
+use crate::trouble::Trouble;
 
 const COPIES: [&str; 2] = ["checkpoint-0", "checkpoint-1"];
 const FORMAT: u8 = 3;

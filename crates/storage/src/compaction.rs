@@ -11,9 +11,9 @@ use shoal_base::{Batch, Offset};
 use shoal_disk::Disk;
 use shoal_records::{Record, Records, retain};
 
-use crate::job::Trouble;
 use crate::limits::Limits;
 use crate::segment::{FileId, Piece, Scan, ScanError, Segment};
+use crate::trouble::Trouble;
 
 /// What a key costs in the map beyond its bytes.
 const KEY_OVERHEAD: u64 = 64;

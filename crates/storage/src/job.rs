@@ -1,8 +1,6 @@
 //! Disk work, as the store hands it out and gets it back.
 
-use std::io;
-
-use shoal_disk::{Disk, is_full};
+use shoal_disk::Disk;
 
 use crate::{background, compaction, journal, reads};
 
@@ -59,27 +57,5 @@ impl std::fmt::Debug for Job {
 impl std::fmt::Debug for Done {
     fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
         f.write_str("Done")
-    }
-}
-
-#[derive(Debug)]
-pub(crate) enum Trouble {
-    /// Nothing is in doubt, as when there was no room or no descriptor. The work can be done again.
-    Passing(io::Error),
-    /// What the disk holds is unknown, and trying again would prove nothing.
-    Fatal(io::Error),
-}
-
-impl Trouble {
-    pub fn of_write(error: io::Error) -> Self {
-        if is_full(&error) { Self::Passing(error) } else { Self::Fatal(error) }
-    }
-
-    /// For recovery, which must get by on a full disk.
-    pub fn unless_full(self) -> io::Result<()> {
-        match self {
-            Self::Passing(error) if is_full(&error) => Ok(()),
-            Self::Passing(error) | Self::Fatal(error) => Err(error),
-        }
     }
 }

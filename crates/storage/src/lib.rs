@@ -23,6 +23,7 @@ mod log;
 mod reads;
 mod segment;
 mod store;
+mod trouble;
 
 pub use job::{Done, Job, Lane};
 pub use journal::Ticket;

@@ -24,8 +24,8 @@ pub(crate) use self::shared::{SharedFile, Spot, Written};
 use self::write::Buffers;
 pub(crate) use self::write::Write;
 use crate::change::Entry;
-use crate::job::Trouble;
 use crate::limits::Limits;
+use crate::trouble::Trouble;
 
 const FILES: [&str; 2] = ["journal-0", "journal-1"];
 const RETRY: Duration = Duration::from_millis(100);

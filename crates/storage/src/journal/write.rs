@@ -3,7 +3,7 @@
 use shoal_disk::{Blocks, Disk};
 
 use super::{FILES, Frame, Mark, SharedFile, frame};
-use crate::job::Trouble;
+use crate::trouble::Trouble;
 
 #[derive(Default)]
 pub(super) struct Buffers {

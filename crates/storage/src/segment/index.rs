@@ -6,7 +6,7 @@ use shoal_base::{Offset, crc32c};
 use shoal_disk::{Disk, File};
 
 use super::{FileId, Segment};
-use crate::job::Trouble;
+use crate::trouble::Trouble;
 
 const POINT: usize = 28;
 

@@ -16,8 +16,8 @@ use shoal_disk::Disk;
 
 use self::index::Point;
 pub(crate) use self::scan::{READ_AHEAD, Scan, ScanError};
-use crate::job::Trouble;
 use crate::journal::{SharedFile, Spot};
+use crate::trouble::Trouble;
 
 const SEAL: usize = 4;
 /// A header and a spot. They have a checksum of their own, so that a scan can pass them unfollowed.

@@ -1,5 +1,7 @@
 //! The store's face: changes go in, and disk jobs come out.
 
+mod checkpointing;
+mod flushing;
 mod lookup;
 mod recovery;
 mod scrub;
@@ -13,6 +15,8 @@ use std::time::Duration;
 use rustc_hash::FxHashMap;
 use shoal_base::{Batch, LeaderEpoch, Moment, Now, Offset, PartitionId, Retention, earliest};
 
+use self::checkpointing::Checkpoints;
+use self::flushing::Tails;
 pub use self::lookup::Lookup;
 use self::scrub::Scrub;
 use self::sharing::Sharing;
@@ -20,12 +24,13 @@ use self::sweep::Sweep;
 use self::upkeep::Upkeep;
 use crate::background::{Background, Garbage};
 use crate::change::{Change, Stored};
-use crate::job::{Done, Job, Trouble, Work};
+use crate::job::{Done, Job, Work};
 use crate::journal::{Journal, Ticket};
 use crate::limits::Limits;
 use crate::log::{Log, PastProducers};
 use crate::reads::Reads;
 use crate::segment::Segment;
+use crate::trouble::Trouble;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Notice {
@@ -54,6 +59,8 @@ pub struct Store {
     journal: Journal,
     background: Background,
     reads: Reads,
+    tails: Tails,
+    checkpoints: Checkpoints,
     upkeep: Upkeep,
     sweep: Sweep,
     sharing: Sharing,
@@ -221,9 +228,9 @@ impl Store {
     /// Returns the files that the change made useless.
     fn apply(&mut self, id: PartitionId, change: &Change) -> Vec<Garbage> {
         let log = self.logs.entry(id).or_default();
-        self.upkeep.unflushed -= log.tail.weight();
+        self.tails.unflushed -= log.tail.weight();
         let useless = log.apply(change);
-        self.upkeep.unflushed += log.tail.weight();
+        self.tails.unflushed += log.tail.weight();
         match change {
             Change::Append { .. } | Change::Stamp(_) => return Vec::new(),
             Change::RaiseStart(_) => {}

@@ -17,6 +17,8 @@ use std::io::{self, ErrorKind};
 use shoal_base::{Moment, Offset};
 use shoal_disk::Disk;
 
+use super::checkpointing::Checkpoints;
+use super::flushing::Tails;
 use super::scrub::Scrub;
 use super::sharing::Sharing;
 use super::sweep::Sweep;
@@ -24,12 +26,12 @@ use super::upkeep::Upkeep;
 use super::{Notice, Store};
 use crate::background::{Background, Garbage};
 use crate::checkpoint::Checkpoint;
-use crate::job::Trouble;
 use crate::journal::{Journal, Mark, Replay, SharedFile};
 use crate::limits::Limits;
 use crate::log::Log;
 use crate::reads::Reads;
 use crate::segment::{FileId, Scan, ScanError, Segment};
+use crate::trouble::Trouble;
 
 impl Store {
     /// Blocks. All that the store then holds is durable. It reads the checkpoint and the journal, and of
@@ -49,6 +51,8 @@ impl Store {
             journal: Journal::new(limits, Mark::FIRST, [0; 2], false, 0),
             background: Background::new(first_copy),
             reads: Reads::default(),
+            tails: Tails::default(),
+            checkpoints: Checkpoints::default(),
             upkeep: Upkeep::default(),
             sweep: Sweep::default(),
             sharing: Sharing { sizes: BTreeMap::new(), open_from: shared_from, replayed_from: shared_from },
@@ -56,8 +60,8 @@ impl Store {
             notices: VecDeque::new(),
             failed: None,
         };
-        (store.upkeep.checkpoints, store.upkeep.next_file) = (number, next_file);
-        store.upkeep.unflushed = store.logs.values().map(|log| log.tail.weight()).sum();
+        (store.checkpoints.begun, store.upkeep.next_file) = (number, next_file);
+        store.tails.unflushed = store.logs.values().map(|log| log.tail.weight()).sum();
 
         let mut replay = Replay::open(disk, replay_from)?;
         let mut frame = replay.next_frame()?;

@@ -35,7 +35,7 @@ impl Store {
         if self.scrub.logs.is_empty() {
             self.scrub.logs = self.partitions().collect();
             // A broker that never runs for a whole pass must not always read the same logs.
-            let turn = self.upkeep.checkpoints as usize % self.scrub.logs.len().max(1);
+            let turn = self.checkpoints.begun as usize % self.scrub.logs.len().max(1);
             self.scrub.logs.rotate_left(turn);
         }
         while let Some(&id) = self.scrub.logs.last() {

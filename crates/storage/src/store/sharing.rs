@@ -32,7 +32,7 @@ impl Store {
     /// Removes the files that nothing needs, and returns a segment that is worth copying.
     pub(super) fn sweep_shared_files(&mut self) -> Option<FileId> {
         self.sharing.sizes.first_key_value()?;
-        let needed = self.live_bytes(self.segments().chain(self.upkeep.replaced_segments()));
+        let needed = self.live_bytes(self.segments().chain(self.checkpoints.replaced_segments()));
         let Sharing { sizes, replayed_from, .. } = &mut self.sharing;
         let dead: Vec<_> = sizes.extract_if(..*replayed_from, |file, _| !needed.contains_key(file)).collect();
         self.remove_when_synced(dead.into_iter().map(|(file, _)| Garbage::File(file.name())));

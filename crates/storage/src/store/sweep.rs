@@ -9,9 +9,9 @@ use shoal_base::{Moment, Now, PartitionId, earliest};
 use super::Store;
 use crate::background::Garbage;
 use crate::compaction::{Pass, Stop};
-use crate::job::Trouble;
 use crate::log::Need;
 use crate::segment::FileId;
+use crate::trouble::Trouble;
 
 const DELAY: Duration = Duration::from_secs(1);
 /// The wall clock, which retention goes by, may jump.

@@ -1,0 +1,131 @@
+//! When to take a checkpoint, and how to spread its work so that no writer notices it.
+
+use std::mem;
+use std::time::Duration;
+
+use shoal_base::Moment;
+
+use super::Store;
+use crate::background::Garbage;
+use crate::checkpoint::Checkpoint;
+use crate::journal::Ticket;
+use crate::limits::Limits;
+use crate::segment::Segment;
+
+const LONGEST_REST: Duration = Duration::from_millis(50);
+
+#[derive(Default)]
+pub(super) struct Checkpoints {
+    pub begun: u64,
+    due: Option<Moment>,
+    /// Segments that can go after the next one.
+    replaced: Vec<Segment>,
+    /// While one is due, the weight that the tails have been brought down to so far.
+    draining_to: Option<u64>,
+    /// What the one in progress covers, and the segments that it frees.
+    running: Option<(Ticket, Vec<Segment>)>,
+    /// One that is in no hurry leaves the disk to the journal for two thirds of the time.
+    rest_until: Option<Moment>,
+}
+
+impl Checkpoints {
+    /// Those that no log has any more, but recovery would.
+    pub fn replaced_segments(&self) -> impl Iterator<Item = &Segment> {
+        self.replaced.iter().chain(self.running.iter().flat_map(|(_, freed)| freed))
+    }
+}
+
+impl Store {
+    /// For segments that only a checkpoint can say are useless.
+    pub(super) fn remove_after_checkpoint(&mut self, now: Moment, segments: impl Iterator<Item = Segment>) {
+        self.checkpoints.replaced.extend(segments);
+        self.checkpoints.due.get_or_insert(now + self.limits.checkpoint_delay);
+    }
+
+    /// Gives the next round its part of a checkpoint, if one is due or running.
+    pub(super) fn advance_checkpoint(&mut self, now: Moment) {
+        self.checkpoints.rest_until.take_if(|until| *until <= now);
+        if self.checkpoints.rest_until.is_some() {
+            return;
+        }
+        if self.may_begin_checkpoint()
+            && (self.checkpoints.draining_to.is_some() || self.is_checkpoint_due(now))
+        {
+            self.approach_checkpoint();
+        }
+        self.background.advance_checkpoint();
+    }
+
+    /// After a round that took this long, a checkpoint rests, or has ended.
+    pub(super) fn review_checkpoint(&mut self, now: Moment, took: Duration) {
+        let has_steps = self.background.has_checkpoint_steps();
+        let has_more = has_steps || self.checkpoints.draining_to.is_some();
+        if has_more && !self.is_full() && self.journal.length() < self.limits.long_journal / 4 * 3 {
+            self.checkpoints.rest_until.get_or_insert(now + (2 * took).min(LONGEST_REST));
+        }
+        if let Some((covered, freed)) = self.checkpoints.running.take_if(|_| !has_steps) {
+            self.journal.finish_checkpoint(covered);
+            freed.iter().for_each(|segment| self.background.remove(Garbage::of(segment)));
+            self.sharing.replayed_from = self.sharing.open_from;
+            self.sweep.touched |= !self.sharing.sizes.is_empty();
+        }
+    }
+
+    pub(super) fn checkpoint_deadline(&self) -> Option<Moment> {
+        self.checkpoints.rest_until.or(self.checkpoints.due.filter(|_| self.may_begin_checkpoint()))
+    }
+
+    /// A backlog would be written twice, when the disk is already behind. It does end: a journal that has
+    /// grown too long holds the writers back.
+    fn may_begin_checkpoint(&self) -> bool {
+        self.checkpoints.running.is_none() && !self.journal.has_shared_backlog()
+    }
+
+    fn is_checkpoint_due(&mut self, now: Moment) -> bool {
+        let (limits, length) = (&self.limits, self.journal.length());
+        if length >= limits.short_journal {
+            self.checkpoints.due.get_or_insert(now + limits.checkpoint_delay);
+        }
+        // On a small disk, the journal must leave the room to the segments.
+        let long = (self.upkeep.free_bytes / 4).clamp(limits.short_journal, limits.long_journal);
+        length >= long
+            || (length > 0 && self.journal.is_stuck())
+            || self.checkpoints.due.is_some_and(|at| at <= now)
+    }
+
+    /// Flushing all tails at once would keep the writers waiting, so each round takes a part.
+    fn approach_checkpoint(&mut self) {
+        let Limits { unflushed, carried, .. } = self.limits;
+        let unsynced = self.journal.unsynced_weight();
+        let synced = self.tails.unflushed.saturating_sub(unsynced);
+        let target = self
+            .checkpoints
+            .draining_to
+            .take()
+            .unwrap_or(unflushed)
+            .min(synced)
+            .saturating_sub(unflushed / 8);
+        if target > carried {
+            self.flush_down_to(target + unsynced, false);
+            self.checkpoints.draining_to = Some(target);
+        } else {
+            self.flush_down_to(carried, true);
+            self.begin_checkpoint();
+        }
+    }
+
+    fn begin_checkpoint(&mut self) {
+        let checkpoints = &mut self.checkpoints;
+        checkpoints.begun += 1;
+        checkpoints.due = None;
+        checkpoints.running = Some((self.journal.written(), mem::take(&mut checkpoints.replaced)));
+        let replay_from = self.journal.begin_checkpoint();
+        self.sharing.open_from = replay_from.shared_file();
+        self.background.begin_checkpoint(Checkpoint {
+            number: checkpoints.begun,
+            replay_from,
+            next_file: self.upkeep.next_file,
+            logs: self.logs.iter().filter_map(|(&id, log)| Some((id, log.save()?))).collect(),
+        });
+    }
+}

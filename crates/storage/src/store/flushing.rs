@@ -1,0 +1,95 @@
+//! A batch's way out of memory: it waits in its log's tail, is flushed to a segment with many others,
+//! lingers for readers who are just behind, and is evicted.
+
+use std::cmp::Reverse;
+use std::collections::VecDeque;
+use std::mem;
+
+use shoal_base::{Moment, Offset, PartitionId};
+
+use super::Store;
+use crate::log::Log;
+
+/// Batches that one flush gave to segments.
+struct Flushed {
+    id: PartitionId,
+    from: Offset,
+    end: Offset,
+    weight: u64,
+}
+
+/// What all the logs' tails hold together.
+#[derive(Default)]
+pub(super) struct Tails {
+    /// The sum of their weights.
+    pub unflushed: u64,
+    /// On their way to segments, and not to be evicted before they arrive.
+    flushing: Vec<Flushed>,
+    pub flushing_weight: u64,
+    /// Arrived, each with its expiry, oldest first.
+    cached: VecDeque<(Moment, Flushed)>,
+    cached_weight: u64,
+}
+
+impl Tails {
+    /// All that was on its way can now be read from segments.
+    pub fn note_arrival(&mut self, expiry: Moment) {
+        self.cached_weight += mem::take(&mut self.flushing_weight);
+        self.cached.extend(self.flushing.drain(..).map(|flushed| (expiry, flushed)));
+    }
+
+    pub fn next_expiry(&self) -> Option<Moment> {
+        self.cached.front().map(|&(expiry, _)| expiry)
+    }
+}
+
+impl Store {
+    /// Frees only an eighth at a time: the longest tails make the largest writes, in the smallest bursts.
+    pub(super) fn flush_if_crowded(&mut self) {
+        // What the journal has yet to write is in memory anyway, and may need no second copy.
+        let unsynced = self.journal.unsynced_weight();
+        if self.tails.unflushed > self.limits.unflushed + unsynced {
+            self.flush_down_to(self.limits.unflushed / 8 * 7 + unsynced, false);
+        }
+    }
+
+    pub(super) fn flush_down_to(&mut self, weight: u64, all: bool) {
+        let mut longest: Vec<_> =
+            self.logs.iter().map(|(&id, log)| (Reverse(log.tail.weight()), id)).collect();
+        longest.sort_unstable();
+        for (_, id) in longest {
+            if self.tails.unflushed <= weight {
+                break;
+            }
+            self.flush(id, all);
+        }
+    }
+
+    pub(super) fn flush(&mut self, id: PartitionId, all: bool) {
+        let (tails, log) = (&mut self.tails, self.logs.get_mut(&id).expect("only open logs are flushed"));
+        let flushed_end = |log: &Log| log.segments().last().map_or(log.start(), |last| last.end);
+        let (from, before) = (flushed_end(log), log.tail.weight());
+        let pieces =
+            log.flush(all, self.sharing.open_from, self.limits.index_interval, || self.upkeep.new_file(id));
+        let weight = before - log.tail.weight();
+        pieces.into_iter().for_each(|piece| self.background.write(piece));
+        self.sweep.touched = true;
+        tails.unflushed -= weight;
+        tails.flushing_weight += weight;
+        tails.flushing.push(Flushed { id, from, end: flushed_end(log), weight });
+    }
+
+    pub(super) fn evict(&mut self, now: Moment) {
+        let Tails { cached, cached_weight, flushing, .. } = &mut self.tails;
+        while let Some((_, old)) =
+            cached.pop_front_if(|(expiry, _)| *expiry <= now || *cached_weight > self.limits.cached)
+        {
+            *cached_weight -= old.weight;
+            // After a truncation, the same offsets may be on their way to a segment again.
+            if let Some(log) = self.logs.get_mut(&old.id) {
+                let unwritten = flushing.iter().find(|flushed| flushed.id == old.id);
+                log.tail.evict(unwritten.map_or(old.end, |flushed| old.end.min(flushed.from)));
+            }
+        }
+    }
+}
