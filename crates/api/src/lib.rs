@@ -140,7 +140,7 @@ impl Api {
     }
 
     /// To be called once `replicas` has the new image.
-    pub fn handle_image(&mut self, _now: Now, delta: &Delta, replicas: &mut Replicas) {
+    pub fn handle_image(&mut self, delta: &Delta, replicas: &Replicas) {
         self.logins.handle_image(replicas.image());
         self.registered = true;
         self.metadata.invalidate(delta);

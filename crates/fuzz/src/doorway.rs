@@ -2,7 +2,7 @@
 //! datagrams on their way, and nothing that was changed may be accepted.
 
 use shoal_base::{Incarnation, Moment};
-use shoal_server::peer::{Encryption, Envelopes, Handshake, Lane, Opened, Secret, Step};
+use shoal_server::peer::{Encryption, Handshake, Lane, Opened, Postmarks, Secret, Step};
 
 use crate::cluster::address_of;
 use crate::edits::Edits;
@@ -37,7 +37,7 @@ fn shake_hands(secret: &Secret, edits: &Edits) {
 }
 
 fn post(secret: &Secret, edits: &Edits) {
-    let mut sides = [0, 1].map(|broker| Envelopes::new(secret, address_of(broker)));
+    let mut sides = [0, 1].map(|broker| Postmarks::new(secret, address_of(broker)));
     let mut datagram = sides[0].close(Moment::START, address_of(1), "news".into());
     for number in 0..DATAGRAMS {
         let changed = edits.apply(HANDSHAKE_MESSAGES + number, &mut datagram);

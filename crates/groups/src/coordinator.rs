@@ -183,7 +183,7 @@ impl Seat {
             if next >= committed || *allowance == 0 {
                 return;
             }
-            let Ok(Some(batches)) = replicas.read(world.now, self.id, next, *allowance) else { return };
+            let Ok(Some(batches)) = replicas.read(self.id, next, *allowance) else { return };
             let next = batches.last().map_or(committed, |last| last.header().end_offset());
             self.stage = Stage::Loading { next };
             *allowance = allowance.saturating_sub(batches.iter().map(|batch| batch.len()).sum());

@@ -28,16 +28,16 @@ pub enum Body {
     Swim(Vec<u8>),
     /// To the voters: look at these.
     Hint(Vec<BrokerId>),
-    Ping(Stamp),
+    Ping(Reading),
     /// Between voters it carries a report.
     Pong {
-        echo: Stamp,
+        echo: Reading,
         stall: Duration,
         report: Option<Report>,
     },
     /// A report that cannot wait for the next ping. It echoes the last one.
     Report {
-        echo: Stamp,
+        echo: Reading,
         report: Report,
     },
     /// These have just been fenced, so do not wait for them to pass that on.
@@ -46,7 +46,7 @@ pub enum Body {
 
 /// A clock reading, which only the process that took it can read. Whatever echoes it is younger.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub struct Stamp {
+pub struct Reading {
     pub incarnation: Incarnation,
     pub at: Moment,
 }

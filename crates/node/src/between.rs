@@ -11,7 +11,7 @@ pub enum ToData {
     Quorum(QuorumStatus),
     AdminReply(u64, Reply),
     /// Are you still turning? And, for operators who ask you: this is what keeps us from a controller.
-    Pulse {
+    Checkup {
         waiting: Option<String>,
     },
 }
@@ -20,5 +20,5 @@ pub enum FromData {
     Ask(Request),
     Admin(u64, Admin),
     Suspect(BrokerId),
-    Pulse(Health, Box<Load>),
+    Checkup(Health, Box<Load>),
 }

@@ -101,7 +101,7 @@ impl DataPlane {
             DataInput::Disk(done) => replicas.handle_disk(now, done),
             DataInput::Control(ToData::Image(image, delta)) => {
                 replicas.handle_image(now, *image, &delta);
-                api.handle_image(now, &delta, replicas);
+                api.handle_image(&delta, replicas);
                 if !std::mem::replace(&mut self.serving, true) {
                     self.outputs.push(DataOutput::Serve);
                 }
@@ -111,11 +111,11 @@ impl DataPlane {
                 api.handle_quorum(status);
             }
             DataInput::Control(ToData::AdminReply(token, reply)) => api.handle_admin_reply(token, reply),
-            DataInput::Control(ToData::Pulse { waiting }) => {
+            DataInput::Control(ToData::Checkup { waiting }) => {
                 replicas.sound(now);
                 api.handle_waiting(waiting);
-                let pulse = FromData::Pulse(replicas.disk_health(now), Box::new(api.load(now)));
-                self.outputs.push(DataOutput::Control(pulse));
+                let checkup = FromData::Checkup(replicas.disk_health(now), Box::new(api.load(now)));
+                self.outputs.push(DataOutput::Control(checkup));
                 if !self.serving && *self.explain_at.get_or_insert(now.at + SLOW_START) <= now.at {
                     self.outputs.push(DataOutput::Listen);
                 }

@@ -58,7 +58,7 @@ pub enum Body {
     Pull,
     Committed(Run),
     Snapshot(Bytes),
-    Raft(Envelope),
+    Raft(RaftMessage),
     /// From the leader to a run that it wants as a voter.
     Invite {
         to: Incarnation,
@@ -71,7 +71,7 @@ pub enum Body {
 
 /// A Raft message, with what it takes to count voters that may have forgotten.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Envelope {
+pub struct RaftMessage {
     /// The run that this is meant for. What was true of one run's log need not be true of the next's.
     pub to: Option<Incarnation>,
     /// The sender's synced log holds the committed registration of its present run.
@@ -99,7 +99,7 @@ impl Message {
         let fits = |run: &Run, term| run.after.index < LARGEST_COUNT && run.is_possible_in(term);
         let body = match &self.body {
             Body::Committed(run) => fits(run, self.news.term),
-            Body::Raft(Envelope { term, rpc, .. }) => {
+            Body::Raft(RaftMessage { term, rpc, .. }) => {
                 (1..LARGEST_COUNT).contains(term)
                     && match rpc {
                         Rpc::Append { run, .. } => fits(run, *term),

@@ -184,7 +184,7 @@ impl Quorum {
     }
 
     /// While true, passes leadership on if anybody will have it, and does not stand.
-    pub fn step_aside(&mut self, _now: Now, aside: bool) {
+    pub fn step_aside(&mut self, aside: bool) {
         if let Stage::Storing(member) | Stage::Member(member) = &mut self.stage {
             self.has_input |= member.consensus.step_aside(aside) != aside;
         }

@@ -73,24 +73,18 @@ impl Replicas {
     /// Batches below the high watermark. `None` while they load: a [`Notice::Readable`] follows.
     pub fn read(
         &mut self,
-        now: Now,
         id: PartitionId,
         from: Offset,
         max_bytes: usize,
     ) -> Result<Option<Vec<Batch>>, Refusal> {
         let high_watermark = self.leading(id)?.high_watermark;
-        found(self.cx.store.read(now, id, from, high_watermark, max_bytes))
+        found(self.cx.store.read(id, from, high_watermark, max_bytes))
     }
 
     /// The first such batch with a record of this time or later. `None` while it loads.
-    pub fn find_time(
-        &mut self,
-        now: Now,
-        id: PartitionId,
-        unix_ms: i64,
-    ) -> Result<Option<Option<Batch>>, Refusal> {
+    pub fn find_time(&mut self, id: PartitionId, unix_ms: i64) -> Result<Option<Option<Batch>>, Refusal> {
         let high_watermark = self.leading(id)?.high_watermark;
-        found(self.cx.store.find_time(now, id, unix_ms, high_watermark))
+        found(self.cx.store.find_time(id, unix_ms, high_watermark))
     }
 
     /// Where to send a client, by the newest word that we have. Never a broker that would refuse it.

@@ -21,6 +21,7 @@ mod error;
 mod events;
 mod folder;
 mod lobby;
+mod mail;
 mod names;
 mod net;
 #[doc(hidden)]

@@ -15,10 +15,11 @@ use signal_hook::consts::{SIGINT, SIGTERM};
 use signal_hook_mio::v1_0::Signals;
 
 use crate::certificates::Certificates;
-use crate::control::{self, ControlLoop, PeerPort, Peers, Probe, Reception};
+use crate::control::{ControlLoop, PeerPort, Peers, Probe, Reception};
 use crate::data::{DataLoop, Limits};
 use crate::events::{Reactor, Source};
 use crate::folder::Folder;
+use crate::mail::ControlMail;
 use crate::net::Port;
 use crate::{Error, Secret, TlsFiles, clock, names, process};
 
@@ -96,7 +97,7 @@ pub fn run(config: Config, observe: impl FnOnce(Probe) -> io::Result<()>) -> Res
         let result = DataPlane::recover(&node, &*logs).map_err(Error::Logs).and_then(|plane| {
             DataLoop::new(plane, data_reactor, control.clone(), logs, client_port, certificates, limits).run()
         });
-        control.send(control::Mail::DataEnded(result));
+        control.send(ControlMail::DataEnded(result));
     };
     thread::Builder::new().name("data".into()).spawn(data_thread).map_err(Error::System)?;
 

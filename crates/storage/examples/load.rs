@@ -65,12 +65,12 @@ fn main() -> std::io::Result<()> {
                     NewBatch::wrap(&records, 1, 0, Some(sequence)).place(end, LeaderEpoch(0)),
                 );
                 store.commit(id, end);
-                assert!(matches!(store.read(now, id, end, end + 1, 0), Lookup::Found(_)));
+                assert!(matches!(store.read(id, end, end + 1, 0), Lookup::Found(_)));
                 unsynced.push_back((store.written(), due(sent)));
                 sent += 1;
             }
             if let Some((index, from)) = &mut replaying
-                && let Lookup::Found(batches) = store.read(now, partition(*index), *from, i64::MAX, 1 << 20)
+                && let Lookup::Found(batches) = store.read(partition(*index), *from, i64::MAX, 1 << 20)
             {
                 replayed += batches.iter().map(|batch| batch.len()).sum::<usize>();
                 (*index, *from) =

@@ -152,7 +152,7 @@ impl Lookups {
         connections: &mut Connections,
     ) {
         while let Some(question) = lookup.questions.get_mut(lookup.answers.len()) {
-            match (question.answer(now, replicas).transpose(), question.id) {
+            match (question.answer(replicas).transpose(), question.id) {
                 (Some(answer), _) => lookup.answers.push(answer),
                 (None, Ok(id)) if now.at < lookup.expires => {
                     let connection = lookup.to.connection;
@@ -216,7 +216,7 @@ const NOTHING: Found = Found { offset: -1, time: -1, epoch: -1 };
 
 impl Question {
     /// `None` until our leadership is confirmed, or the partition is readable again.
-    fn answer(&mut self, now: Now, replicas: &mut Replicas) -> Result<Option<Found>, ErrorCode> {
+    fn answer(&mut self, replicas: &mut Replicas) -> Result<Option<Found>, ErrorCode> {
         let id = self.id?;
         let leading = leading_in(replicas, id, self.epoch)?;
         let (start, end, committed) = (leading.log.start(), leading.log.end(), leading.high_watermark);
@@ -234,7 +234,7 @@ impl Question {
             _ => return Err(ErrorCode::UnsupportedVersion),
         };
         let search = self.search.get_or_insert(Search { time, scan_from: None });
-        Ok(match search.resume(now, replicas, id, start..committed)? {
+        Ok(match search.resume(replicas, id, start..committed)? {
             // The record with the greatest time is still being replicated.
             Some(Found { offset: -1, .. }) if self.time == MAX_TIMESTAMP && committed < end => None,
             found => found,
@@ -252,15 +252,14 @@ struct Search {
 impl Search {
     fn resume(
         &mut self,
-        now: Now,
         replicas: &mut Replicas,
         id: PartitionId,
         readable: std::ops::Range<Offset>,
     ) -> Result<Option<Found>, ErrorCode> {
         loop {
             let batches = match self.scan_from.map(|from| from.max(readable.start)) {
-                None => replicas.find_time(now, id, self.time).map(|loaded| loaded.map(Vec::from_iter)),
-                Some(from) if from < readable.end => replicas.read(now, id, from, SCAN_BYTES),
+                None => replicas.find_time(id, self.time).map(|loaded| loaded.map(Vec::from_iter)),
+                Some(from) if from < readable.end => replicas.read(id, from, SCAN_BYTES),
                 Some(_) => return Ok(Some(NOTHING)),
             };
             let Some(batches) = batches.map_err(code_of)? else { return Ok(None) };

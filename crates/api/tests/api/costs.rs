@@ -70,12 +70,8 @@ fn metadata_for_many_partitions() {
         let (client, request) = (cluster.connect(2), MetadataRequest::default().with_topics(None));
         let response = cluster.call(client, 12, &request);
         let mut ask = |changed: &[TopicId]| -> Frame {
-            let (now, broker) = (cluster.now, &mut cluster.brokers[2]);
-            broker.api.handle_image(
-                now,
-                &Delta { topics: changed.into(), ..Delta::default() },
-                &mut broker.replicas,
-            );
+            let broker = &mut cluster.brokers[2];
+            broker.api.handle_image(&Delta { topics: changed.into(), ..Delta::default() }, &broker.replicas);
             cluster.send(client, 12, &request);
             cluster.frame(client).unwrap()
         };

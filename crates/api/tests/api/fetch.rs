@@ -159,7 +159,7 @@ fn a_large_batch_is_not_copied() {
     cluster.write(0, &batch(&[1], 100_000, Codec::None, None));
     let client = cluster.connect(0);
     cluster.send(client, 17, &fetch(&[(0, 0)]));
-    let stored = cluster.brokers[0].replicas.read(cluster.now, partition(0), 0, 1).unwrap().unwrap();
+    let stored = cluster.brokers[0].replicas.read(partition(0), 0, 1).unwrap().unwrap();
     assert!(cluster.frame(client).unwrap().pieces().iter().any(|piece| piece.as_ptr() == stored[0].as_ptr()));
 }
 

@@ -52,8 +52,8 @@ impl ControlPlane {
             ControlInput::Data(FromData::Ask(request)) => self.ask(now, request),
             ControlInput::Data(FromData::Admin(token, admin)) => self.errands.add(now.at, token, admin),
             ControlInput::Data(FromData::Suspect(broker)) => self.membership.handle_hint(now, broker),
-            ControlInput::Data(FromData::Pulse(health, load)) => {
-                self.vitals.handle_pulse(&health, *load);
+            ControlInput::Data(FromData::Checkup(health, load)) => {
+                self.vitals.handle_checkup(&health, *load);
                 // Exiting is the quickest way to be fenced, and a restart trusts nothing on the disk.
                 if let Some(error) = health.failed {
                     let reason =

@@ -129,7 +129,7 @@ impl ControlPlane {
     pub fn poll(&mut self, now: Now, outputs: &mut Vec<ControlOutput>) {
         self.polled_at = now.at;
         if self.vitals.poll(now.at) {
-            self.outputs.push(ControlOutput::Data(ToData::Pulse { waiting: self.quorum.waiting_for() }));
+            self.outputs.push(ControlOutput::Data(ToData::Checkup { waiting: self.quorum.waiting_for() }));
         }
         let stall = self.vitals.stalled_for(now.at).max(self.quorum.stalled_for(now));
         self.membership.set_stall(now, stall);
@@ -137,7 +137,7 @@ impl ControlPlane {
         // Evidence, election, verdict and commit follow each other without a turn of the driver between.
         self.stirred = true;
         while std::mem::take(&mut self.stirred) {
-            self.quorum.step_aside(now, stall > TOO_STALLED_TO_LEAD || self.life.has_handed_over());
+            self.quorum.step_aside(stall > TOO_STALLED_TO_LEAD || self.life.has_handed_over());
             self.poll_quorum(now);
             self.spread_news(now);
             self.poll_membership(now);

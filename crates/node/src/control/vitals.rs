@@ -15,21 +15,21 @@ pub struct Vitals {
     asked_at: Moment,
     unanswered: bool,
     disk_stalled_for: Duration,
-    /// The data plane answers its first pulse once it has recovered its logs.
+    /// The data plane answers its first checkup once it has recovered its logs.
     pub has_started: bool,
     pub disk_full: bool,
     pub load: Load,
 }
 
 impl Vitals {
-    pub fn handle_pulse(&mut self, health: &Health, load: Load) {
+    pub fn handle_checkup(&mut self, health: &Health, load: Load) {
         (self.has_started, self.unanswered) = (true, false);
         self.disk_stalled_for = health.stalled_for;
         self.disk_full = health.full;
         self.load = load;
     }
 
-    /// Whether to take the data plane's pulse now.
+    /// Whether the data plane is due for a checkup.
     pub fn poll(&mut self, now: Moment) -> bool {
         let due = !self.unanswered && (!self.has_started || now >= self.deadline(now));
         if due {

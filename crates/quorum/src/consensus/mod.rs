@@ -26,7 +26,7 @@ use self::election::Election;
 use self::leading::Leadership;
 use self::translate::{broker_id, from_raft, raft_id, to_raft};
 use crate::log::{Log, Position, Run};
-use crate::message::{Envelope, Rpc};
+use crate::message::{RaftMessage, Rpc};
 use crate::state::State;
 use crate::store::{Done, Job, Promise, Stored, Ticket, Writer};
 
@@ -52,7 +52,7 @@ pub struct Consensus {
     leadership: Option<Leadership>,
     pub writer: Writer,
     /// Each waits for the write that makes it true.
-    outbox: Vec<(Ticket, BrokerId, Envelope)>,
+    outbox: Vec<(Ticket, BrokerId, RaftMessage)>,
 }
 
 /// The run of another voter that we heard from last.
@@ -155,8 +155,8 @@ impl Consensus {
     }
 
     /// Call `hear` first. Returns false if the sender is mistaken about who we are, and should be told.
-    pub fn handle(&mut self, now: Moment, from: Sender, envelope: Envelope) -> bool {
-        let Envelope { to, trusted, willing, term, rpc } = envelope;
+    pub fn handle(&mut self, now: Moment, from: Sender, message: RaftMessage) -> bool {
+        let RaftMessage { to, trusted, willing, term, rpc } = message;
         let for_this_run = to == Some(self.me.incarnation) || matches!(rpc, Rpc::AskVote { .. });
         let peer = self.peers.get_mut(&from.id);
         let Some(peer) = peer.filter(|peer| for_this_run && peer.sender == from) else { return false };
@@ -219,10 +219,10 @@ impl Consensus {
         self.writer.next_job(now, state, self.raft.store(), promise)
     }
 
-    pub fn take_messages(&mut self, state: &State) -> Vec<(SocketAddr, Envelope)> {
+    pub fn take_messages(&mut self, state: &State) -> Vec<(SocketAddr, RaftMessage)> {
         let address = |id| self.peers.get(&id).map(|peer| peer.sender.address).or(state.address_of(id));
         let ready = self.outbox.extract_if(.., |(ticket, ..)| self.writer.has_synced(*ticket));
-        ready.filter_map(|(_, to, envelope)| Some((address(to)?, envelope))).collect()
+        ready.filter_map(|(_, to, message)| Some((address(to)?, message))).collect()
     }
 
     pub fn deadline(&self) -> Option<Moment> {
@@ -284,13 +284,13 @@ impl Consensus {
             let kind = mem::discriminant(&rpc);
             self.outbox.retain(|(at, id, old)| (*at, *id, mem::discriminant(&old.rpc)) != (ticket, to, kind));
         }
-        let envelope = Envelope {
+        let ours = RaftMessage {
             to: self.peers.get(&to).map(|peer| peer.sender.incarnation),
             trusted: self.is_trusted(),
             willing: self.is_willing(now),
             term: message.term,
             rpc,
         };
-        self.outbox.push((ticket, to, envelope));
+        self.outbox.push((ticket, to, ours));
     }
 }

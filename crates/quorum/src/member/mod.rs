@@ -155,8 +155,8 @@ impl Member {
                 }
             }
             Body::Ready => self.consensus.handle_ready(now, from, news.applied),
-            Body::Raft(envelope) => {
-                if !self.consensus.handle(now, from, envelope) {
+            Body::Raft(message) => {
+                if !self.consensus.handle(now, from, message) {
                     self.outbox.push((from.address, Body::Beacon));
                 }
             }

@@ -55,7 +55,7 @@ fn strike(world: &mut World, forgetful: usize, copies: &mut Vec<MemoryDisk>) {
         }
         17 if world.machines[target].process.is_some() => {
             let aside = world.rng.random();
-            world.with(target, |process, now| process.quorum.step_aside(now, aside));
+            world.with(target, |process, _| process.quorum.step_aside(aside));
         }
         _ => {
             let count = *[3, 5].choose(&mut world.rng).unwrap();
@@ -91,7 +91,7 @@ fn heal(world: &mut World) {
     // Until late messages have arrived and pauses have ended.
     world.run(ms(3000));
     for n in 0..world.machines.len() {
-        world.with(n, |process, now| process.quorum.step_aside(now, false));
+        world.with(n, |process, _| process.quorum.step_aside(false));
     }
     world.settle();
 }

@@ -119,9 +119,9 @@ fn a_leader_that_hears_nobody_is_replaced() {
 fn a_leader_that_steps_aside_is_succeeded_at_once_unless_nobody_is_willing() {
     let mut world = World::formed(1, 3, 3);
     let old = world.leader().unwrap();
-    world.with(old, |process, now| process.quorum.step_aside(now, true));
+    world.with(old, |process, _| process.quorum.step_aside(true));
     world.until(ms(50), has_successor(old));
-    (0..3).for_each(|n| world.with(n, |process, now| process.quorum.step_aside(now, true)));
+    (0..3).for_each(|n| world.with(n, |process, _| process.quorum.step_aside(true)));
     world.run(ms(1000));
     world.commit(vec![]);
 }

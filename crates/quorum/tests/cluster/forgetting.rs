@@ -147,14 +147,14 @@ fn a_leader_that_rolled_back_does_not_win_its_own_term_again() {
     let term = |world: &World, n| world.quorum(n).status(world.time()).term;
     let before = term(&world, old);
     world.latency = ms(5)..ms(6);
-    world.with(old, |process, now| process.quorum.step_aside(now, true));
+    world.with(old, |process, _| process.quorum.step_aside(true));
     world.until(ms(100), |world| term(world, a).max(term(world, b)) > before);
     // It gets its votes, but its first entry reaches nobody, so the logs stay equal.
     let (new, other) = if term(&world, a) > before { (a, b) } else { (b, a) };
     world.cuts.extend([(new, old), (new, other)]);
     world.until(ms(100), |world| world.leader() == Some(new));
 
-    world.with(other, |process, now| process.quorum.step_aside(now, true));
+    world.with(other, |process, _| process.quorum.step_aside(true));
     world.crash(new);
     world.run(ms(50));
     world.cuts.clear();
@@ -172,7 +172,7 @@ fn a_leader_that_rolled_back_and_is_invited_again_does_not_get_the_same_vote_twi
         let [old, new, voter] = roles(&world);
         let copy = world.machines[new].disk.copy();
         let term = |world: &World, n| world.quorum(n).status(world.time()).term;
-        let step_aside = |world: &mut World, n| world.with(n, |it, now| it.quorum.step_aside(now, true));
+        let step_aside = |world: &mut World, n| world.with(n, |it, _| it.quorum.step_aside(true));
         let before = term(&world, old);
         step_aside(&mut world, voter);
         world.run(ms(200));

@@ -112,7 +112,7 @@ impl Leader {
         if rebuilding && !may_rebuild {
             return Fed::Throttled;
         }
-        let mut batches = match cx.store.read(cx.now, id, *sent, end, max_bytes) {
+        let mut batches = match cx.store.read(id, *sent, end, max_bytes) {
             Lookup::Found(batches) if !batches.is_empty() => batches,
             Lookup::Loading => return Fed::Loading,
             Lookup::Found(_) => return Fed::Nothing,

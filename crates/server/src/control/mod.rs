@@ -1,8 +1,8 @@
 //! The control thread: gossip, Raft and signals. It shares no lock, socket or disk queue with the
 //! data thread, so a broker that is swamped or whose disk hangs can still say so.
 
+mod datagrams;
 mod doorway;
-mod gossip;
 mod knocks;
 mod messenger;
 mod peers;
@@ -10,41 +10,27 @@ mod reception;
 #[cfg(test)]
 mod tests;
 
-use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
 use shoal_base::{Moment, earliest};
 use shoal_disk::Disk;
 use shoal_node::{ControlInput, ControlOutput, ControlPlane, DataInput, Policy};
-use shoal_view::Sample;
 use signal_hook_mio::v1_0::Signals;
 
 pub use self::peers::{PeerPort, Peers};
 pub use self::reception::Reception;
 use crate::events::{Mailbox, Reactor, Source};
+use crate::mail::{ControlMail, DataMail, Delivery};
 use crate::workers::Workers;
-use crate::{Error, clock, data};
+use crate::{Error, clock};
 
 /// How long last words may take to leave.
 const FLUSH_WITHIN: Duration = Duration::from_millis(250);
 
-pub enum Mail {
-    Input(ControlInput),
-    Dial(SocketAddr),
-    /// From a [`Probe`].
-    Sample(Delivery),
-    /// Clients are being served.
-    Serving,
-    /// The data thread has ended: because it was asked to, or because it could not start.
-    DataEnded(Result<(), Error>),
-}
-
-type Delivery = Box<dyn FnOnce(Sample) + Send>;
-
 /// Lets another thread see how the broker is.
 pub struct Probe {
-    pub(crate) control: Mailbox<Mail>,
+    pub(crate) control: Mailbox<ControlMail>,
     /// Whom the broker lets in, and so who may be shown what is seen.
     pub policy: Policy,
 }
@@ -52,17 +38,17 @@ pub struct Probe {
 impl Probe {
     /// Returns at once. `deliver` runs on the control thread, and must only pass the sample on.
     pub fn request(&self, deliver: Delivery) {
-        self.control.send(Mail::Sample(deliver));
+        self.control.send(ControlMail::Sample(deliver));
     }
 }
 
 pub struct ControlLoop {
     pub plane: ControlPlane,
-    pub reactor: Reactor<Mail>,
+    pub reactor: Reactor<ControlMail>,
     pub peers: Peers,
     pub signals: Signals,
     pub disk: Arc<dyn Disk>,
-    pub data: Mailbox<data::Mail>,
+    pub data: Mailbox<DataMail>,
 }
 
 impl ControlLoop {
@@ -83,11 +69,12 @@ impl ControlLoop {
                     ControlOutput::Datagram(to, payload) => self.peers.send_datagram(now.at, to, payload),
                     ControlOutput::Message(to, message) => self.peers.send_message(now.at, to, message),
                     ControlOutput::Knock(address) => self.peers.knock(now.at, address),
-                    ControlOutput::Data(word) => self.data.send(data::Mail::Input(DataInput::Control(word))),
+                    ControlOutput::Data(word) => self.data.send(DataMail::Input(DataInput::Control(word))),
                     ControlOutput::Disk(job) => {
                         let (disk, mailbox) = (Arc::clone(&self.disk), self.reactor.mailbox());
-                        disk_worker
-                            .run(move || mailbox.send(Mail::Input(ControlInput::Disk(job.run(&*disk)))));
+                        disk_worker.run(move || {
+                            mailbox.send(ControlMail::Input(ControlInput::Disk(job.run(&*disk))))
+                        });
                     }
                     ControlOutput::Exit(result) => _ = exit.get_or_insert(result),
                 }
@@ -115,11 +102,11 @@ impl ControlLoop {
         let now = clock::moment();
         for mail in mail {
             match mail {
-                Mail::Input(input) => inputs.push(input),
-                Mail::Dial(to) => self.peers.dial_link(now, to),
-                Mail::Sample(deliver) => deliver(self.plane.sample(now)),
-                Mail::Serving => self.peers.reception.handle_belonging(),
-                Mail::DataEnded(result) => data_ended = result.map(|()| true)?,
+                ControlMail::Input(input) => inputs.push(input),
+                ControlMail::Dial(to) => self.peers.dial_link(now, to),
+                ControlMail::Sample(deliver) => deliver(self.plane.sample(now)),
+                ControlMail::Serving => self.peers.reception.handle_belonging(),
+                ControlMail::DataEnded(result) => data_ended = result.map(|()| true)?,
             }
         }
         self.peers.read(now, inputs);
@@ -129,7 +116,7 @@ impl ControlLoop {
     /// Lets both threads send what they have queued, without waiting long for anyone.
     fn wind_down(&mut self) {
         let until = clock::moment() + FLUSH_WITHIN;
-        self.data.send(data::Mail::Stop { until });
+        self.data.send(DataMail::Stop { until });
         let mut data_ended = false;
         while !(data_ended && self.peers.is_flushed()) && clock::moment() < until {
             let deadline = earliest([Some(until), self.peers.deadline()]);

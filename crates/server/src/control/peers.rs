@@ -11,17 +11,17 @@ use mio::net::UdpSocket;
 use shoal_base::{Moment, Sender, earliest};
 use shoal_node::{ControlInput, DataInput};
 
+use super::datagrams::Datagrams;
 use super::doorway::{Doorway, Outcome, Proven, Trouble};
-use super::gossip::Gossip;
 use super::knocks::Knocks;
 use super::messenger::Messenger;
 use super::reception::Reception;
 use crate::certificates::Certificates;
 use crate::complaint::Complaint;
-use crate::data::Mail;
 use crate::events::{Mailbox, Source};
+use crate::mail::DataMail;
 use crate::net::{Listener, Port, Scratch};
-use crate::peer::{Envelopes, Failure, Lane, Secret};
+use crate::peer::{Failure, Lane, Postmarks, Secret};
 
 /// Both sides of the peer port.
 pub struct PeerPort {
@@ -42,9 +42,9 @@ pub struct Peers {
     listener: Listener,
     doorway: Doorway,
     messenger: Messenger,
-    gossip: Gossip,
+    datagrams: Datagrams,
     knocks: Knocks,
-    data: Mailbox<Mail>,
+    data: Mailbox<DataMail>,
     scratch: Scratch,
     inputs: Vec<ControlInput>,
     rejected_us: Complaint,
@@ -60,13 +60,13 @@ impl Peers {
         secret: Secret,
         certificates: Option<Certificates>,
         reception: Reception,
-        data: Mailbox<Mail>,
+        data: Mailbox<DataMail>,
     ) -> io::Result<Self> {
         Ok(Self {
             reception,
             registry: registry.try_clone()?,
             listener: port.tcp.listen(registry)?,
-            gossip: Gossip::new(registry, port.udp, Envelopes::new(&secret, me.address))?,
+            datagrams: Datagrams::new(registry, port.udp, Postmarks::new(&secret, me.address))?,
             doorway: Doorway::new(secret, certificates, me.incarnation),
             messenger: Messenger::new(),
             knocks: Knocks::default(),
@@ -82,7 +82,7 @@ impl Peers {
     pub fn note(&mut self, source: Source, id: u64, event: &Event) {
         match source {
             Source::Listener => self.listener.note(),
-            Source::Datagrams => self.gossip.note(),
+            Source::Datagrams => self.datagrams.note(),
             Source::Knock => self.knocks.note(id, &mut self.inputs),
             Source::Handshake => self.doorway.note(&self.registry, id, event),
             Source::Channel => self.messenger.note(id, event),
@@ -92,7 +92,7 @@ impl Peers {
 
     pub fn read(&mut self, now: Moment, inputs: &mut Vec<ControlInput>) {
         inputs.append(&mut self.inputs);
-        self.gossip.read(now, inputs);
+        self.datagrams.read(now, inputs);
         self.messenger.read(now, &mut self.scratch, inputs);
         self.knocks.expire(now);
         for (stream, from) in self.listener.accept(now) {
@@ -107,7 +107,7 @@ impl Peers {
     }
 
     pub fn send_datagram(&mut self, now: Moment, to: SocketAddr, payload: Bytes) {
-        self.gossip.send(now, to, payload);
+        self.datagrams.send(now, to, payload);
     }
 
     pub fn send_message(&mut self, now: Moment, to: SocketAddr, message: Bytes) {
@@ -139,7 +139,7 @@ impl Peers {
             self.listener.deadline(),
             self.doorway.deadline(),
             self.messenger.deadline(),
-            self.gossip.deadline(),
+            self.datagrams.deadline(),
             self.knocks.deadline(),
         ])
     }
@@ -178,8 +178,8 @@ impl Peers {
         }
         match (lane, result.map(|proven| proven.channel)) {
             (Lane::Control, result) => self.messenger.handle_dialled(now, &self.registry, to, result, inputs),
-            (Lane::Data, Ok(channel)) => self.data.send(Mail::Link(Box::new(channel), Some(to))),
-            (Lane::Data, Err(_)) => self.data.send(Mail::Input(DataInput::DialFailed(to))),
+            (Lane::Data, Ok(channel)) => self.data.send(DataMail::Link(Box::new(channel), Some(to))),
+            (Lane::Data, Err(_)) => self.data.send(DataMail::Input(DataInput::DialFailed(to))),
         }
     }
 
@@ -191,7 +191,7 @@ impl Peers {
                 }
                 match lane {
                     Lane::Control => self.messenger.handle_accepted(&self.registry, channel),
-                    Lane::Data => self.data.send(Mail::Link(Box::new(channel), None)),
+                    Lane::Data => self.data.send(DataMail::Link(Box::new(channel), None)),
                 }
             }
             Err(Trouble::Handshake(failure)) if self.rejected_them.is_due() => {

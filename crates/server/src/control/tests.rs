@@ -10,9 +10,10 @@ use shoal_node::{ControlInput, DataInput, Knock};
 
 use super::{PeerPort, Peers, Reception};
 use crate::events::Reactor;
+use crate::mail::DataMail;
 use crate::net::Scratch;
 use crate::peer::{Arrival, Channels};
-use crate::{Secret, clock, data};
+use crate::{Secret, clock};
 
 /// Only so that a failing test ends.
 const PATIENCE: Duration = Duration::from_secs(60);
@@ -22,8 +23,8 @@ struct Broker {
     reactor: Reactor<()>,
     peers: Peers,
     heard: Vec<ControlInput>,
-    data: Reactor<data::Mail>,
-    for_data: Vec<data::Mail>,
+    data: Reactor<DataMail>,
+    for_data: Vec<DataMail>,
 }
 
 impl Broker {
@@ -163,7 +164,7 @@ fn a_dial_for_data_ends_in_a_link_at_both_data_threads_or_in_a_failure() {
     for to in [vacant(3), stalled.address] {
         a.peers.dial_link(clock::moment(), to);
         run([&mut a], |[a]| !a.for_data.is_empty());
-        assert!(matches!(a.for_data.pop(), Some(data::Mail::Input(DataInput::DialFailed(at))) if at == to));
+        assert!(matches!(a.for_data.pop(), Some(DataMail::Input(DataInput::DialFailed(at))) if at == to));
     }
 
     a.peers.dial_link(clock::moment(), b.address);
@@ -171,7 +172,7 @@ fn a_dial_for_data_ends_in_a_link_at_both_data_threads_or_in_a_failure() {
     let (mut reactor, mut links) = (Reactor::<()>::new().unwrap(), Channels::new(100));
     let [from, to] =
         [(a.for_data.pop(), Some(b.address)), (b.for_data.pop(), None)].map(|(mail, expected)| {
-            let Some(data::Mail::Link(channel, dialled)) = mail else { panic!("no link") };
+            let Some(DataMail::Link(channel, dialled)) = mail else { panic!("no link") };
             assert_eq!(dialled, expected);
             links.add(reactor.registry(), *channel).unwrap()
         });

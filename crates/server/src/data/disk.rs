@@ -7,22 +7,22 @@ use shoal_disk::Disk;
 use shoal_node::DataInput;
 use shoal_node::storage::{Job, Lane};
 
-use super::Mail;
 use crate::events::Mailbox;
+use crate::mail::DataMail;
 use crate::workers::Workers;
 
 const READERS: usize = 4;
 
 pub struct DiskLanes {
     disk: Arc<dyn Disk>,
-    done: Mailbox<Mail>,
+    done: Mailbox<DataMail>,
     journal: Workers,
     background: Workers,
     read: Workers,
 }
 
 impl DiskLanes {
-    pub fn new(disk: Arc<dyn Disk>, done: Mailbox<Mail>) -> Self {
+    pub fn new(disk: Arc<dyn Disk>, done: Mailbox<DataMail>) -> Self {
         let (journal, background) = (Workers::new("journal", 1), Workers::new("background", 1));
         Self { disk, done, journal, background, read: Workers::new("read", READERS) }
     }
@@ -34,6 +34,6 @@ impl DiskLanes {
             Lane::Read => &self.read,
         };
         let (disk, done) = (Arc::clone(&self.disk), self.done.clone());
-        workers.run(move || done.send(Mail::Input(DataInput::Disk(job.run(&*disk)))));
+        workers.run(move || done.send(DataMail::Input(DataInput::Disk(job.run(&*disk)))));
     }
 }

@@ -11,7 +11,6 @@ mod disk;
 mod tests;
 
 use std::mem;
-use std::net::SocketAddr;
 use std::sync::Arc;
 use std::thread;
 
@@ -26,29 +25,18 @@ use crate::certificates::Certificates;
 use crate::crew::Crew;
 use crate::events::{Mailbox, Reactor, Source};
 use crate::lobby::Lobby;
-use crate::net::{Listener, Port, Scratch, Stream};
-use crate::peer::{Arrival, Channel, Channels};
+use crate::mail::{ControlMail, DataMail};
+use crate::net::{Listener, Port, Scratch};
+use crate::peer::{Arrival, Channels};
 use crate::workers::Workers;
-use crate::{Error, clock, control};
+use crate::{Error, clock};
 
 const MAX_LINK_FRAME_BYTES: usize = 128 << 20;
 
-pub enum Mail {
-    Input(DataInput),
-    /// With the address that was dialled, unless it was accepted.
-    Link(Box<Channel>, Option<SocketAddr>),
-    /// From the lobby.
-    Client(Stream, SocketAddr),
-    /// Send what is queued, and end.
-    Stop {
-        until: Moment,
-    },
-}
-
 pub struct DataLoop {
     plane: DataPlane,
-    reactor: Reactor<Mail>,
-    control: Mailbox<control::Mail>,
+    reactor: Reactor<DataMail>,
+    control: Mailbox<ControlMail>,
     disk: DiskLanes,
     passwords: Workers,
     /// The client port is one of these two: it refuses connections until the broker can answer them.
@@ -68,8 +56,8 @@ pub struct DataLoop {
 impl DataLoop {
     pub fn new(
         plane: DataPlane,
-        reactor: Reactor<Mail>,
-        control: Mailbox<control::Mail>,
+        reactor: Reactor<DataMail>,
+        control: Mailbox<ControlMail>,
         disk: Arc<dyn Disk>,
         port: Port,
         certificates: Option<Certificates>,
@@ -135,17 +123,17 @@ impl DataLoop {
         }
     }
 
-    fn open(&mut self, mail: Mail) -> Option<DataInput> {
+    fn open(&mut self, mail: DataMail) -> Option<DataInput> {
         match mail {
-            Mail::Input(input) => Some(input),
-            Mail::Link(channel, dialed) => match self.links.add(self.reactor.registry(), *channel) {
+            DataMail::Input(input) => Some(input),
+            DataMail::Link(channel, dialed) => match self.links.add(self.reactor.registry(), *channel) {
                 Ok(id) => Some(DataInput::LinkUp { link: LinkId(id), dialed }),
                 Err(_) => dialed.map(DataInput::DialFailed),
             },
-            Mail::Client(stream, from) => {
+            DataMail::Client(stream, from) => {
                 self.clients.admit(clock::moment(), self.reactor.registry(), stream, from)
             }
-            Mail::Stop { until } => {
+            DataMail::Stop { until } => {
                 self.stop_by = Some(until);
                 None
             }
@@ -174,7 +162,7 @@ impl DataLoop {
             DataOutput::Reply(client, frame) => self.clients.reply(client, frame),
             DataOutput::Welcome(client) => self.clients.welcome(client),
             DataOutput::Close(client) => self.clients.close(client),
-            DataOutput::Dial(to) => self.control.send(control::Mail::Dial(to)),
+            DataOutput::Dial(to) => self.control.send(ControlMail::Dial(to)),
             DataOutput::LinkSend(LinkId(id), frame) => {
                 self.link_bytes += frame.len();
                 self.links.send(id, &frame);
@@ -183,9 +171,10 @@ impl DataLoop {
             DataOutput::Disk(job) => self.disk.run(job),
             DataOutput::CheckPassword(check) => {
                 let done = self.reactor.mailbox();
-                self.passwords.run(move || done.send(Mail::Input(DataInput::CheckedPassword(check.run()))));
+                self.passwords
+                    .run(move || done.send(DataMail::Input(DataInput::CheckedPassword(check.run()))));
             }
-            DataOutput::Control(word) => self.control.send(control::Mail::Input(ControlInput::Data(word))),
+            DataOutput::Control(word) => self.control.send(ControlMail::Input(ControlInput::Data(word))),
         }
         Ok(())
     }
@@ -197,7 +186,7 @@ impl DataLoop {
         if let Some(certificates) = self.certificates.take() {
             let (lobby, inside) =
                 (Lobby::listen(port, certificates).map_err(trouble)?, self.reactor.mailbox());
-            let run = move || lobby.run(|stream, from| inside.send(Mail::Client(stream, from)));
+            let run = move || lobby.run(|stream, from| inside.send(DataMail::Client(stream, from)));
             std::thread::Builder::new().name("lobby".into()).spawn(run).map_err(Error::System)?;
         } else {
             self.listener = Some(port.listen(self.reactor.registry()).map_err(trouble)?);
@@ -208,7 +197,7 @@ impl DataLoop {
 
     fn serve(&mut self) -> Result<(), Error> {
         self.listen()?;
-        self.control.send(control::Mail::Serving);
+        self.control.send(ControlMail::Serving);
         Ok(())
     }
 

@@ -3,12 +3,12 @@
 //! to encrypt their connections.
 
 mod channels;
-mod envelope;
 mod handshake;
+mod postmarks;
 mod seal;
 mod secret;
 
 pub use channels::{Arrival, Channel, Channels};
-pub use envelope::{Envelopes, Opened};
 pub use handshake::{Agreement, Encryption, Failure, Handshake, Lane, Step};
+pub use postmarks::{Opened, Postmarks};
 pub use secret::Secret;

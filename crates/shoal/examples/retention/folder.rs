@@ -49,7 +49,7 @@ pub fn middle_timestamp(data: &Path) -> Result<i64> {
     let log = store.partitions().filter_map(|id| Some((store.log(id)?.end(), id))).max();
     let (end, id) = log.context("there are no logs")?;
     loop {
-        match store.read(now, id, end / 2, end, 0) {
+        match store.read(id, end / 2, end, 0) {
             Lookup::Found(batches) => return Ok(batches[0].header().max_timestamp()),
             other => ensure!(other == Lookup::Loading, "the log is damaged"),
         }

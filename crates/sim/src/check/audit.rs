@@ -161,7 +161,7 @@ fn read(
     let (now, mut jobs) = (Now::default(), Vec::new());
     store.log(id)?;
     loop {
-        match store.read(now, id, from, end, 1 << 20) {
+        match store.read(id, from, end, 1 << 20) {
             Lookup::Found(batches) => return Some(batches),
             Lookup::Damaged => return None,
             Lookup::Loading => store.poll(now, &mut jobs),

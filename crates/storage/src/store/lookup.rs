@@ -1,6 +1,6 @@
 //! Finding batches: in the tail at once, or in a segment after a job has loaded them.
 
-use shoal_base::{Batch, Moment, Now, Offset, PartitionId};
+use shoal_base::{Batch, Moment, Offset, PartitionId};
 
 use super::{Notice, Store};
 use crate::reads::{Load, Want};
@@ -19,7 +19,6 @@ impl Store {
     /// otherwise no more than `max_bytes`.
     pub fn read(
         &mut self,
-        _now: Now,
         id: PartitionId,
         from: Offset,
         before: Offset,
@@ -37,13 +36,7 @@ impl Store {
     }
 
     /// The first batch that ends no later than `before` and has a record as late as `unix_ms`.
-    pub fn find_time(
-        &mut self,
-        _now: Now,
-        id: PartitionId,
-        unix_ms: i64,
-        before: Offset,
-    ) -> Lookup<Option<Batch>> {
+    pub fn find_time(&mut self, id: PartitionId, unix_ms: i64, before: Offset) -> Lookup<Option<Batch>> {
         self.look_up(id, 0, before, Some(unix_ms), |batches| {
             batches.filter(|batch| batch.header().max_timestamp() >= unix_ms).take(1).last().cloned()
         })

@@ -40,7 +40,7 @@ impl Store {
         }
         while let Some(&id) = self.scrub.logs.last() {
             let in_memory_from = self.logs.get(&id).map_or(0, |log| log.tail.from());
-            match self.read(now, id, self.scrub.from, in_memory_from, usize::MAX) {
+            match self.read(id, self.scrub.from, in_memory_from, usize::MAX) {
                 Lookup::Loading => {
                     self.scrub.due = Some(now.at + STEP);
                     return;

@@ -119,9 +119,9 @@ impl Rig {
     }
 
     /// `None` if it met damage.
-    pub fn ask<T>(&mut self, mut look_up: impl FnMut(&mut Store, Now) -> Lookup<T>) -> Option<T> {
+    pub fn ask<T>(&mut self, mut look_up: impl FnMut(&mut Store) -> Lookup<T>) -> Option<T> {
         for _ in 0..100 {
-            match look_up(&mut self.store, self.now) {
+            match look_up(&mut self.store) {
                 Lookup::Found(found) => return Some(found),
                 Lookup::Damaged => return None,
                 Lookup::Loading => self.settle(),
@@ -135,7 +135,7 @@ impl Rig {
         let mut all: Vec<Batch> = Vec::new();
         loop {
             let from = all.last().map_or(0, |last| last.header().end_offset());
-            match self.ask(|store, now| store.read(now, id, from, Offset::MAX, 700)) {
+            match self.ask(|store| store.read(id, from, Offset::MAX, 700)) {
                 Some(batches) if !batches.is_empty() => all.extend(batches),
                 _ => return all,
             }

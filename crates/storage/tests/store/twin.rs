@@ -138,7 +138,7 @@ impl Script {
             (self.rng.random_range(naive.start..=naive.end), self.rng.random_range(0..naive.end + 9));
         let visible = || naive.batches.iter().filter(|batch| batch.header().end_offset() <= before);
         let wanted: Vec<_> = visible().filter(|batch| batch.header().end_offset() > from).cloned().collect();
-        match rig.store.read(rig.now, id, from, before, 500) {
+        match rig.store.read(id, from, before, 500) {
             Lookup::Found(found) => {
                 assert!(wanted.starts_with(&found) && found.is_empty() == wanted.is_empty());
                 assert!(found.len() == 1 || found.iter().map(|batch| batch.len()).sum::<usize>() <= 500);
@@ -146,7 +146,7 @@ impl Script {
             other => assert_eq!(other, Lookup::Loading),
         }
         let time = self.rng.random_range(7..=10) * 100;
-        match rig.store.find_time(rig.now, id, time, before) {
+        match rig.store.find_time(id, time, before) {
             Lookup::Found(found) => {
                 assert_eq!(found.as_ref(), visible().find(|batch| batch.header().max_timestamp() >= time))
             }

@@ -171,7 +171,7 @@ impl Cursor {
             part.expecting = true;
             return Ok(Progress::Waiting);
         }
-        self.read(now, id, high_watermark, replicas, part, quota)
+        self.read(id, high_watermark, replicas, part, quota)
     }
 
     /// Topics may be deleted, and their names used again, while a session lasts.
@@ -215,7 +215,6 @@ impl Cursor {
 
     fn read(
         &self,
-        now: Now,
         id: PartitionId,
         high_watermark: Offset,
         replicas: &mut Replicas,
@@ -232,7 +231,7 @@ impl Cursor {
                 return Ok(Progress::Crowded);
             }
             let room = left.min(self.max_bytes.saturating_sub(part.bytes));
-            let read = replicas.read(now, id, from, room).map_err(code_of)?;
+            let read = replicas.read(id, from, room).map_err(code_of)?;
             part.expecting = read.is_none();
             let Some(batches) = read.filter(|batches| !batches.is_empty()) else {
                 return Ok(Progress::Waiting);

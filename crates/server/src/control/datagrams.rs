@@ -11,7 +11,7 @@ use shoal_node::ControlInput;
 use socket2::SockRef;
 
 use crate::events::Source;
-use crate::peer::{Envelopes, Opened};
+use crate::peer::{Opened, Postmarks};
 
 const MAX_DATAGRAM_BYTES: usize = 2048;
 /// A flood must not keep the loop from its other sockets.
@@ -19,18 +19,18 @@ const DATAGRAMS_A_TURN: usize = 1024;
 /// Room for a word from every broker at once. It costs memory only while in use.
 const RECEIVE_BUFFER_BYTES: usize = 4 << 20;
 
-pub struct Gossip {
+pub struct Datagrams {
     socket: UdpSocket,
-    envelopes: Envelopes,
+    postmarks: Postmarks,
     readable: bool,
 }
 
-impl Gossip {
-    pub fn new(registry: &Registry, mut socket: UdpSocket, envelopes: Envelopes) -> io::Result<Self> {
+impl Datagrams {
+    pub fn new(registry: &Registry, mut socket: UdpSocket, postmarks: Postmarks) -> io::Result<Self> {
         // Some systems refuse what Linux would cap, and their default will do.
         _ = SockRef::from(&socket).set_recv_buffer_size(RECEIVE_BUFFER_BYTES);
         registry.register(&mut socket, Source::Datagrams.token(0), Interest::READABLE)?;
-        Ok(Self { socket, envelopes, readable: false })
+        Ok(Self { socket, postmarks, readable: false })
     }
 
     pub fn note(&mut self) {
@@ -44,7 +44,7 @@ impl Gossip {
                 break;
             }
             match self.socket.recv_from(&mut datagram) {
-                Ok((length, from)) => match self.envelopes.open(now, from, &datagram[..length]) {
+                Ok((length, from)) => match self.postmarks.open(now, from, &datagram[..length]) {
                     Opened::Payload(payload) => inputs.push(ControlInput::Datagram(payload)),
                     Opened::Send(to, answer) => self.post(to, &answer),
                     Opened::Nothing => {}
@@ -55,7 +55,7 @@ impl Gossip {
     }
 
     pub fn send(&mut self, now: Moment, to: SocketAddr, payload: Bytes) {
-        let letter = self.envelopes.close(now, to, payload);
+        let letter = self.postmarks.close(now, to, payload);
         self.post(to, &letter);
     }
 

@@ -38,7 +38,7 @@ pub enum Opened {
     Nothing,
 }
 
-pub struct Envelopes {
+pub struct Postmarks {
     key: Secret,
     /// As advertised, which is how others address their letters.
     me: SocketAddr,
@@ -63,7 +63,7 @@ struct Posted {
     payload: Bytes,
 }
 
-impl Envelopes {
+impl Postmarks {
     pub fn new(secret: &Secret, me: SocketAddr) -> Self {
         Self {
             key: secret.derive("datagrams", &[]),
@@ -176,12 +176,12 @@ mod tests {
 
     const NOW: Moment = Moment::START;
 
-    fn broker(port: u16) -> Envelopes {
-        Envelopes::new(&Secret::new(b"secret"), ([10, 0, 0, 1], port).into())
+    fn broker(port: u16) -> Postmarks {
+        Postmarks::new(&Secret::new(b"secret"), ([10, 0, 0, 1], port).into())
     }
 
     /// Lets the two bounce and repost until something is delivered or nothing is left to send.
-    fn carry(now: Moment, from: &mut Envelopes, to: &mut Envelopes, datagram: &[u8]) -> Option<Bytes> {
+    fn carry(now: Moment, from: &mut Postmarks, to: &mut Postmarks, datagram: &[u8]) -> Option<Bytes> {
         match to.open(now, from.me, datagram) {
             Opened::Payload(payload) => Some(payload),
             Opened::Send(_, answer) => carry(now, to, from, &answer),
@@ -189,7 +189,7 @@ mod tests {
         }
     }
 
-    fn acquainted() -> (Envelopes, Envelopes) {
+    fn acquainted() -> (Postmarks, Postmarks) {
         let (mut a, mut b) = (broker(1), broker(2));
         let first = a.close(NOW, b.me, "first".into());
         assert_eq!(carry(NOW, &mut a, &mut b, &first).unwrap(), "first");
@@ -233,7 +233,7 @@ mod tests {
             assert_eq!(b.open(NOW, a.me, &letter[..at]), Opened::Nothing);
         }
         assert_eq!(broker(3).open(NOW, a.me, &letter), Opened::Nothing);
-        let foreign = Envelopes::new(&Secret::new(b"another"), a.me).close(NOW, b.me, "news".into());
+        let foreign = Postmarks::new(&Secret::new(b"another"), a.me).close(NOW, b.me, "news".into());
         assert_eq!(b.open(NOW, a.me, &foreign), Opened::Nothing);
         assert_eq!(b.open(NOW, a.me, &letter), Opened::Payload("news".into()));
     }

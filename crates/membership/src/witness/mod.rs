@@ -13,7 +13,7 @@ use shoal_base::{BrokerId, Moment, Sender};
 use shoal_metadata::Image;
 
 use crate::jury::Testimony;
-use crate::message::{Body, Grade, Outbox, Report, Stamp};
+use crate::message::{Body, Grade, Outbox, Reading, Report};
 use crate::rack::Rack;
 use crate::timing::{BEAT, ms};
 use crate::watch::{Pace, Watch};
@@ -39,7 +39,7 @@ pub struct Witness {
     testimony: Testimony,
     report: Report,
     /// Each other voter's last ping, for our reports to echo.
-    echoes: BTreeMap<BrokerId, Stamp>,
+    echoes: BTreeMap<BrokerId, Reading>,
     announced: findings::Announced,
     next_beat: Moment,
     next_review: Moment,
@@ -116,9 +116,9 @@ impl Witness {
     }
 
     /// Returns the report that the pong should carry.
-    pub fn handle_ping(&mut self, from: BrokerId, stamp: Stamp) -> Option<Report> {
+    pub fn handle_ping(&mut self, from: BrokerId, reading: Reading) -> Option<Report> {
         self.voters.contains(&from).then(|| {
-            self.echoes.insert(from, stamp);
+            self.echoes.insert(from, reading);
             self.report.clone()
         })
     }
@@ -232,13 +232,13 @@ impl Witness {
     fn probe(&mut self, now: Moment, outbox: &mut Outbox) {
         let in_doubt = self.watches.values().filter(|watch| watch.is_knocked_at()).count();
         let least_gap = (BEAT * (in_doubt / 8) as u32).min(ms(250));
-        let stamp = Stamp { incarnation: self.me.incarnation, at: now };
+        let reading = Reading { incarnation: self.me.incarnation, at: now };
         let patience = self.longest_round_trip().max(BEAT);
         for watch in self.watches.values_mut() {
             // The voters are few, and the election waits for news of them.
             let pace = Pace { patience, least_gap: if watch.is_voter { Duration::ZERO } else { least_gap } };
             if watch.take_ping(now, pace) {
-                outbox.send(watch.broker.address, Body::Ping(stamp));
+                outbox.send(watch.broker.address, Body::Ping(reading));
             }
             if watch.take_knock(now, pace) {
                 outbox.push(Output::Knock(watch.broker.address));
