@@ -1,13 +1,12 @@
 //! IncrementalAlterConfigs, which changes only the configs that it names.
 
-use shoal_metadata::{ConfigKind, Image, Operation};
+use shoal_metadata::{ConfigKind, Image};
 use shoal_wire::ErrorCode;
 use shoal_wire::messages::incremental_alter_configs_request::AlterableConfig;
 use shoal_wire::messages::incremental_alter_configs_response::AlterConfigsResourceResponse;
 use shoal_wire::messages::{IncrementalAlterConfigsRequest, IncrementalAlterConfigsResponse};
 
-use super::alter_configs::configuring;
-use super::{named_twice, rehearsed_if, repeated};
+use super::{configuring, rehearsed_if};
 use crate::Api;
 use crate::configs::Resource;
 use crate::failure::{Failure, Outcome};
@@ -21,24 +20,15 @@ const SUBTRACT: i8 = 3;
 impl Handler for IncrementalAlterConfigsRequest {
     fn handle(self: Box<Self>, api: &mut Api, call: Call<'_>) {
         let image = call.replicas.image();
-        let repeated =
-            repeated(self.resources.iter().map(|asked| (asked.resource_type, &asked.resource_name)));
-        let steps = self.resources.iter().map(|asked| {
-            if repeated.contains(&(asked.resource_type, &asked.resource_name)) {
-                return Err(named_twice());
-            }
-            let resource = Resource::find(
-                image,
-                &call.to.rights,
-                Operation::AlterConfigs,
-                asked.resource_type,
-                &asked.resource_name,
-            )?;
-            let changes =
-                asked.configs.iter().map(|change| Ok((&change.name, new_value(image, resource, change)?)));
-            Ok(rehearsed_if(self.validate_only, configuring(resource, changes, false)?))
-        });
-        let steps = steps.collect();
+        let steps = configuring::steps(
+            &call,
+            &self.resources,
+            |it| (it.resource_type, &it.resource_name),
+            |asked, resource| {
+                let changes = asked.configs.iter().map(|it| Ok((&it.name, new_value(image, resource, it)?)));
+                Ok(rehearsed_if(self.validate_only, configuring::change(resource, changes, false)?))
+            },
+        );
         api.errands.run(call.now, call.to, steps, move |_, mut outcomes| {
             let results = self.resources.into_iter().map(|asked| {
                 let outcome = outcomes.take();

@@ -10,8 +10,7 @@ use shoal_client::{Client, Target, check};
 use shoal_metadata::words::count;
 use shoal_metadata::{Operation, ResourceKind};
 
-use crate::connect::Connect;
-use crate::print::{Format, Table};
+use crate::print::Table;
 
 // Kafka's numbers.
 const ANY: i8 = 1;
@@ -20,21 +19,15 @@ const ALLOW: i8 = 3;
 const LITERAL: i8 = 3;
 const PREFIXED: i8 = 4;
 
-#[derive(clap::Args)]
-#[command(after_help = "A producer: shoal acl allow billing write --topic invoices\n\
-                        A consumer: shoal acl allow audit read --topic 'invoices*' --group audit\n\
-                        An onlooker: shoal acl allow oncall describe --cluster --topic '*' --group '*'")]
-pub struct Args {
-    #[command(subcommand)]
-    action: Option<Action>,
-    #[command(flatten)]
-    format: Format,
-    #[command(flatten)]
-    connect: Connect,
-}
+pub const EXAMPLES: &str = "\
+A producer: shoal acl allow billing write --topic invoices
+A consumer: shoal acl allow audit read --topic 'invoices*' --group audit
+An onlooker: shoal acl allow oncall describe --cluster --topic '*' --group '*'";
+
+pub type Args = super::Family<Action>;
 
 #[derive(clap::Subcommand)]
-enum Action {
+pub enum Action {
     /// Show the ACLs of one user, or of all (the default)
     List {
         #[arg(value_name = "USER")]
@@ -49,7 +42,7 @@ enum Action {
 }
 
 #[derive(clap::Args)]
-struct Grant {
+pub struct Grant {
     /// A name, a certificate's subject, or * for everyone
     #[arg(value_name = "USER")]
     who: String,

@@ -6,21 +6,13 @@ use anyhow::{Context, Result, ensure};
 use shoal_client::{Client, Edge, Group};
 use shoal_metadata::words::{count, number};
 
-use crate::connect::{Connect, find_topic};
-use crate::print::{self, Format, Table};
+use crate::connect::find_topic;
+use crate::print::{self, Table};
 
-#[derive(clap::Args)]
-pub struct Args {
-    #[command(subcommand)]
-    action: Option<Action>,
-    #[command(flatten)]
-    format: Format,
-    #[command(flatten)]
-    connect: Connect,
-}
+pub type Args = super::Family<Action>;
 
 #[derive(clap::Subcommand)]
-enum Action {
+pub enum Action {
     /// Show every group and its lag (the default)
     List,
     /// Show a group's members, and its lag in each partition
@@ -32,7 +24,7 @@ enum Action {
 }
 
 #[derive(Clone, Copy, clap::ValueEnum)]
-enum To {
+pub enum To {
     Start,
     End,
 }

@@ -18,6 +18,9 @@ mod user;
 
 use clap::{CommandFactory, Subcommand};
 
+use crate::connect::Connect;
+use crate::print::Format;
+
 #[derive(Subcommand)]
 pub enum Command {
     /// Run one broker
@@ -41,6 +44,7 @@ pub enum Command {
     /// List, make and delete the users that can log in
     User(user::Args),
     /// Show and change what each user may do
+    #[command(after_help = acl::EXAMPLES)]
     Acl(acl::Args),
     /// Show and change the cluster's settings
     Settings(settings::Args),
@@ -52,6 +56,17 @@ pub enum Command {
     Bench(bench::Args),
     /// Print completions for your shell, as in `source <(shoal completions bash)`
     Completions { shell: clap_complete::Shell },
+}
+
+// The arguments of a command that has several actions. (Clap would show a doc comment as its help.)
+#[derive(clap::Args)]
+pub struct Family<Action: Subcommand> {
+    #[command(subcommand)]
+    action: Option<Action>,
+    #[command(flatten)]
+    format: Format,
+    #[command(flatten)]
+    connect: Connect,
 }
 
 impl Command {

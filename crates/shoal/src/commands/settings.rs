@@ -4,21 +4,12 @@ use anyhow::Result;
 use console::style;
 use shoal_client::{Scope, Setting};
 
-use crate::connect::Connect;
-use crate::print::{Format, Table};
+use crate::print::Table;
 
-#[derive(clap::Args)]
-pub struct Args {
-    #[command(subcommand)]
-    action: Option<Action>,
-    #[command(flatten)]
-    format: Format,
-    #[command(flatten)]
-    connect: Connect,
-}
+pub type Args = super::Family<Action>;
 
 #[derive(clap::Subcommand)]
-enum Action {
+pub enum Action {
     /// Show every setting and what it means (the default)
     List,
     /// Change settings

@@ -12,24 +12,15 @@ use serde::Serialize;
 use shoal_auth::{Credential, Hash, Password};
 use shoal_client::{Client, Target, check};
 
-use crate::connect::Connect;
-use crate::print::{self, Format, Table};
+use crate::print::{self, Table};
 
 /// By Kafka's numbers.
 const MECHANISMS: [(i8, Hash); 2] = [(1, Hash::Sha256), (2, Hash::Sha512)];
 
-#[derive(clap::Args)]
-pub struct Args {
-    #[command(subcommand)]
-    action: Option<Action>,
-    #[command(flatten)]
-    format: Format,
-    #[command(flatten)]
-    connect: Connect,
-}
+pub type Args = super::Family<Action>;
 
 #[derive(clap::Subcommand)]
-enum Action {
+pub enum Action {
     /// Show every user (the default)
     List,
     /// Make a user, or change its password, which is asked for or read from standard input

@@ -7,24 +7,16 @@ use shoal_client::{Client, NewTopic, Scope};
 use shoal_metadata::words::count;
 
 use super::settings::{self, Changes, assignment};
-use crate::connect::{Connect, find_topic};
+use crate::connect::find_topic;
 use crate::print::{self, Format};
 
 /// Leaves the choice to the cluster.
 const DEFAULT: i16 = -1;
 
-#[derive(clap::Args)]
-pub struct Args {
-    #[command(subcommand)]
-    action: Option<Action>,
-    #[command(flatten)]
-    format: Format,
-    #[command(flatten)]
-    connect: Connect,
-}
+pub type Args = super::Family<Action>;
 
 #[derive(clap::Subcommand)]
-enum Action {
+pub enum Action {
     /// Show every topic and its health (the default)
     List,
     /// Make a topic
