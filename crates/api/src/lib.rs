@@ -44,6 +44,7 @@ use crate::handler::Call;
 use crate::security::Logins;
 
 pub use connections::{ConnectionId, Origin};
+pub use data::GAP_MESSAGE;
 pub use request::Request;
 pub use security::{CheckedPassword, PasswordCheck, Passwords, Policy};
 pub use shoal_wire::Malformed;

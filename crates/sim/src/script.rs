@@ -9,7 +9,7 @@ use shoal_base::BrokerId;
 use shoal_metadata::{Image, Partition};
 use tracing::Level;
 
-use crate::check::broken;
+use crate::promise::broken;
 use crate::{Report, Setup, Sim, TopicPartition, ms, secs, traced};
 
 /// A script that waits for what never comes ends here.

@@ -7,10 +7,9 @@ use std::rc::Rc;
 use std::task::{Context, Poll, Waker};
 use std::time::Duration;
 
-use crate::world::{Cue, Setup, World};
-use crate::{Dice, Tally};
+use crate::Dice;
+use crate::world::{Cue, Report, Setup, TaskId, World};
 
-pub(crate) type TaskId = usize;
 type Work = Pin<Box<dyn Future<Output = ()>>>;
 
 /// The handle through which everything outside the brokers acts. Clones are the same run.
@@ -24,14 +23,6 @@ struct Shared {
     /// By task: the one that began it.
     parents: RefCell<Vec<TaskId>>,
     running: Cell<TaskId>,
-}
-
-/// What a run that kept every promise went through.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub struct Report {
-    pub tally: Tally,
-    /// Of every event and every byte sent, in order.
-    pub fingerprint: u64,
 }
 
 /// Dropping this lets the task run on.

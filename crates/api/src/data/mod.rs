@@ -10,6 +10,7 @@ mod pace;
 mod produce;
 
 pub(crate) use fetch::Fetches;
+pub use gaps::GAP_MESSAGE;
 pub(crate) use gaps::Gaps;
 pub(crate) use init_producer_id::ProducerIds;
 pub(crate) use list_offsets::Lookups;

@@ -8,8 +8,8 @@ use shoal_disk::MemoryDisk;
 use shoal_metadata::{Duty, Standing};
 use shoal_storage::{Lookup, Store};
 
-use super::broken;
 use super::order::describe;
+use crate::promise::broken;
 use crate::world::{Drive, World};
 use crate::{Sim, TopicPartition, ms, secs};
 

@@ -4,8 +4,8 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use shoal_base::Offset;
 
-use super::broken;
 use crate::Bookmark;
+use crate::promise::broken;
 
 #[derive(Default)]
 pub struct Bookmarks(BTreeMap<Bookmark, History>);

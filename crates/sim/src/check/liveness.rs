@@ -9,8 +9,8 @@ use std::time::Duration;
 use shoal_base::{BrokerId, LeaderEpoch, PartitionId};
 use shoal_metadata::{Partition, Standing};
 
-use super::broken;
 use super::order::describe;
+use crate::promise::broken;
 use crate::world::{Drive, World};
 use crate::{ms, secs};
 
@@ -38,8 +38,7 @@ impl Liveness {
 }
 
 impl World {
-    pub fn inspect(&mut self) {
-        self.check_trusted_replicas();
+    pub fn check_liveness(&mut self) {
         self.check_answers();
         let (core, now) = (self.core(), self.now);
         for (broker, since) in self.brokers().zip(&mut self.checks.liveness.steady_since) {

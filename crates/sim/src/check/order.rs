@@ -6,7 +6,7 @@ use shoal_base::{BrokerId, LeaderEpoch, PartitionId};
 use shoal_metadata::{Image, Partition, Standing};
 use tracing::info;
 
-use super::broken;
+use crate::promise::broken;
 use crate::world::{Cue, World};
 
 pub struct Order {

@@ -2,10 +2,12 @@
 //!
 //! A client would notice a breach only if that very replica were elected next, which takes far more seeds.
 
-use super::broken;
-use crate::TopicPartition;
-use crate::world::World;
+use shoal_base::LeaderEpoch;
 use shoal_metadata::Standing;
+
+use crate::TopicPartition;
+use crate::promise::broken;
+use crate::world::World;
 
 impl World {
     pub fn check_trusted_replicas(&self) {
@@ -34,8 +36,7 @@ impl World {
                 }
                 if let Some((offset, epoch)) =
                     ledger.furthest_read(&partition).filter(|&(offset, _)| offset >= log.start())
-                    && !ledger.is_compacted(&partition)
-                    && log.epoch_at(offset) != Some(epoch)
+                    && !agrees(log.epoch_at(offset), epoch, ledger.is_compacted(&partition))
                 {
                     broken!(
                         Offsets,
@@ -45,4 +46,9 @@ impl World {
             }
         }
     }
+}
+
+/// A replica that was sent a compacted log counts each gap as part of the next batch's epoch.
+fn agrees(held: Option<LeaderEpoch>, read: LeaderEpoch, is_compacted: bool) -> bool {
+    if is_compacted { held >= Some(read) } else { held == Some(read) }
 }

@@ -11,7 +11,7 @@ use tracing::debug;
 
 use super::routing::Route;
 use super::{Connection, TopicPartition, Trouble, outcome};
-use crate::check::broken;
+use crate::promise::broken;
 use crate::{Sim, ms, secs};
 
 const LATEST: i64 = -1;

@@ -14,7 +14,8 @@ use tracing::debug;
 
 use super::routing::Route;
 use super::{Lost, TopicPartition, Trouble, outcome};
-use crate::check::{Attempt, RecordId, broken};
+use crate::check::{Attempt, RecordId};
+use crate::promise::broken;
 use crate::world::Cue;
 use crate::{Sim, ms, secs};
 
@@ -263,7 +264,7 @@ impl Producer {
             world.tally.add("clients: writes refused", 1);
             // A gap can be retried at first, but a batch in its turn must not be told of one even then.
             let is_gap = error == ResponseError::OutOfOrderSequenceNumber
-                || answer.error_message.as_ref().is_some_and(|why| why.contains("batch is missing"));
+                || answer.error_message.as_deref() == Some(shoal_api::GAP_MESSAGE);
             let is_wrong = if is_gap { sent.in_turn } else { !error.is_retriable() };
             if is_wrong && !world.checks.ledger.is_closed(partition) {
                 broken!(Refusal, "broker {broker} refused {first} of {partition} for good, with {error:?}");

@@ -14,7 +14,7 @@ use super::drives::{Device, Job};
 use super::network::{Cargo, address_of};
 use super::turns::Thread;
 use super::{Cue, Drive, Plane, World};
-use crate::check::broken;
+use crate::promise::broken;
 use crate::trace::Stamp;
 
 const JOIN_LIST: usize = 3;

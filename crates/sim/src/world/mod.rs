@@ -26,9 +26,8 @@ pub(crate) use self::streams::Socket;
 use self::streams::Streams;
 pub(crate) use self::turns::Plane;
 use crate::check::Checks;
-use crate::tasks::TaskId;
 use crate::trace::Stamp;
-use crate::{Dice, Report, Tally, ms};
+use crate::{Dice, Tally, ms};
 
 const INSPECT_EVERY: Duration = ms(100);
 
@@ -59,6 +58,17 @@ impl Setup {
         }
     }
 }
+
+/// What a run that kept every promise went through.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Report {
+    pub tally: Tally,
+    /// Of every event and every byte sent, in order.
+    pub fingerprint: u64,
+}
+
+/// The world only wakes tasks, and knows nothing of what they do.
+pub(crate) type TaskId = usize;
 
 /// A moment at which a fault is likelier than usual to find something half done.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -164,7 +174,8 @@ impl World {
                 Event::DialTimeout(socket) => self.give_up_dialling(socket),
                 Event::DiskJob(broker, job) => self.finish_job(broker, job),
                 Event::Inspect => {
-                    self.inspect();
+                    self.check_trusted_replicas();
+                    self.check_liveness();
                     self.after(INSPECT_EVERY, Event::Inspect);
                 }
             }

@@ -10,9 +10,8 @@ use shoal_node::{ConnectionId, DataInput, LinkId, Request};
 
 use super::network::address_of;
 use super::streams::Segment;
-use super::{Event, Socket, World};
+use super::{Event, Socket, TaskId, World};
 use crate::secs;
-use crate::tasks::TaskId;
 
 const DIAL_TIMEOUT: Duration = secs(1);
 

@@ -10,8 +10,8 @@ use super::agenda::Alarm;
 use super::drives::Work;
 use super::network::{Cargo, broker_at};
 use super::{Event, Process, Socket, World};
-use crate::check::broken;
 use crate::dice::micros;
+use crate::promise::broken;
 use crate::trace::Stamp;
 
 /// How long a thread may take to wake, so that inputs pile up and the two threads race.

@@ -6,7 +6,7 @@ use std::ops::Range;
 use shoal_base::Offset;
 
 use super::{Ledger, RecordId, Written};
-use crate::check::broken;
+use crate::promise::broken;
 use crate::{NewTopic, TopicPartition};
 
 /// A batch's header, and all of a record but its padding, at most.

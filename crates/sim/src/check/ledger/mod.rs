@@ -12,7 +12,7 @@ use shoal_base::{Batch, BrokerId, LeaderEpoch, Offset};
 use shoal_records::Records;
 
 use self::cleanup::{Cleanup, WallClocks};
-use super::broken;
+use crate::promise::broken;
 use crate::{NewTopic, TopicPartition};
 
 /// A producer, and which of its records. A record's value begins with this.
