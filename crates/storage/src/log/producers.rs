@@ -17,6 +17,8 @@ const MOST_AWAITED: usize = 4 * REMEMBERED;
 const LAP: Duration = Duration::from_secs(24 * 60 * 60);
 /// Beyond this many in one log, the half that has been silent longest expires early.
 const MOST_PRODUCERS: usize = 50_000;
+/// Each start of a broker is a giver of producer ids, and a client can make up any number more.
+const MOST_GIVERS: usize = 16_384;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum SequenceCheck {
@@ -29,7 +31,7 @@ pub enum SequenceCheck {
 /// The producers whose state a log may have lost. Any other that it does not know has never written to it.
 ///
 /// The upper half of a producer id names who gave it out and the lower half grows with time, so the
-/// highest id lost from each giver says enough.
+/// highest id lost from each giver says enough. Once the list is full, it covers all of any earlier giver.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 struct Forgotten(BTreeMap<u32, u32>);
 
@@ -37,10 +39,17 @@ impl Forgotten {
     fn add(&mut self, producer: i64) {
         let highest = self.0.entry((producer >> 32) as u32).or_default();
         *highest = (producer as u32).max(*highest);
+        if self.0.len() > MOST_GIVERS {
+            self.0.pop_first();
+        }
     }
 
     fn covers(&self, producer: i64) -> bool {
-        self.0.get(&((producer >> 32) as u32)).is_some_and(|&highest| producer as u32 <= highest)
+        let giver = (producer >> 32) as u32;
+        match self.0.get(&giver) {
+            Some(&highest) => producer as u32 <= highest,
+            None => self.0.len() >= MOST_GIVERS && self.0.range(..giver).next().is_none(),
+        }
     }
 }
 
@@ -241,6 +250,20 @@ mod tests {
     #[test]
     fn a_retry_is_recognised_after_any_number_of_writes_to_the_next_leader() {
         assert_eq!(recognised(0), [15, 16, 17, 18, 19, 95, 96, 97, 98, 99]);
+    }
+
+    #[test]
+    fn made_up_producer_ids_take_bounded_room() {
+        let sequence =
+            |giver: i64, first| Sequence { producer: giver << 32 | 7, epoch: 0, first, last: first };
+        let (mut producers, givers) = (Producers::default(), 1..3 * MOST_PRODUCERS as i64);
+        for giver in givers.clone() {
+            let batch = NewBatch::wrap(b"", 1, 0, Some(sequence(giver, 0))).place(giver, LeaderEpoch(0));
+            producers.note(batch.header(), giver);
+        }
+        assert!(producers.forgotten.0.len() <= MOST_GIVERS);
+        assert_eq!(producers.check(sequence(givers.end, 1)), SequenceCheck::OutOfOrder);
+        assert!(givers.map(|giver| sequence(giver, 1)).all(|it| producers.check(it) == SequenceCheck::Next));
     }
 
     #[test]
