@@ -12,7 +12,7 @@ use std::sync::LazyLock;
 
 use bytes::{Buf, BufMut};
 use rand::rngs::SmallRng;
-use rand::{Rng, SeedableRng};
+use rand::{RngExt, SeedableRng};
 use shoal_base::crc32c;
 
 use crate::clock::Micros;

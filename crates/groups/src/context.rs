@@ -1,6 +1,6 @@
 //! What a group may see and do while it decides something.
 
-use rand::Rng;
+use rand::RngExt;
 use rand::rngs::SmallRng;
 use serde::Serialize;
 use shoal_base::{Moment, Now, earliest, encode};

@@ -98,7 +98,7 @@ fn applied(mut image: Image, mut records: &[u8], delta: &mut Delta) -> Result<Im
 
 /// An entry is packed once, by its proposer, and stored and relayed as it is.
 pub fn pack(value: &impl Serialize) -> Bytes {
-    let mut packed = lz4_flex::compress_prepend_size(&shoal_base::encode(value));
+    let mut packed = lz4_flex::block::compress_prepend_size(&shoal_base::encode(value));
     packed.shrink_to_fit();
     packed.into()
 }
@@ -112,7 +112,7 @@ fn expand(packed: &[u8]) -> Result<Vec<u8>, Unreadable> {
     if size > block.len().saturating_mul(GREATEST_EXPANSION).min(LARGEST_UNPACKED) {
         return Err(Unreadable);
     }
-    lz4_flex::decompress(block, size).map_err(|_| Unreadable)
+    lz4_flex::block::decompress(block, size).map_err(|_| Unreadable)
 }
 
 #[cfg(test)]

@@ -62,7 +62,8 @@ pub fn for_peers(identity: &Identity, authorities: Option<&Authorities>) -> (Cli
 
 /// A certificate's subject as Kafka writes it (RFC 2253), such as `CN=billing,O=Example`.
 pub fn subject(certificate: &CertificateDer) -> Option<String> {
-    let subject = Certificate::from_der(certificate).ok()?.tbs_certificate.subject;
+    let certificate = Certificate::from_der(certificate).ok()?;
+    let subject = certificate.tbs_certificate().subject();
     (!subject.is_empty()).then(|| subject.to_string())
 }
 

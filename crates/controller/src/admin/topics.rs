@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use rand::Rng;
+use rand::RngExt;
 use rand::rngs::SmallRng;
 use shoal_base::{BrokerId, TopicId};
 use shoal_metadata::{Duty, Image, NewPartitions, Partition, Record, RefusalKind, Topic, TopicConfig};

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use rand::Rng;
+use rand::RngExt;
 
 const PAGE: usize = 4096;
 /// A power cut tears a write between sectors.
@@ -98,7 +98,7 @@ impl Inode {
     }
 
     /// Keeps, drops or tears each unsynced change, and counts those that did not survive whole.
-    pub fn cut_power(&mut self, rng: &mut impl Rng) -> usize {
+    pub fn cut_power(&mut self, rng: &mut impl RngExt) -> usize {
         let mut lost = 0;
         for change in self.unsynced.drain(..) {
             match (rng.random_range(0..3), &change) {

@@ -14,7 +14,7 @@ use std::time::Duration;
 
 use raft::StateRole;
 use rand::rngs::SmallRng;
-use rand::{Rng, SeedableRng};
+use rand::{RngExt, SeedableRng};
 use shoal_base::{BrokerId, Incarnation, Moment, Sender};
 
 use super::Consensus;

@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use rand::Rng;
+use rand::RngExt;
 use rand::seq::{IndexedRandom, IteratorRandom};
 use shoal_disk::MemoryDisk;
 use shoal_metadata::{Duty, Record, Settings};
@@ -59,7 +59,7 @@ fn strike(world: &mut World, forgetful: usize, copies: &mut Vec<MemoryDisk>) {
         }
         _ => {
             let count = *[3, 5].choose(&mut world.rng).unwrap();
-            let voters = (0..size).map(id).choose_multiple(&mut world.rng, count);
+            let voters = (0..size).map(id).sample(&mut world.rng, count);
             if let Some(leader) = world.leader() {
                 world.with(leader, |process, _| process.quorum.want_voters(voters));
             }

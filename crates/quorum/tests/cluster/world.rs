@@ -6,7 +6,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use rand::rngs::SmallRng;
-use rand::{Rng, SeedableRng};
+use rand::{RngExt, SeedableRng};
 use shoal_base::{BrokerId, ClusterId, Incarnation, Moment, Now, Sender, decode, encode};
 use shoal_disk::MemoryDisk;
 use shoal_metadata::Record;

@@ -46,7 +46,8 @@ pub fn run(Args { last, follow, format, connect }: Args) -> Result<()> {
 }
 
 fn describe(event: &Happening) -> String {
-    let time = Timestamp::from_millisecond(event.unix_ms).unwrap_or_default().to_zoned(TimeZone::system());
+    let time =
+        Timestamp::from_millisecond(event.unix_ms).unwrap_or_default().to_zoned_datetime(TimeZone::system());
     let took = event.took_ms.map(|ms| format!("; committed in {ms:.1} ms")).unwrap_or_default();
     let text = format!("{}{took}", event.text);
     let text = if event.trouble { style(format!("! {text}")).red() } else { style(format!("  {text}")) };

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use rand::rngs::SmallRng;
-use rand::{Rng, SeedableRng};
+use rand::{RngExt, SeedableRng};
 use shoal_base::{Batch, LeaderEpoch, Offset, Retention, Sequence};
 use shoal_records::{BatchBuilder, Codec, Records};
 use shoal_storage::SequenceCheck;

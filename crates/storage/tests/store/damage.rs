@@ -1,7 +1,7 @@
 //! Damage to synced bytes is found or harmless, and never served.
 
 use rand::rngs::SmallRng;
-use rand::{Rng, SeedableRng};
+use rand::{RngExt, SeedableRng};
 use shoal_base::LeaderEpoch;
 use shoal_disk::Disk;
 use shoal_storage::{Notice, Ticket};

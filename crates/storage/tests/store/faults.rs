@@ -5,7 +5,7 @@ use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::time::Duration;
 
 use rand::rngs::SmallRng;
-use rand::{Rng, SeedableRng};
+use rand::{RngExt, SeedableRng};
 use shoal_base::{LeaderEpoch, NewBatch};
 use shoal_disk::MemoryDisk;
 use shoal_storage::{Lane, Limits, Store, Ticket};

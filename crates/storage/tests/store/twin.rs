@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use rand::rngs::SmallRng;
-use rand::{Rng, SeedableRng};
+use rand::{RngExt, SeedableRng};
 use shoal_base::{Batch, LeaderEpoch, NewBatch, Offset, PartitionId, Sequence};
 use shoal_storage::{Lookup, PastProducers, SequenceCheck, Ticket};
 
