@@ -39,6 +39,14 @@ impl Hash {
         }
     }
 
+    /// In Kafka's requests about users.
+    pub const fn number(self) -> i8 {
+        match self {
+            Self::Sha256 => 1,
+            Self::Sha512 => 2,
+        }
+    }
+
     pub fn output_bytes(self) -> usize {
         self.hmac().digest_algorithm().output_len()
     }

@@ -1,13 +1,15 @@
 //! The words that every part of Shoal shares: identities, time, and record batches.
 
 mod batch;
+mod encoding;
 mod frame;
 mod ids;
 mod retention;
 mod time;
 
 pub use batch::{Batch, BatchError, BatchHeader, NewBatch, Sequence};
-pub use frame::{Frame, Undecodable, decode, decode_next, encode};
+pub use encoding::{Undecodable, decode, decode_next, encode};
+pub use frame::Frame;
 pub use ids::{BrokerId, ClusterId, Incarnation, LeaderEpoch, Offset, PartitionId, Sender, TopicId};
 pub use retention::Retention;
 pub use time::{Moment, Now, earliest};

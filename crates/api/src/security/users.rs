@@ -21,7 +21,6 @@ use crate::Api;
 use crate::failure::{Failure, Outcome};
 use crate::handler::{Call, Handler};
 
-const MECHANISMS: [(i8, Hash); 2] = [(1, Hash::Sha256), (2, Hash::Sha512)];
 /// So that a login fits in what a stranger may send.
 const MAX_FIELD_BYTES: usize = 1024;
 
@@ -50,9 +49,9 @@ impl Handler for DescribeUserScramCredentialsRequest {
 }
 
 fn describe(credential: &Credential) -> CredentialInfo {
-    let (number, _) =
-        MECHANISMS.into_iter().find(|&(_, hash)| hash == credential.hash).expect("each has one");
-    CredentialInfo::default().with_mechanism(number).with_iterations(credential.iterations.get() as i32)
+    CredentialInfo::default()
+        .with_mechanism(credential.hash.number())
+        .with_iterations(credential.iterations.get() as i32)
 }
 
 impl Handler for AlterUserScramCredentialsRequest {
@@ -90,7 +89,7 @@ fn change(user: &str, mechanism: i8, new: Option<&ScramCredentialUpsertion>) -> 
     if user.is_empty() || user == "*" || user.len() > MAX_FIELD_BYTES {
         return Err(unacceptable("A user needs a name of at most 1,024 bytes, other than *."));
     }
-    let (_, hash) = MECHANISMS.into_iter().find(|&(number, _)| number == mechanism).ok_or_else(|| {
+    let hash = Hash::ALL.into_iter().find(|hash| hash.number() == mechanism).ok_or_else(|| {
         Failure::new(ErrorCode::UnsupportedSaslMechanism, "Use SCRAM-SHA-256 or SCRAM-SHA-512.")
     })?;
     let credential = new.map(|new| credential(hash, new)).transpose()?;

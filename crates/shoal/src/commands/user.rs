@@ -14,9 +14,6 @@ use shoal_client::{Client, Target, check};
 
 use crate::print::{self, Table};
 
-/// By Kafka's numbers.
-const MECHANISMS: [(i8, Hash); 2] = [(1, Hash::Sha256), (2, Hash::Sha512)];
-
 pub type Args = super::Family<Action>;
 
 #[derive(clap::Subcommand)]
@@ -45,12 +42,12 @@ pub fn run(Args { action, format, connect }: Args) -> Result<()> {
         Action::Set { name } => {
             let password = read_password(&name)?;
             // Kafka's protocol changes one mechanism of a user at a time.
-            for (number, hash) in MECHANISMS {
+            for hash in Hash::ALL {
                 let (mut salt, iterations) = (vec![0; 32], Credential::USUAL_ITERATIONS);
                 getrandom::fill(&mut salt).expect("the system supplies randomness");
                 let new = ScramCredentialUpsertion::default()
                     .with_name(name.clone().into())
-                    .with_mechanism(number)
+                    .with_mechanism(hash.number())
                     .with_iterations(iterations.get() as i32)
                     .with_salted_password(hash.stretch(&password, &salt, iterations).into())
                     .with_salt(salt.into());
@@ -67,9 +64,10 @@ pub fn run(Args { action, format, connect }: Args) -> Result<()> {
                 .flat_map(|it| it.mechanisms);
             let held: Vec<_> = held.collect();
             ensure!(!held.is_empty(), "there is no user {name}; see `shoal user list`");
-            for (number, _) in MECHANISMS.into_iter().filter(|(_, hash)| held.contains(&hash.mechanism())) {
-                let old =
-                    ScramCredentialDeletion::default().with_name(name.clone().into()).with_mechanism(number);
+            for hash in Hash::ALL.into_iter().filter(|hash| held.contains(&hash.mechanism())) {
+                let old = ScramCredentialDeletion::default()
+                    .with_name(name.clone().into())
+                    .with_mechanism(hash.number());
                 alter(&client, AlterUserScramCredentialsRequest::default().with_deletions(vec![old])).await?;
             }
             format.done(format!("Deleted {name}."))
@@ -82,10 +80,10 @@ async fn users(client: &Client) -> shoal_client::Result<Vec<User>> {
     let listing = client.call(Target::Any, &request, |response| {
         check(response.error_code, response.error_message.as_deref())?;
         let users = response.results.iter().map(|user| {
-            let held = MECHANISMS
-                .iter()
-                .filter(|it| user.credential_infos.iter().any(|info| info.mechanism == it.0));
-            User { name: user.user.to_string(), mechanisms: held.map(|(_, hash)| hash.mechanism()).collect() }
+            let held = Hash::ALL
+                .into_iter()
+                .filter(|it| user.credential_infos.iter().any(|info| info.mechanism == it.number()));
+            User { name: user.user.to_string(), mechanisms: held.map(Hash::mechanism).collect() }
         });
         Ok(users.collect())
     });

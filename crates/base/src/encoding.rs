@@ -1,0 +1,23 @@
+//! The encoding of Shoal's own messages and files.
+
+use serde::{Deserialize, Serialize};
+
+#[derive(Debug, thiserror::Error)]
+#[error("undecodable bytes: {0}")]
+pub struct Undecodable(#[from] postcard::Error);
+
+/// Enum variants are numbered by position, so new ones go at the end.
+pub fn encode<T: Serialize + ?Sized>(value: &T) -> Vec<u8> {
+    postcard::to_stdvec(value).expect("our own types always encode")
+}
+
+/// Takes one value off the front of `bytes`.
+pub fn decode_next<'a, T: Deserialize<'a>>(bytes: &mut &'a [u8]) -> Result<T, Undecodable> {
+    let value;
+    (value, *bytes) = postcard::take_from_bytes(bytes)?;
+    Ok(value)
+}
+
+pub fn decode<'a, T: Deserialize<'a>>(bytes: &'a [u8]) -> Result<T, Undecodable> {
+    Ok(postcard::from_bytes(bytes)?)
+}
