@@ -2,6 +2,7 @@
 //! what is listed to clients and what is documented cannot drift apart.
 
 mod settings;
+mod stored;
 mod topic;
 
 use std::collections::BTreeMap;

@@ -3,13 +3,11 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use serde::{Deserialize, Serialize};
-
 use super::ConfigKind::{Boolean, Int, Long};
 use super::{ConfigKey, at_least, between, boolean, millis, set_all};
 use crate::{Refusal, Topic};
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Settings {
     /// What the operator set. The other fields follow from it, as [`Settings::KEYS`] describes.
     pub given: BTreeMap<String, String>,

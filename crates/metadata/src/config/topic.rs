@@ -3,7 +3,6 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use serde::{Deserialize, Serialize};
 use shoal_base::Retention;
 
 use super::ConfigKind::{Boolean, Double, Int, List, Long, Text};
@@ -14,7 +13,7 @@ const FOREVER: &str = "9223372036854775807";
 /// A batch must fit in a frame between brokers, with room to spare.
 const LARGEST_BATCH: u64 = 100 << 20;
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct TopicConfig {
     /// What the user set. The other fields follow from it, as [`TopicConfig::KEYS`] describes.
     pub given: BTreeMap<String, String>,

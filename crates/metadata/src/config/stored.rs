@@ -1,0 +1,30 @@
+//! In the metadata log a config is only what was given, as text, and each broker works out the rest. So a new
+//! key changes no format: an older broker keeps it for those that know it. A default must never change.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
+
+use super::{Settings, TopicConfig};
+
+macro_rules! stored_as_given {
+    ($($config:ty),+) => {$(
+        impl Serialize for $config {
+            fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+                self.given.serialize(serializer)
+            }
+        }
+
+        impl<'de> Deserialize<'de> for $config {
+            fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+                let given = BTreeMap::<String, String>::deserialize(deserializer)?;
+                let mut known = given.clone();
+                known.retain(|name, _| Self::KEYS.iter().any(|key| key.name == name));
+                // To take the default for a value that we cannot read might delete records.
+                Ok(Self { given, ..Self::parse(known).map_err(de::Error::custom)? })
+            }
+        }
+    )+};
+}
+
+stored_as_given!(Settings, TopicConfig);

@@ -1,0 +1,125 @@
+//! Records and images lie on disks and pass between brokers of different versions. Their encoding follows from
+//! the order of fields and variants, so an innocent edit can change it. If one must, raise the formats that
+//! "Upgrades" in `docs/operations.md` lists.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use expect_test::expect;
+use shoal_auth::{Credential, Hash};
+use shoal_base::{BrokerId, Incarnation, PartitionId, TopicId, crc32c, decode, encode};
+use shoal_metadata::{
+    Acl, Delta, Duty, Endpoint, Event, Image, Operation, Partition, Record, Registration, ResourceKind, Rule,
+    Settings, TopicConfig,
+};
+use uuid::Uuid;
+
+fn given(name: &str, value: &str) -> BTreeMap<String, String> {
+    [(name.to_owned(), value.to_owned())].into()
+}
+
+/// In the order of the enum.
+fn one_of_each_kind() -> Vec<Record> {
+    let (broker, topic) = (BrokerId(1), TopicId(2));
+    let id = PartitionId { topic, index: 0 };
+    let registration = Registration {
+        id: broker,
+        incarnation: Incarnation(3),
+        rack: "rack".into(),
+        client_endpoint: Endpoint { host: "host".into(), port: 9092 },
+        peer_address: "10.0.0.1:9093".parse().unwrap(),
+    };
+    let acl = |name: &str| Acl {
+        kind: ResourceKind::Topic,
+        name: name.into(),
+        prefixed: false,
+        principal: "User:ann".into(),
+        rule: Rule { host: "*".into(), operation: Operation::Read, allow: true },
+    };
+    let credential = Credential::of_stretched(Hash::Sha256, &[4; 32], b"salt", Credential::USUAL_ITERATIONS);
+    vec![
+        Record::BrokerRegistered(registration.into()),
+        Record::DutyChanged(broker, Duty::Stopped),
+        Record::DrainingChanged(broker, true),
+        Record::BrokerRemoved(BrokerId(5)),
+        Record::TopicCreated { id: topic, uuid: Uuid::from_u128(6), name: "trips".into() },
+        Record::TopicConfigured(topic, TopicConfig::parse(given("retention.ms", "7")).unwrap().into()),
+        Record::TopicDeleted(TopicId(8)),
+        Record::PartitionsAdded(topic, vec![Partition::new([broker])]),
+        Record::PartitionChanged(id, Partition { version: 9, ..Partition::new([broker, BrokerId(5)]) }),
+        Record::FloorRaised(id, 10),
+        Record::SettingsChanged(Settings::parse(given("num.partitions", "11")).unwrap().into()),
+        Record::Noted(Event::new(12, "news".into())),
+        Record::PartitionsPinned(topic, 0..1),
+        Record::Echoed(broker, 13),
+        Record::EventTimed(1, Duration::from_millis(14)),
+        Record::CredentialChanged {
+            user: "ann".into(),
+            hash: Hash::Sha256,
+            credential: Some(credential.into()),
+        },
+        Record::AclAdded(acl("trips").into()),
+        Record::AclRemoved(acl("fares").into()),
+    ]
+}
+
+#[test]
+fn records_and_images_keep_their_bytes() {
+    let (mut image, mut checksums) = (Image::default(), String::new());
+    for record in one_of_each_kind() {
+        let bytes = encode(&record);
+        assert_eq!(decode::<Record>(&bytes).unwrap(), record);
+        checksums += &format!("kind {}: {:08x}\n", bytes[0], crc32c(&bytes));
+        image.apply(record, &mut Delta::default());
+    }
+    checksums += &format!("image: {:08x}\n", crc32c(&encode(&image)));
+    expect![[r#"
+        kind 0: 56578409
+        kind 1: f130f21e
+        kind 2: fa25429a
+        kind 3: ae64f773
+        kind 4: b7369c23
+        kind 5: 907ebf7f
+        kind 6: 12777e2f
+        kind 7: 2cde615d
+        kind 8: 70d19f9b
+        kind 9: fbcd80e4
+        kind 10: 2e0a14a9
+        kind 11: 3ffc1625
+        kind 12: 7805c8dc
+        kind 13: fbc7d7e6
+        kind 14: 1f7a798e
+        kind 15: b996358c
+        kind 16: 76535e00
+        kind 17: d2f91339
+        image: 16b4e2a3
+    "#]].assert_eq(&checksums);
+}
+
+/// An older broker exits on a kind that it does not know, so "Upgrades" says what a new one needs first.
+#[test]
+fn there_is_no_further_kind_of_record() {
+    let error = |kind: usize| decode::<Record>(&[kind as u8]).unwrap_err().to_string();
+    let (kinds, unknown) = (one_of_each_kind().len(), error(127));
+    assert_ne!(error(kinds - 1), unknown);
+    assert_eq!(error(kinds), unknown);
+}
+
+#[test]
+fn a_config_keeps_a_key_that_it_does_not_know() {
+    let mut newer = given("retention.bytes", "7");
+    newer.extend(given("yet.to.be.invented", "true"));
+    let config: TopicConfig = decode(&encode(&newer)).unwrap();
+    assert_eq!(config.retention.max_bytes, Some(7));
+    assert_eq!(encode(&config), encode(&newer));
+}
+
+#[test]
+fn a_value_that_makes_no_sense_is_not_taken_for_the_default() {
+    assert!(decode::<TopicConfig>(&encode(&given("retention.ms", "for ever"))).is_err());
+}
+
+#[test]
+fn a_partition_without_replicas_is_refused() {
+    assert!(decode::<Partition>(&encode(&Partition::new([]))).is_err());
+}
