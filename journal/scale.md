@@ -5,7 +5,8 @@ average of about 100, so trust the bytes more than the seconds.
 
 At 300 brokers and 40,000 partitions every coordination figure was met on the first try. The first run at 1,000 failed:
 when the rack returned the controller changed twice, brokers went over 10 s without word of one, and copies were still missing when
-the script gave up. (It gave up after 5 s without a change. It now waits until the copies are whole, and reports how long.)
+the script gave up. (It gave up after 5 s without a change. It now waits until the copies are whole, and reports how long. It
+fails beyond the goal of 20 s up to 300 brokers, and beyond 120 s above that, where there is no goal.)
 
 ## Everyone pulled from the voters
 

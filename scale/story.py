@@ -16,6 +16,8 @@ PARTITIONS_A_BROKER, TOPICS, WRITES_PER_BROKER_S = 200, 5, 2
 LOAD_S, DARK_AT_S, DARK_FOR_S, IDLE_S = 20, 2, 8, 10
 # A whole cluster whose metadata has not changed for this long has moved its leaders back.
 SETTLED_S = 5
+# The goal, which holds up to the target's size. A larger cluster fails only when an answer is overdue.
+WHOLE_WITHIN_S, TARGET_BROKERS = 20, 300
 
 
 class Story:
@@ -107,9 +109,12 @@ class Story:
         failover, homecoming = meters.between(before, after), meters.between(after, meters.read(self.brokers))
 
         alive = {broker.node for broker in survivors}
+        whole_again_s = self.first(seen_back, back, lambda it: len(it.isr) == 3, "lacks a copy")
+        if len(self.brokers) <= TARGET_BROKERS and whole_again_s > WHOLE_WITHIN_S:
+            raise SystemExit(f"the copies took {whole_again_s} s to be whole, not {WHOLE_WITHIN_S}; see {self.logs}")
         return {
             "new_leaders_s": self.first(seen, dark, lambda it: it.leader in alive, "has no new leader"),
-            "whole_again_s": self.first(seen_back, back, lambda it: len(it.isr) == 3, "lacks a copy"),
+            "whole_again_s": whole_again_s,
             "settled_s": round(seen_back[-1][0] - back, 1),
             "controller_failover_cpu_ms": round(failover.control_cpu_s[controller] * 1e3),
             "controller_return_cpu_ms": round(homecoming.control_cpu_s[controller] * 1e3),
