@@ -32,6 +32,7 @@ what was measured and what is only reasoning. Read [the design](../docs/design.m
 - [swim-library](swim-library.md): which gossip library, and what is left to it.
 - [raft-library](raft-library.md): raft-rs, with our own time and counting.
 - [controller-decisions](controller-decisions.md): a rack's loss as one commit.
+- [stored-configs](stored-configs.md): a new setting changes no format.
 - [spreading](spreading.md): a tree that leaves the dead out.
 - [telling-clients](telling-clients.md): an attempt to hurry producers off a silent broker, which made things worse.
 
