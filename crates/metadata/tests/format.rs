@@ -93,7 +93,8 @@ fn records_and_images_keep_their_bytes() {
         kind 16: 76535e00
         kind 17: d2f91339
         image: 16b4e2a3
-    "#]].assert_eq(&checksums);
+    "#]]
+    .assert_eq(&checksums);
 }
 
 /// An older broker exits on a kind that it does not know, so "Upgrades" says what a new one needs first.
