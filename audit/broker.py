@@ -30,7 +30,10 @@ class Broker:
         shell("cc", "-O2", "-shared", "-fPIC", "-o", run.scratch / "clock.so", Path(__file__).with_name("clock.c"))
         shell("truncate", "-s", "4G", self.image)
         shell("mkfs.ext4", "-q", "-m0", "-N20000", "-E", "lazy_itable_init=0,lazy_journal_init=0", self.image)
-        shell("mount", "-o", "loop", self.image, self.disk)
+        self.mount()
+
+    def mount(self):
+        shell("mount", "-o", "loop,discard", self.image, self.disk)  # The image gives back the room that it no longer uses.
 
     def start(self):
         run, host = self.run, self.run.hosts[self.run.id]
@@ -38,7 +41,7 @@ class Broker:
                    "--listen", f"{host}:{CLIENT_PORT}", "--peer-listen", f"{host}:{PEER_PORT}",
                    "--join", ",".join(f"{seed}:{PEER_PORT}" for seed in run.hosts[:3])]
         settings = {"SHOAL_CLUSTER_SECRET": "nothing in an audit is secret", "LD_PRELOAD": run.scratch / "clock.so", "AUDIT_CLOCK": self.clock}
-        self.recorder.note("start", broker=run.id)
+        self.recorder.note("start", broker=run.id, folder=self.data.exists())
         with open(run.out / f"broker{run.id}.log", "a") as log:
             self.process = subprocess.Popen(command, env={**os.environ, **settings}, stdout=log, stderr=log)
 
@@ -48,6 +51,19 @@ class Broker:
             if self.process and self.process.poll() is not None:
                 self.recorder.note("died", broker=self.run.id, code=self.process.returncode)
                 self.start()
+
+    def threads(self):
+        with suppress(OSError, AttributeError):
+            return list(Path(f"/proc/{self.process.pid}/task").iterdir())
+        return []
+
+    def thread_times(self):
+        """The seconds for which each of its threads has run, or has waited for a core."""
+        times = {}
+        for thread in self.threads():
+            with suppress(OSError):
+                times[thread.name, (thread / "comm").read_text().strip()] = sum(map(int, (thread / "schedstat").read_text().split()[:2])) / 1e9
+        return times
 
     def send(self, number):
         with self.lock:
@@ -85,6 +101,24 @@ class Broker:
         yield
         self.send(signal.SIGCONT)
 
+    def confine(self, cores):
+        for thread in self.threads():
+            with suppress(OSError):
+                os.sched_setaffinity(int(thread.name), cores)
+
+    @contextmanager
+    def starved(self, rivals):
+        """It shares one core with busy loops, so that the load is more than it can do."""
+        cores = os.sched_getaffinity(0)
+        core = sorted(cores)[self.run.id % len(cores)]
+        loops = [subprocess.Popen(["taskset", "-c", str(core), "sh", "-c", "while :; do :; done"]) for _ in range(rivals)]
+        self.confine({core})
+        yield
+        self.confine(cores)
+        for loop in loops:
+            loop.kill()
+            loop.wait()
+
     def shift_clock(self, seconds):
         with open(self.clock, "r+b") as clock:
             clock.write(struct.pack("q", seconds))
@@ -95,7 +129,7 @@ class Broker:
             fcntl.ioctl(root, EXT4_SHUTDOWN, WITHOUT_FLUSH)
             os.close(root)
             shell("umount", self.disk)
-            shell("mount", "-o", "loop", self.image, self.disk)
+            self.mount()
 
     def back_up(self):
         with self.lock, self.paused():
@@ -109,6 +143,20 @@ class Broker:
             if restore:
                 subprocess.run(["cp", "-a", self.copy, self.data]).returncode and shutil.rmtree(self.data)  # it may be full
             shell("sync", "-f", self.disk)
+
+    def rot(self, dice):
+        """Flips one bit in each of a few files, where there is data."""
+        with self.lock:
+            files, flipped = sorted(path for path in self.data.rglob("*") if path.is_file() and path.stat().st_size), []
+            for path in dice.sample(files, min(20, len(files))):
+                data = path.read_bytes().rstrip(b"\0")
+                if len(data) > 1024:
+                    position = dice.randrange(len(data))
+                    with open(path, "r+b") as file:
+                        os.pwrite(file.fileno(), bytes([data[position] ^ 1 << dice.randrange(8)]), position)
+                    flipped.append(f"{path.relative_to(self.data)}@{position}")
+            shell("sync", "-f", self.disk)
+            return flipped
 
     @contextmanager
     def full(self, spare):

@@ -7,11 +7,15 @@ from pathlib import Path
 from statistics import median
 
 from history import History
-from promises import leaders, records, timing
+from promises import compaction, flood, leaders, records, timing
 
 CHECKS = [
     ("1", records.acknowledged_writes_stay),
     ("1", records.one_copy_acknowledges_nothing),
+    ("1", flood.the_flood_stays_where_acknowledged),
+    ("1", compaction.compaction_keeps_each_keys_last_record),
+    ("2", flood.the_flood_reads_the_same_twice),
+    ("2", flood.the_flood_is_dense_once_and_in_order),
     ("2", records.offsets_are_dense),
     ("2", records.offsets_only_grow),
     ("2", records.reads_stay),
@@ -22,12 +26,15 @@ CHECKS = [
     ("4", leaders.created_topics_stay),
     ("4", timing.writes_resume_within_15_s),
     ("4", timing.dead_leaders_are_replaced_within_15_s),
+    ("4", timing.a_lone_replica_serves_reads),
     ("4", timing.refusals_are_prompt_and_retriable),
     ("5", leaders.views_never_go_back),
     ("5", leaders.restarts_catch_up_before_answering),
     ("job", records.once_and_in_order),
     ("job", records.no_idempotent_write_fails),
+    ("job", flood.the_flood_meets_no_error),
     ("job", timing.stalls_of_2_s_move_no_leader),
+    ("docs", records.no_fetch_is_out_of_range),
     ("docs", records.committed_offsets_stay),
     ("docs", timing.brokers_do_not_die_by_themselves),
     ("run", timing.the_run_was_whole),
@@ -46,8 +53,15 @@ def describe(history):
     print(f"  aimed at: {tally(fault['aim'] for fault in faults)}")
     print(f"{len(history.writes)} writes, {len(history.acknowledged())} acknowledged; others: {tally(w.error for w in history.writes if w.error)}")
     print(f"{history.seen.total()} records read during the faults, {sum(map(len, history.final))} at the end")
-    print(f"answered: {', '.join(f'{len(history.answered(what))} {what}' for what in ('probe', 'latest', 'commit', 'committed', 'create'))}")
+    rates, busy = [note["records"] for note in history.notes["flood rate"]], [n for n in history.notes["busiest"] if n["share"] >= 0.9]
+    print(f"the flood: {sum(rates)} records, a second {median(rates):.0f} in the median and {max(rates)} at most; "
+          f"writers' batches averaged {sorted(round(note['bytes']) for note in history.notes['batches'])} bytes")
+    print(f"seconds in which a broker's thread had work for 90% of the time: {tally(note['thread'] for note in busy) or 'none'}")
+    print(f"compaction left {sum(len(note['reads']) for note in history.notes['keyed reads'])} records "
+          f"of {sum(len(note['writes']) for note in history.notes['keyed writes'])}")
+    print(f"answered: {', '.join(f'{len(history.answered(what))} {what}' for what in ('probe', 'latest', 'fetch', 'commit', 'committed', 'create'))}")
     print(f"{len(history.views)} views; consumers' errors: {tally(note['error'] for note in history.notes['reader error']) or 'none'}")
+    print(f"consumers that deadlocked and were replaced: {tally(note['client'] for note in history.notes['deadlock']) or 'none'}")
     print(f"longest wait where 15 s are promised: {waits[-1][0]:.1f} s, from {history.when(waits[-1][1])}")
     print(f"load average: median {median(loads):.0f}, most {max(loads):.0f}; "
           f"a 1 s sleep was at most {max(note['late'] for note in history.notes['machine']):.2f} s late\n")

@@ -1,8 +1,10 @@
 """Unmodified librdkafka producers and consumers, which note all that they send and get."""
 
 import itertools
+import json
 import random
 import time
+from multiprocessing import Process, Value
 
 from confluent_kafka import Consumer, Producer, TopicPartition
 
@@ -43,9 +45,27 @@ def write(run, writer):
     recorder.note("finished", client=writer, unanswered=left)
 
 
+def outliving_deadlocks(run, read):
+    """librdkafka's consumer can deadlock (journal/independent-check.md). Its main thread then stops sending statistics,
+    which it does every second whatever the brokers do. Only such a client is replaced: one that lives and starves is not."""
+    while time.time() < run.end:
+        run.pulse = Value("d", time.time(), lock=False)
+        client = Process(target=read, args=(run,))
+        client.start()
+        while client.is_alive() and time.time() < run.pulse.value + 10:
+            client.join(1)
+        if not client.is_alive():
+            return
+        client.kill()
+        client.join()
+        Recorder(run.out, read.__name__).note("deadlock", client=read.__name__)
+
+
 class Reader:
     def __init__(self, run, name, **settings):
         self.name, self.recorder = name, Recorder(run.out, name)
+        if hasattr(run, "pulse"):
+            settings |= {"statistics.interval.ms": 1000, "stats_cb": lambda _: setattr(run.pulse, "value", time.time())}
         self.consumer = Consumer({"bootstrap.servers": run.bootstrap, "group.id": name, "check.crcs": True, "fetch.wait.max.ms": 100,
                                   "enable.auto.commit": False, "auto.offset.reset": "error", **IMPATIENT, **settings})
 
@@ -62,8 +82,10 @@ class Reader:
             self.recorder.note("reads", reader=self.name, reads=reads)
         return reads, ended
 
-    def from_the_start(self):
-        self.consumer.assign([TopicPartition(TOPIC, partition, 0) for partition in range(PARTITIONS)])
+    def from_where_it_was(self):
+        with open(self.recorder.file.name) as notes:
+            reached = {read[0]: read[1] + 1 for note in notes for read in json.loads(note).get("reads", [])}
+        self.consumer.assign([TopicPartition(TOPIC, partition, reached.get(partition, 0)) for partition in range(PARTITIONS)])
         return self
 
     def until(self, moment):
@@ -73,7 +95,7 @@ class Reader:
 
 
 def tail(run):
-    Reader(run, "tail").from_the_start().until(run.end)
+    Reader(run, "tail").from_where_it_was().until(run.end)
 
 
 def member(run):
@@ -98,7 +120,7 @@ def reread(run):
 
 
 def read_everything(run):
-    reader, ended, limit = Reader(run, "final", **{"enable.partition.eof": True}).from_the_start(), set(), time.time() + 180
+    reader, ended, limit = Reader(run, "final", **{"enable.partition.eof": True}).from_where_it_was(), set(), time.time() + 180
     while len(ended) < PARTITIONS and time.time() < limit:
         ended |= reader.poll()[1]
     reader.recorder.note("finished", client="final", unanswered=PARTITIONS - len(ended))

@@ -26,6 +26,36 @@ def one_copy_acknowledges_nothing(history):
     history.faults += [fault(history, broker, "crash") for broker in range(1, history.run["brokers"])]
 
 
+def the_flood_stays_where_acknowledged(history):
+    history.streaks["acknowledged", "drip/0"][-1][1] += 1
+
+
+def compaction_keeps_each_keys_last_record(history):
+    history.notes["keyed reads"][0]["reads"].pop()
+
+
+def the_flood_reads_the_same_twice(history):
+    history.streaks["tail", "bulk/0"][5][4] += 1
+
+
+def the_flood_is_dense_once_and_in_order(history):
+    history.streaks["behind", "bulk/0"][5][3] -= 1
+
+
+def the_flood_meets_no_error(history):
+    history.notes["flood error"].append({"at": history.run["end"], "client": "behind", "error": "OffsetOutOfRangeException"})
+
+
+def no_fetch_is_out_of_range(history):
+    history.notes["fetch"][-1]["error"] = 1
+
+
+def a_lone_replica_serves_reads(history):
+    history.faults[:] = [fault(history, broker, "crash") for broker in history.views[-1]["partitions"][f"{TOPIC}/0"][2][1:]]
+    for fetch in history.notes["fetch"]:
+        fetch["error"] = 6
+
+
 def offsets_are_dense(history):
     del history.batches["tail"][50]
 
@@ -100,7 +130,7 @@ def committed_offsets_stay(history):
 
 
 def brokers_do_not_die_by_themselves(history):
-    history.notes["died"].append(history.notes["start"][0])
+    history.notes["died"].append({"broker": 0, "at": history.run["end"], "code": 1})
 
 
 def the_run_was_whole(history):

@@ -17,6 +17,7 @@ class History:
         self.seen = Counter()  # (partition, offset, name, epoch), by any reader but the last
         self.batches = defaultdict(list)  # reader: (when, partition, offsets)
         self.final = [[] for _ in range(PARTITIONS)]  # (offset, name, epoch)
+        self.streaks = defaultdict(list)  # (client, log): [offset, count, writer, number, epoch]
         self.cases = Counter()  # how much each check had to look at
         for path in sorted(folder.rglob("*.jsonl")):
             for line in path.open():
@@ -37,6 +38,8 @@ class History:
     def take(self, note):
         if note["what"] == "writes":
             self.writes += [Write(sys.intern(name), *rest) for name, *rest in note["writes"]]
+        elif note["what"] == "streak":
+            self.streaks[note["client"], note["log"]].append(note["streak"])
         elif note["what"] != "reads":
             self.notes[note["what"]].append(note)
         elif note["reader"] == "final":

@@ -44,8 +44,14 @@ class Host:
             case "empty" | "old":
                 hold(broker.outage())
                 broker.forget(restore=fault.kind == "old")
+            case "rot":
+                hold(broker.outage())
+                return broker.rot(dice)
             case "pause":
                 hold(broker.paused())
+            case "starve":
+                hold(broker.starved(rivals := dice.choice([3, 6, 12])))
+                return rivals
             case "hang":
                 hold(broker.hung())
             case "full":
@@ -100,6 +106,13 @@ class Host:
             return False
         return subprocess.run([self.run.shoal, "status", "--bootstrap", self.run.bootstrap], capture_output=True).returncode == 0
 
+    def note_busiest_thread(self):
+        began, before = time.time(), self.broker.thread_times()
+        time.sleep(1)
+        used = [(seconds - before[thread], thread[1]) for thread, seconds in self.broker.thread_times().items() if thread in before]
+        seconds, name = max(used, default=(0, None))
+        self.recorder.note("busiest", broker=self.run.id, thread=name, share=round(seconds / (time.time() - began), 2))
+
     def follow_schedule(self):
         with ThreadPoolExecutor(8) as pool:
             for aimed_at, faults in schedule.rounds(self.run.seed, self.run.start, self.run.seconds):
@@ -110,6 +123,8 @@ class Host:
                     victims = fault.victims(len(views), view)
                     if fault.kind in schedule.FORGETFUL and self.run.wipe_all:
                         fault.kind, victims = "empty", list(range(len(views)))
+                    elif fault.kind in schedule.FORGETFUL and self.run.rot:  # Damage lies unseen, so only ever this disk forgets.
+                        fault.kind, fault.aim, victims = "rot", "broker", [0]
                     elif fault.kind in schedule.FORGETFUL and not self.may_forget(fault, views):
                         fault.kind = "crash"
                     if self.run.id in victims:
@@ -127,13 +142,14 @@ def main():
     parser.add_argument("--clients", type=socket.gethostbyname, required=True, help="the address where load.py runs")
     parser.add_argument("--scratch", type=Path, required=True, help="a new folder for the disk")
     parser.add_argument("--wipe-all", action="store_true", help="wipe every disk at once, to see the check fail")
+    parser.add_argument("--rot", action="store_true", help="flip bits on broker 0's disk, in place of old and empty disks")
     host = Host(options.parse(parser))
     stopped = threading.Event()
     signal.signal(signal.SIGTERM, lambda *_: stopped.set())
     host.broker.start()
     threading.Thread(target=host.follow_schedule, daemon=True).start()
     while time.time() < host.run.end + 300 and not stopped.is_set():
-        time.sleep(1)
+        host.note_busiest_thread()
         host.broker.revive()
     host.broker.end(signal.SIGKILL)
     shell("umount", host.broker.disk)

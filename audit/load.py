@@ -8,49 +8,68 @@ from multiprocessing import Process
 from pathlib import Path
 
 import clients
+import keyed
 import options
 import wire
 from probes import Probes
-from record import PARTITIONS, TOPIC, Recorder, sleep_until
+from record import FLOODED, KEYED, KEYED_PARTITIONS, PARTITIONS, TOPIC, Recorder, sleep_until
 
 
-def create_topic(run):
+def create_topic(run, topic, partitions, settings=None):
     while time.time() < run.start + 30:
         with suppress(OSError):
-            wire.create_topic(run.hosts[0], TOPIC, PARTITIONS)
-            if f"{TOPIC}/0" in wire.view(wire.metadata(run.hosts[0]))["partitions"]:
+            wire.create_topic(run.hosts[0], topic, partitions, settings)
+            if f"{topic}/0" in wire.view(wire.metadata(run.hosts[0]))["partitions"]:
                 return
         time.sleep(0.5)
     raise SystemExit("the cluster did not form")
 
 
-def java(run, writer):
-    words = [Path(__file__).with_name("Writer.java"), run.bootstrap, TOPIC, PARTITIONS, run.rate, run.end, run.out / f"{writer}.jsonl", writer]
-    with open(run.out / f"{writer}.log", "w") as log:
-        subprocess.run(["java", "-Xmx300m", "-XX:+UseSerialGC", "-XX:TieredStopAtLevel=1", "-cp", run.jars, *map(str, words)], stderr=log)
+def java(run, name, flags, program, *words):
+    with open(run.out / f"{name}.log", "w") as log:
+        subprocess.run(["java", *flags.split(), "-cp", run.jars, Path(__file__).with_name(program), run.bootstrap, *map(str, words)], stderr=log)
+
+
+def write(run, writer):
+    java(run, writer, "-Xmx300m -XX:+UseSerialGC -XX:TieredStopAtLevel=1", "Writer.java",
+         TOPIC, PARTITIONS, run.rate, run.end, run.out / f"{writer}.jsonl", writer)
+
+
+def flood(run):
+    os.nice(5)  # Where cores are short, the clients that take times come first.
+    java(run, "flood", "-Xmx2g -XX:+UseParallelGC -Dorg.slf4j.simpleLogger.defaultLogLevel=error", "Flood.java",
+         run.end, run.out / "flood.jsonl", run.flood, *FLOODED["bulk"], *FLOODED["drip"])
 
 
 def main():
     parser = options.parser(__doc__)
     parser.add_argument("--rate", type=int, default=200, help="records a second, for each of four producers")
+    parser.add_argument("--flood", type=int, default=40_000, help="records a second of the heavy load, between its surges")
     parser.add_argument("--large-every", type=int, default=5000, help="one record in so many has 70 KB")
     parser.add_argument("--jars", required=True, help="a class path with kafka-clients and slf4j-api")
     run = options.parse(parser)
     recorder = Recorder(run.out, "run")
     recorder.note("run", brokers=len(run.hosts), start=run.start, end=run.end)
     sleep_until(run.start - 8)
-    create_topic(run)
+    create_topic(run, TOPIC, PARTITIONS)
+    create_topic(run, KEYED, KEYED_PARTITIONS, {"cleanup.policy": "compact", "segment.bytes": 1 << 20})
+    for topic, (partitions, retained) in FLOODED.items():
+        create_topic(run, topic, partitions, {"retention.bytes": retained, "segment.bytes": max(retained // 4, 1 << 20)})
     jobs = [Process(target=clients.write, args=(run, writer)) for writer in clients.WRITERS]
-    jobs += [Process(target=work, args=(run,)) for work in (clients.tail, clients.member, clients.reread)]
-    jobs += [Process(target=java, args=(run, writer)) for writer in ("java", "noretry")]
+    jobs += [Process(target=clients.outliving_deadlocks, args=(run, read)) for read in (clients.tail, clients.member, clients.reread)]
+    jobs += [Process(target=work, args=(run,)) for work in (keyed.write, flood)]
+    jobs += [Process(target=write, args=(run, writer)) for writer in ("java", "noretry")]
     jobs += [Process(target=lambda: Probes(run).all())]
     for job in jobs:
         job.start()
-    while any(job.is_alive() for job in jobs):
+    while any(job.is_alive() for job in jobs) and time.time() < run.end + 90:
         due = time.time() + 1
         sleep_until(due)
         recorder.note("machine", load=os.getloadavg()[0], late=time.time() - due)
+    for job in jobs:
+        job.kill()
     clients.read_everything(run)
+    keyed.read(run)
 
 
 if __name__ == "__main__":

@@ -31,6 +31,7 @@ def main():
     parser.add_argument("--seconds", type=int, default=1800)
     parser.add_argument("--seed", type=int, default=int(time.time()))
     parser.add_argument("--rate", type=int, default=200)
+    parser.add_argument("--flood", type=int, default=40_000)
     parser.add_argument("--large-every", type=int, default=5000)
     run, for_hosts = parser.parse_known_args()
     if os.getpid() != 1:  # Whatever the run starts, mounts or routes ends with it.
@@ -46,7 +47,8 @@ def main():
     hosts = [start_on(f"host{number}", address, "host.py", *shared, "--id", number, "--seed", run.seed, "--shoal", run.shoal,
                       "--clients", CLIENTS, "--scratch", run.out / "disks" / str(number), *for_hosts)
              for number, address in enumerate(addresses)]
-    start_on("clients", CLIENTS, "load.py", *shared, "--rate", run.rate, "--large-every", run.large_every, "--jars", run.jars).wait()
+    start_on("clients", CLIENTS, "load.py", *shared, "--rate", run.rate, "--flood", run.flood,
+             "--large-every", run.large_every, "--jars", run.jars).wait()
     for host in hosts:
         host.terminate()
     for host in hosts:

@@ -13,7 +13,7 @@ from record import PARTITIONS, TOPIC, Recorder, name_of, sleep_until
 class Probes:
     def __init__(self, run):
         self.run, self.recorder = run, Recorder(run.out, "probes")
-        self.views = {}
+        self.views, self.written = {}, [0] * PARTITIONS
         self.numbers = itertools.count()
 
     def until_the_end(self, pause):
@@ -30,6 +30,7 @@ class Probes:
         except OSError as failure:
             error, offset = "silent" if isinstance(failure, TimeoutError) else "closed", None
         self.recorder.note(what, broker=broker, sent=sent, error=error, offset=offset, **fields)
+        return offset if error == 0 else None
 
     def watch(self, broker):
         last, noted = None, 0
@@ -53,12 +54,15 @@ class Probes:
         for _ in self.until_the_end(0.3):
             if self.worth_asking(broker, partition):
                 value, acks = b"probe:%d " % next(self.numbers), random.choice([1, -1])
-                self.ask("probe", broker, wire.produce, TOPIC, partition, acks, value, partition=partition, name=name_of(value))
+                offset = self.ask("probe", broker, wire.produce, TOPIC, partition, acks, value, partition=partition, name=name_of(value))
+                self.written[partition] = max(self.written[partition], offset or 0)
 
     def measure(self, broker, partition):
         for _ in self.until_the_end(0.6):
             if self.worth_asking(broker, partition):
                 self.ask("latest", broker, wire.latest_offset, TOPIC, partition, partition=partition)
+                offset = random.choice([0, self.written[partition]])
+                self.ask("fetch", broker, wire.fetch, TOPIC, partition, offset, partition=partition, wanted=offset)
 
     def with_coordinator(self, group):
         """Whichever broker some broker names, so a stale coordinator is asked too."""

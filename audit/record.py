@@ -6,6 +6,8 @@ import time
 import zlib
 
 TOPIC, PARTITIONS, RACKS = "audit", 12, 3
+KEYED, KEYED_PARTITIONS = "keyed", 3
+FLOODED = {"bulk": (6, 64 << 20), "drip": (288, 2 << 20)}  # the heavy load's topics: partitions, and bytes that each keeps
 CLIENT_PORT, PEER_PORT = 9092, 9093
 
 

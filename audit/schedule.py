@@ -6,7 +6,7 @@ from dataclasses import dataclass
 from record import PARTITIONS, RACKS
 
 NETWORK = ["isolate", "deafen", "mute", "cut", "delay", "unplug"]
-ANY = [*NETWORK, "crash", "crash", "stop", "pause", "pause", "power", "power", "clock", "full"]
+ANY = [*NETWORK, "crash", "crash", "stop", "pause", "pause", "power", "power", "clock", "full", "full", "starve", "starve"]
 FORGETFUL = ["empty", "old"]
 
 
@@ -42,10 +42,13 @@ def draw_round(dice, at):
         return [fault(["hang"], one)] + [fault(NETWORK, some) for _ in range(dice.randrange(2))]
     if luck < 0.11:
         return [fault(["pause"], some, 2)]
-    if luck > 0.9:  # Two of a partition's three replicas at once.
-        aim, lasts = dice.choice(["broker", "broker", "rack"]), dice.choice([6, 20])
+    if luck > 0.85:  # Two of a partition's three replicas at once.
+        alone = luck > 0.94  # Only where nothing else is wrong is it certain that the third must lead.
+        aim, lasts = ("broker", 20) if alone else (dice.choice(["broker", "broker", "rack"]), dice.choice([6, 20]))
         faults = [fault(["crash", "power", "pause", "stop"], [aim], lasts) for _ in range(2)]
         faults[1].number, faults[1].at = faults[0].number + 1, faults[0].at + dice.choice([0, 1])
+        if alone:
+            return faults
     elif luck < 0.22:
         faults = [fault(["power"], ["all"], dice.uniform(1, 5))]
     elif luck < 0.32:

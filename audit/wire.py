@@ -114,8 +114,18 @@ def latest_offset(host, topic, partition):
     return error, offset
 
 
-def create_topic(host, topic, partitions):
-    configs = pack("i", 1) + string("retention.ms") + string("-1")
+def fetch(host, topic, partition, offset):
+    """The error, and the offset of the last record in the first batch."""
+    body = pack("iiiib", -1, 0, 0, 1, 0) + one_partition(topic, partition) + pack("qi", offset, 1)
+    answer = call(host, 1, 4, body)
+    answer.take("i")
+    error, _, _, _, size = answer.only_partition().take("hqqii")
+    return error, sum(answer.take("q15xi")) if size > 0 else None
+
+
+def create_topic(host, topic, partitions, settings=None):
+    settings = {"retention.ms": -1, **(settings or {})}
+    configs = pack("i", len(settings)) + b"".join(string(name) + string(str(value)) for name, value in settings.items())
     body = pack("i", 1) + string(topic) + pack("ihi", partitions, 3, 0) + configs + pack("i?", 5000, False)
     answer = call(host, 19, 2, body)
     answer.take("ii"), answer.string()

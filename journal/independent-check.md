@@ -35,14 +35,51 @@ stored and not yet confirmed. Kafka gives that answer too, so it presumably has 
 - **So every gap is retriable at first** (`api/src/data/gaps.rs`). The client then starts again at its oldest batch. A gap that
   is retried for 10 s is real, as after a forced leader, and gets the final answer. That delay is the price.
 - The evidence that it works is thin, since the race is rare. Two such runs of 150 s without the fix had one new epoch each
-  and no duplicate; one with it had neither. The failing run's seed was used again in the last pass. The log of the two
+  and no duplicate; one with it had neither. The failing run's seed was used again in the second pass. The log of the two
   episodes themselves was not kept by the client, so that they had this cause is inference.
 - **The fix blunted the simulator**, which took every retriable refusal for harmless. It now fails on either answer to a
   batch in its turn, and catches the planted `retry-to-an-old-leader-is-forgotten` at seed 35, as before.
 
 A client that takes a new epoch for its own reasons, as when a record times out, can still store others twice.
 
-## Faults of the check itself
+## The second pass
+
+Five runs at `d9bf82f` and `fa270c1`, one of them on virtual machines: 105 minutes, 659 faults and 5.3 million acknowledged
+writes, still at 800 a second. Every promise held, and the longest wait was 5.0 s. But in one run the tailing librdkafka consumer
+stopped getting records, while two other readers went on, and the audit failed that run for it.
+
+## The consumer that stopped
+
+Its record showed that it lost its partitions one by one after a blackout, each when its leader next changed. So its fetching
+threads lived, and whatever follows leaders did not. To see more we ran 60 such consumers, most with debug logs, through 20
+minutes of 92 blackouts and 53 wiped disks, and had `gdb` dump any that stalled. **33 did, all in one deadlock inside librdkafka**
+(confluent-kafka 2.16.2):
+
+- Its main thread, handling a failed OffsetForLeaderEpoch, holds a partition's lock and wants the client's.
+- The thread of a broker that Metadata no longer lists is being retired. It holds the client's lock and wants that partition's.
+
+This is [librdkafka's issue 5476](https://github.com/confluentinc/librdkafka/issues/5476). Kafka too leaves a fenced broker out of
+Metadata; we did not try how often it strikes there. The first consumer left no stack, so that it had this cause is inference.
+
+The audit now watches a consumer's statistics, which that main thread sends each second whatever the brokers do. After 10 s
+without any it replaces the client, which goes on from the same offsets, and says so. A client that lives and gets no records
+still fails the run.
+
+## The third pass, under load
+
+A second author listed the promises afresh. Untested were any real load, retention, compaction, damaged bytes, a lone replica's
+reads, and fetches from a stale leader. All were added. The heavy load notes streaks of records, not records, and since it cannot
+all be kept it is read twice as it goes by. Java's producers could rarely fill a broker's data thread, so a new fault takes most
+of a broker's CPU away.
+
+Thirteen runs at `fdabc4f`, as the audit grew, with 3, 6 and 9 brokers, four of them with a virtual machine for each broker: 144
+minutes, 900 faults and 608 million records. Nothing was lost, moved or stored twice, and the longest wait was 7.5 s.
+
+Two runs failed `brokers_do_not_die_by_themselves`. In both, a wipe had met a full disk, so a broker was started with no data folder
+and not one byte to make it. It said so and exited, until there was room. No document promises otherwise, and we took the check to
+be wrong. It now excuses exactly that: exit code 1, at the start, with no folder and no room.
+
+## Faults of the first pass's check
 
 - **librdkafka retries with `retries=0`.** It takes NOT_LEADER_OR_FOLLOWER to mean "not stored", and does not count that
   retry. It does not mean so, here or in Kafka: 23 of the 6,232 probes refused with it in two runs were in the log. The
@@ -52,16 +89,14 @@ A client that takes a new epoch for its own reasons, as when a record times out,
 - **Two checks had next to nothing to look at:** two replicas down at once, and a lone stall of 2 s. The schedule now has
   rounds of each, and every verdict comes with its number of cases.
 - A refusal was first allowed 10 s. That became 5 s when the guarantees said so, and the three later runs above met it too.
-- In the last pass's run of six brokers on one machine, a librdkafka client hung while exiting, after its last note. It was
-  killed by hand so that the last reading could begin. `load.py` still has no time limit for that. That run's tailing consumer
-  had stopped getting records earlier, which failed `the_run_was_whole`. A deadlock in the client is a guess; this is open.
 
 ## That it can fail
 
-`doctor.py` planted one lie for each of the 21 checks in a real record, and each was caught. With all three disks of a cluster
+`doctor.py` planted one lie for each of the 28 checks in a real record, and each was caught. With all three disks of a cluster
 wiped at once, the check reported all 4,399 acknowledged writes lost, and eleven other checks broke too.
 
 ## What it is poor at
 
-The load is light: 800 records a second, in 12 partitions. Faults are aimed at a broker, not at a moment, so a window of
-microseconds is the simulator's to find. And it sees only leaders: a follower's wrong copy shows once that follower leads.
+Faults are aimed at a broker, not at a moment, so a window of microseconds is the simulator's to find. It sees only leaders: a
+follower's wrong copy shows once that follower leads. And the heavy load is read for the last time within a minute or two of its
+writing; only the light load, 800 records a second, is read again after all the faults.

@@ -8,7 +8,7 @@ from history import SKEW
 from record import PARTITIONS, TOPIC
 
 IDEMPOTENT = ("idempotent", "java")
-WITHOUT_PROCESS = ("crash", "stop", "power", "empty", "old")
+WITHOUT_PROCESS = ("crash", "stop", "power", "empty", "old", "rot")
 
 
 def highest_before(pairs):
@@ -78,6 +78,13 @@ def offsets_only_grow(history):
         least, most = known[latest["partition"]](latest["sent"]) + 1, len(history.final[latest["partition"]])
         if not least <= latest["offset"] <= most:
             yield f"{history.when(latest['at'])}: {latest} is outside {least}..{most}"
+
+
+def no_fetch_is_out_of_range(history):
+    """Any broker, however stale, is asked for a record that has been acknowledged."""
+    for fetch in history.counted(no_fetch_is_out_of_range, history.notes["fetch"]):
+        if fetch["error"] == 1 or fetch["offset"] is not None and fetch["offset"] < fetch["wanted"]:
+            yield f"{history.when(fetch['at'])}: {fetch}"
 
 
 def nothing_is_invented(history):

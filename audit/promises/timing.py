@@ -17,7 +17,7 @@ def spells(history):
     """The times in which no fault began or ended: (start, end, faults in force, brokers harmed since all was well).
 
     A broker that was harmed may be out of sync or distrusted for a while, so it counts until all is seen to be well."""
-    faults = [fault for fault in history.faults if fault["kind"] not in ("clock", "backup")]
+    faults = [fault for fault in history.faults if fault["kind"] != "clock"]
     well = [(sent, at) for sent, at, _, view in history.sightings()
             if all(len(state[3]) >= 3 and state[0] >= 0 for state in view["partitions"].values())]
     edges = sorted({history.run["start"], history.run["end"] - 1, *(fault[edge] for fault in faults for edge in ("began", "at"))})
@@ -66,6 +66,19 @@ def dead_leaders_are_replaced_within_15_s(history):
                         yield f"{history.when(sent)}: broker {broker} says that {leader} leads {name}, with {in_sync} in sync"
 
 
+def a_lone_replica_serves_reads(history):
+    """Where two of a partition's three are dead. The first record was committed long before."""
+    replicas = [set(history.views[-1]["partitions"][f"{TOPIC}/{partition}"][2]) for partition in range(PARTITIONS)]
+    for start, end, in_force, harmed in spells(history):
+        if history.run["brokers"] >= 5 and len(harmed) == 2 and all(fault["kind"] in DEAD for fault in in_force):
+            dead = {fault["broker"] for fault in in_force}
+            fetches = [f for f in history.notes["fetch"] if start + PROMISED < f["sent"] and f["at"] < end - SKEW and not f["wanted"]
+                       and replicas[f["partition"]] - dead == {f["broker"]}]
+            for fetch in history.counted(a_lone_replica_serves_reads, fetches):
+                if fetch["error"] or fetch["offset"] is None:
+                    yield f"{history.when(fetch['sent'])}: {fetch} while only {dead} were dead"
+
+
 def stalls_of_2_s_move_no_leader(history):
     """Only where nothing else was wrong, and of the leaders that the balancer has no reason to move."""
     for stall in history.faults:
@@ -80,25 +93,30 @@ def stalls_of_2_s_move_no_leader(history):
 
 def refusals_are_prompt_and_retriable(history):
     """Lateness is excused only where the broker did not run, or no packet passed between it and the client."""
-    for call in history.counted(refusals_are_prompt_and_retriable, (c for what in ("probe", "latest", "commit", "committed")
+    for call in history.counted(refusals_are_prompt_and_retriable, (c for what in ("probe", "latest", "fetch", "commit", "committed")
                                                                     for c in history.notes[what] if c["error"])):
         if call["error"] == "silent" or call["at"] - call["sent"] > PROMPT:
             faults = history.faults_during(call["sent"], call["at"])
-            if not any(fault["broker"] == call["broker"] and fault["kind"] in ("pause", "power", "unplug") for fault in faults):
+            if not any(fault["broker"] == call["broker"] and fault["kind"] in ("pause", "backup", "power", "unplug") for fault in faults):
                 yield f"{history.when(call['sent'])}: {call} took {call['at'] - call['sent']:.1f} s"
         if call["error"] not in ("silent", "closed", *RETRIABLE):
             yield f"{history.when(call['sent'])}: {call} cannot be retried"
 
 
 def brokers_do_not_die_by_themselves(history):
-    history.counted(brokers_do_not_die_by_themselves, history.notes["start"])
+    """But one that has no data folder, on a disk with no room to make one, may decline to start."""
+    starts = history.counted(brokers_do_not_die_by_themselves, history.notes["start"])
     for death in history.notes["died"]:
-        yield f"{history.when(death['at'])}: {death}"
+        start = [s for s in starts if s["broker"] == death["broker"] and s["at"] < death["at"]][-1]
+        faults = [fault for fault in history.faults_during(start["at"], start["at"]) if fault["broker"] == death["broker"]]
+        no_room = any(fault["kind"] == "full" and fault["detail"] == 0 for fault in faults)
+        if not (no_room and not start["folder"] and death["code"] == 1 and death["at"] < start["at"] + 2):
+            yield f"{history.when(death['at'])}: {death}"
 
 
 def the_run_was_whole(history):
     """A client or host that died early would leave the other checks with nothing to find."""
-    awaited = {"idempotent", "acks1", "noretry", "java", "tail", "member", "reread", "final"}
+    awaited = {"idempotent", "acks1", "noretry", "java", "tail", "member", "reread", "final", "flood", "keyed"}
     awaited |= {f"host{broker}" for broker in range(history.run["brokers"])}
     for name in history.counted(the_run_was_whole, sorted(awaited)):
         if not any(note["client"] == name and not note["unanswered"] for note in history.notes["finished"]):
