@@ -12,8 +12,7 @@ use std::process::ExitCode;
 use clap::error::ErrorKind::DisplayHelpOnMissingArgumentOrSubcommand;
 use clap::{CommandFactory, Parser};
 
-/// Doubles the rate that a busy broker holds, for more memory: see docs/capacity.md.
-#[cfg(feature = "mimalloc")]
+/// A fifth of a broker's CPU went to the system's allocator: see journal/allocator.md.
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 

@@ -53,7 +53,7 @@ impl Default for Limits {
             loaded: 16 * MB,
             linger: Duration::from_secs(2),
             backlog: 64 * MB,
-            journal_growth: MB,
+            journal_growth: 128 * KB,
             long_journal: 256 * MB,
             short_journal: MB,
             checkpoint_delay: Duration::from_secs(15),
