@@ -3,7 +3,7 @@
 
 use std::ops::Deref;
 
-use bytes::{BufMut, Bytes};
+use bytes::{BufMut, Bytes, BytesMut};
 
 use crate::{LeaderEpoch, Offset, crc32c};
 
@@ -154,6 +154,13 @@ impl Batch {
     /// Copies the batch at the front of `bytes`, so that keeping it does not pin a large buffer.
     pub fn copy_from(bytes: &[u8]) -> Result<Self, BatchError> {
         Ok(Self(Bytes::copy_from_slice(&bytes[..verified_size(bytes)?])))
+    }
+
+    /// The same batch in other memory.
+    pub fn copy_into(&self, mut room: BytesMut) -> Self {
+        room.clear();
+        room.extend_from_slice(self);
+        Self(room.freeze())
     }
 
     pub fn header(&self) -> BatchHeader<'_> {

@@ -170,7 +170,7 @@ impl Log {
         match change {
             Change::Append { batch, unix_ms, committed } => {
                 self.commit(*committed);
-                self.append(batch.0.clone(), *unix_ms);
+                self.append(&batch.0, *unix_ms);
                 Vec::new()
             }
             Change::Stamp(stamp) => {
@@ -184,7 +184,7 @@ impl Log {
         }
     }
 
-    fn append(&mut self, batch: Batch, unix_ms: i64) {
+    fn append(&mut self, batch: &Batch, unix_ms: i64) {
         let (state, header) = (&mut self.state, batch.header());
         // A gap that compaction left counts as the new epoch's, since the old one may not have reached it.
         state.epochs.note(header.leader_epoch(), state.end);
@@ -269,7 +269,7 @@ impl Log {
 
     pub(crate) fn restore(SavedLog { state, unflushed }: SavedLog) -> Self {
         let mut tail = Tail::starting_at(state.segments.last().map_or(state.start, |last| last.end));
-        unflushed.into_iter().for_each(|batch| tail.push(batch.0));
+        unflushed.iter().for_each(|batch| tail.push(&batch.0));
         Self { state, tail, retention: None }
     }
 }

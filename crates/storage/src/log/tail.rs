@@ -1,14 +1,21 @@
 //! The newest batches of a log, in memory.
+//!
+//! Small ones are packed side by side. They stay for seconds, and by the time that they are flushed and freed,
+//! an allocation for each would be several cache misses for each.
 
 use std::collections::VecDeque;
+use std::mem;
 
+use bytes::BytesMut;
 use shoal_base::{Batch, Offset};
 
 use crate::journal::Spot;
 
-/// What a batch costs in memory beyond its bytes: its slot here, its count of owners, and the allocator.
+/// What a batch costs in memory beyond its bytes: its slot here, and room that is not used yet.
 const OVERHEAD: u64 = 128;
 const NEAR: usize = 8;
+const PACKED_BELOW: usize = 2 << 10;
+const LARGEST_PACK: usize = 8 << 10;
 
 #[derive(Default)]
 pub(crate) struct Tail {
@@ -19,6 +26,8 @@ pub(crate) struct Tail {
     /// This many at the front have been given a place in a segment.
     flushed: usize,
     unflushed_bytes: u64,
+    /// What is left of the newest pack.
+    room: BytesMut,
 }
 
 impl Tail {
@@ -30,15 +39,27 @@ impl Tail {
         self.from
     }
 
-    pub fn push(&mut self, batch: Batch) {
+    pub fn push(&mut self, batch: &Batch) {
+        let kept = if batch.len() < PACKED_BELOW { self.pack(batch) } else { batch.clone() };
         self.unflushed_bytes += batch.len() as u64;
-        self.batches.push_back((batch.header().end_offset(), batch, None));
+        self.batches.push_back((batch.header().end_offset(), kept, None));
+    }
+
+    /// Packs grow with the tail, so that a quiet log holds little room.
+    fn pack(&mut self, batch: &Batch) -> Batch {
+        if self.room.capacity() < batch.len() {
+            let size = (self.unflushed_bytes as usize).next_power_of_two() / 2;
+            self.room = BytesMut::with_capacity(size.clamp(batch.len(), LARGEST_PACK));
+        }
+        let rest = self.room.split_off(batch.len());
+        batch.copy_into(mem::replace(&mut self.room, rest))
     }
 
     /// A truncation may have put another batch in its place meanwhile.
     pub fn note_spot(&mut self, batch: &Batch, spot: Spot) {
         let at = self.first_ending_after(batch.header().end_offset() - 1);
-        if let Some(held) = self.batches.get_mut(at).filter(|held| held.1.as_ptr() == batch.as_ptr()) {
+        let is_it = |held: &Batch| held.as_ptr() == batch.as_ptr() || held == batch;
+        if let Some(held) = self.batches.get_mut(at).filter(|held| is_it(&held.1)) {
             held.2 = Some(spot);
         }
     }
@@ -101,6 +122,9 @@ impl Tail {
         while let Some((end, ..)) = self.batches.pop_front_if(|(end, ..)| self.flushed > 0 && *end <= offset)
         {
             (self.from, self.flushed) = (end, self.flushed - 1);
+        }
+        if self.batches.is_empty() {
+            self.room = BytesMut::new();
         }
         if self.batches.len() < self.batches.capacity() / 4 {
             self.batches.shrink_to(2 * self.batches.len());

@@ -91,7 +91,7 @@ impl Store {
     }
 
     /// The batch must not begin before the log's end, unless the log is empty and starts inside it.
-    /// It stays in memory for a while, so a small one should not share a large buffer.
+    /// It stays in memory for a while, so it should not share a much larger buffer.
     pub fn append(&mut self, now: Now, id: PartitionId, batch: Batch) {
         let committed = self.logs[&id].committed();
         self.record(id, Change::Append { batch: Stored(batch), unix_ms: now.unix_ms, committed });
