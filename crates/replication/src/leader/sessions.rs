@@ -112,7 +112,7 @@ impl Leader {
         if rebuilding && !may_rebuild {
             return Fed::Throttled;
         }
-        let mut batches = match cx.store.read(id, *sent, end, max_bytes) {
+        let batches = match cx.store.read_with_overhead(id, *sent, end, max_bytes, BATCH_OVERHEAD) {
             Lookup::Found(batches) if !batches.is_empty() => batches,
             Lookup::Loading => return Fed::Loading,
             Lookup::Found(_) => return Fed::Nothing,
@@ -122,7 +122,6 @@ impl Leader {
             }
         };
         let Some(peer) = cx.links.peer(to) else { return Fed::Nothing };
-        batches.truncate(1 + max_bytes / BATCH_OVERHEAD);
         for batch in &batches {
             peer.send_batch(cx.now.at, *session, high_watermark, batch);
             (*sent, *told) = (batch.header().end_offset(), high_watermark);

@@ -24,11 +24,23 @@ impl Store {
         before: Offset,
         max_bytes: usize,
     ) -> Lookup<Vec<Batch>> {
+        self.read_with_overhead(id, from, before, max_bytes, 0)
+    }
+
+    /// The same, with each batch counting for `overhead` more than its bytes.
+    pub fn read_with_overhead(
+        &mut self,
+        id: PartitionId,
+        from: Offset,
+        before: Offset,
+        max_bytes: usize,
+        overhead: usize,
+    ) -> Lookup<Vec<Batch>> {
         self.look_up(id, from, before, None, |batches| {
             let mut bytes = 0;
             let fitting = batches.take_while(|batch| {
                 let is_first = bytes == 0;
-                bytes += batch.len();
+                bytes += batch.len() + overhead;
                 is_first || bytes <= max_bytes
             });
             fitting.cloned().collect()

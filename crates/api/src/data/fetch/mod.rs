@@ -28,8 +28,8 @@ use crate::{Api, ConnectionId};
 
 /// In all sessions together. Beyond this, consumers must name all their partitions in every fetch.
 const MAX_CURSORS: usize = 250_000;
-/// Of one response, unless its first batch alone is larger.
-const MAX_BYTES: usize = 16 << 20;
+/// Of one response, unless its first batch alone is larger. Writers wait while it is put together.
+const MAX_BYTES: usize = 4 << 20;
 
 /// While the broker paces itself, a consumer of a few records at a time is answered only this often.
 const TURNS_A_TRICKLE: u32 = 4;
