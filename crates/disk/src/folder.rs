@@ -17,6 +17,7 @@ const MOST_OPEN: usize = 256;
 pub struct FolderDisk {
     path: PathBuf,
     folder: fs::File,
+    most_open: usize,
     open: Mutex<OpenFiles>,
 }
 
@@ -35,7 +36,11 @@ impl FolderDisk {
     pub fn new(path: impl Into<PathBuf>) -> io::Result<Self> {
         let path = std::path::absolute(path.into())?;
         create_folder(&path)?;
-        Ok(Self { folder: fs::File::open(&path)?, path, open: Mutex::default() })
+        Ok(Self { folder: fs::File::open(&path)?, path, most_open: MOST_OPEN, open: Mutex::default() })
+    }
+
+    pub fn keeping_open(self, most_open: usize) -> Self {
+        Self { most_open, ..self }
     }
 
     fn open_files(&self) -> MutexGuard<'_, OpenFiles> {
@@ -54,7 +59,7 @@ impl FolderDisk {
 
         let file = OpenOptions::new().read(true).write(true).create(create).open(self.path.join(name))?;
         let file = Arc::new(FolderFile { file, direct: OnceLock::new() });
-        let _evicted = self.open_files().keep(name, file.clone(), name_changes);
+        let _evicted = self.open_files().keep(name, file.clone(), name_changes, self.most_open);
         Ok(file)
     }
 
@@ -67,12 +72,18 @@ impl FolderDisk {
 }
 
 impl OpenFiles {
-    fn keep(&mut self, name: &str, file: Arc<FolderFile>, name_changes: u64) -> Option<Arc<FolderFile>> {
+    fn keep(
+        &mut self,
+        name: &str,
+        file: Arc<FolderFile>,
+        name_changes: u64,
+        most: usize,
+    ) -> Option<Arc<FolderFile>> {
         if name_changes != self.name_changes {
             return None;
         }
         self.files.insert(name.to_owned(), (file, self.tick));
-        if self.files.len() <= MOST_OPEN {
+        if self.files.len() <= most {
             return None;
         }
         let coldest = self.files.iter().min_by_key(|(_, (_, used))| *used)?.0.clone();

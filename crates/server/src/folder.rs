@@ -12,6 +12,8 @@ use crate::Error;
 /// Raised when any file in the folder changes in a way that older brokers would take for damage.
 const FORMAT: u32 = 1;
 const FORMAT_PREFIX: &str = "Shoal data folder, format ";
+/// Kept open. Each log that is being written needs two.
+const MOST_LOG_FILES: usize = 2048;
 
 pub struct Folder {
     pub metadata: Arc<dyn Disk>,
@@ -19,15 +21,17 @@ pub struct Folder {
 }
 
 impl Folder {
-    pub fn open(path: &Path) -> Result<Self, Error> {
+    pub fn open(path: &Path, open_files: usize) -> Result<Self, Error> {
         let noted = fs::read_to_string(path.join("format")).unwrap_or_default();
         let format = noted.trim_end().strip_prefix(FORMAT_PREFIX).and_then(|number| number.parse().ok());
         if let Some(found) = format.filter(|&found| found > FORMAT) {
             return Err(Error::FolderTooNew { path: path.into(), found, known: FORMAT });
         }
         let unusable = |why| Error::Folder { path: path.into(), why };
-        let disk = |name| FolderDisk::new(path.join(name)).map(Arc::new).map_err(unusable);
-        let folder = Self { metadata: disk("metadata")?, logs: disk("logs")? };
+        let disk = |name| FolderDisk::new(path.join(name)).map_err(unusable);
+        let (metadata, logs) =
+            (disk("metadata")?, disk("logs")?.keeping_open(MOST_LOG_FILES.min(open_files / 8)));
+        let folder = Self { metadata: Arc::new(metadata), logs: Arc::new(logs) };
 
         let lock = File::options().create(true).append(true).open(path.join("lock")).map_err(unusable)?;
         lock.try_lock().map_err(|error| match error {

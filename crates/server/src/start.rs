@@ -50,7 +50,7 @@ pub struct Config {
 pub fn run(config: Config, observe: impl FnOnce(Probe) -> io::Result<()>) -> Result<(), Error> {
     process::die_on_panic();
     let open_files = process::raise_open_file_limit();
-    let Folder { metadata, logs } = Folder::open(&config.data_dir)?;
+    let Folder { metadata, logs } = Folder::open(&config.data_dir, open_files)?;
     let certificates = config.tls.clone().map(|files| Certificates::watch(files, config.sasl)).transpose()?;
     let (policy, limits) = (config.policy(), Limits { sasl: config.sasl, ..Limits::new(open_files) });
     let (client_port, client_endpoint) = config.bind_for_clients()?;
