@@ -127,7 +127,7 @@ impl DataPlane {
     pub fn poll(&mut self, now: Now, outputs: &mut Vec<DataOutput>) {
         self.replicas.settle(now);
         self.api.poll(now, &mut self.replicas, &mut self.from_api);
-        self.replicas.poll(now, &mut self.from_replicas);
+        self.replicas.poll(now, self.api.pace(now.at), &mut self.from_replicas);
         self.congested = self.replicas.disk_health(now).congested;
 
         outputs.append(&mut self.outputs);

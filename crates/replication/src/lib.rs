@@ -27,6 +27,7 @@ mod review;
 mod role;
 mod serve;
 mod sounding;
+mod stride;
 
 pub use link::LinkId;
 pub use notice::{Notice, Output, Refusal, Waiter, Written};

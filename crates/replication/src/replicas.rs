@@ -1,6 +1,7 @@
 //! All the replicas of one broker, and their rhythm: inputs only take note, and `poll` acts on them.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
 
 use rustc_hash::FxHashMap;
 use shoal_base::{BrokerId, Moment, Now, PartitionId, Sender, earliest};
@@ -15,6 +16,7 @@ use crate::message::{FromFollower, Message};
 use crate::notice::{Notice, Output};
 use crate::patience::{REVIEW, Stopwatch};
 use crate::role::Role;
+use crate::stride::{Step, Stride};
 
 pub struct Replicas {
     pub(crate) roles: FxHashMap<PartitionId, Role>,
@@ -31,6 +33,9 @@ pub struct Replicas {
     pub(crate) pinged_at: Moment,
     pub(crate) sounded_at: Moment,
     review_at: Option<Moment>,
+    stride: Stride,
+    /// Since the last poll.
+    sync_ended: bool,
     /// Kept from leaders while our disk cannot keep up, which in time stops their sending.
     credits: Vec<(LinkId, usize)>,
     jobs: Vec<Job>,
@@ -67,6 +72,8 @@ impl Replicas {
             pinged_at: Moment::START,
             sounded_at: Moment::START,
             review_at: None,
+            stride: Stride::default(),
+            sync_ended: false,
             credits: Vec::new(),
             jobs: Vec::new(),
         }
@@ -81,7 +88,9 @@ impl Replicas {
 
     pub fn handle_disk(&mut self, now: Now, done: Done) {
         self.set_time(now);
+        let synced = self.cx.store.synced();
         self.cx.store.handle_done(now, done);
+        self.sync_ended |= self.cx.store.synced() > synced;
     }
 
     pub fn disk_health(&self, now: Now) -> Health {
@@ -111,16 +120,23 @@ impl Replicas {
         }
     }
 
-    pub fn poll(&mut self, now: Now, outputs: &mut Vec<Output>) {
+    /// `pace` is how long the driver lets inputs gather between polls.
+    pub fn poll(&mut self, now: Now, pace: Duration, outputs: &mut Vec<Output>) {
         self.settle(now);
         if self.review_at.take_if(|at| *at <= now.at).is_some() {
             self.review(outputs);
         }
         self.feed_laggards();
-        self.cx.store.poll(now, &mut self.jobs);
+        let step = self.stride.next(now.at, pace, std::mem::take(&mut self.sync_ended));
+        match step {
+            Step::Send => self.cx.store.poll_without_journal(now, &mut self.jobs),
+            Step::Sync | Step::Both => self.cx.store.poll(now, &mut self.jobs),
+        }
         self.read_storage_notices();
         outputs.extend(self.jobs.drain(..).map(Output::Disk));
-        self.cx.links.flush(outputs);
+        if step != Step::Sync {
+            self.cx.links.flush(outputs);
+        }
         if self.review_at.is_none() && self.needs_review() {
             self.review_at = Some(now.at + REVIEW);
         }
@@ -128,7 +144,7 @@ impl Replicas {
 
     pub fn deadline(&self) -> Option<Moment> {
         let unread_notices = (!self.cx.notices.is_empty()).then_some(self.cx.now.at);
-        earliest([unread_notices, self.review_at, self.cx.store.deadline()])
+        earliest([unread_notices, self.review_at, self.stride.deadline(), self.cx.store.deadline()])
     }
 
     pub(crate) fn set_time(&mut self, now: Now) {

@@ -12,7 +12,7 @@ use shoal_base::Moment;
 use crate::ConnectionId;
 
 const WINDOW: Duration = Duration::from_millis(100);
-/// A write meets the wait about three times on its way, which makes a quarter of that time.
+/// A write meets the wait about four times on its way, which makes a third of that time.
 const SHARE: u32 = 12;
 /// A wait that would gather fewer requests than this is not worth anyone's time.
 const WORTHWHILE: u32 = 2;

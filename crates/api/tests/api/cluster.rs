@@ -168,7 +168,7 @@ impl Cluster {
         let (mut answers, mut work) = (Vec::new(), Vec::new());
         replicas.settle(now);
         api.poll(now, replicas, &mut answers);
-        replicas.poll(now, &mut work);
+        replicas.poll(now, std::time::Duration::ZERO, &mut work);
         let busy = !answers.is_empty() || !work.is_empty();
         for answer in answers {
             match answer {

@@ -193,6 +193,15 @@ impl Store {
     }
 
     pub fn poll(&mut self, now: Now, jobs: &mut Vec<Job>) {
+        self.hand_out(now, true, jobs);
+    }
+
+    /// Lets changes gather for a later [`Store::poll`].
+    pub fn poll_without_journal(&mut self, now: Now, jobs: &mut Vec<Job>) {
+        self.hand_out(now, false, jobs);
+    }
+
+    fn hand_out(&mut self, now: Now, may_write_journal: bool, jobs: &mut Vec<Job>) {
         self.scrub(now);
         while let Some(load) = self.reads.poll(now.at, &self.limits) {
             jobs.push(Job(Work::Read(load)));
@@ -202,7 +211,7 @@ impl Store {
         }
         self.evict(now.at);
         self.sweep(now);
-        if let Some(write) = self.journal.poll(now.at) {
+        if may_write_journal && let Some(write) = self.journal.poll(now.at) {
             jobs.push(Job(Work::Journal(write)));
         }
         jobs.extend(self.next_slice(now).map(|pass| Job(Work::Compaction(pass))));

@@ -32,7 +32,7 @@ const MAX_CURSORS: usize = 250_000;
 const MAX_BYTES: usize = 4 << 20;
 
 /// While the broker paces itself, a consumer of a few records at a time is answered only this often.
-const TURNS_A_TRICKLE: u32 = 4;
+const TURNS_A_TRICKLE: u32 = 6;
 
 const NO_SESSION: i32 = 0;
 const OPENING_EPOCH: i32 = 0;
