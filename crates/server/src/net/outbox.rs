@@ -10,7 +10,7 @@ use bytes::{Buf, Bytes};
 use super::Stream;
 
 const COPY_BELOW_BYTES: usize = 4096;
-/// Enough for most replies, so that the copy is allocated once.
+/// Enough for most replies, and small enough to keep from one to the next.
 const FIRST_CAPACITY: usize = 256;
 /// The kernel's limit.
 const PIECES_A_CALL: usize = 1024;
@@ -46,6 +46,15 @@ impl Outbox {
     }
 
     pub fn flush(&mut self, stream: &mut Stream) {
+        // The usual case: one short reply or frame, which the socket takes whole.
+        if self.pieces.is_empty() && self.len > 0 && stream.is_writable() {
+            let written = stream.write(&[IoSlice::new(&self.copied)]);
+            self.len -= written;
+            self.copied.drain(..written);
+            if self.copied.is_empty() && self.copied.capacity() > FIRST_CAPACITY {
+                self.copied = Vec::new();
+            }
+        }
         while self.len > 0 && stream.is_writable() {
             self.end_copy();
             let written = if self.pieces.len() == 1 {
