@@ -22,7 +22,7 @@ pub enum Error {
     FolderLocked(PathBuf),
     #[error("{path} was written by a newer Shoal (format {found}; this one knows {known}); run that version")]
     FolderTooNew { path: PathBuf, found: u32, known: u32 },
-    #[error("cannot use {path} ({why}); give --data-dir a folder that this user can write to")]
+    #[error("cannot use {path} ({why}); give --data-dir a folder with room, which this user can write to")]
     Folder { path: PathBuf, why: io::Error },
     #[error(
         "cannot read the logs ({0}); repair the disk, or empty --data-dir to rebuild from the other copies"
