@@ -2,6 +2,7 @@
 
 use std::ops::Range;
 use std::sync::{Arc, Mutex, MutexGuard};
+use std::time::Duration;
 
 use shoal_client::Client;
 
@@ -16,13 +17,20 @@ pub struct Context {
     pub client: Client,
     pub clock: Clock,
     pub delivery_timeout: Micros,
+    pub read_pause: Duration,
     tally: Mutex<Tally>,
 }
 
 impl Context {
     pub fn new(client: Client, clock: Clock, plan: &Plan) -> Self {
         let tally = Mutex::new(Tally::new(clock.window.clone()));
-        Self { client, clock, delivery_timeout: micros(plan.delivery_timeout), tally }
+        Self {
+            client,
+            clock,
+            delivery_timeout: micros(plan.delivery_timeout),
+            read_pause: plan.read_pause,
+            tally,
+        }
     }
 
     pub fn tally(&self) -> MutexGuard<'_, Tally> {

@@ -32,6 +32,8 @@ pub struct Plan {
     pub request_timeout: Duration,
     /// How long after it was due a write is given up, and counted as failed.
     pub delivery_timeout: Duration,
+    /// How long a tailing reader lets pass between one broker's answer and the next fetch from it.
+    pub read_pause: Duration,
     pub threads: NonZero<usize>,
     /// Whether to leave the topics behind. Those of a run that found a violation always stay.
     pub keep_topics: bool,
@@ -79,6 +81,7 @@ impl Plan {
             share: Share { index: 0, of: 1 },
             request_timeout: Duration::from_secs(1),
             delivery_timeout: Duration::from_secs(120),
+            read_pause: Duration::ZERO,
             threads: std::thread::available_parallelism().unwrap_or(NonZero::<usize>::MIN),
             keep_topics: false,
         }

@@ -11,8 +11,8 @@ use shoal_client::{BrokerId, Error, Result, Target};
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout};
 
-use super::Reader;
 use super::session::Session;
+use super::{Purpose, Reader};
 
 const LONG_POLL: Duration = Duration::from_millis(500);
 const PARTITION_BYTES: i32 = 1 << 20;
@@ -57,6 +57,10 @@ impl Fetcher {
             let response = call.await.map_err(|_| Error::TimedOut)??;
             if response.error_code == 0 {
                 self.deliver(response);
+                let pause = self.reader.context.read_pause;
+                if self.reader.purpose == Purpose::Tail && !pause.is_zero() {
+                    sleep(pause).await;
+                }
             } else {
                 self.session.restart();
                 sleep(client.config().retry_backoff).await;

@@ -40,6 +40,9 @@ pub struct Args {
     /// Copies of each partition
     #[arg(long, help_heading = "Topics", default_value_t = 3)]
     copies: i16,
+    /// How long a reader waits between fetches from a broker, which saves packets
+    #[arg(long, help_heading = "Topics", default_value_t = 0)]
+    read_pause_ms: u32,
     /// Leave the topics behind, as a run that finds a violation always does
     #[arg(long, help_heading = "Topics")]
     keep_topics: bool,
@@ -166,6 +169,7 @@ impl Args {
             share: self.share,
             request_timeout: millis(self.request_timeout_ms),
             delivery_timeout: millis(self.delivery_timeout_ms),
+            read_pause: millis(self.read_pause_ms),
             threads: self.threads.unwrap_or(usual.threads),
             keep_topics: self.keep_topics,
             ..usual
