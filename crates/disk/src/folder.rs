@@ -210,4 +210,10 @@ impl File for FolderFile {
         let error = io::Error::last_os_error();
         if error.kind() == io::ErrorKind::Unsupported { Ok(()) } else { Err(error) }
     }
+
+    #[cfg(target_os = "linux")]
+    fn stop_reading_ahead(&self) {
+        // SAFETY: the descriptor is open, and the call touches no memory of ours. It is advice, so it may fail.
+        unsafe { libc::posix_fadvise(self.file.as_raw_fd(), 0, 0, libc::POSIX_FADV_RANDOM) };
+    }
 }

@@ -51,6 +51,9 @@ pub trait File: Send + Sync {
     fn write_back(&self) -> io::Result<()> {
         Ok(())
     }
+
+    /// From now on, read only what is asked for. A kernel may read megabytes ahead, and syncs wait behind them.
+    fn stop_reading_ahead(&self) {}
 }
 
 /// Whether the error only says that there is no room, and so may pass.

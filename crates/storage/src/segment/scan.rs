@@ -56,6 +56,7 @@ impl<'a> Scan<'a> {
     ) -> Result<Self, ScanError> {
         let trouble = |error| ScanError::at(segment.base, error);
         let file = disk.open_existing(&segment.file.log_name()).map_err(trouble)?;
+        file.stop_reading_ahead();
         let file_size = file.size().map_err(trouble)?.min(segment.size);
         let Point { offset, position, .. } = index::search(disk, &segment, |point| {
             let passes_nothing_wanted = point.offset <= from || point.max_timestamp < min_timestamp;
