@@ -166,6 +166,7 @@ impl Api {
     }
 
     pub fn poll(&mut self, now: Now, replicas: &mut Replicas, outputs: &mut Vec<Output>) {
+        self.pace.note_turn();
         self.take_notices(now, replicas);
         // Reading can itself raise a notice, which must not wait for another poll.
         loop {

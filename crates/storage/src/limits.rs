@@ -49,7 +49,7 @@ impl Default for Limits {
     fn default() -> Self {
         Self {
             unflushed: 16 * MB,
-            cached: 32 * MB,
+            cached: 24 * MB,
             loaded: 16 * MB,
             linger: Duration::from_secs(2),
             backlog: 64 * MB,

@@ -16,13 +16,19 @@ const WINDOW: Duration = Duration::from_millis(100);
 const SHARE: u32 = 12;
 /// A wait that would gather fewer requests than this is not worth anyone's time.
 const WORTHWHILE: u32 = 2;
+/// A consumer of a few records at a time is answered only this often. Turns lengthen when CPU runs short, and
+/// trickles then take less of it from writers.
+const TURNS_A_TRICKLE: u32 = 6;
+const MOST_BETWEEN_TRICKLES: Duration = Duration::from_millis(30);
 
 #[derive(Default)]
 pub(crate) struct Pace {
     window_start: Moment,
     requests: u32,
+    turns: u32,
     producers: FxHashSet<ConnectionId>,
     wait: Duration,
+    between_turns: Duration,
 }
 
 impl Pace {
@@ -30,11 +36,24 @@ impl Pace {
         let elapsed = now - self.window_start;
         if elapsed >= WINDOW {
             self.wait = wait_for(self.requests, self.producers.len() as u32, elapsed, longest);
-            (self.window_start, self.requests) = (now, 0);
+            self.between_turns = elapsed / self.turns.max(1);
+            (self.window_start, self.requests, self.turns) = (now, 0, 0);
             self.producers.clear();
         }
         self.requests += 1;
         self.producers.insert(from);
+    }
+
+    pub fn note_turn(&mut self) {
+        self.turns = self.turns.saturating_add(1);
+    }
+
+    /// Zero unless work gathers.
+    pub fn between_trickles(&self, now: Moment) -> Duration {
+        match self.wait(now) {
+            Duration::ZERO => Duration::ZERO,
+            wait => MOST_BETWEEN_TRICKLES.min(wait.max(self.between_turns) * TURNS_A_TRICKLE),
+        }
     }
 
     pub fn wait(&self, now: Moment) -> Duration {

@@ -29,10 +29,7 @@ use crate::{Api, ConnectionId};
 /// In all sessions together. Beyond this, consumers must name all their partitions in every fetch.
 const MAX_CURSORS: usize = 250_000;
 /// Of one response, unless its first batch alone is larger. Writers wait while it is put together.
-const MAX_BYTES: usize = 4 << 20;
-
-/// While the broker paces itself, a consumer of a few records at a time is answered only this often.
-const TURNS_A_TRICKLE: u32 = 6;
+const MAX_BYTES: usize = 2 << 20;
 
 const NO_SESSION: i32 = 0;
 const OPENING_EPOCH: i32 = 0;
@@ -69,7 +66,7 @@ impl Handler for FetchRequest {
                 let max_bytes = MAX_BYTES.min(self.max_bytes.max(0) as usize);
                 let incremental = self.session_epoch > 0;
                 let poll = Poll::new(to, incremental, due, self.min_bytes.max(1) as usize, max_bytes);
-                session.begin(poll, api.pace.wait(now.at) * TURNS_A_TRICKLE);
+                session.begin(poll, api.pace.between_trickles(now.at));
                 fetches.attempt(now, connection, replicas, &mut api.connections);
             }
             Err(error) => {
