@@ -43,14 +43,14 @@ def holds(rate):
 HALF, THIRD, QUARTER = Fraction(1, 2), Fraction(1, 3), Fraction(1, 4)
 CROWD = [("form_cluster_s", 10), ("create_topics_s", 5), ("broker_mb", 64)]
 SERIES = {
-    "rack-loss": Entry("rack-loss", "kafka-quick", [("p99_ms", 1600), ("p99_ms", THIRD), ("max_ms", 3000), ("new_leaders_s", 1)]),
+    "rack-loss": Entry("rack-loss", "kafka-quick", [("p99_ms", 1600), ("p99_ms", THIRD), ("max_ms", 3000), ("new_leaders_s", 1)], warmup_s=40),
     "crash": Entry("crash", "kafka-quick", [("max_ms", 600), ("kill_leaders_s", 0.3)]),
     "stalls": Entry("stalls", "kafka-quick", [("leader_moves", 0), ("max_ms", 2700)]),
     "stale-leader": Entry("stale-leader", "kafka-quick", [("max_ms", 5000), ("read_p99_ms", 5000)]),
     "blackout": Entry("blackout", "kafka-quick", [("max_ms", 8000)]),
     "rolling": Entry("rolling", None, [("max_ms", 500)]),
-    "steady": Entry("steady", "kafka", [("p99_ms", QUARTER), ("read_p99_ms", THIRD), ("cpu_us_per_msg", QUARTER), ("broker_mb", 128)]),
-    "three-cores": Entry("steady", "kafka", [holds(45_000), ("p99_ms", 50)], options=("--broker-cores", "3")),
+    "steady": Entry("steady", "kafka", [("p99_ms", QUARTER), ("read_p99_ms", THIRD), ("cpu_us_per_msg", QUARTER), ("broker_mb", 128)], warmup_s=60),
+    "three-cores": Entry("steady", "kafka", [holds(45_000), ("p99_ms", 50)], warmup_s=40, options=("--broker-cores", "3")),
     "firehose": Entry("firehose", "kafka", [holds(1_500_000), ("cpu_us_per_msg", HALF), ("p99_ms", HALF)]),
     "crowd": Entry("crowd", None, [*CROWD, ("kill_leaders_s", 0.5), ("new_leaders_s", 2), ("whole_again_s", 20)], warmup_s=10),
     "crowd-stalls": Entry("crowd-stalls", None, [*CROWD, ("leader_moves", 0)], warmup_s=10),
