@@ -22,6 +22,8 @@ what was measured and what is only reasoning. Read [the design](../docs/design.m
 
 - [event-loops](event-loops.md): two plain loops, and no async runtime.
 - [gathering](gathering.md): why a busy broker sleeps between turns.
+- [paired-turns](paired-turns.md): half the syncs and packets, for less than a millisecond.
+- [allocator](allocator.md): mimalloc after all, and where the memory really went.
 - [many-cores](many-cores.md): how far one broker goes with more cores.
 - [scale](scale.md): each bottleneck on the way to 300 and 1,000 brokers.
 - [io-uring](io-uring.md): tried, and removed.
@@ -35,6 +37,7 @@ what was measured and what is only reasoning. Read [the design](../docs/design.m
 - [stored-configs](stored-configs.md): a new setting changes no format.
 - [spreading](spreading.md): a tree that leaves the dead out.
 - [telling-clients](telling-clients.md): an attempt to hurry producers off a silent broker, which made things worse.
+- [the-second-spike](the-second-spike.md): waits that rose again after a recovery, and were not the brokers'.
 
 ## A cluster that runs itself
 

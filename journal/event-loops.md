@@ -51,4 +51,4 @@ tried mimalloc with its defaults: three brokers, 120,000 records from 400 produc
 turn. User time fell (3.5 to 4.0 s, against 2.5 to 3.0 s) but system time rose by more (3.5 to 4.8 s,
 against 4.8 to 6.2 s), peak memory doubled to over 120 MB, and an idle broker took 10.7 MB instead of
 0.5. We kept glibc's. Allocating less is the better lead. That held for a light load only: at
-saturation mimalloc [doubles the rate](many-cores.md).
+saturation mimalloc [doubles the rate](many-cores.md), and [we now use it](allocator.md).

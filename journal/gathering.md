@@ -40,4 +40,6 @@ every write, and the wait ranks above the CPU.
   thread 13%, the allocator and copies 11%, segment writes 8%, receives 6%, gossip and witnessing 4%. Of 11,000 sends a
   second, we reckon that 4,500 answer producers, and no wait can merge those.
 - The allocator looked like an easy tenth. mimalloc gave 123 µs in a profiled run where glibc gave 129, and took 117 MB
-  where glibc took 96. We kept glibc's.
+  where glibc took 96. We kept glibc's, and [later changed our mind](allocator.md).
+
+[Turns in pairs](paired-turns.md) build on this.

@@ -35,12 +35,14 @@ the loop's. A batch is allocated on one thread, kept for long, and freed on anot
 
 **The allocator.** With mimalloc the same code holds twice the rate, on 1.8 cores. It costs memory: 117 MB against 96 on
 the yardstick's steady load, whose limit is 128, and [10.7 MB against 0.5](event-loops.md) when idle. Without its huge
-pages an idle broker took 1.7 MB, but that form's rate has not been measured on a quiet machine. So it is a build
-option, `--features mimalloc`. It was not run without the crew, so how the gain divides between them is unknown.
+pages an idle broker took 1.7 MB, but that form's rate has not been measured on a quiet machine. So it was at first a build
+option. It was not run without the crew, so how the gain divides between them is unknown.
 
 **Choice.** Shards win on the highest rate, by 1.7 times on two cores, and take 36% more CPU at a rate that both hold.
 We keep one data plane, since CPU a message matters more to us than the highest rate of one process, and since one
 state machine is what the simulator checks. Whoever needs that rate can have it today, by running several brokers on a
 machine under one `--rack`.
 
-**Next.** Fewer allocations for each batch; then the allocator again.
+**Since then** [mimalloc is the default](allocator.md), and the rate grows with the cores: 56,600, 95,100 and 134,500 on one, two and
+four, in trials of 5 s. (The 168,200 above was one of 3 s, and did not come again.) On four, the crew has 60% of a profile and the loop
+27%, but they take turns, so 1.8 cores are all that it uses. Overlapping the two is what is left to gain.

@@ -25,7 +25,9 @@ Microseconds to tag one frame made of 300-byte pieces (best of seven, one core o
 Avoiding the copy is the wrong instinct: BLAKE3 is fast only over long runs, so joining the pieces
 first is up to nine times cheaper. HMAC wins on small frames, but by less than the system call that
 sends them, and frames grow with the load. We chose keyed BLAKE3 over joined pieces. AES-GMAC should
-be faster than either, and was not measured.
+be faster than either, we thought. With `ring` it is not: data that is only signed goes through its slow path, a block at a time, and
+took 25% of a broker's profile under the firehose. Encrypting takes the fast path, but could save only 1 or 2% of a steady broker's CPU,
+so we kept BLAKE3.
 
 ## UDP
 

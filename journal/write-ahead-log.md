@@ -15,7 +15,7 @@ Measured with a small C loop on ext4 over virtio, two runs, microseconds a sync:
 | written before, `O_DIRECT` + `O_DSYNC` | 153-175 | 44-61 | 213-246 | 59 |
 
 So the journal is zeroed ahead, reused, and written directly, with `write` + `fdatasync` where direct writes are refused. It
-starts at 260 KB and grows by at most 1 MB at a time. It does not shrink: a broker that was once busy keeps up to about 540 MB.
+starts small and grows by at most 128 KB at a time. It does not shrink: a broker that was once busy keeps up to about 540 MB.
 
 The rest of the format is reasoning:
 
@@ -62,6 +62,14 @@ then 107-114 ms), and its cause was not found.
 
 One piece at a time would cap a broker that is catching up, so once a round exceeds 4 MB its pieces stay in the page cache for the
 checkpoint. That is reasoning: its gain was not measured.
+
+Two more things stood in its way:
+
+- **Its own growth.** It grew by 1 MB at a time, and the write that needed the room waited for the zeros. Nine brokers together had about
+  40 syncs a second of over 5 ms. With steps of 128 KB they had 0 to 9 (one run each, on a shared machine).
+- **The kernel's reading ahead**, which was 8 MB on that disk. A cold replay took other writers' p99 from 14 ms to between 27 and 35. Segments
+  are now read with `POSIX_FADV_RANDOM`, 128 KB at a time, and it goes to 22 ms. A single cold reader should be slower for it,
+  which we did not measure.
 
 Under `strace`, 60% of a recovery's time in system calls went to removing the segments written since the checkpoint, at 2.5 ms a
 file on a file system that discards freed blocks. Recovery now frees nothing, and the background does it, 16 files a round.

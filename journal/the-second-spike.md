@@ -1,0 +1,36 @@
+# The second spike was the client's compiler
+
+## The problem
+
+Two or three seconds after a fault, when the cluster had long recovered, the p99 often rose again, to 300 or 600 ms. It set the longest
+wait of a crash and of a rolling restart (888 ms, against a goal of 500), and much of the rack loss's p99.
+
+## Wrong guesses
+
+- **The stock client's back-off**, doubling from 100 ms. We logged every refusal in a rolling restart. A stop caused about 230, all but
+  three of them with the new leader's name, which the client follows at once. They were over within 0.2 s.
+- **A follower dropped as slow**, since the waits were near that limit of 250 ms. We logged every turn and every sync over 1.5 ms.
+  None around the spike took 40 ms.
+- **A full collection in the load.** Its log had none. Its young collections, 10 ms every 4.8 s, do explain the regular seconds with a
+  p99 of 25 to 30 ms among those of 13.
+
+## What it is
+
+The load's threads, sampled each second around the first stop, in cores of the 16 that it has:
+
+| Second | Producers | Consumers | Writers | The JVM's optimising compiler |
+|--:|--:|--:|--:|--:|
+| before | 9.9 | 2.9 | 1.8 | 0 |
+| +1 | 10.0 | 2.0 | 1.6 | 0.3 |
+| +2 | 9.5 | 2.1 | 1.4 | **2.8** |
+| +3 | 8.3 | 2.6 | 1.5 | **2.0** |
+| +4 | 9.1 | 2.8 | 1.7 | 0 |
+
+The first error that the clients ever meet takes them down paths that the JVM had compiled away. It compiles them again, with two or
+three cores that the load does not have. Later stops cost it 0.6 of a core at most. That matches when the spike comes, and that it
+follows the first fault only. We did not prove it by removing the cause.
+
+## What we did
+
+The yardstick is the same for every system, so we left it alone. A broker can only make the clients' work lighter: it now answers
+consumers of trickles [less often](paired-turns.md). Real producers do not share one saturated JVM, and should not see this.
