@@ -10,7 +10,7 @@ We had turned mimalloc down [twice](gathering.md), for its memory. Both times we
 
 ## What we tried
 
-Single runs of the steady load on a shared machine, so the shares of a profile say more than the times would.
+Single runs at the steady rate on a shared machine, so the shares of a profile say more than the times would.
 
 | | Allocator and copies, in the profile | Peak memory |
 |---|--:|--:|

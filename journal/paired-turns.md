@@ -4,7 +4,7 @@
 
 With [a beat of 1 ms](gathering.md), a message cost about 72 µs of CPU, and its share of the beat another 44 (a fit to the
 figures at 1 and 2 ms). Each beat pays for a sync, which is three sleeps of the journal's thread, and for a packet to each of six
-peers. A longer beat is cheaper, but a write meets it nearly three times: at the leader, at the slower follower, after that
+peers. A longer beat is cheaper, but a write waits 2.8 beats in all: at the leader, at the slower follower, after that
 follower's sync, and at the leader again.
 
 ## The idea
@@ -31,7 +31,7 @@ Pairs save an eighth of the CPU for 0.7 ms at the median, and the p99 moved by l
 saves as much for twice the wait, in its one run. We kept pairs, at 1 ms: a longer beat buys little more, and the wait ranks above the CPU.
 
 We had reckoned on 83 µs. What is left does not follow the beat. In a profile a quarter of all time is sends, and two fifths of
-that is the kernel waking the client's idle virtual core, which on one machine is charged to the broker.
+that we take to be the kernel waking the client's idle virtual core, which on one machine is charged to the broker.
 
 ## Also tried, or only thought about
 

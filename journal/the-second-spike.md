@@ -8,7 +8,7 @@ wait of a crash and of a rolling restart (888 ms, against a goal of 500), and mu
 ## Wrong guesses
 
 - **The stock client's back-off**, doubling from 100 ms. We logged every refusal in a rolling restart. A stop caused about 230, all but
-  three of them with the new leader's name, which the client follows at once. They were over within 0.2 s.
+  three of them "not the leader", which names the new one, so that the client need not back off. They were over within 0.2 s.
 - **A follower dropped as slow**, since the waits were near that limit of 250 ms. We logged every turn and every sync over 1.5 ms.
   None around the spike took 40 ms.
 - **A full collection in the load.** Its log had none. Its young collections, 10 ms every 4.8 s, do explain the regular seconds with a
@@ -28,7 +28,7 @@ The load's threads, sampled each second around the first stop, in cores of the 1
 
 The first error that the clients ever meet takes them down paths that the JVM had compiled away. It compiles them again, with two or
 three cores that the load does not have. Later stops cost it 0.6 of a core at most. That matches when the spike comes, and that it
-follows the first fault only. We did not prove it by removing the cause.
+is worst after the first fault. We did not prove it by removing the cause.
 
 ## What we did
 
