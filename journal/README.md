@@ -61,4 +61,4 @@ what was measured and what is only reasoning. Read [the design](../docs/design.m
 - [fault-tests](fault-tests.md): real processes, sockets and disks, harmed under load.
 - [fuzzing](fuzzing.md): getting bad bytes past the checksums.
 - [load-generator](load-generator.md): thousands of producers, with every record checked.
-- [independent-check](independent-check.md): real clients under random faults, and the duplicates that only they showed.
+- [independent-check](independent-check.md): real clients under random faults, the duplicates that only they showed, and a deadlock in librdkafka.

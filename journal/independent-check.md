@@ -2,7 +2,7 @@
 
 The tests and the simulator were written with the code, and share its assumptions; the simulator's producer, above all,
 does what we believed that producers do. So [audit/](../audit/README.md) was written from the documents alone, with real
-clients. Its author read the code only after it had found something. The last pass is in
+clients. Its authors read the code only after it had found something. The last pass is in
 [guarantees.md](../docs/guarantees.md#the-independent-check).
 
 Each broker's machine draws the same schedule from a seed and harms only itself. So one program serves for network
@@ -78,6 +78,20 @@ minutes, 900 faults and 608 million records. Nothing was lost, moved or stored t
 Two runs failed `brokers_do_not_die_by_themselves`. In both, a wipe had met a full disk, so a broker was started with no data folder
 and not one byte to make it. It said so and exited, until there was room. No document promises otherwise, and we took the check to
 be wrong. It now excuses exactly that: exit code 1, at the start, with no folder and no room.
+
+Someone else reviewed that change, and the replacing of deadlocked consumers. The check also came to count a backup as a pause,
+since it stops the broker while it copies what is now a gigabyte.
+
+## The last pass
+
+Four runs of 30 minutes at `c366795`: 698 faults and 690 million records, and all 28 checks held.
+
+The longest wait, 8.0 s, showed a limit that the guarantees had not stated. One replica was stopped, and a second then found a
+flipped bit. The third led, but took no write until the first returned, because a damaged copy is not cut while it is one of the
+last two in sync. That is deliberate, and keeps promise 4, under which writes wait for a second replica. But the wait has no bound
+of its own, and the audit does not count latent damage as harm: **had the first stayed away 8 s longer, the run would have failed**
+`writes_resume_within_15_s`. We left the check as it is, and wrote the limit down. Fetching only the damaged range, without cutting
+what follows, might remove it; we have not tried.
 
 ## Faults of the first pass's check
 
