@@ -30,7 +30,7 @@ the code is that of 29b3f97, and 9703ba8 is the last commit without pairs.
 Pairs save an eighth of the CPU for 0.7 ms at the median, and the p99 moved by less than it does between runs. A plain beat of 1.5 ms
 saves as much for twice the wait, in its one run. We kept pairs, at 1 ms: a longer beat buys little more, and the wait ranks above the CPU.
 
-We had reckoned on 83 µs. What is left does not follow the beat. In a profile a quarter of all time is sends, and two fifths of
+We had reckoned on 83 µs, and with a full minute of warm-up it is 87 to 89. What is left does not follow the beat. In a profile a quarter of all time is sends, and two fifths of
 that we take to be the kernel waking the client's idle virtual core, which on one machine is charged to the broker.
 
 ## Also tried, or only thought about
