@@ -28,9 +28,14 @@ The load's threads, sampled each second around the first stop, in cores of the 1
 
 The first error that the clients ever meet takes them down paths that the JVM had compiled away. It compiles them again, with two or
 three cores that the load does not have. Later stops cost it 0.6 of a core at most. That matches when the spike comes, and that it
-is worst after the first fault. We did not prove it by removing the cause.
+is worst after the first fault. Two more trials, one run each at c366795, agree:
+
+- **Three kills in one run.** The worst second's p99 was 210 ms after the first, 29 ms after the second and 20 ms after the third.
+- **A JVM that compiles no path away** (`JAVA_TOOL_OPTIONS="-XX:PerMethodTrapLimit=0 -XX:PerBytecodeTrapLimit=0"`). The crash's longest wait was
+  72 ms, where it had been 585 to 641. The rolling restart's was 366 ms, where it had been 664 to 888. But the machine's host was also
+  quieter than in those runs, so the flags may not deserve all of that.
 
 ## What we did
 
-The yardstick is the same for every system, so we left it alone. A broker can only make the clients' work lighter: it now answers
+The yardstick is the same for every system, so we left it alone, and publish both goals as missed. A broker can only make the clients' work lighter: it now answers
 consumers of trickles [less often](paired-turns.md). Real producers do not share one saturated JVM, and should not see this.
