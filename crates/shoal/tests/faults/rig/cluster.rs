@@ -12,6 +12,7 @@ use tokio::runtime::{self, Runtime};
 use super::disk::Disk;
 use super::network::{Network, address_of};
 use super::observer::wait_for;
+use super::shim::Shim;
 use super::{Broker, system};
 use crate::limits::EVENTUALLY;
 
@@ -29,13 +30,18 @@ struct Machine {
     /// Its network namespace, while it has power.
     host: Option<File>,
     disk: Disk,
+    shim: Shim,
 }
 
 impl Cluster {
     pub(super) fn form(brokers: Broker) -> Self {
         let scratch = scratch_folder();
-        let machine =
-            |id| Machine { process: None, host: None, disk: Disk::new(scratch.join(format!("{id}"))) };
+        let machine = |id| Machine {
+            process: None,
+            host: None,
+            disk: Disk::new(scratch.join(format!("{id}"))),
+            shim: Shim::new(scratch.join(format!("{id}.shim"))),
+        };
         let mut cluster = Self {
             machines: (0..brokers).map(machine).collect(),
             network: Network::new(),
@@ -67,20 +73,26 @@ impl Cluster {
         &self.machines[broker as usize].disk
     }
 
+    pub(super) fn shim(&self, broker: Broker) -> &Shim {
+        &self.machines[broker as usize].shim
+    }
+
     pub fn start(&mut self, brokers: &[Broker]) {
         brokers.iter().for_each(|&id| self.start_with(id, &[]));
     }
 
     pub fn start_with(&mut self, id: Broker, flags: &[&str]) {
         note(format_args!("start {id} {flags:?}"));
-        let Machine { process, host, disk } = &mut self.machines[id as usize];
+        let join_list = JOIN_LIST.min(self.machines.len() as Broker);
+        let Machine { process, host, disk, shim } = &mut self.machines[id as usize];
         let peer_address = |id| format!("{}:9093", address_of(id));
-        let join: Vec<_> = (0..JOIN_LIST).map(peer_address).collect();
+        let join: Vec<_> = (0..join_list).map(peer_address).collect();
         let mut command = Command::new(env!("CARGO_BIN_EXE_shoal"));
         command.args(["broker", "--id", &id.to_string(), "--rack", &format!("rack{}", id % RACKS)]);
         command.args(["--listen", &client_address(id), "--peer-listen", &peer_address(id)]);
         command.args(["--join", &join.join(",")]).arg("--data-dir").arg(disk.data()).args(flags);
         command.env("SHOAL_CLUSTER_SECRET", "only for the fault tests");
+        shim.preload(&mut command);
         system::send_to_network(&mut command, host.get_or_insert_with(|| self.network.plug_in(id)));
         assert!(process.replace(Process::start(&mut command, log_path(id)).unwrap()).is_none());
     }

@@ -10,6 +10,8 @@ mod load;
 mod network;
 mod observer;
 mod probe;
+#[allow(dead_code, reason = "its first tests are being written")]
+mod shim;
 mod system;
 
 use std::io::{self, Write};
@@ -21,6 +23,8 @@ use load::Load;
 pub use network::Weather;
 pub use observer::wait_for;
 pub use probe::Probe;
+#[allow(unused_imports, reason = "its first tests are being written")]
+pub use shim::{DiskCalls, HANG};
 
 /// A broker's id. Broker `n` stands in rack `n % 3`, and the first three are the join list.
 pub type Broker = i32;
@@ -53,6 +57,16 @@ pub fn under_load(setup: Setup, story: impl FnOnce(&mut Cluster) + Send) {
             "a write failed, or a promise was broken"
         );
         assert!(report.acknowledged > 0 && report.checked == report.acknowledged);
+        cluster.assert_none_exited();
+    });
+}
+
+/// For a story that makes its own topics and writes, and checks them itself.
+#[allow(dead_code, reason = "its first tests are being written")]
+pub fn without_load(brokers: Broker, story: impl FnOnce(&mut Cluster) + Send) {
+    in_private(|| {
+        let mut cluster = Cluster::form(brokers);
+        story(&mut cluster);
         cluster.assert_none_exited();
     });
 }

@@ -1,0 +1,84 @@
+// Preloaded into every broker of the fault tests. It shifts the wall clock, and it delays the disk calls of
+// chosen threads. Its orders are in the file that SHOAL_TEST_SHIM names, which `shim.rs` changes while the
+// broker runs.
+#define _GNU_SOURCE
+#include <dlfcn.h>
+#include <fcntl.h>
+#include <stdatomic.h>
+#include <stdint.h>
+#include <stdlib.h>
+#include <string.h>
+#include <sys/mman.h>
+#include <sys/prctl.h>
+#include <time.h>
+#include <unistd.h>
+
+enum { READS = 1, WRITES = 2, SYNCS = 4 };
+
+static volatile struct {
+    int64_t clock_shift_s;
+    int64_t delay_us;
+    int64_t calls;
+    char thread[16];  // An empty name stands for every thread.
+    atomic_llong calls_delayed;
+} *orders;
+
+__attribute__((constructor)) static void map_orders(void) {
+    int file = open(getenv("SHOAL_TEST_SHIM"), O_RDWR | O_CLOEXEC);
+    orders = mmap(NULL, sizeof *orders, PROT_READ | PROT_WRITE, MAP_SHARED, file, 0);
+    if (orders == MAP_FAILED) abort();
+    close(file);
+}
+
+#define FIND_REAL(name)              \
+    static __typeof__(name) *real;   \
+    if (!real) real = dlsym(RTLD_NEXT, #name)
+
+int clock_gettime(clockid_t clock, struct timespec *time) {
+    FIND_REAL(clock_gettime);
+    int result = real(clock, time);
+    int is_wall_clock = clock == CLOCK_REALTIME || clock == CLOCK_REALTIME_COARSE;
+    if (orders && is_wall_clock) time->tv_sec += orders->clock_shift_s;
+    return result;
+}
+
+static int64_t monotonic_us(void) {
+    struct timespec time;
+    clock_gettime(CLOCK_MONOTONIC, &time);
+    return time.tv_sec * 1000000 + time.tv_nsec / 1000;
+}
+
+// The delay is read again while the call waits, so lifting it also frees the calls that hang.
+static void delay(int call) {
+    if (!orders || !orders->delay_us || !(orders->calls & call)) return;
+    char thread[16] = {0};
+    prctl(PR_GET_NAME, thread);
+    if (orders->thread[0] && strcmp(thread, (const char *)orders->thread)) return;
+    orders->calls_delayed++;
+    int64_t start = monotonic_us(), left;
+    while ((left = orders->delay_us - (monotonic_us() - start)) > 0) usleep(left < 10000 ? left : 10000);
+}
+
+ssize_t pread64(int file, void *bytes, size_t count, off64_t position) {
+    FIND_REAL(pread64);
+    delay(READS);
+    return real(file, bytes, count, position);
+}
+
+ssize_t pwrite64(int file, const void *bytes, size_t count, off64_t position) {
+    FIND_REAL(pwrite64);
+    delay(WRITES);
+    return real(file, bytes, count, position);
+}
+
+int fsync(int file) {
+    FIND_REAL(fsync);
+    delay(SYNCS);
+    return real(file);
+}
+
+int fdatasync(int file) {
+    FIND_REAL(fdatasync);
+    delay(SYNCS);
+    return real(file);
+}
