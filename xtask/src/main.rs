@@ -62,7 +62,7 @@ fn test(arguments: &[String]) -> Result<()> {
     run(&mut cargo("fmt --all --check"))?;
     run(&mut cargo("clippy --workspace --all-targets --locked -- --deny warnings"))?;
     run(cargo("test --workspace --locked --no-fail-fast").args(arguments))?;
-    run(&mut cargo(&format!("run --locked --package shoal-sim --profile sim -- {SEEDS}")))?;
+    run(&mut cargo(&format!("run --locked --package shoal-sim --profile sim -- {SEEDS} --every-mark")))?;
     fuzz::fuzz(&["15".into()])
 }
 

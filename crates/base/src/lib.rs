@@ -4,6 +4,7 @@ mod batch;
 mod encoding;
 mod frame;
 mod ids;
+pub mod marks;
 mod retention;
 mod time;
 

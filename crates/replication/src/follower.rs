@@ -1,6 +1,6 @@
 //! A replica that copies its leader's log.
 
-use shoal_base::{Batch, BrokerId, LeaderEpoch, Offset, PartitionId};
+use shoal_base::{Batch, BrokerId, LeaderEpoch, Offset, PartitionId, mark};
 use shoal_storage::PastProducers;
 
 use crate::context::{AfterSync, Context};
@@ -64,6 +64,7 @@ impl Follower {
         let id = self.session.partition;
         let log = cx.log(id);
         let start = log.start();
+        mark!("replication: a follower cuts back its log");
         match theirs.and_then(|(epoch, end)| Some(log.end_of_epoch(epoch)?.1.min(end))) {
             Some(shared) if shared >= start => cx.store.truncate(id, shared),
             _ if start == 0 => cx.store.truncate(id, 0),

@@ -29,6 +29,9 @@ struct Args {
     /// Begin no more seeds once one has failed.
     #[arg(long)]
     fail_fast: bool,
+    /// Fail unless the seeds, taken together, reach every coverage mark in the brokers' code.
+    #[arg(long)]
+    every_mark: bool,
 }
 
 fn parse_seeds(text: &str) -> Result<Range<u64>, std::num::ParseIntError> {
@@ -50,5 +53,7 @@ fn main() -> ExitCode {
         None => run_seeds(seeds, args.threads, run),
     };
     println!("{tally}{} of {count} seeds passed in {:.1?}", count - failures.len(), began.elapsed());
-    if failures.is_empty() { ExitCode::SUCCESS } else { ExitCode::FAILURE }
+    let missed = if args.every_mark { tally.missed_marks() } else { Default::default() };
+    missed.iter().for_each(|mark| println!("no seed reached the mark \"{mark}\""));
+    if failures.is_empty() && missed.is_empty() { ExitCode::SUCCESS } else { ExitCode::FAILURE }
 }

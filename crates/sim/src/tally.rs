@@ -1,6 +1,6 @@
 //! Counts of what happened, which show that a run that passed had something to survive.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -17,6 +17,11 @@ impl Tally {
 
     pub fn get(&self, what: &str) -> u64 {
         self.0.get(what).copied().unwrap_or(0)
+    }
+
+    /// The modes that the brokers' code names with [`shoal_base::mark`], and that no run entered.
+    pub fn missed_marks(&self) -> BTreeSet<&'static str> {
+        shoal_base::marks::all().filter(|mark| self.get(mark) == 0).collect()
     }
 }
 

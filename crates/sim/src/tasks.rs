@@ -40,6 +40,8 @@ impl Drop for EndTasks {
 impl Sim {
     /// Runs until `main` ends. The machines begin with empty disks, and no broker is started.
     pub(crate) fn run(setup: Setup, main: impl AsyncFnOnce(Sim) + 'static) -> Report {
+        // A run that panicked on this thread has left its marks behind.
+        shoal_base::marks::take_reached();
         let world = RefCell::new(World::new(setup));
         let sim = Self(Rc::new(Shared {
             world,

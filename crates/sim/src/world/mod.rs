@@ -199,6 +199,7 @@ impl World {
 
     pub fn report(&self) -> Report {
         let mut tally = self.tally.clone();
+        shoal_base::marks::take_reached().into_iter().for_each(|(mark, count)| tally.add(mark, count));
         tally.add("run: events", self.events);
         tally.add("run: simulated seconds", self.now.as_secs());
         Report { tally, fingerprint: self.fingerprint.finish() }
