@@ -15,7 +15,7 @@ name a task:
   cargo xtask test [ARGS]      fetch what the tests need, then check format and lints, and run them all
   cargo xtask fetch            only fetch it
   cargo xtask fuzz [SECONDS]   fuzz every port and file format, or the targets named after the seconds
-  cargo xtask plant [BUGS]     plant each bug of xtask/bugs in a scratch copy, and see the simulator catch it
+  cargo xtask plant [BUGS]     plant each bug of xtask/bugs in a scratch copy, and see it caught
   cargo xtask yardstick ARGS   measure Shoal beside Apache Kafka (see yardstick/README.md)
   cargo xtask compare run      repeat the published series (see docs/benchmarks.md)
   cargo xtask capacity SYSTEM  find the highest rate that three brokers hold (see docs/capacity.md)

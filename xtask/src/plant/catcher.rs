@@ -1,0 +1,105 @@
+//! What may catch a planted bug, and how each is run in the scratch copy.
+
+use std::fmt;
+use std::process::Command;
+
+use anyhow::{Result, bail, ensure};
+
+use super::{scratch, stdout_of};
+use crate::{SEEDS, cargo};
+
+/// The quorum's own scripts can time a fault to a single Raft message.
+const SCRIPTS: &str = "--package shoal-sim --package shoal-quorum --profile sim \
+    --test scripts --test regressions --test cluster";
+
+/// A patch names each of its catchers on a line that begins with `Caught by:`, and every one must catch it.
+#[derive(PartialEq, Eq, PartialOrd, Ord)]
+pub enum Catcher {
+    /// `the simulator`: its seeds or its scripts. This is the catcher of a patch that names none.
+    Simulator,
+    /// `cargo test ARGUMENTS`
+    Tests(String),
+    /// `cargo xtask fuzz SECONDS TARGET`
+    Fuzzer(String),
+}
+
+impl Catcher {
+    pub fn named_in(patch: &str) -> Result<Vec<Self>> {
+        let named = patch.lines().filter_map(|line| line.strip_prefix("Caught by:"));
+        let catchers: Vec<_> = named.map(|name| Self::parse(name.trim())).collect::<Result<_>>()?;
+        Ok(if catchers.is_empty() { vec![Self::Simulator] } else { catchers })
+    }
+
+    fn parse(name: &str) -> Result<Self> {
+        if name == "the simulator" {
+            Ok(Self::Simulator)
+        } else if let Some(arguments) = name.strip_prefix("cargo test ") {
+            Ok(Self::Tests(arguments.to_owned()))
+        } else if let Some(arguments) = name.strip_prefix("cargo xtask fuzz ") {
+            Ok(Self::Fuzzer(arguments.to_owned()))
+        } else {
+            bail!("`{name}` is none of `the simulator`, `cargo test ...` and `cargo xtask fuzz ...`")
+        }
+    }
+
+    /// Returns what failed. A build that fails is an error, so that it cannot pass for a catch.
+    pub fn hunt(&self) -> Result<Vec<String>> {
+        match self {
+            Self::Simulator => {
+                let scripts = failed_tests(&format!("{SCRIPTS} -- --skip chaos::"))?;
+                Ok(lowest_failed_seed()?.into_iter().chain(scripts).collect())
+            }
+            Self::Tests(arguments) => failed_tests(arguments),
+            Self::Fuzzer(arguments) => fuzzer_findings(arguments),
+        }
+    }
+}
+
+impl fmt::Display for Catcher {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Simulator => write!(f, "the simulator"),
+            Self::Tests(arguments) => write!(f, "`cargo test {arguments}`"),
+            Self::Fuzzer(arguments) => write!(f, "`cargo xtask fuzz {arguments}`"),
+        }
+    }
+}
+
+fn lowest_failed_seed() -> Result<Option<String>> {
+    stdout_of(&mut in_scratch(&format!("build {SCRIPTS} --bins")))?;
+    let run = Command::new(scratch().join("target/sim/shoal-sim")).args([SEEDS, "--fail-fast"]).output()?;
+    let failed_seed = |line: &str| {
+        let (seed, _) = line.strip_prefix("seed ")?.split_once(": ")?;
+        Some((seed.parse::<u64>().ok()?, line.to_owned()))
+    };
+    let lowest = String::from_utf8_lossy(&run.stdout).lines().filter_map(failed_seed).min();
+    ensure!(run.status.success() == lowest.is_none(), "the seeds ended with {}", run.status);
+    Ok(lowest.map(|(_, line)| line))
+}
+
+fn failed_tests(arguments: &str) -> Result<Vec<String>> {
+    stdout_of(&mut in_scratch(&format!("test --no-run {arguments}")))?;
+    let run = in_scratch(&format!("test --no-fail-fast {arguments}")).output()?;
+    let printed = String::from_utf8_lossy(&run.stdout);
+    let failed = printed.lines().filter_map(|line| line.strip_suffix(" ... FAILED"));
+    let mut failed: Vec<_> = failed.map(str::to_owned).collect();
+    failed.sort();
+    ensure!(run.status.success() == failed.is_empty(), "the tests ended with {}", run.status);
+    ensure!(!failed.is_empty() || printed.contains(" ... ok"), "`cargo test {arguments}` runs no test");
+    Ok(failed)
+}
+
+fn fuzzer_findings(arguments: &str) -> Result<Vec<String>> {
+    let run = in_scratch(&format!("xtask fuzz {arguments}")).output()?;
+    let printed = String::from_utf8_lossy(&run.stderr);
+    let found = printed.contains("the fuzzer found something");
+    ensure!(run.status.success() != found, "{}", printed.trim_end());
+    let trouble = printed.lines().find(|line| line.contains("panicked") || line.contains("ERROR"));
+    Ok(found.then(|| format!("fuzz {}", trouble.unwrap_or(arguments))).into_iter().collect())
+}
+
+fn in_scratch(arguments: &str) -> Command {
+    let mut command = cargo(arguments);
+    command.current_dir(scratch()).env("CARGO_TARGET_DIR", scratch().join("target"));
+    command
+}
