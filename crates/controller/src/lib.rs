@@ -27,7 +27,7 @@ use rand::rngs::SmallRng;
 use shoal_base::{BrokerId, Incarnation, Moment, Now, Sender, earliest};
 use shoal_metadata::{Admin, Image, Record, Refusal, Request, words};
 
-use crate::admin::Desk;
+use crate::admin::{Desk, SizeLimit};
 use crate::draft::Draft;
 use crate::history::History;
 use crate::inbox::{Inbox, Verdict};
@@ -52,6 +52,7 @@ pub struct Controller {
     reports: Reports,
     resignations: Resignations,
     repair: Repair,
+    size_limit: SizeLimit,
     /// The last answer of [`Self::choose_voters`] that called for a change, and the event that tells of it.
     wanted_voters: Vec<BrokerId>,
     voters_note: Option<String>,
@@ -66,6 +67,7 @@ impl Controller {
             reports: Reports::default(),
             resignations: Resignations::default(),
             repair: Repair::new(now.at),
+            size_limit: SizeLimit::default(),
             wanted_voters: Vec::new(),
             voters_note: None,
             rng: SmallRng::seed_from_u64(seed),
@@ -127,7 +129,8 @@ impl Controller {
         while draft.len() < RECORDS_WORTH_A_COMMIT
             && let Some((token, admin)) = self.inbox.next_admin()
         {
-            replies.push((token, desk.answer(&mut draft, admin)));
+            let admitted = self.size_limit.admit(now.at, draft.image(), &admin);
+            replies.push((token, admitted.and_then(|()| desk.answer(&mut draft, admin))));
         }
         desk.close(&mut draft);
 

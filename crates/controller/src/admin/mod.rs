@@ -4,12 +4,14 @@
 mod access;
 mod configs;
 mod partitions;
+mod size_limit;
 mod topics;
 
 use rand::rngs::SmallRng;
 use shoal_base::{BrokerId, PartitionId, TopicId};
 use shoal_metadata::{Admin, Image, Partition, Record, Refusal, RefusalKind, Topic};
 
+pub use self::size_limit::SizeLimit;
 use crate::draft::Draft;
 use crate::layout::Layout;
 use crate::recovery::Reports;

@@ -1,7 +1,7 @@
 //! What clients and operators ask for.
 
 use shoal_base::{BrokerId, TopicId};
-use shoal_metadata::{Admin, NewPartitions, RefusalKind};
+use shoal_metadata::{Acl, Admin, NewPartitions, Operation, RefusalKind, ResourceKind, Rule};
 
 use crate::world::{P, World, ids};
 
@@ -145,4 +145,30 @@ fn a_drain_that_could_never_end_is_refused() {
         world.admin(Admin::Drain { broker: BrokerId(1), cancel: false }),
         Err(RefusalKind::InvalidRequest)
     );
+}
+
+#[test]
+fn the_metadata_stops_growing_at_its_limit_and_can_still_be_made_smaller() {
+    let mut world = World::with_one_partition(4);
+    let acl = |number: usize| {
+        let rule = Rule { host: "*".into(), operation: Operation::Read, allow: true };
+        let principal = format!("User:{number:060000}");
+        Admin::CreateAcl(Acl {
+            principal,
+            kind: ResourceKind::Topic,
+            name: "t".into(),
+            prefixed: false,
+            rule,
+        })
+    };
+    for number in 0..2000 {
+        if number % 100 == 0 {
+            world.wait(1000);
+        }
+        _ = world.admin(acl(number));
+    }
+    assert!((60 << 20..=64 << 20).contains(&shoal_base::encode(&world.image).len()));
+    assert_eq!(world.admin(acl(2000)), Err(RefusalKind::InvalidRequest));
+    assert_eq!(world.admin(configure("retention.ms", Some("1000"), false)), Ok(()));
+    assert_eq!(world.admin(Admin::DeleteTopic(P.topic)), Ok(()));
 }
