@@ -3,7 +3,7 @@
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 use shoal_base::BrokerId;
-use shoal_metadata::{Image, Motion, Standing};
+use shoal_metadata::{Broker, Duty, Image, Motion, Standing};
 
 /// A partition counts as at most one of `offline`, `read_only` and `short`: the worst that holds.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -11,8 +11,11 @@ pub struct Counts {
     pub total: usize,
     /// Without a leader.
     pub offline: usize,
-    /// With a leader, but too few live copies in sync to take a write.
+    /// With a leader, but too few live copies that are in sync and have room to take a write.
     pub read_only: usize,
+    /// Those of the read-only that have a copy on a full disk.
+    #[serde(default)]
+    pub out_of_space: usize,
     /// Taking writes, with fewer copies than it should have.
     pub short: usize,
     pub moving: usize,
@@ -28,6 +31,7 @@ pub struct TopicSummary {
 #[derive(Clone, Copy, Default)]
 pub(crate) struct Holdings {
     live: bool,
+    full: bool,
     pub leaders: usize,
     pub copies: usize,
     /// Copies that it ought to have in sync, and has not.
@@ -42,28 +46,37 @@ pub(crate) struct Census {
 
 impl Census {
     pub fn of(image: &Image) -> Self {
-        let nothing_yet = |live| Holdings { live, ..Holdings::default() };
+        let nothing_yet = |broker: &Broker| Holdings {
+            live: broker.is_live(),
+            full: broker.duty == Duty::Full,
+            ..Holdings::default()
+        };
         let mut brokers: FxHashMap<_, _> =
-            image.brokers().map(|broker| (broker.id(), nothing_yet(broker.is_live()))).collect();
+            image.brokers().map(|broker| (broker.id(), nothing_yet(broker))).collect();
         let (mut partitions, mut topics) = (Counts::default(), Vec::new());
         for topic in image.topics() {
             let mut counts = Counts { total: topic.partitions.len(), ..Counts::default() };
             for partition in &topic.partitions {
-                let mut sound = 0;
+                let (mut sound, mut has_full_copy, mut has_full_leader) = (0, false, false);
                 for replica in &partition.replicas {
                     let holder = brokers.entry(replica.broker).or_default();
                     let is_sound = holder.live && replica.standing == Standing::Trusted;
-                    sound += usize::from(is_sound);
+                    let leads = partition.leader == Some(replica.broker);
+                    // A full broker stays in sync on record if it cannot be spared, but stores nothing.
+                    sound += usize::from(is_sound && !holder.full);
+                    has_full_copy |= holder.full;
+                    has_full_leader |= holder.full && leads;
                     holder.copies += 1;
-                    holder.leaders += usize::from(partition.leader == Some(replica.broker));
+                    holder.leaders += usize::from(leads);
                     holder.behind += usize::from(!is_sound && replica.motion == Motion::Staying);
                 }
                 // A copy on its way makes a partition no weaker than it was.
                 let had = partition.replicas.iter().filter(|it| it.motion != Motion::Arriving).count();
                 if partition.leader.is_none() {
                     counts.offline += 1;
-                } else if sound < partition.least_in_sync().max(topic.config.min_in_sync) {
+                } else if has_full_leader || sound < partition.least_in_sync().max(topic.config.min_in_sync) {
                     counts.read_only += 1;
+                    counts.out_of_space += usize::from(has_full_copy);
                 } else if sound < had {
                     counts.short += 1;
                 }
@@ -83,6 +96,7 @@ impl Counts {
         self.total += other.total;
         self.offline += other.offline;
         self.read_only += other.read_only;
+        self.out_of_space += other.out_of_space;
         self.short += other.short;
         self.moving += other.moving;
     }

@@ -65,9 +65,19 @@ pub fn list(from: Viewpoint<'_>, partitions: Counts, brokers: &[BrokerStatus]) -
             "Start the missing brokers. If they are gone for good, `shoal force-leader` shows what would be lost.",
         );
     }
-    if partitions.read_only > 0 {
+    if partitions.out_of_space > 0 {
         found(
-            format!("too few copies in sync to take writes on {}", count(partitions.read_only, "partition")),
+            format!(
+                "too few copies with disk space to take writes on {}",
+                count(partitions.out_of_space, "partition")
+            ),
+            "Delete a topic, shorten retention or grow the disks. The first two work with no byte free.",
+        );
+    }
+    let out_of_sync = partitions.read_only - partitions.out_of_space;
+    if out_of_sync > 0 {
+        found(
+            format!("too few copies in sync to take writes on {}", count(out_of_sync, "partition")),
             "Bring back a broker that holds a copy. Until it has caught up, reads too may stop short of the end.",
         );
     }

@@ -88,10 +88,12 @@ fn partitions_that_refuse_writes() {
         }
     });
     expect![[r#"
-        Failing. Writes are refused on 2 of 6 partitions.
+        Failing. Writes are refused on 3 of 6 partitions.
 
         - No leader for 1 partition; orders-3 is waiting for broker 3 or broker 4 to return: broker 5 has restarted or found damage, and may lack writes.
           Start the missing brokers. If they are gone for good, `shoal force-leader` shows what would be lost.
+        - Too few copies with disk space to take writes on 1 partition.
+          Delete a topic, shorten retention or grow the disks. The first two work with no byte free.
         - Too few copies in sync to take writes on 1 partition.
           Bring back a broker that holds a copy. Until it has caught up, reads too may stop short of the end.
         - Brokers 3, 4 are dead.
@@ -100,7 +102,7 @@ fn partitions_that_refuse_writes() {
           Free some space or shorten retention; service resumes by itself.
         - Broker 5 is catching up.
           There is nothing to do.
-        - A copy is missing from 2 of 6 partitions.
+        - A copy is missing from 3 of 6 partitions.
           No acknowledged write is lost, but another failure could stop writes there.
         - Broker 4 is being drained.
           `shoal drain ID` shows how far it has come.
@@ -108,7 +110,7 @@ fn partitions_that_refuse_writes() {
         cluster     -, as broker 0 sees it
         controller  broker 0
         voters      0, 1, 2
-        partitions  6 in 1 topic, 1 offline, 1 read-only, 2 short of a copy
+        partitions  6 in 1 topic, 1 offline, 2 read-only, 3 short of a copy
 
         BROKER  RACK   STATE        ADDRESS     LEADERS  COPIES  NOTES
              0  rack0  up           host0:9092        1       3  controller
