@@ -8,6 +8,9 @@ use shoal_records::RecordError;
 use shoal_replication::Refusal;
 use shoal_wire::{ErrorCode, StrBytes};
 
+pub const EVICTED_MESSAGE: &str = "This batch may or may not have been stored: the broker has too many \
+    producers to remember, and has evicted this one. See producer.state.max.bytes.";
+
 /// Why one part of a request failed.
 #[derive(Clone, Debug)]
 pub(crate) struct Failure {
@@ -53,12 +56,16 @@ pub(crate) fn code_of(refusal: Refusal) -> ErrorCode {
         Refusal::DiskTrouble => ErrorCode::KafkaStorageError,
         Refusal::OutOfOrderSequence => ErrorCode::OutOfOrderSequenceNumber,
         Refusal::StaleProducerEpoch => ErrorCode::InvalidProducerEpoch,
+        // Told UNKNOWN_PRODUCER_ID or OUT_OF_ORDER_SEQUENCE_NUMBER, Java's producer renumbers the batch and
+        // sends it again, and so stores it twice without a word. This error reaches the application.
+        Refusal::EvictedProducer => ErrorCode::UnknownServerError,
     }
 }
 
 impl From<Refusal> for Failure {
     fn from(refusal: Refusal) -> Self {
-        code_of(refusal).into()
+        let message = (refusal == Refusal::EvictedProducer).then_some(EVICTED_MESSAGE.into());
+        Self { code: code_of(refusal), message }
     }
 }
 

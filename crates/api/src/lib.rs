@@ -45,6 +45,7 @@ use crate::security::Logins;
 
 pub use connections::{ConnectionId, Origin};
 pub use data::GAP_MESSAGE;
+pub use failure::EVICTED_MESSAGE;
 pub use request::Request;
 pub use security::{CheckedPassword, PasswordCheck, Passwords, Policy};
 pub use shoal_wire::Malformed;
@@ -157,8 +158,14 @@ impl Api {
         self.waiting = waiting;
     }
 
-    pub fn load(&mut self, now: Now) -> Load {
-        Load { traffic: self.meter.total(now.unix_ms).clone(), connections: self.connections.len() }
+    pub fn load(&mut self, now: Now, replicas: &Replicas) -> Load {
+        let producers = replicas.producer_usage();
+        Load {
+            traffic: self.meter.total(now.unix_ms).clone(),
+            connections: self.connections.len(),
+            producer_state_bytes: producers.bytes,
+            evicted_producers: producers.evictions,
+        }
     }
 
     pub fn handle_admin_reply(&mut self, token: u64, reply: Reply) {

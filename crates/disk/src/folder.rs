@@ -4,6 +4,7 @@ use std::collections::HashMap;
 use std::fs::{self, OpenOptions};
 use std::io;
 use std::mem::MaybeUninit;
+use std::ops::Range;
 use std::os::fd::AsRawFd;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
@@ -167,6 +168,32 @@ fn reopen_direct(_: &fs::File) -> Option<fs::File> {
     None
 }
 
+enum Space {
+    Take,
+    GiveBack,
+}
+
+impl FolderFile {
+    #[cfg(target_os = "linux")]
+    fn fallocate(&self, space: Space, range: Range<u64>) -> io::Result<()> {
+        let mode = match space {
+            Space::Take => 0,
+            Space::GiveBack => libc::FALLOC_FL_PUNCH_HOLE | libc::FALLOC_FL_KEEP_SIZE,
+        };
+        let (start, len) = (range.start as libc::off_t, (range.end - range.start) as libc::off_t);
+        // SAFETY: the descriptor is open, and the call touches no memory of ours.
+        match unsafe { libc::fallocate(self.file.as_raw_fd(), mode, start, len) } {
+            0 => Ok(()),
+            _ => Err(io::Error::last_os_error()),
+        }
+    }
+
+    #[cfg(not(target_os = "linux"))]
+    fn fallocate(&self, _: Space, _: Range<u64>) -> io::Result<()> {
+        Err(io::ErrorKind::Unsupported.into())
+    }
+}
+
 impl File for FolderFile {
     fn size(&self) -> io::Result<u64> {
         Ok(self.file.metadata()?.len())
@@ -186,6 +213,22 @@ impl File for FolderFile {
 
     fn sync(&self) -> io::Result<()> {
         self.file.sync_data()
+    }
+
+    fn allocate(&self, size: u64) -> io::Result<()> {
+        if self.fallocate(Space::Take, 0..size).is_ok() {
+            return Ok(());
+        }
+        // Not every file system can do that. If it was room that was lacking, this takes what there is.
+        let zeros = vec![0; 64 << 10];
+        for at in (self.size()?..size).step_by(zeros.len()) {
+            self.write_at(at, &zeros[..zeros.len().min((size - at) as usize)])?;
+        }
+        Ok(())
+    }
+
+    fn punch_hole(&self, blocks: Range<u64>) -> io::Result<()> {
+        self.fallocate(Space::GiveBack, blocks)
     }
 
     fn write_through(&self, position: u64, blocks: &Blocks) -> io::Result<()> {

@@ -6,13 +6,16 @@
 mod blocks;
 mod folder;
 mod memory;
+mod reserve;
 
 use std::io;
+use std::ops::Range;
 use std::sync::Arc;
 
 pub use blocks::{BLOCK, Blocks};
 pub use folder::FolderDisk;
 pub use memory::MemoryDisk;
+pub use reserve::Reserve;
 
 /// One flat folder of files.
 pub trait Disk: Send + Sync {
@@ -39,6 +42,11 @@ pub trait File: Send + Sync {
     /// Until this returns, a power cut may drop or tear any write. After it fails, nothing is known
     /// about the file, and trying again proves nothing.
     fn sync(&self) -> io::Result<()>;
+
+    /// Makes the file at least this long, and takes the room for all of it from the disk.
+    fn allocate(&self, size: u64) -> io::Result<()>;
+    /// Gives the room of these whole blocks back to the disk. They read as zeros, and the size stays.
+    fn punch_hole(&self, blocks: Range<u64>) -> io::Result<()>;
 
     /// Writes at a multiple of [`BLOCK`] and syncs what it wrote, as cheaply as the disk can.
     fn write_through(&self, position: u64, blocks: &Blocks) -> io::Result<()> {

@@ -50,7 +50,8 @@ fn cluster(page: &mut Page, sample: &Sample, status: &Status) {
     page.gauge("shoal_cluster_topics", "Topics.", status.topics.len());
     page.gauge("shoal_cluster_partitions", "Partitions.", partitions.total);
     page.gauge("shoal_cluster_partitions_offline", "Partitions without a leader.", partitions.offline);
-    page.gauge("shoal_cluster_partitions_read_only", "With too few copies in sync to take writes.", partitions.read_only);
+    page.gauge("shoal_cluster_partitions_read_only", "With too few copies in sync, or with room, to take writes.", partitions.read_only);
+    page.gauge("shoal_cluster_partitions_out_of_space", "Those of them that have a copy on a full disk.", partitions.out_of_space);
     page.gauge("shoal_cluster_partitions_short", "Taking writes, but short of a copy.", partitions.short);
     page.gauge("shoal_cluster_partitions_moving", "With a copy on its way to another broker.", partitions.moving);
 }
@@ -68,6 +69,8 @@ fn broker(page: &mut Page, sample: &Sample, status: &Status) {
     page.gauge("shoal_copies_behind", "Those of them that are not in sync.", me.map_or(0, |me| me.copies_behind));
     page.gauge("shoal_stalled_seconds", "For how long its data disk or thread has been stuck.", sample.stalled_for.as_secs_f64());
     page.gauge("shoal_client_connections", "Open connections from clients.", sample.load.connections);
+    page.gauge("shoal_producer_state_bytes", "Its memory for recognising producers' retries.", sample.load.producer_state_bytes);
+    page.counter("shoal_evicted_producers_total", "Producers that a partition forgot early, for lack of that memory.", sample.load.evicted_producers);
 }
 
 #[derive(Default)]

@@ -114,7 +114,7 @@ impl DataPlane {
             DataInput::Control(ToData::Checkup { waiting }) => {
                 replicas.sound(now);
                 api.handle_waiting(waiting);
-                let checkup = FromData::Checkup(replicas.disk_health(now), Box::new(api.load(now)));
+                let checkup = FromData::Checkup(replicas.disk_health(now), Box::new(api.load(now, replicas)));
                 self.outputs.push(DataOutput::Control(checkup));
                 if !self.serving && *self.explain_at.get_or_insert(now.at + SLOW_START) <= now.at {
                     self.outputs.push(DataOutput::Listen);

@@ -22,7 +22,7 @@ use shoal_base::ClusterId;
 pub use shoal_membership::Knock;
 use shoal_metadata::Registration;
 pub use shoal_quorum::{self as quorum, StartError};
-pub use shoal_replication::LinkId;
+pub use shoal_replication::{LARGEST_FRAME, LinkId};
 pub use shoal_storage as storage;
 
 #[derive(Clone, Debug)]

@@ -74,7 +74,7 @@ impl Replicas {
         Some(peer)
     }
 
-    /// Returns how many bytes of batches there were.
+    /// Returns how many bytes the sender is to be given credit for.
     fn read_messages(&mut self, from: BrokerId, frame: &mut FrameReader) -> Result<usize, BadFrame> {
         let mut batch_bytes = 0;
         while let Some(message) = frame.message()? {
@@ -90,12 +90,14 @@ impl Replicas {
                         _ => _ = self.refuse_if_ended(from, session.partition, session.epoch),
                     }
                 }
-                Message::ToFollower(session, said) => match self.roles.get_mut(&session.partition) {
-                    Some(Role::Follower(follower)) if follower.is_in(from, session) => {
+                Message::ToFollower(session, said) => {
+                    batch_bytes += said.credited_bytes();
+                    if let Some(Role::Follower(follower)) = self.roles.get_mut(&session.partition)
+                        && follower.is_in(from, session)
+                    {
                         follower.handle(cx, said)
                     }
-                    _ => {}
-                },
+                }
                 Message::ToLeader(session, said) => self.pass_to_leader(from, session, said),
                 Message::Check { partition, epoch, round } => {
                     if !self.refuse_if_ended(from, partition, epoch) {

@@ -29,7 +29,7 @@ mod serve;
 mod sounding;
 mod stride;
 
-pub use link::LinkId;
+pub use link::{LARGEST_FRAME, LinkId};
 pub use notice::{Notice, Output, Refusal, Waiter, Written};
 pub use replicas::Replicas;
 pub use serve::Leading;

@@ -9,7 +9,7 @@ pub enum Message {
     /// The first message each way.
     Hello(ClusterId, BrokerId, Incarnation),
     Ping,
-    /// This many more bytes of batches are off the receiver's hands. Zero answers a `Ping`.
+    /// This many more bytes of batches and producer state are off the receiver's hands. Zero answers a `Ping`.
     Credit(usize),
     /// A batch follows in the frame.
     Append {
@@ -72,4 +72,11 @@ pub enum FromLeader {
     Discard,
     /// The high watermark, when no batch is there to carry it.
     Committed(Offset),
+}
+
+impl FromLeader {
+    /// What the receiver gives credit for once it has synced the message, as it does for a batch.
+    pub fn credited_bytes(&self) -> usize {
+        if let Self::Restart { past, .. } = self { past.bytes() as usize } else { 0 }
+    }
 }

@@ -34,6 +34,8 @@ pub enum Refusal {
     OutOfOrderSequence,
     #[error("the producer has a newer epoch")]
     StaleProducerEpoch,
+    #[error("the producer's state was evicted, and the batch may have been stored before")]
+    EvictedProducer,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

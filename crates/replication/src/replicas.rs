@@ -6,7 +6,7 @@ use std::time::Duration;
 use rustc_hash::FxHashMap;
 use shoal_base::{BrokerId, Moment, Now, PartitionId, Sender, earliest};
 use shoal_metadata::Image;
-use shoal_storage::{self as storage, Done, Health, Job, Store};
+use shoal_storage::{self as storage, Done, Health, Job, ProducerUsage, Store};
 
 use crate::catch_up::Throttle;
 use crate::context::{AfterSync, Asked, Context};
@@ -95,6 +95,10 @@ impl Replicas {
 
     pub fn disk_health(&self, now: Now) -> Health {
         self.cx.store.health(now)
+    }
+
+    pub fn producer_usage(&self) -> ProducerUsage {
+        self.cx.store.producer_usage()
     }
 
     /// Turns what the disk has finished into acknowledgements and notices. Callers that answer clients

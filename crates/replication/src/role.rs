@@ -60,6 +60,7 @@ impl Replicas {
     pub fn handle_image(&mut self, now: Now, image: Image, delta: &Delta) {
         self.set_time(now);
         self.cx.image = image.clone();
+        self.cx.store.set_producer_budget(image.settings().producer_state_bytes);
 
         let mut touched = Vec::new();
         let mut examine = |(id, partition): (PartitionId, &Partition)| {

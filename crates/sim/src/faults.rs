@@ -158,6 +158,12 @@ impl Sim {
         device.disk.set_capacity(Some(device.disk.used_bytes() + bytes_left));
     }
 
+    /// As on a file system where a reserve keeps no room, so that the broker's writes do fail.
+    pub fn fill_disk_despite_reserve(&self, broker: BrokerId, drive: Drive, bytes_left: u64) {
+        self.fill_disk(broker, drive, bytes_left);
+        self.world().machine(broker).device(drive).disk.fill_despite_reserve(bytes_left);
+    }
+
     /// Ends slowness, hanging, failing and fullness. What is on the disk stays as it is.
     pub fn repair_disk(&self, broker: BrokerId, drive: Drive) {
         let world = &mut *self.world();

@@ -6,25 +6,27 @@
 use std::collections::{BTreeSet, VecDeque};
 use std::io::ErrorKind;
 use std::mem;
+use std::ops::Range;
 use std::time::Duration;
 
-use shoal_base::Moment;
-use shoal_disk::Disk;
+use shoal_base::{Moment, Offset};
+use shoal_disk::{Disk, Reserve};
 
 use crate::checkpoint::{self, Checkpoint};
-use crate::segment::{FileId, Piece, Segment};
+use crate::segment::{FileId, Piece, Segment, make_holes};
 use crate::trouble::Trouble;
 
 const CHECKPOINT_STEPS_A_ROUND: usize = 16;
 const RETRY: Duration = Duration::from_millis(500);
 
-#[derive(PartialEq)]
 pub(crate) enum Garbage {
     Segment(FileId),
     /// Any other file, by its name.
     File(String),
     /// What a closed segment's file holds beyond this size.
     End(FileId, u64),
+    /// What these batches of a segment take in shared files. Recovery must no longer replay them.
+    SharedBatches(Segment, Range<Offset>),
 }
 
 impl Garbage {
@@ -58,11 +60,14 @@ pub(crate) struct Background {
     first_copy: usize,
     in_flight: bool,
     retry_at: Option<Moment>,
+    reserve: Reserve,
+    /// The part of the reserve that segments must leave.
+    last_resort: u64,
 }
 
 impl Background {
-    pub fn new(first_copy: usize) -> Self {
-        Self { first_copy, ..Self::default() }
+    pub fn new(first_copy: usize, reserve: Reserve, last_resort: u64) -> Self {
+        Self { first_copy, reserve, last_resort, ..Self::default() }
     }
 
     pub fn is_in_flight(&self) -> bool {
@@ -102,7 +107,9 @@ impl Background {
 
     /// Goes ahead of all else, which may be waiting for the room.
     pub fn remove(&mut self, file: Garbage) {
-        self.steps.retain(|step| !matches!(step, Step::Write(piece) if Garbage::Segment(piece.file) == file));
+        if let Garbage::Segment(file) = file {
+            self.steps.retain(|step| !matches!(step, Step::Write(piece) if piece.file == file));
+        }
         self.steps.push_front(Step::Remove(file));
     }
 
@@ -127,7 +134,16 @@ impl Background {
         self.in_flight = even_if_empty || self.is_stuck() || !self.steps.is_empty();
         let steps = mem::take(&mut self.steps);
         self.in_flight.then(|| {
-            Box::new(Round { began: now, writes_back: false, steps, free_bytes: None, trouble: None })
+            Box::new(Round {
+                began: now,
+                writes_back: false,
+                steps,
+                reserve: self.reserve.clone(),
+                last_resort: self.last_resort,
+                reserve_bytes: None,
+                free_bytes: None,
+                trouble: None,
+            })
         })
     }
 
@@ -145,6 +161,10 @@ pub(crate) struct Round {
     pub writes_back: bool,
     /// Those not done yet.
     steps: VecDeque<Step>,
+    reserve: Reserve,
+    last_resort: u64,
+    /// What the reserve should hold, and once the round has run, what it does.
+    pub reserve_bytes: Option<u64>,
     pub free_bytes: Option<u64>,
     trouble: Option<Trouble>,
 }
@@ -153,12 +173,15 @@ impl Round {
     pub fn run(&mut self, disk: &dyn Disk) {
         let mut buffer = Vec::new();
         while let Some(step) = self.steps.front_mut() {
-            self.trouble = step.run(disk, &mut buffer, self.writes_back).err();
+            let keep = if matches!(step, Step::Write(_)) { self.last_resort } else { 0 };
+            let run = || step.run(disk, &mut buffer, self.writes_back);
+            self.trouble = self.reserve.make_room_for(disk, keep, Trouble::is_lack_of_room, run).err();
             if self.trouble.is_some() {
                 break;
             }
             self.steps.pop_front();
         }
+        self.reserve_bytes = self.reserve_bytes.map(|wanted| self.reserve.top_up(disk, wanted));
         self.free_bytes = disk.free_bytes().ok();
     }
 }
@@ -174,6 +197,10 @@ impl Step {
             Self::Remove(Garbage::File(name)) => disk.remove(name).or_else(unless_gone),
             Self::Remove(Garbage::End(file, size)) => {
                 disk.open_existing(&file.log_name()).and_then(|file| file.resize(*size)).or_else(unless_gone)
+            }
+            Self::Remove(Garbage::SharedBatches(segment, offsets)) => {
+                make_holes(disk, *segment, offsets.clone());
+                Ok(())
             }
             Self::Remove(Garbage::Segment(file)) => {
                 disk.remove(&file.index_name()).or_else(unless_gone)?;

@@ -23,7 +23,7 @@ pub(crate) enum Change {
     RaiseStart(Offset),
     Restart {
         start: Offset,
-        past: PastProducers,
+        past: Box<PastProducers>,
     },
     Remove,
 }
@@ -31,8 +31,12 @@ pub(crate) enum Change {
 impl Change {
     /// Roughly what it takes to hold this in memory.
     pub fn weight(&self) -> u64 {
-        let batch = if let Self::Append { batch, .. } = self { batch.0.len() } else { 0 };
-        (size_of::<Entry>() + batch) as u64
+        let carried = match self {
+            Self::Append { batch, .. } => batch.0.len() as u64,
+            Self::Restart { past, .. } => past.bytes(),
+            _ => 0,
+        };
+        size_of::<Entry>() as u64 + carried
     }
 }
 

@@ -14,7 +14,7 @@ use crate::log::SavedLog;
 use crate::trouble::Trouble;
 
 const COPIES: [&str; 2] = ["checkpoint-0", "checkpoint-1"];
-const FORMAT: u8 = 3;
+const FORMAT: u8 = 4;
 
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Checkpoint {
@@ -22,12 +22,19 @@ pub(crate) struct Checkpoint {
     pub number: u64,
     pub replay_from: Mark,
     pub next_file: u64,
+    pub producer_budget: u64,
     pub logs: Vec<(PartitionId, SavedLog)>,
 }
 
 impl Checkpoint {
-    /// What a store with no checkpoint starts from.
-    pub const NONE: Self = Self { number: 0, replay_from: Mark::FIRST, next_file: 0, logs: Vec::new() };
+    /// What a store with no checkpoint starts from. Its journal is short, and so bounds its producers.
+    pub const NONE: Self = Self {
+        number: 0,
+        replay_from: Mark::FIRST,
+        next_file: 0,
+        producer_budget: u64::MAX,
+        logs: Vec::new(),
+    };
 
     /// A checksum, a length, and that many bytes: the format and the checkpoint.
     pub fn encode(&self) -> Vec<u8> {

@@ -6,6 +6,7 @@
 
 use std::collections::HashMap;
 use std::mem;
+use std::ops::Range;
 
 use shoal_base::{Batch, Offset};
 use shoal_disk::Disk;
@@ -29,6 +30,8 @@ pub(crate) struct Plan {
     pub horizon: Offset,
     /// In order, the base offsets of batches that a new replica needs to know their producers.
     pub pinned: Vec<Offset>,
+    /// Any batch here may be one of those too, of a producer that this replica has evicted.
+    pub evicted: Range<Offset>,
     pub segment_bytes: u64,
     /// The pass only copies, to free the shared files that its inputs point into.
     pub keeps_all: bool,
@@ -155,6 +158,7 @@ impl Pass {
                 && !is_last
                 && !self.plan.keeps_all
                 && self.plan.pinned.binary_search(&base).is_err()
+                && !self.plan.evicted.contains(&base)
             {
                 continue;
             }

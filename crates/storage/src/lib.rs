@@ -29,4 +29,4 @@ pub use job::{Done, Job, Lane};
 pub use journal::Ticket;
 pub use limits::Limits;
 pub use log::{Log, PastProducers, SequenceCheck};
-pub use store::{Health, Lookup, Notice, Store};
+pub use store::{Health, Lookup, Notice, ProducerUsage, Store};

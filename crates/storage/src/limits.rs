@@ -39,10 +39,12 @@ pub struct Limits {
     pub(crate) keys: u64,
     /// Bytes that compaction reads in one job.
     pub(crate) slice: u64,
+    /// Memory for the producer state of one log. See [`crate::Store::set_producer_budget`] for that of all.
+    pub(crate) producers_of_a_log: u64,
     /// From the end of one scrub to the start of the next.
     pub(crate) scrub_pause: Duration,
-    /// Free space, beyond what the batches in memory will need, below which the disk counts as full.
-    pub(crate) reserve: u64,
+    /// Free space, beyond what the store has reserved or may yet write, below which the disk counts as full.
+    pub(crate) margin: u64,
 }
 
 impl Default for Limits {
@@ -64,8 +66,9 @@ impl Default for Limits {
             index_interval: 64 * KB,
             keys: 16 * MB,
             slice: MB,
+            producers_of_a_log: 16 * MB,
             scrub_pause: Duration::from_secs(3600),
-            reserve: 8 * MB,
+            margin: 8 * MB,
         }
     }
 }
@@ -90,8 +93,9 @@ impl Limits {
             index_interval: 256,
             keys: 512,
             slice: 512,
+            producers_of_a_log: 64 * KB,
             scrub_pause: Duration::from_secs(8),
-            reserve: 32 * KB,
+            margin: 32 * KB,
         }
     }
 }

@@ -17,6 +17,10 @@ impl Trouble {
         if is_full(&error) { Self::Passing(error) } else { Self::Fatal(error) }
     }
 
+    pub fn is_lack_of_room(&self) -> bool {
+        matches!(self, Self::Passing(error) if is_full(error))
+    }
+
     /// For recovery, which must get by on a full disk.
     pub fn unless_full(self) -> io::Result<()> {
         match self {

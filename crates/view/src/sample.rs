@@ -24,6 +24,8 @@ pub struct Load {
     /// Since the broker started.
     pub traffic: Traffic,
     pub connections: usize,
+    pub producer_state_bytes: u64,
+    pub evicted_producers: u64,
 }
 
 impl Sample {

@@ -1,5 +1,7 @@
 //! One simulated file: what readers see, what the device holds, and the changes in between.
 
+use std::collections::BTreeSet;
+use std::ops::Range;
 use std::sync::Arc;
 
 use rand::RngExt;
@@ -13,11 +15,17 @@ const SECTOR: usize = 512;
 pub(super) struct Contents {
     pages: Vec<Option<Arc<[u8; PAGE]>>>,
     size: usize,
+    /// The pages that were punched out, and so take no room on the disk.
+    holes: BTreeSet<usize>,
 }
 
 impl Contents {
     pub fn size(&self) -> usize {
         self.size
+    }
+
+    pub fn used_bytes(&self) -> usize {
+        self.size.saturating_sub(self.holes.len() * PAGE)
     }
 
     pub fn read(&self, mut at: usize, mut into: &mut [u8]) {
@@ -35,6 +43,7 @@ impl Contents {
         self.resize(self.size.max(at + bytes.len()));
         while !bytes.is_empty() {
             let (piece, rest) = bytes.split_at(bytes.len().min(PAGE - at % PAGE));
+            self.holes.remove(&(at / PAGE));
             let page = &mut self.pages[at / PAGE];
             if page.is_some() || piece != &[0; PAGE][..piece.len()] {
                 let page = Arc::make_mut(page.get_or_insert_with(|| Arc::new([0; PAGE])));
@@ -46,6 +55,7 @@ impl Contents {
 
     fn resize(&mut self, size: usize) {
         self.pages.resize(size.div_ceil(PAGE), None);
+        self.holes.split_off(&self.pages.len());
         if size < self.size
             && let Some(Some(page)) = self.pages.get_mut(size / PAGE)
         {
@@ -58,6 +68,12 @@ impl Contents {
         match change {
             Change::Write { at, bytes } => self.write(*at, bytes),
             Change::Resize(size) => self.resize(*size),
+            Change::Punch(bytes) => {
+                for page in bytes.start / PAGE..self.pages.len().min(bytes.end / PAGE) {
+                    self.pages[page] = None;
+                    self.holes.insert(page);
+                }
+            }
         }
     }
 }
@@ -66,6 +82,7 @@ impl Contents {
 pub(super) enum Change {
     Write { at: usize, bytes: Arc<[u8]> },
     Resize(usize),
+    Punch(Range<usize>),
 }
 
 #[derive(Clone, Default)]

@@ -14,7 +14,7 @@ use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
 
 use self::inode::{Change, Inode};
-use crate::{Disk, File};
+use crate::{Disk, File, Reserve};
 
 /// Clones are the same disk. For another with the same contents, see [`MemoryDisk::copy`].
 #[derive(Clone, Default)]
@@ -103,15 +103,24 @@ impl MemoryDisk {
         self.state().capacity = bytes;
     }
 
+    /// Leaves so many bytes free, and takes away the reserve too, as a file system does that cannot keep one.
+    pub fn fill_despite_reserve(&self, bytes_left: u64) {
+        if self.state().names.contains_key(Reserve::FILE) {
+            self.truncate(Reserve::FILE, 0);
+        }
+        self.set_capacity(Some(self.used_bytes() + bytes_left));
+    }
+
     pub fn used_bytes(&self) -> u64 {
         self.state().used_bytes()
     }
 
-    /// Names and sizes. Looking is not a call, and cannot fail.
+    /// Names and sizes, of all but the reserve, which holds nothing. Looking is not a call, and cannot fail.
     pub fn files(&self) -> Vec<(String, u64)> {
         let state = self.state();
         let size = |inode| state.inodes[inode].visible.size() as u64;
-        state.names.iter().map(|(name, inode)| (name.clone(), size(inode))).collect()
+        let holding = state.names.iter().filter(|(name, _)| *name != Reserve::FILE);
+        holding.map(|(name, inode)| (name.clone(), size(inode))).collect()
     }
 
     /// Flips one bit of a file for good, counting from its first.
@@ -178,7 +187,7 @@ impl State {
     }
 
     fn used_bytes(&self) -> u64 {
-        self.names.values().map(|inode| self.inodes[inode].visible.size() as u64).sum()
+        self.names.values().map(|inode| self.inodes[inode].visible.used_bytes() as u64).sum()
     }
 
     fn free_bytes(&self) -> u64 {
@@ -277,6 +286,15 @@ impl File for MemoryFile {
             return Err(io::ErrorKind::StorageFull.into());
         }
         state.inode(self.inode).change(Change::Resize(size as usize));
+        Ok(())
+    }
+
+    fn allocate(&self, size: u64) -> io::Result<()> {
+        if size > self.size()? { self.resize(size) } else { Ok(()) }
+    }
+
+    fn punch_hole(&self, blocks: Range<u64>) -> io::Result<()> {
+        self.disk.call()?.inode(self.inode).change(Change::Punch(blocks.start as usize..blocks.end as usize));
         Ok(())
     }
 

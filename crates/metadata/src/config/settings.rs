@@ -23,6 +23,7 @@ pub struct Settings {
     pub offsets_retention: Duration,
     pub longest_gathering: Duration,
     pub scatter_width: u32,
+    pub producer_state_bytes: u64,
 }
 
 impl Default for Settings {
@@ -41,6 +42,7 @@ impl Default for Settings {
             offsets_retention: Duration::from_mins(10_080),
             longest_gathering: Duration::from_millis(1),
             scatter_width: 20,
+            producer_state_bytes: 256 << 20,
         }
     }
 }
@@ -138,6 +140,15 @@ impl Settings {
             doc: "How many brokers each shares partitions with: fewer save packets, and more spread a dead one's load.",
             set: |settings, value| {
                 between(value, 2, 1_000).map(|peers| settings.scatter_width = peers as u32)
+            },
+        },
+        ConfigKey {
+            name: "producer.state.max.bytes",
+            kind: Long,
+            default: "268435456",
+            doc: "Each broker's memory for recognising retries. Beyond it, short-lived producers are evicted first.",
+            set: |settings, value| {
+                between(value, 1024, 2 << 30).map(|bytes| settings.producer_state_bytes = bytes)
             },
         },
         ConfigKey {

@@ -3,7 +3,7 @@
 use std::io;
 
 use shoal_base::encode;
-use shoal_disk::Disk;
+use shoal_disk::{Disk, Reserve};
 
 use super::{IDENTITY, Identity, LOG, Step, frames};
 use crate::state::{State, pack};
@@ -16,6 +16,9 @@ pub(super) struct Writes {
     pub identity: Identity,
     pub identity_changed: bool,
     pub log: Option<(Place, Step)>,
+    pub reserve: Reserve,
+    /// What the reserve should hold afterwards.
+    pub reserve_bytes: u64,
 }
 
 #[derive(Debug)]
@@ -30,6 +33,8 @@ pub struct Done {
     pub(super) job: Job,
     /// The log file's new length, if it was written.
     pub(super) outcome: Result<Option<u64>, Failure>,
+    /// What the reserve holds now.
+    pub(super) reserved: u64,
 }
 
 #[derive(Debug)]
@@ -47,7 +52,11 @@ impl From<io::Error> for Failure {
 
 impl Job {
     pub fn run(self, disk: &dyn Disk) -> Done {
-        Done { outcome: self.0.write(disk), job: self }
+        let Writes { reserve, reserve_bytes, .. } = &*self.0;
+        let found_no_room = |failure: &Failure| matches!(failure, Failure::Full);
+        let outcome = reserve.make_room_for(disk, 0, found_no_room, || self.0.write(disk));
+        let reserved = if outcome.is_ok() { reserve.top_up(disk, *reserve_bytes) } else { 0 };
+        Done { outcome, reserved, job: self }
     }
 }
 
@@ -55,6 +64,8 @@ impl Writes {
     fn write(&self, disk: &dyn Disk) -> Result<Option<u64>, Failure> {
         let length = self.log.as_ref().map(|(place, step)| self.write_log(disk, place, step)).transpose()?;
         if self.identity_changed {
+            // Replacing the identity syncs the folder, and so makes the reserve's name durable too.
+            _ = disk.open(Reserve::FILE);
             let mut bytes = Vec::new();
             frames::push(&mut bytes, &encode(&self.identity));
             replace(disk, IDENTITY, &bytes.repeat(2))?;

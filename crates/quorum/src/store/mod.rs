@@ -1,4 +1,4 @@
-//! The two files of the metadata folder.
+//! The two files of the metadata folder, beside which lies a [`shoal_disk::Reserve`] for a full disk.
 //!
 //! `identity` says whose folder this is, in which cluster, and whom to call. `log` is a voter's: a snapshot,
 //! then one frame for each sync. Other brokers keep no log, and fetch the state anew when they start.

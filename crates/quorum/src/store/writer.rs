@@ -5,6 +5,7 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use shoal_base::Moment;
+use shoal_disk::Reserve;
 
 use super::job::{Failure, Place, Writes};
 use super::{Done, Identity, Job, Promise, Step};
@@ -14,6 +15,8 @@ use crate::state::State;
 /// The log file is rewritten once it is this much longer than twice its snapshot. That bounds both the
 /// replay at a start and the share of the writing that goes into snapshots.
 const SLACK_BYTES: u64 = 1 << 20;
+/// Enough to replace the identity file, which is all that a broker without a vote writes.
+const IDENTITY_RESERVE_BYTES: u64 = 32 << 10;
 /// Longer than the stalls that are meant to change nothing.
 const HUNG: Duration = Duration::from_millis(2500);
 const RETRY_WHEN_FULL: Duration = Duration::from_millis(500);
@@ -37,13 +40,17 @@ pub struct Writer {
     /// Entries up to here are the same in memory as in the jobs handed out.
     unchanged_through: u64,
     file_bytes: u64,
-    rewrite_beyond: u64,
+    /// The file's length when it was last rewritten.
+    snapshot_bytes: u64,
+    /// What the reserve held after the last job.
+    reserved: u64,
     started: Ticket,
     finished: Ticket,
     running_since: Option<Moment>,
     /// A job that found the disk full, and when to try it again.
     refused: Option<(Job, Moment)>,
     full: bool,
+    reserve: Reserve,
 }
 
 impl Writer {
@@ -54,18 +61,20 @@ impl Writer {
             need: Need::Nothing,
             unchanged_through: u64::MAX,
             file_bytes: 0,
-            rewrite_beyond: SLACK_BYTES,
+            snapshot_bytes: 0,
+            reserved: 0,
             started: Ticket(0),
             finished: Ticket(0),
             running_since: None,
             refused: None,
             full: false,
+            reserve: Reserve::default(),
         }
     }
 
     /// Goes on with a log file that was found at the start.
     pub(super) fn resuming(self, snapshot_bytes: u64, file_bytes: u64) -> Self {
-        Self { file_bytes, rewrite_beyond: 2 * snapshot_bytes + SLACK_BYTES, ..self }
+        Self { file_bytes, snapshot_bytes, ..self }
     }
 
     pub fn identity(&self) -> &Identity {
@@ -130,21 +139,37 @@ impl Writer {
                 return None;
             }
             self.started.0 += 1;
-            Job(Box::new(Writes { identity: self.identity.clone(), identity_changed, log }))
+            let reserve_bytes = if log.is_some() { self.reserve_bytes() } else { IDENTITY_RESERVE_BYTES };
+            let (identity, reserve) = (self.identity.clone(), self.reserve.clone());
+            Job(Box::new(Writes { identity, identity_changed, log, reserve, reserve_bytes }))
         };
         self.running_since = Some(now);
         Some(job)
+    }
+
+    fn rewrite_beyond(&self) -> u64 {
+        2 * self.snapshot_bytes + SLACK_BYTES
+    }
+
+    fn reserve_bytes(&self) -> u64 {
+        2 * self.rewrite_beyond() + SLACK_BYTES
+    }
+
+    /// A voter that lives on its reserve rewrites the log early, while a new file still fits beside the old.
+    /// Freeing the old one refills the reserve, so it can go on for ever on a disk with no free byte.
+    fn must_rewrite_for_room(&self) -> bool {
+        (self.snapshot_bytes + SLACK_BYTES / 2..self.reserve_bytes() / 4 * 3).contains(&self.reserved)
+            && self.file_bytes > self.snapshot_bytes + SLACK_BYTES / 4
     }
 
     fn next_log_write(&mut self, state: &State, log: &Log, promise: Promise) -> Option<(Place, Step)> {
         let end = log.end().index;
         let after = mem::replace(&mut self.unchanged_through, u64::MAX).min(end);
         // A rewrite that is merely due lets a waiting entry go first, unless entries never stop coming.
+        let may_append = self.file_bytes <= 2 * self.rewrite_beyond() && !self.must_rewrite_for_room();
         let (place, after) = match mem::replace(&mut self.need, Need::Nothing) {
-            Need::Nothing if self.file_bytes <= self.rewrite_beyond => return None,
-            Need::Step if after >= log.base().index && self.file_bytes <= 2 * self.rewrite_beyond => {
-                (Place::At(self.file_bytes), after)
-            }
+            Need::Nothing if self.file_bytes <= self.rewrite_beyond() => return None,
+            Need::Step if after >= log.base().index && may_append => (Place::At(self.file_bytes), after),
             _ => (Place::After(Box::new(state.clone())), state.index()),
         };
         Some((place, Step { promise, run: log.run(after, end).expect("the log reaches back that far") }))
@@ -153,6 +178,7 @@ impl Writer {
     /// Returns where the synced log now ends, if it was written.
     pub fn handle_done(&mut self, now: Moment, done: Done) -> Result<Option<Position>, String> {
         self.running_since = None;
+        self.reserved = done.reserved;
         self.full = matches!(done.outcome, Err(Failure::Full));
         match done.outcome {
             Ok(file_bytes) => {
@@ -162,7 +188,7 @@ impl Writer {
                 };
                 self.file_bytes = file_bytes;
                 if matches!(place, Place::After(_)) {
-                    self.rewrite_beyond = 2 * file_bytes + SLACK_BYTES;
+                    self.snapshot_bytes = file_bytes;
                 }
                 Ok(Some(step.run.end()))
             }

@@ -94,13 +94,24 @@ fn a_full_disk_promises_nothing_until_there_is_room_again() {
     let leader = world.leader().unwrap();
     let full = world.machines[(leader + 1) % 3].disk.clone();
     world.crash((leader + 2) % 3);
-    full.set_capacity(Some(full.used_bytes()));
+    full.fill_despite_reserve(0);
     let ballast = ballast(&mut world);
     let decision = world.decide(leader, vec![ballast]);
     world.run(ms(3000));
     assert!(!world.has_applied(leader, decision));
     full.set_capacity(None);
     world.until(ms(1000), |world| world.has_applied(leader, decision));
+}
+
+#[test]
+fn voters_with_no_free_byte_go_on_deciding_through_many_rewrites_of_their_logs() {
+    let mut world = World::formed(1, 3, 3);
+    for _ in 0..100 {
+        world.machines.iter().for_each(|it| it.disk.set_capacity(Some(it.disk.used_bytes())));
+        let ballast = ballast(&mut world);
+        world.commit(vec![ballast]);
+    }
+    world.settle();
 }
 
 #[test]

@@ -17,7 +17,7 @@ use crate::notice::{Notice, Refusal, Waiter};
 #[derive(Clone, Copy)]
 pub(super) enum Purpose {
     Caller,
-    RefuseSequence,
+    Refuse(Refusal),
 }
 
 struct Question {
@@ -31,9 +31,7 @@ impl Question {
     fn answer(self, outcome: Result<(), Refusal>) -> Notice {
         match self.purpose {
             Purpose::Caller => Notice::Confirmed(self.waiter, outcome),
-            Purpose::RefuseSequence => {
-                Notice::Written(self.waiter, outcome.and(Err(Refusal::OutOfOrderSequence)))
-            }
+            Purpose::Refuse(refusal) => Notice::Written(self.waiter, outcome.and(Err(refusal))),
         }
     }
 }

@@ -112,8 +112,7 @@ impl Leader {
             return Err(Refusal::TooFewReplicas);
         }
         self.watch(cx);
-        let log = cx.log(self.id);
-        match batch.header().sequence().map_or(SequenceCheck::Next, |sequence| log.check_sequence(sequence)) {
+        match cx.log(self.id).check_batch(batch.header()) {
             SequenceCheck::Next => self.push(cx, batch, waiter),
             SequenceCheck::Duplicate { base_offset, end_offset: end, max_timestamp } => {
                 let place = self.waiting.partition_point(|earlier| earlier.end <= end);
@@ -121,8 +120,13 @@ impl Leader {
                 self.waiting.insert(place, Waiting { end, waiter, written, since: cx.now.at });
                 self.acknowledge(cx);
             }
-            // Some producers give up for good on this answer, and a deposed leader would give it wrongly.
-            SequenceCheck::OutOfOrder => self.begin_confirmation(cx, waiter, Purpose::RefuseSequence),
+            // Some producers give up for good on these answers, and a deposed leader would give them wrongly.
+            SequenceCheck::OutOfOrder => {
+                self.begin_confirmation(cx, waiter, Purpose::Refuse(Refusal::OutOfOrderSequence))
+            }
+            SequenceCheck::Unknowable => {
+                self.begin_confirmation(cx, waiter, Purpose::Refuse(Refusal::EvictedProducer))
+            }
             SequenceCheck::StaleEpoch => return Err(Refusal::StaleProducerEpoch),
         }
         Ok(())

@@ -44,6 +44,8 @@ pub enum Feed {
         sent: Offset,
         told: Offset,
     },
+    /// The follower must start afresh. Telling it so can take megabytes, which wait in the link's backlog.
+    Restarting(Session),
     /// The follower waits for leave to cut its log.
     Damaged(Session),
 }

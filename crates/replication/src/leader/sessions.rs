@@ -1,6 +1,6 @@
 //! The leader's side of a session: finding where a follower's log agrees, and feeding it from there.
 
-use shoal_base::{BrokerId, LeaderEpoch, Offset};
+use shoal_base::{BrokerId, LeaderEpoch, Offset, mark};
 use shoal_metadata::Standing;
 use shoal_storage::{Log, Lookup};
 
@@ -48,16 +48,19 @@ impl Leader {
             (follower.feed, follower.durability.synced) = (Feed::None, None);
         }
         match said {
-            FromFollower::Follow { last_epoch, end } => {
-                let objection = objection(cx.log(id), last_epoch, end);
-                if objection.is_none() {
+            FromFollower::Follow { last_epoch, end } => match objection(cx.log(id), last_epoch, end) {
+                None => {
                     self.begin_streaming(cx, from, session, end);
+                    cx.links.send(from, &Message::ToFollower(session, FromLeader::Begin { epoch_start }));
                 }
-                cx.links.send(
-                    from,
-                    &Message::ToFollower(session, objection.unwrap_or(FromLeader::Begin { epoch_start })),
-                );
-            }
+                Some(Objection::Diverged(ours)) => {
+                    cx.links.send(from, &Message::ToFollower(session, FromLeader::Diverged(ours)));
+                }
+                Some(Objection::MustRestart) => {
+                    self.follower(from).into_iter().for_each(|f| f.feed = Feed::Restarting(session));
+                    cx.links.peer(from).into_iter().for_each(|peer| peer.fall_behind(id));
+                }
+            },
             FromFollower::Damaged => {
                 self.follower(from).into_iter().for_each(|f| f.feed = Feed::Damaged(session))
             }
@@ -100,15 +103,16 @@ impl Leader {
         let id = self.id;
         let Some(follower) = self.follower(to) else { return Fed::Nothing };
         let rebuilding = follower.arriving && !follower.counts();
-        let Feed::Streaming { session, sent, told } = &mut follower.feed else { return Fed::Nothing };
         let log = cx.log(id);
         let (end, high_watermark) = (log.end(), log.committed());
-        if *sent < log.start() {
-            let overtaken = Message::ToFollower(*session, restart(log));
-            cx.links.send(to, &overtaken);
-            follower.feed = Feed::None;
-            return Fed::Nothing;
-        }
+        let (session, sent, told) = match &mut follower.feed {
+            Feed::Streaming { session, sent, told } if *sent >= log.start() => (session, sent, told),
+            &mut (Feed::Streaming { session, .. } | Feed::Restarting(session)) => {
+                follower.feed = Feed::None;
+                return restart(cx, to, session);
+            }
+            Feed::None | Feed::Damaged(_) => return Fed::Nothing,
+        };
         if rebuilding && !may_rebuild {
             return Fed::Throttled;
         }
@@ -155,21 +159,34 @@ impl Leader {
     }
 }
 
+enum Objection {
+    Diverged(Option<(LeaderEpoch, Offset)>),
+    MustRestart,
+}
+
 /// Why a follower whose log ends so cannot simply be sent the rest of ours. One leader wrote all records
 /// of an epoch, so two logs agree up to any offset where they have the same epoch.
-fn objection(log: &Log, last_epoch: Option<LeaderEpoch>, end: Offset) -> Option<FromLeader> {
+fn objection(log: &Log, last_epoch: Option<LeaderEpoch>, end: Offset) -> Option<Objection> {
     if end < log.start() {
-        return Some(restart(log));
+        return Some(Objection::MustRestart);
     }
-    let Some(last_epoch) = last_epoch else { return (end > log.end()).then(|| restart(log)) };
+    let Some(last_epoch) = last_epoch else { return (end > log.end()).then_some(Objection::MustRestart) };
     match log.end_of_epoch(last_epoch) {
         Some((epoch, epoch_end)) if epoch == last_epoch && end <= epoch_end => None,
         // The place where the logs part has been deleted here.
-        None if log.start() > 0 => Some(restart(log)),
-        ours => Some(FromLeader::Diverged(ours)),
+        None if log.start() > 0 => Some(Objection::MustRestart),
+        ours => Some(Objection::Diverged(ours)),
     }
 }
 
-fn restart(log: &Log) -> FromLeader {
-    FromLeader::Restart { start: log.start(), past: log.past_producers() }
+/// The producer state counts towards the round as batches do, so a follower that must restart thousands of
+/// logs is sent no more than it has synced.
+fn restart(cx: &mut Context, to: BrokerId, session: Session) -> Fed {
+    let log = cx.log(session.partition);
+    let message = FromLeader::Restart { start: log.start(), past: log.past_producers() };
+    let Some(peer) = cx.links.peer(to) else { return Fed::Nothing };
+    let bytes = message.credited_bytes();
+    mark!("replication: a follower is restarted with the state of past producers", if bytes > 0);
+    peer.send_on_credit(cx.now.at, session, message);
+    Fed::Piece { batches: 0, bytes, rebuilding: false, more: false }
 }

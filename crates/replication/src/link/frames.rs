@@ -1,5 +1,5 @@
-//! A frame is all that one broker had to say to another in one turn: messages end to end, each `Append`
-//! followed by its batch.
+//! A frame is what one broker had to say to another in one turn: messages end to end, each `Append`
+//! followed by its batch. A turn that says very much makes several.
 
 use bytes::{Buf, Bytes};
 use shoal_base::{Batch, BatchError, BatchHeader, Frame};
@@ -8,15 +8,25 @@ use crate::message::Message;
 
 /// Smaller batches are cheaper to copy than to share.
 const SHARED_FROM: usize = 16 << 10;
+/// The receiver closes a link that brings a longer frame. It must hold the largest batch that a topic can
+/// allow, on top of [`FULL_FRAME`].
+pub const LARGEST_FRAME: usize = 128 << 20;
+/// A frame of this length takes no further message.
+const FULL_FRAME: usize = 8 << 20;
 
 #[derive(Default)]
 pub struct FrameWriter {
+    full: Vec<Frame>,
     frame: Frame,
     tail: Vec<u8>,
 }
 
 impl FrameWriter {
     pub fn message(&mut self, message: &Message) {
+        if self.frame.len() + self.tail.len() >= FULL_FRAME {
+            self.close_tail();
+            self.full.push(std::mem::take(&mut self.frame));
+        }
         postcard::to_io(message, &mut self.tail).expect("a vector takes any message");
     }
 
@@ -29,9 +39,10 @@ impl FrameWriter {
         }
     }
 
-    pub fn take(&mut self) -> Option<Frame> {
+    pub fn take(&mut self) -> impl Iterator<Item = Frame> {
         self.close_tail();
-        (!self.frame.is_empty()).then(|| std::mem::take(&mut self.frame))
+        let last = (!self.frame.is_empty()).then(|| std::mem::take(&mut self.frame));
+        self.full.drain(..).chain(last)
     }
 
     fn close_tail(&mut self) {
@@ -71,5 +82,23 @@ impl FrameReader {
         let batch = Batch::copy_from(&self.0)?;
         self.0.advance(batch.len());
         Ok(batch)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_turn_that_says_more_than_a_frame_holds_makes_several() {
+        let (mut writer, count) = (FrameWriter::default(), FULL_FRAME / 4);
+        (0..count).for_each(|_| writer.message(&Message::Dismissed(u64::MAX)));
+        let mut read = 0;
+        for frame in writer.take() {
+            assert!(frame.len() < FULL_FRAME + 100);
+            let mut reader = FrameReader(frame.into_pieces().flatten().collect());
+            read += std::iter::from_fn(|| reader.message().unwrap()).count();
+        }
+        assert_eq!(read, count);
     }
 }

@@ -12,6 +12,7 @@ use shoal_base::{BrokerId, Incarnation, Sender};
 use shoal_metadata::Image;
 
 use frames::FrameWriter;
+pub use frames::LARGEST_FRAME;
 pub(crate) use frames::{BadFrame, FrameReader};
 pub(crate) use peer::Peer;
 
@@ -148,6 +149,6 @@ impl Links {
 
     pub fn flush(&mut self, outputs: &mut Vec<Output>) {
         outputs.append(&mut self.outputs);
-        outputs.extend(self.peers.values_mut().filter_map(Peer::take_frame));
+        outputs.extend(self.peers.values_mut().flat_map(Peer::take_frames));
     }
 }

@@ -9,7 +9,7 @@ use shoal_base::{Batch, BrokerId, Moment, Offset, PartitionId, Sender};
 use super::backlog::Backlog;
 use super::{FrameWriter, LinkId};
 use crate::Output;
-use crate::message::{FromFollower, Message, Session};
+use crate::message::{FromFollower, FromLeader, Message, Session};
 use crate::patience::{QUIET, Stopwatch, UNREACHABLE};
 
 /// Bytes of batches that may be unconfirmed on a link. Beyond it, partitions wait in the backlog.
@@ -92,6 +92,15 @@ impl Peer {
         link.outbox.batch(batch);
         link.sent += batch.len() as u64;
         self.silent_since.get_or_insert(now);
+    }
+
+    pub fn send_on_credit(&mut self, now: Moment, session: Session, message: FromLeader) {
+        let Some(link) = &mut self.link else { return };
+        link.sent += message.credited_bytes() as u64;
+        link.outbox.message(&Message::ToFollower(session, message));
+        if link.credited < link.sent {
+            self.silent_since.get_or_insert(now);
+        }
     }
 
     pub fn fall_behind(&mut self, id: PartitionId) {
@@ -184,8 +193,7 @@ impl Peer {
         self.silent_since.is_some() || self.link.as_ref().is_some_and(|link| !link.backlog.is_empty())
     }
 
-    pub(super) fn take_frame(&mut self) -> Option<Output> {
-        let link = self.link.as_mut()?;
-        Some(Output::Send(link.id, link.outbox.take()?))
+    pub(super) fn take_frames(&mut self) -> impl Iterator<Item = Output> {
+        self.link.iter_mut().flat_map(|Link { id, outbox, .. }| outbox.take().map(|it| Output::Send(*id, it)))
     }
 }

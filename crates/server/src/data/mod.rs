@@ -31,8 +31,6 @@ use crate::peer::{Arrival, Channels};
 use crate::workers::Workers;
 use crate::{Error, clock};
 
-const MAX_LINK_FRAME_BYTES: usize = 128 << 20;
-
 pub struct DataLoop {
     plane: DataPlane,
     reactor: Reactor<DataMail>,
@@ -73,7 +71,7 @@ impl DataLoop {
             listener: None,
             certificates,
             clients: Clients::new(limits),
-            links: Channels::new(MAX_LINK_FRAME_BYTES),
+            links: Channels::new(shoal_node::LARGEST_FRAME),
             scratch: Scratch::default(),
             crew: Crew::default(),
             link_bytes: 0,

@@ -7,7 +7,9 @@
 mod damage;
 mod disks;
 mod failover;
+mod floods;
 mod forgetting;
+mod full_cluster;
 mod overrides;
 mod refusal;
 mod repair;

@@ -148,7 +148,7 @@ impl Crowd {
             producer.acks = dice.pick(&[-1, 1]);
             producer.record_bytes = dice.scale(16, 2000);
             producer.set_staleness(dice.pick(&[0.0, 0.1, 0.5]));
-            while !self.stopping.get() && !dice.chance(0.01) {
+            while !self.stopping.get() && !producer.was_evicted && !dice.chance(0.01) {
                 for _ in 0..dice.pick(&[1, 1, 1, 1, 1, 1, 2, 5]) {
                     producer.enqueue(dice.pick(&[1, 1, 1, 2, 6])).await;
                 }

@@ -158,6 +158,12 @@ impl Sim {
         outcome(self.connect(self.any_broker()).call(&request, 2, secs(2)).await?.error_code)
     }
 
+    /// From now on a broker may answer that it has evicted a producer.
+    pub async fn limit_producer_state(&self, bytes: u64) {
+        self.world().checks.ledger.allows_evictions = true;
+        self.configure_cluster(&[("producer.state.max.bytes", bytes.to_string())]).await;
+    }
+
     pub async fn configure_cluster(&self, settings: &[(&str, String)]) {
         let set = |(name, value): &(&str, String)| {
             AlterableConfig::default().with_name(text(name)).with_value(Some(text(value)))

@@ -44,6 +44,8 @@ pub struct Producer {
     in_flight: VecDeque<(RecordId, Sent)>,
     left_behind: Option<LeftBehind>,
     last_acknowledged: Option<Offset>,
+    /// A broker could not tell whether it had stored a batch, so the producer has given up and sends no more.
+    pub was_evicted: bool,
 }
 
 /// Batches that come before the window, and were in flight to a leader that has been replaced.
@@ -91,6 +93,7 @@ impl Sim {
             in_flight: VecDeque::new(),
             left_behind: None,
             last_acknowledged: None,
+            was_evicted: false,
         }
     }
 }
@@ -105,6 +108,11 @@ impl Producer {
     pub async fn write(&mut self) -> Offset {
         self.enqueue(1).await;
         self.flush().await;
+        while self.was_evicted {
+            *self = self.sim.producer(&self.partition).await;
+            self.enqueue(1).await;
+            self.flush().await;
+        }
         self.last_acknowledged.expect("the record has been acknowledged")
     }
 
@@ -122,6 +130,9 @@ impl Producer {
     pub async fn enqueue(&mut self, count: u32) {
         while self.window.len() >= WINDOW {
             self.step(if self.moves_on { REFRESH } else { self.request_timeout }).await;
+        }
+        if self.was_evicted {
+            return;
         }
         let (first, mut builder) = (self.next, BatchBuilder::default());
         for _ in 0..count {
@@ -262,6 +273,14 @@ impl Producer {
         if let Err(trouble @ Trouble::Refused(error)) = outcome(answer.error_code) {
             debug!("{first} of {partition} at b{broker}: {error:?}");
             world.tally.add("clients: writes refused", 1);
+            if answer.error_message.as_deref() == Some(shoal_api::EVICTED_MESSAGE)
+                && world.checks.ledger.allows_evictions
+            {
+                world.tally.add("clients: evicted producers that gave up", 1);
+                (self.was_evicted, self.left_behind) = (true, None);
+                self.window.clear();
+                return Err(trouble);
+            }
             // A gap can be retried at first, but a batch in its turn must not be told of one even then.
             let is_gap = error == ResponseError::OutOfOrderSequenceNumber
                 || answer.error_message.as_deref() == Some(shoal_api::GAP_MESSAGE);

@@ -44,10 +44,15 @@ pub(super) fn position_of(byte: usize) -> u64 {
     (byte + (byte / PAYLOAD + 1) * HEADER) as u64
 }
 
+/// How much of the file a part of a payload spans, with the headers of the blocks that it runs into.
+pub(super) fn span(position: u64, len: usize) -> usize {
+    len + len.saturating_sub(BLOCK - position as usize % BLOCK).div_ceil(PAYLOAD) * HEADER
+}
+
 /// Part of a payload, unverified, from a position in the file.
 pub(super) fn read_payload(file: &dyn File, position: u64, len: usize) -> io::Result<Vec<u8>> {
     let first = len.min(BLOCK - position as usize % BLOCK);
-    let mut bytes = vec![0; len + (len - first).div_ceil(PAYLOAD) * HEADER];
+    let mut bytes = vec![0; span(position, len)];
     file.read_at(position, &mut bytes)?;
     for (to, from) in (first..len).step_by(PAYLOAD).zip((first + HEADER..).step_by(BLOCK)) {
         bytes.copy_within(from..from + PAYLOAD.min(len - to), to);

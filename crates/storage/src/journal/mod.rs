@@ -16,7 +16,7 @@ use std::time::Duration;
 use postcard::experimental::serialized_size;
 use serde::{Deserialize, Serialize};
 use shoal_base::Moment;
-use shoal_disk::BLOCK;
+use shoal_disk::{BLOCK, Reserve};
 
 pub(crate) use self::replay::Replay;
 use self::shared::Cursor;
@@ -29,6 +29,8 @@ use crate::trouble::Trouble;
 
 const FILES: [&str; 2] = ["journal-0", "journal-1"];
 const RETRY: Duration = Duration::from_millis(100);
+/// Another program may fill the disk while the journal only overwrites, so the free space is watched anyway.
+const MEASURE_EVERY: Duration = Duration::from_secs(1);
 /// A backlog goes out in frames of about this size. One huge frame would need fresh memory, take longer
 /// for that, and leave a larger backlog still. Much smaller ones spend the disk's time on syncs.
 const FRAME_WEIGHT: u64 = 8 << 20;
@@ -109,6 +111,7 @@ pub(crate) struct Journal {
     weight: u64,
     in_flight_since: Option<Moment>,
     retry_at: Option<Moment>,
+    measure_at: Moment,
     buffers: Buffers,
     written: Ticket,
     synced: Ticket,
@@ -129,6 +132,7 @@ impl Journal {
             weight: 0,
             in_flight_since: None,
             retry_at: None,
+            measure_at: Moment::START,
             buffers: Buffers::default(),
             written: Ticket::default(),
             synced: Ticket::default(),
@@ -195,7 +199,7 @@ impl Journal {
         self.synced = self.synced.max(covered);
     }
 
-    pub fn poll(&mut self, now: Moment) -> Option<Box<Write>> {
+    pub fn poll(&mut self, now: Moment, reserve: &Reserve) -> Option<Box<Write>> {
         if self.in_flight_since.is_some() || self.retry_at.is_some_and(|at| now < at) {
             return None;
         }
@@ -212,7 +216,22 @@ impl Journal {
         self.in_flight_since = Some(now);
         let (prepared, buffers) = (self.prepared[frame.mark.file], mem::take(&mut self.buffers));
         let (named, growth) = (self.named, self.limits.journal_growth);
-        Some(Box::new(Write { frame, prepared, named, growth, buffers, free_bytes: None, trouble: None }))
+        let must_measure = self.measure_at <= now;
+        if must_measure {
+            self.measure_at = now + MEASURE_EVERY;
+        }
+        Some(Box::new(Write {
+            frame,
+            prepared,
+            named,
+            growth,
+            buffers,
+            reserve: reserve.clone(),
+            last_resort: self.limits.last_resort(),
+            must_measure,
+            free_bytes: None,
+            trouble: None,
+        }))
     }
 
     pub fn handle_done(&mut self, now: Moment, write: Write) -> Result<Written, Trouble> {

@@ -6,6 +6,7 @@
 
 use std::io;
 use std::num::NonZeroU32;
+use std::ops::Range;
 
 use postcard::experimental::serialized_size;
 use serde::{Deserialize, Serialize};
@@ -40,6 +41,12 @@ pub(crate) struct Spot {
 }
 
 impl Spot {
+    /// The part of the file that a batch of this length takes.
+    pub fn extent(self, len: usize) -> Range<u64> {
+        let start = self.position.get().into();
+        start..start + frame::span(start, len) as u64
+    }
+
     pub fn read(self, file: &dyn File, len: usize) -> io::Result<Vec<u8>> {
         frame::read_payload(file, self.position.get().into(), len)
     }

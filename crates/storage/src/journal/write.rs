@@ -1,6 +1,6 @@
 //! The job that stores one frame.
 
-use shoal_disk::{Blocks, Disk};
+use shoal_disk::{Blocks, Disk, Reserve};
 
 use super::{FILES, Frame, Mark, SharedFile, frame};
 use crate::trouble::Trouble;
@@ -23,7 +23,11 @@ pub(crate) struct Write {
     pub(super) named: Option<SharedFile>,
     pub(super) growth: u64,
     pub(super) buffers: Buffers,
-    /// Measured whenever a file grows.
+    pub(super) reserve: Reserve,
+    /// The part of the reserve that a shared frame must leave.
+    pub(super) last_resort: u64,
+    pub(super) must_measure: bool,
+    /// Measured when asked, and whenever a file grows.
     pub free_bytes: Option<u64>,
     pub(super) trouble: Option<Trouble>,
 }
@@ -34,7 +38,13 @@ impl Write {
         payload.clear();
         postcard::to_io(&self.frame.entries, &mut *payload).expect("our own types always encode");
         frame::encode(self.frame.mark.number, payload, blocks);
-        self.trouble = if self.frame.is_shared { self.append(disk) } else { self.overwrite(disk) }.err();
+        let (reserve, is_shared) = (self.reserve.clone(), self.frame.is_shared);
+        let keep = if is_shared { self.last_resort } else { 0 };
+        let write = || if is_shared { self.append(disk) } else { self.overwrite(disk) };
+        self.trouble = reserve.make_room_for(disk, keep, Trouble::is_lack_of_room, write).err();
+        if self.must_measure {
+            self.free_bytes = disk.free_bytes().ok();
+        }
     }
 
     fn overwrite(&mut self, disk: &dyn Disk) -> Result<(), Trouble> {
@@ -47,7 +57,7 @@ impl Write {
             let zeros = Blocks::zeroed((end + ahead - self.prepared) as usize);
             file.write_through(self.prepared, &zeros).map_err(Trouble::of_write)?;
             self.prepared += zeros.len() as u64;
-            self.free_bytes = disk.free_bytes().ok();
+            self.must_measure = true;
         }
         // Even an overwrite may find no room, if the file system copies on write. A retry writes all again.
         file.write_through(position, &self.buffers.blocks).map_err(Trouble::of_write)
@@ -61,7 +71,7 @@ impl Write {
             disk.sync_names().map_err(Trouble::Fatal)?;
             self.named = Some(at.file);
         }
-        self.free_bytes = disk.free_bytes().ok();
+        self.must_measure = true;
         Ok(())
     }
 }

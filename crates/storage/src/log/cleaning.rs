@@ -92,6 +92,7 @@ impl Log {
             cleaned: *cleaned,
             horizon: of_age.last().map_or(-1, |&(end, _)| end),
             pinned: self.state.producers.remembered_batches(),
+            evicted: self.state.producers.evicted_offsets(),
             segment_bytes: retention.segment_bytes,
             keeps_all: false,
         }
@@ -103,7 +104,8 @@ impl Log {
         segment.open = false;
         let (inputs, start) = (vec![*segment], self.start());
         let (pinned, segment_bytes) = (Vec::new(), u64::MAX);
-        Some(Plan { inputs, start, cleaned: start, horizon: -1, pinned, segment_bytes, keeps_all: true })
+        let (cleaned, horizon, evicted) = (start, -1, 0..0);
+        Some(Plan { inputs, start, cleaned, horizon, pinned, evicted, segment_bytes, keeps_all: true })
     }
 
     fn position_of(&self, plan: &Plan) -> usize {

@@ -2,12 +2,15 @@
 
 mod cleaning;
 mod epochs;
+mod evicted;
+mod producer_ids;
 mod producers;
 mod retention;
 mod tail;
+mod tiers;
 
 use serde::{Deserialize, Serialize};
-use shoal_base::{Batch, LeaderEpoch, Moment, Offset, Retention, Sequence};
+use shoal_base::{Batch, BatchHeader, LeaderEpoch, Moment, Offset, Retention, Sequence, mark};
 
 use self::cleaning::Cleaning;
 pub(crate) use self::cleaning::Need;
@@ -16,6 +19,7 @@ use self::producers::Producers;
 pub use self::producers::{PastProducers, SequenceCheck};
 use self::retention::later;
 use self::tail::Tail;
+pub(crate) use self::tiers::{Tier, TierBytes};
 use crate::change::{Change, Stored};
 use crate::journal::SharedFile;
 use crate::segment::{FileId, Piece, Segment, Shared};
@@ -116,8 +120,30 @@ impl Log {
         self.state.producers.before(self.start())
     }
 
+    /// Whether a leader may append the batch. It never says `Next` of a batch that the log has taken, unless
+    /// that batch's producer has expired.
+    pub fn check_batch(&self, header: BatchHeader<'_>) -> SequenceCheck {
+        match header.sequence() {
+            None => SequenceCheck::Next,
+            Some(sequence) if self.state.producers.is_unknowable(sequence, header.base_timestamp()) => {
+                mark!("storage: a batch may be an evicted producer's retry");
+                SequenceCheck::Unknowable
+            }
+            Some(sequence) => self.check_sequence(sequence),
+        }
+    }
+
+    /// What the sequence alone says. It takes an evicted producer for one that has expired.
     pub fn check_sequence(&self, sequence: Sequence) -> SequenceCheck {
         self.state.producers.check(sequence)
+    }
+
+    pub(crate) fn producer_bytes(&self) -> TierBytes {
+        self.state.producers.bytes()
+    }
+
+    pub(crate) fn evict_producers(&mut self, tier: Tier) -> u64 {
+        self.state.producers.evict(tier)
     }
 
     pub(crate) fn segments(&self) -> &[Segment] {
@@ -267,7 +293,8 @@ impl Log {
         })
     }
 
-    pub(crate) fn restore(SavedLog { state, unflushed }: SavedLog) -> Self {
+    pub(crate) fn restore(SavedLog { mut state, unflushed }: SavedLog) -> Self {
+        state.producers.recount();
         let mut tail = Tail::starting_at(state.segments.last().map_or(state.start, |last| last.end));
         unflushed.iter().for_each(|batch| tail.push(&batch.0));
         Self { state, tail, retention: None }

@@ -1,12 +1,16 @@
 //! What each idempotent producer last wrote, so that a retry is recognised and a gap is refused.
 
-use std::collections::BTreeMap;
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
-use shoal_base::{BatchHeader, LeaderEpoch, Moment, Offset, Sequence};
+use shoal_base::{BatchHeader, LeaderEpoch, Moment, Offset, Sequence, mark};
+
+use super::evicted::{Bounds, Evicted};
+use super::producer_ids::ProducerIds;
+use super::tiers::{Tier, TierBytes};
 
 /// As many batches as a Kafka producer may have in flight to one broker.
 const REMEMBERED: usize = 5;
@@ -15,50 +19,37 @@ const REMEMBERED: usize = 5;
 const MOST_AWAITED: usize = 4 * REMEMBERED;
 /// A silent producer is forgotten after one to two of these. Kafka's default is one.
 const LAP: Duration = Duration::from_secs(24 * 60 * 60);
-/// Beyond this many in one log, the half that has been silent longest expires early.
-const MOST_PRODUCERS: usize = 50_000;
-/// Each start of a broker is a giver of producer ids, and a client can make up any number more.
-const MOST_GIVERS: usize = 16_384;
+/// What a producer takes besides its batches: its entry in a hash table that is two-thirds full.
+const PRODUCER_BYTES: u64 = 80;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum SequenceCheck {
     Next,
-    Duplicate { base_offset: Offset, end_offset: Offset, max_timestamp: i64 },
+    Duplicate {
+        base_offset: Offset,
+        end_offset: Offset,
+        max_timestamp: i64,
+    },
     OutOfOrder,
     StaleEpoch,
-}
-
-/// The producers whose state a log may have lost. Any other that it does not know has never written to it.
-///
-/// The upper half of a producer id names who gave it out and the lower half grows with time, so the
-/// highest id lost from each giver says enough. Once the list is full, it covers all of any earlier giver.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-struct Forgotten(BTreeMap<u32, u32>);
-
-impl Forgotten {
-    fn add(&mut self, producer: i64) {
-        let highest = self.0.entry((producer >> 32) as u32).or_default();
-        *highest = (producer as u32).max(*highest);
-        if self.0.len() > MOST_GIVERS {
-            self.0.pop_first();
-        }
-    }
-
-    fn covers(&self, producer: i64) -> bool {
-        let giver = (producer >> 32) as u32;
-        match self.0.get(&giver) {
-            Some(&highest) => producer as u32 <= highest,
-            None => self.0.len() >= MOST_GIVERS && self.0.range(..giver).next().is_none(),
-        }
-    }
+    /// The producer's state was evicted, and the batch may be one that the log has already taken or passed.
+    Unknowable,
 }
 
 /// What a log that starts afresh cannot learn from the batches that it is yet to be sent.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct PastProducers {
-    /// By producer, and each one's in order.
-    sent: Vec<(i64, Sent)>,
-    forgotten: Forgotten,
+    known: Vec<(i64, Producer)>,
+    forgotten: ProducerIds,
+    evicted: Evicted,
+}
+
+impl PastProducers {
+    /// The memory that it takes. Its encoding is shorter, but for a few bytes.
+    pub fn bytes(&self) -> u64 {
+        let known: u64 = self.known.iter().map(|(_, producer)| producer.bytes()).sum();
+        known + self.forgotten.bytes() + self.evicted.bytes()
+    }
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -81,14 +72,57 @@ impl Sent {
     }
 }
 
-#[derive(Clone, Default, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 struct Producer {
     /// Its uncommitted batches and five before them, so that no truncation leaves too few, and the last
     /// five of recent leader epochs. Never empty.
     sent: Vec<Sent>,
+    /// The latest first timestamp of its batches. Unlike their maximum, the broker never overwrites that.
+    latest_timestamp: i64,
+    /// How many it has written, as far as this counts.
+    batches: u8,
+    /// Whether the log has a batch of it that does not follow the one before, as after an eviction.
+    has_skipped: bool,
 }
 
 impl Producer {
+    fn tier(&self) -> Tier {
+        Tier::after(self.batches)
+    }
+
+    fn bytes(&self) -> u64 {
+        PRODUCER_BYTES + size_of_val(self.sent.as_slice()) as u64
+    }
+
+    fn bounds(&self) -> Bounds {
+        Bounds {
+            highest_epoch: self.sent.iter().map(|sent| sent.epoch).max().unwrap_or(0),
+            latest_timestamp: self.latest_timestamp,
+            base_offset: self.sent.first().map_or(0, |sent| sent.base_offset),
+            end_offset: self.end_offset(),
+        }
+    }
+
+    /// Whether the batch comes before its newest. Sequences wrap, so half of them count as earlier.
+    fn has_passed(&self, sequence: Sequence) -> bool {
+        let is_earlier = |newest: &Sent| newest.first.wrapping_sub(sequence.first) & i32::MAX < 1 << 30;
+        self.sent.last().is_some_and(|newest| newest.epoch == sequence.epoch && is_earlier(newest))
+    }
+
+    fn push(&mut self, batch: Sent, first_timestamp: i64) {
+        let last = self.sent.last();
+        let due = last.filter(|last| last.epoch == batch.epoch).map_or(0, Sent::next_sequence);
+        mark!("storage: a forgotten producer goes on writing", if last.is_none() && batch.first != 0);
+        self.has_skipped |= batch.first != due;
+        self.latest_timestamp = last.map_or(first_timestamp, |_| self.latest_timestamp.max(first_timestamp));
+        self.batches = self.batches.saturating_add(1);
+        if self.sent.len() <= MOST_AWAITED {
+            self.sent.shrink_to(MOST_AWAITED + 1);
+            self.sent.reserve_exact(1);
+        }
+        self.sent.push(batch);
+    }
+
     fn end_offset(&self) -> Offset {
         self.sent.last().map_or(0, Sent::end_offset)
     }
@@ -124,7 +158,12 @@ impl Producer {
 pub(super) struct Producers {
     /// Shared with a checkpoint while that is encoded, which so takes none of the writers' time.
     known: Arc<FxHashMap<i64, Producer>>,
-    forgotten: Forgotten,
+    /// Those that expired. A producer that is not known, expired or evicted has never written to the log.
+    forgotten: ProducerIds,
+    evicted: Evicted,
+    /// Of all the above. See [`Self::recount`].
+    #[serde(skip)]
+    bytes: TierBytes,
     /// When the present lap ends, and the log's end when it began. A restart begins a new one.
     #[serde(skip)]
     lap: Option<(Moment, Offset)>,
@@ -132,15 +171,41 @@ pub(super) struct Producers {
 
 impl Producers {
     pub fn starting_with(past: &PastProducers) -> Self {
-        let mut known = FxHashMap::<_, Producer>::default();
-        past.sent.iter().for_each(|&(id, sent)| known.entry(id).or_default().sent.push(sent));
-        Self { known: Arc::new(known), forgotten: past.forgotten.clone(), lap: None }
+        let PastProducers { known, forgotten, evicted } = past.clone();
+        let known = known.into_iter().filter(|(_, producer)| !producer.sent.is_empty()).collect();
+        let mut producers = Self { known: Arc::new(known), forgotten, evicted, ..Self::default() };
+        producers.recount();
+        producers
+    }
+
+    pub fn bytes(&self) -> TierBytes {
+        self.bytes
+    }
+
+    /// Must follow decoding, and any change to more than one producer.
+    pub fn recount(&mut self) {
+        self.bytes = TierBytes::default();
+        self.bytes[Tier::IDS] = self.forgotten.bytes() + self.evicted.bytes();
+        self.known.values().for_each(|producer| self.bytes[producer.tier()] += producer.bytes());
+    }
+
+    /// Whether eviction has left the log unable to tell if the batch may be stored.
+    pub fn is_unknowable(&self, sequence: Sequence, first_timestamp: i64) -> bool {
+        match self.known.get(&sequence.producer) {
+            None => self.evicted.may_hold(sequence, first_timestamp),
+            Some(producer) => {
+                producer.has_skipped
+                    && producer.has_passed(sequence)
+                    && self.check(sequence) == SequenceCheck::OutOfOrder
+            }
+        }
     }
 
     pub fn check(&self, sequence: Sequence) -> SequenceCheck {
         let next_if = |in_order| if in_order { SequenceCheck::Next } else { SequenceCheck::OutOfOrder };
         let Some(producer) = self.known.get(&sequence.producer) else {
-            return next_if(sequence.first == 0 || self.forgotten.covers(sequence.producer));
+            let may_have_written = |id| self.forgotten.covers(id) || self.evicted.covers(id);
+            return next_if(sequence.first == 0 || may_have_written(sequence.producer));
         };
         let newest = producer.sent.last().expect("a known producer has written");
         if sequence.epoch < newest.epoch {
@@ -165,34 +230,47 @@ impl Producers {
     pub fn note(&mut self, header: BatchHeader<'_>, committed: Offset) {
         let Some(Sequence { producer, epoch, first, .. }) = header.sequence() else { return };
         let producer = Arc::make_mut(&mut self.known).entry(producer).or_default();
+        if !producer.sent.is_empty() {
+            self.bytes[producer.tier()] -= producer.bytes();
+        }
         producer.trim(committed);
-        let sent = &mut producer.sent;
-        if sent.len() <= MOST_AWAITED {
-            sent.reserve_exact(1);
-        }
         let (base_offset, max_timestamp) = (header.base_offset(), header.max_timestamp());
-        let count = (header.end_offset() - base_offset) as u32;
-        sent.push(Sent {
-            epoch,
-            first,
-            count,
-            leader_epoch: header.leader_epoch(),
-            base_offset,
-            max_timestamp,
-        });
-        if self.known.len() > MOST_PRODUCERS {
-            let mut ends: Vec<_> = self.known.values().map(Producer::end_offset).collect();
-            let median = *ends.select_nth_unstable(MOST_PRODUCERS / 2).1;
-            self.forget(|producer| producer.end_offset() < median);
+        let (count, leader_epoch) = ((header.end_offset() - base_offset) as u32, header.leader_epoch());
+        let sent = Sent { epoch, first, count, leader_epoch, base_offset, max_timestamp };
+        producer.push(sent, header.base_timestamp());
+        self.bytes[producer.tier()] += producer.bytes();
+    }
+
+    /// Evicts the quarter of the tier that has been silent longest, and returns how many that were. If the
+    /// tier takes any memory, it takes less afterwards.
+    pub fn evict(&mut self, tier: Tier) -> u64 {
+        let members = self.known.iter().filter(|(_, producer)| producer.tier() == tier);
+        let mut ends: Vec<_> = members.map(|(&id, producer)| (producer.end_offset(), id)).collect();
+        let count = ends.len().div_ceil(4);
+        if tier == Tier::IDS {
+            self.forgotten.coarsen();
+            self.evicted.coarsen();
+        } else if count > 0 {
+            ends.select_nth_unstable(count - 1);
+            let known = Arc::make_mut(&mut self.known);
+            for (id, producer) in ends[..count].iter().filter_map(|(_, id)| known.remove_entry(id)) {
+                self.bytes[tier] -= producer.bytes();
+                self.evicted.add(id, producer.bounds());
+            }
+            known.shrink_to_fit();
         }
+        self.bytes[Tier::IDS] = self.forgotten.bytes() + self.evicted.bytes();
+        count as u64
     }
 
     pub fn truncate(&mut self, to: Offset) {
         self.lap = self.lap.map(|(ends, end_then)| (ends, end_then.min(to)));
+        self.evicted.truncate(to);
         Arc::make_mut(&mut self.known).retain(|_, producer| {
             producer.sent.retain(|sent| sent.end_offset() <= to);
             !producer.sent.is_empty()
         });
+        self.recount();
     }
 
     /// Forgets those that have written nothing since a lap began, and begins the next. Returns when it ends.
@@ -200,15 +278,24 @@ impl Producers {
     /// Laps go by the monotonic clock. If a jump of the wall clock could end one, a retry would be stored twice.
     pub fn expire(&mut self, now: Moment, log_end: Offset) -> Option<Moment> {
         if let Some((_, end_then)) = self.lap.take_if(|(ends, _)| *ends <= now) {
-            self.forget(|producer| producer.end_offset() <= end_then);
+            self.forget(end_then);
         }
-        (!self.known.is_empty()).then(|| self.lap.get_or_insert((now + LAP, log_end)).0)
+        let has_any = !(self.known.is_empty() && self.evicted.is_empty());
+        has_any.then(|| self.lap.get_or_insert((now + LAP, log_end)).0)
     }
 
-    fn forget(&mut self, goes: impl Fn(&Producer) -> bool) {
+    /// Lets the producers expire that have written nothing beyond this offset.
+    fn forget(&mut self, silent_from: Offset) {
         let known = Arc::make_mut(&mut self.known);
-        known.extract_if(|_, producer| goes(producer)).for_each(|(id, _)| self.forgotten.add(id));
+        let expired = known.extract_if(|_, producer| producer.end_offset() <= silent_from);
+        expired.for_each(|(id, _)| self.forgotten.add(id));
         known.shrink_to_fit();
+        self.evicted.expire(silent_from, &mut self.forgotten);
+        self.recount();
+    }
+
+    pub fn evicted_offsets(&self) -> Range<Offset> {
+        self.evicted.offsets()
     }
 
     /// Their base offsets, in order.
@@ -221,9 +308,12 @@ impl Producers {
 
     /// What a log would lack if it had only the batches from `start` on.
     pub fn before(&self, start: Offset) -> PastProducers {
-        let all = self.known.iter().flat_map(|(&id, it)| it.sent.iter().map(move |&sent| (id, sent)));
-        let sent = all.filter(|(_, sent)| sent.end_offset() <= start).collect();
-        PastProducers { sent, forgotten: self.forgotten.clone() }
+        let earlier = self.known.iter().filter_map(|(&id, producer)| {
+            let sent: Vec<_> = producer.sent.iter().copied().filter(|it| it.end_offset() <= start).collect();
+            (!sent.is_empty()).then_some((id, Producer { sent, ..*producer }))
+        });
+        let (forgotten, evicted) = (self.forgotten.clone(), self.evicted.clone());
+        PastProducers { known: earlier.collect(), forgotten, evicted }
     }
 }
 
@@ -250,20 +340,6 @@ mod tests {
     #[test]
     fn a_retry_is_recognised_after_any_number_of_writes_to_the_next_leader() {
         assert_eq!(recognised(0), [15, 16, 17, 18, 19, 95, 96, 97, 98, 99]);
-    }
-
-    #[test]
-    fn made_up_producer_ids_take_bounded_room() {
-        let sequence =
-            |giver: i64, first| Sequence { producer: giver << 32 | 7, epoch: 0, first, last: first };
-        let (mut producers, givers) = (Producers::default(), 1..3 * MOST_PRODUCERS as i64);
-        for giver in givers.clone() {
-            let batch = NewBatch::wrap(b"", 1, 0, Some(sequence(giver, 0))).place(giver, LeaderEpoch(0));
-            producers.note(batch.header(), giver);
-        }
-        assert!(producers.forgotten.0.len() <= MOST_GIVERS);
-        assert_eq!(producers.check(sequence(givers.end, 1)), SequenceCheck::OutOfOrder);
-        assert!(givers.map(|giver| sequence(giver, 1)).all(|it| producers.check(it) == SequenceCheck::Next));
     }
 
     #[test]

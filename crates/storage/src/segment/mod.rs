@@ -4,6 +4,7 @@
 //! four-byte seal that covers those, and ties it to its file and position. For a batch that
 //! lies in a shared file there is only a *pointer*: the seal inverted, the batch's header, and its spot.
 
+mod holes;
 mod index;
 mod scan;
 
@@ -14,6 +15,7 @@ use serde::{Deserialize, Serialize};
 use shoal_base::{Batch, BatchHeader, Offset, PartitionId, crc32c};
 use shoal_disk::Disk;
 
+pub(crate) use self::holes::make_holes;
 use self::index::Point;
 pub(crate) use self::scan::{READ_AHEAD, Scan, ScanError};
 use crate::journal::{SharedFile, Spot};

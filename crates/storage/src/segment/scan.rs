@@ -81,6 +81,23 @@ impl<'a> Scan<'a> {
 
     /// May pass over batches that were not asked for.
     pub fn next(&mut self) -> Result<Option<Batch>, ScanError> {
+        self.next_with(|scan, size| scan.follow_pointer(size).map(Some))
+    }
+
+    /// Tells where each batch that is in a shared file lies, and its size, without reading it.
+    pub fn visit_pointers(mut self, mut visit: impl FnMut(Spot, usize)) -> Result<(), ScanError> {
+        let mut pass = |scan: &Self, size| {
+            visit(scan.spot()?, size);
+            Ok(None)
+        };
+        while self.next_with(&mut pass)?.is_some() {}
+        Ok(())
+    }
+
+    fn next_with(
+        &mut self,
+        mut follow: impl FnMut(&Self, usize) -> Result<Option<Batch>, ScanError>,
+    ) -> Result<Option<Batch>, ScanError> {
         while self.offset < self.segment.end {
             let damaged = ScanError::Damaged(self.offset);
             self.fill(SEAL + BatchHeader::SIZE)?;
@@ -109,7 +126,7 @@ impl<'a> Scan<'a> {
                 if checksum != crc32c(header).to_le_bytes() {
                     return Err(damaged);
                 }
-                (is_wanted.then(|| self.follow_pointer(size)).transpose()?, POINTER)
+                (if is_wanted { follow(self, size)? } else { None }, POINTER)
             };
             self.ahead.advance(len);
             (self.offset, self.position) = (end, self.position + len as u64);
@@ -120,13 +137,18 @@ impl<'a> Scan<'a> {
         Ok(None)
     }
 
+    /// Of the pointer that comes next.
+    fn spot(&self) -> Result<Spot, ScanError> {
+        let mut rest = &self.ahead[SEAL + BatchHeader::SIZE..];
+        let (file, position) = (SharedFile(rest.get_u32_le()), NonZeroU32::new(rest.get_u32_le()));
+        Ok(Spot { file, position: position.ok_or(ScanError::Damaged(self.offset))? })
+    }
+
     fn follow_pointer(&self, size: usize) -> Result<Batch, ScanError> {
         let (damaged, trouble) =
             (|| ScanError::Damaged(self.offset), |error| ScanError::at(self.offset, error));
-        let (header, mut rest) = self.ahead[SEAL..].split_at(BatchHeader::SIZE);
-        let file = SharedFile(rest.get_u32_le());
-        let spot = Spot { file, position: NonZeroU32::new(rest.get_u32_le()).ok_or_else(damaged)? };
-        let file = self.disk.open_existing(&file.name()).map_err(trouble)?;
+        let (header, spot) = (&self.ahead[SEAL..][..BatchHeader::SIZE], self.spot()?);
+        let file = self.disk.open_existing(&spot.file.name()).map_err(trouble)?;
         let mut bytes = Bytes::from(spot.read(&*file, size).map_err(trouble)?);
         Batch::split_from(&mut bytes).ok().filter(|batch| batch.starts_with(header)).ok_or_else(damaged)
     }

@@ -20,6 +20,10 @@ pub(super) struct Checkpoints {
     due: Option<Moment>,
     /// Segments that can go after the next one.
     replaced: Vec<Segment>,
+    /// Removed segments whose batches are to be punched out of shared files after the next one.
+    pub awaiting_holes: Vec<Segment>,
+    /// The same, after the one in progress.
+    holes_next: Vec<Segment>,
     /// While one is due, the weight that the tails have been brought down to so far.
     draining_to: Option<u64>,
     /// What the one in progress covers, and the segments that it frees.
@@ -66,6 +70,7 @@ impl Store {
         if let Some((covered, freed)) = self.checkpoints.running.take_if(|_| !has_steps) {
             self.journal.finish_checkpoint(covered);
             freed.iter().for_each(|segment| self.background.remove(Garbage::of(segment)));
+            mem::take(&mut self.checkpoints.holes_next).into_iter().for_each(|it| self.remove_with_holes(it));
             self.sharing.replayed_from = self.sharing.open_from;
             self.sweep.touched |= !self.sharing.sizes.is_empty();
         }
@@ -83,13 +88,15 @@ impl Store {
 
     fn is_checkpoint_due(&mut self, now: Moment) -> bool {
         let (limits, length) = (&self.limits, self.journal.length());
-        if length >= limits.short_journal {
+        // Saving the producers should not cost far more than the journal that it frees.
+        if length >= limits.short_journal.max(self.producers.used.total() / 4) {
             self.checkpoints.due.get_or_insert(now + limits.checkpoint_delay);
         }
         // On a small disk, the journal must leave the room to the segments.
-        let long = (self.upkeep.free_bytes / 4).clamp(limits.short_journal, limits.long_journal);
+        let long = (self.room.free_bytes / 4).clamp(limits.short_journal, limits.long_journal);
         length >= long
             || (length > 0 && self.journal.is_stuck())
+            || !self.checkpoints.awaiting_holes.is_empty()
             || self.checkpoints.due.is_some_and(|at| at <= now)
     }
 
@@ -118,13 +125,16 @@ impl Store {
         let checkpoints = &mut self.checkpoints;
         checkpoints.begun += 1;
         checkpoints.due = None;
+        checkpoints.holes_next = mem::take(&mut checkpoints.awaiting_holes);
         checkpoints.running = Some((self.journal.written(), mem::take(&mut checkpoints.replaced)));
+        self.producers.most_saved = self.producers.most_saved.max(self.producers.used.total());
         let replay_from = self.journal.begin_checkpoint();
         self.sharing.open_from = replay_from.shared_file();
         self.background.begin_checkpoint(Checkpoint {
             number: checkpoints.begun,
             replay_from,
             next_file: self.upkeep.next_file,
+            producer_budget: self.producers.limit,
             logs: self.logs.iter().filter_map(|(&id, log)| Some((id, log.save()?))).collect(),
         });
     }

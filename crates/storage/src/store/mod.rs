@@ -3,7 +3,9 @@
 mod checkpointing;
 mod flushing;
 mod lookup;
+mod producer_budget;
 mod recovery;
+mod room;
 mod scrub;
 mod sharing;
 mod sweep;
@@ -18,6 +20,9 @@ use shoal_base::{Batch, LeaderEpoch, Moment, Now, Offset, PartitionId, Retention
 use self::checkpointing::Checkpoints;
 use self::flushing::Tails;
 pub use self::lookup::Lookup;
+use self::producer_budget::ProducerBudget;
+pub use self::producer_budget::ProducerUsage;
+use self::room::Room;
 use self::scrub::Scrub;
 use self::sharing::Sharing;
 use self::sweep::Sweep;
@@ -62,9 +67,11 @@ pub struct Store {
     tails: Tails,
     checkpoints: Checkpoints,
     upkeep: Upkeep,
+    room: Room,
     sweep: Sweep,
     sharing: Sharing,
     scrub: Scrub,
+    producers: ProducerBudget,
     notices: VecDeque<Notice>,
     failed: Option<String>,
 }
@@ -110,7 +117,7 @@ impl Store {
 
     /// Makes the log an empty one that starts at `start` and has no stamp.
     pub fn restart_at(&mut self, id: PartitionId, start: Offset, past: PastProducers) {
-        self.record(id, Change::Restart { start, past });
+        self.record(id, Change::Restart { start, past: Box::new(past) });
     }
 
     pub fn stamp(&mut self, id: PartitionId, epoch: LeaderEpoch) {
@@ -173,7 +180,7 @@ impl Store {
         let was_full = self.is_full();
         let outcome = match done.0 {
             Work::Journal(write) => {
-                self.upkeep.note_free_bytes(write.free_bytes);
+                self.room.note_free_bytes(write.free_bytes);
                 self.journal.handle_done(now.at, *write).map(|frame| self.note_written(&frame))
             }
             Work::Background(round) => self.finish_round(now.at, *round),
@@ -211,7 +218,7 @@ impl Store {
         }
         self.evict(now.at);
         self.sweep(now);
-        if may_write_journal && let Some(write) = self.journal.poll(now.at) {
+        if may_write_journal && let Some(write) = self.journal.poll(now.at, &self.room.reserve) {
             jobs.push(Job(Work::Journal(write)));
         }
         jobs.extend(self.next_slice(now).map(|pass| Job(Work::Compaction(pass))));
@@ -238,8 +245,11 @@ impl Store {
     fn apply(&mut self, id: PartitionId, change: &Change) -> Vec<Garbage> {
         let log = self.logs.entry(id).or_default();
         self.tails.unflushed -= log.tail.weight();
+        self.producers.used -= log.producer_bytes();
         let useless = log.apply(change);
         self.tails.unflushed += log.tail.weight();
+        self.producers.used += log.producer_bytes();
+        self.keep_producer_budgets(id);
         match change {
             Change::Append { .. } | Change::Stamp(_) => return Vec::new(),
             Change::RaiseStart(_) => {}
@@ -250,7 +260,9 @@ impl Store {
             }
         }
         self.sweep.touched |= useless.iter().any(|segment| segment.shared.is_some());
-        useless.iter().map(Garbage::of).collect()
+        let (with_holes, plain): (Vec<_>, _) = useless.into_iter().partition(|it| self.should_make_holes(it));
+        self.checkpoints.awaiting_holes.extend(with_holes);
+        plain.iter().map(Garbage::of).collect()
     }
 
     fn segments(&self) -> impl Iterator<Item = &Segment> {

@@ -19,6 +19,8 @@ use shoal_disk::Disk;
 
 use super::checkpointing::Checkpoints;
 use super::flushing::Tails;
+use super::producer_budget::ProducerBudget;
+use super::room::Room;
 use super::scrub::Scrub;
 use super::sharing::Sharing;
 use super::sweep::Sweep;
@@ -43,25 +45,31 @@ impl Store {
     pub fn recover_with(disk: &dyn Disk, limits: Limits) -> io::Result<Self> {
         let (checkpoint, first_copy) = Checkpoint::recover(disk)?;
         let has_checkpoint = checkpoint.is_some();
-        let Checkpoint { number, replay_from, next_file, logs } = checkpoint.unwrap_or(Checkpoint::NONE);
+        let Checkpoint { number, replay_from, next_file, producer_budget, logs } =
+            checkpoint.unwrap_or(Checkpoint::NONE);
         let shared_from = replay_from.shared_file();
+        let room = Room::of(disk)?;
         let mut store = Self {
             limits,
             logs: logs.into_iter().map(|(id, saved)| (id, Log::restore(saved))).collect(),
             journal: Journal::new(limits, Mark::FIRST, [0; 2], false, 0),
-            background: Background::new(first_copy),
+            background: Background::new(first_copy, room.reserve.clone(), limits.last_resort()),
             reads: Reads::default(),
             tails: Tails::default(),
             checkpoints: Checkpoints::default(),
             upkeep: Upkeep::default(),
+            room,
             sweep: Sweep::default(),
             sharing: Sharing { sizes: BTreeMap::new(), open_from: shared_from, replayed_from: shared_from },
             scrub: Scrub::default(),
+            producers: ProducerBudget::new(producer_budget),
             notices: VecDeque::new(),
             failed: None,
         };
         (store.checkpoints.begun, store.upkeep.next_file) = (number, next_file);
         store.tails.unflushed = store.logs.values().map(|log| log.tail.weight()).sum();
+        store.recount_producers();
+        store.producers.most_saved = store.producers.used.total();
 
         let mut replay = Replay::open(disk, replay_from)?;
         let mut frame = replay.next_frame()?;
@@ -90,7 +98,7 @@ impl Store {
         for file in short {
             store.inspect(disk, file)?;
         }
-        store.upkeep.note_free_bytes(Some(disk.free_bytes()?));
+        store.room.note_free_bytes(Some(disk.free_bytes()?));
         Ok(store)
     }
 

@@ -62,6 +62,7 @@ impl Store {
             now.at + delay.clamp(DELAY, LONGEST_DELAY)
         });
         sweep.due = earliest([by_wall_clock, lap_ends.map(|at| at.max(now.at + DELAY))]);
+        self.recount_producers();
         starts.into_iter().for_each(|(id, start)| self.raise_start(id, start));
         self.sweep.wasteful = self.sweep_shared_files();
         self.plan_scrub(now.at);
@@ -95,7 +96,8 @@ impl Store {
 
     pub(super) fn finish_slice(&mut self, now: Now, mut pass: Box<Pass>) -> Result<(), Trouble> {
         let id = self.sweep.compacting.take().expect("a slice belongs to the pass in progress");
-        let has_room = !self.is_full();
+        // A pass is given up before it makes the disk count as full, which would stop the writes.
+        let has_room = !self.is_full() && self.has_room_for(4 * self.limits.slice);
         let log = self.logs.get_mut(&id).filter(|log| log.still_suits(&pass.plan));
         let outcome = match (pass.stop.take(), log) {
             (None, Some(_)) if has_room => {

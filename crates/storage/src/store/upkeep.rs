@@ -1,5 +1,5 @@
 //! What goes into each round of background work: flushes, a part of a checkpoint, and files to remove.
-//! Also whether the disk has the room and the speed for more.
+//! Also whether the disk has the speed for more.
 
 use std::collections::VecDeque;
 use std::iter;
@@ -22,8 +22,6 @@ pub(super) struct Upkeep {
     /// Files that can go once the journal is synced this far.
     garbage: VecDeque<(Ticket, Garbage)>,
     pub next_file: u64,
-    pub free_bytes: u64,
-    measure_at: Option<Moment>,
 }
 
 impl Upkeep {
@@ -31,19 +29,9 @@ impl Upkeep {
         self.next_file += 1;
         FileId { partition, number: self.next_file }
     }
-
-    pub fn note_free_bytes(&mut self, measured: Option<u64>) {
-        self.free_bytes = measured.unwrap_or(self.free_bytes);
-    }
 }
 
 impl Store {
-    pub(super) fn is_full(&self) -> bool {
-        self.journal.is_stuck()
-            || self.background.is_stuck()
-            || self.upkeep.free_bytes < self.limits.reserve + 2 * self.tails.unflushed
-    }
-
     pub(super) fn is_congested(&self) -> bool {
         let without_segment = self.tails.unflushed + self.tails.flushing_weight;
         without_segment.max(self.journal.unsynced_weight()) > self.limits.backlog
@@ -52,7 +40,7 @@ impl Store {
 
     pub(super) fn upkeep_deadline(&self) -> Option<Moment> {
         // What needs a round of its own waits for the present one, whose end brings a poll.
-        let rounds = earliest([self.checkpoint_deadline(), self.upkeep.measure_at]);
+        let rounds = earliest([self.checkpoint_deadline(), self.room.measure_at]);
         earliest([self.tails.next_expiry(), rounds.filter(|_| self.background.is_caught_up())])
     }
 
@@ -70,18 +58,21 @@ impl Store {
             self.flush_if_crowded();
         }
         self.remove_garbage();
-        let must_measure = self.upkeep.measure_at.take_if(|at| *at <= now.at).is_some();
+        let must_measure = self.room.measure_at.take_if(|at| *at <= now.at).is_some();
         if self.is_full() && !must_measure {
-            self.upkeep.measure_at.get_or_insert(now.at + MEASURE_DELAY);
+            self.room.measure_at.get_or_insert(now.at + MEASURE_DELAY);
         }
-        let mut round = self.background.poll(now.at, must_measure)?;
+        let (reserve_bytes, must_grow) = self.plan_reserve();
+        let mut round = self.background.poll(now.at, must_measure || must_grow)?;
+        round.reserve_bytes = reserve_bytes;
         // Rounds grow when the disk falls behind. Pieces then gather in the page cache, into larger writes.
         round.writes_back = self.tails.flushing_weight <= self.limits.unflushed / 4;
         Some(round)
     }
 
     pub(super) fn finish_round(&mut self, now: Moment, round: Round) -> Result<(), Trouble> {
-        self.upkeep.note_free_bytes(round.free_bytes);
+        self.room.note_free_bytes(round.free_bytes);
+        self.room.reserved_bytes = round.reserve_bytes.unwrap_or(self.room.reserved_bytes);
         let took = now - round.began;
         self.background.handle_done(now, round)?;
         self.tails.note_arrival(now + self.limits.linger);
@@ -94,6 +85,8 @@ impl Store {
         let garbage = iter::from_fn(|| self.upkeep.garbage.pop_front_if(|(ticket, _)| *ticket <= synced));
         // On a full disk, the next round may be a while.
         let most = if self.background.is_stuck() { usize::MAX } else { REMOVALS_A_ROUND };
-        garbage.take(most).for_each(|(_, file)| self.background.remove(file));
+        // Each goes ahead of the last, and a segment must outlast the making of its holes.
+        let due: Vec<_> = garbage.take(most).collect();
+        due.into_iter().rev().for_each(|(_, file)| self.background.remove(file));
     }
 }

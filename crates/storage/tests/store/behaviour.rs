@@ -162,6 +162,29 @@ fn a_disk_with_no_room_at_all_can_start_and_be_freed_by_deleting() {
 }
 
 #[test]
+fn a_store_whose_every_free_byte_is_taken_goes_on_recording_deletions() {
+    let mut rig = Rig::new(keep_all());
+    rig.fill(600);
+    for start in 1..600 {
+        rig.disk.set_capacity(Some(rig.disk.used_bytes()));
+        rig.store.raise_start(P, start);
+        rig.settle();
+        assert_eq!(rig.store.synced(), rig.store.written());
+    }
+}
+
+#[test]
+fn a_disk_that_another_program_fills_is_noticed_though_the_journal_need_not_grow() {
+    let mut rig = Rig::new(keep_all());
+    rig.fill(600);
+    rig.wait(60);
+    rig.disk.set_capacity(Some(rig.disk.used_bytes()));
+    rig.store.touch(P);
+    rig.settle();
+    assert!(rig.store.health(rig.now).full);
+}
+
+#[test]
 fn a_failed_sync_is_never_retried() {
     let mut rig = Rig::new(keep_all());
     rig.append(None);

@@ -4,6 +4,7 @@ mod behaviour;
 mod compaction;
 mod damage;
 mod faults;
+mod producer_budget;
 mod rig;
 mod sharing;
 mod twin;

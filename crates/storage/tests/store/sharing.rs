@@ -3,7 +3,7 @@
 use shoal_base::{Batch, LeaderEpoch, NewBatch, Offset, PartitionId, Retention};
 use shoal_storage::Notice;
 
-use crate::rig::{P, Rig, keep_all, partition};
+use crate::rig::{LANES, P, Rig, keep_all, partition};
 
 const OTHER: PartitionId = partition(1);
 const SIZE: u64 = 4000;
@@ -94,4 +94,38 @@ fn damage_to_a_pointer_or_to_what_it_leads_to_is_found_by_reading() {
         assert!(read.len() < batches.len() && batches.starts_with(&read), "{name} at {at}");
         assert!(std::iter::from_fn(|| rig.store.next_notice()).any(|notice| notice == Notice::Damaged(P)));
     }
+}
+
+/// Batches of three blocks or so, four of `OTHER` for each of `P`, on a disk that has no byte left.
+fn full_of_interleaved() -> (Rig, Vec<Batch>) {
+    let (mut rig, mut kept) = (Rig::new(keep_all()), Vec::new());
+    rig.store.open(OTHER, Retention { segment_bytes: 100_000, ..keep_all() });
+    for offset in 0..20 {
+        // One frame holds them all, so every shared file has a batch that stays.
+        for (id, offset) in (0..4).map(|n| (OTHER, 4 * offset + n)).chain([(P, offset)]) {
+            let batch = NewBatch::wrap(&[offset as u8 | 1; 13_000], 1, 0, None).place(offset, LeaderEpoch(0));
+            rig.store.append(rig.now, id, batch.clone());
+            kept.extend((id == P).then_some(batch));
+        }
+        rig.settle();
+    }
+    rig.disk.set_capacity(Some(rig.disk.used_bytes()));
+    (rig.after_power_cut(0), kept)
+}
+
+#[test]
+fn a_full_disk_gets_room_from_shared_files_that_must_stay_and_no_power_cut_harms_what_is_kept() {
+    let (mut rig, kept) = full_of_interleaved();
+    assert!(rig.store.health(rig.now).full);
+    let used = rig.disk.used_bytes();
+    rig.store.remove(OTHER);
+    for (seed, lane) in (0..60).zip(LANES.iter().cycle()) {
+        rig.poll();
+        rig.run_one(*lane);
+        assert_eq!(rig.after_power_cut(seed).read_all(P), kept);
+        rig.report_one();
+    }
+    rig.wait(2);
+    assert!(!rig.store.health(rig.now).full && rig.disk.used_bytes() < used / 2);
+    assert_eq!(rig.after_power_cut(0).read_all(P), kept);
 }

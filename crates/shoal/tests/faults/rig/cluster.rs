@@ -91,6 +91,7 @@ impl Cluster {
         command.args(["broker", "--id", &id.to_string(), "--rack", &format!("rack{}", id % RACKS)]);
         command.args(["--listen", &client_address(id), "--peer-listen", &peer_address(id)]);
         command.args(["--join", &join.join(",")]).arg("--data-dir").arg(disk.data()).args(flags);
+        command.env("SHOAL_HTTP", http_address(id));
         command.env("SHOAL_CLUSTER_SECRET", "only for the fault tests");
         shim.preload(&mut command);
         system::send_to_network(&mut command, host.get_or_insert_with(|| self.network.plug_in(id)));
@@ -167,6 +168,10 @@ impl Drop for Cluster {
 
 pub fn client_address(broker: Broker) -> String {
     format!("{}:9092", address_of(broker))
+}
+
+pub fn http_address(broker: Broker) -> String {
+    format!("{}:8080", address_of(broker))
 }
 
 /// Prints a step of the story, with the minutes and seconds that the brokers' logs would show.

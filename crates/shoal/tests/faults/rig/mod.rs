@@ -5,10 +5,12 @@
 
 mod cluster;
 mod disk;
+mod flood;
 mod harm;
 mod load;
 mod network;
 mod observer;
+mod operator;
 mod probe;
 #[allow(dead_code, reason = "its first tests are being written")]
 mod shim;
@@ -19,6 +21,7 @@ use std::time::Duration;
 use std::{env, panic, thread};
 
 pub use cluster::Cluster;
+pub use flood::{flood, idempotent_batch};
 use load::Load;
 pub use network::Weather;
 pub use observer::wait_for;

@@ -2,6 +2,7 @@
 
 use kafka_protocol::ResponseError;
 use kafka_protocol::messages::create_topics_request::{CreatableReplicaAssignment, CreatableTopic};
+use kafka_protocol::messages::delete_records_request::{DeleteRecordsPartition, DeleteRecordsTopic};
 use kafka_protocol::messages::fetch_request::{FetchPartition, FetchTopic};
 use kafka_protocol::messages::metadata_response::MetadataResponseTopic;
 use kafka_protocol::messages::produce_request::{PartitionProduceData, TopicProduceData};
@@ -64,6 +65,10 @@ impl Probe {
         let mut batch = BatchBuilder::default();
         batch.push(std::time::UNIX_EPOCH.elapsed().unwrap().as_millis() as i64, None, Some(value));
         let records = batch.finish(Codec::None, None).place(0, LeaderEpoch(-1)).bytes().clone();
+        self.write_batch(cluster, records)
+    }
+
+    pub fn write_batch(&mut self, cluster: &Cluster, records: bytes::Bytes) -> Result<i64, ResponseError> {
         let partition =
             PartitionProduceData::default().with_index(self.partition).with_records(Some(records));
         let topic = TopicProduceData::default().with_topic_id(self.topic.topic_id);
@@ -72,6 +77,15 @@ impl Probe {
             self.call(cluster, &request.with_topic_data(vec![topic.with_partition_data(vec![partition])]));
         let answer = &answer.responses[0].partition_responses[0];
         ResponseError::try_from_code(answer.error_code).map_or(Ok(answer.base_offset), Err)
+    }
+
+    pub fn delete_records(&mut self, cluster: &Cluster, before: i64) {
+        let partition =
+            DeleteRecordsPartition::default().with_partition_index(self.partition).with_offset(before);
+        let topic = DeleteRecordsTopic::default().with_name(self.topic.name.clone().unwrap());
+        let request = DeleteRecordsRequest::default().with_timeout_ms(4000);
+        let answer = self.call(cluster, &request.with_topics(vec![topic.with_partitions(vec![partition])]));
+        assert_eq!(answer.topics[0].partitions[0].error_code, 0);
     }
 
     /// Twice, since the first write may be the one that finds the trouble.

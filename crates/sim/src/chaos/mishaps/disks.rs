@@ -20,7 +20,24 @@ impl Blow {
 
     pub(super) async fn fill_disk(&mut self) {
         let left = self.dice.scale(1, 1 << 17) - 1;
-        self.trouble_disks(|sim, broker, drive| sim.fill_disk(broker, drive, left)).await;
+        self.trouble_disks(|sim, broker, drive| sim.fill_disk_despite_reserve(broker, drive, left)).await;
+    }
+
+    /// Every disk loses its last byte, some brokers restart, and an operator deletes records to make room.
+    pub(super) async fn fill_every_disk(&mut self) {
+        let everyone = self.sim.brokers();
+        let disks = || everyone.iter().flat_map(|&broker| Drive::BOTH.iter().map(move |&it| (broker, it)));
+        disks().for_each(|(broker, drive)| self.sim.fill_disk(broker, drive, 0));
+        for &broker in &everyone {
+            if self.dice.chance(0.5) {
+                self.sim.crash(broker);
+                self.sim.start(broker);
+            }
+        }
+        self.sim.sleep(self.dice.up_to(self.lasts)).await;
+        self.delete_records().await;
+        self.hold().await;
+        disks().for_each(|(broker, drive)| self.sim.repair_disk(broker, drive));
     }
 
     /// Without a reboot, what the failed sync dropped is still there to be read.

@@ -1,6 +1,7 @@
 //! Each kind of fault, from its beginning to its end. They overlap freely.
 
 mod disks;
+mod flood;
 mod machines;
 mod network;
 mod operator;
@@ -58,11 +59,13 @@ pub const MISHAPS: &[Mishap] = mishaps![
     2 "hung disk" hang_disk,
     2 "failed syncs" fail_syncs,
     2 "full disk" fill_disk,
+    2 "full disk, every machine" fill_every_disk,
     2 "flipped bit" flip_bit forgets true,
     1 "truncated file" truncate_file forgets true,
     2 "wiped disk" wipe forgets true,
     5 "rolled-back disk" roll_back forgets true,
     3 "power cut of every machine, and one disk forgets" forget_in_the_dark forgets true,
+    2 "flood of producers" flood_of_producers,
     1 "topic created and deleted" pass_a_topic,
     2 "records deleted" delete_records,
     2 "reassignment" reassign,

@@ -90,6 +90,8 @@ pub struct Ledger {
     cleanups: BTreeMap<Rc<str>, Cleanup>,
     books: BTreeMap<TopicPartition, Book>,
     writers: Vec<Writer>,
+    /// Whether the brokers have been given too little memory to remember every producer.
+    pub allows_evictions: bool,
     pub clocks: WallClocks,
 }
 

@@ -1,0 +1,97 @@
+//! Every disk of a cluster is full to the last byte, and the only way out is to keep less.
+
+use shoal_view::{BrokerState, Health};
+
+use crate::rig::{Cluster, Probe, wait_for, without_load};
+
+const ALL: &[i32] = &[0, 1, 2];
+/// Batches this large lie in files that all partitions share, and smaller ones in their own segments.
+const SHARED_BATCH: usize = 256 << 10;
+const OWN_BATCH: usize = 48 << 10;
+
+#[test]
+fn a_cluster_restarted_on_full_disks_recovers_once_a_topic_is_deleted() {
+    fill_up_and_recover(OWN_BATCH, &["topic", "delete", "bulk", "--yes"]);
+}
+
+#[test]
+fn a_cluster_restarted_on_full_disks_recovers_once_retention_is_shortened() {
+    fill_up_and_recover(OWN_BATCH, &["topic", "set", "bulk", "retention.bytes=1"]);
+}
+
+#[test]
+fn deleting_a_topic_makes_room_although_it_shares_every_file_with_one_that_stays() {
+    fill_up_and_recover(SHARED_BATCH, &["topic", "delete", "bulk", "--yes"]);
+}
+
+fn fill_up_and_recover(batch_bytes: usize, remedy: &[&str]) {
+    without_load(3, |cluster| {
+        let operate = |cluster: &Cluster, words: &[&str]| {
+            let output = cluster.shoal(0, words);
+            assert!(output.status.success(), "{words:?}: {}", String::from_utf8_lossy(&output.stderr));
+        };
+        // Electing so many leaders takes more of the metadata log than is left of its last block.
+        operate(cluster, &["topic", "create", "wide", "--partitions", "2000"]);
+        let [mut bulk, mut kept] = ["bulk", "kept"].map(|name| Probe::of_new_topic(cluster, name, ALL));
+        operate(cluster, &["topic", "set", "bulk", "segment.bytes=4194304"]);
+        let (value, mut kept_end) = (vec![7; batch_bytes], 0);
+        for round in 0..(72 << 20) / batch_bytes {
+            wait_until_written(cluster, &mut bulk, &value);
+            if round % 8 == 0 {
+                kept_end = 1 + wait_until_written(cluster, &mut kept, &value);
+            }
+        }
+
+        fill_every_disk(cluster);
+        for _ in 0..2 {
+            cluster.kill(ALL);
+            fill_every_disk(cluster);
+            cluster.start(ALL);
+            assert_everything_says_full(cluster);
+        }
+        let leader = |cluster: &Cluster| wait_for("it is led", || cluster.leader_of("kept"));
+        kept.at(cluster, leader(cluster)).assert_refused(cluster);
+        fill_every_disk(cluster);
+
+        operate(cluster, remedy);
+        cluster.await_healthy();
+        for &broker in ALL {
+            wait_for("it is ready", || cluster.http(broker, "/readyz").filter(|(code, _)| *code == 200));
+        }
+        wait_for("it takes writes", || kept.at(cluster, leader(cluster)).write(cluster).ok());
+        // After a power cut, each copy must have every batch on its disk.
+        cluster.cut_power(ALL);
+        cluster.start(ALL);
+        cluster.await_healthy();
+        wait_for("all is read", || kept.at(cluster, leader(cluster)).read_up_to(cluster, kept_end).ok());
+        assert!(ALL.iter().all(|&broker| !cluster.log_of(broker).contains("is damaged")));
+    });
+}
+
+fn wait_until_written(cluster: &Cluster, probe: &mut Probe, value: &[u8]) -> i64 {
+    let mut write = || probe.write_value(cluster, value).ok();
+    write().unwrap_or_else(|| wait_for("a write is acknowledged", write))
+}
+
+fn fill_every_disk(cluster: &Cluster) {
+    ALL.iter().for_each(|&broker| cluster.disk(broker).fill());
+}
+
+fn assert_everything_says_full(cluster: &Cluster) {
+    for &broker in ALL {
+        let status = wait_for("it has registered, and knows that all are full", || {
+            let status = cluster.status_at(broker)?;
+            let all_full = status.brokers.iter().all(|it| it.state == BrokerState::Full);
+            (status.registered && all_full && status.partitions.offline == 0).then_some(status)
+        });
+        assert_eq!(status.health, Health::Failing, "{}", status.headline);
+        assert_eq!(status.headline, "Writes are refused on all 2,002 partitions.");
+        wait_for("it is not ready, and says why", || {
+            cluster.http(broker, "/readyz").filter(|(code, why)| *code == 503 && why.contains("full"))
+        });
+        wait_for("its metrics count every partition", || {
+            let count = |kind| cluster.metric(broker, &format!("shoal_cluster_partitions_{kind}"));
+            (["read_only", "out_of_space"].map(count) == [Some(2002.0); 2]).then_some(())
+        });
+    }
+}

@@ -1,0 +1,89 @@
+//! Keeps the producer state of all logs together within one budget.
+//!
+//! Each replica evicts by itself and journals nothing about it. That is safe because an eviction only ever
+//! turns an answer into a refusal: see [`crate::Log::check_batch`].
+
+use std::cmp::Reverse;
+
+use shoal_base::{PartitionId, mark};
+
+use super::Store;
+use crate::log::{Log, Tier, TierBytes};
+
+/// Evicting this share of the budget more than is needed pays for looking at every log.
+const SLACK_SHARE: u64 = 256;
+
+pub(super) struct ProducerBudget {
+    pub limit: u64,
+    /// The sum over all logs.
+    pub used: TierBytes,
+    /// The most that a checkpoint has held, and so what its files have room for.
+    pub most_saved: u64,
+    evictions: u64,
+}
+
+impl ProducerBudget {
+    pub fn new(limit: u64) -> Self {
+        Self { limit, used: TierBytes::default(), most_saved: 0, evictions: 0 }
+    }
+
+    fn evict(&mut self, log: &mut Log, tier: Tier) {
+        mark!("storage: producers are evicted");
+        self.used -= log.producer_bytes();
+        self.evictions += log.evict_producers(tier);
+        self.used += log.producer_bytes();
+    }
+}
+
+#[derive(Clone, Copy, Debug, Default)]
+pub struct ProducerUsage {
+    pub bytes: u64,
+    /// Since the store was opened. A producer counts once for each log that evicts it.
+    pub evictions: u64,
+}
+
+impl Store {
+    /// Checkpoints keep it, so that it also holds during recovery.
+    pub fn set_producer_budget(&mut self, bytes: u64) {
+        self.producers.limit = bytes;
+        self.keep_total_budget();
+    }
+
+    pub fn producer_usage(&self) -> ProducerUsage {
+        ProducerUsage { bytes: self.producers.used.total(), evictions: self.producers.evictions }
+    }
+
+    pub(super) fn recount_producers(&mut self) {
+        self.producers.used = TierBytes::default();
+        self.logs.values().for_each(|log| self.producers.used += log.producer_bytes());
+    }
+
+    /// To be called after each change to a log. A single log has a lower limit, which bounds the message
+    /// that starts a new replica, and the pause in which its table of producers is copied or rehashed.
+    pub(super) fn keep_producer_budgets(&mut self, changed: PartitionId) {
+        if let Some(log) = self.logs.get_mut(&changed) {
+            while let Some(tier) = log.producer_bytes().giving_way(self.limits.producers_of_a_log) {
+                self.producers.evict(log, tier);
+            }
+        }
+        self.keep_total_budget();
+    }
+
+    /// The tier is chosen for the whole store, and the logs that hold the most of it give way first. So a
+    /// flood in one partition costs the others nothing, and a flood in all of them spares steady producers.
+    fn keep_total_budget(&mut self) {
+        let budget = &mut self.producers;
+        while let Some(tier) = budget.used.giving_way(budget.limit) {
+            let target = budget.limit - budget.limit / SLACK_SHARE;
+            let mut fullest: Vec<_> = self.logs.iter_mut().collect();
+            fullest.sort_unstable_by_key(|(id, log)| (Reverse(log.producer_bytes()[tier]), **id));
+            let level = fullest[0].1.producer_bytes()[tier] / 4 * 3;
+            for (_, log) in fullest.into_iter().take_while(|(_, log)| log.producer_bytes()[tier] > level) {
+                budget.evict(log, tier);
+                if budget.used.giving_way(target) != Some(tier) {
+                    break;
+                }
+            }
+        }
+    }
+}

@@ -1,0 +1,111 @@
+//! When the disk counts as full, and how the store keeps the room that it needs in order to make more.
+//!
+//! The store takes no more records while free space is short of a margin, or of what its [`Reserve`] lacks.
+//! The reserve is as large as everything that the store may still have to write, so a disk that another
+//! program fills to the last byte can still store what was taken in, record a deletion, and take a checkpoint.
+
+use std::io;
+
+use shoal_base::{Moment, mark};
+use shoal_disk::{BLOCK, Disk, Reserve};
+
+use super::Store;
+use crate::background::Garbage;
+use crate::limits::Limits;
+use crate::segment::Segment;
+
+/// Of a segment's batches in shared files, so many bytes are freed in one step.
+const HOLES_A_STEP: u64 = 4 << 20;
+
+pub(super) struct Room {
+    pub reserve: Reserve,
+    /// The reserve's size and the free space, as they were last measured.
+    pub reserved_bytes: u64,
+    pub free_bytes: u64,
+    /// The most that the reserve has been asked to hold.
+    asked_bytes: u64,
+    pub measure_at: Option<Moment>,
+}
+
+impl Room {
+    pub fn of(disk: &dyn Disk) -> io::Result<Self> {
+        let reserved_bytes = disk.open_existing(Reserve::FILE).and_then(|file| file.size()).unwrap_or(0);
+        let (reserve, free_bytes) = (Reserve::default(), disk.free_bytes()?);
+        Ok(Self { reserve, reserved_bytes, free_bytes, asked_bytes: 0, measure_at: None })
+    }
+
+    pub fn note_free_bytes(&mut self, measured: Option<u64>) {
+        self.free_bytes = measured.unwrap_or(self.free_bytes);
+    }
+}
+
+impl Store {
+    pub(super) fn is_full(&self) -> bool {
+        self.journal.is_stuck() || self.background.is_stuck() || !self.has_room_for(0)
+    }
+
+    /// Whether so many more bytes could be written without the disk counting as full.
+    pub(super) fn has_room_for(&self, bytes: u64) -> bool {
+        let lacking = self.room_needed().saturating_sub(self.room.reserved_bytes);
+        self.room.free_bytes >= self.limits.margin + lacking + bytes
+    }
+
+    /// What the store may yet write if it takes in no more records.
+    fn room_needed(&self) -> u64 {
+        let batches = self.tails.unflushed + self.tails.flushing_weight;
+        // Each log that is flushed may begin a block of its segment and one of its index.
+        let blocks = (2 * BLOCK as u64 * self.logs.len() as u64).min(batches);
+        // A checkpoint is kept twice, and encodes a producer in under half of its memory.
+        let new_producers = self.producers.used.total().saturating_sub(self.producers.most_saved);
+        let checkpoints = 2 * self.limits.carried.min(batches) + new_producers;
+        let last_resort = if self.has_had_segments() { self.limits.last_resort() } else { 0 };
+        self.journal.unsynced_weight() + batches + blocks + checkpoints + last_resort
+    }
+
+    /// Until then no deletion could free anything, so an idle broker keeps no reserve.
+    fn has_had_segments(&self) -> bool {
+        self.upkeep.next_file > 0
+    }
+
+    /// Returns the size that the reserve should have, and whether that is worth a round of its own. It grows
+    /// ahead of the need, in a few large steps, and stays at its largest, since a burst gives no warning.
+    pub(super) fn plan_reserve(&mut self) -> (Option<u64>, bool) {
+        if !self.has_had_segments() {
+            return (None, false);
+        }
+        let needed = self.room_needed();
+        let has_grown = needed > self.room.asked_bytes;
+        if has_grown {
+            self.room.asked_bytes = needed + needed / 4;
+        }
+        // What it takes beyond the need must not make the disk count as full.
+        let affordable =
+            (self.room.reserved_bytes + self.room.free_bytes).saturating_sub(2 * self.limits.margin);
+        (Some(self.room.asked_bytes.min(affordable).max(needed)), has_grown)
+    }
+
+    /// A shared file goes only once no segment points into it, and moving the last few out takes room. So where
+    /// room is short, a segment that is removed first has holes made where its batches lie in those files.
+    /// That must wait for a checkpoint, since until then recovery may replay them.
+    pub(super) fn should_make_holes(&self, segment: &Segment) -> bool {
+        let shared_bytes = || self.sharing.sizes.values().sum::<u64>();
+        segment.shared.is_some() && !self.background.is_stuck() && !self.has_room_for(shared_bytes() / 4)
+    }
+
+    pub(super) fn remove_with_holes(&mut self, segment: Segment) {
+        mark!("storage: a removed segment's batches are punched out of shared files");
+        let steps = segment.shared.map_or(0, |shared| shared.bytes / HOLES_A_STEP) + 1;
+        let stride = segment.base.abs_diff(segment.end).div_ceil(steps).max(1) as usize;
+        let part = |from: i64| Garbage::SharedBatches(segment, from..from.saturating_add(stride as i64));
+        self.remove_when_synced((segment.base..segment.end).step_by(stride).map(part));
+        self.remove_when_synced([Garbage::of(&segment)]);
+    }
+}
+
+impl Limits {
+    /// The part of the reserve that no batch may use. On a full disk a checkpoint comes after each short
+    /// journal and frees its file for reuse, so with this much the journal can go on for ever.
+    pub(crate) fn last_resort(&self) -> u64 {
+        2 * (self.short_journal + self.journal_growth)
+    }
+}

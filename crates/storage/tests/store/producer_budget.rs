@@ -1,0 +1,165 @@
+//! Producer state stays within its budget, the right producers give way, and none is taken for a new one.
+
+use shoal_base::{Batch, LeaderEpoch, NewBatch, Offset, PartitionId, Retention, Sequence};
+use shoal_disk::MemoryDisk;
+use shoal_records::{BatchBuilder, Codec};
+use shoal_storage::SequenceCheck::{self, Duplicate, Next, OutOfOrder, Unknowable};
+use shoal_storage::Store;
+
+use crate::rig::{P, Rig, keep_all, partition};
+
+const BUDGET: u64 = 32 << 10;
+
+fn batch(producer: i64, epoch: i16, first: i32, timestamp: i64) -> NewBatch {
+    let mut batch = BatchBuilder::default();
+    batch.push(timestamp, Some(b"key"), Some(b"value"));
+    batch.finish(Codec::None, Some(Sequence { producer, epoch, first, last: first }))
+}
+
+fn rig(logs: u32, retention: Retention) -> Rig {
+    let mut rig = Rig::new(retention);
+    (0..logs).for_each(|index| rig.store.open(partition(index), retention));
+    rig.store.set_producer_budget(BUDGET);
+    rig
+}
+
+fn append(rig: &mut Rig, id: PartitionId, batch: NewBatch) {
+    let batch: Batch = batch.place(rig.store.log(id).unwrap().end(), LeaderEpoch(0));
+    rig.store.append(rig.now, id, batch);
+    rig.store.commit(id, Offset::MAX);
+}
+
+/// Each writes so many batches, dated 100.
+fn write(rig: &mut Rig, id: PartitionId, producers: impl IntoIterator<Item = i64>, batches: i32) {
+    for producer in producers {
+        (0..batches).for_each(|first| append(rig, id, batch(producer, 0, first, 100)));
+    }
+    rig.settle();
+}
+
+fn check(rig: &Rig, id: PartitionId, batch: NewBatch) -> SequenceCheck {
+    rig.store.log(id).unwrap().check_batch(batch.header())
+}
+
+fn is_remembered(rig: &Rig, id: PartitionId, producer: i64, first: i32) -> bool {
+    matches!(check(rig, id, batch(producer, 0, first, 100)), Duplicate { .. })
+}
+
+#[test]
+fn a_flood_in_every_log_spares_the_steady_producers_of_one() {
+    for batches in [1, 3, 15] {
+        let mut rig = rig(20, keep_all());
+        write(&mut rig, P, 0..80, 16);
+        for round in 1..10 {
+            (0..20).for_each(|log| write(&mut rig, partition(log), round * 100..round * 100 + 10, batches));
+            assert!(rig.store.producer_usage().bytes <= BUDGET);
+        }
+        assert!(rig.store.producer_usage().evictions > 1500);
+        assert!((0..80).all(|producer| is_remembered(&rig, P, producer, 15)));
+    }
+}
+
+#[test]
+fn a_flood_in_one_log_spares_the_newcomers_of_another() {
+    let mut rig = rig(2, keep_all());
+    write(&mut rig, P, 0..50, 1);
+    write(&mut rig, partition(1), 0..5000, 1);
+    assert!((0..50).all(|producer| is_remembered(&rig, P, producer, 0)));
+}
+
+#[test]
+fn steady_producers_that_are_gone_leave_room_for_newcomers() {
+    let mut rig = rig(1, keep_all());
+    write(&mut rig, P, 0..200, 16);
+    write(&mut rig, P, 1000..1015, 1);
+    assert!((1000..1015).all(|producer| is_remembered(&rig, P, producer, 0)));
+}
+
+#[test]
+fn only_a_batch_that_may_be_an_evicted_one_is_refused_wherever_the_state_has_been() {
+    let mut leader = rig(1, keep_all());
+    write(&mut leader, P, 0..1000, 1);
+    leader.wait(5);
+    let mut rebuilt = rig(1, keep_all());
+    leader.store.raise_start(P, 1000);
+    rebuilt.store.restart_at(P, 1000, leader.log().past_producers());
+    rebuilt.settle();
+    for rig in [&leader, &leader.after_power_cut(0), &rebuilt, &rebuilt.after_power_cut(0)] {
+        assert!(rig.store.producer_usage().bytes <= BUDGET);
+        assert_eq!(check(rig, P, batch(7, 0, 0, 100)), Unknowable);
+        assert_eq!(check(rig, P, batch(7, 0, 1, 101)), Next, "it is dated later");
+        assert_eq!(check(rig, P, batch(7, 1, 0, 100)), Next, "its epoch is higher");
+        assert_eq!(check(rig, P, batch(1000, 0, 0, 100)), Next, "its id is newer");
+        assert_eq!(check(rig, P, batch(1000, 0, 1, 100)), OutOfOrder);
+    }
+    append(&mut leader, P, batch(7, 0, 2, 102));
+    assert_eq!(check(&leader, P, batch(7, 0, 0, 100)), Unknowable, "it was stored");
+    assert_eq!(check(&leader, P, batch(7, 0, 1, 101)), Unknowable, "it was passed over");
+    assert_eq!(check(&leader, P, batch(7, 0, 4, 104)), OutOfOrder);
+}
+
+#[test]
+fn a_time_that_the_broker_stamps_on_a_retry_does_not_make_it_new() {
+    let stamped = |producer, unix_ms| {
+        let mut batch = batch(producer, 0, 0, 100);
+        batch.set_log_append_time(unix_ms);
+        batch
+    };
+    let mut rig = rig(1, keep_all());
+    (0..1000).for_each(|producer| append(&mut rig, P, stamped(producer, 50)));
+    assert_eq!(check(&rig, P, stamped(7, 9000)), Unknowable);
+}
+
+#[test]
+fn evicted_producers_expire_like_any_others() {
+    let mut rig = rig(1, keep_all());
+    write(&mut rig, P, 0..1000, 1);
+    rig.wait(23 * 3600);
+    assert_eq!(check(&rig, P, batch(7, 0, 0, 100)), Unknowable);
+    rig.wait(26 * 3600);
+    assert_eq!(check(&rig, P, batch(7, 0, 5, 100)), Next);
+    assert!(rig.store.producer_usage().bytes < 100);
+}
+
+#[test]
+fn a_replica_built_from_a_compacted_log_learns_of_evicted_producers() {
+    let compacted = Retention { compact: true, ..keep_all() };
+    let mut leader = rig(1, compacted);
+    write(&mut leader, P, 0..1000, 1);
+    leader.wait(10);
+    let (batches, mut follower) = (leader.read_all(P), rig(1, compacted));
+    assert!(batches.iter().filter(|batch| batch.header().record_count() > 0).count() < 500);
+    batches.into_iter().for_each(|batch| follower.store.append(follower.now, P, batch));
+    assert!((0..1000).all(|producer| check(&follower, P, batch(producer, 0, 0, 100)) != Next));
+}
+
+#[test]
+fn made_up_producer_ids_take_bounded_room() {
+    let id = |giver: i64| giver << 32 | 7;
+    let mut rig = rig(4, keep_all());
+    (0..4).for_each(|log| write(&mut rig, partition(log), (1..10_000).map(id), 1));
+    assert!(rig.store.producer_usage().bytes <= BUDGET);
+    assert_eq!(check(&rig, P, batch(id(10_000), 0, 1, 101)), OutOfOrder);
+    assert!((1..10_000).all(|giver| check(&rig, P, batch(id(giver), 0, 1, 101)) == Next));
+    assert!((1..10_000).all(|giver| check(&rig, P, batch(id(giver), 0, 0, 100)) != Next));
+}
+
+#[test]
+fn one_log_has_a_limit_of_its_own() {
+    let mut rig = Rig::new(keep_all());
+    write(&mut rig, P, 0..5000, 1);
+    assert!(rig.log().past_producers().bytes() <= rig.store.producer_usage().bytes);
+    assert!(rig.store.producer_usage().bytes <= 64 << 10);
+}
+
+/// 4,000 producers of 100 partitions each, and 120,000 replicas on 20 brokers.
+#[test]
+fn the_freight_networks_producers_fill_a_sixteenth_of_the_default_budget_on_twenty_brokers() {
+    let disk = MemoryDisk::new();
+    let mut rig = Rig::with(Store::recover(&disk).unwrap(), disk);
+    for id in (0..6000).map(partition) {
+        rig.store.open(id, Retention::default());
+        write(&mut rig, id, 0..10, 7);
+    }
+    assert!(rig.store.producer_usage().bytes <= (256 << 20) / 16);
+}
