@@ -35,3 +35,16 @@ tests:
         exp_alerts:
           - exp_labels: { job: shoal, severity: critical }
             exp_annotations: { summary: "No broker answers Prometheus, so no other alert can fire." }
+
+  - name: a loss is told at once, and until it is acknowledged
+    interval: 1m
+    input_series:
+      - { series: 'shoal_has_controller{job="shoal",instance="a"}', values: 1x10 }
+      - { series: 'shoal_cluster_losses{job="shoal",instance="a"}', values: 0 2x4 0x4 }
+    alert_rule_test:
+      - eval_time: 1m
+        alertname: ShoalRecordsLost
+        exp_alerts:
+          - exp_labels: { job: shoal, severity: critical }
+            exp_annotations: { summary: "Acknowledged records are gone or may be. `shoal losses` lists the 2 open alarms." }
+      - { eval_time: 8m, alertname: ShoalRecordsLost }

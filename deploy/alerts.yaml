@@ -18,6 +18,12 @@ groups:
         annotations:
           summary: "{{ $value }} partitions have too few copies in sync to take writes."
 
+      - alert: ShoalRecordsLost
+        expr: max by (job) (shoal_cluster_losses and on (job, instance) shoal_has_controller == 1) > 0
+        labels: { severity: critical }
+        annotations:
+          summary: "Acknowledged records are gone or may be. `shoal losses` lists the {{ $value }} open alarms."
+
       - alert: ShoalNoController
         expr: max by (job) (shoal_has_controller) == 0
         for: 30s

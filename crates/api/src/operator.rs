@@ -41,6 +41,9 @@ impl Handler for EnvelopeRequest {
             Ok(Question::Drain { broker, cancel }) => {
                 return change(api, call, vec![Admin::Drain { broker: BrokerId(broker), cancel }]);
             }
+            Ok(Question::AcknowledgeLosses { through }) => {
+                return change(api, call, vec![Admin::AcknowledgeLosses(through)]);
+            }
             Ok(Question::ForceLeaders { topic, partitions }) => match topics::named(image, &topic) {
                 Ok(topic) => {
                     let force = |index| Admin::ElectUnvouched(PartitionId { topic: topic.id, index });

@@ -2,6 +2,7 @@
 
 use std::fmt;
 use std::net::SocketAddr;
+use std::num::NonZeroU32;
 
 use serde::{Deserialize, Serialize};
 
@@ -45,6 +46,11 @@ impl LeaderEpoch {
         Self(self.0 + 1)
     }
 }
+
+/// Drawn at random when a broker first uses a folder for its logs, and kept in that folder. A broker that
+/// registers with another one has lost its disk, or has started without it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct DiskId(pub NonZeroU32);
 
 /// A record's position in its partition. The end of a log is the offset after its last record.
 pub type Offset = i64;

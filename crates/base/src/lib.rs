@@ -11,7 +11,7 @@ mod time;
 pub use batch::{Batch, BatchError, BatchHeader, NewBatch, Sequence};
 pub use encoding::{Undecodable, decode, decode_next, encode};
 pub use frame::Frame;
-pub use ids::{BrokerId, ClusterId, Incarnation, LeaderEpoch, Offset, PartitionId, Sender, TopicId};
+pub use ids::{BrokerId, ClusterId, DiskId, Incarnation, LeaderEpoch, Offset, PartitionId, Sender, TopicId};
 pub use retention::Retention;
 pub use time::{Moment, Now, earliest};
 

@@ -1,9 +1,9 @@
 //! Brokers coming and going. However many do so in one decision, the partitions are swept once, after all
 //! of them: so no dead broker is elected, and a thousand registrations cost one pass.
 
-use rustc_hash::FxHashSet;
-use shoal_base::{BrokerId, Incarnation, Sender};
-use shoal_metadata::{Broker, Duty, Image, Record, Registration, Request, Standing};
+use rustc_hash::{FxHashMap, FxHashSet};
+use shoal_base::{BrokerId, DiskId, Incarnation, Sender};
+use shoal_metadata::{Broker, Duty, Image, Record, Registration, Replica, Request, Standing};
 
 use crate::draft::Draft;
 use crate::inbox::Verdict;
@@ -26,7 +26,7 @@ pub fn fence(draft: &mut Draft, verdicts: impl Iterator<Item = Verdict>) -> Vec<
         }
     }
     if !fenced.is_empty() {
-        let tally = sweep(draft, &fenced.iter().copied().collect(), &FxHashSet::default());
+        let tally = sweep(draft, &fenced.iter().copied().collect(), &FxHashMap::default());
         draft.note_trouble(format!("{}{tally}", findings.join("; ")));
     }
     fenced
@@ -36,6 +36,7 @@ pub fn fence(draft: &mut Draft, verdicts: impl Iterator<Item = Verdict>) -> Vec<
 enum Change {
     Joined,
     Restarted,
+    ChangedDisk,
     Returned,
     Filled,
     Stopped,
@@ -46,6 +47,7 @@ impl Change {
         match self {
             Self::Joined => "joined",
             Self::Restarted => "restarted, and must be vouched for",
+            Self::ChangedDisk => "restarted with an empty or a different disk",
             Self::Returned => "returned to service",
             Self::Filled => "ran out of disk space",
             Self::Stopped => "handed over in order to stop",
@@ -55,9 +57,14 @@ impl Change {
 
 /// Decides on those of the requests that are about their sender as a whole.
 pub fn change_duties(draft: &mut Draft, requests: &[(Sender, Request)]) {
-    let mut changes = Vec::new();
+    let (mut changes, mut restarted) = (Vec::new(), FxHashMap::default());
     for (from, request) in requests {
         if let Some((change, record)) = judge(draft.image(), *from, request) {
+            if let (Change::Restarted | Change::ChangedDisk, Some(before)) =
+                (change, draft.image().broker(from.id))
+            {
+                restarted.entry(from.id).or_insert(before.registration.disk);
+            }
             draft.push(record);
             changes.push((change, from.id));
         }
@@ -65,11 +72,8 @@ pub fn change_duties(draft: &mut Draft, requests: &[(Sender, Request)]) {
     if changes.is_empty() {
         return;
     }
-    let those = |wanted: fn(Change) -> bool| {
-        changes.iter().filter(|(change, _)| wanted(*change)).map(|&(_, broker)| broker).collect()
-    };
-    let tally =
-        sweep(draft, &those(|change| change != Change::Joined), &those(|change| change == Change::Restarted));
+    let known = changes.iter().filter(|(change, _)| *change != Change::Joined);
+    let tally = sweep(draft, &known.map(|&(_, broker)| broker).collect(), &restarted);
 
     changes.sort_unstable();
     let clauses = changes.chunk_by(|a, b| a.0 == b.0).map(|alike| {
@@ -77,7 +81,7 @@ pub fn change_duties(draft: &mut Draft, requests: &[(Sender, Request)]) {
         format!("{} {}", words::brokers(&ids), alike[0].0.in_words())
     });
     let text = format!("{}{tally}", clauses.collect::<Vec<_>>().join("; "));
-    match changes.iter().any(|&(change, _)| change == Change::Filled) {
+    match changes.iter().any(|&(change, _)| matches!(change, Change::Filled | Change::ChangedDisk)) {
         true => draft.note_trouble(text),
         false => draft.note(text),
     }
@@ -105,13 +109,22 @@ fn judge(image: &Image, from: Sender, request: &Request) -> Option<(Change, Reco
 
 fn register(image: &Image, new: &Registration, replaces: Option<Incarnation>) -> Option<(Change, Record)> {
     let registered = image.broker(new.id).map(Broker::incarnation);
-    let change = if registered.is_some() { Change::Restarted } else { Change::Joined };
+    let change = match image.broker(new.id) {
+        Some(before) if before.registration.disk != new.disk => Change::ChangedDisk,
+        Some(_) => Change::Restarted,
+        None => Change::Joined,
+    };
     (registered == replaces && registered != Some(new.incarnation))
         .then(|| (change, Record::BrokerRegistered(Box::new(new.clone()))))
 }
 
-/// Settles every partition that has a `changed` broker in sync. The `restarted` are among those.
-fn sweep(draft: &mut Draft, changed: &FxHashSet<BrokerId>, restarted: &FxHashSet<BrokerId>) -> Tally {
+/// Settles every partition that has a `changed` broker in sync. The `restarted` are among those, each with
+/// the disk of its last run.
+fn sweep(
+    draft: &mut Draft,
+    changed: &FxHashSet<BrokerId>,
+    restarted: &FxHashMap<BrokerId, Option<DiskId>>,
+) -> Tally {
     let mut tally = Tally::default();
     if changed.is_empty() {
         return tally;
@@ -123,8 +136,11 @@ fn sweep(draft: &mut Draft, changed: &FxHashSet<BrokerId>, restarted: &FxHashSet
         }
         let mut after = before.clone();
         for replica in &mut after.replicas {
-            if replica.is_in_sync() && restarted.contains(&replica.broker) {
+            if replica.is_in_sync()
+                && let Some(&last_disk) = restarted.get(&replica.broker)
+            {
                 replica.standing = Standing::Suspect;
+                replica.missing_disk = missing_disk(&image, replica, last_disk);
             }
         }
         leadership::settle(draft, &mut after);
@@ -133,4 +149,11 @@ fn sweep(draft: &mut Draft, changed: &FxHashSet<BrokerId>, restarted: &FxHashSet
         }
     }
     tally
+}
+
+/// The disk on which a restarted replica was last vouched for, unless its broker has that disk now. So a disk
+/// that was left unmounted is as good as before once it is back.
+fn missing_disk(image: &Image, replica: &Replica, last_disk: Option<DiskId>) -> Option<DiskId> {
+    let present = image.broker(replica.broker)?.registration.disk;
+    replica.missing_disk.or(last_disk).filter(|&vouched| Some(vouched) != present)
 }

@@ -2,7 +2,7 @@
 
 use rustc_hash::FxHashMap;
 use shoal_base::{BrokerId, Moment, Now, PartitionId};
-use shoal_metadata::{Delta, Duty, Event, Image, Partition, Record, Replica, Standing};
+use shoal_metadata::{Delta, Duty, Event, Image, Lineage, Partition, Record, Replica, Standing};
 
 use crate::history::History;
 
@@ -98,11 +98,24 @@ impl<'a> Draft<'a> {
             None => Lead::Lost,
         };
         // A replica that was removed and is added again must not be vouched for on its old progress.
-        if lead != Lead::Kept || before.brokers().any(|broker| after.replica(broker).is_none()) {
-            after.epoch = before.epoch.next();
+        let removed: Vec<_> = before.brokers().filter(|&broker| after.replica(broker).is_none()).collect();
+        if lead != Lead::Kept || !removed.is_empty() {
+            after.epoch = after.epoch.max(before.epoch.next());
+        }
+        for broker in removed {
+            self.edit_lineage(id, |lineage| lineage.add_removal(broker, after.epoch));
+        }
+        for replica in after.replicas.iter_mut().filter(|replica| replica.standing != Standing::Suspect) {
+            replica.missing_disk = None;
         }
         self.push(Record::PartitionChanged(id, after));
         lead
+    }
+
+    pub fn edit_lineage(&mut self, id: PartitionId, edit: impl FnOnce(&mut Lineage)) {
+        let mut lineage = self.image.lineage(id).cloned().unwrap_or_default();
+        edit(&mut lineage);
+        self.push(Record::LineageChanged(id, Box::new(lineage)));
     }
 
     pub fn note(&mut self, text: String) {
@@ -110,7 +123,12 @@ impl<'a> Draft<'a> {
     }
 
     pub fn note_trouble(&mut self, text: String) {
-        self.push(Record::Noted(Event { trouble: true, ..Event::new(self.now.unix_ms, text) }));
+        self.push(Record::Noted(Event::of_trouble(self.now.unix_ms, text)));
+    }
+
+    /// An event that also keeps the cluster from being called healthy, until an operator acknowledges it.
+    pub fn raise_loss(&mut self, text: String) {
+        self.push(Record::LossRaised(Event::of_trouble(self.now.unix_ms, text)));
     }
 
     /// Runs `decide` on a copy that is then thrown away.

@@ -78,7 +78,8 @@ impl Inbox {
             | Request::Return
             | Request::DiskFull
             | Request::HandOver
-            | Request::Echo(_) => 0,
+            | Request::Echo(_)
+            | Request::ReportSetAside(_) => 0,
         };
         self.deadline.get_or_insert(now + ROUTINE_WAIT);
         self.requests.push((from, request));

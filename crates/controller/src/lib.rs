@@ -15,6 +15,7 @@ mod in_sync;
 mod inbox;
 mod layout;
 mod leadership;
+mod losses;
 mod placement;
 mod reassignment;
 mod recovery;
@@ -116,9 +117,10 @@ impl Controller {
             match request {
                 Request::ChangeInSync(proposals) => in_sync::change(&mut draft, from.id, &proposals),
                 Request::Resign(led) => self.resignations.hear(&mut draft, from.id, &led),
-                Request::ReportLogs(reports) => self.reports.hear(draft.image(), from, &reports),
+                Request::ReportLogs(reports) => self.reports.hear(&draft, from, &reports),
                 Request::ReportDamage(damaged) => in_sync::distrust(&mut draft, from.id, &damaged),
                 Request::Echo(number) => brokers::echo(&mut draft, from.id, number),
+                Request::ReportSetAside(files) => losses::hear_set_aside(&mut draft, from.id, files),
                 Request::Register { .. } | Request::Return | Request::DiskFull | Request::HandOver => {}
             }
         }

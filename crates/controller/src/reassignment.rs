@@ -12,7 +12,7 @@ pub fn begin(draft: &mut Draft, id: PartitionId, before: &Partition, destination
     let wanted = destination.iter().map(|&broker| match before.replica(broker) {
         Some(&replica) if replica.motion == Motion::Arriving => replica,
         Some(&replica) => Replica { motion: Motion::Staying, ..replica },
-        None => Replica { broker, standing: Standing::Behind, motion: Motion::Arriving },
+        None => Replica::new(broker, Standing::Behind, Motion::Arriving),
     });
     // An arrival that is already in sync may be one of the two that hold a write, so it leaves as any other.
     let unwanted = (before.replicas.iter())

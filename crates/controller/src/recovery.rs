@@ -3,40 +3,51 @@
 //! Any one of them may have come back with an old disk, but of two at least one holds every acknowledged
 //! write, and the higher (stamp, end) tells which. Only reports made in the leaderless epoch count, since
 //! no log can grow once its owner has seen that epoch.
+//!
+//! A blank copy is no evidence, however many there are. With fewer than two others, the election waits until
+//! every member has reported. If all are blank it waits for a disk to return, or for an operator.
 
 use std::cmp::Reverse;
 use std::mem;
+use std::time::Duration;
 
 use rustc_hash::FxHashMap;
-use shoal_base::{BrokerId, LeaderEpoch, Offset, PartitionId, Sender};
-use shoal_metadata::{Image, LogReport, Partition, Standing};
+use shoal_base::{BrokerId, LeaderEpoch, Moment, Offset, PartitionId, Sender, mark};
+use shoal_metadata::{Image, Lineage, LogReport, Partition, Replica, Standing};
 use smallvec::SmallVec;
 
 use crate::draft::Draft;
 use crate::{leadership, words};
 
-type Reach = (Option<LeaderEpoch>, Offset);
+/// How long two reports wait for that of a third member that is up. If both came from old disks, it saves a loss.
+const WAIT_FOR_ALL: Duration = Duration::from_secs(1);
+/// Metadata that was rolled back would give out epochs that logs already hold. This leaps past any of them.
+const EPOCH_LEAP: i32 = 10_000;
 
 #[derive(Default)]
 pub struct Reports {
     /// At most one for each replica.
-    heard: FxHashMap<PartitionId, SmallVec<[(Sender, LogReport); 2]>>,
-    /// Reported on since the last elections.
+    heard: FxHashMap<PartitionId, SmallVec<[Heard; 3]>>,
+    /// Reported on since the last elections. Reports are repeated, so a wait needs no timer.
     stirred: Vec<PartitionId>,
 }
 
+struct Heard {
+    from: Sender,
+    report: LogReport,
+    /// When this run first reported in this epoch.
+    since: Moment,
+}
+
 impl Reports {
-    pub fn hear(&mut self, image: &Image, from: Sender, reports: &[LogReport]) {
-        for report in reports {
-            if image
-                .partition(report.partition)
-                .is_some_and(|partition| counts(image, partition, from, report))
-            {
-                let heard = self.heard.entry(report.partition).or_default();
-                heard.retain(|(earlier, _)| earlier.id != from.id);
-                heard.push((from, *report));
-                self.stirred.push(report.partition);
-            }
+    pub fn hear(&mut self, draft: &Draft, from: Sender, reports: &[LogReport]) {
+        for &report in reports.iter().filter(|report| counts(draft.image(), from, report)) {
+            let heard = self.heard.entry(report.partition).or_default();
+            let repeated = heard.iter().find(|it| it.from == from && it.report.epoch == report.epoch);
+            let since = repeated.map_or(draft.now(), |earlier| earlier.since);
+            heard.retain(|earlier| earlier.from.id != from.id);
+            heard.push(Heard { from, report, since });
+            self.stirred.push(report.partition);
         }
     }
 
@@ -46,52 +57,118 @@ impl Reports {
     }
 
     pub fn hold_elections(&mut self, draft: &mut Draft) {
-        let mut decided = Vec::new();
+        let (mut recovered, mut lost) = (Vec::new(), Vec::new());
         for id in mem::take(&mut self.stirred) {
             let Some(before) = draft.image().partition(id).cloned() else { continue };
-            let Some(winner) = self.winner(draft.image(), id, &before) else { continue };
-            let mut after = before.clone();
-            crown(&mut after, winner);
-            leadership::settle(draft, &mut after);
-            draft.change(id, &before, after);
+            let Some((winner, report)) = self.winner(draft, id, &before) else { continue };
+            let (decided, doubtful_from) = match before.is_all_blank() {
+                true => (&mut lost, Some(0)),
+                false => (&mut recovered, self.doubtful_from(draft.image(), id, &before, &report)),
+            };
+            self.crown(draft, id, &before, before.clone(), winner, doubtful_from);
             self.heard.remove(&id);
             decided.push(id);
         }
-        if !decided.is_empty() {
-            let decided = words::partitions(draft.image(), &decided);
+        if !recovered.is_empty() {
+            let decided = words::partitions(draft.image(), &recovered);
             draft.note(format!(
                 "no trusted replica was up for {decided}; the furthest reported log now leads"
             ));
         }
+        if !lost.is_empty() {
+            mark!("controller: a single copy has come back blank");
+            let lost = words::partitions(draft.image(), &lost);
+            draft.raise_loss(format!(
+                "the only copy of {lost} came back on an empty or a different disk; whatever only the old disk held is lost"
+            ));
+        }
     }
 
-    /// How far the broker's log is known to reach.
-    pub fn reach(&self, image: &Image, id: PartitionId, broker: BrokerId) -> Option<Reach> {
-        let (from, report) = self.heard.get(&id)?.iter().find(|(from, _)| from.id == broker)?;
-        counts(image, image.partition(id)?, *from, report).then_some((report.stamp, report.end))
+    /// The broker's report in the present leaderless epoch.
+    pub fn of(&self, image: &Image, id: PartitionId, broker: BrokerId) -> Option<LogReport> {
+        self.current(image, id).find(|heard| heard.from.id == broker).map(|heard| heard.report)
     }
 
-    /// The furthest live log, if enough reports, its own among them, reach no further.
-    fn winner(&self, image: &Image, id: PartitionId, partition: &Partition) -> Option<BrokerId> {
-        let reaches: SmallVec<[_; 3]> =
-            partition.brokers().filter_map(|broker| Some((broker, self.reach(image, id, broker)?))).collect();
-        let live = reaches.iter().filter(|(broker, _)| image.is_live(*broker));
-        let &(winner, furthest) = live.min_by_key(|(_, reach)| Reverse(*reach))?;
-        let covered = reaches.iter().filter(|(_, reach)| *reach <= furthest).count();
-        (covered >= partition.least_in_sync()).then_some(winner)
+    /// Makes `winner` the leader of `after`, and records from where on it may lack committed records, so that
+    /// no other replica drops its own without setting them aside.
+    pub fn crown(
+        &self,
+        draft: &mut Draft,
+        id: PartitionId,
+        before: &Partition,
+        mut after: Partition,
+        winner: BrokerId,
+        doubtful_from: Option<Offset>,
+    ) {
+        for replica in after.replicas.iter_mut().filter(|replica| replica.broker == winner) {
+            replica.standing = Standing::Trusted;
+        }
+        after.leader = Some(winner);
+        after.epoch = match self.current(draft.image(), id).filter_map(|heard| heard.report.stamp).max() {
+            Some(stamp) if stamp >= before.epoch => LeaderEpoch(stamp.0.saturating_add(EPOCH_LEAP)),
+            _ => before.epoch.next(),
+        };
+        mark!("controller: logs are ahead of the metadata", if after.epoch > before.epoch.next());
+        if let Some(offset) = doubtful_from {
+            draft.edit_lineage(id, |lineage| lineage.add_recovery(after.epoch, offset));
+        }
+        leadership::settle(draft, &mut after);
+        draft.change(id, before, after);
+    }
+
+    /// From where on some copy may hold more than the winner. `None` if every copy has reported, and none does.
+    fn doubtful_from(
+        &self,
+        image: &Image,
+        id: PartitionId,
+        partition: &Partition,
+        winner: &LogReport,
+    ) -> Option<Offset> {
+        let is_covered = |broker| self.of(image, id, broker).is_some_and(|its| reach(&its) <= reach(winner));
+        let may_have_leftovers = image.lineage(id).is_some_and(Lineage::has_removals);
+        (may_have_leftovers || !partition.brokers().all(is_covered)).then_some(winner.end)
+    }
+
+    fn current(&self, image: &Image, id: PartitionId) -> impl Iterator<Item = &Heard> {
+        self.heard.get(&id).into_iter().flatten().filter(|heard| counts(image, heard.from, &heard.report))
+    }
+
+    /// The furthest log among the live members, if the reports show that it holds every acknowledged write.
+    /// A single copy has nobody to wait for, so it wins even when blank.
+    fn winner(&self, draft: &Draft, id: PartitionId, partition: &Partition) -> Option<(BrokerId, LogReport)> {
+        let image = draft.image();
+        let members = || partition.replicas.iter().filter(|replica| replica.is_in_sync());
+        let report = |member: &Replica| self.of(image, id, member.broker);
+        let live = || members().filter(|member| image.is_live(member.broker));
+        let candidates = live().filter_map(|member| Some((member.broker, report(member)?)));
+        let (winner, furthest) = candidates.min_by_key(|(_, report)| Reverse(reach(report)))?;
+
+        let covered = |member: &Replica| report(member).filter(|its| reach(its) <= reach(&furthest));
+        let is_witness = |member: &&Replica| {
+            member.missing_disk.is_none() && covered(member).is_some_and(|report| !report.is_blank())
+        };
+        let wins = if members().all(|member| covered(member).is_some()) {
+            !partition.is_all_blank() || partition.least_in_sync() == 1
+        } else {
+            let has_waited = self.current(image, id).any(|heard| draft.now() - heard.since >= WAIT_FOR_ALL);
+            members().filter(is_witness).count() >= partition.least_in_sync()
+                && (has_waited || live().all(|member| report(member).is_some()))
+        };
+        mark!("controller: an election waits because copies are blank", if !wins && partition.blank().count() > 1);
+        wins.then_some((winner, furthest))
     }
 }
 
-fn counts(image: &Image, partition: &Partition, from: Sender, report: &LogReport) -> bool {
-    partition.leader.is_none()
-        && partition.epoch == report.epoch
-        && partition.in_sync().any(|member| member == from.id)
-        && image.is_current(from.id, from.incarnation)
+/// What ranks logs.
+pub fn reach(report: &LogReport) -> (Option<LeaderEpoch>, Offset) {
+    (report.stamp, report.end)
 }
 
-pub fn crown(partition: &mut Partition, winner: BrokerId) {
-    for replica in partition.replicas.iter_mut().filter(|replica| replica.broker == winner) {
-        replica.standing = Standing::Trusted;
-    }
-    partition.leader = Some(winner);
+fn counts(image: &Image, from: Sender, report: &LogReport) -> bool {
+    image.is_current(from.id, from.incarnation)
+        && image.partition(report.partition).is_some_and(|partition| {
+            partition.leader.is_none()
+                && partition.epoch == report.epoch
+                && partition.replica(from.id).is_some()
+        })
 }

@@ -9,7 +9,7 @@ use bytes::Bytes;
 use shoal_base::{BrokerId, Incarnation, Moment, Now, earliest};
 use shoal_disk::MemoryDisk;
 use shoal_metadata::{Endpoint, Registration};
-use shoal_node::storage::{Limits, Store};
+use shoal_node::storage::Limits;
 use shoal_node::{
     Config, ConnectionId, ControlInput, ControlOutput, ControlPlane, DataInput, DataOutput, DataPlane, Knock,
     LinkId, Request,
@@ -86,13 +86,21 @@ impl<'a> Cluster<'a> {
             rack: format!("rack{broker}"),
             client_endpoint: Endpoint { host: "broker".into(), port: 9092 },
             peer_address: address_of(broker),
+            disk: None,
         };
         let join = (0..self.len().min(3)).filter(|_| self.len() > 1).map(address_of).collect();
-        let config =
-            Config { registration, join, pinned: None, take_over: None, policy: Default::default(), seed };
+        let config = Config {
+            registration,
+            join,
+            pinned: None,
+            logs_of: None,
+            take_over: None,
+            policy: Default::default(),
+            seed,
+        };
         let Ok(control) = ControlPlane::recover(&config, &metadata, self.now) else { return };
-        let Ok(store) = Store::recover_with(&logs, Limits::tiny()) else { return };
-        self.brokers[broker] = Some(Broker { control, data: DataPlane::new(&config, store), serving: false });
+        let Ok(data) = DataPlane::recover(&config, &logs, Limits::tiny()) else { return };
+        self.brokers[broker] = Some(Broker { control, data, serving: false });
         self.turn_control(broker);
     }
 

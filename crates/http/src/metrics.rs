@@ -54,6 +54,7 @@ fn cluster(page: &mut Page, sample: &Sample, status: &Status) {
     page.gauge("shoal_cluster_partitions_out_of_space", "Those of them that have a copy on a full disk.", partitions.out_of_space);
     page.gauge("shoal_cluster_partitions_short", "Taking writes, but short of a copy.", partitions.short);
     page.gauge("shoal_cluster_partitions_moving", "With a copy on its way to another broker.", partitions.moving);
+    page.gauge("shoal_cluster_losses", "Alarms about lost records that no operator has acknowledged.", status.losses.open);
 }
 
 #[rustfmt::skip]
@@ -67,6 +68,10 @@ fn broker(page: &mut Page, sample: &Sample, status: &Status) {
     page.gauge("shoal_leaders", "Partitions that it leads.", me.map_or(0, |me| me.leaders));
     page.gauge("shoal_copies", "Partitions of which it holds a copy.", me.map_or(0, |me| me.copies));
     page.gauge("shoal_copies_behind", "Those of them that are not in sync.", me.map_or(0, |me| me.copies_behind));
+    let set_aside = status.losses.set_aside.iter().find(|files| files.broker == status.seen_by);
+    page.family("shoal_set_aside_files", "gauge", "Files of records that left their logs and may exist nowhere else.");
+    page.value("shoal_set_aside_files{records=\"committed\"}", set_aside.map_or(0, |it| it.committed_files));
+    page.value("shoal_set_aside_files{records=\"unconfirmed\"}", set_aside.map_or(0, |it| it.unconfirmed_files));
     page.gauge("shoal_stalled_seconds", "For how long its data disk or thread has been stuck.", sample.stalled_for.as_secs_f64());
     page.gauge("shoal_client_connections", "Open connections from clients.", sample.load.connections);
     page.gauge("shoal_producer_state_bytes", "Its memory for recognising producers' retries.", sample.load.producer_state_bytes);

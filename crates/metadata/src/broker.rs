@@ -3,7 +3,9 @@
 use std::net::SocketAddr;
 
 use serde::{Deserialize, Serialize};
-use shoal_base::{BrokerId, Incarnation, Sender};
+use shoal_base::{BrokerId, DiskId, Incarnation, Sender};
+
+use crate::SetAside;
 
 /// Where clients are told to connect.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -20,6 +22,8 @@ pub struct Registration {
     pub rack: String,
     pub client_endpoint: Endpoint,
     pub peer_address: SocketAddr,
+    /// The disk that holds its logs. It is known once they have been recovered.
+    pub disk: Option<DiskId>,
 }
 
 impl Registration {
@@ -49,6 +53,8 @@ pub struct Broker {
     pub draining: bool,
     /// The highest [`Request::Echo`](crate::Request::Echo) of this run.
     pub echo: u64,
+    /// As it last reported. This outlasts restarts.
+    pub set_aside: SetAside,
 }
 
 impl Broker {

@@ -19,4 +19,8 @@ impl Event {
     pub fn new(unix_ms: i64, text: String) -> Self {
         Self { unix_ms, text, trouble: false, took: None }
     }
+
+    pub fn of_trouble(unix_ms: i64, text: String) -> Self {
+        Self { trouble: true, ..Self::new(unix_ms, text) }
+    }
 }

@@ -7,9 +7,10 @@ use serde::{Deserialize, Serialize};
 use shoal_base::{BrokerId, ClusterId, Incarnation, PartitionId, TopicId};
 use uuid::Uuid;
 
-use crate::{Access, Broker, Delta, Duty, Event, Partition, Record, Settings, Topic};
+use crate::{Access, Broker, Delta, Duty, Event, Lineage, Losses, Partition, Record, Settings, Topic};
 
 const EVENTS_KEPT: usize = 500;
+const DELETED_TOPICS_KEPT: usize = 1000;
 
 /// A clone costs a few pointers and shares all that does not change afterwards, so threads pass images
 /// to each other, and the controller tries its decisions on a copy.
@@ -26,6 +27,10 @@ pub struct Image {
     topics_by_name: OrdMap<String, TopicId>,
     #[serde(deserialize_with = "crate::careful::map")]
     topics_by_uuid: OrdMap<Uuid, TopicId>,
+    /// Those with the highest ids.
+    #[serde(deserialize_with = "crate::careful::map")]
+    deleted_topics: OrdMap<TopicId, Uuid>,
+    losses: Losses,
     settings: Arc<Settings>,
     access: Access,
     events: Vector<Event>,
@@ -82,6 +87,22 @@ impl Image {
         self.next_topic
     }
 
+    /// Whether this very topic was deleted, as opposed to forgotten by metadata that was rolled back. Of topics
+    /// deleted long ago only the id is known.
+    pub fn has_deleted(&self, id: TopicId, uuid: Uuid) -> bool {
+        id < self.next_topic
+            && self.topic(id).is_none()
+            && self.deleted_topics.get(&id).is_none_or(|deleted| *deleted == uuid)
+    }
+
+    pub fn lineage(&self, id: PartitionId) -> Option<&Lineage> {
+        self.topic(id.topic)?.lineages.get(&id.index)
+    }
+
+    pub fn losses(&self) -> &Losses {
+        &self.losses
+    }
+
     pub fn partition(&self, id: PartitionId) -> Option<&Partition> {
         self.topic(id.topic)?.partitions.get(id.index as usize)
     }
@@ -126,10 +147,11 @@ impl Image {
             Record::BrokerRegistered(registration) => {
                 let id = registration.id;
                 let draining = self.broker(id).is_some_and(|before| before.draining);
+                let set_aside = self.broker(id).map(|before| before.set_aside.clone()).unwrap_or_default();
                 self.registrations += 1;
                 let ordinal = self.registrations;
-                let broker =
-                    Broker { registration: *registration, ordinal, duty: Duty::Serving, draining, echo: 0 };
+                let (registration, duty) = (*registration, Duty::Serving);
+                let broker = Broker { registration, ordinal, duty, draining, echo: 0, set_aside };
                 self.brokers.insert(id, Arc::new(broker));
                 delta.brokers.push(id);
             }
@@ -149,9 +171,9 @@ impl Image {
             Record::TopicCreated { id, uuid, name } => {
                 self.topics_by_name.insert(name.clone(), id);
                 self.topics_by_uuid.insert(uuid, id);
-                let (config, partitions, floors, pinned) = Default::default();
-                self.topics
-                    .insert(id, Arc::new(Topic { id, uuid, name, config, partitions, floors, pinned }));
+                let (config, partitions, floors, pinned, lineages) = Default::default();
+                let topic = Topic { id, uuid, name, config, partitions, floors, pinned, lineages };
+                self.topics.insert(id, Arc::new(topic));
                 self.next_topic = TopicId(id.0.saturating_add(1));
                 delta.topics.push(id);
             }
@@ -164,6 +186,7 @@ impl Image {
                     self.partition_count = self.partition_count.saturating_sub(topic.partitions.len());
                     self.topics_by_name.remove(&topic.name);
                     self.topics_by_uuid.remove(&topic.uuid);
+                    self.remember_deletion(&topic);
                 }
                 delta.topics.push(id);
             }
@@ -201,13 +224,16 @@ impl Image {
             }
             Record::AclAdded(acl) => self.access.add(*acl),
             Record::AclRemoved(acl) => self.access.remove(&acl),
-            Record::Noted(event) => {
-                self.last_event += 1;
-                self.events.push_back(event);
-                if self.events.len() > EVENTS_KEPT {
-                    self.events.pop_front();
-                }
+            Record::Noted(event) => self.add_event(event),
+            Record::LineageChanged(id, lineage) => {
+                self.edit_topic(id.topic, |topic| _ = topic.lineages.insert(id.index, *lineage));
             }
+            Record::SetAsideChanged(id, files) => self.edit_broker(id, |broker| broker.set_aside = *files),
+            Record::LossRaised(event) => {
+                self.losses.raise(event.text.clone());
+                self.add_event(event);
+            }
+            Record::LossesAcknowledged(through) => self.losses.acknowledge(through),
         }
     }
 
@@ -236,6 +262,21 @@ impl Image {
                 }
                 next = records.next();
             }
+        }
+    }
+
+    fn add_event(&mut self, event: Event) {
+        self.last_event += 1;
+        self.events.push_back(event);
+        if self.events.len() > EVENTS_KEPT {
+            self.events.pop_front();
+        }
+    }
+
+    fn remember_deletion(&mut self, topic: &Topic) {
+        self.deleted_topics.insert(topic.id, topic.uuid);
+        if self.deleted_topics.len() > DELETED_TOPICS_KEPT {
+            self.deleted_topics = self.deleted_topics.without_min().1;
         }
     }
 

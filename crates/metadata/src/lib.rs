@@ -11,6 +11,8 @@ mod config;
 mod delta;
 mod event;
 mod image;
+mod lineage;
+mod loss;
 mod partition;
 mod record;
 mod request;
@@ -24,6 +26,8 @@ pub use config::{ConfigKey, ConfigKind, Settings, TopicConfig};
 pub use delta::Delta;
 pub use event::Event;
 pub use image::Image;
+pub use lineage::Lineage;
+pub use loss::{Losses, SetAside};
 pub use partition::{Motion, Partition, Replica, Standing};
 pub use record::Record;
 pub use request::{

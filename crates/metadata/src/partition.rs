@@ -1,7 +1,7 @@
 //! Who holds a partition, who may be believed about it, and who leads it.
 
 use serde::{Deserialize, Serialize};
-use shoal_base::{BrokerId, LeaderEpoch};
+use shoal_base::{BrokerId, DiskId, LeaderEpoch};
 use smallvec::SmallVec;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -27,9 +27,15 @@ pub struct Replica {
     pub broker: BrokerId,
     pub standing: Standing,
     pub motion: Motion,
+    /// The disk with the copy that was vouched for, while its broker runs on another. Only a suspect has one.
+    pub missing_disk: Option<DiskId>,
 }
 
 impl Replica {
+    pub fn new(broker: BrokerId, standing: Standing, motion: Motion) -> Self {
+        Self { broker, standing, motion, missing_disk: None }
+    }
+
     pub fn is_in_sync(&self) -> bool {
         self.standing != Standing::Behind
     }
@@ -51,7 +57,7 @@ pub struct Partition {
 impl Partition {
     /// Every replica of an empty partition holds all of it.
     pub fn new(brokers: impl IntoIterator<Item = BrokerId>) -> Self {
-        let replica = |broker| Replica { broker, standing: Standing::Trusted, motion: Motion::Staying };
+        let replica = |broker| Replica::new(broker, Standing::Trusted, Motion::Staying);
         let replicas: SmallVec<_> = brokers.into_iter().map(replica).collect();
         let leader = replicas.first().map(|first: &Replica| first.broker);
         Self { replicas, leader, epoch: LeaderEpoch(0), version: 0 }
@@ -67,6 +73,16 @@ impl Partition {
 
     pub fn in_sync(&self) -> impl Iterator<Item = BrokerId> + '_ {
         self.replicas.iter().filter(|replica| replica.is_in_sync()).map(|replica| replica.broker)
+    }
+
+    /// The in-sync replicas whose brokers have come back with an empty or a different disk.
+    pub fn blank(&self) -> impl Iterator<Item = BrokerId> + '_ {
+        self.replicas.iter().filter(|replica| replica.missing_disk.is_some()).map(|replica| replica.broker)
+    }
+
+    /// Whether no broker has a disk that is known to hold all acknowledged writes.
+    pub fn is_all_blank(&self) -> bool {
+        self.blank().count() == self.in_sync().count()
     }
 
     /// Whether a reassignment is under way.

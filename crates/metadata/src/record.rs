@@ -9,7 +9,7 @@ use shoal_auth::{Credential, Hash};
 use shoal_base::{BrokerId, Offset, PartitionId, TopicId};
 use uuid::Uuid;
 
-use crate::{Acl, Duty, Event, Partition, Registration, Settings, TopicConfig};
+use crate::{Acl, Duty, Event, Lineage, Partition, Registration, SetAside, Settings, TopicConfig};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Record {
@@ -42,4 +42,10 @@ pub enum Record {
     },
     AclAdded(Box<Acl>),
     AclRemoved(Box<Acl>),
+    LineageChanged(PartitionId, Box<Lineage>),
+    SetAsideChanged(BrokerId, Box<SetAside>),
+    /// Acknowledged records are gone, or may be. This is also an event.
+    LossRaised(Event),
+    /// An operator has seen this many losses, counted from the founding.
+    LossesAcknowledged(u64),
 }

@@ -11,7 +11,7 @@ use shoal_auth::{Credential, Hash};
 use shoal_base::{BrokerId, Incarnation, LeaderEpoch, Offset, PartitionId, TopicId};
 use smallvec::SmallVec;
 
-use crate::{Acl, AclFilter, Registration};
+use crate::{Acl, AclFilter, Registration, SetAside};
 
 /// All but `Register` count only from the sender's current incarnation.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -34,6 +34,7 @@ pub enum Request {
     ReportDamage(Vec<PartitionId>),
     /// Commit this number. An image that shows it has every decision from before the sender chose it.
     Echo(u64),
+    ReportSetAside(SetAside),
 }
 
 /// A leader's wish for a new in-sync set, whose members it vouches for.
@@ -48,7 +49,7 @@ pub struct InSyncProposal {
     pub members: SmallVec<[(BrokerId, Incarnation); 3]>,
 }
 
-/// How far an in-sync replica's synced log reaches, told during a leaderless epoch.
+/// How far a replica's synced log reaches, told during a leaderless epoch.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct LogReport {
     pub partition: PartitionId,
@@ -56,6 +57,16 @@ pub struct LogReport {
     /// The last epoch whose start this log has reached.
     pub stamp: Option<LeaderEpoch>,
     pub end: Offset,
+}
+
+impl LogReport {
+    /// The `end` of a damaged log that has seen another hold all it had committed, and wants to lose to it.
+    pub const YIELDS: Offset = -1;
+
+    /// Whether the log has never caught up with any leader, as when its disk is new or older than its topic.
+    pub fn is_blank(&self) -> bool {
+        self.stamp.is_none() && self.end != Self::YIELDS
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -119,6 +130,8 @@ pub enum Admin {
     },
     CreateAcl(Acl),
     DeleteAcls(AclFilter),
+    /// Ends the alarms of this many losses, counted from the founding.
+    AcknowledgeLosses(u64),
 }
 
 /// On success, the log index from which images show the outcome.

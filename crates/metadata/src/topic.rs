@@ -5,7 +5,7 @@ use serde::{Deserialize, Serialize};
 use shoal_base::{Offset, PartitionId, TopicId};
 use uuid::Uuid;
 
-use crate::{Partition, TopicConfig};
+use crate::{Lineage, Partition, TopicConfig};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Topic {
@@ -20,6 +20,9 @@ pub struct Topic {
     pub floors: OrdMap<u32, Offset>,
     /// The partitions that a person placed. They move only off a broker that is lost or draining.
     pub pinned: OrdSet<u32>,
+    /// By partition index, for those that have ever been recovered or moved.
+    #[serde(deserialize_with = "crate::careful::map")]
+    pub lineages: OrdMap<u32, Lineage>,
 }
 
 impl Topic {

@@ -13,8 +13,19 @@ impl Image {
             return None;
         }
         let (up, down): (Vec<_>, Vec<_>) = partition.in_sync().partition(|&broker| self.is_live(broker));
-        Some(if up.len() >= partition.least_in_sync() {
-            format!("waiting to hear how far the log reaches on {}", list(&up, "and"))
+        let blank: Vec<_> = partition.blank().collect();
+        let came_back = format!("{} came back with an empty or a different disk", list(&blank, "and"));
+        let others_up = up.iter().filter(|broker| !blank.contains(broker)).count();
+        Some(if partition.is_all_blank() && partition.least_in_sync() > 1 {
+            format!("waiting for a disk to be mounted again: {came_back}, and no other copy was in sync")
+        } else if !blank.is_empty() && !down.is_empty() && others_up < partition.least_in_sync() {
+            format!("waiting for {} to return, which may hold more: {came_back}", list(&down, "or"))
+        } else if up.len() >= partition.least_in_sync() {
+            let hearing = format!("waiting to hear how far the log reaches on {}", list(&up, "and"));
+            match down.is_empty() {
+                true => hearing,
+                false => format!("{hearing}, or for {} to return if a log is blank", list(&down, "or")),
+            }
         } else if up.is_empty() {
             format!("waiting for {} to return: no in-sync replica is up", list(&down, "or"))
         } else {

@@ -7,10 +7,10 @@ use std::time::Duration;
 
 use expect_test::expect;
 use shoal_auth::{Credential, Hash};
-use shoal_base::{BrokerId, Incarnation, PartitionId, TopicId, crc32c, decode, encode};
+use shoal_base::{BrokerId, Incarnation, LeaderEpoch, PartitionId, TopicId, crc32c, decode, encode};
 use shoal_metadata::{
-    Acl, Delta, Duty, Endpoint, Event, Image, Operation, Partition, Record, Registration, ResourceKind, Rule,
-    Settings, TopicConfig,
+    Acl, Delta, Duty, Endpoint, Event, Image, Lineage, Operation, Partition, Record, Registration,
+    ResourceKind, Rule, SetAside, Settings, TopicConfig,
 };
 use uuid::Uuid;
 
@@ -28,6 +28,7 @@ fn one_of_each_kind() -> Vec<Record> {
         rack: "rack".into(),
         client_endpoint: Endpoint { host: "host".into(), port: 9092 },
         peer_address: "10.0.0.1:9093".parse().unwrap(),
+        disk: None,
     };
     let acl = |name: &str| Acl {
         kind: ResourceKind::Topic,
@@ -37,6 +38,11 @@ fn one_of_each_kind() -> Vec<Record> {
         rule: Rule { host: "*".into(), operation: Operation::Read, allow: true },
     };
     let credential = Credential::of_stretched(Hash::Sha256, &[4; 32], b"salt", Credential::USUAL_ITERATIONS);
+    let mut lineage = Lineage::default();
+    lineage.add_recovery(LeaderEpoch(15), 16);
+    lineage.add_removal(broker, LeaderEpoch(17));
+    let set_aside =
+        SetAside { committed_files: 1, unconfirmed_files: 18, newest_committed: Some("file".into()) };
     vec![
         Record::BrokerRegistered(registration.into()),
         Record::DutyChanged(broker, Duty::Stopped),
@@ -60,6 +66,10 @@ fn one_of_each_kind() -> Vec<Record> {
         },
         Record::AclAdded(acl("trips").into()),
         Record::AclRemoved(acl("fares").into()),
+        Record::LineageChanged(id, lineage.into()),
+        Record::SetAsideChanged(broker, set_aside.into()),
+        Record::LossRaised(Event::of_trouble(19, "loss".into())),
+        Record::LossesAcknowledged(0),
     ]
 }
 
@@ -74,15 +84,15 @@ fn records_and_images_keep_their_bytes() {
     }
     checksums += &format!("image: {:08x}\n", crc32c(&encode(&image)));
     expect![[r#"
-        kind 0: 56578409
+        kind 0: 2a99df19
         kind 1: f130f21e
         kind 2: fa25429a
         kind 3: ae64f773
         kind 4: b7369c23
         kind 5: 907ebf7f
         kind 6: 12777e2f
-        kind 7: 2cde615d
-        kind 8: 70d19f9b
+        kind 7: a900afa8
+        kind 8: 3d144a88
         kind 9: fbcd80e4
         kind 10: 2e0a14a9
         kind 11: 3ffc1625
@@ -92,7 +102,11 @@ fn records_and_images_keep_their_bytes() {
         kind 15: b996358c
         kind 16: 76535e00
         kind 17: d2f91339
-        image: 16b4e2a3
+        kind 18: 10b2f3d2
+        kind 19: d53983c4
+        kind 20: 4b85742d
+        kind 21: 938c7ff8
+        image: e3f908e3
     "#]]
     .assert_eq(&checksums);
 }

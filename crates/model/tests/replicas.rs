@@ -12,6 +12,7 @@ const ROLLBACK: Replicas = Replicas {
     set_changes: 1,
     crashes: 0,
     rollbacks: 1,
+    replacements: 0,
     damages: 0,
     without: None,
 };
@@ -22,6 +23,7 @@ const TWO_ELECTIONS: Replicas = Replicas { elections: 2, rollbacks: 0, ..ROLLBAC
 const PAIR: Replicas = Replicas { live: 2, writes: 2, elections: 3, set_changes: 0, ..ROLLBACK };
 const CRASHING_PAIR: Replicas = Replicas { writes: 1, crashes: 1, ..PAIR };
 const DAMAGED_PAIR: Replicas = Replicas { rollbacks: 0, damages: 1, ..PAIR };
+const TWO_NEW_DISKS: Replicas = Replicas { rollbacks: 0, replacements: 2, ..ROLLBACK };
 
 holds! {
     writes_survive_a_rollback: ROLLBACK;
@@ -29,6 +31,9 @@ holds! {
     writes_survive_a_crash_and_a_rollback: CRASH_AND_ROLLBACK;
     writes_survive_two_rollbacks_in_turn: TWO_ROLLBACKS;
     writes_survive_two_elections_and_a_new_member: TWO_ELECTIONS;
+    writes_survive_two_new_disks_at_once: TWO_NEW_DISKS;
+    writes_survive_two_new_disks_and_a_crash_of_the_third: Replicas { set_changes: 0, crashes: 1, ..TWO_NEW_DISKS };
+    nobody_leads_after_three_new_disks: Replicas { set_changes: 0, replacements: 3, ..TWO_NEW_DISKS };
     a_pair_survives_a_rollback_and_three_elections: PAIR;
     a_pair_survives_damage_and_three_elections: DAMAGED_PAIR;
     #[ignore = "takes up to a few minutes"]
@@ -63,6 +68,8 @@ needs! {
     a_proposal_would_admit_a_restored_disk: ProposalsNameIncarnations, ROLLBACK;
     a_copy_of_a_refused_proposal_would_land: RefusalIsFinal, ROLLBACK;
     a_restored_disk_would_win_alone: ElectionTakesTwoReports, ROLLBACK;
+    two_empty_disks_would_outvote_the_last_copy: NewDisksAreNoEvidence, TWO_NEW_DISKS;
+    two_empty_disks_would_lead_if_they_alone_were_in_sync: SomeMemberKeepsItsDisk, TWO_NEW_DISKS;
     /// Execution 7.
     an_old_report_would_lose: ReportsAreOfTheEpoch, ROLLBACK;
     a_restored_disk_would_win_on_its_old_report: ReportsAreOfAnIncarnation, ROLLBACK;

@@ -1,6 +1,6 @@
 //! What the two planes of one broker tell each other, in order.
 
-use shoal_base::BrokerId;
+use shoal_base::{BrokerId, DiskId};
 use shoal_metadata::{Admin, Delta, Image, QuorumStatus, Reply, Request};
 use shoal_storage::Health;
 use shoal_view::Load;
@@ -17,6 +17,8 @@ pub enum ToData {
 }
 
 pub enum FromData {
+    /// Comes first: the logs on this disk have been recovered.
+    Recovered(DiskId),
     Ask(Request),
     Admin(u64, Admin),
     Suspect(BrokerId),

@@ -9,7 +9,7 @@ use shoal_api::{self as api, Api, ConnectionId};
 use shoal_base::{Frame, Moment, Now, earliest};
 use shoal_disk::Disk;
 use shoal_replication::{self as replication, LinkId, Replicas};
-use shoal_storage::{Done, Job, Store};
+use shoal_storage::{Done, Identity, Job, Limits, Store};
 
 use crate::{Config, FromData, ToData};
 
@@ -68,21 +68,19 @@ pub struct DataPlane {
 
 impl DataPlane {
     /// Blocks while it reads the journal.
-    pub fn recover(config: &Config, disk: &dyn Disk) -> io::Result<Self> {
-        Ok(Self::new(config, Store::recover(disk)?))
-    }
-
-    pub fn new(config: &Config, store: Store) -> Self {
-        Self {
+    pub fn recover(config: &Config, disk: &dyn Disk, limits: Limits) -> io::Result<Self> {
+        let store = Store::recover_with(disk, limits)?;
+        let disk = Identity::claim(disk, config.registration.id, config.registration.incarnation.0)?;
+        Ok(Self {
             api: Api::new(config.registration.id, config.seed, config.policy.clone()),
             replicas: Replicas::new(config.registration.sender(), store),
             serving: false,
             explain_at: None,
             congested: false,
-            outputs: Vec::new(),
+            outputs: vec![DataOutput::Control(FromData::Recovered(disk))],
             from_api: Vec::new(),
             from_replicas: Vec::new(),
-        }
+        })
     }
 
     pub fn handle(&mut self, now: Now, input: DataInput) {
@@ -113,9 +111,12 @@ impl DataPlane {
             DataInput::Control(ToData::AdminReply(token, reply)) => api.handle_admin_reply(token, reply),
             DataInput::Control(ToData::Checkup { waiting }) => {
                 replicas.sound(now);
+                replicas.review_removed(now);
                 api.handle_waiting(waiting);
                 let checkup = FromData::Checkup(replicas.disk_health(now), Box::new(api.load(now, replicas)));
                 self.outputs.push(DataOutput::Control(checkup));
+                self.outputs
+                    .extend(replicas.unreported_set_aside().map(FromData::Ask).map(DataOutput::Control));
                 if !self.serving && *self.explain_at.get_or_insert(now.at + SLOW_START) <= now.at {
                     self.outputs.push(DataOutput::Listen);
                 }

@@ -32,6 +32,8 @@ pub struct Config {
     pub join: Vec<SocketAddr>,
     /// The only cluster that this broker will be part of.
     pub pinned: Option<ClusterId>,
+    /// The cluster that the logs folder is of, from its [`storage::Identity`].
+    pub logs_of: Option<ClusterId>,
     /// The operator's override for a lost majority: see [`quorum::Config::take_over`].
     pub take_over: Option<u64>,
     pub policy: Policy,

@@ -41,13 +41,14 @@ struct Answer {
 
 impl Founding {
     pub fn new(config: Config, was_member: bool, now: Moment) -> Self {
-        let must_join = was_member || config.pinned.is_some();
+        let must_join = was_member || config.pinned.or(config.logs_of).is_some();
         Self { config, must_join, started: now, next_ask: now, answers: BTreeMap::new(), shunned: None }
     }
 
     /// Whether to join this cluster, one of whose members has spoken to us.
     pub fn accepts(&mut self, cluster: ClusterId) -> bool {
-        self.shunned = self.config.pinned.and(Some(cluster)).filter(|_| self.config.pinned != Some(cluster));
+        let mut ours = self.config.pinned.into_iter().chain(self.config.logs_of);
+        self.shunned = ours.any(|ours| ours != cluster).then_some(cluster);
         self.shunned.is_none()
     }
 
@@ -124,7 +125,14 @@ impl Founding {
 
     pub fn waiting_for(&self, now: Moment) -> String {
         let (join, silent) = (listed(&self.config.join), listed(self.silent(now)));
-        if let Some((pinned, other)) = self.config.pinned.zip(self.shunned) {
+        if let Some(ours) = self.config.logs_of {
+            let other = self.shunned.map(|other| format!(" (the one that answers is of cluster {other})"));
+            format!(
+                "a member of cluster {ours} to answer at {join}{}: this broker has that cluster's logs, but its \
+                 metadata folder is missing or empty",
+                other.unwrap_or_default()
+            )
+        } else if let Some((pinned, other)) = self.config.pinned.zip(self.shunned) {
             format!("a member of the pinned cluster {pinned}, but the one that answers is of cluster {other}")
         } else if self.must_join {
             format!("a member of its cluster to answer at {join}")

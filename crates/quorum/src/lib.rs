@@ -34,6 +34,8 @@ pub struct Config {
     pub join: Vec<SocketAddr>,
     /// Belong to this cluster only, and never found one.
     pub pinned: Option<ClusterId>,
+    /// The cluster whose logs this broker holds. Like a pinned one, it is the only one that the broker joins.
+    pub logs_of: Option<ClusterId>,
     /// The operator's override: if no controller appears and the term is still no newer than this, become
     /// the only voter. Decisions that this broker cannot find are lost. Naming the term makes the
     /// override work once, so a flag that is left in place does no harm.

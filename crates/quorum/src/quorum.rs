@@ -195,8 +195,8 @@ impl Quorum {
         self.member().map_or(Duration::ZERO, |member| member.consensus.writer.stalled_for(now.at))
     }
 
-    pub fn poll(&mut self, now: Now, out: &mut Vec<Output>) {
-        let (now, expected) = (now.at, self.next_poll);
+    pub fn poll(&mut self, time: Now, out: &mut Vec<Output>) {
+        let (now, expected) = (time.at, self.next_poll);
         if let Stage::Outside(founding) = &mut self.stage
             && let Some(founded) = founding.poll(now, out)
         {
@@ -205,7 +205,7 @@ impl Quorum {
         if let Stage::Storing(member) = &mut self.stage {
             out.extend(member.consensus.next_job(now, &member.state).map(Output::Disk));
         }
-        self.attempt(|member| member.poll(now, expected, out));
+        self.attempt(|member| member.poll(time, expected, out));
         out.append(&mut self.outbox);
 
         (self.now, self.has_input) = (now, false);

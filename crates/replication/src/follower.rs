@@ -6,18 +6,21 @@ use shoal_storage::PastProducers;
 use crate::context::{AfterSync, Context};
 use crate::link::BadFrame;
 use crate::message::{FromFollower, FromLeader, Message, Session};
+use crate::safekeeping::{may_cut, may_discard, note_match};
 
 pub struct Follower {
     pub leader: BrokerId,
     pub session: Session,
     /// Known once the leader has found our log to be a prefix of its own. Until then we take no batch.
     epoch_start: Option<Offset>,
+    /// The leader wants records dropped, and the session rests until they have been set aside.
+    is_setting_aside: bool,
 }
 
 impl Follower {
     pub fn new(cx: &mut Context, partition: PartitionId, epoch: LeaderEpoch, leader: BrokerId) -> Self {
-        let mut follower =
-            Self { leader, session: Session { partition, epoch, attempt: 0 }, epoch_start: None };
+        let session = Session { partition, epoch, attempt: 0 };
+        let mut follower = Self { leader, session, epoch_start: None, is_setting_aside: false };
         follower.open_session(cx);
         follower
     }
@@ -26,11 +29,15 @@ impl Follower {
         self.leader == leader && self.session == session
     }
 
+    pub fn is_setting_aside(&self) -> bool {
+        self.is_setting_aside
+    }
+
     /// Ends any earlier session, and tells the leader where we stand.
     pub fn open_session(&mut self, cx: &mut Context) {
         cx.attempts = cx.attempts.wrapping_add(1);
         self.session.attempt = cx.attempts;
-        self.epoch_start = None;
+        (self.epoch_start, self.is_setting_aside) = (None, false);
         let log = cx.log(self.session.partition);
         let opening = if log.is_damaged() {
             FromFollower::Damaged
@@ -44,28 +51,36 @@ impl Follower {
 
     pub fn handle(&mut self, cx: &mut Context, message: FromLeader) {
         let id = self.session.partition;
-        match message {
+        let is_done = match message {
             FromLeader::Begin { epoch_start } => {
                 self.epoch_start = Some(epoch_start);
+                note_match(cx, id, self.session.epoch);
                 return self.confirm_when_synced(cx);
             }
             FromLeader::Committed(high_watermark) => return self.commit(cx, high_watermark),
             FromLeader::Diverged(theirs) => self.cut_back(cx, theirs),
-            FromLeader::Restart { start: ..0, .. } => {}
-            FromLeader::Restart { start, past } => cx.store.restart_at(id, start, past),
-            FromLeader::Discard => cx.store.discard_damage(id),
+            FromLeader::Restart { start: ..0, .. } => true,
+            FromLeader::Restart { start, past } => restart(cx, id, start, past),
+            FromLeader::Discard => discard_damage(cx, id),
+        };
+        match is_done {
+            true => self.open_session(cx),
+            false => (self.epoch_start, self.is_setting_aside) = (None, true),
         }
-        self.open_session(cx);
     }
 
     /// Logs agree no further than the end that both give to an epoch that both have. If we lack the leader's
-    /// epoch, the next round tries an earlier one.
-    fn cut_back(&self, cx: &mut Context, theirs: Option<(LeaderEpoch, Offset)>) {
+    /// epoch, the next round tries an earlier one. Returns `false` if records must first be set aside.
+    fn cut_back(&self, cx: &mut Context, theirs: Option<(LeaderEpoch, Offset)>) -> bool {
         let id = self.session.partition;
+        let shared = theirs.and_then(|(epoch, end)| Some(cx.log(id).end_of_epoch(epoch)?.1.min(end)));
+        if !may_cut(cx, id, shared.unwrap_or(0)) {
+            return false;
+        }
         let log = cx.log(id);
         let start = log.start();
         mark!("replication: a follower cuts back its log");
-        match theirs.and_then(|(epoch, end)| Some(log.end_of_epoch(epoch)?.1.min(end))) {
+        match shared {
             Some(shared) if shared >= start => cx.store.truncate(id, shared),
             _ if start == 0 => cx.store.truncate(id, 0),
             // A deletion has covered records that only we had, so what we recall of their producers is false.
@@ -73,6 +88,7 @@ impl Follower {
             // A leader started us here, and told us of all that came before.
             _ => cx.store.restart_at(id, start, log.past_producers()),
         }
+        true
     }
 
     pub fn append(&mut self, cx: &mut Context, batch: Batch, high_watermark: Offset) -> Result<(), BadFrame> {
@@ -112,4 +128,23 @@ impl Follower {
         }
         cx.after_sync(AfterSync::FollowerHolds(self.leader, self.session, end));
     }
+}
+
+/// The leader has deleted what lies below `start`, and has other records above it. Returns `false` if ours must
+/// first be set aside.
+fn restart(cx: &mut Context, id: PartitionId, start: Offset, past: PastProducers) -> bool {
+    let may_restart = may_discard(cx, id, 0) && may_cut(cx, id, start);
+    if may_restart {
+        cx.store.restart_at(id, start, past);
+    }
+    may_restart
+}
+
+/// Returns `false` if the sound records behind the damage must first be set aside.
+fn discard_damage(cx: &mut Context, id: PartitionId) -> bool {
+    let may_discard = may_discard(cx, id, cx.log(id).damage().unwrap_or(Offset::MAX));
+    if may_discard {
+        cx.store.discard_damage(id);
+    }
+    may_discard
 }

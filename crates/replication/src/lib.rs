@@ -25,6 +25,7 @@ mod patience;
 mod replicas;
 mod review;
 mod role;
+mod safekeeping;
 mod serve;
 mod sounding;
 mod stride;

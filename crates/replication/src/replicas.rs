@@ -24,6 +24,8 @@ pub struct Replicas {
     /// The brokers that hold copies of our partitions, in order.
     pub(crate) partners: Vec<BrokerId>,
     pub(crate) damaged: BTreeMap<PartitionId, Damage>,
+    /// Logs that are still kept though their replica was removed, and when we learnt of that.
+    pub(crate) removed_at: BTreeMap<PartitionId, Moment>,
     pub(crate) echo_asked: Asked,
     pub(crate) throttle: Throttle,
     /// Neither a controller nor any peer has been heard for seconds.
@@ -65,6 +67,7 @@ impl Replicas {
             cx,
             partners: Vec::new(),
             damaged: BTreeMap::new(),
+            removed_at: BTreeMap::new(),
             echo_asked: Asked::default(),
             throttle: Throttle::default(),
             cut_off: false,
@@ -180,6 +183,10 @@ impl Replicas {
         while let Some(notice) = self.cx.store.next_notice() {
             let id = match notice {
                 storage::Notice::Loaded(id) => id,
+                storage::Notice::SetAside(id) => {
+                    self.handle_set_aside(id);
+                    continue;
+                }
                 storage::Notice::Damaged(id) => {
                     self.damaged.entry(id).or_default();
                     if let Some(Role::Follower(follower)) = self.roles.get_mut(&id) {

@@ -69,7 +69,8 @@ impl Replicas {
                 if cx.store.synced() >= *written && asked.again(cx) {
                     let log = cx.log(id);
                     let yields = self.damaged.get(&id).is_some_and(|damage| damage.yields);
-                    let (stamp, end) = if yields { (None, -1) } else { (log.stamp(), log.end()) };
+                    let (stamp, end) =
+                        if yields { (None, LogReport::YIELDS) } else { (log.stamp(), log.end()) };
                     asks.reports.push(LogReport { partition: id, epoch: *epoch, stamp, end });
                 }
                 true

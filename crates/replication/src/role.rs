@@ -2,12 +2,13 @@
 
 use shoal_base::{BrokerId, LeaderEpoch, Now, PartitionId};
 use shoal_metadata::{Delta, Image, Partition, Topic};
-use shoal_storage::Ticket;
+use shoal_storage::{Label, Ticket};
 
 use crate::Replicas;
 use crate::context::{Asked, Context};
 use crate::follower::Follower;
 use crate::leader::Leader;
+use crate::safekeeping::is_of_another_topic;
 
 pub enum Role {
     Leader(Box<Leader>),
@@ -59,6 +60,9 @@ impl Replicas {
     /// an image is sure to be newer than anything that an earlier run did, whatever its disk remembers.
     pub fn handle_image(&mut self, now: Now, image: Image, delta: &Delta) {
         self.set_time(now);
+        if self.cx.image.index == 0 {
+            self.cx.store.dedicate_to(image.cluster);
+        }
         self.cx.image = image.clone();
         self.cx.store.set_producer_budget(image.settings().producer_state_bytes);
 
@@ -92,19 +96,30 @@ impl Replicas {
         self.retry_early_follows();
     }
 
-    fn assume_role(&mut self, image: &Image, id: PartitionId) {
+    pub(crate) fn assume_role(&mut self, image: &Image, id: PartitionId) {
         let cx = &mut self.cx;
         let ours =
             image.topic(id.topic).zip(image.partition(id)).filter(|(_, p)| p.replica(cx.me.id).is_some());
-        let outlasts = |role: &Role| ours.is_some_and(|(_, partition)| role.outlasts(partition.epoch));
+        let is_leftover =
+            cx.store.log(id).is_some_and(|log| ours.is_none() || is_of_another_topic(image, id, log));
+        let outlasts =
+            |role: &Role| !is_leftover && ours.is_some_and(|(_, partition)| role.outlasts(partition.epoch));
         if !self.roles.get(&id).is_some_and(outlasts)
             && let Some(role) = self.roles.remove(&id)
         {
             role.end(cx);
         }
-        let Some((topic, partition)) = ours else { return cx.store.remove(id) };
+        if is_leftover && !self.try_to_remove(id) {
+            return;
+        }
+        let Some((topic, partition)) = ours else { return };
+        self.removed_at.remove(&id);
 
+        let cx = &mut self.cx;
         cx.store.open(id, topic.config.retention);
+        if cx.log(id).label().is_none() {
+            cx.store.label(id, Label { uuid: topic.uuid, name: topic.name.clone() });
+        }
         if let Some(&floor) = topic.floors.get(&id.index) {
             cx.store.raise_start(id, floor);
         }
@@ -117,7 +132,7 @@ impl Replicas {
     }
 
     /// Fellow followers are linked too, so that a failover finds its connections ready.
-    fn find_partners(&mut self, image: &Image) {
+    pub(crate) fn find_partners(&mut self, image: &Image) {
         let partitions = self.roles.keys().filter_map(|&id| image.partition(id));
         self.partners = partitions.flat_map(Partition::brokers).filter(|&id| id != self.cx.me.id).collect();
         self.partners.sort_unstable();

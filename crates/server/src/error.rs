@@ -4,6 +4,8 @@ use std::io::{self, ErrorKind};
 use std::net::SocketAddr;
 use std::path::PathBuf;
 
+use shoal_base::BrokerId;
+
 #[derive(Debug, thiserror::Error)]
 pub enum Error {
     #[error("{address} is already in use; stop what is using it, or give {flag} another port")]
@@ -22,12 +24,18 @@ pub enum Error {
     FolderLocked(PathBuf),
     #[error("{path} was written by a newer Shoal (format {found}; this one knows {known}); run that version")]
     FolderTooNew { path: PathBuf, found: u32, known: u32 },
+    #[error(
+        "{path} was written by an older Shoal (format {found}; this one knows only {known}); run that version"
+    )]
+    FolderTooOld { path: PathBuf, found: u32, known: u32 },
     #[error("cannot use {path} ({why}); give --data-dir a folder with room, which this user can write to")]
     Folder { path: PathBuf, why: io::Error },
     #[error(
         "cannot read the logs ({0}); repair the disk, or empty --data-dir to rebuild from the other copies"
     )]
     Logs(io::Error),
+    #[error("the logs folder belongs to broker {found}, not {given}; check what is mounted where")]
+    OtherBrokersLogs { found: BrokerId, given: BrokerId },
     #[error(transparent)]
     Tls(#[from] shoal_tls::Error),
     /// In the deciding code's own words.

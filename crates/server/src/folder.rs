@@ -10,7 +10,7 @@ use shoal_disk::{Disk, FolderDisk};
 use crate::Error;
 
 /// Raised when any file in the folder changes in a way that older brokers would take for damage.
-const FORMAT: u32 = 1;
+const FORMAT: u32 = 2;
 const FORMAT_PREFIX: &str = "Shoal data folder, format ";
 /// Kept open. Each log that is being written needs two.
 const MOST_LOG_FILES: usize = 2048;
@@ -27,6 +27,9 @@ impl Folder {
         if let Some(found) = format.filter(|&found| found > FORMAT) {
             return Err(Error::FolderTooNew { path: path.into(), found, known: FORMAT });
         }
+        if let Some(found) = format.filter(|&found| found < FORMAT) {
+            return Err(Error::FolderTooOld { path: path.into(), found, known: FORMAT });
+        }
         let unusable = |why| Error::Folder { path: path.into(), why };
         let disk = |name| FolderDisk::new(path.join(name)).map_err(unusable);
         let (metadata, logs) =
@@ -41,7 +44,7 @@ impl Folder {
         // Never released, since a worker may be writing until the very end.
         std::mem::forget(lock);
         if format != Some(FORMAT) {
-            // No note means the first format, so a full disk need not keep the broker from starting.
+            // No note means this format, so a full disk need not keep the broker from starting.
             _ = fs::write(path.join("format"), format!("{FORMAT_PREFIX}{FORMAT}\n"));
         }
         Ok(folder)

@@ -10,6 +10,7 @@ use mio::Interest;
 use shoal_auth::Password;
 use shoal_base::{BrokerId, ClusterId, Incarnation};
 use shoal_metadata::{Endpoint, Registration};
+use shoal_node::storage::Identity;
 use shoal_node::{ControlPlane, DataPlane, Passwords, Policy};
 use signal_hook::consts::{SIGINT, SIGTERM};
 use signal_hook_mio::v1_0::Signals;
@@ -57,12 +58,15 @@ pub fn run(config: Config, observe: impl FnOnce(Probe) -> io::Result<()>) -> Res
     let (peer_port, peer_address) = config.bind_for_peers()?;
     let peer_trouble = Error::port("--peer-listen", peer_port.tcp.address);
 
+    let of_logs = Identity::read(&*logs).map_err(Error::Logs)?;
     let (id, incarnation) = (config.id, Incarnation(clock::random()));
-    let registration = Registration { id, incarnation, rack: config.rack, client_endpoint, peer_address };
+    let registration =
+        Registration { id, incarnation, rack: config.rack, client_endpoint, peer_address, disk: None };
     let mut node = shoal_node::Config {
         registration,
         join: Vec::new(),
         pinned: config.cluster,
+        logs_of: of_logs.cluster,
         take_over: config.take_over,
         policy,
         seed: clock::random(),
@@ -93,10 +97,15 @@ pub fn run(config: Config, observe: impl FnOnce(Probe) -> io::Result<()>) -> Res
     // First, because it finds out whether the folder is another broker's or another cluster's.
     let plane = ControlPlane::recover(&node, &*metadata, clock::now())
         .map_err(|why| Error::Fatal(why.to_string()))?;
+    if let Some(found) = of_logs.broker.filter(|&owner| owner != id) {
+        return Err(Error::OtherBrokersLogs { found, given: id });
+    }
     let data_thread = move || {
-        let result = DataPlane::recover(&node, &*logs).map_err(Error::Logs).and_then(|plane| {
-            DataLoop::new(plane, data_reactor, control.clone(), logs, client_port, certificates, limits).run()
-        });
+        let result =
+            DataPlane::recover(&node, &*logs, Default::default()).map_err(Error::Logs).and_then(|plane| {
+                DataLoop::new(plane, data_reactor, control.clone(), logs, client_port, certificates, limits)
+                    .run()
+            });
         control.send(ControlMail::DataEnded(result));
     };
     thread::Builder::new().name("data".into()).spawn(data_thread).map_err(Error::System)?;

@@ -6,6 +6,8 @@ use std::io::{self, IsTerminal, Write};
 use anyhow::{Result, ensure};
 use console::{Alignment, measure_text_width, pad_str, style};
 use serde::Serialize;
+use serde_json::json;
+use shoal_records::Record;
 
 #[derive(clap::Args, Clone, Copy)]
 pub struct Format {
@@ -22,6 +24,32 @@ impl Format {
     /// Scripts have the exit code.
     pub fn done(self, deed: impl Display) -> Result<()> {
         if self.json { Ok(()) } else { line(deed) }
+    }
+}
+
+#[derive(clap::Args, Clone, Copy)]
+pub struct RecordFormat {
+    /// Print each record's key, and this character, before its value
+    #[arg(short = 's', long, value_name = "CHAR", conflicts_with = "json")]
+    pub key_separator: Option<char>,
+    #[command(flatten)]
+    pub format: Format,
+}
+
+impl RecordFormat {
+    pub fn write(self, out: &mut impl Write, partition: Option<i32>, record: Record<'_>) -> io::Result<()> {
+        let Record { offset, timestamp, key, value, .. } = record;
+        if self.format.json {
+            let (key, value) = (key.map(String::from_utf8_lossy), value.map(String::from_utf8_lossy));
+            let record = json!({"partition": partition, "offset": offset, "unix_ms": timestamp, "key": key, "value": value});
+            return writeln!(out, "{record}");
+        }
+        if let Some(separator) = self.key_separator {
+            out.write_all(key.unwrap_or_default())?;
+            write!(out, "{separator}")?;
+        }
+        out.write_all(value.unwrap_or_default())?;
+        writeln!(out)
     }
 }
 

@@ -18,6 +18,8 @@ pub(crate) enum Promise {
     NewLeader,
     /// Refusals are prompt and retriable (promise 4).
     Refusal,
+    /// Beyond the promises, no broker destroys the last copy of a record, and alarms tell the truth.
+    NoSilentLoss,
     /// Once the faults end, the cluster mends itself and takes writes.
     Progress,
     /// A broker starts, and neither spins nor exits unasked.

@@ -72,7 +72,14 @@ impl Sim {
 
     /// An operator has accepted that the topic may lose writes, so nothing more is promised about it.
     pub fn waive(&self, topic: &str) {
-        self.world().checks.ledger.close(topic);
+        let checks = &mut self.world().checks;
+        checks.ledger.close(topic);
+        checks.may_have_lost = true;
+    }
+
+    pub fn waive_all(&self) {
+        let topics: Vec<_> = self.world().checks.ledger.open_topics().cloned().collect();
+        topics.iter().for_each(|topic| self.waive(topic));
     }
 
     pub fn brokers(&self) -> Vec<BrokerId> {

@@ -210,14 +210,14 @@ fn a_single_copy_that_fell_behind_its_arrival_survives_a_cancelled_move() {
             let mut producer = sim.producer(&partition).await;
             producer.write().await;
             sim.pause_data(C);
-            sim.reassign(&partition, Some(&[B, C, A])).await.unwrap();
+            sim.reassign_at(B, &partition, Some(&[B, C, A])).await.unwrap();
             let stands = |broker, wanted| standing(sim, &partition, broker) == Some(wanted);
             sim.expect(secs(15), "B arrives", || stands(B, Standing::Trusted)).await;
             sim.crash(A);
             sim.expect(secs(15), "A is dropped", || stands(A, Standing::Behind)).await;
             producer.write().await;
             sim.pause_data(BrokerId(3));
-            sim.reassign(&partition, destination.as_ref().map(|it| &it[..])).await.unwrap();
+            sim.reassign_at(B, &partition, destination.as_ref().map(|it| &it[..])).await.unwrap();
             sim.crash(B);
             sim.heal();
             assert_eq!(sim.within(secs(30), "a write is acknowledged", producer.write()).await, 2);

@@ -10,7 +10,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use shoal_base::{Moment, Offset};
-use shoal_disk::{Disk, Reserve};
+use shoal_disk::{Disk, Reserve, is_full};
 
 use crate::checkpoint::{self, Checkpoint};
 use crate::segment::{FileId, Piece, Segment, make_holes};
@@ -38,6 +38,8 @@ impl Garbage {
 enum Step {
     Write(Piece),
     Remove(Garbage),
+    /// An empty file, which can wait for the next start if there is no room for it.
+    Create(String),
     Sync(String),
     SyncNames,
     /// Holds the checkpoint until it is encoded, and then the copies that are still to be written.
@@ -98,6 +100,10 @@ impl Background {
             self.unsynced.insert(piece.file.index_name());
         }
         self.steps.push_back(Step::Write(piece));
+    }
+
+    pub fn create(&mut self, name: String) {
+        self.steps.extend([Step::Create(name), Step::SyncNames]);
     }
 
     /// For a segment that was written by other means.
@@ -206,6 +212,10 @@ impl Step {
                 disk.remove(&file.index_name()).or_else(unless_gone)?;
                 disk.remove(&file.log_name()).or_else(unless_gone)
             }
+            Self::Create(name) => match disk.open(name) {
+                Err(error) if !is_full(&error) => Err(Trouble::Passing(error)),
+                _ => Ok(()),
+            },
             Self::Sync(name) => match disk.open_existing(name) {
                 Ok(file) => file.sync().map_err(Trouble::Fatal),
                 Err(error) => unless_gone(error),

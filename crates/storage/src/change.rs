@@ -3,7 +3,7 @@
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 use shoal_base::{Batch, LeaderEpoch, Offset, PartitionId};
 
-use crate::log::PastProducers;
+use crate::log::{Label, PastProducers};
 
 pub(crate) type Entry = (PartitionId, Change);
 
@@ -26,6 +26,10 @@ pub(crate) enum Change {
         past: Box<PastProducers>,
     },
     Remove,
+    Label(Label),
+    Match(LeaderEpoch),
+    /// The high watermark, when no batch is there to carry it.
+    Commit(Offset),
 }
 
 impl Change {

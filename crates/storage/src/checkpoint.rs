@@ -14,7 +14,7 @@ use crate::log::SavedLog;
 use crate::trouble::Trouble;
 
 const COPIES: [&str; 2] = ["checkpoint-0", "checkpoint-1"];
-const FORMAT: u8 = 4;
+const FORMAT: u8 = 5;
 
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Checkpoint {

@@ -2,7 +2,7 @@
 
 use shoal_disk::Disk;
 
-use crate::{background, compaction, journal, reads};
+use crate::{background, compaction, journal, reads, set_aside};
 
 /// Lanes run side by side, so that a journal write never queues behind other work.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -22,6 +22,7 @@ pub(crate) enum Work {
     Background(Box<background::Round>),
     Compaction(Box<compaction::Pass>),
     Read(Box<reads::Load>),
+    SetAside(Box<set_aside::Part>),
 }
 
 /// A job that has run, with its outcome inside.
@@ -31,7 +32,7 @@ impl Job {
     pub fn lane(&self) -> Lane {
         match self.0 {
             Work::Journal(_) => Lane::Journal,
-            Work::Background(_) | Work::Compaction(_) => Lane::Background,
+            Work::Background(_) | Work::Compaction(_) | Work::SetAside(_) => Lane::Background,
             Work::Read(_) => Lane::Read,
         }
     }
@@ -43,6 +44,7 @@ impl Job {
             Work::Background(round) => round.run(disk),
             Work::Compaction(pass) => pass.run(disk),
             Work::Read(load) => load.run(disk),
+            Work::SetAside(part) => part.run(disk),
         }
         Done(self.0)
     }

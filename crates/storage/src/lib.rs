@@ -10,23 +10,29 @@
 //! once had, because bytes that a checkpoint names are never overwritten: segments only grow, and a
 //! truncation hides their end and starts another.
 //!
+//! Records that must leave their log, but may exist nowhere else, are first *set aside* in a file of their own.
+//!
 //! [`Store`] never touches the disk after recovery. It hands out [`Job`]s, and hears how they went.
 
 mod background;
 mod change;
 mod checkpoint;
 mod compaction;
+mod identity;
 mod job;
 mod journal;
 mod limits;
 mod log;
 mod reads;
 mod segment;
+mod set_aside;
 mod store;
 mod trouble;
 
+pub use identity::Identity;
 pub use job::{Done, Job, Lane};
 pub use journal::Ticket;
 pub use limits::Limits;
-pub use log::{Log, PastProducers, SequenceCheck};
+pub use log::{Label, Log, PastProducers, SequenceCheck};
+pub use set_aside::{Certainty, SetAsideFile};
 pub use store::{Health, Lookup, Notice, ProducerUsage, Store};

@@ -1,6 +1,6 @@
 //! Numbers into sentences: is it taking writes, what is wrong, and must anyone act?
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use shoal_base::BrokerId;
 use shoal_metadata::words::{self, count};
@@ -19,6 +19,8 @@ pub fn verdict(from: Viewpoint<'_>, partitions: Counts, brokers: &[BrokerStatus]
         (Health::Failing, format!("Broker {} reaches no controller. {writes}.", from.me))
     } else if refusing > 0 {
         (Health::Failing, format!("Writes are refused on {}.", share(refusing, partitions)))
+    } else if from.image.losses().open() > 0 {
+        (Health::Degraded, "Every partition takes writes, but acknowledged records may be lost.".to_owned())
     } else if partitions.short > 0 || brokers.iter().any(is_ailing) {
         (Health::Degraded, "Every partition takes writes, but with less to spare.".to_owned())
     } else {
@@ -52,6 +54,14 @@ pub fn list(from: Viewpoint<'_>, partitions: Counts, brokers: &[BrokerStatus]) -
         return findings;
     }
 
+    let losses = from.image.losses();
+    if let Some(newest) = losses.texts().next_back() {
+        let alarms = count(losses.open() as usize, "loss alarm");
+        found(
+            format!("{alarms}, of which the newest is: {newest}"),
+            "`shoal losses` lists them. The cluster is not called healthy until you acknowledge them.",
+        );
+    }
     if partitions.offline > 0 {
         let mut leaderless = from.image.partitions().filter(|(_, partition)| partition.leader.is_none());
         let (id, first) = leaderless.next().expect("it was counted");
@@ -64,6 +74,17 @@ pub fn list(from: Viewpoint<'_>, partitions: Counts, brokers: &[BrokerStatus]) -
             ),
             "Start the missing brokers. If they are gone for good, `shoal force-leader` shows what would be lost.",
         );
+        let leaderless = from.image.partitions().filter(|(_, partition)| partition.leader.is_none());
+        let blank: BTreeSet<_> = leaderless.flat_map(|(_, partition)| partition.blank()).collect();
+        if !blank.is_empty() {
+            found(
+                format!(
+                    "{} came back with an empty or a different disk",
+                    words::brokers(&Vec::from_iter(blank))
+                ),
+                "If the old disk was only not mounted: stop the broker, mount it, and start the broker again.",
+            );
+        }
     }
     if partitions.out_of_space > 0 {
         found(
@@ -86,6 +107,10 @@ pub fn list(from: Viewpoint<'_>, partitions: Counts, brokers: &[BrokerStatus]) -
     let come_back = format!(
         "Start what is down, and it catches up by itself. After {wait} s its copies are rebuilt wherever racks allow."
     );
+    let catch_up = match partitions.offline {
+        0 => "There is nothing to do.",
+        _ => "A copy cannot catch up while its partition has no leader.",
+    };
     for (state, what, advice) in [
         (BrokerState::Dead, "dead", come_back.as_str()),
         (BrokerState::Stopped, "stopped", &come_back),
@@ -94,7 +119,7 @@ pub fn list(from: Viewpoint<'_>, partitions: Counts, brokers: &[BrokerStatus]) -
             "out of disk space",
             "Free some space or shorten retention; service resumes by itself.",
         ),
-        (BrokerState::CatchingUp, "catching up", "There is nothing to do."),
+        (BrokerState::CatchingUp, "catching up", catch_up),
     ] {
         if let Some(who) = subject(brokers, |broker| broker.state == state && is_ailing(broker)) {
             found(format!("{who} {what}"), advice);
@@ -102,7 +127,19 @@ pub fn list(from: Viewpoint<'_>, partitions: Counts, brokers: &[BrokerStatus]) -
     }
     if partitions.short > 0 {
         let what = format!("a copy is missing from {}", share(partitions.short, partitions));
-        found(what, "No acknowledged write is lost, but another failure could stop writes there.");
+        let advice = match losses.open() {
+            0 => "No acknowledged write is lost, but another failure could stop writes there.",
+            _ => "Another failure could stop writes there.",
+        };
+        found(what, advice);
+    }
+    let keepers = from.image.brokers().filter(|broker| broker.set_aside != Default::default());
+    let keepers: Vec<_> = keepers.map(|broker| broker.id()).collect();
+    if !keepers.is_empty() {
+        found(
+            format!("records that left their logs are set aside on {}", words::brokers(&keepers)),
+            "`shoal losses` counts the files, and `shoal losses read` prints one. They stay until you remove them.",
+        );
     }
     if let Some(who) = subject(brokers, |broker| broker.draining && broker.copies > 0) {
         found(format!("{who} being drained"), "`shoal drain ID` shows how far it has come.");

@@ -34,8 +34,9 @@ impl Leaderless {
 fn at_risk(image: &Image, partition: &Partition) -> Option<String> {
     let is_live = |broker: &BrokerId| image.is_live(*broker);
     let (up, down): (BTreeSet<_>, BTreeSet<_>) = partition.in_sync().partition(is_live);
-    let (up, down) = (Vec::from_iter(up), Vec::from_iter(down));
-    let behind: Vec<_> = partition.brokers().filter(is_live).collect();
+    let (blank, up): (Vec<_>, Vec<_>) = up.into_iter().partition(|&up| partition.blank().any(|it| it == up));
+    let down = Vec::from_iter(down);
+    let behind: Vec<_> = partition.brokers().filter(|it| is_live(it) && !blank.contains(it)).collect();
     if !up.is_empty() {
         let spare = if down.is_empty() {
             String::new()
@@ -45,6 +46,8 @@ fn at_risk(image: &Image, partition: &Partition) -> Option<String> {
         Some(format!("any acknowledged write that the disk of {} has forgotten{spare}", words::brokers(&up)))
     } else if !behind.is_empty() {
         Some(format!("every write acknowledged since {} fell out of sync", words::brokers(&behind)))
+    } else if !blank.is_empty() {
+        Some(format!("every acknowledged write, since only the new disk of {} is up", words::brokers(&blank)))
     } else {
         None
     }

@@ -6,6 +6,7 @@
 mod census;
 mod findings;
 mod leaderless;
+mod losses;
 mod question;
 mod sample;
 mod status;
@@ -13,6 +14,7 @@ mod traffic;
 
 pub use census::{Counts, TopicSummary};
 pub use leaderless::Leaderless;
+pub use losses::{Losses, SetAside};
 pub use question::Question;
 pub use sample::{Load, Sample};
 pub use status::{BrokerState, BrokerStatus, Finding, Happening, Health, Status, Viewpoint};

@@ -26,11 +26,15 @@ pub enum Question {
         topic: String,
         partitions: Vec<u32>,
     },
+    /// Ends the alarms up to [`Losses::raised`](crate::Losses::raised).
+    AcknowledgeLosses {
+        through: u64,
+    },
 }
 
 impl Question {
     /// Whether it may change the cluster.
     pub fn changes(&self) -> bool {
-        matches!(self, Self::Drain { .. } | Self::ForceLeaders { .. })
+        matches!(self, Self::Drain { .. } | Self::ForceLeaders { .. } | Self::AcknowledgeLosses { .. })
     }
 }

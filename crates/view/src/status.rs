@@ -5,7 +5,7 @@ use shoal_base::BrokerId;
 use shoal_metadata::{Duty, Image, QuorumStatus};
 
 use crate::census::Census;
-use crate::{Counts, TopicSummary, findings};
+use crate::{Counts, Losses, TopicSummary, findings};
 
 /// All that a broker knows.
 #[derive(Clone, Copy)]
@@ -22,7 +22,7 @@ pub struct Viewpoint<'a> {
 #[serde(rename_all = "snake_case")]
 pub enum Health {
     Healthy,
-    /// Every partition takes writes, but something is down or short of copies.
+    /// Every partition takes writes, but something is down or short of copies, or a loss is unacknowledged.
     Degraded,
     /// Some partition takes no writes, or there is no controller to tell.
     Failing,
@@ -46,6 +46,7 @@ pub struct Status {
     pub partitions: Counts,
     pub brokers: Vec<BrokerStatus>,
     pub topics: Vec<TopicSummary>,
+    pub losses: Losses,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -156,6 +157,7 @@ impl Status {
             partitions,
             brokers,
             topics,
+            losses: Losses::of(from.image),
         }
     }
 }

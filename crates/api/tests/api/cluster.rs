@@ -52,6 +52,7 @@ pub fn registration(id: usize) -> Registration {
         rack: format!("rack{id}"),
         client_endpoint: Endpoint { host: format!("host{id}"), port: 9092 },
         peer_address: SocketAddr::from(([127, 0, 0, 1], id as u16)),
+        disk: None,
     }
 }
 

@@ -15,7 +15,7 @@ pub use self::size_limit::SizeLimit;
 use crate::draft::Draft;
 use crate::layout::Layout;
 use crate::recovery::Reports;
-use crate::words;
+use crate::{losses, words};
 
 type Answer<T = ()> = Result<T, Refusal>;
 
@@ -78,6 +78,10 @@ impl<'a> Desk<'a> {
                 self.acls_removed += access::delete_acls(draft, &filter);
                 Ok(())
             }
+            Admin::AcknowledgeLosses(through) => {
+                losses::acknowledge(draft, through);
+                Ok(())
+            }
             Admin::Rehearse(admin) => {
                 draft.rehearse(|draft| Desk::new(self.reports, self.rng).answer(draft, *admin))
             }
@@ -98,7 +102,7 @@ impl<'a> Desk<'a> {
         }
         if !self.overridden.is_empty() {
             let forced = words::partitions(draft.image(), &self.overridden);
-            draft.note_trouble(format!(
+            draft.raise_loss(format!(
                 "{forced} given a leader by an operator's override; acknowledged writes may be lost"
             ));
         }

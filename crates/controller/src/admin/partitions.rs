@@ -3,12 +3,12 @@
 use std::cmp::Reverse;
 
 use shoal_base::{BrokerId, Offset, PartitionId};
-use shoal_metadata::{Partition, Record, RefusalKind, Standing};
+use shoal_metadata::{Partition, Record, RefusalKind, Replica, Standing};
 
 use super::{Answer, check_assignment, find_partition, find_topic, refuse};
 use crate::draft::Draft;
+use crate::reassignment;
 use crate::recovery::{self, Reports};
-use crate::{leadership, reassignment};
 
 pub fn raise_floor(draft: &mut Draft, id: PartitionId, floor: Offset) -> Answer {
     find_partition(draft.image(), id)?;
@@ -54,8 +54,16 @@ pub fn elect_unvouched(draft: &mut Draft, reports: &Reports, id: PartitionId) ->
         return refuse(RefusalKind::ElectionNotNeeded, "The partition has a leader.");
     }
     let live = before.replicas.iter().filter(|replica| image.is_live(replica.broker));
-    let Some(best) = live.min_by_key(|it| Reverse((it.is_in_sync(), reports.reach(image, id, it.broker))))
-    else {
+    let merit = |replica: &Replica| {
+        let report = reports.of(image, id, replica.broker);
+        let is_blank = replica.missing_disk.is_some() || report.is_some_and(|report| report.is_blank());
+        (
+            replica.is_in_sync() && !is_blank,
+            report.map(|report| recovery::reach(&report)),
+            replica.is_in_sync(),
+        )
+    };
+    let Some(best) = live.min_by_key(|replica| Reverse(merit(replica))) else {
         return refuse(RefusalKind::PreferredUnavailable, "No replica of the partition is up; start one.");
     };
     // From here on the winner's log is the truth, and no other is known to match it.
@@ -63,8 +71,6 @@ pub fn elect_unvouched(draft: &mut Draft, reports: &Reports, id: PartitionId) ->
     for replica in after.replicas.iter_mut().filter(|replica| replica.is_in_sync()) {
         replica.standing = Standing::Suspect;
     }
-    recovery::crown(&mut after, best.broker);
-    leadership::settle(draft, &mut after);
-    draft.change(id, &before, after);
+    reports.crown(draft, id, &before, after, best.broker, Some(0));
     Ok(())
 }

@@ -143,6 +143,7 @@ impl World {
             rack,
             client_endpoint: Endpoint { host: "localhost".to_owned(), port: 9092 },
             peer_address: ([127, 0, 0, 1], 9093).into(),
+            disk: None,
         };
         let replaces = self.image.broker(BrokerId(id)).map(|broker| broker.incarnation());
         self.controller.handle_request(

@@ -105,6 +105,7 @@ impl Graded {
             rack: format!("r{}", broker % self.layout.racks),
             client_endpoint: Endpoint { host: String::new(), port: 0 },
             peer_address: me.address,
+            disk: None,
         })));
     }
 

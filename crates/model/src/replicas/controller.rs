@@ -45,12 +45,20 @@ impl Replicas {
         }
     }
 
-    /// A third report may be late, so beating any one other is enough, and a tie may go either way.
+    /// A third report may be late, so beating any one other is enough, and a tie may go either way. A blank copy
+    /// is no evidence, though: without two others, the winner must beat every member.
     fn wins(&self, state: &State, broker: usize) -> bool {
-        let report = |b: usize| state.reports[b].filter(|_| state.latest().is_member(b));
-        let Some(mine) = report(broker) else { return false };
-        let mut others = brokers().filter(|&other| other != broker).filter_map(report);
-        others.any(|theirs| mine >= theirs) || !self.keeps(Rule::ElectionTakesTwoReports)
+        let view = state.latest();
+        let members = || brokers().filter(|&b| view.is_member(b));
+        let Some(mine) = state.reports[broker].filter(|_| view.is_member(broker)) else { return false };
+        let is_covered = |b: usize| state.reports[b].is_some_and(|theirs| theirs <= mine);
+        if members().all(is_covered) {
+            return members().any(|b| !view.blank[b]) || !self.keeps(Rule::SomeMemberKeepsItsDisk);
+        }
+        let is_blank = |b: usize| view.blank[b] || state.reports[b].is_some_and(|(stamp, _)| stamp == 0);
+        let is_evidence =
+            |&b: &usize| is_covered(b) && !(is_blank(b) && self.keeps(Rule::NewDisksAreNoEvidence));
+        members().filter(is_evidence).count() >= 2 || !self.keeps(Rule::ElectionTakesTwoReports)
     }
 
     /// Whether a proposal made on the view `then` passes the controller's checks on the view `now`.
@@ -67,6 +75,8 @@ impl Replicas {
         match step {
             Step::Register(broker) => {
                 new.incarnations[broker] = state.brokers[broker].incarnation;
+                new.disks[broker] = state.brokers[broker].disk;
+                new.blank[broker] |= new.disks[broker] != old.disks[broker];
                 state.reports[broker].take_if(|_| self.keeps(Rule::ReportsAreOfAnIncarnation));
                 if self.keeps(Rule::EveryStartIsSuspect) {
                     new.suspect(broker);
@@ -99,6 +109,7 @@ impl Replicas {
                 state.used.elections += 1;
             }
         }
+        brokers().for_each(|b| new.blank[b] &= new.standings[b] == Standing::Suspect);
         if (new.epoch, new.standings) != (old.epoch, old.standings) {
             new.version = old.version + 1;
         }

@@ -8,6 +8,7 @@ use crate::list::List;
 pub enum Step {
     Crash,
     RollBack(Stamped),
+    ReplaceDisk,
     FindDamage,
     CutDamage { end: u8 },
 }
@@ -26,6 +27,9 @@ impl Replicas {
             } else {
                 earlier_disks(state, view.epoch, |disk| offer(Step::RollBack(disk)));
             }
+        }
+        if state.used.replacements < self.replacements {
+            offer(Step::ReplaceDisk);
         }
         if may_forget && state.used.damages < self.damages && !me.damaged && !me.synced.log.is_empty() {
             offer(Step::FindDamage);
@@ -56,6 +60,11 @@ impl Replicas {
                 // Its copy of the metadata goes back too.
                 me.applied = 0;
                 state.used.rollbacks += 1;
+            }
+            Step::ReplaceDisk => {
+                (me.incarnation, me.disk) = (me.incarnation + 1, me.disk + 1);
+                (me.synced, me.forgetful, me.applied) = (Stamped::default(), true, 0);
+                state.used.replacements += 1;
             }
             Step::FindDamage => {
                 me.damages += 1;

@@ -1,4 +1,5 @@
 //! Three replicas of a partition, of which one at a time may come back with an old, empty or damaged disk.
+//! Or any number at once may come back with a new disk, which their registrations show.
 //!
 //! The metadata log is one list of views, and each broker stands anywhere in it. Fencing is left out, since
 //! the failure detector may be wrong: the controller may at any time do whatever some verdict would allow.
@@ -53,6 +54,11 @@ pub enum Rule {
     ReportsAreOfAnIncarnation,
     /// ...and ranks them by stamp, not by the last record's epoch.
     ReportsRankByStamp,
+    /// A member that has registered another disk is not one of the two reports. Without two others, every member
+    /// must report...
+    NewDisksAreNoEvidence,
+    /// ...and one of them must still have its disk.
+    SomeMemberKeepsItsDisk,
     /// The record of a replica's damage ends the epoch, whoever leads, and with it all earlier progress.
     DamageEndsTheEpoch,
     /// A damaged replica cuts its log only once it has applied that record, even if it seems to be Behind.
@@ -77,6 +83,8 @@ pub struct Replicas {
     pub crashes: u8,
     /// Restarts with an old or an empty disk.
     pub rollbacks: u8,
+    /// Restarts with a new disk. They are not bound to one at a time.
+    pub replacements: u8,
     pub damages: u8,
     pub without: Option<Rule>,
 }

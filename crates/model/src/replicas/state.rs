@@ -31,6 +31,10 @@ pub struct View {
     pub leader: Option<u8>,
     pub standings: [Standing; 3],
     pub incarnations: [u8; 3],
+    /// Which disk each broker has registered.
+    pub disks: [u8; 3],
+    /// The suspects that have registered another disk since they were vouched for.
+    pub blank: Set,
     /// How many of each broker's damages have been recorded.
     pub damages: [u8; 3],
 }
@@ -45,6 +49,7 @@ pub struct Stamped {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
 pub struct Broker {
     pub incarnation: u8,
+    pub disk: u8,
     /// Its place in `State::views`.
     pub applied: u8,
     pub written: Stamped,
@@ -89,6 +94,7 @@ pub struct Used {
     pub set_changes: u8,
     pub crashes: u8,
     pub rollbacks: u8,
+    pub replacements: u8,
     pub damages: u8,
 }
 

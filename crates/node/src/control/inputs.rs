@@ -52,6 +52,7 @@ impl ControlPlane {
             ControlInput::Data(FromData::Ask(request)) => self.ask(now, request),
             ControlInput::Data(FromData::Admin(token, admin)) => self.errands.add(now.at, token, admin),
             ControlInput::Data(FromData::Suspect(broker)) => self.membership.handle_hint(now, broker),
+            ControlInput::Data(FromData::Recovered(disk)) => self.life.handle_disk(disk),
             ControlInput::Data(FromData::Checkup(health, load)) => {
                 self.vitals.handle_checkup(&health, *load);
                 // Exiting is the quickest way to be fenced, and a restart trusts nothing on the disk.

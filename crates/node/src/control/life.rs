@@ -4,7 +4,7 @@
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use shoal_base::{BrokerId, Moment, earliest};
+use shoal_base::{BrokerId, DiskId, Moment, earliest};
 use shoal_metadata::{Duty, Image, Registration, Request};
 
 const ASK_AGAIN: Duration = Duration::from_millis(200);
@@ -54,6 +54,11 @@ impl Life {
 
     pub fn has_handed_over(&self) -> bool {
         self.handed_over
+    }
+
+    /// This comes before the first checkup, and so before the broker registers.
+    pub fn handle_disk(&mut self, disk: DiskId) {
+        self.me.disk = Some(disk);
     }
 
     pub fn handle_knock_accepted(&mut self, address: SocketAddr) {

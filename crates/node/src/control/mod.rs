@@ -73,12 +73,13 @@ pub struct ControlPlane {
 impl ControlPlane {
     /// Blocks while it reads the metadata log.
     pub fn recover(config: &Config, disk: &dyn Disk, now: Now) -> Result<Self, StartError> {
-        let Config { registration, join, pinned, take_over, seed, .. } = config.clone();
+        let Config { registration, join, pinned, logs_of, take_over, seed, .. } = config.clone();
         let (me, rack) = (registration.sender(), registration.rack.clone());
+        let of_quorum = quorum::Config { me, rack, join, pinned, logs_of, take_over, seed };
         Ok(Self {
             me,
             seed,
-            quorum: Quorum::recover(quorum::Config { me, rack, join, pinned, take_over, seed }, disk, now)?,
+            quorum: Quorum::recover(of_quorum, disk, now)?,
             membership: Membership::new(me, seed, now),
             office: None,
             life: Life::new(registration),

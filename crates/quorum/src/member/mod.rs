@@ -6,7 +6,7 @@ use std::mem;
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use shoal_base::{BrokerId, ClusterId, Moment, Sender, earliest};
+use shoal_base::{BrokerId, ClusterId, Moment, Now, Sender, earliest};
 use shoal_metadata::Delta;
 
 use self::take_over::TAKE_OVER_AFTER;
@@ -30,6 +30,8 @@ pub struct Member {
     catch_up: CatchUp,
     pulses: Pulses,
     calling: Calling,
+    /// Whether this run has known of a controller. Until then its state may be of any age.
+    has_had_controller: bool,
     /// When, and up to which term.
     take_over: Option<(Moment, u64)>,
     outbox: Vec<(SocketAddr, Body)>,
@@ -52,6 +54,7 @@ impl Member {
             catch_up: CatchUp::default(),
             pulses: Pulses::default(),
             calling: Calling::new(config.me, &config.join, !config.seed, now),
+            has_had_controller: false,
             take_over: config.take_over.map(|term| (now + TAKE_OVER_AFTER, term)),
             outbox: Vec::new(),
         }
@@ -124,6 +127,7 @@ impl Member {
             Body::Beacon | Body::Unfounded { .. } | Body::Foreign { .. } => {}
             Body::Nudge => push = if self.is_in_tree() { Push::Due } else { push },
             Body::Call { .. } => self.outbox.push((from.address, Body::Beacon)),
+            Body::Pull if news.applied == 0 && !self.may_seed_blank_voters() => {}
             Body::Pull => {
                 let answer = self.relay.answer_pull(news.applied, &self.state, self.consensus.log());
                 self.outbox.push((from.address, answer));
@@ -188,6 +192,12 @@ impl Member {
         }
     }
 
+    /// The disk of a former voter holds the metadata of the day it left. Voters that have lost theirs must not
+    /// start from that, or they would elect one of themselves and forget all that came later.
+    fn may_seed_blank_voters(&self) -> bool {
+        self.consensus.is_voter() || self.has_had_controller
+    }
+
     fn is_in_tree(&self) -> bool {
         self.state.image.is_live(self.me.id) && self.state.image.is_current(self.me.id, self.me.incarnation)
     }
@@ -245,17 +255,14 @@ impl Member {
     }
 
     /// `expected` is when this poll was due.
-    pub fn poll(
-        &mut self,
-        now: Moment,
-        expected: Option<Moment>,
-        out: &mut Vec<Output>,
-    ) -> Result<(), String> {
+    pub fn poll(&mut self, time: Now, expected: Option<Moment>, out: &mut Vec<Output>) -> Result<(), String> {
+        let now = time.at;
         if expected.is_some_and(|expected| now - expected > OWN_STALL) {
             self.consensus.excuse_silence(now);
         }
         self.apply(now)?;
-        self.take_over(now)?;
+        self.take_over(time)?;
+        self.has_had_controller |= self.controller(now).is_some();
         if self.controller(now).is_some_and(|it| it.id == self.me.id && it != self.me) {
             // The only voter's seat is taken, by a process with our id.
             self.consensus.listen_if_alone(now + LISTEN);

@@ -2,7 +2,8 @@
 
 use std::time::Duration;
 
-use shoal_base::Moment;
+use shoal_base::Now;
+use shoal_metadata::{Delta, Event, Record};
 
 use super::Member;
 use crate::state::Seat;
@@ -15,7 +16,7 @@ const TERM_LEAP: u64 = 1_000_000;
 const INDEX_LEAP: u64 = 1_000_000_000;
 
 impl Member {
-    pub(super) fn take_over(&mut self, now: Moment) -> Result<(), String> {
+    pub(super) fn take_over(&mut self, Now { at: now, unix_ms }: Now) -> Result<(), String> {
         let Some((_, term)) = self.take_over.take_if(|(at, _)| *at <= now) else { return Ok(()) };
         if self.controller(now).is_some() || self.consensus.term() > term || self.state.index() == 0 {
             tracing::warn!(
@@ -36,6 +37,12 @@ impl Member {
         let mut state = self.state.clone();
         state.term = self.consensus.term() + TERM_LEAP;
         state.image.index += INDEX_LEAP;
+        let text = format!(
+            "broker {} took over as the only voter by an operator's override; decisions that only the other \
+             voters held are lost, and acknowledged writes may be lost with them",
+            self.me.id
+        );
+        state.image.apply(Record::LossRaised(Event::of_trouble(unix_ms, text)), &mut Delta::default());
         state.voters = vec![Seat { id: self.me.id, address: self.me.address }];
         self.consensus.enter_term(now, state.term);
         self.install(now, state);

@@ -33,6 +33,16 @@ pub enum StartError {
     )]
     NobodyToJoin,
     #[error(
+        "the metadata folder is missing or empty, but the logs of cluster {0} are there; mount or restore the \
+         folder, or pass --join with a live member"
+    )]
+    OnlyLogs(ClusterId),
+    #[error(
+        "the metadata folder belongs to cluster {metadata}, but the logs beside it to cluster {logs}; check what \
+         is mounted where"
+    )]
+    OtherLogs { metadata: ClusterId, logs: ClusterId },
+    #[error(
         "the metadata in the data folder is destroyed and there is no peer to fetch it from; restore the folder, or pass --join with a live member"
     )]
     Destroyed,
@@ -60,7 +70,8 @@ pub fn recover(config: &Config, disk: &dyn Disk) -> Result<Found, StartError> {
             (true, true) => Err(StartError::Destroyed),
             (true, false) => Ok(Found::Ruins),
             (false, true) if config.pinned.is_some() => Err(StartError::NobodyToJoin),
-            (false, _) => Ok(Found::Nothing),
+            (false, true) => config.logs_of.map_or(Ok(Found::Nothing), |it| Err(StartError::OnlyLogs(it))),
+            (false, false) => Ok(Found::Nothing),
         };
     };
     if identity.broker != config.me.id {
@@ -68,6 +79,9 @@ pub fn recover(config: &Config, disk: &dyn Disk) -> Result<Found, StartError> {
     }
     if let Some(pinned) = config.pinned.filter(|pinned| *pinned != identity.cluster) {
         return Err(StartError::OtherCluster { found: identity.cluster, pinned });
+    }
+    if let Some(logs) = config.logs_of.filter(|logs| *logs != identity.cluster) {
+        return Err(StartError::OtherLogs { metadata: identity.cluster, logs });
     }
 
     let log_file = log_file.unwrap_or_default();

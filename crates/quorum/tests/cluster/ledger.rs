@@ -17,7 +17,12 @@ pub struct Ledger {
 
 /// Zero if there has been none.
 pub fn last_decision(image: &Image) -> i64 {
-    image.events().next_back().map_or(0, |event| event.unix_ms)
+    decisions(image).next().map_or(0, |event| event.unix_ms)
+}
+
+/// Newest first. The quorum adds one event of its own, the alarm of a take-over.
+fn decisions(image: &Image) -> impl Iterator<Item = &Event> {
+    image.events().rev().filter(|event| !event.text.contains("took over"))
 }
 
 pub fn decision(name: i64, image: &Image) -> Record {
@@ -31,7 +36,7 @@ impl Ledger {
         }
         let first = self.images.entry(image.index).or_insert_with(|| image.clone());
         assert!(first == image, "broker {broker} has another image at index {}", image.index);
-        for event in image.events().rev() {
+        for event in decisions(image) {
             let parent = event.text.parse().unwrap();
             if let Some(known) = self.successors.insert(parent, event.unix_ms) {
                 assert_eq!(known, event.unix_ms, "broker {broker} forked after decision {parent}");

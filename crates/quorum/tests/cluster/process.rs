@@ -77,7 +77,13 @@ impl Process {
 
 fn registered(Sender { id, incarnation, address }: Sender) -> Record {
     let client_endpoint = Endpoint { host: "localhost".to_owned(), port: 9092 };
-    let registration =
-        Registration { id, incarnation, rack: rack_of(id), client_endpoint, peer_address: address };
+    let registration = Registration {
+        id,
+        incarnation,
+        rack: rack_of(id),
+        client_endpoint,
+        peer_address: address,
+        disk: None,
+    };
     Record::BrokerRegistered(Box::new(registration))
 }

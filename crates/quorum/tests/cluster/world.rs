@@ -109,7 +109,7 @@ impl World {
         let (now, machine) = (self.time(), &mut self.machines[n]);
         let join = machine.join.iter().copied().map(address).collect();
         let (pinned, take_over, seed) = (machine.pinned, machine.take_over, self.rng.random());
-        let config = Config { me, rack: rack_of(me.id), join, pinned, take_over, seed };
+        let config = Config { me, rack: rack_of(me.id), join, pinned, logs_of: None, take_over, seed };
         machine.process = None;
         machine.process = Some(Process::new(me, Quorum::recover(config, &machine.disk, now)?));
         self.poll(n);

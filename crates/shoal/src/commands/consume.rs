@@ -9,15 +9,14 @@ use kafka_protocol::ResponseError;
 use kafka_protocol::messages::FetchRequest;
 use kafka_protocol::messages::fetch_request::{FetchPartition, FetchTopic};
 use kafka_protocol::messages::fetch_response::PartitionData;
-use serde_json::json;
 use shoal_base::{Batch, Offset};
 use shoal_client::{BrokerId, Client, Edge, Target, Topic, check};
-use shoal_records::{Record, Records};
+use shoal_records::Records;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep};
 
 use crate::connect::{Connect, find_topic};
-use crate::print::Format;
+use crate::print::RecordFormat;
 
 /// All leaders are asked together, so a record may wait this long for an idle one.
 const POLL: Duration = Duration::from_millis(100);
@@ -40,11 +39,8 @@ pub struct Args {
     /// [default: all]
     #[arg(short, long)]
     partition: Option<i32>,
-    /// Print each record's key, and this character, before its value
-    #[arg(short = 's', long, value_name = "CHAR", conflicts_with = "json")]
-    key_separator: Option<char>,
     #[command(flatten)]
-    format: Format,
+    format: RecordFormat,
     #[command(flatten)]
     connect: Connect,
 }
@@ -68,9 +64,7 @@ fn position(text: &str) -> Result<Position, &'static str> {
 /// What is left to read, by partition.
 type Ranges = BTreeMap<i32, std::ops::Range<Offset>>;
 
-pub fn run(
-    Args { topic: name, from, follow, count, partition, key_separator, format, connect }: Args,
-) -> Result<()> {
+pub fn run(Args { topic: name, from, follow, count, partition, format, connect }: Args) -> Result<()> {
     connect.run(async |client| {
         let mut ranges = bounds(&client, &name, partition).await?;
         for range in ranges.values_mut() {
@@ -81,12 +75,8 @@ pub fn run(
             };
             *range = wanted.clamp(range.start, range.end)..if follow { UNKNOWN } else { range.end };
         }
-        let mut printer = Printer {
-            out: BufWriter::new(io::stdout()),
-            left: count.unwrap_or(u64::MAX),
-            key_separator,
-            format,
-        };
+        let mut printer =
+            Printer { out: BufWriter::new(io::stdout()), left: count.unwrap_or(u64::MAX), format };
         let (topic, mut last_whole_round) = (client.topic(&name).await?, Instant::now());
         let mut cut_short = false;
         loop {
@@ -184,8 +174,7 @@ async fn fetch(client: &Client, topic: &Topic, ranges: &Ranges) -> Vec<Partition
 struct Printer {
     out: BufWriter<io::Stdout>,
     left: u64,
-    key_separator: Option<char>,
-    format: Format,
+    format: RecordFormat,
 }
 
 impl Printer {
@@ -198,26 +187,11 @@ impl Printer {
             while let Some(record) = records.next_record()? {
                 if range.contains(&record.offset) && self.left > 0 {
                     self.left -= 1;
-                    self.print_record(part.partition_index, record)?;
+                    self.format.write(&mut self.out, Some(part.partition_index), record)?;
                 }
             }
             range.start = batch.header().end_offset();
         }
         Ok(self.out.flush()?)
-    }
-
-    fn print_record(&mut self, partition: i32, record: Record<'_>) -> io::Result<()> {
-        let Record { offset, timestamp, key, value, .. } = record;
-        if self.format.json {
-            let (key, value) = (key.map(String::from_utf8_lossy), value.map(String::from_utf8_lossy));
-            let record = json!({"partition": partition, "offset": offset, "unix_ms": timestamp, "key": key, "value": value});
-            return writeln!(self.out, "{record}");
-        }
-        if let Some(separator) = self.key_separator {
-            self.out.write_all(key.unwrap_or_default())?;
-            write!(self.out, "{separator}")?;
-        }
-        self.out.write_all(value.unwrap_or_default())?;
-        writeln!(self.out)
     }
 }

@@ -9,6 +9,7 @@ mod drain;
 mod events;
 mod force_leader;
 mod group;
+mod losses;
 mod produce;
 mod settings;
 mod status;
@@ -52,6 +53,8 @@ pub enum Command {
     Drain(drain::Args),
     /// Last resort: give a leader to partitions that no copy can vouch for, perhaps losing writes
     ForceLeader(force_leader::Args),
+    /// Show what may have been lost, read records that were set aside, and end the alarm
+    Losses(losses::Args),
     /// Put load on any Kafka-protocol cluster, time it, and check every record
     Bench(bench::Args),
     /// Print completions for your shell, as in `source <(shoal completions bash)`
@@ -86,6 +89,7 @@ impl Command {
             Self::Settings(args) => settings::run(args),
             Self::Drain(args) => drain::run(args),
             Self::ForceLeader(args) => force_leader::run(args),
+            Self::Losses(args) => losses::run(args),
             Self::Bench(args) => bench::run(args),
             Self::Completions { shell } => {
                 let mut script = Vec::new();

@@ -4,12 +4,14 @@
 //! write failed, and that none was lost, moved, changed, repeated or reordered. The only times asserted are
 //! those in [`limits`]. The tests need root, and say so when they are skipped.
 
+mod blank_disks;
 mod damage;
 mod disks;
 mod failover;
 mod floods;
 mod forgetting;
 mod full_cluster;
+mod losses;
 mod overrides;
 mod refusal;
 mod repair;

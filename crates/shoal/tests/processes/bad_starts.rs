@@ -135,9 +135,16 @@ fn a_data_folder_of_another_cluster() {
 #[test]
 fn a_folder_of_a_newer_version_is_left_as_it_is() {
     let folder = Folder::new();
-    std::fs::write(folder.join("format"), "Shoal data folder, format 2\n").unwrap();
-    refuses(shoal("broker --id 0 --data-dir").arg(folder.join("")), &["newer Shoal", "format 2"]);
+    std::fs::write(folder.join("format"), "Shoal data folder, format 99\n").unwrap();
+    refuses(shoal("broker --id 0 --data-dir").arg(folder.join("")), &["newer Shoal", "format 99"]);
     assert_eq!(std::fs::read_dir(folder.join("")).unwrap().count(), 1);
+}
+
+#[test]
+fn a_folder_of_an_older_version() {
+    let folder = Folder::new();
+    std::fs::write(folder.join("format"), "Shoal data folder, format 1\n").unwrap();
+    refuses(shoal("broker --id 0 --data-dir").arg(folder.join("")), &["older Shoal", "format 1"]);
 }
 
 #[test]

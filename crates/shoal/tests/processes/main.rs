@@ -20,6 +20,7 @@ mod http;
 mod java;
 mod kcat;
 mod logins;
+mod missing_metadata;
 mod retention;
 mod settings;
 mod streams;

@@ -1,7 +1,9 @@
 //! A whole run from one number: a cluster, a load and a storm of faults, then healing and the audit.
 //!
 //! Each seed leaves out most kinds of fault and leans on a few, which reaches deeper than an even mix.
+//! Some seeds then go on to a disaster, in which more disks forget than the promises allow for.
 
+mod disaster;
 mod load;
 mod mishaps;
 mod nemesis;
@@ -55,4 +57,7 @@ async fn storm(sim: Sim) {
     sim.heal();
     sim.within(TIME_TO_MEND, "after healing, every write that was sent is acknowledged", load.finish()).await;
     sim.audit().await;
+    if sim.roll(|dice| dice.chance(0.2)) {
+        disaster::strike(&sim).await;
+    }
 }

@@ -62,6 +62,7 @@ impl Sim {
         }
         self.settle().await;
         let world = &mut *self.world();
+        world.audit_alarms();
         partitions.iter().for_each(|partition| world.audit_epochs(partition));
         world.brokers().for_each(|broker| world.audit_disk(broker, &partitions));
     }
@@ -96,6 +97,14 @@ impl World {
     pub fn id_of(&self, partition: &TopicPartition) -> Option<PartitionId> {
         let topic = self.checks.order.newest.topic_named(&partition.topic)?.id;
         Some(PartitionId { topic, index: partition.index as u32 })
+    }
+
+    /// Within the promises nothing is lost, so only an operator's override may raise an alarm.
+    fn audit_alarms(&self) {
+        let mut alarms = self.checks.order.newest.losses().texts().filter(|it| !it.contains("override"));
+        if let Some(alarm) = alarms.next().filter(|_| !self.checks.may_have_lost) {
+            broken!(NoSilentLoss, "nothing was lost, but an alarm says that {alarm}");
+        }
     }
 
     fn audit_epochs(&self, partition: &TopicPartition) {
@@ -151,7 +160,7 @@ impl World {
     }
 }
 
-fn read(
+pub(super) fn read(
     store: &mut Store,
     disk: &MemoryDisk,
     id: PartitionId,

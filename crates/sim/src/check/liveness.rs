@@ -108,7 +108,7 @@ impl World {
             let outage = before.get(&id).copied().filter(same_outage).unwrap_or((self.now, partition.epoch));
             self.checks.liveness.leaderless.insert(id, outage);
             if self.now - outage.0 > NEW_LEADER_WITHIN
-                && self.has_successor(partition)
+                && self.has_successor(id, partition)
                 && self.has_steady_majority()
             {
                 broken!(
@@ -139,16 +139,25 @@ impl World {
             .is_some_and(|process| self.checks.order.newest.is_current(broker, process.incarnation))
     }
 
-    /// A replica that has restarted needs a second to vouch for it.
-    fn has_successor(&self, partition: &Partition) -> bool {
+    /// A replica that has restarted needs a second to vouch for it. A blank copy vouches for nobody, and then
+    /// every member must be heard.
+    fn has_successor(&self, id: PartitionId, partition: &Partition) -> bool {
         let steady = || {
             partition
                 .replicas
                 .iter()
                 .filter(|it| Some(it.broker) != partition.leader && self.is_steady(it.broker))
         };
+        let members = || steady().filter(|replica| replica.is_in_sync());
+        let is_stamped = |broker| {
+            let mut logs = self.process(broker).into_iter().flat_map(|it| it.data.replicas().logs());
+            logs.all(|(held, log)| held != id || log.stamp().is_some())
+        };
+        let witnesses = members().filter(|it| it.missing_disk.is_none() && is_stamped(it.broker));
+        let needs_no_override = !partition.is_all_blank() || partition.least_in_sync() == 1;
         steady().any(|replica| replica.standing == Standing::Trusted && self.is_registered(replica.broker))
-            || steady().filter(|replica| replica.is_in_sync()).count() >= partition.least_in_sync()
+            || witnesses.count() >= partition.least_in_sync()
+            || (members().count() == partition.in_sync().count() && needs_no_override)
     }
 
     /// Brokers that have long been well are not enough: they may only just have become voters, or trusted.

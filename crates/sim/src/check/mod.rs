@@ -10,10 +10,12 @@ mod ledger;
 mod liveness;
 mod order;
 mod replicas;
+mod survivors;
 
 pub(crate) use audit::TIME_TO_MEND;
 pub(crate) use ledger::{Attempt, RecordId};
 use shoal_base::BrokerId;
+pub(crate) use survivors::{Demands, Survivors};
 
 use self::bookmarks::Bookmarks;
 use self::ledger::Ledger;
@@ -27,12 +29,21 @@ pub(crate) struct Checks {
     liveness: Liveness,
     /// The broker that last lost something that it had synced.
     pub forgetful: Option<BrokerId>,
+    /// The story has gone beyond the promises, so a loss alarm is no false one.
+    pub may_have_lost: bool,
 }
 
 impl Checks {
     pub fn new(brokers: usize) -> Self {
         let (order, liveness) = (Order::new(brokers), Liveness::new(brokers));
-        Self { ledger: Ledger::default(), bookmarks: Bookmarks::default(), order, liveness, forgetful: None }
+        Self {
+            ledger: Ledger::default(),
+            bookmarks: Bookmarks::default(),
+            order,
+            liveness,
+            forgetful: None,
+            may_have_lost: false,
+        }
     }
 
     pub fn handle_start(&mut self, broker: BrokerId) {

@@ -28,6 +28,11 @@ impl Order {
         }
     }
 
+    /// Every broker is down, and all their metadata has been rolled back.
+    pub fn begin_anew(&mut self) {
+        *self = Self::new(self.applied.len());
+    }
+
     pub fn handle_start(&mut self, broker: BrokerId) {
         self.applied[broker.0 as usize] = 0;
     }

@@ -1,5 +1,6 @@
 //! What an operator asks of any broker.
 
+use bytes::Bytes;
 use kafka_protocol::ResponseError;
 use kafka_protocol::messages::alter_partition_reassignments_request::{
     ReassignablePartition, ReassignableTopic,
@@ -9,12 +10,15 @@ use kafka_protocol::messages::create_topics_request::{
 };
 use kafka_protocol::messages::delete_records_request::{DeleteRecordsPartition, DeleteRecordsTopic};
 use kafka_protocol::messages::incremental_alter_configs_request::{AlterConfigsResource, AlterableConfig};
+use kafka_protocol::messages::produce_request::{PartitionProduceData, TopicProduceData};
 use kafka_protocol::messages::{
     AlterPartitionReassignmentsRequest, CreateTopicsRequest, DeleteRecordsRequest, DeleteTopicsRequest,
-    ElectLeadersRequest, IncrementalAlterConfigsRequest, UnregisterBrokerRequest,
+    ElectLeadersRequest, EnvelopeRequest, IncrementalAlterConfigsRequest, ProduceRequest,
+    UnregisterBrokerRequest,
 };
 use kafka_protocol::protocol::Request;
 use shoal_base::{BrokerId, Offset};
+use shoal_records::{BatchBuilder, Codec};
 use tracing::info;
 
 use super::{TopicPartition, Trouble, outcome, text, topic_name};
@@ -130,6 +134,16 @@ impl Sim {
         partition: &TopicPartition,
         replicas: Option<&[BrokerId]>,
     ) -> Result<(), Trouble> {
+        self.reassign_at(self.any_broker(), partition, replicas).await
+    }
+
+    /// The same, of this broker.
+    pub async fn reassign_at(
+        &self,
+        at: BrokerId,
+        partition: &TopicPartition,
+        replicas: Option<&[BrokerId]>,
+    ) -> Result<(), Trouble> {
         info!("* {partition} is reassigned to {replicas:?}");
         let replicas = replicas.map(|replicas| replicas.iter().map(|it| it.0.into()).collect());
         let wanted =
@@ -139,7 +153,7 @@ impl Sim {
         let request = AlterPartitionReassignmentsRequest::default()
             .with_topics(vec![topic])
             .with_timeout_ms(TIMEOUT_MS);
-        let answer = self.connect(self.any_broker()).call(&request, 0, secs(2)).await?;
+        let answer = self.connect(at).call(&request, 0, secs(2)).await?;
         outcome(answer.error_code)?;
         outcome(answer.responses[0].partitions[0].error_code)
     }
@@ -162,6 +176,35 @@ impl Sim {
     pub async fn limit_producer_state(&self, bytes: u64) {
         self.world().checks.ledger.allows_evictions = true;
         self.configure_cluster(&[("producer.state.max.bytes", bytes.to_string())]).await;
+    }
+
+    /// Asks once, as `shoal force-leader --yes` does. Returns whether any partition had no leader.
+    pub async fn force_leaders(&self) -> bool {
+        let image = self.image();
+        let leaderless = image.topics().flat_map(|topic| {
+            topic.partitions().filter(|(_, it)| it.leader.is_none()).map(|(id, _)| (&topic.name, id.index))
+        });
+        let leaderless: Vec<_> = leaderless.collect();
+        for (topic, index) in &leaderless {
+            info!("* a leader is forced for {topic}-{index}");
+            let json = format!(r#"{{"ask":"force_leaders","topic":"{topic}","partitions":[{index}]}}"#);
+            let request = EnvelopeRequest::default().with_request_data(json.into());
+            _ = self.connect(self.any_broker()).call(&request, 0, secs(2)).await;
+        }
+        !leaderless.is_empty()
+    }
+
+    /// Offers the leader, once, a batch of so many records that no check follows.
+    pub async fn scribble(&self, partition: &TopicPartition, records: usize) {
+        let Some(leader) = self.leader_of(partition) else { return };
+        let mut builder = BatchBuilder::default();
+        (0..records).for_each(|_| builder.push(self.world().unix_ms(), None, Some(b"x")));
+        let batch = Bytes::copy_from_slice(&builder.finish(Codec::None, None));
+        let data = PartitionProduceData::default().with_index(partition.index).with_records(Some(batch));
+        let topic =
+            TopicProduceData::default().with_name(partition.topic_name()).with_partition_data(vec![data]);
+        let request = ProduceRequest::default().with_acks(-1).with_topic_data(vec![topic]);
+        _ = self.connect(leader).call(&request, 10, ms(500)).await;
     }
 
     pub async fn configure_cluster(&self, settings: &[(&str, String)]) {

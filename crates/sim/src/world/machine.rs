@@ -6,7 +6,7 @@ use std::time::Duration;
 use shoal_base::{BrokerId, Incarnation};
 use shoal_metadata::{Endpoint, Registration};
 use shoal_node::{Config, ControlInput, ControlPlane, DataInput, DataPlane};
-use shoal_storage::Store;
+use shoal_storage::Identity;
 use tracing::info;
 
 use super::clock::Clock;
@@ -88,7 +88,7 @@ impl World {
         let [metadata, logs] = &machine.devices;
         let saw_failing_disk = metadata.failing || logs.failing;
         let control = ControlPlane::recover(&config, &metadata.disk, machine.clock.read(now));
-        let data = Store::recover_with(&logs.disk, limits).map(|store| DataPlane::new(&config, store));
+        let data = DataPlane::recover(&config, &logs.disk, limits);
         let planes = control
             .map_err(|why| why.to_string())
             .and_then(|control| Ok((control, data.map_err(|why| why.to_string())?)));
@@ -125,7 +125,7 @@ impl World {
             let [metadata, logs] = machine.devices.each_ref().map(|device| &device.disk);
             [metadata, logs].into_iter().for_each(|disk| disk.fail_calls(disk.calls() + calls..u64::MAX));
             _ = ControlPlane::recover(&config, metadata, machine.clock.read(self.now));
-            _ = Store::recover_with(logs, self.setup.storage);
+            _ = DataPlane::recover(&config, logs, self.setup.storage);
             [metadata, logs].into_iter().for_each(|disk| disk.fail_calls(0..0));
         }
     }
@@ -137,6 +137,7 @@ impl World {
             rack: format!("rack{}", self.rack_of(id)),
             client_endpoint: Endpoint { host: address_of(id).ip().to_string(), port: 9092 },
             peer_address: address_of(id),
+            disk: None,
         };
         let join =
             self.brokers().take(JOIN_LIST).filter(|_| self.setup.brokers > 1).map(address_of).collect();
@@ -144,6 +145,9 @@ impl World {
             registration,
             join,
             pinned: None,
+            logs_of: Identity::read(&self.machine(id).device(Drive::Logs).disk)
+                .ok()
+                .and_then(|it| it.cluster),
             take_over: None,
             policy: Default::default(),
             seed: self.dice.seed(),

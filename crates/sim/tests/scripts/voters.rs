@@ -124,6 +124,8 @@ fn a_cluster_that_only_one_founder_had_stored_is_adopted_by_the_others() {
         sim.expect(FAILOVER, "the first has stored it", || sim.belief_of(first).cluster.is_some()).await;
         let founded = sim.belief_of(first).cluster;
         blackout(sim);
+        // A write that hangs may still reach the disk as the power fails. In this story neither does.
+        late.iter().for_each(|&broker| sim.wipe(broker, &[Drive::Metadata]));
 
         sim.heal();
         assert_eq!(sim.belief_of(first).cluster, founded);

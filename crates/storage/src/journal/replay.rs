@@ -7,6 +7,7 @@ use shoal_disk::{BLOCK, Blocks, Disk, File};
 
 use super::frame::{self, Header};
 use super::{FILES, Journal, Mark, SharedFile, Written};
+use crate::identity::Identity;
 use crate::limits::Limits;
 
 const READ_AHEAD: u64 = 1 << 20;
@@ -90,6 +91,7 @@ impl<'a> Replay<'a> {
                 "frame {number} of the journal is damaged: the synced changes after it are lost here, and must \
                  come back from other replicas"
             );
+            Identity::disown_disk(self.disk)?;
         }
         let prepared = self.files.map(|reader| reader.size);
         Ok(Journal::new(limits, self.next, prepared, self.left_at.is_none(), self.length))

@@ -11,6 +11,7 @@ mod tiers;
 
 use serde::{Deserialize, Serialize};
 use shoal_base::{Batch, BatchHeader, LeaderEpoch, Moment, Offset, Retention, Sequence, mark};
+use uuid::Uuid;
 
 use self::cleaning::Cleaning;
 pub(crate) use self::cleaning::Need;
@@ -30,15 +31,29 @@ pub struct Log {
     pub(crate) tail: Tail,
     /// Unknown after a restart until the log is opened, and nothing is deleted meanwhile.
     pub(crate) retention: Option<Retention>,
+    /// The high watermark that recovery would find.
+    pub(crate) journaled_commit: Offset,
+    /// All records from here to the end have been set aside.
+    pub(crate) set_aside_from: Option<Offset>,
+}
+
+/// Which topic a log is of. Its number does not say: metadata that has been rolled back gives that out again.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Label {
+    pub uuid: Uuid,
+    pub name: String,
 }
 
 /// `start <= committed <= end`.
 #[derive(Clone, Default, Serialize, Deserialize)]
 struct State {
+    label: Option<Label>,
     start: Offset,
     committed: Offset,
     end: Offset,
     stamp: Option<LeaderEpoch>,
+    /// An epoch whose leader found this log to be a prefix of its own.
+    matched: Option<LeaderEpoch>,
     /// Where the first known damage begins.
     damage: Option<Offset>,
     appended_ms: i64,
@@ -71,6 +86,10 @@ impl SavedLog {
 }
 
 impl Log {
+    pub fn label(&self) -> Option<&Label> {
+        self.state.label.as_ref()
+    }
+
     pub fn start(&self) -> Offset {
         self.state.start
     }
@@ -85,6 +104,11 @@ impl Log {
 
     pub fn stamp(&self) -> Option<LeaderEpoch> {
         self.state.stamp
+    }
+
+    /// The newest epoch whose leader is known to have had every record of this log.
+    pub fn agreed_epoch(&self) -> Option<LeaderEpoch> {
+        self.stamp().max(self.last_epoch()).max(self.state.matched)
     }
 
     pub fn last_epoch(&self) -> Option<LeaderEpoch> {
@@ -150,7 +174,8 @@ impl Log {
         &self.state.segments
     }
 
-    pub(crate) fn damage(&self) -> Option<Offset> {
+    /// Where the first known damage begins.
+    pub fn damage(&self) -> Option<Offset> {
         self.state.damage
     }
 
@@ -180,7 +205,9 @@ impl Log {
             Change::Truncate { to } => (0..=self.end()).contains(to),
             Change::RaiseStart(start) => (self.start()..=self.end()).contains(start),
             Change::Restart { start, .. } => *start >= 0,
-            Change::Stamp(_) | Change::Remove => true,
+            Change::Stamp(_) | Change::Remove | Change::Label(_) | Change::Match(_) | Change::Commit(_) => {
+                true
+            }
         }
     }
 
@@ -196,7 +223,21 @@ impl Log {
         match change {
             Change::Append { batch, unix_ms, committed } => {
                 self.commit(*committed);
+                (self.journaled_commit, self.set_aside_from) = (*committed, None);
                 self.append(&batch.0, *unix_ms);
+                Vec::new()
+            }
+            Change::Commit(committed) => {
+                self.commit(*committed);
+                self.journaled_commit = *committed;
+                Vec::new()
+            }
+            Change::Match(epoch) => {
+                self.state.matched = Some(*epoch);
+                Vec::new()
+            }
+            Change::Label(label) => {
+                self.state.label = Some(label.clone());
                 Vec::new()
             }
             Change::Stamp(stamp) => {
@@ -249,7 +290,8 @@ impl Log {
 
     fn restart(&mut self, start: Offset, past: &PastProducers) -> Vec<Segment> {
         let producers = Producers::starting_with(past);
-        let empty = State { start, committed: start, end: start, producers, ..State::default() };
+        let label = self.state.label.take();
+        let empty = State { label, start, committed: start, end: start, producers, ..State::default() };
         self.tail = Tail::starting_at(start);
         std::mem::replace(&mut self.state, empty).segments
     }
@@ -287,7 +329,7 @@ impl Log {
 
     /// `None` for a log that opening would make anew.
     pub(crate) fn save(&self) -> Option<SavedLog> {
-        (self.end() > 0 || self.stamp().is_some()).then(|| SavedLog {
+        (self.end() > 0 || self.stamp().is_some() || self.label().is_some()).then(|| SavedLog {
             state: self.state.clone(),
             unflushed: self.tail.unflushed().cloned().map(Stored).collect(),
         })
@@ -297,6 +339,6 @@ impl Log {
         state.producers.recount();
         let mut tail = Tail::starting_at(state.segments.last().map_or(state.start, |last| last.end));
         unflushed.iter().for_each(|batch| tail.push(&batch.0));
-        Self { state, tail, retention: None }
+        Self { journaled_commit: state.committed, state, tail, retention: None, set_aside_from: None }
     }
 }

@@ -120,6 +120,11 @@ impl Segment {
         self.size + self.shared.map_or(0, |shared| shared.bytes)
     }
 
+    /// Without the batches that end after `end`.
+    pub fn up_to(self, end: Offset) -> Self {
+        Self { end: self.end.min(end), ..self }
+    }
+
     pub fn closed(self) -> Self {
         Self { open: false, ..self }
     }

@@ -4,7 +4,7 @@ use shoal_base::{Batch, Moment, Offset, PartitionId};
 
 use super::{Notice, Store};
 use crate::reads::{Load, Want};
-use crate::segment::{FileId, Segment};
+use crate::segment::FileId;
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Lookup<T> {
@@ -70,8 +70,7 @@ impl Store {
             let later = &log.segments()[log.segments().partition_point(|segment| segment.end <= from)..];
             let segment = later.iter().find(|segment| time.is_none_or(|time| segment.max_timestamp >= time));
             let Some(segment) = segment.filter(|segment| segment.base < log.tail.from()) else { break };
-            let mut segment: Segment = *segment;
-            segment.end = segment.end.min(log.tail.from());
+            let segment = segment.up_to(log.tail.from());
             if log.damage().is_some_and(|damage| damage <= from.max(segment.base)) {
                 return Lookup::Damaged;
             }

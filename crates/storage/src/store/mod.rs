@@ -7,6 +7,7 @@ mod producer_budget;
 mod recovery;
 mod room;
 mod scrub;
+mod setting_aside;
 mod sharing;
 mod sweep;
 mod upkeep;
@@ -15,7 +16,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use rustc_hash::FxHashMap;
-use shoal_base::{Batch, LeaderEpoch, Moment, Now, Offset, PartitionId, Retention, earliest};
+use shoal_base::{Batch, ClusterId, LeaderEpoch, Moment, Now, Offset, PartitionId, Retention, earliest};
 
 use self::checkpointing::Checkpoints;
 use self::flushing::Tails;
@@ -24,15 +25,17 @@ use self::producer_budget::ProducerBudget;
 pub use self::producer_budget::ProducerUsage;
 use self::room::Room;
 use self::scrub::Scrub;
+use self::setting_aside::SetAside;
 use self::sharing::Sharing;
 use self::sweep::Sweep;
 use self::upkeep::Upkeep;
 use crate::background::{Background, Garbage};
 use crate::change::{Change, Stored};
+use crate::identity::Identity;
 use crate::job::{Done, Job, Work};
 use crate::journal::{Journal, Ticket};
 use crate::limits::Limits;
-use crate::log::{Log, PastProducers};
+use crate::log::{Label, Log, PastProducers};
 use crate::reads::Reads;
 use crate::segment::Segment;
 use crate::trouble::Trouble;
@@ -42,6 +45,8 @@ pub enum Notice {
     /// Whoever was told `Loading` should ask again.
     Loaded(PartitionId),
     Damaged(PartitionId),
+    /// Whoever asked for records to be set aside should ask again.
+    SetAside(PartitionId),
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -72,6 +77,7 @@ pub struct Store {
     sharing: Sharing,
     scrub: Scrub,
     producers: ProducerBudget,
+    set_aside: SetAside,
     notices: VecDeque<Notice>,
     failed: Option<String>,
 }
@@ -89,6 +95,16 @@ impl Store {
     pub fn open(&mut self, id: PartitionId, retention: Retention) {
         self.sweep.touched |=
             self.logs.entry(id).or_default().retention.replace(retention) != Some(retention);
+    }
+
+    /// Says which topic an open log is of, for as long as it exists.
+    pub fn label(&mut self, id: PartitionId, label: Label) {
+        self.record(id, Change::Label(label));
+    }
+
+    /// Marks the folder as this cluster's, for [`Identity::read`] at later starts.
+    pub fn dedicate_to(&mut self, cluster: ClusterId) {
+        self.background.create(Identity::cluster_file(cluster));
     }
 
     pub fn remove(&mut self, id: PartitionId) {
@@ -124,6 +140,11 @@ impl Store {
         if self.logs[&id].stamp() != Some(epoch) {
             self.record(id, Change::Stamp(Some(epoch)));
         }
+    }
+
+    /// The leader of this epoch has found the log to be a prefix of its own.
+    pub fn note_match(&mut self, id: PartitionId, epoch: LeaderEpoch) {
+        self.record(id, Change::Match(epoch));
     }
 
     /// Changes nothing, but goes through the journal, so that [`Health`] shows whether the disk works.
@@ -185,6 +206,7 @@ impl Store {
             }
             Work::Background(round) => self.finish_round(now.at, *round),
             Work::Compaction(pass) => self.finish_slice(now, pass),
+            Work::SetAside(part) => self.finish_part_to_set_aside(now.at, *part),
             Work::Read(load) => return self.finish_load(now.at, *load),
         };
         match outcome {
@@ -222,6 +244,7 @@ impl Store {
             jobs.push(Job(Work::Journal(write)));
         }
         jobs.extend(self.next_slice(now).map(|pass| Job(Work::Compaction(pass))));
+        jobs.extend(self.next_part_to_set_aside(now.at).map(|part| Job(Work::SetAside(part))));
         jobs.extend(self.next_round(now).map(|round| Job(Work::Background(round))));
     }
 
@@ -231,8 +254,19 @@ impl Store {
             self.background.deadline(),
             self.upkeep_deadline(),
             self.sweep.due,
+            self.set_aside.retry_at,
         ]);
         earliest([self.reads.deadline(), writing.filter(|_| self.failed.is_none())])
+    }
+
+    /// The last append of a quiet log carried an older high watermark. After a restart, only the newer one
+    /// can tell that cutting those last records would be a loss.
+    fn journal_high_watermarks(&mut self) {
+        let is_news = |log: &Log| log.committed() == log.end() && log.committed() != log.journaled_commit;
+        let quiet = self.logs.iter().filter(|(_, log)| is_news(log) && !self.is_full());
+        for (id, committed) in quiet.map(|(&id, log)| (id, log.committed())).collect::<Vec<_>>() {
+            self.record(id, Change::Commit(committed));
+        }
     }
 
     fn record(&mut self, id: PartitionId, change: Change) {
@@ -251,11 +285,21 @@ impl Store {
         self.producers.used += log.producer_bytes();
         self.keep_producer_budgets(id);
         match change {
-            Change::Append { .. } | Change::Stamp(_) => return Vec::new(),
+            Change::Append { .. }
+            | Change::Stamp(_)
+            | Change::Label(_)
+            | Change::Match(_)
+            | Change::Commit(_) => {
+                return Vec::new();
+            }
             Change::RaiseStart(_) => {}
-            Change::Truncate { .. } | Change::Restart { .. } => self.forget_past(id),
+            Change::Truncate { .. } | Change::Restart { .. } => {
+                self.forget_past(id);
+                self.set_aside.give_up(id);
+            }
             Change::Remove => {
                 self.forget_past(id);
+                self.set_aside.give_up(id);
                 self.logs.remove(&id);
             }
         }

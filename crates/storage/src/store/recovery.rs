@@ -4,10 +4,10 @@
 //! |---|---|
 //! | Segment files or ends that the checkpoint does not name | Removed: the journal has their batches |
 //! | A torn last frame | Dropped: it was never reported synced |
-//! | Damage earlier in the journal | The store goes back to just before it, and says so |
+//! | Damage earlier in the journal | The store goes back to just before it, and counts as another disk |
 //! | A sound frame or checkpoint that makes no sense | The store refuses to start: only a bug can write one |
 //! | One bad copy of the checkpoint | Repaired from the other |
-//! | Two bad copies | Segments are set aside, and the store starts empty, and says so |
+//! | Two bad copies | Segments are renamed to `.lost`, and the store starts empty, as another disk |
 //! | A short or missing segment | Its log is marked damaged from there |
 //! | A short or missing shared file | The same, for each log, once something reads there |
 
@@ -22,17 +22,20 @@ use super::flushing::Tails;
 use super::producer_budget::ProducerBudget;
 use super::room::Room;
 use super::scrub::Scrub;
+use super::setting_aside::SetAside;
 use super::sharing::Sharing;
 use super::sweep::Sweep;
 use super::upkeep::Upkeep;
 use super::{Notice, Store};
 use crate::background::{Background, Garbage};
 use crate::checkpoint::Checkpoint;
+use crate::identity::Identity;
 use crate::journal::{Journal, Mark, Replay, SharedFile};
 use crate::limits::Limits;
 use crate::log::Log;
 use crate::reads::Reads;
 use crate::segment::{FileId, Scan, ScanError, Segment};
+use crate::set_aside::PARTIAL;
 use crate::trouble::Trouble;
 
 impl Store {
@@ -63,6 +66,7 @@ impl Store {
             sharing: Sharing { sizes: BTreeMap::new(), open_from: shared_from, replayed_from: shared_from },
             scrub: Scrub::default(),
             producers: ProducerBudget::new(producer_budget),
+            set_aside: SetAside::among(&disk.list()?),
             notices: VecDeque::new(),
             failed: None,
         };
@@ -107,12 +111,19 @@ impl Store {
     fn clear_strays(&mut self, disk: &dyn Disk, known: bool) -> io::Result<()> {
         let names = |segment: &Segment| [segment.file.log_name(), segment.file.index_name()];
         let named: BTreeSet<String> = self.segments().flat_map(names).collect();
-        for name in disk.list()?.into_iter().filter(|name| !named.contains(name)) {
-            let number = FileId::number_in(&name);
-            if !known && (number.is_some() || SharedFile::parse(&name).is_some()) {
+        let strays: Vec<_> = disk.list()?.into_iter().filter(|name| !named.contains(name)).collect();
+        let is_lost =
+            |name: &str| !known && (FileId::number_in(name).is_some() || SharedFile::parse(name).is_some());
+        if strays.iter().any(|name| is_lost(name)) {
+            Identity::disown_disk(disk)?;
+        }
+        for name in strays {
+            if is_lost(&name) {
                 tracing::error!("no checkpoint is left to say what {name} holds: it is now {name}.lost");
                 disk.rename(&name, &format!("{name}.lost"))?;
-            } else if let Some(number) = number {
+            } else if name == PARTIAL {
+                disk.remove(&name)?;
+            } else if let Some(number) = FileId::number_in(&name) {
                 self.upkeep.next_file = self.upkeep.next_file.max(number);
                 self.remove_when_synced([Garbage::File(name)]);
             }

@@ -65,6 +65,7 @@ impl Store {
         self.recount_producers();
         starts.into_iter().for_each(|(id, start)| self.raise_start(id, start));
         self.sweep.wasteful = self.sweep_shared_files();
+        self.journal_high_watermarks();
         self.plan_scrub(now.at);
     }
 

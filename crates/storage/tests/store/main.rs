@@ -6,5 +6,6 @@ mod damage;
 mod faults;
 mod producer_budget;
 mod rig;
+mod set_aside;
 mod sharing;
 mod twin;

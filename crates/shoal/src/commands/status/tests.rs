@@ -19,6 +19,7 @@ fn cluster(brokers: i32) -> Sample {
             rack: format!("rack{}", id % 3),
             client_endpoint: Endpoint { host: format!("host{id}"), port: 9092 },
             peer_address: ([10, 0, 0, 1], 9093).into(),
+            disk: None,
         }))
     };
     let partition = |first| Partition::new((first..first + 3).map(|id| BrokerId(id % brokers)));
@@ -101,7 +102,7 @@ fn partitions_that_refuse_writes() {
         - Broker 1 is out of disk space.
           Free some space or shorten retention; service resumes by itself.
         - Broker 5 is catching up.
-          There is nothing to do.
+          A copy cannot catch up while its partition has no leader.
         - A copy is missing from 3 of 6 partitions.
           No acknowledged write is lost, but another failure could stop writes there.
         - Broker 4 is being drained.

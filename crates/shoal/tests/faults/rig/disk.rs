@@ -73,6 +73,27 @@ impl Disk {
         fs::remove_dir_all(self.data()).unwrap();
     }
 
+    /// As if this part of the data folder were a disk that has not been mounted. `""` is all of it.
+    pub fn unmount(&self, part: &str) {
+        fs::rename(self.data().join(part), self.unmounted()).unwrap();
+    }
+
+    /// Hides whatever was written there meanwhile.
+    pub fn mount_again(&self, part: &str) {
+        _ = fs::remove_dir_all(self.data().join(part));
+        fs::rename(self.unmounted(), self.data().join(part)).unwrap();
+    }
+
+    /// Puts back only this part of the data folder.
+    pub fn restore_part(&self, part: &str) {
+        fs::remove_dir_all(self.data().join(part)).unwrap();
+        copy(&self.backup().join(part), &self.data().join(part));
+    }
+
+    fn unmounted(&self) -> PathBuf {
+        self.root.join("unmounted")
+    }
+
     pub fn back_up(&self) {
         copy(&self.data(), &self.backup());
     }
@@ -95,7 +116,7 @@ impl Disk {
         self.root.with_extension("image")
     }
 
-    fn backup(&self) -> PathBuf {
+    pub fn backup(&self) -> PathBuf {
         self.root.with_extension("backup")
     }
 

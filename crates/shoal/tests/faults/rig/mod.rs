@@ -4,6 +4,7 @@
 //! up after them. The brokers' logs stay in `target/tmp/faults`.
 
 mod cluster;
+mod commands;
 mod disk;
 mod flood;
 mod harm;
@@ -21,6 +22,7 @@ use std::time::Duration;
 use std::{env, panic, thread};
 
 pub use cluster::Cluster;
+pub use commands::values;
 pub use flood::{flood, idempotent_batch};
 use load::Load;
 pub use network::Weather;

@@ -16,7 +16,7 @@ use crate::promise::broken;
 use crate::{NewTopic, TopicPartition};
 
 /// A producer, and which of its records. A record's value begins with this.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct RecordId {
     pub writer: u32,
     pub number: u32,
@@ -29,7 +29,7 @@ impl RecordId {
         value
     }
 
-    fn of(value: &[u8]) -> Option<Self> {
+    pub fn of(value: &[u8]) -> Option<Self> {
         let (writer, rest) = value.split_first_chunk()?;
         Some(Self { writer: u32::from_le_bytes(*writer), number: u32::from_le_bytes(*rest.first_chunk()?) })
     }

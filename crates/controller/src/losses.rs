@@ -1,0 +1,41 @@
+//! Alarms about records that brokers have set aside, and an operator's acknowledgement of any loss.
+
+use shoal_base::BrokerId;
+use shoal_metadata::{Record, SetAside};
+
+use crate::draft::Draft;
+use crate::words;
+
+pub fn hear_set_aside(draft: &mut Draft, broker: BrokerId, files: SetAside) {
+    let before = draft.image().broker(broker).map(|it| it.set_aside.clone());
+    let Some(before) = before.filter(|before| *before != files) else { return };
+    if let Some(name) =
+        files.newest_committed.as_ref().filter(|_| files.newest_committed != before.newest_committed)
+    {
+        let more = match files.committed_files.saturating_sub(before.committed_files) {
+            0 | 1 => String::new(),
+            new => format!(" and {}", words::count(new as usize - 1, "more file")),
+        };
+        draft.raise_loss(format!(
+            "broker {broker} held committed records that the cluster may have lost, and set them aside in \
+             logs/{name}{more}"
+        ));
+    }
+    if files.unconfirmed_files > before.unconfirmed_files {
+        let new = words::count((files.unconfirmed_files - before.unconfirmed_files) as usize, "file");
+        draft.note(format!(
+            "broker {broker} set aside {new} of records that a new leader lacks, and that are not known to have \
+             been acknowledged"
+        ));
+    }
+    draft.push(Record::SetAsideChanged(broker, Box::new(files)));
+}
+
+pub fn acknowledge(draft: &mut Draft, through: u64) {
+    let open = draft.image().losses().open();
+    draft.push(Record::LossesAcknowledged(through));
+    let ended = open - draft.image().losses().open();
+    if ended > 0 {
+        draft.note(format!("an operator acknowledged {}", words::count(ended as usize, "loss alarm")));
+    }
+}

@@ -1,0 +1,51 @@
+//! What a replica that was away must know of a partition's past before it drops any record.
+
+use serde::{Deserialize, Serialize};
+use shoal_base::{BrokerId, LeaderEpoch, Offset};
+
+const RECOVERIES_KEPT: usize = 8;
+const REMOVALS_KEPT: usize = 8;
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Lineage {
+    /// The epochs whose leader no earlier leader had vouched for, oldest first. Each comes with the offset
+    /// below which that leader is taken to hold every committed record.
+    recoveries: Vec<(LeaderEpoch, Offset)>,
+    /// The brokers whose replica was removed, and the first epoch without it, oldest first.
+    removals: Vec<(BrokerId, LeaderEpoch)>,
+}
+
+impl Lineage {
+    /// The two oldest are merged to make room, which can only make a replica keep more.
+    pub fn add_recovery(&mut self, epoch: LeaderEpoch, end: Offset) {
+        self.recoveries.push((epoch, end));
+        if self.recoveries.len() > RECOVERIES_KEPT {
+            let (_, oldest_end) = self.recoveries.remove(0);
+            self.recoveries[0].1 = self.recoveries[0].1.min(oldest_end);
+        }
+    }
+
+    pub fn has_removals(&self) -> bool {
+        !self.removals.is_empty()
+    }
+
+    pub fn add_removal(&mut self, broker: BrokerId, epoch: LeaderEpoch) {
+        self.removals.push((broker, epoch));
+        if self.removals.len() > REMOVALS_KEPT {
+            self.removals.remove(0);
+        }
+    }
+
+    /// The offset from which today's leader may lack committed records of a log that last agreed with
+    /// the leader of `epoch`. `None` if every leader since then was vouched for, and so holds them all.
+    pub fn doubtful_from(&self, epoch: Option<LeaderEpoch>) -> Option<Offset> {
+        self.recoveries.iter().filter(|&&(began, _)| Some(began) > epoch).map(|&(_, end)| end).min()
+    }
+
+    /// Whether the broker's replica was removed after `epoch`, or may have been before all removals on record.
+    pub fn has_removed(&self, broker: BrokerId, epoch: Option<LeaderEpoch>) -> bool {
+        let is_later = |&(_, without): &(BrokerId, LeaderEpoch)| Some(without) > epoch;
+        self.removals.iter().any(|removal| removal.0 == broker && is_later(removal))
+            || (self.removals.len() == REMOVALS_KEPT && self.removals.iter().all(is_later))
+    }
+}

@@ -1,0 +1,53 @@
+//! Acknowledged records that are gone or may be, and records that brokers have set aside.
+
+use imbl::Vector;
+use serde::{Deserialize, Serialize};
+
+const LOSSES_KEPT: usize = 100;
+
+/// The alarms that no operator has acknowledged yet. While there is one, the cluster is not healthy.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Losses {
+    /// In words, oldest first. If there are too many, the oldest are only counted.
+    newest: Vector<String>,
+    /// Since the cluster was founded.
+    pub raised: u64,
+    acknowledged: u64,
+}
+
+impl Losses {
+    pub fn open(&self) -> u64 {
+        self.raised.saturating_sub(self.acknowledged)
+    }
+
+    pub fn texts(&self) -> impl DoubleEndedIterator<Item = &String> {
+        self.newest.iter()
+    }
+
+    pub(crate) fn raise(&mut self, text: String) {
+        self.raised = self.raised.saturating_add(1);
+        self.newest.push_back(text);
+        self.trim();
+    }
+
+    pub(crate) fn acknowledge(&mut self, through: u64) {
+        self.acknowledged = self.acknowledged.max(through.min(self.raised));
+        self.trim();
+    }
+
+    fn trim(&mut self) {
+        while self.newest.len() as u64 > self.open().min(LOSSES_KEPT as u64) {
+            self.newest.pop_front();
+        }
+    }
+}
+
+/// The files of records that one broker has set aside in its logs folder.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SetAside {
+    pub committed_files: u32,
+    /// Their records lay above the high watermark that the broker knew of.
+    pub unconfirmed_files: u32,
+    /// The name of the last file of committed records. A new name raises an alarm.
+    pub newest_committed: Option<String>,
+}

@@ -1,0 +1,84 @@
+//! `shoal losses`: what the cluster may have lost, and the records that brokers have set aside.
+
+use std::fs::File;
+use std::io::{self, BufRead, BufReader, BufWriter, Read, Write};
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result};
+use shoal_base::{Batch, BatchHeader};
+use shoal_metadata::words::count;
+use shoal_records::Records;
+use shoal_view::{Losses, Question, Status};
+
+use super::Family;
+use crate::print::{RecordFormat, Table};
+
+pub type Args = Family<Action>;
+
+#[derive(clap::Subcommand)]
+pub enum Action {
+    /// Show the open alarms, and which brokers have set records aside [default]
+    List,
+    /// End the open alarms, so that the cluster can be called healthy again; no file is removed
+    Acknowledge,
+    /// Print the records of `set-aside.*` files from a broker's logs folder; this needs no cluster
+    Read {
+        #[arg(required = true)]
+        files: Vec<PathBuf>,
+        /// Print each record's key, and this character, before its value
+        #[arg(short = 's', long, value_name = "CHAR")]
+        key_separator: Option<char>,
+    },
+}
+
+pub fn run(Family { action, format, connect }: Args) -> Result<()> {
+    if let Some(Action::Read { files, key_separator }) = action {
+        let format = RecordFormat { key_separator, format };
+        return files
+            .iter()
+            .try_for_each(|it| read(it, format).with_context(|| format!("in {}", it.display())));
+    }
+    connect.run(async |client| {
+        let Status { losses, .. } = client.ask(&Question::Status).await?;
+        if let Some(Action::Acknowledge) = action {
+            client.ask::<()>(&Question::AcknowledgeLosses { through: losses.raised }).await?;
+            return format.done(format!("{}\n\nAcknowledged.", describe(&losses)));
+        }
+        format.show(&losses, describe)
+    })
+}
+
+fn describe(Losses { open, alarms, set_aside, .. }: &Losses) -> String {
+    let mut lines = vec![match open {
+        0 => "No loss alarm is open.".to_owned(),
+        _ => format!("{}:", count(*open as usize, "open loss alarm")),
+    }];
+    let untold = (*open as usize).saturating_sub(alarms.len());
+    lines.extend(
+        (untold > 0).then(|| format!("- {}, which are no longer kept", count(untold, "older alarm"))),
+    );
+    lines.extend(alarms.iter().map(|alarm| format!("- {alarm}")));
+    if !set_aside.is_empty() {
+        let mut table = Table::new(&[">broker", ">committed", ">unconfirmed"]);
+        set_aside.iter().for_each(|it| table.row(&[&it.broker, &it.committed_files, &it.unconfirmed_files]));
+        lines.push(format!("\nFiles of records that were set aside, in each broker's logs folder:\n{table}"));
+    }
+    lines.join("\n")
+}
+
+/// Holds one batch in memory at a time, since a file may be as large as a partition.
+fn read(path: &Path, format: RecordFormat) -> Result<()> {
+    let (mut file, mut out) = (BufReader::new(File::open(path)?), BufWriter::new(io::stdout()));
+    while !file.fill_buf()?.is_empty() {
+        let mut bytes = vec![0; BatchHeader::SIZE];
+        file.read_exact(&mut bytes)?;
+        let rest = BatchHeader::read(&bytes)?.size() - bytes.len();
+        file.by_ref().take(rest as u64).read_to_end(&mut bytes)?;
+        let batch = Batch::copy_from(&bytes)?;
+        let mut records = Records::of(&batch)?;
+        while let Some(record) = records.next_record()? {
+            format.write(&mut out, None, record)?;
+        }
+    }
+    Ok(out.flush()?)
+}

@@ -1,0 +1,154 @@
+//! More is forgotten than the promises allow for. Records may then leave their partition, but whatever a disk
+//! still held can be read back, and the cluster is not called healthy until an operator has seen the alarm.
+
+use std::thread::sleep;
+use std::time::Duration;
+
+use crate::rig::{Broker, Cluster, Probe, values, wait_for, without_load};
+
+/// A quiet partition's high watermark is on every replica's disk by then.
+const SETTLED: Duration = Duration::from_secs(3);
+
+/// Expects an alarm with these words, and ends it.
+fn acknowledge(cluster: &Cluster, broker: Broker, words: &str) {
+    cluster.await_status(broker, &["Degraded.", "acknowledged records may be lost"]);
+    wait_for("the alarm is listed", || cluster.run(broker, "losses").contains(words).then_some(()));
+    assert!(cluster.run(broker, "events").contains(words));
+    cluster.run(broker, "losses acknowledge");
+    cluster.run(broker, "status --wait 60");
+}
+
+/// A topic `t` on these brokers. Its first record is "probe".
+fn create(cluster: &Cluster, replicas: &[Broker]) {
+    Probe::of_new_topic(cluster, "t", replicas);
+}
+
+fn await_metric(cluster: &Cluster, name: &str, value: f64) {
+    wait_for(&format!("{name} is {value}"), || cluster.metric(2, name).filter(|&it| it == value));
+}
+
+#[test]
+fn the_last_copy_is_set_aside_when_two_old_disks_have_outvoted_it() {
+    without_load(5, |cluster| {
+        cluster.await_voters(5);
+        create(cluster, &[0, 1, 2]);
+        [0, 1].into_iter().for_each(|broker| cluster.back_up(broker));
+        // Enough to reach segments, as well as memory.
+        let lost = values(&"x".repeat(5000), 3000);
+        cluster.produce(0, "t", &lost);
+        sleep(SETTLED);
+        cluster.cut_power(&cluster.everyone());
+        [0, 1].into_iter().for_each(|broker| cluster.disk(broker).restore_part("logs"));
+        cluster.start(&[0, 1, 3, 4]);
+        cluster.await_status(0, &["Every partition takes writes", "Broker 2 is dead"]);
+        cluster.produce(0, "t", &values("y", 10));
+
+        cluster.start(&[2]);
+        await_metric(cluster, "shoal_cluster_losses", 1.0);
+        await_metric(cluster, "shoal_set_aside_files{records=\"committed\"}", 1.0);
+        assert!(cluster.read_set_aside(2) == lost, "the file does not hold the records that were cut");
+        acknowledge(cluster, 2, "broker 2 held committed records");
+        await_metric(cluster, "shoal_cluster_losses", 0.0);
+
+        // The file outlasts a restart, and raises no second alarm.
+        cluster.cut_power(&[2]);
+        cluster.start(&[2]);
+        cluster.await_status(2, &["Healthy.", "set aside on broker 2"]);
+        assert_eq!(cluster.read_set_aside(2).len(), lost.len());
+    });
+}
+
+#[test]
+fn a_single_copy_that_comes_back_blank_goes_on_with_an_alarm_and_so_does_its_old_disk() {
+    without_load(3, |cluster| {
+        create(cluster, &[1]);
+        cluster.stop(1);
+        cluster.disk(1).unmount("logs");
+        cluster.start(&[1]);
+        acknowledge(cluster, 0, "the only copy of t-0");
+        cluster.produce(0, "t", &values("meanwhile", 5));
+
+        cluster.stop(1);
+        cluster.disk(1).mount_again("logs");
+        cluster.start(&[1]);
+        acknowledge(cluster, 0, "the only copy of t-0");
+        assert_eq!(cluster.consume(0, "t"), ["probe"]);
+    });
+}
+
+#[test]
+fn a_topic_that_rolled_back_metadata_has_forgotten_is_set_aside_and_no_new_topic_inherits_it() {
+    without_load(3, |cluster| {
+        let all = cluster.everyone();
+        cluster.await_voters(3);
+        all.iter().for_each(|&broker| cluster.back_up(broker));
+        let forgotten = values("v", 1000);
+        cluster.run(0, "topic create t --partitions 1");
+        cluster.produce(0, "t", &forgotten);
+        cluster.cut_power(&all);
+
+        // Broker 2 meets its old logs only after their topic's id has been given out again.
+        all.iter().for_each(|&broker| cluster.disk(broker).restore_part("metadata"));
+        cluster.disk(2).unmount("logs");
+        cluster.start(&all);
+        cluster.await_status(0, &["2 loss alarms"]);
+        cluster.run(0, "topic create heir --partitions 1");
+        cluster.stop(2);
+        cluster.disk(2).mount_again("logs");
+        cluster.start(&[2]);
+
+        acknowledge(cluster, 0, "broker 2 held committed records");
+        all.iter().for_each(|&broker| assert_eq!(cluster.read_set_aside(broker), forgotten));
+        assert_eq!(cluster.consume(0, "heir"), [""; 0]);
+    });
+}
+
+#[test]
+fn a_copy_that_was_rebuilt_elsewhere_is_set_aside_if_the_others_have_been_lost_since() {
+    without_load(5, |cluster| {
+        cluster.await_voters(5);
+        create(cluster, &[0, 2, 4]);
+        cluster.produce(0, "t", &values("v", 1000));
+        let held = cluster.consume(0, "t");
+        sleep(SETTLED);
+        cluster.kill(&[4]);
+        cluster.run(0, "drain 4");
+
+        let others = cluster.running();
+        cluster.kill(&others);
+        others.iter().for_each(|&broker| cluster.disk(broker).unmount("logs"));
+        cluster.start(&cluster.everyone());
+        cluster.await_status(0, &["Failing.", "waiting for a disk to be mounted again"]);
+        assert!(cluster.run(0, "force-leader --yes").contains("every acknowledged write"));
+
+        cluster.await_status(0, &["set aside on broker 4"]);
+        assert_eq!(cluster.read_set_aside(4), held);
+        acknowledge(cluster, 0, "operator's override");
+    });
+}
+
+/// Two are rolled back and two are empty. The fifth has another history from then on, which it must give up.
+#[test]
+fn a_topic_that_four_of_five_voters_have_forgotten_is_set_aside() {
+    without_load(5, |cluster| {
+        let all = cluster.everyone();
+        cluster.await_voters(5);
+        cluster.run(0, "topic create earlier --partitions 1");
+        cluster.produce(0, "earlier", &values("v", 1));
+        all.iter().for_each(|&broker| cluster.back_up(broker));
+        create(cluster, &[0, 1, 2]);
+        cluster.produce(0, "t", &values("v", 1000));
+        let forgotten = cluster.consume(0, "t");
+        cluster.cut_power(&all);
+
+        [0, 1].into_iter().for_each(|broker| cluster.disk(broker).restore_part("metadata"));
+        [2, 3].into_iter().for_each(|broker| cluster.disk(broker).unmount("metadata"));
+        cluster.start(&[0, 1, 2, 3]);
+        cluster.await_status(0, &["3 loss alarms"]);
+        (0..3).for_each(|broker| assert_eq!(cluster.read_set_aside(broker), forgotten));
+
+        cluster.disk(4).unmount("metadata");
+        cluster.start(&[4]);
+        acknowledge(cluster, 0, "held committed records");
+    });
+}

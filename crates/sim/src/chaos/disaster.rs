@@ -1,0 +1,145 @@
+//! A blackout after which any number of disks have forgotten. Writes may then be lost, but never silently,
+//! and never by a broker's own hand: `check::survivors` says what is still demanded.
+
+use std::rc::Rc;
+
+use shoal_base::BrokerId;
+use tracing::info;
+
+use super::load::Crowd;
+use crate::check::{Demands, Survivors, TIME_TO_MEND};
+use crate::{Backup, Dice, Drive, NewTopic, Sim, TopicPartition, ms, secs};
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Kind {
+    BlankLogs,
+    OldOrBlankLogs,
+    OldMetadata,
+}
+
+struct Disaster<'a> {
+    sim: &'a Sim,
+    dice: Dice,
+    kind: Kind,
+    topic: NewTopic,
+    partitions: Vec<TopicPartition>,
+}
+
+pub async fn strike(sim: &Sim) {
+    // Damage that nobody has found yet would be one more forgetful disk than the demands reckon with.
+    if sim.world().machines.iter().any(|machine| machine.devices.iter().any(|device| device.rotten)) {
+        return;
+    }
+    let mut dice = sim.dice();
+    let kind = dice.pick(&[Kind::BlankLogs, Kind::OldOrBlankLogs, Kind::OldMetadata]);
+    let config =
+        vec![("retention.ms", "-1".to_owned()), ("segment.bytes", dice.scale(1024, 8192).to_string())];
+    let (partitions, copies) = (dice.scale(1, 4) as i32, dice.pick(&[1, 2, 3, 3, 3, 3]));
+    let topic = NewTopic { name: "precious".to_owned(), partitions, copies, config };
+    info!("* a disaster is coming: {kind:?} for {topic:?}");
+    sim.world().tally.add("fault: more disks forget than are allowed for", 1);
+    let disaster = Disaster { sim, dice, kind, topic, partitions: Vec::new() };
+    sim.within(4 * TIME_TO_MEND, "the cluster gets over a disaster", disaster.unfold()).await;
+}
+
+impl Disaster<'_> {
+    async fn unfold(mut self) {
+        let sim = self.sim;
+        let (crowd, old_disks) = self.write_and_back_up().await;
+        sim.brokers().into_iter().for_each(|broker| sim.cut_power(broker));
+        crowd.disperse(sim);
+        let mut survivors = Survivors::of(sim, &self.partitions);
+        sim.waive_all();
+
+        let unmounted = self.forget(&old_disks);
+        sim.brokers().into_iter().for_each(|broker| survivors.look_at(sim, broker));
+        let is_impatient = self.dice.chance(0.2);
+        self.return_in_turn(is_impatient).await;
+        for disk in unmounted {
+            sim.restore(&disk, &[Drive::Logs]);
+            survivors.look_at(sim, disk.broker);
+        }
+        sim.heal();
+        sim.sleep(secs(6)).await;
+        while sim.force_leaders().await {
+            sim.sleep(secs(1)).await;
+        }
+        sim.settle().await;
+        // The logs of removed replicas are kept for a while, and files are reported with the next checkup.
+        sim.sleep(secs(8)).await;
+
+        let knows_what_is_blank = self.kind != Kind::OldOrBlankLogs;
+        let serves_survivors = self.kind == Kind::BlankLogs && !is_impatient;
+        survivors.check(sim, Demands { knows_what_is_blank, serves_survivors });
+    }
+
+    /// Returns the clients, which may still be writing, and a copy of all disks from one earlier moment.
+    async fn write_and_back_up(&mut self) -> (Rc<Crowd>, Vec<Backup>) {
+        let (sim, crowd) = (self.sim, Rc::<Crowd>::default());
+        let back_up = || sim.brokers().into_iter().map(|broker| sim.copy_disks(broker)).collect();
+        let mut old_disks = back_up();
+        self.partitions = sim.create_topic(&self.topic).await;
+        self.partitions.iter().for_each(|partition| crowd.gather_at(sim, partition, ms(50)));
+        sim.sleep(self.dice.span(ms(100), secs(1))).await;
+        if self.dice.chance(0.6) {
+            old_disks = back_up();
+        }
+        // It may miss writes, or that its replica is removed.
+        if self.dice.chance(0.5) {
+            sim.crash(sim.leader_of(&self.partitions[0]).unwrap_or(sim.any_broker()));
+        }
+        if self.dice.chance(0.4) {
+            let replicas = self.dice.several(self.topic.copies as usize, sim.brokers());
+            _ = sim.reassign(&self.partitions[0], Some(&replicas)).await;
+        }
+        sim.sleep(self.dice.span(ms(100), secs(2))).await;
+        if self.dice.chance(0.5) {
+            crowd.disperse(sim);
+            sim.sleep(secs(2)).await;
+        }
+        (crowd, old_disks)
+    }
+
+    /// Returns the disks that were only left unmounted.
+    fn forget(&mut self, old_disks: &[Backup]) -> Vec<Backup> {
+        let (sim, mut unmounted) = (self.sim, Vec::new());
+        if self.kind == Kind::OldMetadata {
+            old_disks.iter().for_each(|disk| sim.restore(disk, &[Drive::Metadata]));
+            sim.world().checks.order.begin_anew();
+            return unmounted;
+        }
+        let share = self.dice.pick(&[0.5, 0.7, 1.0]);
+        for old in old_disks {
+            if !self.dice.chance(share) {
+                continue;
+            }
+            if self.kind == Kind::OldOrBlankLogs && self.dice.chance(0.7) {
+                sim.restore(old, &[Drive::Logs]);
+                continue;
+            }
+            unmounted.extend(self.dice.chance(0.3).then(|| sim.copy_disks(old.broker)));
+            sim.wipe(old.broker, &[Drive::Logs]);
+        }
+        unmounted
+    }
+
+    /// One broker stays away at first, and new records may take the offsets of those that it holds.
+    async fn return_in_turn(&mut self, is_impatient: bool) {
+        let sim = self.sim;
+        let late: BrokerId = sim.any_broker();
+        sim.all_but(&[late]).into_iter().for_each(|broker| sim.start(broker));
+        sim.sleep(self.dice.span(ms(10), secs(12))).await;
+        if is_impatient {
+            sim.force_leaders().await;
+        }
+        if self.kind == Kind::OldMetadata && self.dice.chance(0.5) {
+            let heir = NewTopic { name: "heir".to_owned(), ..self.topic.clone() };
+            sim.timeout(secs(2), sim.create_topic(&heir)).await;
+            sim.waive(&heir.name);
+        }
+        for partition in &self.partitions {
+            sim.scribble(partition, self.dice.scale(1, 200) as usize).await;
+        }
+        sim.sleep(self.dice.up_to(secs(4))).await;
+    }
+}

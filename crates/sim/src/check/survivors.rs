@@ -1,0 +1,149 @@
+//! What is still demanded when more disks have forgotten than the promises allow for.
+//!
+//! - An acknowledged record that some disk still held is served at its offset, or lies in a set-aside file.
+//! - The metadata shows every such file.
+//! - If an acknowledged record is not served, a loss alarm is open. The exception is a disk that was rolled back
+//!   and that nothing contradicts: no broker can know of that loss, unless it knows the record to be committed.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use bytes::Bytes;
+use shoal_base::{Batch, BrokerId, Offset, PartitionId};
+use shoal_disk::{Disk, MemoryDisk};
+use shoal_metadata::Topic;
+use shoal_records::Records;
+use shoal_storage::{SetAsideFile, Store};
+
+use super::audit::read;
+use super::ledger::RecordId;
+use crate::promise::broken;
+use crate::world::Drive;
+use crate::{Sim, TopicPartition};
+
+/// A record's id is unique among all partitions.
+type Placed = (Offset, RecordId);
+
+#[derive(Clone, Copy)]
+pub struct Demands {
+    /// No log was rolled back, so every loss can be known.
+    pub knows_what_is_blank: bool,
+    /// Disks were only blank and the operator waited, so whatever a replica still held must be served.
+    pub serves_survivors: bool,
+}
+
+/// The acknowledged records of one topic, and which of them have survived.
+pub struct Survivors {
+    topic: Topic,
+    acknowledged: BTreeMap<PartitionId, BTreeSet<Placed>>,
+    /// The brokers that had a replica when the disaster struck.
+    replicas: BTreeMap<PartitionId, Vec<BrokerId>>,
+    /// What each broker's last disk held when it was mounted, and whether it knew that to be committed.
+    held: BTreeMap<BrokerId, BTreeMap<Placed, bool>>,
+}
+
+impl Survivors {
+    pub fn of(sim: &Sim, partitions: &[TopicPartition]) -> Self {
+        let topic = sim.image().topic_named(&partitions[0].topic).expect("it was created").clone();
+        let of_partition = |partition: &TopicPartition| {
+            let world = sim.world();
+            let entries = world.checks.ledger.entries(partition).filter(|(_, it)| it.acknowledged.is_some());
+            let id = PartitionId { topic: topic.id, index: partition.index as u32 };
+            (id, entries.map(|(offset, entry)| (offset, entry.record)).collect())
+        };
+        let replicas =
+            topic.partitions().map(|(id, partition)| (id, partition.destination().collect())).collect();
+        Self {
+            acknowledged: partitions.iter().map(of_partition).collect(),
+            topic,
+            replicas,
+            held: BTreeMap::new(),
+        }
+    }
+
+    /// To be called whenever the broker is about to start on another disk.
+    pub fn look_at(&mut self, sim: &Sim, broker: BrokerId) {
+        let held = self.acknowledged.keys().flat_map(|&id| in_log(sim, broker, id)).collect();
+        self.held.insert(broker, held);
+    }
+
+    pub fn check(&self, sim: &Sim, demands: Demands) {
+        let image = sim.image();
+        let set_aside: BTreeSet<_> = sim.brokers().into_iter().flat_map(|it| set_aside_on(sim, it)).collect();
+        for (&id, acknowledged) in &self.acknowledged {
+            let leader = image.partition(id).and_then(|partition| partition.leader);
+            let served = leader.map(|leader| in_log(sim, leader, id)).unwrap_or_default();
+            let is_inherited = image.topic(id.topic).is_some_and(|topic| topic.uuid != self.topic.uuid);
+            let is_single = image.partition(id).is_some_and(|partition| partition.least_in_sync() == 1);
+            for placed @ (offset, record) in acknowledged {
+                let what = format!("{record}, acknowledged at offset {offset} of {id},");
+                if served.contains_key(placed) {
+                    if is_inherited {
+                        broken!(Offsets, "{what} is served as part of another topic");
+                    }
+                    continue;
+                }
+                let known_committed = self.held.values().filter_map(|held| held.get(placed).copied()).max();
+                if known_committed.is_some() && !set_aside.contains(placed) {
+                    broken!(NoSilentLoss, "{what} survived the disaster, and was then destroyed");
+                }
+                let holds = |broker: &BrokerId| self.held[broker].contains_key(placed);
+                if self.replicas[&id].iter().any(holds) && demands.serves_survivors && !is_single {
+                    broken!(Durability, "{what} survived, but was outvoted by blank disks");
+                }
+                if image.losses().open() == 0
+                    && (demands.knows_what_is_blank || known_committed == Some(true))
+                {
+                    broken!(NoSilentLoss, "{what} is no longer served, and no alarm is open");
+                }
+            }
+        }
+    }
+}
+
+/// The records that a restart would find in the broker's log, each with whether it is known to be committed.
+fn in_log(sim: &Sim, broker: BrokerId, id: PartitionId) -> BTreeMap<Placed, bool> {
+    let disk = logs_of(sim, broker);
+    let mut store = Store::recover_with(&disk, sim.world().setup.storage).expect("a sound disk recovers");
+    let mut found = BTreeMap::new();
+    let Some(log) = store.log(id) else { return found };
+    let (mut position, committed, end) = (log.start(), log.committed(), log.end());
+    while position < end {
+        for batch in read(&mut store, &disk, id, position, end).expect("the disk is sound") {
+            found.extend(records_in(&batch).into_iter().map(|placed| (placed, placed.0 < committed)));
+            position = batch.header().end_offset();
+        }
+    }
+    found
+}
+
+fn set_aside_on(sim: &Sim, broker: BrokerId) -> Vec<Placed> {
+    let disk = logs_of(sim, broker);
+    let files: Vec<_> =
+        disk.files().into_iter().filter(|(name, _)| SetAsideFile::parse(name).is_some()).collect();
+    let told = sim.image().broker(broker).expect("it has registered").set_aside.clone();
+    if files.len() != (told.committed_files + told.unconfirmed_files) as usize {
+        broken!(NoSilentLoss, "broker {broker} has set aside {files:?}, but the metadata shows {told:?}");
+    }
+    let mut found = Vec::new();
+    for (name, size) in files {
+        let mut bytes = vec![0; size as usize];
+        disk.open_existing(&name).and_then(|file| file.read_at(0, &mut bytes)).expect("the disk is sound");
+        let mut bytes = Bytes::from(bytes);
+        while !bytes.is_empty() {
+            found.extend(records_in(&Batch::split_from(&mut bytes).expect("the file holds whole batches")));
+        }
+    }
+    found
+}
+
+fn logs_of(sim: &Sim, broker: BrokerId) -> MemoryDisk {
+    sim.world().machine(broker).device(Drive::Logs).disk.copy()
+}
+
+fn records_in(batch: &Batch) -> Vec<Placed> {
+    let (mut records, mut found) = (Records::of(batch).expect("the batch is as it was sent"), Vec::new());
+    while let Some(record) = records.next_record().expect("the batch is as it was sent") {
+        found.extend(record.value.and_then(RecordId::of).map(|id| (record.offset, id)));
+    }
+    found
+}

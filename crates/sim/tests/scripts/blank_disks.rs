@@ -1,0 +1,78 @@
+//! Several disks at once that are empty or old, in stories that end with nothing lost.
+
+use shoal_base::BrokerId;
+use shoal_sim::{Drive, Setup, ms, script};
+
+use crate::cast::*;
+
+/// Execution 13.
+#[test]
+fn two_empty_disks_do_not_outvote_the_third_copy() {
+    apart(async |sim| {
+        let (partition, mut producer) = written(sim, "t", &[A, B, C]).await;
+        blackout(sim);
+        [A, B].into_iter().for_each(|broker| sim.wipe(broker, Drive::BOTH));
+        sim.all_but(&[C]).into_iter().for_each(|broker| sim.start(broker));
+        sim.expect(FAILOVER, "C is fenced", || !sim.image().is_live(C)).await;
+        sim.expect_throughout(FOR_GOOD, "nobody leads", || sim.leader_of(&partition).is_none()).await;
+        assert!(
+            waiting_for(sim, &partition).starts_with("waiting for broker 7 to return, which may hold more")
+        );
+
+        sim.start(C);
+        assert_eq!(sim.within(FAILOVER, "writes resume", producer.write()).await, 1);
+    });
+}
+
+/// They are the same disks as ever, so only their reports can show that they are blank.
+#[test]
+fn two_disks_from_before_the_topic_do_not_outvote_the_third_copy() {
+    apart(async |sim| {
+        let copies = [A, B].map(|broker| sim.copy_disks(broker));
+        let (partition, mut producer) = written(sim, "t", &[A, B, C]).await;
+        blackout(sim);
+        copies.iter().for_each(|copy| sim.restore(copy, Drive::BOTH));
+        sim.all_but(&[C]).into_iter().for_each(|broker| sim.start(broker));
+        sim.expect(FAILOVER, "C is fenced", || !sim.image().is_live(C)).await;
+        sim.expect_throughout(FOR_GOOD, "nobody leads", || sim.leader_of(&partition).is_none()).await;
+        assert!(waiting_for(sim, &partition).ends_with("or for broker 7 to return if a log is blank"));
+
+        sim.start(C);
+        assert_eq!(sim.within(FAILOVER, "writes resume", producer.write()).await, 1);
+    });
+}
+
+#[test]
+fn two_old_disks_give_a_third_copy_that_is_up_the_time_to_report() {
+    apart(async |sim| {
+        let (_, mut producer) = written(sim, "t", &[C, A, B]).await;
+        let copies = [A, B].map(|broker| sim.copy_disks(broker));
+        let last = producer.write().await;
+        blackout(sim);
+        copies.iter().for_each(|copy| sim.restore(copy, Drive::BOTH));
+        sim.delay_metadata(C, ms(150));
+        sim.brokers().into_iter().for_each(|broker| sim.start(broker));
+        assert_eq!(sim.within(FAILOVER, "writes resume", producer.write()).await, last + 1);
+    });
+}
+
+#[test]
+fn voters_without_their_disks_do_not_start_from_the_metadata_of_a_former_voter() {
+    script(Setup::of(7), async |sim| {
+        let [_, former, ..] = voters::<5>(sim).await;
+        sim.drain(former).await.unwrap();
+        sim.expect(FAILOVER, "it has left", || !sim.voters().contains(&former)).await;
+        let voters: [BrokerId; 5] = voters(sim).await;
+        let (_, mut producer) = written(sim, "t", &voters[..3]).await;
+        blackout(sim);
+        let unmounted = voters.map(|voter| sim.copy_disks(voter));
+        voters.iter().for_each(|&voter| sim.wipe(voter, &[Drive::Metadata]));
+        sim.heal();
+        assert!(sim.belief_of(former).image.index > 0, "the former voter has metadata");
+        sim.expect_throughout(FOR_GOOD, "nobody is elected", || sim.controller().is_none()).await;
+
+        unmounted.iter().for_each(|disk| sim.restore(disk, &[Drive::Metadata]));
+        sim.heal();
+        assert_eq!(sim.within(FAILOVER, "writes resume", producer.write()).await, 1);
+    });
+}

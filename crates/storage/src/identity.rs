@@ -1,0 +1,65 @@
+//! Whose logs a folder holds, and which disk it is.
+//!
+//! The logs may outlive the metadata beside them, or be mounted in another place, so the folder says this
+//! itself. Each fact is the name of an empty file: it cannot be torn, needs no room on a full disk, and an
+//! operator can read it with `ls`.
+
+use std::io;
+use std::num::NonZeroU32;
+use std::str::FromStr;
+
+use shoal_base::{BrokerId, ClusterId, DiskId};
+use shoal_disk::Disk;
+
+use crate::trouble::Trouble;
+
+const BROKER: &str = "id.broker.";
+const CLUSTER: &str = "id.cluster.";
+const DISK: &str = "id.disk.";
+
+/// Each is `None` in a folder that has not been used yet.
+#[derive(Clone, Copy, Debug)]
+pub struct Identity {
+    pub broker: Option<BrokerId>,
+    pub cluster: Option<ClusterId>,
+    pub disk: Option<DiskId>,
+}
+
+impl Identity {
+    pub fn read(disk: &dyn Disk) -> io::Result<Self> {
+        let names = disk.list()?;
+        Ok(Self {
+            broker: find(&names, BROKER).map(BrokerId),
+            cluster: find(&names, CLUSTER).map(ClusterId),
+            disk: find(&names, DISK).map(DiskId),
+        })
+    }
+
+    /// Marks the folder as this broker's, and returns its disk id, which is drawn from `random` if it has none.
+    /// It must follow recovery, which takes the id from a disk that has lost something.
+    pub fn claim(disk: &dyn Disk, broker: BrokerId, random: u64) -> io::Result<DiskId> {
+        let found = Self::read(disk)?;
+        let id = found.disk.unwrap_or(DiskId(NonZeroU32::new(random as u32).unwrap_or(NonZeroU32::MIN)));
+        for name in [format!("{BROKER}{broker}"), format!("{DISK}{}", id.0)] {
+            disk.open(&name).map(drop).map_err(Trouble::Passing).or_else(Trouble::unless_full)?;
+        }
+        disk.sync_names()?;
+        Ok(id)
+    }
+
+    /// For a disk that is known to have lost what it had synced. From now on it counts as another disk.
+    pub(crate) fn disown_disk(disk: &dyn Disk) -> io::Result<()> {
+        for name in disk.list()?.iter().filter(|name| name.starts_with(DISK)) {
+            disk.remove(name)?;
+        }
+        disk.sync_names()
+    }
+
+    pub(crate) fn cluster_file(cluster: ClusterId) -> String {
+        format!("{CLUSTER}{cluster}")
+    }
+}
+
+fn find<T: FromStr>(names: &[String], prefix: &str) -> Option<T> {
+    names.iter().find_map(|name| name.strip_prefix(prefix)?.parse().ok())
+}
