@@ -7,9 +7,9 @@ use rustc_hash::FxHashMap;
 use shoal_base::Frame;
 use shoal_wire::{Encodable, Header, Writer};
 
-use crate::Output;
 use crate::data::Gaps;
 use crate::security::{Rights, is_for_strangers};
+use crate::{Output, Request};
 
 /// Chosen by the driver, and never used twice.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -36,6 +36,8 @@ pub(crate) struct Responder {
     pub connection: ConnectionId,
     pub header: Header,
     pub rights: Rights,
+    /// The request's [`Request::memory`].
+    pub memory: usize,
     /// How many requests came before it on its connection.
     turn: u64,
 }
@@ -75,7 +77,8 @@ impl Connections {
     }
 
     /// `None` if we have closed the connection since the request was read, or do so now.
-    pub fn admit(&mut self, id: ConnectionId, header: Header) -> Option<Responder> {
+    pub fn admit(&mut self, id: ConnectionId, request: &Request) -> Option<Responder> {
+        let header = request.header;
         let connection = self.open.get_mut(&id)?;
         let rights = match &connection.rights {
             Some(rights) => rights.clone(),
@@ -87,7 +90,7 @@ impl Connections {
         };
         let turn = connection.answered + connection.replies.len() as u64;
         connection.replies.push_back(None);
-        Some(Responder { connection: id, header, rights, turn })
+        Some(Responder { connection: id, header, rights, memory: request.memory(), turn })
     }
 
     pub fn origin(&self, id: ConnectionId) -> Option<&Origin> {
@@ -102,10 +105,10 @@ impl Connections {
         self.open.get_mut(&id).map(|connection| &mut connection.gaps)
     }
 
-    pub fn welcome(&mut self, id: ConnectionId, rights: Rights) {
+    pub fn welcome(&mut self, id: ConnectionId, user: String, rights: Rights) {
         let Some(connection) = self.open.get_mut(&id) else { return };
         (connection.rights, connection.has_logged_in) = (Some(rights), true);
-        self.outputs.push(Output::Welcome(id));
+        self.outputs.push(Output::Welcome(id, user));
     }
 
     pub fn reply(&mut self, to: Responder, frame: Frame) {

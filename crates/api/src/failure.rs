@@ -74,7 +74,7 @@ impl From<RecordError> for Failure {
         let code = match error {
             // This may be the network's doing, so the client is invited to send the batch again.
             RecordError::Batch(BatchError::Checksum) => ErrorCode::CorruptMessage,
-            RecordError::TooLarge => ErrorCode::MessageTooLarge,
+            RecordError::TooLarge | RecordError::TooSlow => ErrorCode::MessageTooLarge,
             _ => ErrorCode::InvalidRecord,
         };
         Self::new(code, error.to_string())

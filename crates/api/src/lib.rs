@@ -55,8 +55,8 @@ pub use table::supported_versions;
 pub enum Output {
     /// One for each request, in the order of the requests. An empty frame is not to be sent.
     Reply(ConnectionId, Frame),
-    /// It has logged in. This comes before the reply that tells it so.
-    Welcome(ConnectionId),
+    /// It has logged in as this user. This comes before the reply that tells it so.
+    Welcome(ConnectionId, String),
     /// Nothing more is said about this connection.
     Close(ConnectionId),
     /// For the controller. Each must get one [`Api::handle_admin_reply`] in bounded time.
@@ -114,6 +114,7 @@ impl Api {
         self.connections.forget(connection);
         self.logins.forget(connection);
         self.fetches.forget(connection);
+        self.lookups.forget(connection);
     }
 
     /// A request that does not [pipeline](Request::pipelines) must be its connection's only unanswered one.
@@ -124,7 +125,7 @@ impl Api {
         request: Request,
         replicas: &mut Replicas,
     ) {
-        let Some(to) = self.connections.admit(connection, request.header) else { return };
+        let Some(to) = self.connections.admit(connection, &request) else { return };
         // The first administrator needs no image to log in and ask what this broker is waiting for.
         if !self.registered
             && !matches!(to.header.key, ApiKey::Envelope | ApiKey::SaslHandshake | ApiKey::SaslAuthenticate)

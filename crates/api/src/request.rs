@@ -4,29 +4,57 @@ use std::fmt;
 
 use bytes::Bytes;
 use shoal_wire::messages::ApiKey;
-use shoal_wire::{Header, Malformed};
+use shoal_wire::{Decoded, Header, Malformed, Reader};
 
 use crate::cluster::TooNew;
 use crate::handler::Handler;
 use crate::security::is_for_strangers;
 use crate::table;
 
+/// What any request takes in memory, however short it is. With this, limits on bytes bound numbers too.
+const OVERHEAD_BYTES: usize = 1024;
+
 pub struct Request {
     pub(crate) header: Header,
     pub(crate) handler: Box<dyn Handler>,
+    memory: usize,
+}
+
+/// What an API's parser is given.
+pub(crate) struct Unparsed<'a> {
+    pub header: Header,
+    pub body: Reader<'a>,
+    /// The whole frame, so that what is parsed can share its bytes.
+    pub frame: &'a Bytes,
+    pub longest_field: usize,
+    pub is_overdue: &'a dyn Fn() -> bool,
 }
 
 impl Request {
     /// Decodes a frame, given without its length, and checks any records in it.
     pub fn parse(frame: Bytes) -> Result<Self, Malformed> {
+        Self::parse_until(frame, &|| false)
+    }
+
+    /// The same, but refuses the compressed batches that are unchecked when `is_overdue` turns true. No other
+    /// part of a request can take long for its size.
+    pub fn parse_until(frame: Bytes, is_overdue: &dyn Fn() -> bool) -> Result<Self, Malformed> {
         let (header, _client, body) = Header::read(&frame)?;
-        match table::parser(header) {
-            Some(parse) => Ok(Self { header, handler: parse(header, body, &frame)? }),
-            None if header.key == ApiKey::ApiVersions => {
-                Ok(Self { header: Header { version: 0, ..header }, handler: Box::new(TooNew) })
+        let Some(api) = table::find(header) else {
+            if header.key != ApiKey::ApiVersions {
+                return Err(header.unsupported());
             }
-            None => Err(header.unsupported()),
-        }
+            let header = Header { version: 0, ..header };
+            return Ok(Self { header, handler: Box::new(TooNew), memory: OVERHEAD_BYTES });
+        };
+        let unparsed = Unparsed { header, body, frame: &frame, longest_field: api.longest_field, is_overdue };
+        let Decoded { message, memory } = (api.parse)(unparsed)?;
+        Ok(Self { header, handler: message, memory: OVERHEAD_BYTES + frame.len() + memory })
+    }
+
+    /// An estimate of the bytes that it takes until it is answered. That can be forty times its frame.
+    pub fn memory(&self) -> usize {
+        self.memory
     }
 
     /// For a stranger, who must not be able to have records unpacked and checked.

@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::mem;
 use std::time::Duration;
 
-use shoal_base::{BrokerId, Incarnation, Moment, Sender};
+use shoal_base::{BrokerId, Incarnation, Moment, Sender, earliest};
 use shoal_metadata::{Admin, Image, Refusal, RefusalKind, Request};
 
 use crate::in_sync;
@@ -17,6 +17,8 @@ const MOST_VERDICTS: usize = 1024;
 /// Counted in partitions named. Beyond it requests are dropped, and their senders repeat them.
 const MOST_REQUESTED: usize = 1_000_000;
 const MOST_ADMINS: usize = 250_000;
+/// A backlog of costly admin requests is turned away after this long, when their senders have given up.
+const LONGEST_BACKLOG: Duration = Duration::from_secs(8);
 
 pub struct Verdict {
     pub at: Moment,
@@ -34,6 +36,9 @@ pub struct Inbox {
     /// When the oldest request has waited long enough.
     deadline: Option<Moment>,
     admins: VecDeque<(u64, Admin)>,
+    /// When the admin requests were first postponed, if some have waited ever since.
+    backlog_since: Option<Moment>,
+    postponed_until: Option<Moment>,
     turned_away: Vec<u64>,
 }
 
@@ -45,13 +50,15 @@ impl Inbox {
             _ => false,
         };
         self.routine += self.requests[self.routine..].iter().take_while(is_routine).count();
+        self.postponed_until.take_if(|until| *until <= now);
         self.routine < self.requests.len()
             || self.deadline.is_some_and(|deadline| deadline <= now)
-            || !(self.verdicts.is_empty() && self.admins.is_empty())
+            || !self.verdicts.is_empty()
+            || !self.admins.is_empty() && self.postponed_until.is_none()
     }
 
     pub fn deadline(&self) -> Option<Moment> {
-        self.deadline
+        earliest([self.deadline, self.postponed_until])
     }
 
     pub fn add_verdict(&mut self, verdict: Verdict) {
@@ -103,8 +110,27 @@ impl Inbox {
         }
     }
 
-    pub fn next_admin(&mut self) -> Option<(u64, Admin)> {
+    pub fn next_admin(&mut self, now: Moment) -> Option<(u64, Admin)> {
+        if self.postponed_until.is_some_and(|until| until > now) {
+            return None;
+        }
+        if self.admins.len() <= 1 {
+            self.backlog_since = None;
+        }
         self.admins.pop_front()
+    }
+
+    /// Leaves the thread to gossip and Raft for a while, if more admin requests are waiting.
+    pub fn postpone_admins(&mut self, now: Moment, rest: Duration) {
+        if self.admins.is_empty() {
+            return;
+        }
+        if now - *self.backlog_since.get_or_insert(now) < LONGEST_BACKLOG {
+            self.postponed_until = Some(now + rest);
+        } else {
+            self.backlog_since = None;
+            self.turned_away.extend(self.admins.drain(..).map(|(token, _)| token));
+        }
     }
 
     pub fn take_turned_away(&mut self) -> Vec<(u64, Result<(), Refusal>)> {

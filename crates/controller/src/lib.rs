@@ -28,7 +28,7 @@ use rand::rngs::SmallRng;
 use shoal_base::{BrokerId, Incarnation, Moment, Now, Sender, earliest};
 use shoal_metadata::{Admin, Image, Record, Refusal, Request, words};
 
-use crate::admin::{Desk, SizeLimit};
+use crate::admin::{Desk, EFFORT_A_DECISION, SizeLimit};
 use crate::draft::Draft;
 use crate::history::History;
 use crate::inbox::{Inbox, Verdict};
@@ -126,14 +126,19 @@ impl Controller {
         }
         self.reports.hold_elections(&mut draft);
 
-        let mut replies = self.inbox.take_turned_away();
+        let mut replies = Vec::new();
         let mut desk = Desk::new(&self.reports, &mut self.rng);
         while draft.len() < RECORDS_WORTH_A_COMMIT
-            && let Some((token, admin)) = self.inbox.next_admin()
+            && desk.effort < EFFORT_A_DECISION
+            && let Some((token, admin)) = self.inbox.next_admin(now.at)
         {
             let admitted = self.size_limit.admit(now.at, draft.image(), &admin);
             replies.push((token, admitted.and_then(|()| desk.answer(&mut draft, admin))));
         }
+        if desk.effort >= EFFORT_A_DECISION {
+            self.inbox.postpone_admins(now.at, admin::rest_after(desk.effort));
+        }
+        replies.extend(self.inbox.take_turned_away());
         desk.close(&mut draft);
 
         if self.repair.is_due(now.at) {

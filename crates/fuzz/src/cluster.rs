@@ -217,7 +217,7 @@ impl<'a> Cluster<'a> {
                     self.tell_data(broker, DataInput::ClientGone(connection));
                 }
                 DataOutput::Listen
-                | DataOutput::Welcome(_)
+                | DataOutput::Welcome(..)
                 | DataOutput::CheckPassword(_)
                 | DataOutput::Close(_) => {}
                 DataOutput::Dial(address) => self.dial(broker, address),

@@ -39,6 +39,45 @@ pub enum Answer {
     Listed(Vec<(String, Summary)>),
 }
 
+impl Answer {
+    /// Roughly what it takes in memory, or in a response, beyond what the question did.
+    pub(crate) fn bytes(&self) -> usize {
+        const ENTRY: usize = 128;
+        const PARTITION: usize = 16;
+        let classic = |member: &ClassicMember| {
+            ENTRY
+                + member.id.len()
+                + member.client.name.len()
+                + member.metadata.len()
+                + member.assignment.len()
+        };
+        let consumer = |member: &ConsumerMember| {
+            let texts = member
+                .topics
+                .iter()
+                .chain(&member.pattern)
+                .chain(&member.rack)
+                .chain([&member.id, &member.client.name]);
+            texts.map(|text| ENTRY + text.len()).sum::<usize>()
+                + PARTITION * (member.assigned.len() + member.target.len())
+        };
+        match self {
+            Self::Done | Self::Named(_) | Self::Left(_) | Self::DeletedExcept(_) => 0,
+            Self::Joined(joined) => joined.members.iter().map(classic).sum(),
+            Self::Synced { assignment, .. } => assignment.len(),
+            Self::Beat { assignment, .. } => PARTITION * assignment.as_ref().map_or(0, Partitions::len),
+            Self::Offsets(committed) => committed.values().map(|position| ENTRY + position.note.len()).sum(),
+            Self::Described(description) => match &description.members {
+                Members::Classic { members, .. } => members.iter().map(classic).sum(),
+                Members::Consumer { members, .. } => members.iter().map(consumer).sum(),
+            },
+            Self::Listed(groups) => {
+                groups.iter().map(|(id, summary)| ENTRY + id.len() + summary.protocol_type.len()).sum()
+            }
+        }
+    }
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Refusal {
     /// A change that is refused so may still take effect.
@@ -46,6 +85,8 @@ pub enum Refusal {
     NotCoordinator,
     #[error("The coordinator is still reading the group's records.")]
     Loading,
+    #[error("The coordinator has too many large answers and records under way. Ask again.")]
+    Busy,
     #[error("The group's id is empty or too long.")]
     InvalidGroupId,
     #[error("The group does not exist.")]

@@ -12,7 +12,7 @@ use shoal_replication::{Replicas, Waiter};
 
 use crate::context::World;
 use crate::held::Held;
-use crate::limits::LONGEST_ID;
+use crate::limits::{BROKER_BYTES, LONGEST_ID};
 use crate::shard::Shard;
 use crate::topic::PARTITIONS;
 use crate::{Outcome, Question, Refusal, TOPIC, Ticket, home_of};
@@ -66,7 +66,17 @@ impl Coordinator {
     }
 
     /// Exactly one answer follows. That to a join or a sync waits for the other members.
-    pub fn ask(&mut self, now: Now, replicas: &Replicas, ticket: Ticket, group: &str, question: Question) {
+    ///
+    /// Returns the size of the answers and records that this made, which are held until they are replicated.
+    pub fn ask(
+        &mut self,
+        now: Now,
+        replicas: &Replicas,
+        ticket: Ticket,
+        group: &str,
+        question: Question,
+    ) -> usize {
+        let room = BROKER_BYTES.saturating_sub(self.seats.values().map(|seat| seat.shard.bytes()).sum());
         let image = replicas.image();
         let seat = home_of(image, group).and_then(|id| self.seats.get_mut(&id.index));
         let shard = match seat {
@@ -75,22 +85,33 @@ impl Coordinator {
             None => Err(Refusal::NotCoordinator),
         };
         let world = &mut World { now, image, topics_version: self.topics_version, rng: &mut self.rng };
-        match shard {
-            Ok(shard) => shard.handle(world, ticket, group, question),
-            Err(refusal) => self.answers.push_back((ticket, Err(refusal))),
-        }
         self.busy = true;
+        match shard {
+            Ok(shard) => shard.handle(world, room, ticket, group, question),
+            Err(refusal) => {
+                self.answers.push_back((ticket, Err(refusal)));
+                0
+            }
+        }
     }
 
-    /// Asks each shard for its groups. One answer follows for each ticket taken.
-    pub fn list(&mut self, replicas: &Replicas, mut take_ticket: impl FnMut() -> Ticket) {
+    /// Roughly what the group takes in memory here.
+    pub fn bytes_of(&self, image: &Image, group: &str) -> usize {
+        let seat = home_of(image, group).and_then(|id| self.seats.get(&id.index));
+        seat.map_or(0, |seat| seat.shard.bytes_of(group))
+    }
+
+    /// Asks each shard for its groups. One answer follows for each ticket taken. Returns their size.
+    pub fn list(&mut self, replicas: &Replicas, mut take_ticket: impl FnMut() -> Ticket) -> usize {
+        let mut bytes = 0;
         for seat in self.seats.values_mut() {
             match seat.serving(replicas) {
-                Ok(shard) => shard.list(take_ticket()),
+                Ok(shard) => bytes += shard.list(take_ticket()),
                 Err(refusal) => self.answers.push_back((take_ticket(), Err(refusal))),
             }
         }
         self.busy = true;
+        bytes
     }
 
     pub fn next_answer(&mut self) -> Option<(Ticket, Outcome)> {

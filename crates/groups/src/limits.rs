@@ -17,8 +17,12 @@ pub const MOST_MEMBERS: usize = 5000;
 pub const MOST_SUBSCRIPTIONS: usize = 250_000;
 /// A member is one record.
 pub const MEMBER_BYTES: usize = 4 << 20;
-/// Of all the groups in one partition of the topic. Past it, nothing may grow.
+/// The memory of one group, of all the groups in one partition of the topic, and of all that one broker
+/// coordinates. Past any of them, the groups concerned may not grow. Each leaves room in the next, so that
+/// rights on one group are not enough to crowd out another.
+pub const GROUP_BYTES: usize = 64 << 20;
 pub const SHARD_BYTES: usize = 128 << 20;
+pub const BROKER_BYTES: usize = 256 << 20;
 
 /// What a classic member may ask for. These are Kafka's defaults.
 pub const SESSIONS: RangeInclusive<Duration> = Duration::from_secs(6)..=Duration::from_secs(1800);

@@ -41,6 +41,10 @@ impl Unwritten {
         self.0.last_mut().expect("there is an open batch").push(unix_ms, Some(&key), value);
     }
 
+    pub fn bytes(&self) -> usize {
+        self.0.iter().map(BatchBuilder::size).sum()
+    }
+
     pub fn take(&mut self) -> Vec<shoal_base::NewBatch> {
         self.0.drain(..).map(|batch| batch.finish(Codec::None, None)).collect()
     }

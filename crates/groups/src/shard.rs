@@ -9,7 +9,7 @@ use shoal_records::Records;
 
 use crate::context::{Context, Turn, World};
 use crate::group::Group;
-use crate::limits::SHARD_BYTES;
+use crate::limits::{GROUP_BYTES, SHARD_BYTES};
 use crate::record::read_key;
 use crate::{Answer, Question, Ticket};
 
@@ -41,14 +41,40 @@ impl Shard {
         self.visit_all(world, Group::resume);
     }
 
-    pub fn handle(&mut self, world: &mut World, ticket: Ticket, group: &str, question: Question) {
-        self.visit(world, group, |group, cx| group.handle(cx, ticket, question));
+    /// The group may grow by `room` bytes at most. Returns the size of the answers and records that this made.
+    pub fn handle(
+        &mut self,
+        world: &mut World,
+        room: usize,
+        ticket: Ticket,
+        group: &str,
+        question: Question,
+    ) -> usize {
+        let (answers, written) = (self.turn.answers.len(), self.turn.records.bytes());
+        self.visit(world, group, |group, cx| {
+            cx.room = cx.room.min(room);
+            group.handle(cx, ticket, question);
+        });
+        let new_answers = self.turn.answers[answers..].iter().flat_map(|(_, outcome)| outcome);
+        new_answers.map(Answer::bytes).sum::<usize>() + self.turn.records.bytes() - written
     }
 
-    pub fn list(&mut self, ticket: Ticket) {
+    /// Returns the size of the answer.
+    pub fn list(&mut self, ticket: Ticket) -> usize {
         let groups = self.groups.iter().filter(|(_, group)| group.exists());
-        let listed = groups.map(|(name, group)| (name.to_string(), group.summary())).collect();
-        self.turn.answers.push((ticket, Ok(Answer::Listed(listed))));
+        let listed =
+            Answer::Listed(groups.map(|(name, group)| (name.to_string(), group.summary())).collect());
+        let bytes = listed.bytes();
+        self.turn.answers.push((ticket, Ok(listed)));
+        bytes
+    }
+
+    pub fn bytes(&self) -> usize {
+        self.bytes
+    }
+
+    pub fn bytes_of(&self, group: &str) -> usize {
+        self.groups.get(group).map_or(0, Group::bytes)
     }
 
     pub fn run_timers(&mut self, world: &mut World) {
@@ -84,7 +110,8 @@ impl Shard {
     fn visit(&mut self, world: &mut World, name: &str, act: impl FnOnce(&mut Group, &mut Context)) {
         let name = self.groups.get_key_value(name).map_or_else(|| name.into(), |(name, _)| name.clone());
         let group = self.groups.entry(name.clone()).or_default();
-        let (bytes, room) = (group.bytes(), SHARD_BYTES.saturating_sub(self.bytes));
+        let bytes = group.bytes();
+        let room = SHARD_BYTES.saturating_sub(self.bytes).min(GROUP_BYTES.saturating_sub(bytes));
         let mut cx =
             Context { world, group: &name, room, turn: &mut self.turn, alarm: group.alarm, reshaped: false };
         act(group, &mut cx);

@@ -9,6 +9,7 @@ mod door;
 mod machine;
 mod metrics;
 mod overview;
+mod places;
 mod routes;
 mod sampler;
 mod survey;
@@ -18,7 +19,6 @@ use std::convert::Infallible;
 use std::net::{IpAddr, TcpListener};
 use std::path::PathBuf;
 use std::rc::Rc;
-use std::sync::Arc;
 use std::time::Duration;
 use std::{io, thread};
 
@@ -29,15 +29,13 @@ use shoal_node::Policy;
 use shoal_view::Sample;
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::TcpStream;
-use tokio::sync::Semaphore;
-use tokio::task::{LocalSet, spawn_local};
+use tokio::task::{LocalSet, spawn_local, yield_now};
 use tokio::time::{sleep, timeout};
 
+use crate::places::Places;
 use crate::routes::Site;
 pub use crate::tls::Tls;
 
-/// They share the broker's limit on open files.
-const MAX_CONNECTIONS: usize = 128;
 const MAX_REQUEST_BYTES: usize = 16 << 10;
 const TIME_TO_ASK: Duration = Duration::from_secs(5);
 /// After this a connection makes room, even if its client never reads.
@@ -63,18 +61,17 @@ pub fn start(
     let listener = runtime.block_on(async { tokio::net::TcpListener::from_std(config.listener) })?;
     let serve = async move || {
         let site = Rc::new(Site::new(Box::new(request_sample), policy, config.data_dir, config.tls));
-        let room = Arc::new(Semaphore::new(MAX_CONNECTIONS));
+        let mut places = Places::default();
         loop {
-            let place = room.clone().acquire_owned().await;
             let Ok((socket, from)) = listener.accept().await else {
                 sleep(Duration::from_millis(100)).await;
                 continue;
             };
             let site = site.clone();
-            spawn_local(async move {
-                _ = timeout(LIFETIME, greet(&site, socket, from.ip())).await;
-                drop(place);
-            });
+            let task = spawn_local(async move { timeout(LIFETIME, greet(&site, socket, from.ip())).await });
+            places.add(from.ip(), task.abort_handle());
+            // Those who are in get a turn for each newcomer, or a flood would push them out unanswered.
+            yield_now().await;
         }
     };
     thread::Builder::new().name("http".into()).spawn(move || LocalSet::new().block_on(&runtime, serve()))?;

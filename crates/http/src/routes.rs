@@ -7,6 +7,7 @@ use std::collections::HashMap;
 use std::net::IpAddr;
 use std::path::PathBuf;
 use std::rc::{Rc, Weak};
+use std::time::Duration;
 
 use bytes::Bytes;
 use http_body_util::Full;
@@ -25,6 +26,8 @@ type Response = hyper::Response<Full<Bytes>>;
 
 /// Each keeps a connection to every broker.
 const MAX_SURVEYS: usize = 8;
+/// A thread that has not turned for this long is frozen. A shorter stall may pass, and a restart would cost more.
+const FROZEN_AFTER: Duration = Duration::from_secs(10);
 
 const TEXT: &str = "text/plain; charset=utf-8";
 const SCRIPT: &str = "text/javascript; charset=utf-8";
@@ -71,11 +74,13 @@ impl Site {
                 "this port only shows; use the `shoal` command to change",
             );
         }
+        if request.uri().path() == "/livez" {
+            return self.liveness().await;
+        }
         let Some(snapshot) = self.sampler.take().await else {
             return say(StatusCode::SERVICE_UNAVAILABLE, "the broker's control thread does not answer");
         };
         match request.uri().path() {
-            "/livez" => say(StatusCode::OK, "alive"),
             "/readyz" => match unready(&snapshot.status) {
                 Some(why) => say(StatusCode::SERVICE_UNAVAILABLE, &why),
                 None => say(StatusCode::OK, "ready"),
@@ -86,6 +91,19 @@ impl Site {
             }
             _ => self.dashboard(&request, from, &snapshot).await,
         }
+    }
+
+    /// Alive means that both event loops turn. A disk that hangs is no reason to restart, so it does not count.
+    async fn liveness(&self) -> Response {
+        let (thread, silent_for) = match self.sampler.take().await {
+            Some(snapshot) => ("data", snapshot.sample.data_thread_silent_for),
+            None => ("control", self.sampler.unanswered_for()),
+        };
+        if silent_for < FROZEN_AFTER {
+            return say(StatusCode::OK, "alive");
+        }
+        let why = format!("the broker's {thread} thread has not answered for {} s", silent_for.as_secs());
+        say(StatusCode::SERVICE_UNAVAILABLE, &why)
     }
 
     async fn dashboard(&self, request: &Request<Incoming>, address: IpAddr, snapshot: &Snapshot) -> Response {

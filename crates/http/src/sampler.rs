@@ -1,5 +1,6 @@
 //! The only way from here into the broker, and the bound on what HTTP can cost it.
 
+use std::cell::Cell;
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -21,6 +22,8 @@ pub struct Snapshot {
 pub struct Sampler {
     request: Box<dyn Fn(Delivery)>,
     state: Mutex<State>,
+    /// When the sample that has yet to arrive was asked for.
+    asked_at: Cell<Option<Instant>>,
 }
 
 #[derive(Default)]
@@ -32,7 +35,12 @@ struct State {
 
 impl Sampler {
     pub fn new(request: Box<dyn Fn(Delivery)>) -> Self {
-        Self { request, state: Mutex::default() }
+        Self { request, state: Mutex::default(), asked_at: Cell::default() }
+    }
+
+    /// For how long the control thread is known not to have answered.
+    pub fn unanswered_for(&self) -> Duration {
+        self.asked_at.get().map_or(Duration::ZERO, |at| at.elapsed())
     }
 
     /// `None` if the control thread does not answer.
@@ -44,12 +52,14 @@ impl Sampler {
         let mut state = self.state.lock().await;
         if state.latest.as_ref().is_none_or(|(_, taken)| taken.elapsed() >= FRESH_FOR) {
             let awaited = state.awaited.get_or_insert_with(|| {
+                self.asked_at.set(Some(Instant::now()));
                 let (sender, receiver) = oneshot::channel();
                 (self.request)(Box::new(|sample| _ = sender.send(sample)));
                 receiver
             });
             let delivered = awaited.await;
             state.awaited = None;
+            self.asked_at.set(None);
             let sample = delivered.ok()?;
             state.latest = Some((Rc::new(Snapshot { status: sample.status(), sample }), Instant::now()));
         }

@@ -42,8 +42,8 @@ pub enum DataOutput {
     Serve,
     /// One for each request, in order. An empty one is not sent.
     Reply(ConnectionId, Frame),
-    /// It has logged in, so its requests are no longer for [`api::Request::parse_login`].
-    Welcome(ConnectionId),
+    /// It has logged in as this user, so its requests are no longer for [`api::Request::parse_login`].
+    Welcome(ConnectionId, String),
     Close(ConnectionId),
     /// To be answered by `LinkUp` or, within about a second, `DialFailed`.
     Dial(SocketAddr),
@@ -142,7 +142,7 @@ impl DataPlane {
         }));
         outputs.extend(self.from_api.drain(..).map(|output| match output {
             api::Output::Reply(connection, frame) => DataOutput::Reply(connection, frame),
-            api::Output::Welcome(connection) => DataOutput::Welcome(connection),
+            api::Output::Welcome(connection, user) => DataOutput::Welcome(connection, user),
             api::Output::CheckPassword(check) => DataOutput::CheckPassword(check),
             api::Output::Close(connection) => DataOutput::Close(connection),
             api::Output::Admin { token, admin } => DataOutput::Control(FromData::Admin(token, admin)),

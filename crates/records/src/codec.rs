@@ -4,6 +4,7 @@ use std::io::{self, Cursor, Read, Write};
 
 use shoal_base::BatchHeader;
 
+use crate::allowance::Timed;
 use crate::{MAX_INFLATED_BYTES, RecordError};
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -24,11 +25,12 @@ impl Codec {
         Self::ALL.get((header.attributes() & Self::MASK) as usize).copied().ok_or(RecordError::UnknownCodec)
     }
 
-    pub(crate) fn inflate<'a>(self, packed: &'a [u8]) -> io::Result<Box<dyn Read + 'a>> {
+    pub(crate) fn inflate<'a>(self, packed: Timed<'a>) -> io::Result<Box<dyn Read + 'a>> {
         Ok(match self {
             Self::None => Box::new(packed),
             Self::Gzip => Box::new(flate2::bufread::MultiGzDecoder::new(packed)),
-            Self::Snappy => Box::new(Snappy::new(packed)?),
+            // Snappy has no tables or frames to set up, so its time follows its bytes.
+            Self::Snappy => Box::new(Snappy::new(packed.rest)?),
             Self::Lz4 => Box::new(lz4_flex::frame::FrameDecoder::new(packed)),
             Self::Zstd => Box::new(zstd::stream::read::Decoder::with_buffer(packed)?),
         })

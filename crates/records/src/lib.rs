@@ -1,12 +1,14 @@
 //! The records inside a batch. Most of Shoal moves batches without opening them; this crate is for the
 //! few places that must look: checking what a producer sent, compacting, and finding a time.
 
+mod allowance;
 mod build;
 mod codec;
 mod read;
 mod validate;
 mod varint;
 
+pub use allowance::Allowance;
 pub use build::{BatchBuilder, retain};
 pub use codec::Codec;
 pub use read::{MAX_INFLATED_BYTES, Record, Records};
@@ -22,6 +24,8 @@ pub enum RecordError {
     Compression,
     #[error("the batch decompresses to too many bytes")]
     TooLarge,
+    #[error("the request takes too long to decompress")]
+    TooSlow,
     #[error("{0}")]
     Invalid(&'static str),
 }

@@ -5,7 +5,8 @@ use std::io::Read;
 
 use shoal_base::{BatchError, BatchHeader, Offset};
 
-use crate::{Codec, RecordError, varint};
+use crate::allowance::Timed;
+use crate::{Allowance, Codec, RecordError, varint};
 
 /// No batch may decompress to more.
 pub const MAX_INFLATED_BYTES: usize = 64 << 20;
@@ -38,17 +39,19 @@ enum Source<'a> {
 
 impl<'a> Records<'a> {
     pub fn of(batch: &'a [u8]) -> Result<Self, RecordError> {
-        Self::within(batch, MAX_INFLATED_BYTES)
+        Self::within(batch, Allowance::of(MAX_INFLATED_BYTES))
     }
 
-    pub(crate) fn within(batch: &'a [u8], limit: usize) -> Result<Self, RecordError> {
+    pub(crate) fn within(batch: &'a [u8], allowance: Allowance<'a>) -> Result<Self, RecordError> {
         let header = BatchHeader::read(batch)?;
         let body = batch.get(BatchHeader::SIZE..header.size()).ok_or(BatchError::Length)?;
         let left = u32::try_from(header.record_count()).map_err(|_| BatchError::Offsets)?;
         let source = match Codec::of(header)? {
             Codec::None => Source::Plain(body),
             codec => {
-                let stream = codec.inflate(body).map_err(|_| RecordError::Compression)?;
+                let limit = allowance.bytes.min(MAX_INFLATED_BYTES);
+                let packed = Timed { rest: body, is_overdue: allowance.is_overdue };
+                let stream = codec.inflate(packed).map_err(|_| RecordError::Compression)?;
                 Source::Packed(Window { stream, bytes: Vec::new(), consumed: 0, inflated: 0, limit })
             }
         };
@@ -73,7 +76,7 @@ impl<'a> Records<'a> {
     }
 
     /// The bytes decompressed so far.
-    pub(crate) fn inflated(&self) -> usize {
+    pub fn inflated(&self) -> usize {
         match &self.source {
             Source::Plain(_) => 0,
             Source::Packed(window) => window.inflated,

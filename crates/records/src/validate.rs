@@ -3,7 +3,7 @@
 
 use shoal_base::{BatchError, BatchHeader, NewBatch};
 
-use crate::{Codec, MAX_INFLATED_BYTES, RecordError, Records};
+use crate::{Allowance, Codec, RecordError, Records};
 
 #[derive(Clone, Debug)]
 pub struct Validated {
@@ -12,18 +12,20 @@ pub struct Validated {
     pub all_keyed: bool,
 }
 
-/// Checks and copies the one batch that `bytes` must be. What it decompresses comes out of `allowance`,
-/// which the batches of a request share, so that many small bombs cost no more than one.
-pub fn validate(bytes: &[u8], allowance: &mut usize) -> Result<Validated, RecordError> {
+/// Checks and copies the one batch that `bytes` must be. What it decompresses comes out of `allowance`.
+pub fn validate(bytes: &[u8], allowance: &mut Allowance<'_>) -> Result<Validated, RecordError> {
     let mut batch = NewBatch::copy_from(bytes)?;
     if batch.len() != bytes.len() {
         return Err(RecordError::Invalid("a request may hold only one batch for each partition"));
     }
     check_header(batch.header())?;
-    let mut records = Records::within(bytes, MAX_INFLATED_BYTES.min(*allowance))?;
+    let mut records = Records::within(bytes, *allowance)?;
     let survey = survey(batch.header(), &mut records);
-    *allowance = allowance.saturating_sub(records.inflated());
-    let (max_timestamp, all_keyed) = survey?;
+    allowance.bytes = allowance.bytes.saturating_sub(records.inflated());
+    let (max_timestamp, all_keyed) = survey.map_err(|error| match error {
+        RecordError::Compression if (allowance.is_overdue)() => RecordError::TooSlow,
+        error => error,
+    })?;
     // Some clients leave this field out. Kafka fills it in too, as retention and look-ups depend on it.
     if max_timestamp != batch.header().max_timestamp() {
         batch.set_max_timestamp(max_timestamp);

@@ -1,7 +1,9 @@
 //! Batches as honest and as hostile producers make them.
 
 use shoal_base::{BatchError, BatchHeader, LeaderEpoch, NewBatch, crc32c};
-use shoal_records::{BatchBuilder, Codec, MAX_INFLATED_BYTES, RecordError, Records, retain, validate};
+use shoal_records::{
+    Allowance, BatchBuilder, Codec, MAX_INFLATED_BYTES, RecordError, Records, retain, validate,
+};
 
 fn sample(codec: Codec, count: u8, value_size: usize) -> NewBatch {
     let mut builder = BatchBuilder::default();
@@ -22,7 +24,7 @@ fn forged(batch: &[u8], edit: impl FnOnce(&mut Vec<u8>)) -> Vec<u8> {
 }
 
 fn check(bytes: &[u8]) -> Result<NewBatch, RecordError> {
-    validate(bytes, &mut { usize::MAX }).map(|validated| validated.batch)
+    validate(bytes, &mut Allowance::of(usize::MAX)).map(|validated| validated.batch)
 }
 
 fn offsets_and_keys(batch: &[u8]) -> Vec<(i64, u8)> {
@@ -60,7 +62,7 @@ fn a_bomb_is_refused() {
 
 #[test]
 fn batches_share_one_allowance() {
-    let (batch, mut allowance) = (sample(Codec::Gzip, 10, 1000), 15_000);
+    let (batch, mut allowance) = (sample(Codec::Gzip, 10, 1000), Allowance::of(15_000));
     assert!(validate(&batch, &mut allowance).is_ok());
     assert_eq!(validate(&batch, &mut allowance).err(), Some(RecordError::TooLarge));
 }

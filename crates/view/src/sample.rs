@@ -17,6 +17,8 @@ pub struct Sample {
     /// For how long its data thread or its data disk has been stuck.
     pub stalled_for: Duration,
     pub load: Load,
+    /// For how long its data thread has owed an answer. It is zero while that thread recovers the logs.
+    pub data_thread_silent_for: Duration,
 }
 
 #[derive(Clone, Debug, Default)]

@@ -3,6 +3,9 @@
 //! The library allows an array as many elements as the frame has bytes left, but an element of two bytes
 //! can take a hundred in memory. It asks the buffer what is left, so this buffer answers with what is
 //! left of the budget instead. Strings and byte fields are slices of the frame, and count as one field.
+//!
+//! Their length has a limit of its own. A handler may look at a topic's name once for each partition that is
+//! listed under it, so without one the work would grow with the square of the request's size.
 
 use std::ops::Range;
 
@@ -17,15 +20,35 @@ const BYTES_PER_FIELD: usize = 3;
 const FREE_FIELDS: usize = 4096;
 /// Enough for a fetch of 70,000 partitions from one broker.
 const MAX_FIELDS: usize = 1 << 19;
+/// What a decoded field, and the part of a response that answers it, may take in memory.
+const MEMORY_PER_FIELD: usize = 128;
 
-pub fn decode<T: Decodable>(body: Bytes, version: i16) -> Result<T, Malformed> {
+pub struct Decoded<T> {
+    pub message: T,
+    /// An estimate of the memory that the message takes, beyond the bytes that it shares with the body.
+    pub memory: usize,
+}
+
+/// Fails if a string, a byte field or an unknown tagged field is longer than `longest_field` bytes.
+pub fn decode<T: Decodable>(
+    body: Bytes,
+    version: i16,
+    longest_field: usize,
+) -> Result<Decoded<T>, Malformed> {
     let fields = MAX_FIELDS.min(FREE_FIELDS + body.len() / BYTES_PER_FIELD);
-    T::decode(&mut Budgeted { body, fields }, version).map_err(|why| Malformed::Undecodable(why.to_string()))
+    let mut buffer = Budgeted { body, fields, longest_field, met_long_field: false };
+    match T::decode(&mut buffer, version) {
+        Ok(message) => Ok(Decoded { message, memory: (fields - buffer.fields) * MEMORY_PER_FIELD }),
+        Err(_) if buffer.met_long_field => Err(Malformed::LongField { limit: longest_field }),
+        Err(why) => Err(Malformed::Undecodable(why.to_string())),
+    }
 }
 
 struct Budgeted {
     body: Bytes,
     fields: usize,
+    longest_field: usize,
+    met_long_field: bool,
 }
 
 impl Buf for Budgeted {
@@ -53,6 +76,10 @@ impl ByteBuf for Budgeted {
     }
 
     fn try_get_bytes(&mut self, size: usize) -> Result<Bytes, NotEnoughBytesError> {
+        if size > self.longest_field {
+            self.met_long_field = true;
+            return Err(NotEnoughBytesError);
+        }
         self.body.try_get_bytes(size)
     }
 }

@@ -9,7 +9,7 @@ mod header;
 mod reader;
 mod writer;
 
-pub use budget::decode;
+pub use budget::{Decoded, decode};
 pub use header::Header;
 pub use kafka_protocol::protocol::{Decodable, Encodable, Request, StrBytes};
 pub use kafka_protocol::{ResponseError as ErrorCode, messages};
@@ -25,6 +25,10 @@ pub enum Malformed {
     Unsupported { key: i16, version: i16 },
     #[error("the request cannot be decoded: {0}")]
     Undecodable(String),
+    #[error("a field of the request is longer than {limit} bytes")]
+    LongField { limit: usize },
+    #[error("the request is longer than {limit} bytes")]
+    LongRequest { limit: usize },
     #[error("it has not logged in")]
     Premature,
 }

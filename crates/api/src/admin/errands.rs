@@ -18,6 +18,8 @@ use crate::{ConnectionId, Output, topics};
 const PATIENCE: Duration = Duration::from_secs(25);
 /// Steps that the controller has yet to answer. A client that hangs up does not take its own back.
 const MAX_STEPS: usize = 250_000;
+/// While the requests that wait take more memory than this, no other is passed on.
+const MAX_MEMORY: usize = 64 << 20;
 /// Topics being created on first use, at one time.
 const MAX_FIRST_USES: usize = 256;
 
@@ -41,6 +43,7 @@ struct Errand {
     /// Of the first image that shows every success.
     index: u64,
     expires: Moment,
+    memory: usize,
     finish: Finish,
 }
 
@@ -50,6 +53,8 @@ pub(crate) struct Errands {
     /// Whose errand each unanswered token is part of.
     tokens: BTreeMap<u64, ConnectionId>,
     next_token: u64,
+    /// What the requests of all the errands take.
+    memory: usize,
     first_uses: BTreeMap<u64, Arc<str>>,
     /// Errands that the controller has answered in full.
     answered: Vec<ConnectionId>,
@@ -66,12 +71,16 @@ impl Errands {
         mut steps: Vec<Result<Admin, Failure>>,
         response: impl FnOnce(&Image, Outcomes) -> R + Send + 'static,
     ) {
-        for step in steps.iter_mut().filter(|step| step.is_ok()).skip(MAX_STEPS - self.tokens.len()) {
+        let room = if self.memory > MAX_MEMORY { 0 } else { MAX_STEPS - self.tokens.len() };
+        for step in steps.iter_mut().filter(|step| step.is_ok()).skip(room) {
             *step = Err(Failure::new(ErrorCode::ThrottlingQuotaExceeded, "Too many changes are under way."));
         }
         let (connection, first_token, expires) = (to.connection, self.next_token, now.at + PATIENCE);
         self.next_token += steps.len() as u64;
         let unanswered = steps.iter().flatten().count();
+        // One that was refused outright does not wait, and must not take room from those who have rights.
+        let memory = if unanswered > 0 { to.memory } else { 0 };
+        self.memory += memory;
         let outcomes = (first_token..).zip(steps).map(|(token, step)| {
             self.unsent.push(Output::Admin { token, admin: step? });
             self.tokens.insert(token, connection);
@@ -80,8 +89,10 @@ impl Errands {
         let outcomes = outcomes.collect();
         let finish: Finish =
             Box::new(|image, outcomes, connections| connections.respond(to, &response(image, outcomes)));
-        self.errands
-            .insert(connection, Errand { outcomes, first_token, unanswered, index: 0, expires, finish });
+        self.errands.insert(
+            connection,
+            Errand { outcomes, first_token, unanswered, index: 0, expires, memory, finish },
+        );
         self.alarms.set(expires, connection);
         if unanswered == 0 {
             self.answered.push(connection);
@@ -134,6 +145,7 @@ impl Errands {
         outputs.append(&mut self.unsent);
         while let Some(connection) = self.next_visible(image).or_else(|| self.alarms.take_due(now.at)) {
             let mut errand = self.errands.remove(&connection).expect("an errand ends once");
+            self.memory -= errand.memory;
             self.answered.retain(|&other| other != connection);
             self.alarms.cancel(errand.expires, connection);
             for (token, outcome) in (errand.first_token..).zip(&mut errand.outcomes) {

@@ -1,5 +1,7 @@
 //! IncrementalAlterConfigs, which changes only the configs that it names.
 
+use std::collections::BTreeSet;
+
 use shoal_metadata::{ConfigKind, Image};
 use shoal_wire::ErrorCode;
 use shoal_wire::messages::incremental_alter_configs_request::AlterableConfig;
@@ -61,7 +63,8 @@ fn new_value(
                     format!("{:.100} is not a list.", &*change.name),
                 ));
             };
-            let kept = items(&list.value).filter(|&item| !items(named).any(|other| other == item));
+            let mentioned = BTreeSet::from_iter(items(named));
+            let kept = items(&list.value).filter(|item| !mentioned.contains(item));
             let added = items(named).filter(|_| operation == APPEND);
             Ok(Some(Vec::from_iter(kept.chain(added)).join(",")))
         }

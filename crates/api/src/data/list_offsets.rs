@@ -4,9 +4,11 @@
 //! wait for the leadership to be confirmed. That is asked for all of a request's partitions at once.
 //!
 //! A look-up by time may need the disk. A request works through its partitions in order and parks at the
-//! first that must wait, so it never has more than one read in flight.
+//! first that must wait, so it never has more than one read in flight. It also parks when searching has
+//! had its share of a poll, since every partition may have a large batch to decompress.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::mem;
 use std::time::Duration;
 
 use shoal_base::{Batch, Moment, Now, Offset, PartitionId};
@@ -36,6 +38,10 @@ const PATIENCE: Duration = Duration::from_secs(10);
 /// Tells our waiters from those of fetches.
 const WAITER_MARK: u64 = 1 << 61;
 const SCAN_BYTES: usize = 1 << 20;
+/// The bytes that all searches together go through in one poll. The last may go beyond it by one batch.
+const SEARCH_BYTES_A_POLL: usize = 16 << 20;
+/// What a byte counts for while it is compressed. Even one that yields nothing can take a decoder this long.
+const COMPRESSED_BYTE: usize = 256;
 
 impl Handler for ListOffsetsRequest {
     fn handle(self: Box<Self>, api: &mut Api, Call { now, replicas, to }: Call<'_>) {
@@ -73,7 +79,8 @@ impl Handler for ListOffsetsRequest {
                 questions.push(question);
             }
         }
-        let lookup = Lookup { to, questions, answers: Vec::new(), expires: now.at + PATIENCE };
+        let lookup =
+            Lookup { to, questions, answers: Vec::new(), expires: now.at + PATIENCE, is_postponed: false };
         api.lookups.advance(now, lookup, replicas, &mut api.connections);
     }
 }
@@ -84,6 +91,7 @@ struct Lookup {
     /// To the first of the questions.
     answers: Vec<Result<Found, ErrorCode>>,
     expires: Moment,
+    is_postponed: bool,
 }
 
 #[derive(Default)]
@@ -92,7 +100,12 @@ pub(crate) struct Lookups {
     watchers: BTreeSet<(PartitionId, ConnectionId)>,
     /// By waiter: the request, and which of its questions.
     confirmations: Slab<(ConnectionId, usize)>,
-    woken: Vec<ConnectionId>,
+    woken: VecDeque<ConnectionId>,
+    /// What searches have gone through in this poll, or between two polls.
+    searched_bytes: usize,
+    /// The requests that stopped for that reason, and when the last of them did.
+    postponed: Vec<ConnectionId>,
+    postponed_at: Moment,
     alarms: Alarms,
 }
 
@@ -126,22 +139,43 @@ impl Lookups {
         let question = self.parked.get_mut(&connection).and_then(|(_, lookup)| lookup.questions.get_mut(at));
         if let Some(question) = question.filter(|question| question.unconfirmed == Some(waiter)) {
             (question.unconfirmed, question.id) = (None, outcome.map_err(code_of).and(question.id));
-            self.woken.push(connection);
+            self.woken.push_back(connection);
         }
+    }
+
+    pub fn forget(&mut self, connection: ConnectionId) {
+        self.unpark(connection);
     }
 
     pub fn poll(&mut self, now: Now, replicas: &mut Replicas, connections: &mut Connections) {
-        while let Some(connection) = self.woken.pop().or_else(|| self.alarms.take_due(now.at)) {
-            if let Some((id, lookup)) = self.parked.remove(&connection) {
-                self.watchers.remove(&(id, connection));
-                self.alarms.cancel(lookup.expires, connection);
+        // Those that got nowhere last time go first, and the one that used up the share goes last.
+        let mut postponed = mem::take(&mut self.postponed);
+        let first = postponed.len().min(1);
+        postponed.rotate_left(first);
+        for connection in postponed {
+            if let Some((_, lookup)) = self.parked.get_mut(&connection) {
+                lookup.is_postponed = false;
+                self.woken.push_back(connection);
+            }
+        }
+        self.searched_bytes = 0;
+        while let Some(connection) = self.woken.pop_front().or_else(|| self.alarms.take_due(now.at)) {
+            if let Some(lookup) = self.unpark(connection) {
                 self.advance(now, lookup, replicas, connections);
             }
         }
+        self.searched_bytes = 0;
     }
 
     pub fn deadline(&self) -> Option<Moment> {
-        self.alarms.next()
+        if self.postponed.is_empty() { self.alarms.next() } else { Some(self.postponed_at) }
+    }
+
+    fn unpark(&mut self, connection: ConnectionId) -> Option<Lookup> {
+        let (id, lookup) = self.parked.remove(&connection)?;
+        self.watchers.remove(&(id, connection));
+        self.alarms.cancel(lookup.expires, connection);
+        Some(lookup)
     }
 
     fn advance(
@@ -152,10 +186,16 @@ impl Lookups {
         connections: &mut Connections,
     ) {
         while let Some(question) = lookup.questions.get_mut(lookup.answers.len()) {
-            match (question.answer(replicas).transpose(), question.id) {
+            match (question.answer(replicas, &mut self.searched_bytes).transpose(), question.id) {
                 (Some(answer), _) => lookup.answers.push(answer),
                 (None, Ok(id)) if now.at < lookup.expires => {
                     let connection = lookup.to.connection;
+                    if self.searched_bytes >= SEARCH_BYTES_A_POLL
+                        && !mem::replace(&mut lookup.is_postponed, true)
+                    {
+                        self.postponed.push(connection);
+                        self.postponed_at = now.at;
+                    }
                     self.watchers.insert((id, connection));
                     self.alarms.set(lookup.expires, connection);
                     self.parked.insert(connection, (id, lookup));
@@ -215,8 +255,12 @@ struct Found {
 const NOTHING: Found = Found { offset: -1, time: -1, epoch: -1 };
 
 impl Question {
-    /// `None` until our leadership is confirmed, or the partition is readable again.
-    fn answer(&mut self, replicas: &mut Replicas) -> Result<Option<Found>, ErrorCode> {
+    /// `None` until our leadership is confirmed, the partition is readable again, or searching may go on.
+    fn answer(
+        &mut self,
+        replicas: &mut Replicas,
+        searched_bytes: &mut usize,
+    ) -> Result<Option<Found>, ErrorCode> {
         let id = self.id?;
         let leading = leading_in(replicas, id, self.epoch)?;
         let (start, end, committed) = (leading.log.start(), leading.log.end(), leading.high_watermark);
@@ -234,7 +278,7 @@ impl Question {
             _ => return Err(ErrorCode::UnsupportedVersion),
         };
         let search = self.search.get_or_insert(Search { time, scan_from: None });
-        Ok(match search.resume(replicas, id, start..committed)? {
+        Ok(match search.resume(replicas, id, start..committed, searched_bytes)? {
             // The record with the greatest time is still being replicated.
             Some(Found { offset: -1, .. }) if self.time == MAX_TIMESTAMP && committed < end => None,
             found => found,
@@ -255,34 +299,50 @@ impl Search {
         replicas: &mut Replicas,
         id: PartitionId,
         readable: std::ops::Range<Offset>,
+        searched_bytes: &mut usize,
     ) -> Result<Option<Found>, ErrorCode> {
-        loop {
+        while *searched_bytes < SEARCH_BYTES_A_POLL {
             let batches = match self.scan_from.map(|from| from.max(readable.start)) {
                 None => replicas.find_time(id, self.time).map(|loaded| loaded.map(Vec::from_iter)),
                 Some(from) if from < readable.end => replicas.read(id, from, SCAN_BYTES),
                 Some(_) => return Ok(Some(NOTHING)),
             };
             let Some(batches) = batches.map_err(code_of)? else { return Ok(None) };
-            let Some(last) = batches.last() else { return Ok(Some(NOTHING)) };
-            self.scan_from = Some(last.header().end_offset());
-            if let Some(found) = batches.iter().find_map(|batch| self.first_in(batch, readable.start)) {
-                return Ok(Some(found));
+            if batches.is_empty() {
+                return Ok(Some(NOTHING));
+            }
+            for batch in &batches {
+                self.scan_from = Some(batch.header().end_offset());
+                if let Some(found) = self.first_in(batch, readable.start, searched_bytes) {
+                    return Ok(Some(found));
+                }
+                if *searched_bytes >= SEARCH_BYTES_A_POLL {
+                    break;
+                }
             }
         }
+        Ok(None)
     }
 
-    fn first_in(&self, batch: &Batch, start: Offset) -> Option<Found> {
+    fn first_in(&self, batch: &Batch, start: Offset, searched_bytes: &mut usize) -> Option<Found> {
+        *searched_bytes += batch.len();
         if batch.header().max_timestamp() < self.time {
             return None;
         }
         let epoch = batch.header().leader_epoch().0;
         // Every batch was read through when it was produced, so neither of these fails.
         let mut records = Records::of(batch).ok()?;
-        while let Some(record) = records.next_record().ok()? {
+        let mut found = None;
+        while found.is_none()
+            && let Some(record) = records.next_record().ok()?
+        {
             if record.timestamp >= self.time && record.offset >= start {
-                return Some(Found { offset: record.offset, time: record.timestamp, epoch });
+                found = Some(Found { offset: record.offset, time: record.timestamp, epoch });
             }
         }
-        None
+        if records.inflated() > 0 {
+            *searched_bytes += records.inflated() + COMPRESSED_BYTE * batch.len();
+        }
+        found
     }
 }

@@ -5,12 +5,11 @@
 
 use std::mem;
 
-use bytes::Bytes;
 use shoal_base::{Frame, Moment, Now, PartitionId};
 use shoal_metadata::Operation;
-use shoal_records::{Codec, MAX_INFLATED_BYTES, Validated, validate};
+use shoal_records::{Allowance, Codec, MAX_INFLATED_BYTES, Validated, validate};
 use shoal_replication::{Refusal, Replicas, Waiter, Written};
-use shoal_wire::{ErrorCode, Header, Malformed, Reader, Writer};
+use shoal_wire::{Decoded, ErrorCode, Header, Malformed, Writer};
 use slab::Slab;
 use smallvec::SmallVec;
 
@@ -19,6 +18,7 @@ use crate::Api;
 use crate::connections::Responder;
 use crate::failure::Failure;
 use crate::handler::{Call, Handler};
+use crate::request::Unparsed;
 use crate::security::Rights;
 use crate::topics::{self, TopicKey};
 
@@ -26,6 +26,10 @@ use crate::topics::{self, TopicKey};
 const MAX_ENTRIES: usize = 1 << 16;
 /// A request may decompress to this many times its size, beyond what any one batch may.
 const INFLATION: usize = 16;
+/// No request may decompress to more than this, however large it is.
+const MOST_INFLATED: usize = 2 * MAX_INFLATED_BYTES;
+/// What an entry takes in memory, with the words of a refusal and its part of the response.
+const ENTRY_BYTES: usize = 256;
 
 pub(crate) struct Produce {
     acks: i16,
@@ -48,17 +52,24 @@ enum Stage {
 }
 
 impl Produce {
-    pub fn parse(header: Header, mut body: Reader<'_>, frame: &Bytes) -> Result<Box<dyn Handler>, Malformed> {
+    pub fn parse(unparsed: Unparsed<'_>) -> Result<Decoded<Box<dyn Handler>>, Malformed> {
+        let Unparsed { header, mut body, frame, longest_field, is_overdue } = unparsed;
         if header.version < 3 {
             return Err(header.unsupported());
         }
         let (_transaction, acks, _timeout) = (body.string()?, body.i16()?, body.i32()?);
         let mut request = Box::new(Self { acks, entries: SmallVec::new() });
-        let mut allowance = MAX_INFLATED_BYTES + INFLATION * frame.len();
+        let mut allowance =
+            Allowance { bytes: MOST_INFLATED.min(MAX_INFLATED_BYTES + INFLATION * frame.len()), is_overdue };
         for _ in 0..body.array()? {
             let topic = match header.version {
                 13.. => TopicKey::Id(body.uuid()?),
-                _ => TopicKey::Name(body.text()?.into()),
+                _ => match body.text()? {
+                    name if name.len() > longest_field => {
+                        return Err(Malformed::LongField { limit: longest_field });
+                    }
+                    name => TopicKey::Name(name.into()),
+                },
             };
             for _ in 0..body.array()? {
                 if request.entries.len() == MAX_ENTRIES {
@@ -73,11 +84,16 @@ impl Produce {
             body.skip_tags()?;
         }
         body.skip_tags()?;
-        Ok(request)
+        Ok(Decoded { memory: request.entries.len() * ENTRY_BYTES, message: request })
     }
 }
 
-fn check(records: &[u8], acks: i16, version: i16, allowance: &mut usize) -> Result<Validated, Failure> {
+fn check(
+    records: &[u8],
+    acks: i16,
+    version: i16,
+    allowance: &mut Allowance<'_>,
+) -> Result<Validated, Failure> {
     if !(-1..=1).contains(&acks) {
         return Err(ErrorCode::InvalidRequiredAcks.into());
     }

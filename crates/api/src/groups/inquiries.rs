@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use shoal_base::Now;
-use shoal_groups::{Answer, Coordinator, Question, Ticket};
+use shoal_groups::{Answer, Coordinator, Question, Refusal, Ticket};
 use shoal_metadata::{Image, Operation};
 use shoal_replication::Replicas;
 use shoal_wire::{Encodable, ErrorCode};
@@ -13,6 +13,13 @@ use crate::connections::{Connections, Responder};
 use crate::failure::Failure;
 use crate::handler::Call;
 
+/// A few bytes can ask for all that a group holds, or make it write a large member again. While the open
+/// inquiries have made more than this, only questions that cannot make much are put. The others get an error on
+/// which clients ask again.
+const MOST_BYTES_UNDER_WAY: usize = 64 << 20;
+/// A group up to this size is always answered, if it is the first that a request names.
+const SMALL_GROUP_BYTES: usize = 64 << 10;
+
 /// A question for a group, unless it has already been refused.
 pub(super) type Part<'a> = Result<(&'a str, Question), Failure>;
 pub(super) type Answered = Result<Answer, Failure>;
@@ -21,6 +28,8 @@ type Finish = Box<dyn FnOnce(&Image, Vec<Answered>, &mut Connections) + Send>;
 
 struct Inquiry {
     parts: usize,
+    /// The size of the answers and records that it has made.
+    bytes: usize,
     /// By position in the request.
     answers: BTreeMap<u32, Answered>,
     finish: Finish,
@@ -32,11 +41,13 @@ pub(crate) struct Inquiries {
     open: Slab<Inquiry>,
     /// Those that had no need of the coordinator.
     complete: Vec<usize>,
+    /// The sum of the open inquiries' bytes.
+    bytes: usize,
 }
 
 impl Inquiries {
     pub fn new(seed: u64) -> Self {
-        Self { coordinator: Coordinator::new(seed), open: Slab::new(), complete: Vec::new() }
+        Self { coordinator: Coordinator::new(seed), open: Slab::new(), complete: Vec::new(), bytes: 0 }
     }
 
     pub(super) fn ask_one<R: Encodable>(
@@ -62,11 +73,21 @@ impl Inquiries {
             let (position, ticket) = inquiry.add_part(key);
             let allowed = |(group, question)| {
                 rights.on_group(call.replicas.image(), need(&question), group)?;
+                let is_modest = || {
+                    matches!(question, Question::Heartbeat(_))
+                        || position == 0
+                            && self.coordinator.bytes_of(call.replicas.image(), group) <= SMALL_GROUP_BYTES
+                };
+                if self.bytes > MOST_BYTES_UNDER_WAY && !is_modest() {
+                    return Err(Refusal::Busy.into());
+                }
                 Ok((group, question))
             };
             match part.and_then(allowed) {
                 Ok((group, question)) => {
-                    self.coordinator.ask(call.now, call.replicas, ticket, group, question)
+                    let bytes = self.coordinator.ask(call.now, call.replicas, ticket, group, question);
+                    inquiry.bytes += bytes;
+                    self.bytes += bytes;
                 }
                 Err(failure) => _ = inquiry.answers.insert(position, Err(failure)),
             }
@@ -82,7 +103,13 @@ impl Inquiries {
     ) {
         let key = self.begin(call.to, response);
         let inquiry = &mut self.open[key];
-        self.coordinator.list(call.replicas, || inquiry.add_part(key).1);
+        if self.bytes > MOST_BYTES_UNDER_WAY {
+            let (position, _) = inquiry.add_part(key);
+            inquiry.answers.insert(position, Err(Refusal::Busy.into()));
+        } else {
+            inquiry.bytes = self.coordinator.list(call.replicas, || inquiry.add_part(key).1);
+            self.bytes += inquiry.bytes;
+        }
         self.complete.extend(inquiry.is_complete().then_some(key));
     }
 
@@ -95,7 +122,8 @@ impl Inquiries {
             self.complete.extend(inquiry.is_complete().then_some(key));
         }
         for key in self.complete.drain(..) {
-            let Inquiry { answers, finish, .. } = self.open.remove(key);
+            let Inquiry { answers, finish, bytes, .. } = self.open.remove(key);
+            self.bytes -= bytes;
             finish(replicas.image(), answers.into_values().collect(), connections);
         }
     }
@@ -107,7 +135,7 @@ impl Inquiries {
     ) -> usize {
         let finish: Finish =
             Box::new(|image, answers, connections| connections.respond(to, &response(image, answers)));
-        self.open.insert(Inquiry { parts: 0, answers: BTreeMap::new(), finish })
+        self.open.insert(Inquiry { parts: 0, bytes: 0, answers: BTreeMap::new(), finish })
     }
 }
 

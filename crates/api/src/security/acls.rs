@@ -24,6 +24,9 @@ const PREFIXED: i8 = 4;
 const DENY: i8 = 2;
 const ALLOW: i8 = 3;
 
+/// Each filter is tried on every ACL, here and at the controller. A request gets this many tries, or one filter.
+const MOST_TRIES: usize = 250_000;
+
 impl Handler for DescribeAclsRequest {
     fn handle(self: Box<Self>, api: &mut Api, call: Call<'_>) {
         let asked = DeleteAclsFilter::default()
@@ -62,8 +65,15 @@ impl Handler for CreateAclsRequest {
 
 impl Handler for DeleteAclsRequest {
     fn handle(self: Box<Self>, api: &mut Api, call: Call<'_>) {
-        let filters =
-            Vec::from_iter(self.filters.iter().map(|asked| enforced(api).and_then(|()| filter(asked))));
+        let most_filters = MOST_TRIES.div_ceil(call.replicas.image().access().acls().count().max(1));
+        let filters = Vec::from_iter(self.filters.iter().enumerate().map(|(position, asked)| {
+            enforced(api)?;
+            if position >= most_filters {
+                let advice = "The request has too many filters for this many ACLs; send the rest again.";
+                return Err(Failure::new(ErrorCode::ThrottlingQuotaExceeded, advice));
+            }
+            filter(asked)
+        }));
         let doomed = Vec::from_iter(filters.iter().map(|filter| matching(call.replicas.image(), filter)));
         let steps = filters.into_iter().map(|filter| filter.map(Admin::DeleteAcls)).collect();
         api.errands.run(call.now, call.to, steps, move |_, mut outcomes| {

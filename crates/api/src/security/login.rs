@@ -141,7 +141,8 @@ impl Logins {
         self.forget(to.connection);
         match outcome {
             Ok((user, last_word)) => {
-                connections.welcome(to.connection, Rights::new(&self.policy, &user, from.ip()));
+                let rights = Rights::new(&self.policy, &user, from.ip());
+                connections.welcome(to.connection, user, rights);
                 connections.respond(to, &saying(last_word));
             }
             Err(why) => {

@@ -177,7 +177,7 @@ impl Cluster {
                     self.replies.get_mut(&connection).unwrap().push_back(frame)
                 }
                 Output::Close(connection) => self.closed.push(connection),
-                Output::Welcome(_) => {}
+                Output::Welcome(..) => {}
                 Output::CheckPassword(check) => self.password_checks.push_back(check),
                 Output::Admin { token, admin } => self.asked.push_back((token, admin)),
             }

@@ -3,6 +3,7 @@
 
 mod access;
 mod configs;
+mod effort;
 mod partitions;
 mod size_limit;
 mod topics;
@@ -11,6 +12,7 @@ use rand::rngs::SmallRng;
 use shoal_base::{BrokerId, PartitionId, TopicId};
 use shoal_metadata::{Admin, Image, Partition, Record, Refusal, RefusalKind, Topic};
 
+pub use self::effort::{EFFORT_A_DECISION, rest_after};
 pub use self::size_limit::SizeLimit;
 use crate::draft::Draft;
 use crate::layout::Layout;
@@ -31,15 +33,28 @@ pub struct Desk<'a> {
     overridden: Vec<PartitionId>,
     acls_added: usize,
     acls_removed: usize,
+    /// What the requests so far have taken.
+    pub effort: usize,
 }
 
 impl<'a> Desk<'a> {
     pub fn new(reports: &'a Reports, rng: &'a mut SmallRng) -> Self {
         let (reassigned, preferred, overridden) = Default::default();
-        Self { reports, rng, layout: None, reassigned, preferred, overridden, acls_added: 0, acls_removed: 0 }
+        Self {
+            reports,
+            rng,
+            layout: None,
+            reassigned,
+            preferred,
+            overridden,
+            acls_added: 0,
+            acls_removed: 0,
+            effort: 0,
+        }
     }
 
     pub fn answer(&mut self, draft: &mut Draft, admin: Admin) -> Answer {
+        self.effort += effort::effort(draft.image(), &admin, self.layout.is_some());
         if matches!(admin, Admin::DeleteTopic(_) | Admin::Reassign { .. } | Admin::Drain { .. }) {
             self.layout = None;
         }

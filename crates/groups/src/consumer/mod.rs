@@ -120,9 +120,10 @@ impl Consumer {
         if votes(Assignor::Range) > votes(Assignor::Uniform) { Assignor::Range } else { Assignor::Uniform }
     }
 
-    fn update_patterns(&mut self, image: &Image) {
+    /// Returns whether every pattern has now been tried on every topic.
+    fn update_patterns(&mut self, image: &Image) -> bool {
         let in_use = self.members.values().filter_map(|member| member.profile.pattern.as_deref());
-        self.patterns.update(image, in_use.collect());
+        self.patterns.update(image, in_use.collect())
     }
 
     /// It may name a topic twice.
@@ -135,8 +136,7 @@ impl Consumer {
     /// Makes the targets anew, and starts an epoch if any differs.
     fn assign(&mut self, cx: &mut Context) {
         let image = cx.world.image;
-        self.assigned_at = Some(cx.world.topics_version);
-        self.update_patterns(image);
+        self.assigned_at = self.update_patterns(image).then_some(cx.world.topics_version);
         // By lasting name, so that a static member's restart does not move its range.
         let mut members = Vec::from_iter(&self.members);
         members.sort_by_key(|&(id, member)| member.profile.instance.as_ref().unwrap_or(id));

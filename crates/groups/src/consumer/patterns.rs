@@ -1,16 +1,24 @@
 //! Subscriptions by regular expression. Topic ids only grow, so each topic is tried once for each pattern.
+//!
+//! A pattern runs as a deterministic automaton whose states are built when a name first leads to them. The
+//! patterns that people write visit few states, and then cost one step for each byte of a name. One that is made
+//! to visit ever new states fills its cache instead, and must wait for the next heartbeat to go on.
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use regex_lite::{Regex, RegexBuilder};
+use regex_automata::hybrid::dfa::{self, DFA};
+use regex_automata::nfa::thompson;
+use regex_automata::util::syntax;
+use regex_automata::{Anchored, Input, MatchKind};
 use shoal_base::TopicId;
 use shoal_metadata::Image;
 
 use crate::Refusal;
 use crate::limits::{LONGEST_PATTERN, MOST_PATTERNS};
 
-/// Matching takes time in proportion to this and to the name's length, whatever the pattern.
 const COMPILED_BYTES: usize = 64 << 10;
+/// It holds the states that the longest name can visit in the largest pattern, so every try gets somewhere.
+const CACHE_BYTES: usize = 2 << 20;
 
 #[derive(Default)]
 struct Matches {
@@ -30,20 +38,17 @@ impl Patterns {
         }
     }
 
-    /// Keeps just these patterns, and tries them on the topics that are new to them.
-    pub fn update(&mut self, image: &Image, in_use: BTreeSet<&str>) {
+    /// Keeps just these patterns, and tries them on the topics that are new to them. Returns whether it got
+    /// through. It stops at the first pattern that fills its cache.
+    pub fn update(&mut self, image: &Image, in_use: BTreeSet<&str>) -> bool {
         self.0.retain(|pattern, _| in_use.contains(pattern.as_str()));
+        let mut complete = true;
         for pattern in in_use {
             let matches = self.0.entry(pattern.to_owned()).or_default();
-            let untried = std::mem::replace(&mut matches.untried, image.next_topic_id());
             matches.topics.retain(|&id| image.topic(id).is_some());
-            if untried < matches.untried
-                && let Some(regex) = compile(pattern)
-            {
-                let new = image.topics().filter(|topic| topic.id >= untried && regex.is_match(&topic.name));
-                matches.topics.extend(new.map(|topic| topic.id));
-            }
+            complete = complete && matches.try_new_topics(pattern, image);
         }
+        complete
     }
 
     pub fn matches(&self, pattern: &str) -> &[TopicId] {
@@ -51,10 +56,104 @@ impl Patterns {
     }
 }
 
-/// It must match a whole name.
-fn compile(pattern: &str) -> Option<Regex> {
-    let build = |pattern: &str| RegexBuilder::new(pattern).size_limit(COMPILED_BYTES).build().ok();
-    // Alone first, or `a)(b` would pass.
-    (pattern.len() <= LONGEST_PATTERN).then(|| build(pattern))??;
-    build(&format!("^(?:{pattern})$"))
+impl Matches {
+    /// Returns whether it got through.
+    fn try_new_topics(&mut self, pattern: &str, image: &Image) -> bool {
+        if self.untried < image.next_topic_id()
+            && let Some(automaton) = compile(pattern)
+        {
+            let mut cache = automaton.create_cache();
+            for topic in image.topics().filter(|topic| topic.id >= self.untried) {
+                let name = Input::new(&topic.name).anchored(Anchored::Yes);
+                let Ok(longest) = automaton.try_search_fwd(&mut cache, &name) else {
+                    self.untried = topic.id;
+                    return false;
+                };
+                if longest.is_some_and(|end| end.offset() == topic.name.len()) {
+                    self.topics.push(topic.id);
+                }
+            }
+        }
+        self.untried = image.next_topic_id();
+        true
+    }
+}
+
+/// A search with the automaton finds the longest match, and fails rather than clear its cache.
+fn compile(pattern: &str) -> Option<DFA> {
+    if pattern.len() > LONGEST_PATTERN {
+        return None;
+    }
+    let search = dfa::Config::new()
+        .match_kind(MatchKind::All)
+        .cache_capacity(CACHE_BYTES)
+        .minimum_cache_clear_count(Some(0));
+    // Topics' names are ASCII.
+    dfa::Builder::new()
+        .syntax(syntax::Config::new().unicode(false).utf8(false))
+        .thompson(thompson::Config::new().utf8(false).nfa_size_limit(Some(COMPILED_BYTES)))
+        .configure(search)
+        .build(pattern)
+        .ok()
+}
+
+#[cfg(test)]
+mod tests {
+    use rand::rngs::SmallRng;
+    use rand::{RngExt, SeedableRng};
+    use shoal_metadata::{Delta, Record};
+    use uuid::Uuid;
+
+    use super::*;
+
+    fn image_with(names: impl IntoIterator<Item = String>) -> Image {
+        let mut image = Image::default();
+        for (id, name) in (0..).zip(names) {
+            let created = Record::TopicCreated { id: TopicId(id), uuid: Uuid::from_u128(id.into()), name };
+            image.apply(created, &mut Delta::default());
+        }
+        image
+    }
+
+    /// How many updates it takes, and how many topics match.
+    fn try_on(image: &Image, pattern: &str) -> (usize, usize) {
+        let mut patterns = Patterns::default();
+        patterns.check(pattern).unwrap();
+        let updates = (1..=image.topics().count()).find(|_| patterns.update(image, [pattern].into()));
+        (updates.expect("every update gets somewhere"), patterns.matches(pattern).len())
+    }
+
+    #[test]
+    fn a_pattern_must_match_a_whole_name() {
+        for (pattern, name, matches) in [
+            ("a|ab", "ab", 1),
+            ("a.*?", "abc", 1),
+            (r"^(?i)TRIPS-\d+$", "trips-17", 1),
+            (r"(^trips.*)|(^bills\b.*)", "bills.eu", 1),
+            ("[a-z0-9._-]{1,249}", "trips-17", 1),
+            (&"trips|".repeat(170), "trips", 1),
+            ("trips", "trips-17", 0),
+            ("trips", "air-trips", 0),
+        ] {
+            assert_eq!(try_on(&image_with([name.to_owned()]), pattern), (1, matches), "{pattern} on {name}");
+        }
+    }
+
+    #[test]
+    fn a_long_list_of_words_is_tried_on_forty_thousand_topics_at_once() {
+        let names =
+            (0..40_000).map(|number| format!("region{}.depot{}.trips-{number}", number % 50, number % 31));
+        let words = Vec::from_iter((0..50).map(|number| format!(r".*region{number}\..*")));
+        assert_eq!(try_on(&image_with(names), &words.join("|")), (1, 40_000));
+    }
+
+    #[test]
+    fn a_pattern_that_visits_ever_new_states_is_tried_a_few_topics_at_a_time() {
+        let mut rng = SmallRng::seed_from_u64(1);
+        let mut name = || String::from_iter((0..249).map(|_| if rng.random() { 'a' } else { 'b' }));
+        let image = image_with((0..200).map(|_| name()));
+        let (updates, matches) = try_on(&image, "(.?){300}|.*a.{200}");
+        assert!(updates > 10, "{updates} updates");
+        assert_eq!(matches, 200);
+    }
 }

@@ -119,6 +119,7 @@ impl ControlPlane {
             waiting: self.quorum.waiting_for(),
             stalled_for: self.vitals.stalled_for(now),
             load: self.vitals.load.clone(),
+            data_thread_silent_for: self.vitals.silent_for(now),
         }
     }
 

@@ -46,6 +46,11 @@ impl Vitals {
             .unwrap_or_default()
     }
 
+    /// For how long a checkup has gone unanswered. Recovering the logs may take any time, and does not count.
+    pub fn silent_for(&self, now: Moment) -> Duration {
+        if self.has_started && self.unanswered { now - self.asked_at } else { Duration::ZERO }
+    }
+
     pub fn deadline(&self, now: Moment) -> Moment {
         match (self.unanswered, self.disk_stalled_for > WHEN_STALLED) {
             (true, _) => now + WHEN_STALLED,

@@ -1,7 +1,7 @@
 //! All the clients: whose turn it is, and what they may cost together. A turn touches only those
 //! with something to do.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::io::{self, ErrorKind};
 use std::mem;
 use std::net::SocketAddr;
@@ -13,14 +13,18 @@ use rustc_hash::FxHashMap;
 use shoal_base::{Frame, Moment};
 use shoal_node::{ConnectionId, DataInput, Origin};
 
+use super::accounts::{AccountId, Accounts, Holder};
 use super::client::{Client, Pause};
 use crate::complaint::Complaint;
-use crate::crew;
 use crate::events::Source;
 use crate::net::{Scratch, Stream};
+use crate::{clock, crew};
 
 /// For a client whose machine has vanished, or that has stopped reading altogether.
 const GIVE_UP_AFTER: Duration = Duration::from_secs(120);
+/// When a turn cannot serve everyone, a client stands as far back in line as if it had come this many times
+/// later than it took to serve. So cheap requests overtake costly ones, but not for ever.
+const COST_IN_LINE: u32 = 200;
 
 #[derive(Clone, Copy)]
 pub struct Limits {
@@ -28,7 +32,7 @@ pub struct Limits {
     /// Of unanswered produce requests. Beyond it, producers wait their turn.
     pub producing_bytes: usize,
     /// Of half-sent requests and unread replies. Waiting would not free these, and would let a few
-    /// clients stop all others; so beyond it, the worst hoarder is disconnected.
+    /// clients stop all others; so beyond it, the worst hoarder of the account that holds most is disconnected.
     pub held_bytes: usize,
     /// A client without a certificate is a stranger until it is welcomed.
     pub sasl: bool,
@@ -48,9 +52,14 @@ impl Limits {
 
 struct Seat {
     client: Client,
+    account: AccountId,
     /// Whether it is in each of the lists of these names.
     active: bool,
     wanting_room: bool,
+    resting: bool,
+    /// Its account had no time left for it, so it stays active.
+    passed_over: bool,
+    place_in_line: Moment,
 }
 
 #[derive(Default)]
@@ -87,6 +96,11 @@ pub struct Clients {
     active: Vec<u64>,
     /// First come, first served.
     wanting_room: VecDeque<u64>,
+    /// Those that took too long, each with the end of its rest. Nothing is read from them until then.
+    resting: BTreeSet<(Moment, u64)>,
+    /// Whether anyone was passed over in the last turn.
+    has_line: bool,
+    accounts: Accounts,
     totals: Totals,
     congested: bool,
     crowding: Complaint,
@@ -95,40 +109,68 @@ pub struct Clients {
 
 impl Clients {
     pub fn new(limits: Limits) -> Self {
-        let (seats, active, wanting_room, totals, crowding, nonsense) = Default::default();
-        Self { limits, seats, last_id: 0, active, wanting_room, totals, congested: false, crowding, nonsense }
+        Self {
+            limits,
+            seats: FxHashMap::default(),
+            last_id: 0,
+            active: Vec::new(),
+            wanting_room: VecDeque::new(),
+            resting: BTreeSet::new(),
+            has_line: false,
+            accounts: Accounts::default(),
+            totals: Totals::default(),
+            congested: false,
+            crowding: Complaint::default(),
+            nonsense: Complaint::default(),
+        }
     }
 
+    /// Returns the news for the data plane: of this client unless it was turned away, and of any that made room.
     pub fn admit(
         &mut self,
         now: Moment,
         registry: &Registry,
         mut stream: Stream,
         from: SocketAddr,
-    ) -> Option<DataInput> {
-        if self.seats.len() >= self.limits.connections {
-            if self.crowding.is_due() {
-                let limit = self.limits.connections;
-                tracing::warn!("turning clients away at {limit} connections; raise the limit on open files");
-            }
-            return None;
+    ) -> Vec<DataInput> {
+        let certificate = stream.tls().and_then(|tls| shoal_tls::subject(tls.peer_certificates()?.first()?));
+        let holder = match &certificate {
+            Some(subject) => Holder::User(subject.clone()),
+            None if self.limits.sasl => Holder::Strangers,
+            None => Holder::Address(from.ip()),
+        };
+        let mut news = Vec::new();
+        if self.seats.len() >= self.limits.connections
+            && !self.make_room(&holder, &mut |gone| news.push(gone))
+        {
+            return news;
         }
         self.last_id += 1;
-        stream.tune(GIVE_UP_AFTER).ok()?;
-        stream.register(registry, Source::Client.token(self.last_id)).ok()?;
-        let certificate = stream.tls().and_then(|tls| shoal_tls::subject(tls.peer_certificates()?.first()?));
-        let stranger = self.limits.sasl && certificate.is_none();
+        let token = Source::Client.token(self.last_id);
+        if stream.tune(GIVE_UP_AFTER).and_then(|()| stream.register(registry, token)).is_err() {
+            return news;
+        }
         let origin = Origin { address: from, encrypted: stream.tls().is_some(), certificate };
-        let seat =
-            Seat { client: Client::new(now, stream, from, stranger), active: false, wanting_room: false };
+        let seat = Seat {
+            client: Client::new(now, stream, from, holder == Holder::Strangers),
+            account: self.accounts.join(holder),
+            active: false,
+            wanting_room: false,
+            resting: false,
+            passed_over: false,
+            place_in_line: now,
+        };
         self.seats.insert(self.last_id, Box::new(seat));
-        Some(DataInput::ClientConnected(ConnectionId(self.last_id), origin))
+        news.push(DataInput::ClientConnected(ConnectionId(self.last_id), origin));
+        news
     }
 
-    pub fn welcome(&mut self, ConnectionId(id): ConnectionId) {
-        if let Some((client, _)) = self.activate(id) {
-            client.stranger = false;
-        }
+    pub fn welcome(&mut self, ConnectionId(id): ConnectionId, user: String) {
+        let Some(seat) = self.seats.get_mut(&id) else { return };
+        seat.client.stranger = false;
+        let account = self.accounts.join(Holder::User(user));
+        self.accounts.leave(mem::replace(&mut seat.account, account));
+        self.activate(id);
     }
 
     pub fn note(&mut self, id: u64, event: &Event) {
@@ -148,15 +190,32 @@ impl Clients {
 
     /// A job for the crew, after which `read` has little left to do.
     pub fn read_ahead(&mut self, now: Moment) {
-        self.share(|client, scratch| client.read_ahead(now, scratch));
+        self.share(|seat, scratch| {
+            if !seat.resting {
+                seat.client.read_ahead(now, scratch);
+            }
+        });
     }
 
     /// The same for `flush`.
     pub fn flush_ahead(&mut self, now: Moment) {
-        self.share(|client, _| client.flush(now));
+        self.share(|seat, _| seat.client.flush(now));
     }
 
-    pub fn read(&mut self, now: Moment, scratch: &mut Scratch, inputs: &mut Vec<DataInput>) {
+    /// `handle` is to do a request's work at once, so that the time goes on the right account.
+    pub fn read(&mut self, now: Moment, scratch: &mut Scratch, handle: &mut impl FnMut(DataInput)) {
+        while let Some(&(until, id)) = self.resting.first()
+            && until <= now
+        {
+            self.resting.pop_first();
+            if let Some(seat) = self.seats.get_mut(&id) {
+                seat.resting = false;
+                self.activate(id);
+            }
+        }
+        if mem::take(&mut self.has_line) {
+            self.active.sort_by_cached_key(|id| self.seats.get(id).map(|seat| seat.place_in_line));
+        }
         for _ in 0..self.wanting_room.len() {
             if self.room() == 0 {
                 break;
@@ -165,14 +224,15 @@ impl Clients {
             if let Some(seat) = self.seats.get_mut(&id) {
                 seat.wanting_room = false;
                 self.activate(id);
-                self.serve(now, id, scratch, inputs);
+                self.serve(now, id, scratch, handle);
             }
         }
         for at in 0..self.active.len() {
-            self.serve(now, self.active[at], scratch, inputs);
+            self.serve(now, self.active[at], scratch, handle);
         }
+        self.accounts.end_turn(now);
         while self.totals.held_bytes > self.limits.held_bytes {
-            self.evict_hoarder(now, inputs);
+            self.evict_hoarder(now, handle);
         }
     }
 
@@ -187,14 +247,15 @@ impl Clients {
         self.active.retain(|id| {
             let Some(seat) = self.seats.get_mut(id) else { return false };
             self.totals.track(&mut seat.client, |client| client.flush(now));
-            seat.active = !seat.wanting_room && seat.client.wants_turn();
+            seat.active = seat.passed_over || !seat.wanting_room && !seat.resting && seat.client.wants_turn();
             seat.active
         });
     }
 
     pub fn close(&mut self, ConnectionId(id): ConnectionId) {
         if let Some(seat) = self.seats.remove(&id) {
-            let Seat { mut client, wanting_room, .. } = *seat;
+            let Seat { mut client, account, wanting_room, .. } = *seat;
+            self.accounts.leave(account);
             self.totals.subtract(&client);
             client.framed.flush();
             if wanting_room {
@@ -209,13 +270,16 @@ impl Clients {
 
     pub fn deadline(&self) -> Option<Moment> {
         let can_go_on = !self.active.is_empty() || !self.wanting_room.is_empty() && self.room() > 0;
-        (can_go_on || self.totals.held_bytes > self.limits.held_bytes).then_some(Moment::START)
+        if can_go_on || self.totals.held_bytes > self.limits.held_bytes {
+            return Some(Moment::START);
+        }
+        self.resting.first().map(|&(until, _)| until)
     }
 
-    fn share(&mut self, work: impl Fn(&mut Client, &mut Scratch) + Sync) {
+    fn share(&mut self, work: impl Fn(&mut Seat, &mut Scratch) + Sync) {
         let Self { seats, active, totals, .. } = self;
         active.iter().filter_map(|id| seats.get(id)).for_each(|seat| totals.subtract(&seat.client));
-        crew::share(seats, active, |seat, scratch| work(&mut seat.client, scratch));
+        crew::share(seats, active, work);
         active.iter().filter_map(|id| seats.get(id)).for_each(|seat| totals.add(&seat.client));
     }
 
@@ -227,32 +291,85 @@ impl Clients {
         }
     }
 
-    fn serve(&mut self, now: Moment, id: u64, scratch: &mut Scratch, inputs: &mut Vec<DataInput>) {
+    fn serve(&mut self, now: Moment, id: u64, scratch: &mut Scratch, handle: &mut impl FnMut(DataInput)) {
         let room = self.room();
-        let Some(seat) = self.seats.get_mut(&id) else { return };
-        let take = |request| inputs.push(DataInput::ClientRequest(ConnectionId(id), request));
-        match self.totals.track(&mut seat.client, |client| client.serve(now, scratch, room, take)) {
+        let Some(seat) = self.seats.get_mut(&id).filter(|seat| !seat.resting) else { return };
+        if let Some(until) = self.accounts.barred_until(now, seat.account) {
+            return self.rest(id, until);
+        }
+        let time_left = self.accounts.time_left(seat.account);
+        seat.passed_over = time_left.is_zero();
+        if seat.passed_over {
+            self.has_line = true;
+            return;
+        }
+        let began = clock::moment();
+        let take = |request| handle(DataInput::ClientRequest(ConnectionId(id), request));
+        let served = self
+            .totals
+            .track(&mut seat.client, |client| client.serve(now, scratch, room, began + time_left, take));
+        let ended = clock::moment();
+
+        self.accounts.spend(seat.account, ended - began);
+        let took = (ended - began) + mem::take(&mut seat.client.time_ahead);
+        seat.place_in_line = ended + took * COST_IN_LINE;
+        let rests_until = self.accounts.rest(ended, seat.account, took);
+        match served {
             Ok(Pause::Room) if !mem::replace(&mut seat.wanting_room, true) => self.wanting_room.push_back(id),
             Ok(_) => {}
-            Err(error) => self.disconnect(id, &error, inputs),
+            Err(error) => return self.disconnect(id, &error, handle),
+        }
+        if let Some(until) = rests_until {
+            self.rest(id, until);
         }
     }
 
-    /// A slow reader of much data goes before a quick one.
-    fn evict_hoarder(&mut self, now: Moment, inputs: &mut Vec<DataInput>) {
-        let harm = |client: &Client| client.held_bytes() as u128 * (1 + (now - client.moved_at).as_millis());
-        let (&id, _) =
-            self.seats.iter().max_by_key(|(_, seat)| harm(&seat.client)).expect("someone holds it");
-        let why = "memory for clients ran short, and it held the most for longest";
-        self.disconnect(id, &io::Error::new(ErrorKind::OutOfMemory, why), inputs);
+    fn rest(&mut self, id: u64, until: Moment) {
+        let seat = self.seats.get_mut(&id).expect("only a connected client rests");
+        seat.resting = true;
+        seat.passed_over = false;
+        self.resting.insert((until, id));
     }
 
-    fn disconnect(&mut self, id: u64, why: &io::Error, inputs: &mut Vec<DataInput>) {
+    /// Closes the quietest connection of whoever must make room. Returns whether anyone had to.
+    fn make_room(&mut self, newcomer: &Holder, handle: &mut impl FnMut(DataInput)) -> bool {
+        let limit = self.limits.connections;
+        if self.crowding.is_due() {
+            tracing::warn!("turning clients away at {limit} connections; raise the limit on open files");
+        }
+        let Some(account) = self.accounts.must_make_room(newcomer, limit) else { return false };
+        let quietest = self.seats_of(account).min_by_key(|&(id, client)| (client.moved_at, id));
+        let (id, _) = quietest.expect("an account has a connection");
+        self.disconnect(id, &ErrorKind::ConnectionAborted.into(), handle);
+        true
+    }
+
+    /// Of the account that holds most, a slow reader of much data goes before a quick one.
+    fn evict_hoarder(&mut self, now: Moment, handle: &mut impl FnMut(DataInput)) {
+        let mut held = FxHashMap::<AccountId, usize>::default();
+        for seat in self.seats.values() {
+            *held.entry(seat.account).or_default() += seat.client.held_bytes();
+        }
+        let (account, _) = held.into_iter().max_by_key(|&(_, bytes)| bytes).expect("someone holds it");
+        let harm = |client: &Client| client.held_bytes() as u128 * (1 + (now - client.moved_at).as_millis());
+        let (id, _) = self.seats_of(account).max_by_key(|(_, client)| harm(client)).expect("it holds some");
+        let why = "memory for clients ran short, and it held the most for longest";
+        self.disconnect(id, &io::Error::new(ErrorKind::OutOfMemory, why), handle);
+    }
+
+    fn seats_of(&self, account: AccountId) -> impl Iterator<Item = (u64, &Client)> {
+        self.seats
+            .iter()
+            .filter(move |(_, seat)| seat.account == account)
+            .map(|(&id, seat)| (id, &seat.client))
+    }
+
+    fn disconnect(&mut self, id: u64, why: &io::Error, handle: &mut impl FnMut(DataInput)) {
         if matches!(why.kind(), ErrorKind::InvalidData | ErrorKind::OutOfMemory) && self.nonsense.is_due() {
             tracing::warn!("closed the connection of client {}: {why}", self.seats[&id].client.address);
         }
         self.close(ConnectionId(id));
-        inputs.push(DataInput::ClientGone(ConnectionId(id)));
+        handle(DataInput::ClientGone(ConnectionId(id)));
     }
 
     fn activate(&mut self, id: u64) -> Option<(&mut Client, &mut Totals)> {

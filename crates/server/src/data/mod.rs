@@ -4,6 +4,7 @@
 //! once. The busier the broker, the more a turn gathers, and the less each message costs. The
 //! sockets of a large turn are shared out among a [`Crew`].
 
+mod accounts;
 mod client;
 mod clients;
 mod disk;
@@ -14,7 +15,7 @@ use std::mem;
 use std::sync::Arc;
 use std::thread;
 
-use shoal_base::{Moment, earliest};
+use shoal_base::{Moment, Now, earliest};
 use shoal_disk::Disk;
 use shoal_node::{ControlInput, DataInput, DataOutput, DataPlane, LinkId};
 
@@ -85,12 +86,13 @@ impl DataLoop {
         loop {
             self.reactor.wait(deadline, &mut mail);
             self.note_events();
-            mail.drain(..).for_each(|mail| inputs.extend(self.open(mail)));
+            mail.drain(..).for_each(|mail| self.open(mail, &mut inputs));
             let began = clock::moment();
             self.read(began, &mut inputs);
 
             let now = clock::now();
             inputs.drain(..).for_each(|input| self.plane.handle(now, input));
+            self.serve_clients(now);
             self.plane.poll(now, &mut outputs);
             self.clients.set_congested(self.plane.is_congested());
 
@@ -121,20 +123,17 @@ impl DataLoop {
         }
     }
 
-    fn open(&mut self, mail: DataMail) -> Option<DataInput> {
+    fn open(&mut self, mail: DataMail, inputs: &mut Vec<DataInput>) {
         match mail {
-            DataMail::Input(input) => Some(input),
+            DataMail::Input(input) => inputs.push(input),
             DataMail::Link(channel, dialed) => match self.links.add(self.reactor.registry(), *channel) {
-                Ok(id) => Some(DataInput::LinkUp { link: LinkId(id), dialed }),
-                Err(_) => dialed.map(DataInput::DialFailed),
+                Ok(id) => inputs.push(DataInput::LinkUp { link: LinkId(id), dialed }),
+                Err(_) => inputs.extend(dialed.map(DataInput::DialFailed)),
             },
             DataMail::Client(stream, from) => {
-                self.clients.admit(clock::moment(), self.reactor.registry(), stream, from)
+                inputs.extend(self.clients.admit(clock::moment(), self.reactor.registry(), stream, from));
             }
-            DataMail::Stop { until } => {
-                self.stop_by = Some(until);
-                None
-            }
+            DataMail::Stop { until } => self.stop_by = Some(until),
         }
     }
 
@@ -147,9 +146,16 @@ impl DataLoop {
                 Arrival::End => DataInput::LinkDown(LinkId(id)),
             });
         });
-        self.clients.read(now, &mut self.scratch, inputs);
-        for (stream, from) in self.listener.iter_mut().flat_map(|listener| listener.accept(now)) {
-            inputs.extend(self.clients.admit(now, self.reactor.registry(), stream, from));
+    }
+
+    fn serve_clients(&mut self, now: Now) {
+        let mut handle = |input| self.plane.handle(now, input);
+        self.clients.read(now.at, &mut self.scratch, &mut handle);
+        for (stream, from) in self.listener.iter_mut().flat_map(|listener| listener.accept(now.at)) {
+            self.clients
+                .admit(now.at, self.reactor.registry(), stream, from)
+                .into_iter()
+                .for_each(&mut handle);
         }
     }
 
@@ -158,7 +164,7 @@ impl DataLoop {
             DataOutput::Listen => self.listen()?,
             DataOutput::Serve => self.serve()?,
             DataOutput::Reply(client, frame) => self.clients.reply(client, frame),
-            DataOutput::Welcome(client) => self.clients.welcome(client),
+            DataOutput::Welcome(client, user) => self.clients.welcome(client, user),
             DataOutput::Close(client) => self.clients.close(client),
             DataOutput::Dial(to) => self.control.send(ControlMail::Dial(to)),
             DataOutput::LinkSend(LinkId(id), frame) => {

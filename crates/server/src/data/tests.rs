@@ -74,7 +74,7 @@ impl Broker {
         if self.helped {
             self.clients.read_ahead(now);
         }
-        self.clients.read(now, &mut self.scratch, &mut inputs);
+        self.clients.read(now, &mut self.scratch, &mut |input| inputs.push(input));
         for (stream, from) in self.listener.accept(now) {
             inputs.extend(self.clients.admit(now, self.reactor.registry(), stream, from));
         }

@@ -138,7 +138,7 @@ impl World {
                     self.process_mut(broker).into_iter().for_each(|it| it.serving = true)
                 }
                 DataOutput::Reply(connection, frame) => self.reply(connection, frame),
-                DataOutput::Welcome(_) | DataOutput::CheckPassword(_) => unreachable!("nobody logs in here"),
+                DataOutput::Welcome(..) | DataOutput::CheckPassword(_) => unreachable!("nobody logs in here"),
                 DataOutput::Close(connection) => self.close(Socket::numbered(connection.0)),
                 DataOutput::Dial(to) => self.dial(broker, broker_at(to)),
                 DataOutput::LinkSend(link, frame) => self.write(Socket::numbered(link.0), frame.to_bytes()),

@@ -10,7 +10,7 @@ mod cursor;
 mod response;
 mod session;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
 use rustc_hash::FxHashMap;
@@ -20,14 +20,20 @@ use shoal_wire::ErrorCode;
 use shoal_wire::messages::{FetchRequest, FetchResponse};
 use slab::Slab;
 
-use self::session::{Poll, Session};
+use self::session::{Poll, Session, cursor_bytes};
 use crate::alarms::Alarms;
 use crate::connections::Connections;
 use crate::handler::{Call, Handler};
 use crate::{Api, ConnectionId};
 
-/// In all sessions together. Beyond this, consumers must name all their partitions in every fetch.
-const MAX_CURSORS: usize = 250_000;
+/// The memory of all sessions together, which is enough for about 250,000 partitions. Beyond this, consumers
+/// must name all their partitions in every fetch.
+const MAX_SESSION_BYTES: usize = 96 << 20;
+/// The records that all waiting fetches hold. Beyond this, a fetch does not wait for its minimum.
+const MAX_GATHERED_BYTES: usize = 64 << 20;
+/// One write or one moment can end thousands of waits. A poll goes through this many bytes of cursors and
+/// responses, and leaves the other fetches for the next.
+const BYTES_A_POLL: usize = 32 << 20;
 /// Of one response, unless its first batch alone is larger. Writers wait while it is put together.
 const MAX_BYTES: usize = 2 << 20;
 
@@ -48,11 +54,15 @@ struct Watch {
 
 pub(crate) struct Fetches {
     sessions: FxHashMap<ConnectionId, Session>,
-    /// How many all the sessions have.
-    cursors: usize,
+    /// The sum of [`Session::kept_bytes`].
+    session_bytes: usize,
+    /// The sum of [`Session::gathered_bytes`].
+    gathered_bytes: usize,
     last_session: i32,
     watch: Watch,
-    woken: Vec<ConnectionId>,
+    woken: VecDeque<ConnectionId>,
+    /// The time of the last poll, if that left some of the woken.
+    behind_since: Option<Moment>,
     alarms: Alarms,
 }
 
@@ -80,10 +90,12 @@ impl Fetches {
     pub fn new(seed: u64) -> Self {
         Self {
             sessions: FxHashMap::default(),
-            cursors: 0,
+            session_bytes: 0,
+            gathered_bytes: 0,
             last_session: seed as i32 & i32::MAX,
             watch: Watch::default(),
-            woken: Vec::new(),
+            woken: VecDeque::new(),
+            behind_since: None,
             alarms: Alarms::default(),
         }
     }
@@ -93,7 +105,7 @@ impl Fetches {
         for &(_, (connection, key)) in watchers.take_while(|&&(watched, _)| watched == id) {
             let session = self.sessions.get_mut(&connection).expect("cursors stop watching when they go");
             if session.mark(key) {
-                self.woken.push(connection);
+                self.woken.push_back(connection);
             }
         }
     }
@@ -101,25 +113,31 @@ impl Fetches {
     pub fn handle_confirmed(&mut self, waiter: Waiter, outcome: Result<(), Refusal>) {
         let (connection, key) = self.watch.confirmations.remove(waiter.0 as usize);
         if self.sessions.get_mut(&connection).is_some_and(|session| session.confirm(key, waiter, outcome)) {
-            self.woken.push(connection);
+            self.woken.push_back(connection);
         }
     }
 
     pub fn forget(&mut self, connection: ConnectionId) {
         if let Some(session) = self.sessions.remove(&connection) {
-            self.cursors -= session.len();
+            self.session_bytes -= session.kept_bytes();
+            self.gathered_bytes -= session.gathered_bytes();
             session.end(&mut self.watch, &mut self.alarms);
         }
     }
 
     pub fn poll(&mut self, now: Now, replicas: &mut Replicas, connections: &mut Connections) {
-        while let Some(connection) = self.woken.pop().or_else(|| self.alarms.take_due(now.at)) {
-            self.attempt(now, connection, replicas, connections);
+        self.woken.extend(std::iter::from_fn(|| self.alarms.take_due(now.at)));
+        let mut handled_bytes = 0;
+        while handled_bytes < BYTES_A_POLL
+            && let Some(connection) = self.woken.pop_front()
+        {
+            handled_bytes += self.attempt(now, connection, replicas, connections);
         }
+        self.behind_since = (!self.woken.is_empty()).then_some(now.at);
     }
 
     pub fn deadline(&self) -> Option<Moment> {
-        self.alarms.next()
+        self.behind_since.or(self.alarms.next())
     }
 
     /// The connection's session, changed as the request says.
@@ -129,17 +147,19 @@ impl Fetches {
         connection: ConnectionId,
         by_id: bool,
     ) -> Result<&mut Session, ErrorCode> {
-        let named: usize = request.topics.iter().map(|topic| topic.partitions.len()).sum();
+        let named_bytes: usize =
+            request.topics.iter().map(|topic| topic.partitions.len() * cursor_bytes(topic.topic.len())).sum();
         let afresh = matches!(request.session_epoch, OPENING_EPOCH | CLOSING_EPOCH);
         if afresh {
             self.forget(connection);
             let mut id = NO_SESSION;
-            if request.session_epoch == OPENING_EPOCH && self.cursors + named <= MAX_CURSORS {
+            if request.session_epoch == OPENING_EPOCH && self.session_bytes + named_bytes <= MAX_SESSION_BYTES
+            {
                 self.last_session = successor(self.last_session);
                 id = self.last_session;
             }
             self.sessions.insert(connection, Session::new(connection, id, by_id));
-        } else if self.cursors + named > 2 * MAX_CURSORS {
+        } else if self.session_bytes + named_bytes > 2 * MAX_SESSION_BYTES {
             // Sessions have grown far past the room that they were opened in, so this one starts over.
             self.forget(connection);
         }
@@ -147,27 +167,37 @@ impl Fetches {
         if !afresh {
             session.advance(request.session_id, request.session_epoch, by_id)?;
         }
-        self.cursors -= session.len();
+        self.session_bytes -= session.kept_bytes();
         session.update(request, &mut self.watch);
-        self.cursors += session.len();
+        self.session_bytes += session.kept_bytes();
         Ok(session)
     }
 
+    /// Answers the connection's fetch if it is time to. Returns how many bytes that went through.
     fn attempt(
         &mut self,
         now: Now,
         connection: ConnectionId,
         replicas: &mut Replicas,
         connections: &mut Connections,
-    ) {
-        let Some(session) = self.sessions.get_mut(&connection) else { return };
-        if let Some((to, frame)) = session.attempt(now, replicas, &mut self.watch, &mut self.alarms) {
-            connections.fetched_bytes += frame.len() as u64;
-            connections.reply(to, frame);
-            if session.id == NO_SESSION {
-                self.forget(connection);
-            }
+    ) -> usize {
+        let Some(session) = self.sessions.get_mut(&connection) else { return 0 };
+        let marked_bytes = session.marked() * cursor_bytes(0);
+        let gathered_before = session.gathered_bytes();
+        self.gathered_bytes -= gathered_before;
+        let may_hold = MAX_GATHERED_BYTES.saturating_sub(self.gathered_bytes);
+        let Some((to, frame)) = session.attempt(now, may_hold, replicas, &mut self.watch, &mut self.alarms)
+        else {
+            self.gathered_bytes += session.gathered_bytes();
+            return marked_bytes + session.gathered_bytes().saturating_sub(gathered_before);
+        };
+        let response_bytes = frame.len();
+        connections.fetched_bytes += response_bytes as u64;
+        connections.reply(to, frame);
+        if session.id == NO_SESSION {
+            self.forget(connection);
         }
+        marked_bytes + response_bytes
     }
 }
 

@@ -12,7 +12,7 @@ use slab::Slab;
 use uuid::Uuid;
 
 use super::cursor::{Cursor, Part, Progress, Quota};
-use super::{Watch, response, successor};
+use super::{NO_SESSION, Watch, response, successor};
 use crate::ConnectionId;
 use crate::alarms::Alarms;
 use crate::connections::Responder;
@@ -24,6 +24,12 @@ const GRACE: Duration = Duration::from_secs(1);
 /// A response smaller than this costs both sides far more as a request than as bytes.
 const TRICKLE_BYTES: usize = 16 << 10;
 
+/// What a cursor takes in memory, with its entries in the indexes. Its topic's name is counted for each cursor,
+/// since a request can give each a copy of its own.
+pub(super) fn cursor_bytes(name_bytes: usize) -> usize {
+    384 + name_bytes
+}
+
 pub(super) struct Session {
     connection: ConnectionId,
     pub id: i32,
@@ -31,6 +37,9 @@ pub(super) struct Session {
     topics_by_id: bool,
     cursors: Slab<Cursor>,
     keys: BTreeMap<(TopicKey, i32), usize>,
+    /// The sum of [`cursor_bytes`], and the most that it has been. The slab never gives memory back.
+    bytes: usize,
+    peak_bytes: usize,
     /// The cursors that may have something to say, longest waiting first. No other has.
     marked: Vec<usize>,
     poll: Option<Poll>,
@@ -78,6 +87,8 @@ impl Session {
             topics_by_id,
             cursors,
             keys,
+            bytes: 0,
+            peak_bytes: 0,
             marked,
             poll: None,
             trickled_at: None,
@@ -85,8 +96,18 @@ impl Session {
         }
     }
 
-    pub fn len(&self) -> usize {
-        self.cursors.len()
+    /// The memory that outlasts a fetch. Without an id nothing does, and the request's own memory covers it.
+    pub fn kept_bytes(&self) -> usize {
+        if self.id == NO_SESSION { 0 } else { self.peak_bytes }
+    }
+
+    /// The records that the waiting fetch holds.
+    pub fn gathered_bytes(&self) -> usize {
+        self.poll.as_ref().map_or(0, |poll| poll.quota.bytes)
+    }
+
+    pub fn marked(&self) -> usize {
+        self.marked.len()
     }
 
     /// Checks that an incremental fetch follows on from the last.
@@ -110,6 +131,7 @@ impl Session {
             let topic_key = self.topic_key(&topic.topic, topic.topic_id);
             for asked in &topic.partitions {
                 let key = *self.keys.entry((topic_key.clone(), asked.partition)).or_insert_with(|| {
+                    self.bytes += cursor_bytes(topic.topic.len());
                     let place = (self.connection, self.cursors.vacant_key());
                     self.cursors.insert(Cursor::new(place, topic_key.clone(), asked.partition))
                 });
@@ -117,10 +139,12 @@ impl Session {
                 self.mark(key);
             }
         }
+        self.peak_bytes = self.peak_bytes.max(self.bytes);
         for topic in &request.forgotten_topics_data {
             let topic_key = self.topic_key(&topic.topic, topic.topic_id);
             for &index in &topic.partitions {
                 if let Some(key) = self.keys.remove(&(topic_key.clone(), index)) {
+                    self.bytes -= cursor_bytes(topic.topic.len());
                     self.cursors.remove(key).unwatch(watch);
                 }
             }
@@ -148,10 +172,12 @@ impl Session {
         self.cursors.get_mut(key).is_some_and(|cursor| cursor.confirm(waiter, outcome)) && self.mark(key)
     }
 
-    /// Gathers from the marked cursors, and then either gives the response or sets an alarm.
+    /// Gathers from the marked cursors, and then either gives the response or sets an alarm. It does not go on
+    /// waiting with more than `may_hold` bytes of records.
     pub fn attempt(
         &mut self,
         now: Now,
+        may_hold: usize,
         replicas: &mut Replicas,
         watch: &mut Watch,
         alarms: &mut Alarms,
@@ -180,6 +206,7 @@ impl Session {
             cursor.marked = progress == Progress::Crowded && self.parts[position].batches.is_empty();
             cursor.marked
         });
+        poll.urgent |= poll.quota.bytes > may_hold;
 
         let mut until = poll.due;
         if now.at >= until && poll.quota.bytes == 0 && self.parts.iter().any(|part| part.expecting) {

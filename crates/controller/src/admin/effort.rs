@@ -1,0 +1,41 @@
+//! How much work an admin request is, known before it is done.
+//!
+//! The controller shares its thread with gossip and Raft. The records that a request makes say little about its
+//! work: a rehearsal makes none, and one record can place 200,000 partitions.
+
+use std::time::Duration;
+
+use shoal_metadata::{Admin, Image, NewPartitions, Topic};
+
+/// The unit is a look at one partition or ACL. A decision takes no further request once it has made this much.
+pub const EFFORT_A_DECISION: usize = 400_000;
+/// What it counts for to choose the brokers of a new partition.
+const PLACING: usize = 8;
+/// What any request counts for.
+const LEAST: usize = 4;
+
+/// `has_layout` says that the cluster's copies need not be counted before more are placed.
+pub fn effort(image: &Image, admin: &Admin, has_layout: bool) -> usize {
+    let placing = |count: usize| {
+        let counting =
+            if has_layout { 0 } else { image.partition_count() + image.brokers().count().pow(2) / 16 };
+        counting + PLACING * count.min(Topic::MOST_PARTITIONS as usize)
+    };
+    LEAST
+        + match admin {
+            Admin::CreateTopic { partitions: NewPartitions::Placed { count, .. }, .. } => {
+                placing(count.unwrap_or(image.settings().default_partitions) as usize)
+            }
+            Admin::CreateTopic { partitions: NewPartitions::Assigned(lists), .. } => placing(lists.len()),
+            Admin::AddPartitions { total, .. } => placing(*total as usize),
+            Admin::Drain { .. } => image.partition_count(),
+            Admin::DeleteAcls(_) => image.access().acls().count(),
+            Admin::Rehearse(admin) => 2 * image.brokers().count() + effort(image, admin, false),
+            _ => 0,
+        }
+}
+
+/// How long further requests wait after this much effort. It is about twice what the effort takes.
+pub fn rest_after(effort: usize) -> Duration {
+    Duration::from_micros(effort as u64 / 4)
+}
