@@ -8,8 +8,8 @@ use anyhow::{Context, Result, ensure};
 
 use crate::{cargo, root, run};
 
-const TARGETS: [&str; 7] =
-    ["kafka", "doorway", "gossip", "control", "replication", "log-files", "metadata-files"];
+const TARGETS: [&str; 8] =
+    ["kafka", "large-requests", "doorway", "gossip", "control", "replication", "log-files", "metadata-files"];
 const DEFAULT_SECONDS: u32 = 60;
 
 /// What cargo-fuzz passes when it is told to use no sanitizer.

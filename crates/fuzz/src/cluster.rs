@@ -119,9 +119,20 @@ impl<'a> Cluster<'a> {
         self.brokers[broker].as_ref().is_some_and(|broker| broker.serving)
     }
 
+    pub fn partitions(&self) -> usize {
+        self.brokers.iter().flatten().map(|it| it.control.image().partition_count()).max().unwrap_or(0)
+    }
+
     /// Sends a request on a connection of its own. The answer, if one comes before any time has passed.
     pub fn ask(&mut self, broker: usize, request: Bytes) -> Option<Bytes> {
-        let request = Request::parse(request).ok().filter(|_| self.is_serving(broker))?;
+        self.submit(broker, Request::parse(request).ok()?)
+    }
+
+    /// The same for a request that has been parsed.
+    pub fn submit(&mut self, broker: usize, request: Request) -> Option<Bytes> {
+        if !self.is_serving(broker) {
+            return None;
+        }
         let connection = ConnectionId(self.new_number());
         self.tell_data(broker, DataInput::ClientConnected(connection, address_of(99).into()));
         self.tell_data(broker, DataInput::ClientRequest(connection, request));

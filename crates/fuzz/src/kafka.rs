@@ -6,20 +6,24 @@ use std::time::Duration;
 use bytes::Bytes;
 use kafka_protocol::messages::*;
 use kafka_protocol::protocol::{Request, StrBytes};
-use shoal_records::Codec;
+use shoal_base::BatchHeader;
+use shoal_metadata::Topic;
+use shoal_records::{Codec, MAX_INFLATED_BYTES};
 
 use crate::checksums::seal_batches;
+use crate::cost::{Cost, thread_cpu};
 use crate::files::{RECORDS, lone_broker, used_disks};
-use crate::requests::{TOPICS, WRITTEN_AT, create, encode, encode_as, fetch, find_time, name, produce};
+use crate::requests::{TOPICS, WRITTEN_AT, create, encode, encode_as, fetch, find_time, name, produce, with};
 
-/// A default message with some fields changed.
-macro_rules! with {
-        ($kind:ty $(, $field:ident: $value:expr)*) => {{
-            let mut message = <$kind>::default();
-            $(message.$field = $value;)*
-            message
-        }};
-    }
+/// What any request may cost, and what each of its bytes and each of the cluster's partitions adds. The times
+/// are several times what a build with coverage needs. They are to catch work that grows faster than its input.
+const ANY_REQUEST: Cost = Cost { cpu: Duration::from_secs(1), memory: 2 << 20 };
+const EACH_BYTE: Cost = Cost { cpu: Duration::from_micros(3), memory: 256 };
+const EACH_PARTITION: Cost = Cost { cpu: Duration::from_micros(200), memory: 4 << 10 };
+/// Decompressing has limits of its own, which a small request can reach.
+const DECOMPRESSING: Cost = Cost { cpu: Duration::from_secs(10), memory: 3 * MAX_INFLATED_BYTES };
+/// As in the server.
+const TIME_TO_DECOMPRESS: Duration = Duration::from_millis(500);
 
 pub fn run(mut input: &[u8]) {
     let mut frames = Vec::new();
@@ -30,19 +34,54 @@ pub fn run(mut input: &[u8]) {
         frames.push(Bytes::from(frame));
         input = rest;
     }
+    send_all(frames);
+}
+
+/// Sends each frame on a connection of its own, and holds it to a limit that follows its size.
+pub fn send_all(frames: Vec<Bytes>) {
     // Starting a broker costs far more than turning a request away.
-    frames.retain(|frame| shoal_node::Request::parse(frame.clone()).is_ok());
-    if frames.is_empty() {
-        return;
-    }
-    let mut cluster = lone_broker(used_disks());
+    let mut cluster = None;
+    // Work can outlast its request, so a later request's limit includes what the earlier ones were allowed.
+    let (mut limit, mut partitions) = (ANY_REQUEST, 0);
+    let mut allow = |each: Cost, count: usize| {
+        limit = Cost { cpu: limit.cpu + each.cpu * count as u32, memory: limit.memory + each.memory * count };
+        limit
+    };
     for frame in frames {
-        cluster.ask(0, frame);
-        cluster.pass(Duration::from_millis(10));
+        let key = frame.first_chunk().and_then(|&key| ApiKey::try_from(i16::from_be_bytes(key)).ok());
+        let what = format!("a request of {} bytes for {key:?}", frame.len());
+        allow(DECOMPRESSING, usize::from(key == Some(ApiKey::Produce) && is_compressed(&frame)));
+        let (limit, mut request) = (allow(EACH_BYTE, frame.len()), None);
+        Cost::of(|| request = parse(frame)).assert_within(limit, &format!("parsing {what}"));
+        let Some(request) = request else { continue };
+
+        let cluster = cluster.get_or_insert_with(|| lone_broker(used_disks()));
+        let cost = Cost::of(|| {
+            cluster.submit(0, request);
+            cluster.pass(Duration::from_millis(10));
+        });
+        // A request that only tries out a new topic does the work of placing it, and leaves no partitions.
+        let places = matches!(key, Some(ApiKey::CreateTopics | ApiKey::CreatePartitions));
+        let involved = cluster.partitions().max(if places { Topic::MOST_PARTITIONS as usize / 8 } else { 0 });
+        cost.assert_within(allow(EACH_PARTITION, involved.saturating_sub(partitions)), &what);
+        partitions = partitions.max(involved);
     }
-    cluster.pass(Duration::from_secs(1));
+    let Some(mut cluster) = cluster else { return };
+    let cost = Cost::of(|| cluster.pass(Duration::from_secs(1)));
+    cost.assert_within(allow(EACH_PARTITION, cluster.partitions()), "the second after the requests");
     let answer = cluster.ask(0, encode(&MetadataRequest::default().with_topics(None), 12));
     assert!(answer.is_some(), "a client has put the broker out of service");
+}
+
+fn parse(frame: Bytes) -> Option<shoal_node::Request> {
+    let until = thread_cpu() + TIME_TO_DECOMPRESS;
+    shoal_node::Request::parse_until(frame, &|| thread_cpu() > until).ok()
+}
+
+/// Whether anything in it looks like a compressed batch.
+fn is_compressed(frame: &[u8]) -> bool {
+    let mut headers = (0..frame.len()).filter_map(|at| BatchHeader::read(&frame[at..]).ok());
+    headers.any(|header| Codec::of(header) != Ok(Codec::None))
 }
 
 /// Every version of every API: empty, and where the API has arguments, with some that make sense.

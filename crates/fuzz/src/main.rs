@@ -2,16 +2,11 @@
 
 #![no_main]
 
-use std::alloc::System;
 use std::path::PathBuf;
 use std::sync::LazyLock;
 use std::{env, fs};
 
 use shoal_fuzz::{TARGETS, Target};
-
-/// libFuzzer's own limit on allocations needs a sanitizer, and those need a nightly compiler.
-#[global_allocator]
-static MEMORY: cap::Cap<System> = cap::Cap::new(System, 512 << 20);
 
 static TARGET: LazyLock<&Target> = LazyLock::new(|| {
     let name = env::var("SHOAL_FUZZ_TARGET").unwrap_or_default();
@@ -25,4 +20,4 @@ fn sow() {
     }
 }
 
-libfuzzer_sys::fuzz_target!(init: sow(), |input: &[u8]| (TARGET.run)(input));
+libfuzzer_sys::fuzz_target!(init: sow(), |input: &[u8]| TARGET.run(input));

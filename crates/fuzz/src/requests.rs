@@ -16,6 +16,16 @@ pub const TOPICS: [&str; 2] = ["a", "b"];
 pub const BY_NAME: i16 = 12;
 pub const WRITTEN_AT: i64 = 1_800_000_000_000;
 
+/// A default message with some fields changed.
+macro_rules! with {
+    ($kind:ty $(, $field:ident: $value:expr)* $(,)?) => {{
+        let mut message = <$kind>::default();
+        $(message.$field = $value;)*
+        message
+    }};
+}
+pub(crate) use with;
+
 /// `None` if that version cannot say it.
 pub fn encode_as<R: Request>(request: &R, version: i16) -> Option<Bytes> {
     let header = RequestHeader::default().with_request_api_key(R::KEY).with_request_api_version(version);

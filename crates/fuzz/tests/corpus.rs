@@ -10,7 +10,7 @@ use shoal_fuzz::TARGETS;
 fn every_seed_passes() {
     for target in TARGETS {
         for (number, seed) in (target.seeds)().iter().enumerate() {
-            assert!(catch_unwind(|| (target.run)(seed)).is_ok(), "seed {number} of {}", target.name);
+            assert!(catch_unwind(|| target.run(seed)).is_ok(), "seed {number} of {}", target.name);
         }
     }
 }
@@ -21,7 +21,7 @@ fn what_was_found_stays_fixed() {
         let folder = folder.unwrap();
         let target = TARGETS.iter().find(|target| folder.file_name() == target.name).unwrap();
         for path in fs::read_dir(folder.path()).unwrap().map(|file| file.unwrap().path()) {
-            assert!(catch_unwind(|| (target.run)(&fs::read(&path).unwrap())).is_ok(), "{}", path.display());
+            assert!(catch_unwind(|| target.run(&fs::read(&path).unwrap())).is_ok(), "{}", path.display());
         }
     }
 }

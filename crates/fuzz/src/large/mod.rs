@@ -1,0 +1,36 @@
+//! Requests of megabytes, from inputs of a few bytes.
+//!
+//! Work that grows with the square of a request shows only in a large one, and a fuzzer that edits bytes never
+//! gets there: it would have to keep every length right on the way. So here the input gives a request's shape,
+//! eight bytes for each: the API and version, how long its names and lists are, and whether entries repeat.
+
+mod requests;
+mod shape;
+
+use self::shape::Shape;
+use crate::kafka;
+
+/// Enough for one request to leave state, and for the next to ask about it.
+const MOST_REQUESTS: usize = 3;
+
+pub fn run(input: &[u8]) {
+    let shapes = input.as_chunks().0.iter().take(MOST_REQUESTS).map(Shape::read);
+    let mut frames = Vec::new();
+    for shape in shapes {
+        frames.extend(requests::prelude(&shape));
+        frames.extend(requests::build(&shape));
+    }
+    kafka::send_all(frames);
+}
+
+/// For every API: a huge name over a long list, and then modest sizes, which leave the rest to the fuzzer.
+pub fn seeds() -> Vec<Vec<u8>> {
+    let apis = (0..shoal_api::supported_versions().count() as u8).map(|api| {
+        [
+            [api, shape::BY_NAME, 21, 0, 15, 0, shape::DISTINCT, 0],
+            [api, shape::BY_NAME, 7, 5, 5, 3, shape::DISTINCT, 1],
+            [api, shape::BY_NAME, 0, 5, 5, 3, shape::REAL, 0],
+        ]
+    });
+    apis.flatten().map(Vec::from).collect()
+}
