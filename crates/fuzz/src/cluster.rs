@@ -11,8 +11,8 @@ use shoal_disk::MemoryDisk;
 use shoal_metadata::{Endpoint, Registration};
 use shoal_node::storage::Limits;
 use shoal_node::{
-    Config, ConnectionId, ControlInput, ControlOutput, ControlPlane, DataInput, DataOutput, DataPlane, Knock,
-    LinkId, Request,
+    Config, ConnectionId, ControlInput, ControlOutput, ControlPlane, DataInput, DataOutput, DataPlane,
+    FromData, Knock, LinkId, Request, ToData,
 };
 
 /// Deadlines are rounded up to this, so that one turn serves several.
@@ -52,6 +52,16 @@ struct Broker {
 enum Input {
     Control(ControlInput),
     Data(DataInput),
+}
+
+impl Input {
+    fn is_admin(&self) -> bool {
+        matches!(
+            self,
+            Self::Control(ControlInput::Data(FromData::Admin(..)))
+                | Self::Data(DataInput::Control(ToData::AdminReply(..)))
+        )
+    }
 }
 
 impl<'a> Cluster<'a> {
@@ -175,16 +185,22 @@ impl<'a> Cluster<'a> {
         for _ in 0..MOST_TURNS {
             let Some((to, input)) = self.inputs.pop_front() else { return };
             let Some(broker) = &mut self.brokers[to] else { continue };
-            match input {
-                Input::Control(input) => {
-                    broker.control.handle(self.now, input);
-                    self.turn_control(to);
-                }
-                Input::Data(input) => {
-                    broker.data.handle(self.now, input);
-                    self.turn_data(to);
+            let (is_control, is_admin) = (matches!(input, Input::Control(_)), input.is_admin());
+            // One request can have thousands of steps, which a real loop takes from its mail in one turn.
+            let is_alike = |(next_to, next): &mut (usize, Input)| {
+                is_admin
+                    && *next_to == to
+                    && next.is_admin()
+                    && matches!(next, Input::Control(_)) == is_control
+            };
+            let alike = std::iter::from_fn(|| self.inputs.pop_front_if(is_alike).map(|(_, next)| next));
+            for input in [input].into_iter().chain(alike) {
+                match input {
+                    Input::Control(input) => broker.control.handle(self.now, input),
+                    Input::Data(input) => broker.data.handle(self.now, input),
                 }
             }
+            if is_control { self.turn_control(to) } else { self.turn_data(to) }
         }
         panic!("the brokers spin");
     }

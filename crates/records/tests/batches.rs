@@ -61,6 +61,15 @@ fn a_bomb_is_refused() {
 }
 
 #[test]
+fn decompressing_stops_when_the_time_is_up() {
+    for codec in [Codec::Gzip, Codec::Lz4, Codec::Zstd] {
+        let mut allowance = Allowance { bytes: usize::MAX, is_overdue: &|| true };
+        assert_eq!(validate(&sample(codec, 3, 5), &mut allowance).err(), Some(RecordError::TooSlow));
+        assert!(validate(&sample(Codec::None, 3, 5), &mut allowance).is_ok());
+    }
+}
+
+#[test]
 fn batches_share_one_allowance() {
     let (batch, mut allowance) = (sample(Codec::Gzip, 10, 1000), Allowance::of(15_000));
     assert!(validate(&batch, &mut allowance).is_ok());

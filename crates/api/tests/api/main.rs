@@ -6,6 +6,7 @@ mod cluster;
 mod costs;
 mod fetch;
 mod groups;
+mod limits;
 mod locked;
 mod login;
 mod metadata;

@@ -15,6 +15,8 @@ use crate::{leadership, placement, words};
 pub const MOST_COPIES: usize = 16;
 /// Every broker keeps all partitions' metadata in memory.
 const MOST_PARTITIONS_IN_CLUSTER: usize = 1_000_000;
+/// A copy takes memory even while it is empty, and this many take about 300 MB.
+const MOST_COPIES_ON_A_BROKER: usize = 200_000;
 
 struct Assignment {
     lists: Vec<Vec<BrokerId>>,
@@ -116,8 +118,11 @@ fn assign(
             let count = count.unwrap_or(image.settings().default_partitions);
             check_count(image, growing, count as usize)?;
             let copies = choose_copies(image, copies)?;
-            let layout = layout.get_or_insert_with(|| Layout::of(image));
-            Ok(Assignment { lists: placement::place(layout, growing, count, copies), by_hand: false })
+            let mut placed = layout.take().unwrap_or_else(|| Layout::of(image));
+            let lists = placement::place(&mut placed, growing, count, copies);
+            check_room(&placed, &lists)?;
+            *layout = Some(placed);
+            Ok(Assignment { lists, by_hand: false })
         }
         NewPartitions::Assigned(lists) => {
             check_count(image, growing, lists.len())?;
@@ -133,7 +138,12 @@ fn assign(
                     return refuse(RefusalKind::InvalidAssignment, "List a live broker for every partition.");
                 }
             }
-            *layout = None;
+            let mut placed = layout.take().unwrap_or_else(|| Layout::of(image));
+            for brokers in &lists {
+                placed.add(&placed.seats(brokers.iter().copied()));
+            }
+            check_room(&placed, &lists)?;
+            *layout = Some(placed);
             Ok(Assignment { lists, by_hand: true })
         }
     }
@@ -150,6 +160,19 @@ fn check_count(image: &Image, growing: Option<&Topic>, new: usize) -> Answer {
         ));
     }
     Ok(())
+}
+
+/// The layout already holds the new partitions, whose brokers `lists` names.
+fn check_room(layout: &Layout, lists: &[Vec<BrokerId>]) -> Answer {
+    let mut overfull = layout.hosts.iter().filter(|host| host.copies as usize > MOST_COPIES_ON_A_BROKER);
+    let Some(host) = overfull.find(|host| lists.iter().any(|brokers| brokers.contains(&host.id))) else {
+        return Ok(());
+    };
+    let message = format!(
+        "Broker {} would hold more than {MOST_COPIES_ON_A_BROKER} replicas; add brokers, or delete a topic.",
+        host.id
+    );
+    refuse(RefusalKind::InvalidPartitions, message)
 }
 
 /// Brokers that are down count, so that a topic made during an outage is whole after it.

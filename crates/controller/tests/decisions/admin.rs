@@ -73,6 +73,37 @@ fn a_request_sees_those_before_it_but_not_their_rehearsals() {
 }
 
 #[test]
+fn costly_requests_are_decided_a_few_at_a_time_and_a_backlog_is_turned_away() {
+    let mut world = World::new(3, 3);
+    for _ in 0..1000 {
+        world.controller.handle_admin(0, Admin::Rehearse(Box::new(create("t", placed(30_000, 3)))));
+    }
+    let mut replies = world.commit();
+    assert_eq!(replies, [Ok(()); 2]);
+    assert_eq!(world.commit(), [], "the controller rests");
+
+    let began = world.now.at;
+    while replies.len() < 1000 {
+        world.now.at = world.controller.deadline().expect("requests are waiting");
+        replies.extend(world.commit());
+    }
+    assert_eq!((world.now.at - began).as_secs(), 8);
+    assert_eq!(replies.last(), Some(&Err(RefusalKind::NoController)));
+    assert_eq!(world.admin(create("t", placed(3, 3))), Ok(()));
+}
+
+#[test]
+fn no_broker_is_given_more_replicas_than_it_can_hold() {
+    let mut world = World::new(3, 3);
+    assert_eq!(world.admin(create("large", placed(199_999, 3))), Ok(()));
+    let by_hand = NewPartitions::Assigned(vec![ids([1]); 2]);
+    for too_many in [placed(2, 3), by_hand] {
+        assert_eq!(world.admin(create("more", too_many)), Err(RefusalKind::InvalidPartitions));
+    }
+    assert_eq!(world.admin(create("more", placed(1, 3))), Ok(()));
+}
+
+#[test]
 fn a_topic_made_again_is_another_topic() {
     let mut world = World::with_one_partition(4);
     let old = world.image.topic_named("t").unwrap().clone();

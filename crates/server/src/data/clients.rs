@@ -100,6 +100,7 @@ pub struct Clients {
     resting: BTreeSet<(Moment, u64)>,
     /// Whether anyone was passed over in the last turn.
     has_line: bool,
+    newest_first: bool,
     accounts: Accounts,
     totals: Totals,
     congested: bool,
@@ -117,6 +118,7 @@ impl Clients {
             wanting_room: VecDeque::new(),
             resting: BTreeSet::new(),
             has_line: false,
+            newest_first: false,
             accounts: Accounts::default(),
             totals: Totals::default(),
             congested: false,
@@ -214,7 +216,7 @@ impl Clients {
             }
         }
         if mem::take(&mut self.has_line) {
-            self.active.sort_by_cached_key(|id| self.seats.get(id).map(|seat| seat.place_in_line));
+            self.line_up(now);
         }
         for _ in 0..self.wanting_room.len() {
             if self.room() == 0 {
@@ -321,6 +323,19 @@ impl Clients {
         }
         if let Some(until) = rests_until {
             self.rest(id, until);
+        }
+    }
+
+    /// Puts the active clients in order, with those that were lately costly at the back. The others go oldest
+    /// first and newest first by turns. The first order starves nobody. The second lets a client past a crowd of
+    /// connections whose cost is not yet known.
+    fn line_up(&mut self, now: Moment) {
+        let place = |id: &u64| self.seats.get(id).map_or(now, |seat| seat.place_in_line);
+        self.active.sort_by_cached_key(place);
+        self.newest_first = !self.newest_first;
+        if self.newest_first {
+            let due = self.active.partition_point(|id| place(id) <= now);
+            self.active[..due].reverse();
         }
     }
 

@@ -9,6 +9,7 @@ use bytes::Bytes;
 use shoal_base::{Frame, earliest};
 use shoal_node::{ConnectionId, DataInput};
 
+use super::accounts::SLICE;
 use super::clients::{Clients, Limits};
 use crate::clock;
 use crate::events::{Reactor, Source};
@@ -35,6 +36,8 @@ struct Broker {
     seen: Vec<Seen>,
     /// The crew goes first in every turn.
     helped: bool,
+    /// The CPU time that handling a produce request takes.
+    produce_takes: Duration,
 }
 
 impl Broker {
@@ -53,6 +56,7 @@ impl Broker {
             scratch: Scratch::default(),
             seen: vec![],
             helped: false,
+            produce_takes: Duration::ZERO,
         }
     }
 
@@ -74,7 +78,15 @@ impl Broker {
         if self.helped {
             self.clients.read_ahead(now);
         }
-        self.clients.read(now, &mut self.scratch, &mut |input| inputs.push(input));
+        self.clients.read(now, &mut self.scratch, &mut |input| {
+            if matches!(&input, DataInput::ClientRequest(_, request) if request.pipelines())
+                && !self.produce_takes.is_zero()
+            {
+                let is_done = clock::cpu_limit(self.produce_takes);
+                while !is_done() {}
+            }
+            inputs.push(input);
+        });
         for (stream, from) in self.listener.accept(now) {
             inputs.extend(self.clients.admit(now, self.reactor.registry(), stream, from));
         }
@@ -114,6 +126,12 @@ impl Broker {
         assert_eq!(std::mem::take(&mut self.seen), expected);
         self.clients.flush(clock::moment());
         assert_eq!(self.clients.deadline(), None, "it would spin");
+    }
+
+    fn connect_as(&mut self, user: &str) -> (TcpStream, ConnectionId) {
+        let (socket, id) = self.connect(&[]);
+        self.clients.welcome(id, user.to_owned());
+        (socket, id)
     }
 
     fn reply(&mut self, id: ConnectionId, reply: impl Into<Bytes>) {
@@ -258,4 +276,78 @@ fn clients_beyond_the_limit_are_turned_away() {
     let mut second = TcpStream::connect(broker.address).unwrap();
     second.set_nonblocking(true).unwrap();
     broker.until(|_| matches!(second.read(&mut [0]), Ok(0)));
+}
+
+#[test]
+fn when_the_places_are_taken_whoever_has_most_makes_room() {
+    let mut broker = Broker::with(Limits { connections: 3, sasl: true, ..Limits::new(1000) });
+    let greedy = [(); 3].map(|()| broker.connect_as("greedy"));
+    let (_stranger, stranger) = broker.connect(&[]);
+    broker.expect(&[Seen::Gone(greedy[0].1)]);
+    let _modest = broker.connect_as("modest");
+    broker.expect(&[Seen::Gone(stranger)]);
+}
+
+#[test]
+fn when_memory_runs_short_a_user_cannot_hide_behind_many_connections() {
+    let mut broker = Broker::with(Limits { held_bytes: 20_000, ..Limits::new(1000) });
+    let mut hold = |user, bytes| {
+        let (mut socket, id) = broker.connect_as(user);
+        socket.write_all(&[&length_prefix(1 << 20)[..], &vec![0; bytes]].concat()).unwrap();
+        (0..20).for_each(|_| _ = broker.turn());
+        (socket, id)
+    };
+    let _modest = hold("modest", 5_000);
+    let greedy = [(); 4].map(|()| hold("greedy", 4_000));
+    broker.expect(&[Seen::Gone(greedy[0].1)]);
+}
+
+#[test]
+fn a_user_gets_one_slice_of_a_turn_however_many_connections_it_has() {
+    let mut broker = Broker { produce_takes: SLICE, ..Broker::new() };
+    let mut greedy = [(); 6].map(|()| broker.connect_as("greedy"));
+    let (mut socket, modest) = broker.connect_as("modest");
+    greedy.iter_mut().for_each(|(socket, _)| socket.write_all(PRODUCE).unwrap());
+    socket.write_all(ASK).unwrap();
+    broker.until(|broker| broker.seen.contains(&Seen::Ask(modest)));
+    assert!(broker.seen.len() <= 3, "{:?}", broker.seen);
+    broker.until(|broker| broker.seen.len() == 7);
+}
+
+#[test]
+fn a_newcomer_gets_past_a_costly_crowd_from_its_own_address() {
+    let mut broker = Broker { produce_takes: SLICE, ..Broker::new() };
+    let mut crowd = [(); 20].map(|()| broker.connect(&[]));
+    crowd.iter_mut().for_each(|(socket, _)| socket.write_all(PRODUCE).unwrap());
+    let (_socket, newcomer) = broker.connect(&[ASK]);
+    broker.until(|broker| broker.seen.contains(&Seen::Ask(newcomer)));
+    assert!(broker.seen.len() < 10, "{:?}", broker.seen);
+}
+
+#[test]
+fn a_connection_that_takes_a_whole_slice_rests_and_then_goes_on() {
+    let mut broker = Broker { produce_takes: 2 * SLICE, ..Broker::new() };
+    let (mut socket, id) = broker.connect(&[]);
+    socket.write_all(&PRODUCE.repeat(2)).unwrap();
+    let began = clock::moment();
+    broker.until(|broker| !broker.seen.is_empty());
+    broker.clients.flush(clock::moment());
+    assert!(broker.clients.deadline().is_some_and(|rests_until| rests_until > began + 6 * SLICE));
+    broker.until(|broker| broker.seen == [Seen::Produce(id); 2]);
+}
+
+#[test]
+fn a_user_does_not_escape_its_rests_by_connecting_again() {
+    let mut broker = Broker { produce_takes: 14 * SLICE, ..Broker::new() };
+    let (mut socket, id) = broker.connect_as("greedy");
+    socket.write_all(PRODUCE).unwrap();
+    let began = clock::moment();
+    broker.until(|broker| !broker.seen.is_empty());
+    broker.clients.close(id);
+
+    let (mut socket, id) = broker.connect_as("greedy");
+    socket.write_all(ASK).unwrap();
+    broker.until(|broker| broker.seen.contains(&Seen::Ask(id)));
+    // The work, and as much of twice that as goes beyond its credit of a second.
+    assert!(clock::moment() - began > 3 * broker.produce_takes - Duration::from_secs(1));
 }

@@ -108,13 +108,13 @@ fn withstands(attack: impl FnOnce(&Cluster)) {
     assert_eq!(cluster.end_offset("trips"), 1, "only the sound record is stored");
 }
 
-fn peak_memory_mb(cluster: &Cluster) -> usize {
+pub fn peak_memory_mb(cluster: &Cluster) -> usize {
     let status = std::fs::read_to_string(format!("/proc/{}/status", cluster.process(0).id())).unwrap();
     let peak = status.lines().find_map(|line| line.strip_prefix("VmHWM:")?.strip_suffix("kB"));
     peak.unwrap().trim().parse::<usize>().unwrap() >> 10
 }
 
-fn framed(bytes: &[u8]) -> Vec<u8> {
+pub fn framed(bytes: &[u8]) -> Vec<u8> {
     [&(bytes.len() as u32).to_be_bytes(), bytes].concat()
 }
 
@@ -126,14 +126,14 @@ fn request(key: i16, version: i16, body: &[&[u8]]) -> Vec<u8> {
     )
 }
 
-fn send(address: SocketAddr, bytes: &[u8]) -> TcpStream {
+pub fn send(address: SocketAddr, bytes: &[u8]) -> TcpStream {
     let mut socket = TcpStream::connect(address).unwrap();
     socket.set_read_timeout(Some(PATIENCE)).unwrap();
     socket.write_all(bytes).unwrap();
     socket
 }
 
-fn answer_before_close(mut socket: TcpStream) -> Vec<u8> {
+pub fn answer_before_close(mut socket: TcpStream) -> Vec<u8> {
     let mut answer = Vec::new();
     if let Err(error) = socket.read_to_end(&mut answer) {
         assert_eq!(error.kind(), ErrorKind::ConnectionReset, "the connection should have been closed");
@@ -141,14 +141,14 @@ fn answer_before_close(mut socket: TcpStream) -> Vec<u8> {
     answer
 }
 
-fn batch(codec: Codec, records: usize, value_bytes: usize) -> Bytes {
+pub fn batch(codec: Codec, records: usize, value_bytes: usize) -> Bytes {
     let (mut builder, zeros) = (BatchBuilder::default(), vec![0; value_bytes]);
     (0..records).for_each(|_| builder.push(0, None, Some(&zeros)));
     Bytes::copy_from_slice(&builder.finish(codec, None))
 }
 
 /// The error that the batch is refused with.
-fn produce(cluster: &Cluster, batch: Bytes) -> Option<ResponseError> {
+pub fn produce(cluster: &Cluster, batch: Bytes) -> Option<ResponseError> {
     let code = cluster.ask(async |client| {
         // Waits for the leader to be ready, so that what follows needs no retry.
         client.end_offset("trips", 0).await?;

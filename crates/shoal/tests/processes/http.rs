@@ -12,7 +12,7 @@ use crate::harness::{Cluster, Folder, eventually};
 use crate::logins::{ADMIN_PASSWORD, with_passwords};
 
 /// The status code and the body.
-fn get(cluster: &Cluster, scheme: &str, path: &str, options: &[&str]) -> (u16, String) {
+pub fn get(cluster: &Cluster, scheme: &str, path: &str, options: &[&str]) -> (u16, String) {
     let url = format!("{scheme}://{}{path}", cluster.layout().http_address(0).unwrap());
     let curl = Command::new("curl")
         .args(["-s", "--noproxy", "*", "-w", "%{http_code}", &url])
