@@ -1,7 +1,7 @@
 //! Requests that wait for the controller. One is answered only when this broker's own image shows the
 //! outcome, so a client that creates a topic here can use it here at once.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -9,6 +9,7 @@ use shoal_base::{Moment, Now};
 use shoal_metadata::{Admin, Image, NewPartitions, Reply, Topic};
 use shoal_wire::{Encodable, ErrorCode};
 
+use super::named_twice;
 use crate::alarms::Alarms;
 use crate::connections::{Connections, Responder};
 use crate::failure::Failure;
@@ -71,6 +72,7 @@ impl Errands {
         mut steps: Vec<Result<Admin, Failure>>,
         response: impl FnOnce(&Image, Outcomes) -> R + Send + 'static,
     ) {
+        refuse_repeats(&mut steps);
         let room = if self.memory > MAX_MEMORY { 0 } else { MAX_STEPS - self.tokens.len() };
         for step in steps.iter_mut().filter(|step| step.is_ok()).skip(room) {
             *step = Err(Failure::new(ErrorCode::ThrottlingQuotaExceeded, "Too many changes are under way."));
@@ -164,6 +166,24 @@ impl Errands {
 
     fn next_visible(&self, image: &Image) -> Option<ConnectionId> {
         self.answered.iter().copied().find(|connection| self.errands[connection].index <= image.index)
+    }
+}
+
+/// Four bytes of a request can name a partition, and a step takes a kilobyte on its way to the controller and
+/// back. So each partition gets one step, and a request's cost is bounded by what the cluster holds.
+fn refuse_repeats(steps: &mut [Result<Admin, Failure>]) {
+    let mut seen = BTreeSet::new();
+    for step in steps {
+        if let Ok(
+            Admin::DeleteRecords { partition, .. }
+            | Admin::Reassign { partition, .. }
+            | Admin::ElectPreferred(partition)
+            | Admin::ElectUnvouched(partition),
+        ) = step
+            && !seen.insert(*partition)
+        {
+            *step = Err(named_twice());
+        }
     }
 }
 

@@ -106,6 +106,7 @@ pub struct Clients {
     congested: bool,
     crowding: Complaint,
     nonsense: Complaint,
+    slowness: Complaint,
 }
 
 impl Clients {
@@ -124,6 +125,7 @@ impl Clients {
             congested: false,
             crowding: Complaint::default(),
             nonsense: Complaint::default(),
+            slowness: Complaint::default(),
         }
     }
 
@@ -322,6 +324,13 @@ impl Clients {
             Err(error) => return self.disconnect(id, &error, handle),
         }
         if let Some(until) = rests_until {
+            if self.slowness.is_due() {
+                let address = self.seats[&id].client.address;
+                tracing::warn!(
+                    "client {address} kept this broker busy for {took:.0?}, and must wait {:.0?}",
+                    until - ended
+                );
+            }
             self.rest(id, until);
         }
     }

@@ -3,7 +3,7 @@
 //! These tests look at the broker's CPU time, at its memory and at the order of answers. None of those depends
 //! on how busy the machine is.
 
-use std::io::{Read, Write};
+use std::io::{self, Read, Write};
 use std::net::TcpStream;
 use std::time::Duration;
 
@@ -26,8 +26,9 @@ fn a_fetch_of_many_partitions_under_a_long_name_is_turned_away() {
     let cluster = lone_broker();
     let request =
         frame(&FetchRequest::default().with_topics(vec![fetch_topic("a".repeat(4_000_000), 60_000)]), 12);
-    let cpu =
-        cpu_of(&cluster, || assert_eq!(answer_before_close(send(cluster.layout().address(0), &request)), []));
+    let cpu = cpu_of(&cluster, || {
+        assert_eq!(answer_before_close(send(cluster.layout().address(0), &request)), [0; 0])
+    });
     assert!(cpu < Duration::from_secs(2), "it took {cpu:?}");
     write_a_record(&cluster);
 }
@@ -35,14 +36,19 @@ fn a_fetch_of_many_partitions_under_a_long_name_is_turned_away() {
 #[test]
 fn idle_connections_keep_little_in_fetch_sessions() {
     let cluster = lone_broker();
-    let topics = (0..12_000).map(|number| fetch_topic(format!("{number:a>1000}"), 1));
-    let request = frame(&FetchRequest::default().with_session_epoch(0).with_topics(topics.collect()), 12);
     let before_mb = peak_memory_mb(&cluster);
-    let _idle = [(); 36].map(|()| {
-        let mut socket = send(cluster.layout().address(0), &request);
-        read_answer(&mut socket);
-        socket
-    });
+    let mut idle = Vec::new();
+    for name_bytes in [30_000, 1000] {
+        let topics =
+            (0..20_000_000 / name_bytes).map(|number| fetch_topic(format!("{number:a>name_bytes$}"), 1));
+        let request = frame(&FetchRequest::default().with_session_epoch(0).with_topics(topics.collect()), 12);
+        for _ in 0..24 {
+            let mut socket = send(cluster.layout().address(0), &request);
+            // An answer and a closed connection will both do.
+            _ = read_answer(&mut socket);
+            idle.push(socket);
+        }
+    }
     let grown_mb = peak_memory_mb(&cluster) - before_mb;
     assert!(grown_mb < 400, "the broker grew by {grown_mb} MB");
 }
@@ -65,26 +71,26 @@ fn requests_that_wait_behind_a_long_poll_count_for_what_they_take_decoded() {
 
 #[test]
 fn a_pipeline_of_decompression_bombs_does_not_hold_up_a_writer() {
-    writer_overtakes_bombs(1, 60);
+    writer_overtakes_bombs(1, 100);
 }
 
 #[test]
 fn nor_do_bombs_on_many_connections() {
-    writer_overtakes_bombs(30, 20);
+    writer_overtakes_bombs(100, 1);
 }
 
-/// Each bomb is a few kilobytes that take long to decompress. Most are still unanswered when a write has been.
+/// The bombs are for a topic that does not exist, so they take no rights. Most are still unanswered when a write has been.
 fn writer_overtakes_bombs(connections: usize, bombs_each: usize) {
     let cluster = lone_broker();
-    let bombs = produce_frame(gzip_batch(&empty_blocks(4_000))).repeat(bombs_each);
+    let bombs = produce_frame(bomb(), "none").repeat(bombs_each);
     let mut attackers = Vec::from_iter((0..connections).map(|_| send(cluster.layout().address(0), &[])));
     let mut writer = send(cluster.layout().address(0), &[]);
-    let write = produce_frame(batch(Codec::None, 1, 100));
+    let write = produce_frame(batch(Codec::None, 1, 100), "trips");
     attackers.iter_mut().for_each(|socket| socket.write_all(&bombs).unwrap());
-    let answer_bytes = read_answer(&mut attackers[0]);
-    for _ in 0..3 {
+    let answer_bytes = read_answer(&mut attackers[0]).unwrap();
+    for _ in 0..2 {
         writer.write_all(&write).unwrap();
-        read_answer(&mut writer);
+        read_answer(&mut writer).unwrap();
     }
     let unread_bytes = attackers.iter().map(|socket| rustix::io::ioctl_fionread(socket).unwrap() as usize);
     let answered = 1 + unread_bytes.sum::<usize>() / answer_bytes;
@@ -94,8 +100,11 @@ fn writer_overtakes_bombs(connections: usize, bombs_each: usize) {
 #[test]
 fn a_batch_that_takes_long_to_yield_nothing_is_given_up_on() {
     let cluster = lone_broker();
-    let stream = empty_blocks(30_000_000);
-    let cpu = cpu_of(&cluster, || assert!(produce(&cluster, gzip_batch(&stream)).is_some()));
+    // The decoder builds its tables anew for each block.
+    let (gzip_header, four_empty_blocks) =
+        ([0x1f, 0x8b, 8, 0, 0, 0, 0, 0, 0, 0], [0x02, 0x08, 0x20, 0x80, 0x00]);
+    let stream = [&gzip_header[..], &four_empty_blocks.repeat(6_000_000)].concat();
+    let cpu = cpu_of(&cluster, || assert!(produce(&cluster, batch_around(Codec::Gzip, &stream)).is_some()));
     assert!(cpu < Duration::from_secs(5), "it took {cpu:?}");
 }
 
@@ -110,7 +119,7 @@ fn rehearsals_of_huge_topics_do_not_hold_up_the_controller() {
     };
     let request =
         CreateTopicsRequest::default().with_validate_only(true).with_topics((0..50_000).map(huge).collect());
-    read_answer(&mut send(cluster.layout().address(0), &frame(&request, 7)));
+    read_answer(&mut send(cluster.layout().address(0), &frame(&request, 7))).unwrap();
     cluster.create_topic("bills", 1);
 }
 
@@ -165,12 +174,12 @@ fn frame<R: Request>(request: &R, version: i16) -> Vec<u8> {
 }
 
 /// Returns its size.
-fn read_answer(socket: &mut TcpStream) -> usize {
+fn read_answer(socket: &mut TcpStream) -> io::Result<usize> {
     let mut length = [0; 4];
-    socket.read_exact(&mut length).unwrap();
+    socket.read_exact(&mut length)?;
     let mut answer = vec![0; u32::from_be_bytes(length) as usize];
-    socket.read_exact(&mut answer).unwrap();
-    length.len() + answer.len()
+    socket.read_exact(&mut answer)?;
+    Ok(length.len() + answer.len())
 }
 
 fn fetch_topic(name: String, partitions: i32) -> FetchTopic {
@@ -178,23 +187,29 @@ fn fetch_topic(name: String, partitions: i32) -> FetchTopic {
     FetchTopic::default().with_topic(TopicName(name.into())).with_partitions(partitions.collect())
 }
 
-fn produce_frame(batch: Bytes) -> Vec<u8> {
+fn produce_frame(batch: Bytes, topic: &'static str) -> Vec<u8> {
     let topic = TopicProduceData::default()
-        .with_name(TopicName("trips".into()))
+        .with_name(TopicName(topic.into()))
         .with_partition_data(vec![PartitionProduceData::default().with_records(Some(batch))]);
     frame(&ProduceRequest::default().with_acks(-1).with_topic_data(vec![topic]), 9)
 }
 
-/// A gzip stream of about this many bytes, for each of which the decoder builds its tables anew.
-fn empty_blocks(bytes: usize) -> Vec<u8> {
-    let header = [0x1f, 0x8b, 8, 0, 0, 0, 0, 0, 0, 0];
-    let four_blocks = [0x02, 0x08, 0x20, 0x80, 0x00];
-    [&header[..], &four_blocks.repeat(bytes / four_blocks.len())].concat()
+/// One record with 30 million empty headers, in two kilobytes.
+fn bomb() -> Bytes {
+    let varint = |number: u32| {
+        let mut bytes = [0, 7, 14, 21].map(|shift| (number << 1 >> shift) as u8 | 0x80);
+        bytes[3] &= 0x7f;
+        bytes
+    };
+    let no_key_and_no_value = [0, 0, 0, 1, 1];
+    let record = [&no_key_and_no_value[..], &varint(30_000_000), &vec![0; 60_000_000]].concat();
+    let records = [&varint(record.len() as u32)[..], &record].concat();
+    batch_around(Codec::Zstd, &zstd::bulk::compress(&records, 1).unwrap())
 }
 
 /// A batch with a sound header and checksum around any bytes.
-fn gzip_batch(stream: &[u8]) -> Bytes {
-    let mut bytes = [&batch(Codec::Gzip, 1, 1)[..61], stream].concat();
+fn batch_around(codec: Codec, stream: &[u8]) -> Bytes {
+    let mut bytes = [&batch(codec, 1, 1)[..61], stream].concat();
     let length = bytes.len() as u32 - 12;
     bytes[8..12].copy_from_slice(&length.to_be_bytes());
     let checksum = crc32c(&bytes[21..]);

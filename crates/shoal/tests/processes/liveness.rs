@@ -64,7 +64,8 @@ impl Frozen {
         let tasks = fs::read_dir(format!("/proc/{process}/task")).unwrap().flatten();
         let named = tasks
             .filter(|task| fs::read_to_string(task.path().join("comm")).is_ok_and(|it| it.trim() == name));
-        let thread = named.map(|task| task.file_name().to_str().unwrap().parse().unwrap()).min().unwrap();
+        let thread: libc::pid_t =
+            named.map(|task| task.file_name().to_str().unwrap().parse().unwrap()).min().unwrap();
         // SAFETY: these calls are given no pointer, and touch no memory of ours.
         unsafe {
             assert_eq!(libc::ptrace(libc::PTRACE_SEIZE, thread, 0usize, 0usize), 0, "ptrace is not allowed");
