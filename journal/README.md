@@ -53,6 +53,7 @@ what was measured and what is only reasoning. Read [the design](../docs/design.m
 
 - [peer-authentication](peer-authentication.md): brokers prove that they hold the secret.
 - [security](security.md): TLS, logins and rights, kept off the data thread where they are slow.
+- [request-costs](request-costs.md): time is measured and charged to a user, and memory is counted where it is kept.
 
 ## How we know
 

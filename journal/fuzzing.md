@@ -11,9 +11,10 @@ message of a fixed story, or which frame of a used disk, and what to do to it. C
 and the brokers run on, since a bad value often does its harm later and elsewhere. No corpus is checked in, and none
 goes stale when a format changes.
 
-| Target | What is edited | What must hold, besides no panic, overflow, spin or 512 MB in use |
+| Target | What is edited | What must hold, besides no panic, overflow, spin, or undue time or memory |
 |---|---|---|
-| `kafka` | A row of requests, seeded with every version of every API | The broker still answers |
+| `kafka` | A row of requests, seeded with every version of every API | The broker still answers, and no request costs too much for its size |
+| `large-requests` | The shapes of up to three requests: the lengths of their names and lists | The same ([request-costs](request-costs.md)) |
 | `doorway` | The peer handshake and signed datagrams | Nothing that was changed is accepted |
 | `gossip`, `control`, `replication` | What three brokers tell each other, behind the signature | |
 | `log-files`, `metadata-files` | A lone broker's files, raw or under their checksums | After raw damage, no record is served wrong |

@@ -40,8 +40,8 @@ impl Lobby {
         let reactor = Reactor::new()?;
         let listener = port.listen(reactor.registry())?;
         let (waiting, failure) = Default::default();
-        // Half of the files that admitted clients leave for peers and logs.
-        let max_waiting = MAX_WAITING.min(process::raise_open_file_limit() / 8);
+        // A quarter of the files that admitted clients leave for peers and logs.
+        let max_waiting = MAX_WAITING.min(process::raise_open_file_limit() / 16);
         Ok(Self { reactor, listener, certificates, waiting, max_waiting, last_id: 0, failure })
     }
 

@@ -16,6 +16,7 @@ use crate::certificates::Certificates;
 use crate::events::Source;
 use crate::net::Stream;
 use crate::peer::{Agreement, Channel, Encryption, Failure, Handshake, Lane, Secret, Step};
+use crate::process;
 
 /// Shorter than the kernel's first retry, so that fresh attempts take the place of its back-off.
 const CONNECT_WITHIN: Duration = Duration::from_millis(500);
@@ -25,6 +26,8 @@ const LINK_WITHIN: Duration = Duration::from_secs(1);
 const PROVE_WITHIN: Duration = Duration::from_secs(5);
 /// When they are taken the oldest goes, so squatters cannot keep a quick peer out.
 const MAX_STRANGERS: usize = 2048;
+/// They also get no more than one in this many open files, or they could keep the logs from being opened.
+const FILES_FOR_EACH_STRANGER: usize = 32;
 
 /// How long bytes may go unacknowledged. A stalled broker's kernel acknowledges until its window
 /// is full, which only data is likely to bring about; so data gets longer than a tolerated stall.
@@ -162,6 +165,7 @@ pub struct Doorway {
     last_id: u64,
     /// The accepted ones among the visits, oldest first.
     strangers: BTreeSet<u64>,
+    max_strangers: usize,
     expiries: BTreeSet<(Moment, u64)>,
     outcomes: Vec<Outcome>,
 }
@@ -169,7 +173,8 @@ pub struct Doorway {
 impl Doorway {
     pub fn new(secret: Secret, certificates: Option<Certificates>, me: Incarnation) -> Self {
         let (visits, strangers, expiries, outcomes) = Default::default();
-        Self { secret, certificates, me, visits, last_id: 0, strangers, expiries, outcomes }
+        let max_strangers = MAX_STRANGERS.min(process::raise_open_file_limit() / FILES_FOR_EACH_STRANGER);
+        Self { secret, certificates, me, visits, last_id: 0, strangers, max_strangers, expiries, outcomes }
     }
 
     pub fn would_encrypt(&self) -> bool {
@@ -185,7 +190,7 @@ impl Doorway {
     }
 
     pub fn admit(&mut self, now: Moment, registry: &Registry, stream: Stream, from: SocketAddr) {
-        if self.strangers.len() == MAX_STRANGERS
+        if self.strangers.len() >= self.max_strangers
             && let Some(&oldest) = self.strangers.first()
         {
             self.end(registry, oldest, Err(Trouble::Silence));
