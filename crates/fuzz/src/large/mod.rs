@@ -27,7 +27,7 @@ pub fn run(input: &[u8]) {
 pub fn seeds() -> Vec<Vec<u8>> {
     let apis = (0..shoal_api::supported_versions().count() as u8).map(|api| {
         [
-            [api, shape::BY_NAME, 21, 0, 15, 0, shape::DISTINCT, 0],
+            [api, shape::BY_NAME, 21, 0, 13, 0, shape::DISTINCT, 0],
             [api, shape::BY_NAME, 7, 5, 5, 3, shape::DISTINCT, 1],
             [api, shape::BY_NAME, 0, 5, 5, 3, shape::REAL, 0],
         ]

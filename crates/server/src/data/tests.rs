@@ -309,6 +309,10 @@ fn a_user_gets_one_slice_of_a_turn_however_many_connections_it_has() {
     let (mut socket, modest) = broker.connect_as("modest");
     greedy.iter_mut().for_each(|(socket, _)| socket.write_all(PRODUCE).unwrap());
     socket.write_all(ASK).unwrap();
+    let produced =
+        |broker: &Broker| broker.seen.iter().filter(|seen| matches!(seen, Seen::Produce(_))).count();
+    broker.until(|broker| produced(broker) > 0);
+    assert_eq!(produced(&broker), 1);
     broker.until(|broker| broker.seen.contains(&Seen::Ask(modest)));
     assert!(broker.seen.len() <= 3, "{:?}", broker.seen);
     broker.until(|broker| broker.seen.len() == 7);
