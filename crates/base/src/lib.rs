@@ -6,6 +6,7 @@ mod frame;
 mod ids;
 pub mod marks;
 mod retention;
+pub mod thresholds;
 mod time;
 
 pub use batch::{Batch, BatchError, BatchHeader, NewBatch, Sequence};
@@ -13,6 +14,7 @@ pub use encoding::{Undecodable, decode, decode_next, encode};
 pub use frame::Frame;
 pub use ids::{BrokerId, ClusterId, DiskId, Incarnation, LeaderEpoch, Offset, PartitionId, Sender, TopicId};
 pub use retention::Retention;
+pub use thresholds::Threshold;
 pub use time::{Moment, Now, earliest};
 
 /// The checksum of Kafka's record batches, and of everything that Shoal stores.

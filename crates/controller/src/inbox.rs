@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::mem;
 use std::time::Duration;
 
-use shoal_base::{BrokerId, Incarnation, Moment, Sender, earliest};
+use shoal_base::{BrokerId, Incarnation, Moment, Sender, Threshold, earliest, mark, threshold};
 use shoal_metadata::{Admin, Image, Refusal, RefusalKind, Request};
 
 use crate::in_sync;
@@ -15,7 +15,8 @@ const VERDICT_LIFE: Duration = Duration::from_millis(500);
 const ROUTINE_WAIT: Duration = Duration::from_millis(20);
 const MOST_VERDICTS: usize = 1024;
 /// Counted in partitions named. Beyond it requests are dropped, and their senders repeat them.
-const MOST_REQUESTED: usize = 1_000_000;
+const MOST_REQUESTED: Threshold<usize> =
+    threshold!("controller: partitions named by waiting requests", 1_000_000, 4);
 const MOST_ADMINS: usize = 250_000;
 /// A backlog of costly admin requests is turned away after this long, when their senders have given up.
 const LONGEST_BACKLOG: Duration = Duration::from_secs(8);
@@ -73,7 +74,8 @@ impl Inbox {
     }
 
     pub fn add_request(&mut self, now: Moment, from: Sender, request: Request) {
-        if self.requested >= MOST_REQUESTED {
+        mark!("controller: a request finds the inbox full", if self.requested >= MOST_REQUESTED.get());
+        if self.requested >= MOST_REQUESTED.get() {
             return;
         }
         self.requested += 1 + match &request {

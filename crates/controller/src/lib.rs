@@ -25,7 +25,7 @@ mod voters;
 
 use rand::SeedableRng;
 use rand::rngs::SmallRng;
-use shoal_base::{BrokerId, Incarnation, Moment, Now, Sender, earliest};
+use shoal_base::{BrokerId, Incarnation, Moment, Now, Sender, Threshold, earliest, threshold};
 use shoal_metadata::{Admin, Image, Record, Refusal, Request, words};
 
 use crate::admin::{Desk, EFFORT_A_DECISION, SizeLimit};
@@ -37,7 +37,7 @@ use crate::repair::Repair;
 use crate::resignation::Resignations;
 
 /// Admin requests wait for the next entry once one has this many records, so none holds up a verdict long.
-const RECORDS_WORTH_A_COMMIT: usize = 10_000;
+const RECORDS_WORTH_A_COMMIT: Threshold<usize> = threshold!("controller: records of an entry", 10_000, 8);
 
 #[derive(Debug, Default)]
 pub struct Decision {
@@ -128,7 +128,7 @@ impl Controller {
 
         let mut replies = Vec::new();
         let mut desk = Desk::new(&self.reports, &mut self.rng);
-        while draft.len() < RECORDS_WORTH_A_COMMIT
+        while draft.len() < RECORDS_WORTH_A_COMMIT.get()
             && desk.effort < EFFORT_A_DECISION
             && let Some((token, admin)) = self.inbox.next_admin(now.at)
         {

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use rand::SeedableRng;
 use rand::rngs::SmallRng;
-use shoal_base::{Moment, Now, Offset, PartitionId, earliest};
+use shoal_base::{Moment, Now, Offset, PartitionId, Threshold, earliest, mark, threshold};
 use shoal_metadata::{Delta, Image};
 use shoal_replication::{Replicas, Waiter};
 
@@ -18,7 +18,7 @@ use crate::topic::PARTITIONS;
 use crate::{Outcome, Question, Refusal, TOPIC, Ticket, home_of};
 
 /// Read in one poll, over all shards, so that loading never holds up producers for long.
-const LOAD_BYTES: usize = 64 << 10;
+const LOAD_BYTES: Threshold<usize> = threshold!("groups: bytes loaded in a poll", 64 << 10, 128);
 /// The rest before a log is read again grows with it, so that a partition that keeps refusing writes takes
 /// a small share of the broker's time.
 const REST: Duration = Duration::from_millis(250);
@@ -159,7 +159,7 @@ impl Coordinator {
         if !self.busy && self.deadline.is_none_or(|at| at > now.at) {
             return;
         }
-        let (image, mut allowance) = (&replicas.image().clone(), LOAD_BYTES);
+        let (image, mut allowance) = (&replicas.image().clone(), LOAD_BYTES.get());
         let world = &mut World { now, image, topics_version: self.topics_version, rng: &mut self.rng };
         for seat in self.seats.values_mut() {
             seat.load(world, replicas, &mut allowance);
@@ -171,6 +171,7 @@ impl Coordinator {
             }
         }
         self.busy = self.seats.values().any(|seat| matches!(seat.stage, Stage::Loading { .. }));
+        mark!("groups: loading takes several polls", if allowance == 0);
         self.deadline = match allowance {
             0 => Some(now.at),
             _ => earliest(self.seats.values().map(Seat::deadline)),
@@ -245,6 +246,7 @@ impl Seat {
     /// Memory may now be ahead of the log, and only the log can say what took effect.
     fn start_over(&mut self, now: Now, replicas: &Replicas, answers: &mut VecDeque<(Ticket, Outcome)>) {
         self.clear(answers);
+        mark!("groups: a coordinator starts over");
         let mib = replicas.leading(self.id).map_or(0, |leading| leading.log.bytes() >> 20);
         self.stage = Stage::Resting { until: now.at + REST + REST_PER_MIB * mib.min(100) as u32 };
     }

@@ -3,6 +3,8 @@
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
+use shoal_base::{Threshold, threshold};
+
 /// Of a group, member or instance.
 pub const LONGEST_ID: usize = 512;
 /// Of the text that a client may commit along with an offset.
@@ -26,4 +28,5 @@ pub const BROKER_BYTES: usize = 256 << 20;
 
 /// What a classic member may ask for. These are Kafka's defaults.
 pub const SESSIONS: RangeInclusive<Duration> = Duration::from_secs(6)..=Duration::from_secs(1800);
-pub const CONSUMER_SESSION: Duration = Duration::from_secs(45);
+pub const CONSUMER_SESSION: Threshold<Duration> =
+    threshold!("groups: session of a consumer", Duration::from_secs(45), Duration::from_secs(5));

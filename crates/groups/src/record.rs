@@ -4,13 +4,13 @@
 //! make sense by itself, and whoever writes several puts first the one that makes the others safe.
 
 use serde::{Deserialize, Serialize};
-use shoal_base::{PartitionId, decode, encode};
+use shoal_base::{PartitionId, Threshold, decode, encode, mark, threshold};
 use shoal_records::{BatchBuilder, Codec};
 
 /// Where Kafka's keys have their version. Tools that read Kafka's topic skip a version that they do not know.
 const MARK: [u8; 2] = *b"Sh";
 /// A batch ends at the first record that takes it past this.
-const BATCH_BYTES: usize = 512 << 10;
+const BATCH_BYTES: Threshold<usize> = threshold!("groups: bytes of a batch", 512 << 10, 32);
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub enum Key<'a> {
@@ -34,7 +34,8 @@ pub struct Unwritten(Vec<BatchBuilder>);
 
 impl Unwritten {
     pub fn push(&mut self, unix_ms: i64, group: &str, key: Key<'_>, value: Option<&[u8]>) {
-        if self.0.last().is_none_or(|batch| batch.size() > BATCH_BYTES) {
+        mark!("groups: a turn writes several batches", if self.0.len() > 1);
+        if self.0.last().is_none_or(|batch| batch.size() > BATCH_BYTES.get()) {
             self.0.push(BatchBuilder::default());
         }
         let key = [&MARK[..], &encode(&(group, key))].concat();

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use shoal_base::{Batch, Moment, earliest};
+use shoal_base::{Batch, Moment, Threshold, earliest, threshold};
 use shoal_records::Records;
 
 use crate::context::{Context, Turn, World};
@@ -13,7 +13,8 @@ use crate::limits::{GROUP_BYTES, SHARD_BYTES};
 use crate::record::read_key;
 use crate::{Answer, Question, Ticket};
 
-const SWEEP_EVERY: Duration = Duration::from_secs(600);
+const SWEEP_EVERY: Threshold<Duration> =
+    threshold!("groups: time between sweeps", Duration::from_secs(600), Duration::from_secs(1));
 
 #[derive(Default)]
 pub struct Shard {
@@ -130,7 +131,7 @@ impl Shard {
         if group.is_blank() {
             self.groups.remove(&name);
         } else {
-            self.next_sweep.get_or_insert(world.now.at + SWEEP_EVERY);
+            self.next_sweep.get_or_insert(world.now.at + SWEEP_EVERY.get());
         }
     }
 }

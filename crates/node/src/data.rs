@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use shoal_api::{self as api, Api, ConnectionId};
-use shoal_base::{Frame, Moment, Now, earliest};
+use shoal_base::{Frame, Moment, Now, earliest, mark};
 use shoal_disk::Disk;
 use shoal_replication::{self as replication, LinkId, Replicas};
 use shoal_storage::{Done, Identity, Job, Limits, Store};
@@ -131,6 +131,7 @@ impl DataPlane {
         self.replicas.poll(now, self.api.pace(now.at), &mut self.from_replicas);
         self.congested = self.replicas.disk_health(now).congested;
 
+        mark!("node: producers are held back for the disk", if self.congested);
         outputs.append(&mut self.outputs);
         outputs.extend(self.from_replicas.drain(..).map(|output| match output {
             replication::Output::Dial(address) => DataOutput::Dial(address),

@@ -5,9 +5,10 @@ use std::collections::VecDeque;
 use bytes::Bytes;
 use raft::{GetEntriesContext, RaftState, StorageError, eraftpb};
 use serde::{Deserialize, Serialize};
+use shoal_base::{Threshold, mark, threshold};
 
 /// Applied entries are dropped beyond either limit. Whoever needs an older one gets a snapshot.
-const KEPT_ENTRIES: usize = 1024;
+const KEPT_ENTRIES: Threshold<usize> = threshold!("quorum: entries in memory", 1024, 2);
 const KEPT_BYTES: usize = 2 << 20;
 
 /// Ordered as Raft compares the ends of logs.
@@ -108,8 +109,10 @@ impl Log {
 
     /// The newest applied entry stays whatever its size, because peers are about to ask for it.
     pub fn trim(&mut self, applied: u64) {
-        while (self.entries.len() > KEPT_ENTRIES || self.bytes > KEPT_BYTES) && self.base.index + 1 < applied
+        while (self.entries.len() > KEPT_ENTRIES.get() || self.bytes > KEPT_BYTES)
+            && self.base.index + 1 < applied
         {
+            mark!("quorum: an old entry leaves memory");
             let dropped = self.entries.pop_front().expect("applied entries are in the log");
             self.bytes -= dropped.data.len();
             self.base = Position { term: dropped.term, index: self.base.index + 1 };
@@ -150,6 +153,7 @@ impl raft::Storage for Log {
 
     /// A voter that is this far behind pulls a snapshot as any other broker does.
     fn snapshot(&self, _: u64, _: u64) -> raft::Result<eraftpb::Snapshot> {
+        mark!("quorum: a voter is too far behind for appends");
         Err(StorageError::SnapshotTemporarilyUnavailable.into())
     }
 }

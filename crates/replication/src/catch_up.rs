@@ -5,14 +5,14 @@
 
 use std::time::Duration;
 
-use shoal_base::{BrokerId, Moment};
+use shoal_base::{BrokerId, Moment, Threshold, mark, threshold};
 
 use crate::Replicas;
 use crate::leader::{BATCH_OVERHEAD, Fed};
 use crate::role::Role;
 
-const ROUND_BYTES: usize = 1 << 20;
-const READS_IN_FLIGHT: usize = 4;
+const ROUND_BYTES: Threshold<usize> = threshold!("replication: bytes of a round", 1 << 20, 2 << 10);
+const READS_IN_FLIGHT: Threshold<usize> = threshold!("replication: reads for one follower", 4, 1);
 
 /// Spaces out what is sent to replicas that are being rebuilt or moved.
 #[derive(Default)]
@@ -45,10 +45,10 @@ impl Replicas {
     fn feed_round(&mut self, to: BrokerId) {
         let Some(link) = self.cx.links.peer(to).and_then(|peer| peer.link.as_mut()) else { return };
         let mut backlog = std::mem::take(&mut link.backlog);
-        let (now, mut left) = (self.cx.now.at, ROUND_BYTES);
+        let (now, mut left) = (self.cx.now.at, ROUND_BYTES.get());
 
         for _ in 0..backlog.queue.len() {
-            let has_room = left > 0 && backlog.loading.len() < READS_IN_FLIGHT;
+            let has_room = left > 0 && backlog.loading.len() < READS_IN_FLIGHT.get();
             let Some(id) = backlog.queue.pop_front_if(|_| has_room) else { break };
             let Some(Role::Leader(leader)) = self.roles.get_mut(&id) else { continue };
             match leader.feed(&mut self.cx, to, left, self.throttle.allows(now)) {
@@ -66,7 +66,8 @@ impl Replicas {
         }
 
         if let Some(link) = self.cx.links.peer(to).and_then(|peer| peer.link.as_mut()) {
-            if left < ROUND_BYTES {
+            mark!("replication: a round of catching up is full", if left == 0);
+            if left < ROUND_BYTES.get() {
                 backlog.round_end = link.sent;
             }
             link.backlog = backlog;

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use rustc_hash::FxHashMap;
-use shoal_base::{BrokerId, Moment, Now, PartitionId, Sender, earliest};
+use shoal_base::{BrokerId, Moment, Now, PartitionId, Sender, earliest, mark};
 use shoal_metadata::Image;
 use shoal_storage::{self as storage, Done, Health, Job, ProducerUsage, Store};
 
@@ -111,6 +111,7 @@ impl Replicas {
         self.read_storage_notices();
         self.release_synced();
         let health = self.cx.store.health(now);
+        mark!("replication: a congested follower holds back credit", if health.congested && !self.credits.is_empty());
         if !health.congested {
             for (link, bytes) in self.credits.drain(..) {
                 if let Some(leader) = self.cx.links.owner(link) {
@@ -135,6 +136,8 @@ impl Replicas {
         }
         self.feed_laggards();
         let step = self.stride.next(now.at, pace, std::mem::take(&mut self.sync_ended));
+        mark!("replication: a turn only syncs", if step == Step::Sync);
+        mark!("replication: a turn only sends", if step == Step::Send);
         match step {
             Step::Send => self.cx.store.poll_without_journal(now, &mut self.jobs),
             Step::Sync | Step::Both => self.cx.store.poll(now, &mut self.jobs),

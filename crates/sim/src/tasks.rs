@@ -42,6 +42,7 @@ impl Sim {
     pub(crate) fn run(setup: Setup, main: impl AsyncFnOnce(Sim) + 'static) -> Report {
         // A run that panicked on this thread has left its marks behind.
         shoal_base::marks::take_reached();
+        shoal_base::thresholds::lower(setup.lowered.clone());
         let world = RefCell::new(World::new(setup));
         let sim = Self(Rc::new(Shared {
             world,

@@ -9,14 +9,15 @@ use std::mem;
 use std::ops::Range;
 use std::time::Duration;
 
-use shoal_base::{Moment, Offset};
+use shoal_base::{Moment, Offset, Threshold, threshold};
 use shoal_disk::{Disk, Reserve, is_full};
 
 use crate::checkpoint::{self, Checkpoint};
 use crate::segment::{FileId, Piece, Segment, make_holes};
 use crate::trouble::Trouble;
 
-const CHECKPOINT_STEPS_A_ROUND: usize = 16;
+const CHECKPOINT_STEPS_A_ROUND: Threshold<usize> =
+    threshold!("storage: steps of a checkpoint in a round", 16, 1);
 const RETRY: Duration = Duration::from_millis(500);
 
 pub(crate) enum Garbage {
@@ -129,7 +130,7 @@ impl Background {
 
     /// Gives the next round a few more steps of the checkpoint.
     pub fn advance_checkpoint(&mut self) {
-        self.steps.extend(self.checkpoint.drain(..self.checkpoint.len().min(CHECKPOINT_STEPS_A_ROUND)));
+        self.steps.extend(self.checkpoint.drain(..self.checkpoint.len().min(CHECKPOINT_STEPS_A_ROUND.get())));
     }
 
     /// Every round measures the free space, and `even_if_empty` asks for one that does nothing else.

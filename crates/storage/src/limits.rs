@@ -98,4 +98,26 @@ impl Limits {
             margin: 32 * KB,
         }
     }
+
+    /// The tiny limits, with each size multiplied by a factor of its own, so that they are met in other orders.
+    /// The backlog is only a little larger than what the store keeps in memory anyway, so writers are often held back.
+    pub fn varied(mut factor: impl FnMut() -> u64) -> Self {
+        let mut limits = Self::tiny();
+        let sizes = [
+            &mut limits.unflushed,
+            &mut limits.cached,
+            &mut limits.loaded,
+            &mut limits.journal_growth,
+            &mut limits.long_journal,
+            &mut limits.carried,
+            &mut limits.large_batch,
+            &mut limits.large_frame,
+            &mut limits.shared_file,
+            &mut limits.index_interval,
+            &mut limits.keys,
+            &mut limits.slice,
+        ];
+        sizes.into_iter().for_each(|size| *size *= factor());
+        Self { backlog: 2 * limits.unflushed.max(limits.carried) * factor(), ..limits }
+    }
 }

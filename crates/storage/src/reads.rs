@@ -4,15 +4,15 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use shoal_base::{Batch, Moment, Offset, PartitionId, earliest};
+use shoal_base::{Batch, Moment, Offset, PartitionId, Threshold, earliest, mark, threshold};
 use shoal_disk::Disk;
 
 use crate::limits::Limits;
 use crate::segment::{FileId, READ_AHEAD, Scan, ScanError, Segment};
 
-const MOST_IN_FLIGHT: usize = 4;
+const MOST_IN_FLIGHT: Threshold<usize> = threshold!("storage: cold reads in flight", 4, 1);
 /// Others who ask of the same partition are told to ask again when one of these has loaded.
-const MOST_WANTED_OF_A_LOG: usize = 4;
+const MOST_WANTED_OF_A_LOG: Threshold<usize> = threshold!("storage: cold reads of one log", 4, 1);
 const MOST_CHUNKS: usize = 1024;
 const RETRY: Duration = Duration::from_millis(100);
 
@@ -68,7 +68,8 @@ impl Reads {
     pub fn ask(&mut self, want: Want) {
         let asked = || self.wanted.iter().chain(self.loading.iter().map(|(_, want)| want));
         let of_this_log = asked().filter(|other| other.partition() == want.partition()).count();
-        if of_this_log < MOST_WANTED_OF_A_LOG && asked().all(|other| other.key() != want.key()) {
+        mark!("storage: a cold read waits for others of its log", if of_this_log >= MOST_WANTED_OF_A_LOG.get());
+        if of_this_log < MOST_WANTED_OF_A_LOG.get() && asked().all(|other| other.key() != want.key()) {
             self.wanted.push_back(want);
         }
     }
@@ -92,7 +93,7 @@ impl Reads {
             self.weight -= chunk.weight;
         }
         self.retry_at.take_if(|at| *at <= now);
-        if self.in_flight == MOST_IN_FLIGHT || self.retry_at.is_some() {
+        if self.in_flight == MOST_IN_FLIGHT.get() || self.retry_at.is_some() {
             return None;
         }
         // The more there are to load, the less each gets, so that they do not push each other out.
@@ -117,9 +118,10 @@ impl Reads {
         let file = self.loading.swap_remove(at).1.segment.file;
         self.weight += load.chunk.weight;
         // A round of reads may finish before anyone asks again, and each must last until then.
-        while self.chunks.len() >= MOST_IN_FLIGHT
+        while self.chunks.len() >= MOST_IN_FLIGHT.get()
             && (self.weight > limits.loaded || self.chunks.len() >= MOST_CHUNKS)
         {
+            mark!("storage: a cold read pushes out another");
             self.weight -= self.chunks.pop_front().map_or(0, |(_, chunk)| chunk.weight);
         }
         self.chunks.push_back((now + limits.linger, load.chunk));
@@ -160,7 +162,7 @@ impl Load {
             if scan.offset() > from && batch.header().max_timestamp() >= min_timestamp {
                 chunk.weight += (batch.len() + size_of::<Batch>()) as u64;
                 // A few small batches must not pin the whole of the scan's buffer.
-                let is_few = time.is_some() || chunk.weight < READ_AHEAD as u64 / 2;
+                let is_few = time.is_some() || chunk.weight < READ_AHEAD.get() as u64 / 2;
                 chunk.batches.push(if is_few { Batch::copy_from(&batch).unwrap_or(batch) } else { batch });
                 if time.is_some() || chunk.weight >= self.most_weight {
                     return Ok(());

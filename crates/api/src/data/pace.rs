@@ -7,7 +7,7 @@
 use std::time::Duration;
 
 use rustc_hash::FxHashSet;
-use shoal_base::Moment;
+use shoal_base::{Moment, Threshold, threshold};
 
 use crate::ConnectionId;
 
@@ -15,7 +15,7 @@ const WINDOW: Duration = Duration::from_millis(100);
 /// A write meets the wait about four times on its way, which makes a third of that time.
 const SHARE: u32 = 12;
 /// A wait that would gather fewer requests than this is not worth anyone's time.
-const WORTHWHILE: u32 = 2;
+const WORTHWHILE: Threshold<u32> = threshold!("api: requests worth gathering", 2, 0);
 /// A consumer of a few records at a time is answered only this often. Turns lengthen when CPU runs short, and
 /// trickles then take less of it from writers.
 const TURNS_A_TRICKLE: u32 = 6;
@@ -64,7 +64,7 @@ impl Pace {
 fn wait_for(requests: u32, producers: u32, elapsed: Duration, longest: Duration) -> Duration {
     let between_requests = elapsed / requests.max(1);
     let wait = longest.min(between_requests * producers / SHARE);
-    if wait >= between_requests * WORTHWHILE { wait } else { Duration::ZERO }
+    if wait >= between_requests * WORTHWHILE.get() { wait } else { Duration::ZERO }
 }
 
 #[cfg(test)]

@@ -3,7 +3,7 @@
 use std::mem;
 
 use rustc_hash::{FxHashMap, FxHashSet};
-use shoal_base::{BrokerId, Moment, PartitionId};
+use shoal_base::{BrokerId, Moment, PartitionId, Threshold, threshold};
 use shoal_metadata::{Broker, Partition, Standing};
 
 use super::{Alarm, STEADY_AFTER};
@@ -11,7 +11,7 @@ use crate::draft::Draft;
 use crate::words;
 
 /// Each move makes a partition's clients retry, so a step gives only this many to one broker, and to all.
-const STEP_PER_BROKER: u32 = 16;
+const STEP_PER_BROKER: Threshold<u32> = threshold!("controller: leaders given to a broker in a step", 16, 1);
 const STEP: usize = 4000;
 
 #[derive(Default)]
@@ -48,7 +48,7 @@ impl Homecoming {
             if alarm.has_passed(since + STEADY_AFTER)
                 && welcome.contains(&first.broker)
                 && moved < STEP
-                && candidate.gained < STEP_PER_BROKER
+                && candidate.gained < STEP_PER_BROKER.get()
             {
                 draft.change(id, partition, Partition { leader: Some(first.broker), ..partition.clone() });
                 moved += 1;

@@ -2,15 +2,15 @@
 
 use std::collections::BTreeSet;
 
-use shoal_base::{BrokerId, PartitionId};
+use shoal_base::{BrokerId, PartitionId, Threshold, threshold};
 use shoal_metadata::{Broker, Image, Motion, Partition, Topic};
 
 use crate::draft::Draft;
 use crate::layout::{Layout, Seat, Seats};
 use crate::reassignment;
 
-const ARRIVALS_PER_BROKER: u32 = 8;
-const MOVES_IN_FLIGHT: usize = 2000;
+const ARRIVALS_PER_BROKER: Threshold<u32> = threshold!("controller: replicas arriving at a broker", 8, 1);
+const MOVES_IN_FLIGHT: Threshold<usize> = threshold!("controller: moves in flight", 2000, 4);
 
 #[derive(Clone, Default)]
 pub struct Rack {
@@ -58,11 +58,11 @@ impl Mover {
     }
 
     pub fn is_saturated(&self) -> bool {
-        self.in_flight >= MOVES_IN_FLIGHT
+        self.in_flight >= MOVES_IN_FLIGHT.get()
     }
 
     pub fn is_busy(&self, seat: Seat) -> bool {
-        self.arrivals[seat] >= ARRIVALS_PER_BROKER
+        self.arrivals[seat] >= ARRIVALS_PER_BROKER.get()
     }
 
     /// Moves copies off the `lost` and the draining brokers.

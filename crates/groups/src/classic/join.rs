@@ -2,6 +2,8 @@
 
 use std::time::Duration;
 
+use shoal_base::mark;
+
 use super::member::Member;
 use super::{CONSUMERS, Classic, Phase};
 use crate::context::Context;
@@ -52,6 +54,7 @@ impl Classic {
             let only_missed_its_answer = former.protocols == member.protocols
                 && (phase == Phase::Syncing || phase == Phase::Stable && id != self.generation.leader);
             if only_missed_its_answer {
+                mark!("groups: a classic member missed its answer");
                 self.member(&caller)?.keep_alive(cx);
                 return Ok(Some(Answer::Joined(self.joined(&id))));
             }
@@ -65,6 +68,7 @@ impl Classic {
                     .eq(former.protocols.iter().map(|(name, _)| name))
                 && (protocol_type != CONSUMERS || member.topics() == former.topics());
             if fits_its_place {
+                mark!("groups: a static classic member takes its old place");
                 return Ok(Some(Answer::Joined(self.succeed(cx, former_id, id, member, can_skip_assigning))));
             }
             self.begin_joining(cx);

@@ -9,7 +9,7 @@ mod rebalance;
 use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
-use shoal_base::{Moment, TopicId};
+use shoal_base::{Moment, TopicId, mark};
 use shoal_metadata::Image;
 
 use self::member::Member;
@@ -100,6 +100,7 @@ impl Classic {
         cx.reshaped |= self.promised.extract_if(.., |_, lapses| *lapses <= now).count() > 0;
         self.expel_all(cx, |member| member.waiting.is_none() && member.expires <= now);
         if self.generation.phase != Phase::Stable && self.phase_ends <= now {
+            mark!("groups: a classic rebalance goes on without the late");
             self.go_on_without_the_late(cx);
         }
         self.end_joining_if_ready(cx);
@@ -126,6 +127,7 @@ impl Classic {
     /// A stable group carries on. A rebalance starts again, since those who waited in it were sent away.
     pub fn resume(&mut self, cx: &mut Context) {
         self.members.values_mut().for_each(|member| member.keep_alive(cx));
+        mark!("groups: a new coordinator finds a classic rebalance", if self.generation.phase != Phase::Stable);
         if std::mem::take(&mut self.generation.phase) != Phase::Stable {
             self.begin_joining(cx);
             self.end_joining_if_ready(cx);

@@ -2,6 +2,8 @@
 
 use std::time::Duration;
 
+use shoal_base::mark;
+
 use super::Consumer;
 use super::member::{Member, Profile};
 use crate::context::Context;
@@ -126,6 +128,7 @@ impl Consumer {
         let is_static = self.member(beat)?.profile.instance.is_some();
         if beat.step == Step::StepOut && is_static {
             let member = self.members.get_mut(&beat.member).expect("it was just found");
+            mark!("groups: a static consumer steps out");
             member.stepped_out = true;
             member.release(Some(&Partitions::new()), &mut self.taken);
             member.keep_alive(cx);

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use shoal_base::{Moment, PartitionId};
+use shoal_base::{Moment, PartitionId, mark};
 
 use crate::context::Context;
 use crate::limits::CONSUMER_SESSION;
@@ -148,13 +148,14 @@ impl Member {
         let done = !self.revoking.is_empty()
             && owned.is_some_and(|owned| self.revoking.keys().all(|id| !owned.contains(id)));
         if done {
+            mark!("groups: a consumer gives up partitions");
             std::mem::take(&mut self.revoking).keys().for_each(|id| _ = taken.remove(id));
         }
         done
     }
 
     pub fn keep_alive(&mut self, cx: &mut Context) {
-        self.expires = cx.wake_at(cx.now() + CONSUMER_SESSION);
+        self.expires = cx.wake_at(cx.now() + CONSUMER_SESSION.get());
     }
 
     pub fn allow_time_to_revoke(&mut self, cx: &mut Context) {

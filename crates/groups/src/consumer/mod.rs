@@ -9,7 +9,7 @@ mod patterns;
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use shoal_base::TopicId;
+use shoal_base::{TopicId, mark};
 use shoal_metadata::{Image, Topic};
 
 pub use self::assignor::Assignor;
@@ -58,6 +58,7 @@ impl Consumer {
         let late = self.members.iter().filter(|(_, member)| member.deadline() <= cx.now());
         let late = Vec::from_iter(late.map(|(id, _)| id.clone()));
         late.iter().for_each(|id| self.expel(cx, id));
+        mark!("groups: a late consumer is expelled", if !late.is_empty());
         if !late.is_empty() {
             self.assign(cx);
         }
@@ -75,6 +76,7 @@ impl Consumer {
 
     pub fn resume(&mut self, cx: &mut Context) {
         for member in self.members.values_mut() {
+            mark!("groups: a new coordinator finds a consumer");
             self.taken.extend(member.holdings());
             member.keep_alive(cx);
             member.allow_time_to_revoke(cx);

@@ -107,7 +107,7 @@ impl Consensus {
 
     /// Forgets what an earlier run of this voter acknowledged.
     pub(super) fn probe_afresh(&mut self, now: Moment, id: BrokerId) {
-        let fresh = Progress::new(self.log().end().index + 1, APPENDS_IN_FLIGHT);
+        let fresh = Progress::new(self.log().end().index + 1, APPENDS_IN_FLIGHT.get());
         self.drive(now, |raft| {
             *raft.mut_prs().get_mut(raft_id(id)).expect("peers are voters") = fresh;
             raft.send_append(raft_id(id));

@@ -2,7 +2,7 @@
 
 use raft::Raft;
 use raft::eraftpb::{ConfChangeSingle, ConfChangeType, ConfChangeV2};
-use shoal_base::{BrokerId, Moment};
+use shoal_base::{BrokerId, Moment, Threshold, threshold};
 
 use super::translate::raft_id;
 use super::{APPENDS_IN_FLIGHT, Consensus};
@@ -10,7 +10,7 @@ use crate::log::{Log, Position, Run};
 use crate::state::State;
 use crate::store::Promise;
 
-const LARGEST_APPEND: u64 = 4 << 20;
+const LARGEST_APPEND: Threshold<u64> = threshold!("quorum: bytes of an append", 4 << 20, 64);
 
 /// A follower with no voters yet.
 pub fn instance(me: BrokerId, log: Log, promise: Promise) -> Raft<Log> {
@@ -18,8 +18,8 @@ pub fn instance(me: BrokerId, log: Log, promise: Promise) -> Raft<Log> {
         id: raft_id(me),
         pre_vote: true,
         skip_bcast_commit: true,
-        max_size_per_msg: LARGEST_APPEND,
-        max_inflight_msgs: APPENDS_IN_FLIGHT,
+        max_size_per_msg: LARGEST_APPEND.get(),
+        max_inflight_msgs: APPENDS_IN_FLIGHT.get(),
         ..raft::Config::default()
     };
     let silent = slog::Logger::root(slog::Discard, slog::o!());

@@ -20,7 +20,7 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use raft::{Raft, StateRole};
-use shoal_base::{BrokerId, Moment, Sender, earliest};
+use shoal_base::{BrokerId, Moment, Sender, Threshold, earliest, threshold};
 
 use self::election::Election;
 use self::leading::Leadership;
@@ -30,7 +30,7 @@ use crate::message::{RaftMessage, Rpc};
 use crate::state::State;
 use crate::store::{Done, Job, Promise, Stored, Ticket, Writer};
 
-const APPENDS_IN_FLIGHT: usize = 64;
+const APPENDS_IN_FLIGHT: Threshold<usize> = threshold!("quorum: appends in flight", 64, 1);
 const HEARTBEAT: Duration = Duration::from_millis(100);
 /// A voter or a newcomer that answered this lately is taken to be there.
 const LATELY: Duration = Duration::from_millis(400);

@@ -3,7 +3,7 @@
 use std::net::SocketAddr;
 
 use bytes::Bytes;
-use shoal_base::BrokerId;
+use shoal_base::{BrokerId, Threshold, mark, threshold};
 
 use super::tree::{Branches, branches};
 use crate::log::Log;
@@ -13,7 +13,7 @@ use crate::state::{State, pack};
 /// A push repeats the small entries before it. After a rack is lost, its brokers' children have missed the
 /// new controller's first entry, and would otherwise spend a round trip on it in every row.
 const REPEATED_ENTRIES: u64 = 3;
-const REPEATED_ENTRY_BYTES: usize = 512;
+const REPEATED_ENTRY_BYTES: Threshold<usize> = threshold!("quorum: bytes of a repeated entry", 512, 16);
 
 #[derive(Default)]
 pub struct Relay {
@@ -35,7 +35,7 @@ impl Relay {
             return;
         }
         let is_small =
-            |index: &u64| log.entry(*index).is_some_and(|it| it.data.len() <= REPEATED_ENTRY_BYTES);
+            |index: &u64| log.entry(*index).is_some_and(|it| it.data.len() <= REPEATED_ENTRY_BYTES.get());
         let repeated =
             (self.pushed.saturating_sub(REPEATED_ENTRIES) + 1..=self.pushed).rev().take_while(is_small);
         let run = log.run(self.pushed - repeated.count() as u64, state.index()).filter(|_| moved);
@@ -55,6 +55,7 @@ impl Relay {
             return Body::Committed(run);
         }
         self.snapshot.take_if(|(index, _)| *index < log.base().index);
+        mark!("quorum: a snapshot is sent");
         Body::Snapshot(self.snapshot.get_or_insert_with(|| (state.index(), pack(state))).1.clone())
     }
 }

@@ -9,11 +9,11 @@
 
 use std::net::SocketAddr;
 
-use shoal_base::BrokerId;
+use shoal_base::{BrokerId, Threshold, threshold};
 
 use crate::state::State;
 
-const FANOUT: usize = 8;
+const FANOUT: Threshold<usize> = threshold!("quorum: children in the tree", 8, 2);
 
 #[derive(Default)]
 pub struct Branches {
@@ -30,7 +30,7 @@ pub fn branches(state: &State, me: BrokerId) -> Branches {
     }
     let (mut row, mut rest) = (top.as_slice(), rest.as_slice());
     while !row.is_empty() {
-        let (below, further) = rest.split_at(rest.len().min(row.len() * FANOUT));
+        let (below, further) = rest.split_at(rest.len().min(row.len() * FANOUT.get()));
         if let Some(place) = row.iter().position(|id| *id == me) {
             let under =
                 |place| below.iter().skip(place).step_by(row.len()).filter_map(|id| state.address_of(*id));

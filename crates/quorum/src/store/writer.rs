@@ -4,7 +4,7 @@ use std::mem;
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use shoal_base::Moment;
+use shoal_base::{Moment, Threshold, mark, threshold};
 use shoal_disk::Reserve;
 
 use super::job::{Failure, Place, Writes};
@@ -15,6 +15,8 @@ use crate::state::State;
 /// The log file is rewritten once it is this much longer than twice its snapshot. That bounds both the
 /// replay at a start and the share of the writing that goes into snapshots.
 const SLACK_BYTES: u64 = 1 << 20;
+/// The simulator may rewrite the file sooner, but the reserve stays as large.
+const REWRITE_AFTER: Threshold<u64> = threshold!("quorum: bytes between snapshots", SLACK_BYTES, 256);
 /// Enough to replace the identity file, which is all that a broker without a vote writes.
 const IDENTITY_RESERVE_BYTES: u64 = 32 << 10;
 /// Longer than the stalls that are meant to change nothing.
@@ -148,11 +150,11 @@ impl Writer {
     }
 
     fn rewrite_beyond(&self) -> u64 {
-        2 * self.snapshot_bytes + SLACK_BYTES
+        2 * self.snapshot_bytes + REWRITE_AFTER.get()
     }
 
     fn reserve_bytes(&self) -> u64 {
-        2 * self.rewrite_beyond() + SLACK_BYTES
+        4 * self.snapshot_bytes + 3 * SLACK_BYTES
     }
 
     /// A voter that lives on its reserve rewrites the log early, while a new file still fits beside the old.
@@ -172,6 +174,8 @@ impl Writer {
             Need::Step if after >= log.base().index && may_append => (Place::At(self.file_bytes), after),
             _ => (Place::After(Box::new(state.clone())), state.index()),
         };
+        let is_rewrite = matches!(place, Place::After(_));
+        mark!("quorum: a long log is rewritten", if is_rewrite && self.file_bytes > self.rewrite_beyond());
         Some((place, Step { promise, run: log.run(after, end).expect("the log reaches back that far") }))
     }
 

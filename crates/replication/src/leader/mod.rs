@@ -7,7 +7,7 @@ mod sessions;
 
 use std::collections::VecDeque;
 
-use shoal_base::{BrokerId, LeaderEpoch, Moment, NewBatch, Offset, PartitionId};
+use shoal_base::{BrokerId, LeaderEpoch, Moment, NewBatch, Offset, PartitionId, mark};
 use shoal_metadata::{InSyncProposal, Motion, Partition, Standing, TopicConfig};
 use shoal_storage::SequenceCheck;
 use smallvec::SmallVec;
@@ -149,6 +149,7 @@ impl Leader {
                     peer.send_batch(now, *session, high_watermark, &batch);
                     (*sent, *told) = (end, high_watermark);
                 } else {
+                    mark!("replication: a link's window is full");
                     peer.fall_behind(self.id);
                 }
             }

@@ -109,11 +109,13 @@ impl Leader {
             Feed::Streaming { session, sent, told } if *sent >= log.start() => (session, sent, told),
             &mut (Feed::Streaming { session, .. } | Feed::Restarting(session)) => {
                 follower.feed = Feed::None;
+                mark!("replication: a follower starts over at the leader's log start offset");
                 return restart(cx, to, session);
             }
             Feed::None | Feed::Damaged(_) => return Fed::Nothing,
         };
         if rebuilding && !may_rebuild {
+            mark!("replication: a rebuild is throttled");
             return Fed::Throttled;
         }
         let batches = match cx.store.read_with_overhead(id, *sent, end, max_bytes, BATCH_OVERHEAD) {

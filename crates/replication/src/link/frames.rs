@@ -2,17 +2,17 @@
 //! followed by its batch. A turn that says very much makes several.
 
 use bytes::{Buf, Bytes};
-use shoal_base::{Batch, BatchError, BatchHeader, Frame};
+use shoal_base::{Batch, BatchError, BatchHeader, Frame, Threshold, mark, threshold};
 
 use crate::message::Message;
 
 /// Smaller batches are cheaper to copy than to share.
-const SHARED_FROM: usize = 16 << 10;
+const SHARED_FROM: Threshold<usize> = threshold!("replication: bytes of a shared batch", 16 << 10, 256);
 /// The receiver closes a link that brings a longer frame. It must hold the largest batch that a topic can
 /// allow, on top of [`FULL_FRAME`].
 pub const LARGEST_FRAME: usize = 128 << 20;
 /// A frame of this length takes no further message.
-const FULL_FRAME: usize = 8 << 20;
+const FULL_FRAME: Threshold<usize> = threshold!("replication: bytes of a full frame", 8 << 20, 256);
 
 #[derive(Default)]
 pub struct FrameWriter {
@@ -23,7 +23,7 @@ pub struct FrameWriter {
 
 impl FrameWriter {
     pub fn message(&mut self, message: &Message) {
-        if self.frame.len() + self.tail.len() >= FULL_FRAME {
+        if self.frame.len() + self.tail.len() >= FULL_FRAME.get() {
             self.close_tail();
             self.full.push(std::mem::take(&mut self.frame));
         }
@@ -31,10 +31,11 @@ impl FrameWriter {
     }
 
     pub fn batch(&mut self, batch: &Batch) {
-        if batch.len() < SHARED_FROM {
+        if batch.len() < SHARED_FROM.get() {
             self.tail.extend_from_slice(batch);
         } else {
             self.close_tail();
+            mark!("replication: a large batch is sent without a copy");
             self.frame.push(batch.bytes().clone());
         }
     }
@@ -47,7 +48,7 @@ impl FrameWriter {
 
     fn close_tail(&mut self) {
         if !self.tail.is_empty() {
-            let next = Vec::with_capacity(self.tail.len().next_power_of_two().clamp(256, SHARED_FROM));
+            let next = Vec::with_capacity(self.tail.len().next_power_of_two().clamp(256, SHARED_FROM.get()));
             self.frame.push(std::mem::replace(&mut self.tail, next).into());
         }
     }
@@ -76,7 +77,7 @@ impl FrameReader {
     }
 
     pub fn batch(&mut self) -> Result<Batch, BadFrame> {
-        if BatchHeader::read(&self.0)?.size() >= SHARED_FROM {
+        if BatchHeader::read(&self.0)?.size() >= SHARED_FROM.get() {
             return Ok(Batch::split_from(&mut self.0)?);
         }
         let batch = Batch::copy_from(&self.0)?;
@@ -91,11 +92,11 @@ mod tests {
 
     #[test]
     fn a_turn_that_says_more_than_a_frame_holds_makes_several() {
-        let (mut writer, count) = (FrameWriter::default(), FULL_FRAME / 4);
+        let (mut writer, count) = (FrameWriter::default(), FULL_FRAME.get() / 4);
         (0..count).for_each(|_| writer.message(&Message::Dismissed(u64::MAX)));
         let mut read = 0;
         for frame in writer.take() {
-            assert!(frame.len() < FULL_FRAME + 100);
+            assert!(frame.len() < FULL_FRAME.get() + 100);
             let mut reader = FrameReader(frame.into_pieces().flatten().collect());
             read += std::iter::from_fn(|| reader.message().unwrap()).count();
         }

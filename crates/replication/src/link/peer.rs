@@ -4,7 +4,7 @@
 use std::time::Duration;
 
 use rustc_hash::FxHashMap;
-use shoal_base::{Batch, BrokerId, Moment, Offset, PartitionId, Sender};
+use shoal_base::{Batch, BrokerId, Moment, Offset, PartitionId, Sender, Threshold, threshold};
 
 use super::backlog::Backlog;
 use super::{FrameWriter, LinkId};
@@ -13,7 +13,7 @@ use crate::message::{FromFollower, FromLeader, Message, Session};
 use crate::patience::{QUIET, Stopwatch, UNREACHABLE};
 
 /// Bytes of batches that may be unconfirmed on a link. Beyond it, partitions wait in the backlog.
-const WINDOW: u64 = 16 << 20;
+const WINDOW: Threshold<u64> = threshold!("replication: bytes in flight on a link", 16 << 20, 256);
 
 const FIRST_REDIAL: Duration = Duration::from_millis(20);
 const LAST_REDIAL: Duration = Duration::from_millis(400);
@@ -83,7 +83,7 @@ impl Peer {
     }
 
     pub fn has_room(&self) -> bool {
-        self.link.as_ref().is_some_and(|link| link.sent - link.credited < WINDOW)
+        self.link.as_ref().is_some_and(|link| link.sent - link.credited < WINDOW.get())
     }
 
     pub fn send_batch(&mut self, now: Moment, session: Session, high_watermark: Offset, batch: &Batch) {

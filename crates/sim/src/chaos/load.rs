@@ -40,6 +40,11 @@ impl Load {
             (0.2, "rebuild.bytes.per.second", dice.scale(50_000, 1_000_000).to_string()),
             (0.1, "writes.need.controller", true.to_string()),
             (0.1, "rack.shortcut.enable", false.to_string()),
+            (0.1, "rack.silence.ms", dice.scale(50, 2000).to_string()),
+            (0.7, "gather.max.us", dice.scale(1000, 20_000).to_string()),
+            (0.1, "auto.leader.rebalance.enable", false.to_string()),
+            (0.1, "auto.replica.rebalance.enable", false.to_string()),
+            (0.3, "placement.peers", dice.between(2, 4).to_string()),
         ];
         let settings = settings.into_iter().filter(|(chance, ..)| dice.chance(*chance));
         let settings = settings.map(|(_, name, value)| (name, value)).collect();

@@ -8,6 +8,7 @@ mod load;
 mod mishaps;
 mod nemesis;
 
+use shoal_base::thresholds::{self, Lowered};
 use shoal_storage::Limits;
 use tracing::info;
 
@@ -39,8 +40,20 @@ fn draw_setup(seed: u64) -> Setup {
         racks: dice.pick(&[1, 2, 3, 3, 3, 3, 3, 4]),
         network_delay: dice.span(micros(50), ms(5)),
         disk_delay: dice.span(micros(100), ms(20)),
-        storage: if dice.chance(0.95) { Limits::tiny() } else { Limits::default() },
+        storage: match dice.between(0, 19) {
+            0 => Limits::default(),
+            1..10 => Limits::tiny(),
+            _ => Limits::varied(|| dice.pick(&[1, 1, 2, 4, 8])),
+        },
+        lowered: draw_thresholds(dice),
     }
+}
+
+/// Some seeds lower none, some a few and some nearly all, since one low threshold can hide what lies behind another.
+fn draw_thresholds(dice: &mut Dice) -> Lowered {
+    let share = dice.pick(&[0.0, 0.2, 0.5, 0.9]);
+    let lower = |name| dice.chance(share).then(|| (name, dice.pick(&[1, 1, 1, 2, 3, 8])));
+    thresholds::all().into_iter().filter_map(lower).collect()
 }
 
 async fn storm(sim: Sim) {

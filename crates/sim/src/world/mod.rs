@@ -15,6 +15,7 @@ use std::time::Duration;
 
 use rustc_hash::FxHasher;
 use shoal_base::BrokerId;
+use shoal_base::thresholds::Lowered;
 use shoal_storage::Limits;
 
 use self::agenda::{Agenda, Alarm};
@@ -43,6 +44,8 @@ pub struct Setup {
     pub disk_delay: Duration,
     /// Tiny ones make a few dozen records reach segments, checkpoints and cold reads.
     pub storage: Limits,
+    /// Low thresholds make a light load enter the modes that are meant for a heavy one.
+    pub lowered: Lowered,
 }
 
 impl Setup {
@@ -55,6 +58,7 @@ impl Setup {
             network_delay: ms(1) / 2,
             disk_delay: ms(2),
             storage: Limits::tiny(),
+            lowered: Lowered::new(),
         }
     }
 }

@@ -16,6 +16,10 @@ use crate::trace::Stamp;
 
 /// How long a thread may take to wake, so that inputs pile up and the two threads race.
 const WAKING: Duration = micros(150);
+/// How often a paced turn leaves a socket unread, so that the server does not sleep after it.
+const UNREAD: f64 = 0.05;
+/// How often a sleeping thread wakes much too late, as on a machine that is short of CPU.
+const OVERSLEEPING: f64 = 0.05;
 /// Turns in a row that had no input and yet asked for another at once.
 const MOST_IDLE_TURNS: u32 = 1000;
 
@@ -29,6 +33,8 @@ pub enum Plane {
 pub struct Thread {
     pub paused: bool,
     pub resumed_at: Duration,
+    /// Until then neither an input nor a deadline brings a turn.
+    asleep_until: Duration,
     due: Option<Duration>,
     alarm: Alarm,
     idle_turns: u32,
@@ -65,6 +71,7 @@ impl World {
 
     fn turn_by(&mut self, broker: BrokerId, plane: Plane, at: Duration) {
         let Some(thread) = self.process_mut(broker).map(|process| process.thread(plane)) else { return };
+        let at = at.max(thread.asleep_until);
         let due = *thread.due.insert(thread.due.map_or(at, |due| due.min(at)));
         if !thread.paused && thread.alarm.set(due) {
             self.agenda.add(due.max(self.now), Event::Turn(broker, plane));
@@ -125,9 +132,11 @@ impl World {
         let (had_input, mut outputs) = (!process.data_inbox.is_empty(), Vec::new());
         process.data_inbox.drain(..).for_each(|input| process.data.handle(now, input));
         process.data.poll(now, &mut outputs);
-        let deadline = process.data.deadline();
+        let (deadline, pace) = (process.data.deadline(), process.data.pace(now.at));
         let was_congested = std::mem::replace(&mut process.congested, process.data.is_congested());
-        if was_congested && !process.congested {
+        let is_relieved = was_congested && !process.congested;
+        self.let_work_gather(broker, now.at, pace);
+        if is_relieved {
             let sockets: Vec<_> = self.streams.sockets_of(broker).map(|(socket, _)| socket).collect();
             sockets.into_iter().for_each(|socket| self.pass_requests(socket));
         }
@@ -148,6 +157,16 @@ impl World {
             }
         }
         self.sleep_until(broker, Plane::Data, deadline, had_input);
+    }
+
+    /// The server's data thread sleeps out its pace after each turn, and hears nothing meanwhile.
+    fn let_work_gather(&mut self, broker: BrokerId, began: Moment, pace: Duration) {
+        if pace.is_zero() || self.dice.chance(UNREAD) {
+            return;
+        }
+        let lateness = if self.dice.chance(OVERSLEEPING) { 2 * pace } else { WAKING };
+        let until = self.machine(broker).clock.when(began + pace) + self.dice.up_to(lateness);
+        self.process_mut(broker).into_iter().for_each(|process| process.data_thread.asleep_until = until);
     }
 
     fn sleep_until(&mut self, broker: BrokerId, plane: Plane, deadline: Option<Moment>, had_input: bool) {

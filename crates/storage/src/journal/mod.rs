@@ -15,7 +15,7 @@ use std::time::Duration;
 
 use postcard::experimental::serialized_size;
 use serde::{Deserialize, Serialize};
-use shoal_base::Moment;
+use shoal_base::{Moment, Threshold, mark, threshold};
 use shoal_disk::{BLOCK, Reserve};
 
 pub(crate) use self::replay::Replay;
@@ -33,7 +33,7 @@ const RETRY: Duration = Duration::from_millis(100);
 const MEASURE_EVERY: Duration = Duration::from_secs(1);
 /// A backlog goes out in frames of about this size. One huge frame would need fresh memory, take longer
 /// for that, and leave a larger backlog still. Much smaller ones spend the disk's time on syncs.
-const FRAME_WEIGHT: u64 = 8 << 20;
+const FRAME_WEIGHT: Threshold<u64> = threshold!("storage: weight of a frame", 8 << 20, 256);
 const LARGEST_KEPT_BUFFER: usize = 10 << 20;
 
 /// A place in the order of changes.
@@ -144,7 +144,8 @@ impl Journal {
         self.weight += entry.1.weight();
         self.gathering.push(entry);
         self.written.0 += 1;
-        if self.gathered_weight >= FRAME_WEIGHT {
+        if self.gathered_weight >= FRAME_WEIGHT.get() {
+            mark!("storage: a frame is closed by its size");
             self.close_frame();
         }
     }
@@ -187,6 +188,7 @@ impl Journal {
     pub fn begin_checkpoint(&mut self) -> Mark {
         self.close_frame();
         if mem::take(&mut self.other_is_free) {
+            mark!("storage: the journal wraps");
             self.next = self.next.in_other_file();
         }
         self.length = 0;
@@ -204,6 +206,7 @@ impl Journal {
             return None;
         }
         while let Some(covered) = self.waiting.pop_front_if(|frame| frame.last <= self.synced) {
+            mark!("storage: a checkpoint overtakes a frame");
             self.weight -= covered.weight;
         }
         if self.waiting.is_empty() {
@@ -262,6 +265,7 @@ impl Journal {
         // If the very first frame were kept, a store that has lost its checkpoint would look like a young one.
         let is_shared = self.next.number > 1 && shared::is_worth_sharing(&entries, payload, &self.limits);
         if is_shared && self.next.shared.position >= self.limits.shared_file {
+            mark!("storage: a shared file is full");
             self.next = self.next.in_next_shared_file();
         }
         let (mark, size) = (self.next, frame::size_for(payload));

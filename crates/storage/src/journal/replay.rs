@@ -3,6 +3,7 @@
 use std::io::{self, ErrorKind};
 use std::sync::Arc;
 
+use shoal_base::{Threshold, threshold};
 use shoal_disk::{BLOCK, Blocks, Disk, File};
 
 use super::frame::{self, Header};
@@ -10,7 +11,7 @@ use super::{FILES, Journal, Mark, SharedFile, Written};
 use crate::identity::Identity;
 use crate::limits::Limits;
 
-const READ_AHEAD: u64 = 1 << 20;
+const READ_AHEAD: Threshold<u64> = threshold!("storage: bytes that a replay reads ahead", 1 << 20, 4 << 10);
 
 pub(crate) struct Replay<'a> {
     disk: &'a dyn Disk,
@@ -126,7 +127,7 @@ impl Reader {
             return Ok(None);
         }
         if at < self.window_at || at + len > self.window_at + self.window.len() as u64 {
-            self.window.resize(len.max(READ_AHEAD).min(self.size - at) as usize, 0);
+            self.window.resize(len.max(READ_AHEAD.get()).min(self.size - at) as usize, 0);
             self.file.read_at(at, &mut self.window)?;
             self.window_at = at;
         }

@@ -7,14 +7,14 @@ use std::collections::VecDeque;
 use std::mem;
 
 use bytes::BytesMut;
-use shoal_base::{Batch, Offset};
+use shoal_base::{Batch, Offset, Threshold, threshold};
 
 use crate::journal::Spot;
 
 /// What a batch costs in memory beyond its bytes: its slot here, and room that is not used yet.
 const OVERHEAD: u64 = 128;
 const NEAR: usize = 8;
-const PACKED_BELOW: usize = 2 << 10;
+const PACKED_BELOW: Threshold<usize> = threshold!("storage: bytes of a packed batch", 2 << 10, 64);
 const LARGEST_PACK: usize = 8 << 10;
 
 #[derive(Default)]
@@ -40,7 +40,7 @@ impl Tail {
     }
 
     pub fn push(&mut self, batch: &Batch) {
-        let kept = if batch.len() < PACKED_BELOW { self.pack(batch) } else { batch.clone() };
+        let kept = if batch.len() < PACKED_BELOW.get() { self.pack(batch) } else { batch.clone() };
         self.unflushed_bytes += batch.len() as u64;
         self.batches.push_back((batch.header().end_offset(), kept, None));
     }

@@ -12,7 +12,7 @@ use std::ops::RangeInclusive;
 
 use bytes::BufMut;
 use serde::{Deserialize, Serialize};
-use shoal_base::{Batch, BatchHeader, Offset, PartitionId, crc32c};
+use shoal_base::{Batch, BatchHeader, Offset, PartitionId, Threshold, crc32c, threshold};
 use shoal_disk::Disk;
 
 pub(crate) use self::holes::make_holes;
@@ -28,7 +28,7 @@ const POINTER: usize = SEAL + POINTED + 4;
 /// A batch's header up to and including its own checksum.
 const SEALED: usize = 21;
 /// Less than this is left in the page cache, where later pieces join it.
-const WORTH_WRITING_BACK: usize = 16 << 10;
+const WORTH_WRITING_BACK: Threshold<usize> = threshold!("storage: bytes worth writing back", 16 << 10, 256);
 
 fn seal(file: FileId, position: u64, batch: &[u8]) -> u32 {
     crc32c(&batch[..SEALED]) ^ position as u32 ^ (file.number as u32).reverse_bits()
@@ -207,7 +207,7 @@ impl Piece {
         let file = disk.open(&self.file.log_name()).map_err(Trouble::Passing)?;
         file.write_at(self.position, bytes).map_err(Trouble::of_write)?;
         // One piece at a time: whatever waits at the device, the journal waits behind.
-        if writes_back && bytes.len() >= WORTH_WRITING_BACK {
+        if writes_back && bytes.len() >= WORTH_WRITING_BACK.get() {
             file.write_back().map_err(Trouble::Fatal)?;
         }
         index::write(disk, self.file, self.first_point, &self.points)

@@ -5,14 +5,15 @@ use std::num::NonZeroU32;
 use std::sync::Arc;
 
 use bytes::{Buf, Bytes, BytesMut};
-use shoal_base::{Batch, BatchHeader, Offset, crc32c};
+use shoal_base::{Batch, BatchHeader, Offset, Threshold, crc32c, threshold};
 use shoal_disk::{Disk, File};
 
 use super::index::{self, Point};
 use super::{POINTED, POINTER, SEAL, Segment, seal};
 use crate::journal::{SharedFile, Spot};
 
-pub(crate) const READ_AHEAD: usize = 128 << 10;
+pub(crate) const READ_AHEAD: Threshold<usize> =
+    threshold!("storage: bytes that a scan reads ahead", 128 << 10, 128);
 
 pub(crate) enum ScanError {
     /// The log is good up to this offset, as far as the scan saw.
@@ -162,7 +163,7 @@ impl<'a> Scan<'a> {
             return Err(ScanError::Damaged(self.offset));
         }
         // Reading the next header too saves a small read before each large batch.
-        let mut bytes = BytesMut::zeroed((wanted + SEAL + BatchHeader::SIZE).max(READ_AHEAD).min(left));
+        let mut bytes = BytesMut::zeroed((wanted + SEAL + BatchHeader::SIZE).max(READ_AHEAD.get()).min(left));
         bytes[..held].copy_from_slice(&self.ahead);
         let read = self.file.read_at(self.position + held as u64, &mut bytes[held..]);
         read.map_err(|error| ScanError::at(self.offset, error))?;

@@ -3,7 +3,7 @@
 use std::mem;
 use std::time::Duration;
 
-use shoal_base::Moment;
+use shoal_base::{Moment, mark};
 
 use super::Store;
 use crate::background::Garbage;
@@ -65,6 +65,7 @@ impl Store {
         let has_steps = self.background.has_checkpoint_steps();
         let has_more = has_steps || self.checkpoints.draining_to.is_some();
         if has_more && !self.is_full() && self.journal.length() < self.limits.long_journal / 4 * 3 {
+            mark!("storage: a checkpoint rests");
             self.checkpoints.rest_until.get_or_insert(now + (2 * took).min(LONGEST_REST));
         }
         if let Some((covered, freed)) = self.checkpoints.running.take_if(|_| !has_steps) {
@@ -113,6 +114,7 @@ impl Store {
             .min(synced)
             .saturating_sub(unflushed / 8);
         if target > carried {
+            mark!("storage: a checkpoint flushes in parts");
             self.flush_down_to(target + unsynced, false);
             self.checkpoints.draining_to = Some(target);
         } else {

@@ -5,6 +5,8 @@
 
 use std::collections::BTreeMap;
 
+use shoal_base::mark;
+
 use super::Store;
 use crate::background::Garbage;
 use crate::journal::{SharedFile, Written};
@@ -24,6 +26,7 @@ impl Store {
         self.sharing.sizes.extend(frame.extent());
         for (id, batch, spot) in frame.spots(&self.limits) {
             if let Some(log) = self.logs.get_mut(&id) {
+                mark!("storage: a large batch is written once");
                 log.tail.note_spot(batch, spot);
             }
         }
@@ -43,6 +46,7 @@ impl Store {
         if waste <= self.logs.values().map(Log::bytes).sum::<u64>() / 4 + 2 * self.limits.shared_file {
             return None;
         }
+        mark!("storage: shared files hold too much waste");
         let (emptiest, ..) = files.min_by_key(|&(_, live, size)| live * 1000 / size)?;
         let mut sound = self.logs.values().filter(|log| !log.is_damaged()).flat_map(Log::segments);
         let pins = |segment: &&Segment| segment.shared.is_some_and(|it| it.files().contains(&emptiest));

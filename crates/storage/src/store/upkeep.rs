@@ -5,7 +5,7 @@ use std::collections::VecDeque;
 use std::iter;
 use std::time::Duration;
 
-use shoal_base::{Moment, Now, PartitionId, earliest};
+use shoal_base::{Moment, Now, PartitionId, Threshold, earliest, threshold};
 
 use super::Store;
 use crate::background::{Garbage, Round};
@@ -15,7 +15,7 @@ use crate::trouble::Trouble;
 
 const MEASURE_DELAY: Duration = Duration::from_secs(1);
 /// Freeing a file's blocks can take milliseconds, and flushes wait behind it.
-const REMOVALS_A_ROUND: usize = 16;
+const REMOVALS_A_ROUND: Threshold<usize> = threshold!("storage: removals in a round", 16, 1);
 
 #[derive(Default)]
 pub(super) struct Upkeep {
@@ -84,7 +84,7 @@ impl Store {
         let synced = self.journal.synced();
         let garbage = iter::from_fn(|| self.upkeep.garbage.pop_front_if(|(ticket, _)| *ticket <= synced));
         // On a full disk, the next round may be a while.
-        let most = if self.background.is_stuck() { usize::MAX } else { REMOVALS_A_ROUND };
+        let most = if self.background.is_stuck() { usize::MAX } else { REMOVALS_A_ROUND.get() };
         // Each goes ahead of the last, and a segment must outlast the making of its holes.
         let due: Vec<_> = garbage.take(most).collect();
         due.into_iter().rev().for_each(|(_, file)| self.background.remove(file));

@@ -14,7 +14,7 @@ use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
 use rustc_hash::FxHashMap;
-use shoal_base::{Moment, Now, PartitionId};
+use shoal_base::{Moment, Now, PartitionId, Threshold, threshold};
 use shoal_replication::{Refusal, Replicas, Waiter};
 use shoal_wire::ErrorCode;
 use shoal_wire::messages::{FetchRequest, FetchResponse};
@@ -35,7 +35,7 @@ const MAX_GATHERED_BYTES: usize = 64 << 20;
 /// responses, and leaves the other fetches for the next.
 const BYTES_A_POLL: usize = 32 << 20;
 /// Of one response, unless its first batch alone is larger. Writers wait while it is put together.
-const MAX_BYTES: usize = 2 << 20;
+const MAX_BYTES: Threshold<usize> = threshold!("api: bytes of a fetch", 2 << 20, 512);
 
 const NO_SESSION: i32 = 0;
 const OPENING_EPOCH: i32 = 0;
@@ -73,7 +73,7 @@ impl Handler for FetchRequest {
             Ok(session) => {
                 let wait = if self.min_bytes > 0 { self.max_wait_ms.max(0) } else { 0 };
                 let due = now.at + Duration::from_millis(wait as u64);
-                let max_bytes = MAX_BYTES.min(self.max_bytes.max(0) as usize);
+                let max_bytes = MAX_BYTES.get().min(self.max_bytes.max(0) as usize);
                 let incremental = self.session_epoch > 0;
                 let poll = Poll::new(to, incremental, due, self.min_bytes.max(1) as usize, max_bytes);
                 session.begin(poll, api.pace.between_trickles(now.at));

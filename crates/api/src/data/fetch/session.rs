@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::mem;
 use std::time::Duration;
 
-use shoal_base::{Frame, Moment, Now};
+use shoal_base::{Frame, Moment, Now, mark};
 use shoal_replication::{Refusal, Replicas, Waiter};
 use shoal_wire::ErrorCode;
 use shoal_wire::messages::FetchRequest;
@@ -184,6 +184,7 @@ impl Session {
     ) -> Option<(Responder, Frame)> {
         let poll = self.poll.as_mut()?;
         if now.at < poll.rests_until {
+            mark!("api: a trickle of records rests");
             poll.set_alarm(Some(poll.rests_until), alarms);
             return None;
         }
