@@ -103,7 +103,7 @@ impl Quorum {
 
     /// Whether our votes count in full: our own synced log holds this run's committed registration.
     pub fn is_trusted(&self) -> bool {
-        self.member().is_some_and(|member| member.consensus.is_trusted())
+        self.member().is_some_and(|member| member.consensus.trusts(self.config.me.id))
     }
 
     /// Our term, while we are the Raft leader.

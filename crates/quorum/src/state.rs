@@ -24,7 +24,7 @@ pub struct Seat {
 #[derive(Debug, Serialize, Deserialize)]
 pub enum Change {
     Records(Vec<Record>),
-    /// Differs from the voters before it by one.
+    /// Differs from the voters before it by one at most.
     Voters(Vec<Seat>),
 }
 
@@ -35,6 +35,9 @@ pub struct State {
     /// Of the entry at `image.index`.
     pub term: u64,
     pub voters: Vec<Seat>,
+    /// A third voter that has just joined two. It counts as a suspect until the same voters are named again,
+    /// for the reason that `consensus/seating.rs` gives.
+    pub on_probation: Option<BrokerId>,
 }
 
 #[derive(Debug)]
@@ -43,14 +46,14 @@ pub struct Unreadable;
 impl State {
     /// A broker that knows which cluster it belongs to, and nothing more.
     pub fn blank(cluster: ClusterId) -> Self {
-        Self { image: Image::new(cluster), term: 0, voters: Vec::new() }
+        Self { image: Image::new(cluster), term: 0, voters: Vec::new(), on_probation: None }
     }
 
     /// A cluster's first state. No entry leads to it, so every other broker starts from a snapshot.
     pub fn founded(cluster: ClusterId, voters: Vec<Seat>) -> Self {
         let mut image = Image::new(cluster);
         image.index = 1;
-        Self { image, term: 1, voters }
+        Self { image, term: 1, voters, on_probation: None }
     }
 
     pub fn index(&self) -> u64 {
@@ -77,7 +80,7 @@ impl State {
             match plain.split_first() {
                 Some((&RECORDS, records)) => self.image = applied(self.image.clone(), records, delta)?,
                 _ => match shoal_base::decode(&plain) {
-                    Ok(Change::Voters(voters)) if !voters.is_empty() => self.voters = voters,
+                    Ok(Change::Voters(voters)) if !voters.is_empty() => self.seat(voters),
                     _ => return Err(Unreadable),
                 },
             }
@@ -85,6 +88,13 @@ impl State {
         self.image.index += 1;
         self.term = term;
         Ok(())
+    }
+
+    pub fn seat(&mut self, voters: Vec<Seat>) {
+        let before = self.voter_ids();
+        let newcomer = voters.iter().map(|seat| seat.id).find(|id| !before.contains(id));
+        self.on_probation = newcomer.filter(|_| (before.len(), voters.len()) == (2, 3));
+        self.voters = voters;
     }
 }
 

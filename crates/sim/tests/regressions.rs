@@ -226,3 +226,29 @@ fn a_single_copy_that_fell_behind_its_arrival_survives_a_cancelled_move() {
         });
     }
 }
+
+/// A dead voter leaves before its successor comes, so for a moment there are two. One of them may store the entry
+/// that adds the third and never learn that it committed. It must not then win an election among the two.
+#[test]
+fn a_voter_that_missed_the_growth_from_two_to_three_cannot_win_with_a_wiped_one() {
+    script(Setup { racks: 1, ..Setup::of(4) }, async |sim| {
+        let are_seated = || sim.voters().iter().filter(|&&it| sim.belief_of(it).is_trusted).count() == 3;
+        sim.expect(secs(60), "three voters are seated", are_seated).await;
+        let controller = sim.controller().unwrap();
+        let others: Vec<_> = sim.voters().into_iter().filter(|&it| it != controller).collect();
+        let (dead, unaware, newcomer) = (others[0], others[1], sim.all_but(&sim.voters())[0]);
+        sim.crash(dead);
+        sim.slow_disk(unaware, Drive::Metadata, ms(20));
+        sim.expect(secs(60), "the newcomer has a seat", || sim.voters().contains(&newcomer)).await;
+        sim.fill_disk(unaware, Drive::Metadata, 0);
+        sim.timeout(secs(1), sim.create_partition("decided-by-two", &[controller, newcomer])).await;
+
+        sim.cut_power(unaware);
+        sim.repair_disk(unaware, Drive::Metadata);
+        sim.cut_power(newcomer);
+        sim.wipe(controller, &[Drive::Metadata]);
+        sim.start(controller);
+        sim.start(unaware);
+        sim.sleep(secs(10)).await;
+    });
+}

@@ -218,7 +218,7 @@ impl Consensus {
 
     pub(super) fn count_vote(&mut self, from: BrokerId, term: u64, trial: bool, trusted: bool) {
         if self.ballot() == Some((term, trial)) {
-            self.election.votes.insert(from, trusted);
+            self.election.votes.insert(from, trusted && self.on_probation != Some(from));
         }
     }
 
@@ -256,7 +256,7 @@ impl Consensus {
     /// raft-rs would win on a bare majority, so it is shown the votes only once they are enough.
     fn close_ballot(&mut self, now: Moment) {
         let Some((term, trial)) = self.ballot() else { return };
-        let votes = self.election.votes.values().copied().chain([self.is_trusted()]);
+        let votes = self.election.votes.values().copied().chain([self.trusts(self.me.id)]);
         if is_enough(self.voters.len(), votes) && (trial || self.writer.is_clean()) {
             for voter in mem::take(&mut self.election.votes).into_keys() {
                 self.step(now, voter, term, &Rpc::Vote { trial, granted: true });

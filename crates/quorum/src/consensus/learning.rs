@@ -75,6 +75,7 @@ impl Consensus {
     /// Call whenever `state` has moved.
     pub fn note_applied(&mut self, now: Moment, state: &State) {
         self.raft.raft_log.applied = state.index();
+        self.on_probation = state.on_probation;
         let voters = state.voter_ids();
         if voters != self.voters {
             let was_voter = self.is_voter();

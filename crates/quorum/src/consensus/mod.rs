@@ -40,6 +40,8 @@ pub struct Consensus {
     raft: Raft<Log>,
     /// As of the last entry applied.
     voters: Vec<BrokerId>,
+    /// As of the same entry. See [`State::on_probation`].
+    on_probation: Option<BrokerId>,
     peers: BTreeMap<BrokerId, Peer>,
     /// The commit index by our counting, which raft-rs's own is set back to.
     committed: u64,
@@ -70,6 +72,7 @@ impl Consensus {
             me,
             raft: learning::instance(me.id, log, promise),
             voters: Vec::new(),
+            on_probation: state.on_probation,
             peers: BTreeMap::new(),
             committed: promise.committed,
             leaders_commit: 0,
@@ -111,8 +114,10 @@ impl Consensus {
             .is_some_and(|(index, ticket)| index <= self.leaders_commit && self.writer.has_synced(ticket))
     }
 
-    fn trusts(&self, id: BrokerId) -> bool {
-        if id == self.me.id {
+    pub fn trusts(&self, id: BrokerId) -> bool {
+        if self.on_probation == Some(id) {
+            false
+        } else if id == self.me.id {
             self.is_trusted()
         } else {
             self.peers.get(&id).is_some_and(|peer| peer.trusted)

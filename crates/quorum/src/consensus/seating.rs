@@ -2,11 +2,16 @@
 //!
 //! A newcomer that sat down as a suspect would raise the number of voters needed without adding to those
 //! that count. So it is first invited: it syncs the state that holds its registration, and says when it has.
+//!
+//! Going from two voters to three takes a second entry. A voter may have stored the first without learning that it
+//! committed, and so still count among two. Those two share only one voter with a majority of the three, and that one
+//! may have a forgetful disk. So the newcomer is on probation, and nothing is decided without both old voters, until
+//! the second entry has committed. Whoever stores that entry also stores that the first committed.
 
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
 
-use shoal_base::{BrokerId, Incarnation, Moment, Sender};
+use shoal_base::{BrokerId, Incarnation, Moment, Sender, mark};
 
 use super::{Consensus, HEARTBEAT, LATELY};
 use crate::listed;
@@ -66,6 +71,11 @@ impl Consensus {
     /// goes before the newcomer comes, so that the quorum never rests on the newcomer; one that answers goes
     /// after, and we go last.
     pub(super) fn move_voters(&mut self, now: Moment, state: &State) {
+        if state.on_probation.is_some() {
+            mark!("quorum: a third voter ends its probation");
+            self.propose(now, &Change::Voters(state.voters.clone()));
+            return;
+        }
         let Some(leadership) = self.leadership.as_ref().filter(|it| !it.seating.wanted.is_empty()) else {
             return;
         };

@@ -43,7 +43,7 @@ impl Member {
             self.me.id
         );
         state.image.apply(Record::LossRaised(Event::of_trouble(unix_ms, text)), &mut Delta::default());
-        state.voters = vec![Seat { id: self.me.id, address: self.me.address }];
+        state.seat(vec![Seat { id: self.me.id, address: self.me.address }]);
         self.consensus.enter_term(now, state.term);
         self.install(now, state);
         Ok(())
