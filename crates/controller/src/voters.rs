@@ -6,14 +6,18 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use shoal_base::{BrokerId, Moment};
+use shoal_base::{BrokerId, Moment, Threshold, threshold};
 use shoal_metadata::{Broker, Duty, Image};
 
 use crate::history::History;
 use crate::words;
 
 /// Longer than a restart takes.
-const REPLACE_AFTER: Duration = Duration::from_secs(10);
+const REPLACE_AFTER: Threshold<Duration> = threshold!(
+    "controller: time before a voter is replaced",
+    Duration::from_secs(10),
+    Duration::from_millis(300)
+);
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum Claim {
@@ -26,7 +30,7 @@ enum Claim {
 }
 
 pub fn choose(now: Moment, image: &Image, history: &History, current: &[BrokerId]) -> Vec<BrokerId> {
-    let is_recent = |id| now - history.unchanged_since(id) < REPLACE_AFTER;
+    let is_recent = |id| now - history.unchanged_since(id) < REPLACE_AFTER.get();
     let claim = |broker: &Broker| match current.contains(&broker.id()) {
         false => (broker.duty == Duty::Serving && !broker.draining).then_some(Claim::Newcomer),
         true if broker.draining => Some(Claim::Placeholder),
@@ -62,7 +66,7 @@ pub fn describe(image: &Image, current: &[BrokerId], wanted: &[BrokerId]) -> Opt
     let why = |id: &BrokerId| match image.broker(*id) {
         Some(broker) if broker.draining => format!("; broker {id} is draining"),
         Some(broker) if broker.is_live() => format!("; broker {id} makes way, to spread them over racks"),
-        _ => format!("; broker {id} has been down for over {} s", REPLACE_AFTER.as_secs()),
+        _ => format!("; broker {id} has been down for over {} s", REPLACE_AFTER.get().as_secs()),
     };
     let reasons: String = current.iter().filter(|id| !wanted.contains(id)).map(why).collect();
     (wanted.len() != current.len() || !reasons.is_empty())

@@ -35,7 +35,10 @@ mod tasks;
 mod trace;
 mod world;
 
-pub use clients::{Bookmark, Connection, Consumer, Lost, NewTopic, Producer, TopicPartition, Trouble};
+pub use clients::{
+    Bookmark, Connection, Consumer, Group, Lost, Member, NewTopic, Producer, Protocol, Subscriber,
+    TopicPartition, Trouble,
+};
 pub use dice::{Dice, ms, secs};
 pub use look::{Belief, Extent};
 pub use script::{script, script_from_nothing};

@@ -10,6 +10,8 @@ pub(crate) enum Promise {
     Idempotence,
     /// A group's committed offset never goes back, and an acknowledged one is never lost.
     Commits,
+    /// A partition has one owner in a group, and a member that keeps its time-outs keeps its place.
+    OneOwner,
     /// One broker takes the writes of an epoch (promise 3).
     OneLeader,
     /// Every broker applies a prefix of one order (promise 4).

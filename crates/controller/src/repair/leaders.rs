@@ -45,7 +45,7 @@ impl Homecoming {
             };
             let unchanged = earlier.get(&id).filter(|(version, _)| *version == partition.version);
             let since = unchanged.map_or(draft.now(), |&(_, since)| since);
-            if alarm.has_passed(since + STEADY_AFTER)
+            if alarm.has_passed(since + STEADY_AFTER.get())
                 && welcome.contains(&first.broker)
                 && moved < STEP
                 && candidate.gained < STEP_PER_BROKER.get()

@@ -11,7 +11,7 @@ use std::collections::BTreeSet;
 use std::mem;
 use std::time::Duration;
 
-use shoal_base::{BrokerId, Moment, earliest};
+use shoal_base::{BrokerId, Moment, Threshold, earliest, threshold};
 use shoal_metadata::{Broker, Duty, Record};
 
 use self::leaders::Homecoming;
@@ -26,9 +26,17 @@ const PAUSE_PER_PARTITION: Duration = Duration::from_micros(5);
 const GIVE_WAY: Duration = Duration::from_millis(50);
 const LONGEST_GIVING_WAY: Duration = Duration::from_secs(2);
 /// How long a broker must have served before it is given anything.
-const STEADY_AFTER: Duration = Duration::from_secs(3);
+const STEADY_AFTER: Threshold<Duration> = threshold!(
+    "controller: time before a broker is steady",
+    Duration::from_secs(3),
+    Duration::from_millis(300)
+);
 /// How long a drained broker must have been down to be forgotten. A mere restart leaves it draining.
-const FORGET_AFTER: Duration = Duration::from_secs(30);
+const FORGET_AFTER: Threshold<Duration> = threshold!(
+    "controller: time before a drained broker is forgotten",
+    Duration::from_secs(30),
+    Duration::from_millis(300)
+);
 
 pub struct Repair {
     due: Option<Moment>,
@@ -58,7 +66,7 @@ impl Alarm {
     fn is_steady(&mut self, draft: &Draft, broker: &Broker) -> bool {
         broker.duty == Duty::Serving
             && !broker.draining
-            && self.has_passed(draft.history.unchanged_since(broker.id()) + STEADY_AFTER)
+            && self.has_passed(draft.history.unchanged_since(broker.id()) + STEADY_AFTER.get())
     }
 
     fn is_down_for(&mut self, draft: &Draft, broker: &Broker, wait: Duration) -> bool {
@@ -149,7 +157,7 @@ impl Repair {
         }
         for broker in image.brokers().filter(|broker| empty.contains(&broker.id())) {
             let id = broker.id();
-            if alarm.is_down_for(draft, broker, FORGET_AFTER) {
+            if alarm.is_down_for(draft, broker, FORGET_AFTER.get()) {
                 draft.push(Record::BrokerRemoved(id));
                 draft.note(format!("broker {id} removed: it is drained and down"));
             } else if broker.is_live() && !self.told_empty.contains(&id) {

@@ -1,11 +1,14 @@
 //! The topics and clients of a seeded run.
 
-use std::cell::{Cell, RefCell};
+use std::cell::{Cell, OnceCell, RefCell};
 use std::rc::Rc;
 use std::time::Duration;
 
 use shoal_base::BrokerId;
+use shoal_records::Codec;
 
+use super::rebalances::Seats;
+use crate::check::TIME_TO_MEND;
 use crate::{Bookmark, Dice, NewTopic, Sim, Task, TopicPartition, ms, secs};
 
 pub struct Load {
@@ -23,6 +26,9 @@ pub struct Crowd {
     stopping: Cell<bool>,
     producers: RefCell<Vec<Task>>,
     readers: RefCell<Vec<Task>>,
+    /// It ends by itself, once the producers have and it has read all that they wrote.
+    subscriber: RefCell<Option<Task>>,
+    seats: OnceCell<Rc<Seats>>,
 }
 
 impl Load {
@@ -62,13 +68,23 @@ impl Load {
         tracing::info!("{topics:?} {settings:?}");
         self.opening = Some(self.sim.spawn(async move |sim| {
             let pace = sim.roll(|dice| dice.span(ms(20), ms(600)));
+            let mut partitions = Vec::new();
             for topic in &topics {
                 for partition in sim.create_topic(topic).await {
+                    partitions.push(partition.clone());
                     crowd.gather_at(&sim, &partition, pace);
                     if has_groups {
                         crowd.keep_bookmark(&sim, partition, pace);
                     }
                 }
+            }
+            if has_groups {
+                crowd.seats.get_or_init(|| Seats::fill(&sim, partitions.clone()));
+            }
+            if sim.roll(|dice| dice.chance(0.5)) {
+                let same = Rc::clone(&crowd);
+                let subscriber = sim.spawn(async move |sim| same.subscribe(&sim, &partitions).await);
+                crowd.subscriber.replace(Some(subscriber));
             }
             if !settings.is_empty() {
                 sim.configure_cluster(&settings).await;
@@ -83,13 +99,27 @@ impl Load {
     }
 
     /// Producers make no new records, and see through those that they have.
-    pub async fn finish(self) {
+    pub async fn finish(&self) {
         self.crowd.stopping.set(true);
         self.has_begun().await;
-        while self.crowd.producers.borrow().iter().any(|producer| self.sim.is_running(producer)) {
+        while self.crowd.is_producing(&self.sim) {
             self.sim.sleep(ms(10)).await;
         }
-        self.crowd.disperse(&self.sim);
+    }
+
+    /// For when the producers have finished.
+    pub async fn disperse(self) {
+        let Self { sim, crowd, .. } = self;
+        if let Some(seats) = crowd.seats.get() {
+            seats.come_to_rest(&sim).await;
+        }
+        if let Some(subscriber) = crowd.subscriber.take() {
+            sim.expect(TIME_TO_MEND, "a fetch session brings the last records", || {
+                !sim.is_running(&subscriber)
+            })
+            .await;
+        }
+        crowd.disperse(&sim);
     }
 }
 
@@ -144,6 +174,18 @@ impl Crowd {
         self.producers.take().into_iter().chain(self.readers.take()).for_each(|task| sim.cancel(task));
     }
 
+    fn is_producing(&self, sim: &Sim) -> bool {
+        self.producers.borrow().iter().any(|producer| sim.is_running(producer))
+    }
+
+    async fn subscribe(&self, sim: &Sim, partitions: &[TopicPartition]) {
+        let mut subscriber = sim.subscriber(partitions);
+        subscriber.max_bytes = sim.roll(|dice| dice.scale(500, 1 << 20)) as i32;
+        while !self.stopping.get() || self.is_producing(sim) || !subscriber.has_caught_up() {
+            subscriber.poll().await;
+        }
+    }
+
     async fn produce(&self, sim: &Sim, partition: &TopicPartition, pace: Duration) {
         let dice = &mut sim.dice();
         while !self.stopping.get() {
@@ -151,6 +193,7 @@ impl Crowd {
             producer.request_timeout = dice.pick(&[ms(300), secs(1), secs(1), secs(3), secs(8)]);
             producer.moves_on = dice.chance(0.5);
             producer.acks = dice.pick(&[-1, 1]);
+            producer.codec = if dice.chance(0.1) { dice.pick(&Codec::ALL) } else { Codec::None };
             producer.record_bytes = dice.scale(16, 2000);
             producer.set_staleness(dice.pick(&[0.0, 0.1, 0.5]));
             while !self.stopping.get() && !producer.was_evicted && !dice.chance(0.01) {

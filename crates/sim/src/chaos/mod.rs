@@ -7,6 +7,7 @@ mod disaster;
 mod load;
 mod mishaps;
 mod nemesis;
+mod rebalances;
 
 use shoal_base::thresholds::{self, Lowered};
 use shoal_storage::Limits;
@@ -69,6 +70,7 @@ async fn storm(sim: Sim) {
     nemesis.rage().await;
     sim.heal();
     sim.within(TIME_TO_MEND, "after healing, every write that was sent is acknowledged", load.finish()).await;
+    load.disperse().await;
     sim.audit().await;
     if sim.roll(|dice| dice.chance(0.2)) {
         disaster::strike(&sim).await;

@@ -1,4 +1,5 @@
-//! Groups' committed offsets. Each group has one committer, and every attempt of its commits a higher offset.
+//! Groups' committed offsets. A partition has one rightful committer at a time, and every attempt commits a higher
+//! offset than all before it.
 
 use std::collections::{BTreeMap, BTreeSet};
 

@@ -9,11 +9,14 @@ mod forgetting;
 mod ledger;
 mod liveness;
 mod order;
+mod ownership;
 mod replicas;
 mod survivors;
+mod synced;
 
 pub(crate) use audit::TIME_TO_MEND;
 pub(crate) use ledger::{Attempt, RecordId};
+pub(crate) use ownership::{Exchange, MemberNumber};
 use shoal_base::BrokerId;
 pub(crate) use survivors::{Demands, Survivors};
 
@@ -21,10 +24,12 @@ use self::bookmarks::Bookmarks;
 use self::ledger::Ledger;
 use self::liveness::Liveness;
 use self::order::Order;
+use self::ownership::Ownership;
 
 pub(crate) struct Checks {
     pub ledger: Ledger,
     pub bookmarks: Bookmarks,
+    pub ownership: Ownership,
     pub order: Order,
     liveness: Liveness,
     /// The broker that last lost something that it had synced.
@@ -39,6 +44,7 @@ impl Checks {
         Self {
             ledger: Ledger::default(),
             bookmarks: Bookmarks::default(),
+            ownership: Ownership::default(),
             order,
             liveness,
             forgetful: None,

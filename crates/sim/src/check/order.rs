@@ -42,6 +42,10 @@ impl Order {
         self.leaders.get(&(id, epoch)).copied()
     }
 
+    pub fn was_drained(&self, broker: BrokerId) -> bool {
+        self.images.values().any(|image| image.broker(broker).is_some_and(|it| it.draining))
+    }
+
     /// Returns whether no broker had got so far.
     fn observe(&mut self, broker: BrokerId, image: &Image) -> bool {
         let index = image.index;

@@ -1,4 +1,4 @@
-//! A consumer group's committed offset of one partition, as a client outside the group keeps it.
+//! A consumer group's committed offset of one partition, as a member or a client outside the group keeps it.
 
 use std::fmt;
 use std::rc::Rc;
@@ -9,6 +9,7 @@ use kafka_protocol::messages::offset_commit_request::{
 };
 use kafka_protocol::messages::offset_fetch_request::OffsetFetchRequestTopic;
 use kafka_protocol::messages::{FindCoordinatorRequest, GroupId, OffsetCommitRequest, OffsetFetchRequest};
+use kafka_protocol::protocol::StrBytes;
 use shoal_base::{BrokerId, Offset};
 use tracing::debug;
 
@@ -31,6 +32,13 @@ impl fmt::Display for Bookmark {
     }
 }
 
+/// How a member names itself when it commits.
+pub(super) struct Committer {
+    pub member: StrBytes,
+    pub instance: Option<StrBytes>,
+    pub epoch: i32,
+}
+
 impl Sim {
     /// Waits until some broker names one.
     pub async fn coordinator(&self, bookmark: &Bookmark) -> BrokerId {
@@ -40,6 +48,16 @@ impl Sim {
 
     /// Commits, once, an offset higher than any before it.
     pub async fn commit(&self, connection: &mut Connection, bookmark: &Bookmark) -> Result<Offset, Trouble> {
+        let outsider = Committer { member: StrBytes::default(), instance: None, epoch: -1 };
+        self.commit_as(connection, bookmark, outsider).await
+    }
+
+    pub(super) async fn commit_as(
+        &self,
+        connection: &mut Connection,
+        bookmark: &Bookmark,
+        committer: Committer,
+    ) -> Result<Offset, Trouble> {
         let (offset, partition) = (self.world().checks.bookmarks.send(bookmark), &bookmark.partition);
         let position = OffsetCommitRequestPartition::default()
             .with_partition_index(partition.index)
@@ -49,9 +67,11 @@ impl Sim {
             .with_partitions(vec![position]);
         let request = OffsetCommitRequest::default()
             .with_group_id(GroupId(text(&bookmark.group)))
-            .with_generation_id_or_member_epoch(-1)
+            .with_member_id(committer.member)
+            .with_group_instance_id(committer.instance)
+            .with_generation_id_or_member_epoch(committer.epoch)
             .with_topics(vec![topic]);
-        let answer = connection.call(&request, 8, COMMIT_TIMEOUT).await?;
+        let answer = connection.call(&request, 9, COMMIT_TIMEOUT).await?;
         let committed = outcome(answer.topics[0].partitions[0].error_code);
         debug!("{bookmark} to {offset} at b{}: {committed:?}", connection.broker);
         let world = &mut *self.world();

@@ -74,6 +74,11 @@ impl Connection {
         self.send(request, version);
         self.receive::<R>(timeout).await
     }
+
+    /// Whatever it has sent that has not arrived by now never will.
+    pub fn abort(&mut self) {
+        self.sim.world().abort(self.socket);
+    }
 }
 
 impl Drop for Connection {

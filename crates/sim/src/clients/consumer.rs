@@ -4,9 +4,10 @@ use std::time::Duration;
 
 use kafka_protocol::ResponseError;
 use kafka_protocol::messages::fetch_request::{FetchPartition, FetchTopic};
+use kafka_protocol::messages::fetch_response::PartitionData;
 use kafka_protocol::messages::list_offsets_request::{ListOffsetsPartition, ListOffsetsTopic};
 use kafka_protocol::messages::{FetchRequest, ListOffsetsRequest};
-use shoal_base::{Batch, Offset};
+use shoal_base::{Batch, BrokerId, Offset};
 use tracing::debug;
 
 use super::routing::Route;
@@ -53,6 +54,36 @@ impl Sim {
         world.checks.ledger.reach(partition, latest);
         world.tally.add("clients: latest offsets checked", 1);
         Ok(latest)
+    }
+
+    /// Holds what a fetch from this offset brought against the ledger, and returns the next offset to read.
+    pub(super) fn take_records(
+        &self,
+        broker: BrokerId,
+        partition: &TopicPartition,
+        from: Offset,
+        answer: &PartitionData,
+    ) -> Offset {
+        let mut position = from;
+        let world = &mut *self.world();
+        let ledger = &mut world.checks.ledger;
+        ledger.reach(partition, answer.high_watermark);
+        let (mut records, mut served) = (answer.records.clone().unwrap_or_default(), 0);
+        while !records.is_empty() {
+            match Batch::split_from(&mut records) {
+                Ok(batch) => {
+                    served += i64::from(batch.header().record_count());
+                    position = ledger.read(partition, position, &batch);
+                }
+                Err(why) => broken!(Durability, "broker {broker} served damage in {partition}: {why}"),
+            }
+        }
+        if position > from {
+            debug!("read {partition} from {from} to {} at b{broker}", position);
+            world.tally.add("clients: records read", served as u64);
+            world.tally.add("clients: compacted records passed", (position - from - served).max(0) as u64);
+        }
+        position
     }
 }
 
@@ -125,27 +156,8 @@ impl Consumer {
         outcome(answer.error_code)?;
 
         let (answer, broker) = (&answer.responses[0].partitions[0], connection.broker);
-        let world = &mut *self.sim.world();
-        let ledger = &mut world.checks.ledger;
         outcome(answer.error_code)?;
-        ledger.reach(partition, answer.high_watermark);
-        let (mut records, mut served) = (answer.records.clone().unwrap_or_default(), 0);
-        while !records.is_empty() {
-            match Batch::split_from(&mut records) {
-                Ok(batch) => {
-                    served += i64::from(batch.header().record_count());
-                    self.position = ledger.read(partition, self.position, &batch);
-                }
-                Err(why) => broken!(Durability, "broker {broker} served damage in {partition}: {why}"),
-            }
-        }
-        if self.position > from {
-            debug!("read {partition} from {from} to {} at b{broker}", self.position);
-            world.tally.add("clients: records read", served as u64);
-            world
-                .tally
-                .add("clients: compacted records passed", (self.position - from - served).max(0) as u64);
-        }
+        self.position = self.sim.take_records(broker, partition, from, answer);
         Ok(())
     }
 }

@@ -4,8 +4,10 @@ mod admin;
 mod bookmark;
 mod connection;
 mod consumer;
+mod member;
 mod producer;
 mod routing;
+mod subscriber;
 
 use std::fmt;
 use std::rc::Rc;
@@ -17,7 +19,9 @@ pub use consumer::Consumer;
 use kafka_protocol::ResponseError;
 use kafka_protocol::messages::TopicName;
 use kafka_protocol::protocol::StrBytes;
+pub use member::{Group, Member, Protocol};
 pub use producer::Producer;
+pub use subscriber::Subscriber;
 
 /// A partition as clients name it. A run never gives one name to two topics.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]

@@ -28,6 +28,7 @@ const VERSION: i16 = 10;
 pub struct Producer {
     pub request_timeout: Duration,
     pub acks: i16,
+    pub codec: Codec,
     /// Of each record's value, at most.
     pub record_bytes: u64,
     /// Whether it goes on writing to a new leader while the old one still owes it answers, as Java's does.
@@ -82,6 +83,7 @@ impl Sim {
         Producer {
             request_timeout: secs(1),
             acks: -1,
+            codec: Codec::None,
             record_bytes: 100,
             moves_on: false,
             sim: self.clone(),
@@ -143,8 +145,8 @@ impl Producer {
             self.next.number += 1;
         }
         let (from, to) = (first.number as i32, self.next.number as i32 - 1);
-        let batch = builder
-            .finish(Codec::None, Some(Sequence { producer: self.id, epoch: 0, first: from, last: to }));
+        let batch =
+            builder.finish(self.codec, Some(Sequence { producer: self.id, epoch: 0, first: from, last: to }));
         let bytes = Bytes::copy_from_slice(&batch);
         self.window.push_back(Batch { first, count, bytes, attempts: 0, acknowledged: false });
     }
@@ -296,6 +298,7 @@ impl Producer {
             let attempt = Attempt { broker, is_only: batch.attempts == 1 };
             world.checks.ledger.acknowledge(partition, first, batch.count, offset, attempt);
             world.tally.add("clients: records acknowledged", batch.count.into());
+            world.sample_synced_copies(partition);
             batch.acknowledged = true;
         }
         world.give_cue(Cue::WriteAcknowledged);

@@ -180,6 +180,13 @@ impl World {
     pub(super) fn exit(&mut self, broker: BrokerId, outcome: Result<(), String>) {
         let Some(process) = self.process(broker) else { return };
         info!("exits: {outcome:?}");
+        if outcome.as_ref().is_err_and(|why| why.contains("has been removed from the cluster"))
+            && self.checks.order.was_drained(broker)
+        {
+            // It was silent for so long after a drain that it was forgotten. Its supervisor starts it again.
+            self.kill(broker);
+            return self.start(broker);
+        }
         let has_cause = if outcome.is_ok() { process.terminating } else { process.saw_failing_disk };
         if !has_cause {
             broken!(Survival, "broker {broker} exited unasked: {outcome:?}");

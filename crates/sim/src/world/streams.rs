@@ -121,6 +121,14 @@ impl World {
         }
     }
 
+    /// Closes the socket, and loses all that is still on its way from there.
+    pub fn abort(&mut self, socket: Socket) {
+        if let Some(far) = self.streams.end(socket.other()) {
+            far.coming.clear();
+        }
+        self.close(socket);
+    }
+
     /// Breaks the stream under both its ends.
     pub fn reset(&mut self, socket: Socket) {
         for from in [socket, socket.other()] {

@@ -33,7 +33,8 @@ impl Blow {
         }
     }
 
-    /// The quickest way to change the voters. Three brokers always stay.
+    /// The quickest way to change the voters. Three brokers always stay. The one that goes may stop at once, or
+    /// for long enough to be forgotten.
     pub(super) async fn drain(&mut self) {
         let staying = self.sim.brokers().into_iter().rev().take(3).collect::<Vec<_>>();
         let voter = self.dice.pick_any(self.sim.voters().into_iter().filter(|it| !staying.contains(it)));
@@ -41,6 +42,12 @@ impl Blow {
             && self.sim.drain(voter).await.is_ok()
         {
             self.count();
+            if self.dice.chance(0.6) {
+                self.sim.sleep(self.dice.span(ms(1), ms(2000))).await;
+                self.sim.crash(voter);
+                self.sim.sleep(self.lasts + ms(1000)).await;
+                self.sim.start(voter);
+            }
         }
     }
 

@@ -1,0 +1,48 @@
+//! The other half of the rule in `replicas`: what a trusted replica must hold, it must hold on its disk.
+//!
+//! A replica that acknowledges too early loses nothing unless every copy loses power within that moment. So this
+//! check cuts the power of a copy of each disk, just as a client hears that its write is safe.
+
+use shoal_metadata::Standing;
+use shoal_storage::Store;
+
+use crate::promise::broken;
+use crate::world::{Drive, World};
+use crate::{Dice, TopicPartition};
+
+/// The share of acknowledgements that are checked. Each check recovers several whole stores.
+const SAMPLE: f64 = 0.01;
+
+impl World {
+    pub fn sample_synced_copies(&mut self, partition: &TopicPartition) {
+        // It has dice of its own, so that looking does not change the run.
+        let dice = &mut Dice::new(self.setup.seed ^ self.now.as_micros() as u64);
+        if !dice.chance(SAMPLE) || self.checks.ledger.is_closed(partition) {
+            return;
+        }
+        let image = self.checks.order.newest.clone();
+        let Some((id, state)) = self.id_of(partition).and_then(|id| Some((id, image.partition(id)?))) else {
+            return;
+        };
+        let needs = self.checks.ledger.end(partition);
+        let trusted = state.replicas.iter().filter(|replica| replica.standing == Standing::Trusted);
+        for broker in trusted.map(|replica| replica.broker) {
+            let is_current = self.process(broker).is_some_and(|it| image.is_current(broker, it.incarnation));
+            let device = self.machine(broker).device(Drive::Logs);
+            if !is_current || device.rotten || device.failing || device.full {
+                continue;
+            }
+            let disk = device.disk.copy();
+            disk.cut_power(dice.seed());
+            let store = Store::recover_with(&disk, self.setup.storage).expect("a sound disk recovers");
+            let has = store.log(id).filter(|log| !log.is_damaged()).map_or(0, |log| log.end());
+            if has < needs {
+                broken!(
+                    Durability,
+                    "a power cut would leave broker {broker} with {partition} up to {has}, but clients know of {needs}"
+                );
+            }
+            self.tally.add("disk: copies checked after an acknowledgement", 1);
+        }
+    }
+}
