@@ -32,7 +32,7 @@ use shoal_base::{BrokerId, Frame, Moment, Now, PartitionId, earliest};
 use shoal_groups::Coordinator;
 use shoal_metadata::{Admin, Delta, QuorumStatus, Reply};
 use shoal_replication::{Notice, Replicas};
-use shoal_view::{Load, Meter};
+use shoal_view::{Load, Meter, Modes};
 use shoal_wire::messages::ApiKey;
 
 use crate::admin::Errands;
@@ -159,13 +159,14 @@ impl Api {
         self.waiting = waiting;
     }
 
-    pub fn load(&mut self, now: Now, replicas: &Replicas) -> Load {
+    pub fn load(&mut self, now: Now, replicas: &Replicas, modes: Modes) -> Load {
         let producers = replicas.producer_usage();
         Load {
             traffic: self.meter.total(now.unix_ms).clone(),
             connections: self.connections.len(),
             producer_state_bytes: producers.bytes,
             evicted_producers: producers.evictions,
+            modes,
         }
     }
 

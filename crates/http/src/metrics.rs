@@ -4,7 +4,7 @@
 use std::fmt::{Display, Write};
 use std::path::Path;
 
-use shoal_view::{BrokerState, Sample, Status, Waits};
+use shoal_view::{BrokerState, Modes, Sample, Status, Waits};
 
 use crate::machine;
 use crate::sampler::Snapshot;
@@ -16,6 +16,7 @@ pub fn render(Snapshot { sample, status }: &Snapshot, data_dir: &Path) -> String
     page.value(format!("shoal_build_info{{version=\"{}\"}}", status.version), 1);
     cluster(&mut page, sample, status);
     broker(&mut page, sample, status);
+    modes(&mut page, &sample.load.modes);
 
     let traffic = &sample.load.traffic;
     page.counter("shoal_written_records_total", "Records acknowledged as leader.", traffic.records_in);
@@ -76,6 +77,15 @@ fn broker(page: &mut Page, sample: &Sample, status: &Status) {
     page.gauge("shoal_client_connections", "Open connections from clients.", sample.load.connections);
     page.gauge("shoal_producer_state_bytes", "Its memory for recognising producers' retries.", sample.load.producer_state_bytes);
     page.counter("shoal_evicted_producers_total", "Producers that a partition forgot early, for lack of that memory.", sample.load.evicted_producers);
+}
+
+#[rustfmt::skip]
+fn modes(page: &mut Page, modes: &Modes) {
+    page.counter("shoal_paired_turns_total", "Turns that only synced or only sent, as work was gathered.", modes.paired_turns);
+    page.counter("shoal_congested_turns_total", "Turns that held producers back for the disk.", modes.congested_turns);
+    page.counter("shoal_crew_jobs_total", "Times that several threads shared a turn's socket calls.", modes.crew_jobs);
+    page.counter("shoal_written_once_bytes_total", "Bytes of large batches that need no second write.", modes.bytes_written_once);
+    page.counter("shoal_cold_reads_total", "Reads of records that had left memory.", modes.cold_reads);
 }
 
 #[derive(Default)]

@@ -10,6 +10,7 @@ use shoal_base::{Frame, Moment, Now, earliest, mark};
 use shoal_disk::Disk;
 use shoal_replication::{self as replication, LinkId, Replicas};
 use shoal_storage::{Done, Identity, Job, Limits, Store};
+use shoal_view::Modes;
 
 use crate::{Config, FromData, ToData};
 
@@ -61,6 +62,8 @@ pub struct DataPlane {
     serving: bool,
     explain_at: Option<Moment>,
     congested: bool,
+    /// Only the counts that no other part keeps.
+    modes: Modes,
     outputs: Vec<DataOutput>,
     from_api: Vec<api::Output>,
     from_replicas: Vec<replication::Output>,
@@ -77,6 +80,7 @@ impl DataPlane {
             serving: false,
             explain_at: None,
             congested: false,
+            modes: Modes::default(),
             outputs: vec![DataOutput::Control(FromData::Recovered(disk))],
             from_api: Vec::new(),
             from_replicas: Vec::new(),
@@ -113,7 +117,14 @@ impl DataPlane {
                 replicas.sound(now);
                 replicas.review_removed(now);
                 api.handle_waiting(waiting);
-                let checkup = FromData::Checkup(replicas.disk_health(now), Box::new(api.load(now, replicas)));
+                let modes = Modes {
+                    paired_turns: replicas.paired_turns(),
+                    bytes_written_once: replicas.store().bytes_written_once(),
+                    cold_reads: replicas.store().cold_reads(),
+                    ..self.modes
+                };
+                let checkup =
+                    FromData::Checkup(replicas.disk_health(now), Box::new(api.load(now, replicas, modes)));
                 self.outputs.push(DataOutput::Control(checkup));
                 self.outputs
                     .extend(replicas.unreported_set_aside().map(FromData::Ask).map(DataOutput::Control));
@@ -130,6 +141,7 @@ impl DataPlane {
         self.api.poll(now, &mut self.replicas, &mut self.from_api);
         self.replicas.poll(now, self.api.pace(now.at), &mut self.from_replicas);
         self.congested = self.replicas.disk_health(now).congested;
+        self.modes.congested_turns += u64::from(self.congested);
 
         mark!("node: producers are held back for the disk", if self.congested);
         outputs.append(&mut self.outputs);
@@ -162,6 +174,11 @@ impl DataPlane {
     /// Whether the disk is so far behind that no more writes should be read from clients for now.
     pub fn is_congested(&self) -> bool {
         self.congested
+    }
+
+    /// The driver has shared a turn's socket calls among several threads. This is only counted.
+    pub fn note_crew_job(&mut self) {
+        self.modes.crew_jobs += 1;
     }
 
     pub fn replicas(&self) -> &Replicas {

@@ -104,6 +104,14 @@ impl Replicas {
         self.cx.store.producer_usage()
     }
 
+    pub fn paired_turns(&self) -> u64 {
+        self.stride.paired_turns
+    }
+
+    pub fn store(&self) -> &Store {
+        &self.cx.store
+    }
+
     /// Turns what the disk has finished into acknowledgements and notices. Callers that answer clients
     /// do this first, then read the notices, and `poll` last.
     pub fn settle(&mut self, now: Now) {

@@ -20,6 +20,8 @@ pub struct Stride {
     step: Step,
     taken_at: Moment,
     pace: Duration,
+    /// Counts the turns that did only one half.
+    pub paired_turns: u64,
 }
 
 impl Stride {
@@ -34,7 +36,8 @@ impl Stride {
             Step::Send => Step::Sync,
             Step::Both => Step::Send,
         };
-        *self = Self { step, taken_at: now, pace };
+        let paired_turns = self.paired_turns + u64::from(step != Step::Both);
+        *self = Self { step, taken_at: now, pace, paired_turns };
         step
     }
 

@@ -24,13 +24,20 @@ pub struct Crew {
 }
 
 impl Crew {
-    /// Does both jobs side by side if there is enough to do, and otherwise neither.
-    pub fn help(&self, sockets: usize, bytes: usize, one: impl FnOnce() + Send, other: impl FnOnce() + Send) {
-        if sockets + bytes / BYTES_A_CHORE >= LEAST_CHORES
-            && let Some(pool) = self.pool.get_or_init(hire)
-        {
-            pool.join(one, other);
-        }
+    /// Does both jobs side by side if there is enough to do, and otherwise neither. Returns whether it did them.
+    pub fn help(
+        &self,
+        sockets: usize,
+        bytes: usize,
+        one: impl FnOnce() + Send,
+        other: impl FnOnce() + Send,
+    ) -> bool {
+        let is_enough = sockets + bytes / BYTES_A_CHORE >= LEAST_CHORES;
+        let Some(pool) = is_enough.then(|| self.pool.get_or_init(hire).as_ref()).flatten() else {
+            return false;
+        };
+        pool.join(one, other);
+        true
     }
 }
 

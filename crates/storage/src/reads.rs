@@ -49,7 +49,7 @@ pub(crate) struct Reads {
     /// Each with its number. One that is no longer here when it is done has been overtaken.
     loading: Vec<(u64, Want)>,
     in_flight: usize,
-    issued: u64,
+    pub issued: u64,
     /// Each with its expiry, oldest first.
     chunks: VecDeque<(Moment, Chunk)>,
     weight: u64,

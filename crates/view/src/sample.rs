@@ -28,6 +28,22 @@ pub struct Load {
     pub connections: usize,
     pub producer_state_bytes: u64,
     pub evicted_producers: u64,
+    pub modes: Modes,
+}
+
+/// How much a broker has worked in the ways that are meant for a heavy load, since it started.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Modes {
+    /// Turns of the data thread that either synced or sent, because work was being gathered.
+    pub paired_turns: u64,
+    /// Turns after which no produce request was read, because the disk was too far behind.
+    pub congested_turns: u64,
+    /// How often a turn's socket calls were shared among several threads.
+    pub crew_jobs: u64,
+    /// Of batches that were large enough to stay where the journal put them.
+    pub bytes_written_once: u64,
+    /// Reads of records that had left memory.
+    pub cold_reads: u64,
 }
 
 impl Sample {

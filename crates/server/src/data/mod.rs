@@ -139,7 +139,9 @@ impl DataLoop {
 
     fn read(&mut self, now: Moment, inputs: &mut Vec<DataInput>) {
         let (sockets, bytes) = (self.links.active() + self.clients.active(), mem::take(&mut self.link_bytes));
-        self.crew.help(sockets, bytes, || self.links.read_ahead(), || self.clients.read_ahead(now));
+        if self.crew.help(sockets, bytes, || self.links.read_ahead(), || self.clients.read_ahead(now)) {
+            self.plane.note_crew_job();
+        }
         self.links.read(&mut self.scratch, |id, arrival| {
             inputs.push(match arrival {
                 Arrival::Frame(frame) => DataInput::LinkFrame(LinkId(id), frame),
@@ -208,7 +210,9 @@ impl DataLoop {
     /// Links first: what they carry has further to go.
     fn flush(&mut self, now: Moment) {
         let (sockets, bytes) = (self.links.active() + self.clients.active(), self.link_bytes);
-        self.crew.help(sockets, bytes, || self.links.flush_ahead(), || self.clients.flush_ahead(now));
+        if self.crew.help(sockets, bytes, || self.links.flush_ahead(), || self.clients.flush_ahead(now)) {
+            self.plane.note_crew_job();
+        }
         self.links.flush();
         self.clients.flush(now);
     }

@@ -15,6 +15,11 @@ pub enum Lookup<T> {
 }
 
 impl Store {
+    /// Counts the reads of segments, for clients, followers and the scrub alike.
+    pub fn cold_reads(&self) -> u64 {
+        self.reads.issued
+    }
+
     /// Whole batches that end after `from` and no later than `before`: at least one if there is any, and
     /// otherwise no more than `max_bytes`.
     pub fn read(

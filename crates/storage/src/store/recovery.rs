@@ -63,7 +63,12 @@ impl Store {
             upkeep: Upkeep::default(),
             room,
             sweep: Sweep::default(),
-            sharing: Sharing { sizes: BTreeMap::new(), open_from: shared_from, replayed_from: shared_from },
+            sharing: Sharing {
+                sizes: BTreeMap::new(),
+                open_from: shared_from,
+                replayed_from: shared_from,
+                bytes_written_once: 0,
+            },
             scrub: Scrub::default(),
             producers: ProducerBudget::new(producer_budget),
             set_aside: SetAside::among(&disk.list()?),

@@ -19,14 +19,21 @@ pub(super) struct Sharing {
     pub open_from: SharedFile,
     /// The same, of the newest checkpoint that is durable.
     pub replayed_from: SharedFile,
+    pub bytes_written_once: u64,
 }
 
 impl Store {
+    /// Counts the batches that a segment may point to, instead of holding a second copy.
+    pub fn bytes_written_once(&self) -> u64 {
+        self.sharing.bytes_written_once
+    }
+
     pub(super) fn note_written(&mut self, frame: &Written) {
         self.sharing.sizes.extend(frame.extent());
         for (id, batch, spot) in frame.spots(&self.limits) {
             if let Some(log) = self.logs.get_mut(&id) {
                 mark!("storage: a large batch is written once");
+                self.sharing.bytes_written_once += batch.len() as u64;
                 log.tail.note_spot(batch, spot);
             }
         }
