@@ -9,14 +9,20 @@ mod damage;
 mod disks;
 mod failover;
 mod floods;
+#[allow(dead_code, reason = "the other suite runs more of these programs")]
+#[path = "../processes/foreign.rs"]
+mod foreign;
 mod forgetting;
 mod full_cluster;
+mod groups;
+mod heavy;
 mod losses;
 mod overrides;
 mod refusal;
 mod repair;
 mod rig;
 mod stalls;
+mod syncs;
 
 mod limits {
     use std::time::Duration;

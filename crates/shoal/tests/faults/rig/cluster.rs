@@ -189,7 +189,7 @@ pub fn scratch_folder() -> PathBuf {
     scratch
 }
 
-fn test_folder() -> PathBuf {
+pub(super) fn test_folder() -> PathBuf {
     Path::new(env!("CARGO_TARGET_TMPDIR")).join("faults").join(thread::current().name().expect("the test's"))
 }
 

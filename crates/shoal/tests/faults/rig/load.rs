@@ -1,4 +1,5 @@
-//! `shoal bench`, run for as long as a story lasts. It is light, since these tests are not about speed.
+//! `shoal bench`, run for as long as a story lasts. It is light unless a story adds its own, since these tests
+//! are not about speed.
 
 use std::num::NonZero;
 use std::sync::Arc;
@@ -25,8 +26,8 @@ pub struct Load {
 }
 
 impl Load {
-    /// Returns once writes are under way.
-    pub fn start(setup: Setup, cluster: &Cluster) -> Self {
+    /// The light load of every story.
+    pub(super) fn start(setup: Setup, cluster: &Cluster) -> Self {
         let stream = Stream {
             name: TOPIC.into(),
             topics: 1,
@@ -40,10 +41,15 @@ impl Load {
             batch_bytes: 16 << 10,
             compression: Codec::None,
         };
+        Self::of(cluster, stream, LONGEST_STORY, setup.request_timeout)
+    }
+
+    /// Returns once writes are under way. No more fall due after `lasts`, which bounds what the disks must hold.
+    pub fn of(cluster: &Cluster, stream: Stream, lasts: Duration, request_timeout: Duration) -> Self {
         let plan = Plan {
             warm_up: Duration::ZERO,
-            measure: LONGEST_STORY,
-            request_timeout: setup.request_timeout,
+            measure: lasts,
+            request_timeout,
             threads: NonZero::<usize>::MIN,
             ..Plan::new(cluster.everyone().into_iter().map(client_address).collect(), vec![stream])
         };
@@ -64,8 +70,14 @@ impl Load {
     }
 
     /// Waits for the last writes, then reads everything again and holds it against the history.
-    pub fn finish(self) -> Report {
+    pub fn finish(self) {
         self.cut_short.store(true, Ordering::Relaxed);
-        self.outcome.recv().unwrap().expect("the check can be made")
+        let report = self.outcome.recv().unwrap().expect("the check can be made");
+        println!("{report}");
+        assert!(
+            report.failed == 0 && report.violations.is_empty(),
+            "a write failed, or a promise was broken"
+        );
+        assert!(report.acknowledged > 0 && report.checked == report.acknowledged);
     }
 }

@@ -9,6 +9,8 @@ mod disk;
 mod flood;
 mod harm;
 mod load;
+mod members;
+mod metrics;
 mod network;
 mod observer;
 mod operator;
@@ -23,8 +25,10 @@ use std::{env, panic, thread};
 
 pub use cluster::Cluster;
 pub use commands::values;
+pub use disk::Disk;
 pub use flood::{flood, idempotent_batch};
-use load::Load;
+pub use load::Load;
+pub use members::Members;
 pub use network::Weather;
 pub use observer::wait_for;
 pub use probe::Probe;
@@ -55,13 +59,7 @@ pub fn under_load(setup: Setup, story: impl FnOnce(&mut Cluster) + Send) {
         cluster.await_whole();
         story(&mut cluster);
         cluster.await_whole();
-        let report = load.finish();
-        println!("{report}");
-        assert!(
-            report.failed == 0 && report.violations.is_empty(),
-            "a write failed, or a promise was broken"
-        );
-        assert!(report.acknowledged > 0 && report.checked == report.acknowledged);
+        load.finish();
         cluster.assert_none_exited();
     });
 }
@@ -74,6 +72,11 @@ pub fn without_load(brokers: Broker, story: impl FnOnce(&mut Cluster) + Send) {
         story(&mut cluster);
         cluster.assert_none_exited();
     });
+}
+
+/// For a story about one disk, without a broker.
+pub fn with_disk(story: impl FnOnce(&Disk) + Send) {
+    in_private(|| story(&Disk::new(cluster::scratch_folder().join("disk"))));
 }
 
 /// Namespaces belong to a thread, so the test gets a new one.

@@ -1,0 +1,96 @@
+//! Power cuts that find the brokers in the modes that are meant for a heavy load.
+//!
+//! A broker enters those by itself, so each story brings a load of its own, and learns from the brokers' metrics
+//! that they are in the mode before it does the harm.
+
+use std::thread::sleep;
+use std::time::Duration;
+
+use shoal_bench::{Codec, Stream};
+
+use crate::rig::{Cluster, DiskCalls, Load, Setup, under_load};
+
+const REQUEST_TIMEOUT: Duration = Duration::from_secs(2);
+
+fn crowd() -> Stream {
+    Stream {
+        name: "crowd".into(),
+        topics: 1,
+        partitions: 6,
+        producers: 200,
+        rate: 1500.0,
+        value_bytes: 100..=300,
+        keys: 10_000,
+        zipf: 0.0,
+        linger: Duration::ZERO,
+        batch_bytes: 16 << 10,
+        compression: Codec::None,
+    }
+}
+
+fn black_out(cluster: &mut Cluster) {
+    cluster.cut_power(&cluster.everyone());
+    cluster.start(&cluster.everyone());
+    cluster.await_whole();
+}
+
+#[test]
+fn a_crowd_of_producers_on_slow_disks_loses_nothing_with_the_power() {
+    under_load(Setup::of(3), |cluster| {
+        let everyone = cluster.everyone();
+        // With the default of 1 ms, work gathers only at a rate that would starve the tests that run beside this.
+        assert!(cluster.shoal(0, &["settings", "set", "gather.max.us=10000"]).status.success());
+        let crowd = Load::of(cluster, crowd(), Duration::from_secs(300), REQUEST_TIMEOUT);
+        for &id in &everyone {
+            cluster.delay_disk(id, Some("journal"), DiskCalls::Writes, Duration::from_millis(60));
+        }
+        for _ in 0..2 {
+            cluster.await_growth(&everyone, "shoal_paired_turns_total", 100);
+            black_out(cluster);
+        }
+
+        // A broker that has stood still for a moment finds every producer's socket ready at once.
+        cluster.await_growth(&everyone, "shoal_paired_turns_total", 100);
+        cluster.pause(&[0]);
+        sleep(Duration::from_secs(1));
+        cluster.resume(&[0]);
+        if std::thread::available_parallelism().is_ok_and(|cores| cores.get() > 1) {
+            cluster.await_count(&[0], "shoal_crew_jobs_total");
+        }
+        cluster.cut_power(&[0]);
+        cluster.await_growth(&[1, 2], "shoal_paired_turns_total", 100);
+        cluster.start(&[0]);
+        cluster.await_whole();
+        crowd.finish();
+    });
+}
+
+#[test]
+fn large_batches_that_outrun_the_disks_are_not_lost_with_the_power() {
+    under_load(Setup::of(3), |cluster| {
+        let everyone = cluster.everyone();
+        let freight = Stream {
+            name: "freight".into(),
+            producers: 4,
+            rate: 100.0,
+            value_bytes: 80_000..=120_000,
+            batch_bytes: 512 << 10,
+            ..crowd()
+        };
+        // That makes 160 MB, and a broker holds its producers back when 64 MB wait for their segments.
+        let freight = Load::of(cluster, freight, Duration::from_secs(16), REQUEST_TIMEOUT);
+        for &id in &everyone {
+            cluster.delay_disk(id, Some("background"), DiskCalls::Writes, Duration::from_secs(2));
+        }
+        cluster.await_count(&everyone, "shoal_written_once_bytes_total");
+        cluster.await_count(&everyone, "shoal_congested_turns_total");
+
+        cluster.cut_power(&everyone);
+        everyone.iter().for_each(|&id| cluster.lift_disk_delay(id));
+        cluster.start(&everyone);
+        cluster.await_whole();
+        black_out(cluster);
+        freight.finish();
+        cluster.await_count(&everyone, "shoal_cold_reads_total");
+    });
+}
