@@ -54,6 +54,23 @@ fn the_only_voter_cuts_a_torn_tail_but_refuses_to_pass_over_damage() {
     assert!(world.has_applied(0, kept));
 }
 
+/// A run that is killed between renaming a new log and syncing the folder leaves a name that a power cut may undo.
+#[test]
+fn a_start_makes_the_name_of_the_log_that_it_found_durable() {
+    let mut world = World::formed(1, 3, 3);
+    world.settle();
+    let disk = world.machines[1].disk.copy();
+    disk.rename("log", "log.new").unwrap();
+    disk.sync_names().unwrap();
+    disk.rename("log.new", "log").unwrap();
+    world.restart_with(1, disk.clone());
+    for seed in 0..20 {
+        let left = disk.copy();
+        left.cut_power(seed);
+        assert_eq!(size_of(&left, "log"), size_of(&disk, "log"));
+    }
+}
+
 #[test]
 fn a_folder_of_another_broker_or_format_or_pinned_cluster_is_refused() {
     let mut world = World::formed(1, 4, 3);
