@@ -23,6 +23,26 @@ tests:
           - exp_labels: { job: shoal, severity: critical }
             exp_annotations: { summary: "7 partitions have no leader, and can be neither written nor read." }
 
+  - name: a useless broker is noticed, whether or not it could be demoted
+    interval: 1m
+    input_series:
+      - { series: 'shoal_has_controller{job="shoal",instance="a"}', values: 1x10 }
+      - { series: 'shoal_registered{job="shoal",instance="a"}', values: 1x10 }
+      - { series: 'shoal_stalled_seconds{job="shoal",instance="a"}', values: 0+60x10 }
+      - { series: 'shoal_cluster_brokers{job="shoal",instance="a",state="demoted"}', values: 0+0x4 1x5 }
+    alert_rule_test:
+      - { eval_time: 3m, alertname: ShoalBrokerDemoted }
+      - eval_time: 3m
+        alertname: ShoalBrokerStalled
+        exp_alerts:
+          - exp_labels: { job: shoal, instance: a, severity: warning }
+            exp_annotations: { summary: "Work on a has been late for 3m 0s." }
+      - eval_time: 7m
+        alertname: ShoalBrokerDemoted
+        exp_alerts:
+          - exp_labels: { job: shoal, severity: warning }
+            exp_annotations: { summary: "1 brokers are up, but too slow to be given work." }
+
   - name: a cluster that vanishes is noticed, and other jobs are not
     interval: 1m
     input_series:

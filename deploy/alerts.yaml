@@ -45,6 +45,13 @@ groups:
         annotations:
           summary: "{{ $value }} brokers are down."
 
+      - alert: ShoalBrokerDemoted
+        expr: max by (job) (shoal_cluster_brokers{state="demoted"} and on (job, instance) shoal_has_controller == 1) > 0
+        for: 1m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $value }} brokers are up, but too slow to be given work."
+
       - alert: ShoalPartitionsShort
         expr: max by (job) (shoal_cluster_partitions_short and on (job, instance) shoal_has_controller == 1) > 0
         for: 15m
@@ -66,12 +73,12 @@ groups:
         annotations:
           summary: "The data disk of {{ $labels.instance }} has {{ $value | humanizePercentage }} left."
 
-      - alert: ShoalDiskStalled
+      - alert: ShoalBrokerStalled
         expr: shoal_stalled_seconds > 1 and shoal_registered == 1
         for: 1m
         labels: { severity: warning }
         annotations:
-          summary: "The data disk of {{ $labels.instance }} keeps writes waiting for {{ $value | humanizeDuration }}."
+          summary: "Work on {{ $labels.instance }} has been late for {{ $value | humanizeDuration }}."
 
       - alert: ShoalSlowWrites
         expr: histogram_quantile(0.99, sum by (job, instance, le) (rate(shoal_write_wait_seconds_bucket[5m]))) > 0.5

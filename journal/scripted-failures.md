@@ -24,4 +24,4 @@ Neither lost a write, which is why the seeds had passed both.
   safe, but readable only once a second replica returns: alone, it cannot tell those records from unacknowledged ones.
 - Execution 10 needs no founding record with nonces. Only one broker founds, and the others join it whenever they return.
 - A leader that gets gossip but no metadata at all is not fenced. If all its followers then restart, it cannot learn their
-  new incarnations, and refuses writes until metadata reaches it again.
+  new incarnations, and refuses writes until metadata reaches it again. Such a leader is now [demoted](useless-brokers.md).

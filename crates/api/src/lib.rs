@@ -65,12 +65,22 @@ pub enum Output {
     CheckPassword(PasswordCheck),
 }
 
+/// What the control thread knows to be wrong with this broker.
+#[derive(Default)]
+pub struct Troubles {
+    /// What keeps it from a controller, in words for an operator.
+    pub waiting: Option<String>,
+    pub stall: Option<shoal_base::Stall>,
+    /// Its peers have long had metadata that does not reach it.
+    pub lacks_metadata: bool,
+}
+
 pub struct Api {
     me: BrokerId,
     /// Until it is, the image is blank, and would mislead clients.
     registered: bool,
     quorum: QuorumStatus,
-    waiting: Option<String>,
+    troubles: Troubles,
     meter: Meter,
     connections: Connections,
     logins: Logins,
@@ -90,7 +100,7 @@ impl Api {
             me,
             registered: false,
             quorum: QuorumStatus::default(),
-            waiting: None,
+            troubles: Troubles::default(),
             meter: Meter::default(),
             connections: Connections::default(),
             logins: Logins::new(policy),
@@ -154,9 +164,8 @@ impl Api {
         self.quorum = status;
     }
 
-    /// What keeps this broker from a controller, in words for an operator.
-    pub fn handle_waiting(&mut self, waiting: Option<String>) {
-        self.waiting = waiting;
+    pub fn handle_troubles(&mut self, troubles: Troubles) {
+        self.troubles = troubles;
     }
 
     pub fn load(&mut self, now: Now, replicas: &Replicas, modes: Modes) -> Load {

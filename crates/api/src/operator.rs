@@ -29,7 +29,8 @@ impl Handler for EnvelopeRequest {
                 registered: api.registered,
                 image,
                 quorum: &api.quorum,
-                waiting: api.waiting.as_deref(),
+                waiting: api.troubles.waiting.as_deref(),
+                stall: api.troubles.stall,
             })),
             Ok(_) if !api.registered => refuse(Failure::new(
                 ErrorCode::BrokerNotAvailable,

@@ -6,6 +6,7 @@ mod frame;
 mod ids;
 pub mod marks;
 mod retention;
+mod stall;
 pub mod thresholds;
 mod time;
 
@@ -14,6 +15,7 @@ pub use encoding::{Undecodable, decode, decode_next, encode};
 pub use frame::Frame;
 pub use ids::{BrokerId, ClusterId, DiskId, Incarnation, LeaderEpoch, Offset, PartitionId, Sender, TopicId};
 pub use retention::Retention;
+pub use stall::{JobTimer, Stall, Work};
 pub use thresholds::Threshold;
 pub use time::{Moment, Now, earliest};
 

@@ -5,6 +5,7 @@ use rustc_hash::{FxHashMap, FxHashSet};
 use shoal_base::{BrokerId, DiskId, Incarnation, Sender};
 use shoal_metadata::{Broker, Duty, Image, Record, Registration, Replica, Request, Standing};
 
+use crate::demotion;
 use crate::draft::Draft;
 use crate::inbox::Verdict;
 use crate::leadership::{self, Tally};
@@ -99,9 +100,9 @@ fn judge(image: &Image, from: Sender, request: &Request) -> Option<(Change, Reco
     }
     let broker = image.broker(from.id).filter(|broker| broker.incarnation() == from.incarnation)?;
     let (change, duty) = match (request, broker.duty) {
-        (Request::Return, Duty::Fenced | Duty::Full) => (Change::Returned, Duty::Serving),
+        (Request::Return, Duty::Fenced | Duty::Full | Duty::Demoted(_)) => (Change::Returned, Duty::Serving),
         (Request::DiskFull, Duty::Serving) => (Change::Filled, Duty::Full),
-        (Request::HandOver, Duty::Serving | Duty::Full | Duty::Fenced) => (Change::Stopped, Duty::Stopped),
+        (Request::HandOver, duty) if duty != Duty::Stopped => (Change::Stopped, Duty::Stopped),
         _ => return None,
     };
     Some((change, Record::DutyChanged(from.id, duty)))
@@ -120,7 +121,7 @@ fn register(image: &Image, new: &Registration, replaces: Option<Incarnation>) ->
 
 /// Settles every partition that has a `changed` broker in sync. The `restarted` are among those, each with
 /// the disk of its last run.
-fn sweep(
+pub fn sweep(
     draft: &mut Draft,
     changed: &FxHashSet<BrokerId>,
     restarted: &FxHashMap<BrokerId, Option<DiskId>>,
@@ -144,6 +145,7 @@ fn sweep(
             }
         }
         leadership::settle(draft, &mut after);
+        demotion::make_way_for_restarted(draft, &mut after);
         if after != *before {
             tally.add(draft.change(id, before, after));
         }

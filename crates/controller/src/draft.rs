@@ -20,6 +20,7 @@ pub struct Draft<'a> {
 #[derive(Clone, Copy)]
 pub struct Candidate {
     pub full: bool,
+    pub demoted: bool,
     pub draining: bool,
     pub shunned: bool,
     /// Leaderships that this draft has given it.
@@ -60,7 +61,11 @@ impl<'a> Draft<'a> {
     }
 
     pub fn is_serving(&self, broker: BrokerId) -> bool {
-        self.candidate(broker).is_some_and(|candidate| !candidate.full)
+        self.candidate(broker).is_some_and(|candidate| !candidate.full && !candidate.demoted)
+    }
+
+    pub fn is_demoted(&self, broker: BrokerId) -> bool {
+        self.candidate(broker).is_some_and(|candidate| candidate.demoted)
     }
 
     pub fn can_lead(&self, replica: &Replica) -> bool {
@@ -82,7 +87,8 @@ impl<'a> Draft<'a> {
         let gained = self.live.remove(&id).map_or(0, |candidate| candidate.gained);
         if let Some(broker) = self.image.broker(id).filter(|broker| broker.is_live()) {
             let (full, shunned) = (broker.duty == Duty::Full, self.now.at < self.history.shunned_until(id));
-            self.live.insert(id, Candidate { full, draining: broker.draining, shunned, gained });
+            let (demoted, draining) = (broker.duty.is_demoted(), broker.draining);
+            self.live.insert(id, Candidate { full, demoted, draining, shunned, gained });
         }
     }
 

@@ -3,11 +3,16 @@
 use std::time::Duration;
 
 use rustc_hash::FxHashMap;
-use shoal_base::{BrokerId, Moment};
-use shoal_metadata::{Image, Record};
+use shoal_base::{BrokerId, Moment, mark};
+use shoal_metadata::{Duty, Image, Record};
 
 /// For how long a broker that resigned is a second choice as leader.
 const SHUNNED_FOR: Duration = Duration::from_secs(30);
+/// The same for a broker that has returned from a demotion. It is four times as long after each relapse,
+/// up to 17 minutes.
+const SHUNNED_AFTER_DEMOTION: Duration = Duration::from_secs(4);
+const MOST_RELAPSES: u32 = 4;
+const RELAPSES_FORGOTTEN: Duration = Duration::from_secs(3600);
 /// Long enough for every broker to have either registered again or been fenced.
 const BLACKOUT_LASTS: Duration = Duration::from_secs(10);
 
@@ -17,14 +22,16 @@ pub struct History {
     term_began: Moment,
     duty_changed: FxHashMap<BrokerId, Moment>,
     resigned: FxHashMap<BrokerId, Moment>,
+    /// When each broker's last demotion ended, and how many came shortly before it.
+    reinstated: FxHashMap<BrokerId, (Moment, u32)>,
     /// A controller that is elected before it has registered its restart has come out of a blackout.
     blackout_ended: Option<Moment>,
 }
 
 impl History {
     pub fn new(me: BrokerId, term_began: Moment) -> Self {
-        let (duty_changed, resigned) = Default::default();
-        Self { me, term_began, duty_changed, resigned, blackout_ended: None }
+        let (duty_changed, resigned, reinstated) = Default::default();
+        Self { me, term_began, duty_changed, resigned, reinstated, blackout_ended: None }
     }
 
     /// `before` does not hold the record yet.
@@ -36,10 +43,19 @@ impl History {
                     self.blackout_ended = Some(now);
                 }
             }
-            Record::DutyChanged(broker, _) => _ = self.duty_changed.insert(*broker, now),
+            Record::DutyChanged(broker, duty) => {
+                self.duty_changed.insert(*broker, now);
+                if *duty == Duty::Serving && before.broker(*broker).is_some_and(|it| it.duty.is_demoted()) {
+                    mark!("controller: a demoted broker returns to service");
+                    let recent = self.reinstated.get(broker).filter(|(at, _)| now - *at < RELAPSES_FORGOTTEN);
+                    let relapses = recent.map_or(0, |(_, relapses)| MOST_RELAPSES.min(relapses + 1));
+                    self.reinstated.insert(*broker, (now, relapses));
+                }
+            }
             Record::BrokerRemoved(broker) => {
                 self.duty_changed.remove(broker);
                 self.resigned.remove(broker);
+                self.reinstated.remove(broker);
             }
             _ => {}
         }
@@ -55,7 +71,12 @@ impl History {
     }
 
     pub fn shunned_until(&self, broker: BrokerId) -> Moment {
-        self.resigned.get(&broker).map_or(Moment::START, |&at| at + SHUNNED_FOR)
+        let resigned = self.resigned.get(&broker).map(|&at| at + SHUNNED_FOR);
+        let reinstated = self
+            .reinstated
+            .get(&broker)
+            .map(|&(at, relapses)| at + SHUNNED_AFTER_DEMOTION * 4_u32.pow(relapses));
+        resigned.max(reinstated).unwrap_or(Moment::START)
     }
 
     /// Whether brokers that the image calls live have likely been down, and may never be back.

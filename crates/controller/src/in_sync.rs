@@ -19,7 +19,8 @@ pub fn change(draft: &mut Draft, leader: BrokerId, proposals: &[InSyncProposal])
                 let vouched = names(proposal, replica.broker);
                 replica.standing = if vouched { Standing::Trusted } else { Standing::Behind };
             }
-            if after.is_moving() {
+            // A leader that is full or demoted may just have vouched for its successor.
+            if after.is_moving() || !draft.is_serving(leader) {
                 leadership::settle(draft, &mut after);
             }
         }

@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::mem;
 use std::time::Duration;
 
-use shoal_base::{BrokerId, Incarnation, Moment, Sender, Threshold, earliest, mark, threshold};
+use shoal_base::{BrokerId, Incarnation, Moment, Sender, Stall, Threshold, earliest, mark, threshold};
 use shoal_metadata::{Admin, Image, Refusal, RefusalKind, Request};
 
 use crate::in_sync;
@@ -30,6 +30,8 @@ pub struct Verdict {
 #[derive(Default)]
 pub struct Inbox {
     verdicts: VecDeque<Verdict>,
+    /// Only the latest finding is kept, because each names every broker that is still to be demoted.
+    stalled: Option<(Moment, Vec<(Sender, Stall)>)>,
     requests: Vec<(Sender, Request)>,
     requested: usize,
     /// This many requests, from the oldest on, are known to be routine.
@@ -54,6 +56,7 @@ impl Inbox {
         self.postponed_until.take_if(|until| *until <= now);
         self.routine < self.requests.len()
             || self.deadline.is_some_and(|deadline| deadline <= now)
+            || self.stalled.is_some()
             || !self.verdicts.is_empty()
             || !self.admins.is_empty() && self.postponed_until.is_none()
     }
@@ -71,6 +74,18 @@ impl Inbox {
 
     pub fn take_verdicts(&mut self, now: Moment) -> impl Iterator<Item = Verdict> {
         self.verdicts.drain(..).filter(move |verdict| now - verdict.at <= VERDICT_LIFE)
+    }
+
+    pub fn add_stalled(&mut self, now: Moment, stalled: Vec<(Sender, Stall)>) {
+        self.stalled = Some((now, stalled));
+    }
+
+    pub fn take_stalled(&mut self, now: Moment) -> Vec<(Sender, Stall)> {
+        self.stalled
+            .take()
+            .filter(|(at, _)| now - *at <= VERDICT_LIFE)
+            .map(|(_, them)| them)
+            .unwrap_or_default()
     }
 
     pub fn add_request(&mut self, now: Moment, from: Sender, request: Request) {
@@ -95,8 +110,9 @@ impl Inbox {
     }
 
     /// A wish to return that was made before a verdict must not undo it.
-    pub fn forget_returns(&mut self, fenced: &[BrokerId]) {
-        self.requests.retain(|(from, request)| !(*request == Request::Return && fenced.contains(&from.id)));
+    pub fn forget_returns(&mut self, condemned: &[BrokerId]) {
+        self.requests
+            .retain(|(from, request)| !(*request == Request::Return && condemned.contains(&from.id)));
     }
 
     pub fn take_requests(&mut self) -> Vec<(Sender, Request)> {

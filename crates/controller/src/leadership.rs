@@ -27,8 +27,11 @@ pub fn successor(
 ) -> Option<BrokerId> {
     let able = partition.replicas.iter().filter(|replica| draft.can_lead(replica) && allowed(replica.broker));
     let ranked = able.filter_map(|replica| {
-        let Candidate { full, draining, shunned, gained } = draft.candidate(replica.broker)?;
-        Some(((full, shunned, draining || replica.motion == Motion::Leaving, gained), replica.broker))
+        let Candidate { full, demoted, draining, shunned, gained } = draft.candidate(replica.broker)?;
+        Some((
+            (demoted, full, shunned, draining || replica.motion == Motion::Leaving, gained),
+            replica.broker,
+        ))
     });
     ranked.min_by_key(|(rank, _)| *rank).map(|(_, broker)| broker)
 }

@@ -9,6 +9,7 @@
 
 mod admin;
 mod brokers;
+mod demotion;
 mod draft;
 mod history;
 mod in_sync;
@@ -25,7 +26,7 @@ mod voters;
 
 use rand::SeedableRng;
 use rand::rngs::SmallRng;
-use shoal_base::{BrokerId, Incarnation, Moment, Now, Sender, Threshold, earliest, threshold};
+use shoal_base::{BrokerId, Incarnation, Moment, Now, Sender, Stall, Threshold, earliest, threshold};
 use shoal_metadata::{Admin, Image, Record, Refusal, Request, words};
 
 use crate::admin::{Desk, EFFORT_A_DECISION, SizeLimit};
@@ -88,6 +89,11 @@ impl Controller {
         self.inbox.add_verdict(Verdict { at: now.at, dead, evidence });
     }
 
+    /// The witnesses have found that these brokers do not get their work done. It too must be decided on while fresh.
+    pub fn handle_stalled(&mut self, now: Now, stalled: Vec<(Sender, Stall)>) {
+        self.inbox.add_stalled(now.at, stalled);
+    }
+
     /// A verdict may be moments away. A survey, which passes over every partition, must not be in its way.
     pub fn expect_verdict(&mut self, now: Now) {
         self.repair.give_way(now.at);
@@ -101,9 +107,10 @@ impl Controller {
         let mut draft = Draft::new(now, image, &mut self.history);
 
         // Writers are waiting for this entry, so it carries nothing else.
-        let fenced = brokers::fence(&mut draft, self.inbox.take_verdicts(now.at));
-        if !fenced.is_empty() {
-            self.inbox.forget_returns(&fenced);
+        let mut condemned = brokers::fence(&mut draft, self.inbox.take_verdicts(now.at));
+        condemned.extend(demotion::demote(&mut draft, &self.inbox.take_stalled(now.at)));
+        if !condemned.is_empty() {
+            self.inbox.forget_returns(&condemned);
             self.repair.wake(now.at);
             return Decision { records: draft.into_records(), replies: Vec::new() };
         }

@@ -41,7 +41,8 @@ impl Resignations {
         let mut moved = Vec::new();
         for &(id, epoch) in led {
             let Some(before) = draft.image().partition(id).cloned() else { continue };
-            let is_replaceable = leadership::successor(draft, &before, |broker| broker != leader).is_some();
+            let is_eligible = |broker| broker != leader && !draft.is_demoted(broker);
+            let is_replaceable = leadership::successor(draft, &before, is_eligible).is_some();
             if before.leader != Some(leader) || before.epoch != epoch || !is_replaceable {
                 continue;
             }
@@ -52,7 +53,7 @@ impl Resignations {
                 continue;
             }
             let may_succeed = |broker| {
-                broker != leader
+                is_eligible(broker)
                     && self.given_up.get(&(id, broker)).is_none_or(|&at| now - at >= NOT_BACK_WITHIN)
                     && (insisted_for >= DESPERATE_AFTER || !self.spells.contains_key(&broker))
             };

@@ -25,7 +25,7 @@ enum Claim {
     Voter,
     BrieflyDown,
     Newcomer,
-    /// Draining or long down. It keeps its seat only if nobody else may take it.
+    /// Draining, or long down or demoted. It keeps its seat only if nobody else may take it.
     Placeholder,
 }
 
@@ -35,7 +35,7 @@ pub fn choose(now: Moment, image: &Image, history: &History, current: &[BrokerId
         false => (broker.duty == Duty::Serving && !broker.draining).then_some(Claim::Newcomer),
         true if broker.draining => Some(Claim::Placeholder),
         true if broker.id() == history.me => Some(Claim::Controller),
-        true if broker.is_live() => Some(Claim::Voter),
+        true if broker.is_live() && !broker.duty.is_demoted() => Some(Claim::Voter),
         true if is_recent(broker.id()) => Some(Claim::BrieflyDown),
         true => Some(Claim::Placeholder),
     };
@@ -65,6 +65,7 @@ pub fn choose(now: Moment, image: &Image, history: &History, current: &[BrokerId
 pub fn describe(image: &Image, current: &[BrokerId], wanted: &[BrokerId]) -> Option<String> {
     let why = |id: &BrokerId| match image.broker(*id) {
         Some(broker) if broker.draining => format!("; broker {id} is draining"),
+        Some(broker) if broker.duty.is_demoted() => format!("; broker {id} is demoted"),
         Some(broker) if broker.is_live() => format!("; broker {id} makes way, to spread them over racks"),
         _ => format!("; broker {id} has been down for over {} s", REPLACE_AFTER.get().as_secs()),
     };

@@ -73,7 +73,7 @@ fn broker(page: &mut Page, sample: &Sample, status: &Status) {
     page.family("shoal_set_aside_files", "gauge", "Files of records that left their logs and may exist nowhere else.");
     page.value("shoal_set_aside_files{records=\"committed\"}", set_aside.map_or(0, |it| it.committed_files));
     page.value("shoal_set_aside_files{records=\"unconfirmed\"}", set_aside.map_or(0, |it| it.unconfirmed_files));
-    page.gauge("shoal_stalled_seconds", "For how long its data disk or thread has been stuck.", sample.stalled_for.as_secs_f64());
+    page.gauge("shoal_stalled_seconds", "For how long some of its work has been late.", sample.stall.map_or(0.0, |stall| stall.lasted.as_secs_f64()));
     page.gauge("shoal_client_connections", "Open connections from clients.", sample.load.connections);
     page.gauge("shoal_producer_state_bytes", "Its memory for recognising producers' retries.", sample.load.producer_state_bytes);
     page.counter("shoal_evicted_producers_total", "Producers that a partition forgot early, for lack of that memory.", sample.load.evicted_producers);

@@ -13,6 +13,7 @@ use bytes::Bytes;
 use http_body_util::Full;
 use hyper::body::Incoming;
 use hyper::{Method, Request, StatusCode, header};
+use shoal_base::Stall;
 use shoal_client::{Login, Security};
 use shoal_node::Policy;
 use shoal_view::{BrokerState, Status};
@@ -81,7 +82,7 @@ impl Site {
             return say(StatusCode::SERVICE_UNAVAILABLE, "the broker's control thread does not answer");
         };
         match request.uri().path() {
-            "/readyz" => match unready(&snapshot.status) {
+            "/readyz" => match unready(&snapshot.status, snapshot.sample.stall) {
                 Some(why) => say(StatusCode::SERVICE_UNAVAILABLE, &why),
                 None => say(StatusCode::OK, "ready"),
             },
@@ -143,7 +144,10 @@ impl Site {
 }
 
 /// Ready means that the next broker may be stopped, which is what a rolling restart needs to know.
-fn unready(status: &Status) -> Option<String> {
+fn unready(status: &Status, stall: Option<Stall>) -> Option<String> {
+    if let Some(stall) = stall.filter(|stall| stall.is_serious() && status.registered) {
+        return Some(format!("too slow at {} for {} s", stall.work.in_words(), stall.lasted.as_secs()));
+    }
     let Some(me) = status.own_broker().filter(|_| status.controller.is_some()) else {
         return Some(status.findings.first().map_or(&status.headline, |finding| &finding.what).clone());
     };

@@ -8,7 +8,9 @@
 //! | unanswered      | refused                    | the process is gone         | no wait       |
 //! | unanswered      | ignored by a whole rack    | power, or a switch          | 200 ms        |
 //! | unanswered      | accepted, or ignored by one| a stall, until it is not    | 3 s           |
-//! | "my disk hangs" |                            | likewise                    | 3 s           |
+//! | "work is late"  |                            | likewise                    | 3 to 5 s      |
+//!
+//! A broker that says that its work is late is demoted, and fenced only if its data thread answers nobody.
 //!
 //! Every broker runs SWIM (`gossip`) and passes its suspicions to the voters (`hints`). Each voter is a
 //! `witness`: it keeps a `watch` on every broker and on every `rack`, and tells the other voters what it
@@ -29,7 +31,7 @@ mod witness;
 
 use std::net::SocketAddr;
 
-use shoal_base::{BrokerId, Incarnation, Sender};
+use shoal_base::{BrokerId, Incarnation, Sender, Stall};
 
 pub use membership::Membership;
 pub use message::Message;
@@ -53,4 +55,7 @@ pub enum Output {
     NewerIndex { index: u64, at: Sender },
     /// Only at the controller. Repeated while it holds and the image shows them live.
     Verdict { dead: Vec<(BrokerId, Incarnation)>, evidence: String },
+    /// Only at the controller: these brokers answer, but a majority of the witnesses has seen their stalls last.
+    /// Repeated while that holds and the image does not show it.
+    Stalled(Vec<(Sender, Stall)>),
 }

@@ -3,13 +3,13 @@
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use shoal_base::{BrokerId, Moment, Now, Sender, earliest};
+use shoal_base::{BrokerId, Moment, Now, Sender, Stall, earliest};
 use shoal_metadata::{Duty, Image};
 
 use crate::gossip::Gossip;
 use crate::hints::Hints;
 use crate::message::{Body, IDS_PER_MESSAGE, Outbox};
-use crate::timing::{STALL_OF_NOTE, ms};
+use crate::timing::ms;
 use crate::witness::Witness;
 use crate::{Knock, Message, Output};
 
@@ -23,7 +23,7 @@ pub struct Membership {
     seed: u64,
     image: Image,
     voters: Vec<BrokerId>,
-    stall: Duration,
+    stall: Option<Stall>,
     /// From our registration on, which gives us a name to gossip under.
     gossip: Option<Gossip>,
     witness: Option<Witness>,
@@ -43,7 +43,7 @@ impl Membership {
             seed,
             image: Image::default(),
             voters: Vec::new(),
-            stall: Duration::ZERO,
+            stall: None,
             gossip: None,
             witness: None,
             hints: Hints::default(),
@@ -141,18 +141,25 @@ impl Membership {
         }
     }
 
-    /// How long our own disk or data loop has been stuck, or zero. While it is stuck, say so a few times a second.
-    pub fn set_stall(&mut self, now: Now, stall: Duration) {
+    /// The worst of this broker's own stalls. While there is one, call this a few times a second.
+    pub fn set_stall(&mut self, now: Now, stall: Option<Stall>) {
         self.stall = stall;
-        if stall >= STALL_OF_NOTE {
+        // The witnesses already watch a demoted broker, and have found its stall to be its own.
+        let is_news =
+            stall.is_some() && !self.image.broker(self.me.id).is_some_and(|me| me.duty.is_demoted());
+        if let Some(witness) = &mut self.witness {
+            witness.is_stalled = is_news;
+        }
+        if is_news {
             self.handle_hint(now, self.me.id);
         }
     }
 
-    /// At the controller: may this fenced broker return?
+    /// At the controller: may this fenced or demoted broker return?
     pub fn vouches_for(&self, now: Now, id: BrokerId) -> bool {
         if id == self.me.id {
-            return self.stall < STALL_OF_NOTE;
+            // A fenced broker asks only once its data thread answers, and needs no more than that.
+            return self.stall.is_none() || !self.image.is_live(id);
         }
         self.witness.as_ref().is_some_and(|witness| witness.vouches_for(now.at, id))
     }

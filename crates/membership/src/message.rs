@@ -1,10 +1,9 @@
 //! What brokers tell each other about life and death, one datagram at a time.
 
 use std::net::SocketAddr;
-use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use shoal_base::{BrokerId, Incarnation, Moment};
+use shoal_base::{BrokerId, Incarnation, Moment, Stall};
 
 use crate::Output;
 
@@ -32,7 +31,7 @@ pub enum Body {
     /// Between voters it carries a report.
     Pong {
         echo: Reading,
-        stall: Duration,
+        stall: Option<Stall>,
         report: Option<Report>,
     },
     /// A report that cannot wait for the next ping. It echoes the last one.
@@ -101,8 +100,10 @@ pub enum Grade {
     Replaced,
     /// It has not answered for the long wait.
     Silent,
-    /// It has said for the long wait that it is stuck.
+    /// It has said for the long wait that its data thread is stuck.
     Hung,
+    /// It has said for the long wait that other work of its is late.
+    Stalled,
     /// Too early to say, but the others should start their clocks.
     Doubted,
 }

@@ -14,7 +14,7 @@ pub const BEAT: Duration = ms(20);
 /// A stall must clearly outlast 2 s before it costs a broker its leadership.
 pub const LONG_WAIT: Duration = ms(3000);
 
-/// A disk that has been stuck for this long is worth the witnesses' attention.
+/// Work that has been late for this long is worth the witnesses' attention.
 pub const STALL_OF_NOTE: Duration = ms(500);
 
 /// A restarted broker's registration does all that a fence would, so it gets time for one.

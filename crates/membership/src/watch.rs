@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use shoal_base::{Incarnation, Moment, Sender};
+use shoal_base::{Incarnation, Moment, Sender, Stall, Work, mark};
 use shoal_metadata::{Broker, Duty};
 
 use crate::Knock;
@@ -14,11 +14,15 @@ use crate::timing::{BEAT, LONG_WAIT, STALL_OF_NOTE, TIME_TO_REGISTER, is_due, ms
 
 /// Silence that a few lost datagrams do not explain.
 const NOTABLE_SILENCE: Duration = ms(100);
-/// How often a broker is pinged that answers, but is stuck, fenced or doubted by others.
+/// How often a broker is pinged that answers, but is stalled, demoted, fenced or doubted by others.
 const FOLLOW_UP: Duration = ms(100);
 /// How long a fenced broker must be well before it returns. It doubles with each relapse.
 const PROBATION: Duration = ms(500);
 const MOST_DOUBLINGS: u32 = 6;
+/// The same for a demoted broker. It stays well under 15 s, because the broker may be a partition's only healthy
+/// replica by then. The controller waits far longer before it gives leadership back.
+const PROBATION_IF_DEMOTED: Duration = ms(2000);
+const MOST_DOUBLINGS_IF_DEMOTED: u32 = 2;
 const RELAPSES_FORGOTTEN: Duration = Duration::from_secs(300);
 
 pub struct Watch {
@@ -32,14 +36,16 @@ pub struct Watch {
     /// When other witnesses began to doubt it, and when they last said so.
     rumour: Option<(Moment, Moment)>,
     relapses: u32,
-    fenced: Option<Moment>,
+    /// When it was last fenced or demoted.
+    condemned: Option<Moment>,
 }
 
 /// The last pong, and what the pongs before it add up to.
 #[derive(Clone, Copy)]
 struct Answer {
     at: Moment,
-    /// Of what it reports, the part that we saw go by: a pause of its whole process is not its disk's fault.
+    stall: Option<Stall>,
+    /// Of the stall that it reports, the part that we saw go by: a pause of its whole process is not its disk's fault.
     stuck_for: Duration,
     /// Since when a process other than the registered one has been answering.
     replaced: Option<Moment>,
@@ -89,20 +95,20 @@ impl Watch {
             doubt: None,
             rumour: None,
             relapses: 0,
-            fenced: None,
+            condemned: None,
         }
     }
 
     pub fn is_live(&self) -> bool {
-        matches!(self.duty, Duty::Serving | Duty::Full)
+        self.duty.is_live()
     }
 
     pub fn set_duty(&mut self, now: Moment, duty: Duty) {
         match (std::mem::replace(&mut self.duty, duty), duty) {
-            (Duty::Fenced, Duty::Fenced) => {}
+            (Duty::Fenced, Duty::Fenced) | (Duty::Demoted(_), Duty::Demoted(_)) => {}
             (Duty::Fenced, _) => self.doubt = None,
-            (_, Duty::Fenced) => {
-                let is_relapse = !is_due(self.fenced.replace(now), RELAPSES_FORGOTTEN, now);
+            (_, Duty::Fenced | Duty::Demoted(_)) => {
+                let is_relapse = !is_due(self.condemned.replace(now), RELAPSES_FORGOTTEN, now);
                 self.relapses = if is_relapse { self.relapses + 1 } else { 0 };
             }
             _ => {}
@@ -132,17 +138,26 @@ impl Watch {
     }
 
     /// Returns whether the pong measures the network's round trip.
-    pub fn handle_pong(&mut self, now: Moment, from: Incarnation, pinged: Moment, stall: Duration) -> bool {
+    pub fn handle_pong(
+        &mut self,
+        now: Moment,
+        from: Incarnation,
+        pinged: Moment,
+        stall: Option<Stall>,
+    ) -> bool {
         let doubt = self.doubt.take_if(|doubt| doubt.hinted.is_none() || pinged >= doubt.opened);
         let was_stalled = doubt.as_ref().is_some_and(|doubt| doubt.accepted > 0);
         let lapsed = doubt.is_some_and(|doubt| now - doubt.since > STALL_OF_NOTE);
         let before = self.answer;
         let seen = before.map_or(Duration::ZERO, |it| it.stuck_for + (now - it.at).min(FOLLOW_UP * 3));
-        let stuck_for = stall.min(seen.max(STALL_OF_NOTE));
+        let stuck_for = stall.map_or(Duration::ZERO, |stall| stall.lasted.min(seen.max(STALL_OF_NOTE)));
         let is_replaced = from != self.broker.incarnation;
-        let stayed_well = !lapsed && !is_replaced && stuck_for < STALL_OF_NOTE;
+        // A fenced broker returns once it answers its clients. If other work is still late, it is demoted next.
+        let is_ill = stall.is_some_and(|stall| self.duty != Duty::Fenced || stall.work == Work::DataThread);
+        let stayed_well = !lapsed && !is_replaced && !is_ill;
         self.answer = Some(Answer {
             at: now,
+            stall,
             stuck_for,
             replaced: is_replaced.then(|| before.and_then(|it| it.replaced).unwrap_or(now)),
             well_since: before.filter(|_| stayed_well).map_or(now, |it| it.well_since),
@@ -164,6 +179,14 @@ impl Watch {
         if let Some(doubt) = &mut self.doubt {
             doubt.since = (doubt.since + blind).min(now);
             doubt.ignored = doubt.ignored.map(|(first, count)| ((first + blind).min(now), count));
+        }
+    }
+
+    /// Starts counting its stall afresh.
+    pub fn excuse_stall(&mut self) {
+        if let Some(answer) = &mut self.answer {
+            mark!("membership: a stalled witness excuses a serious stall", if answer.stall.is_some_and(Stall::is_serious));
+            answer.stuck_for = answer.stuck_for.min(STALL_OF_NOTE);
         }
     }
 
@@ -216,7 +239,7 @@ impl Watch {
     }
 
     fn needs_follow_up(&self, now: Moment) -> bool {
-        self.duty == Duty::Fenced
+        matches!(self.duty, Duty::Fenced | Duty::Demoted(_))
             || self.rumour_began(now).is_some()
             || self.is_live() && (self.stuck_for() >= STALL_OF_NOTE || self.replaced_for(now).is_some())
     }
@@ -241,6 +264,10 @@ impl Watch {
         self.answer.map_or(Duration::ZERO, |answer| answer.stuck_for)
     }
 
+    pub fn stall(&self) -> Option<Stall> {
+        self.answer?.stall
+    }
+
     pub fn is_refused(&self) -> bool {
         self.doubt.as_ref().is_some_and(|doubt| doubt.refused)
     }
@@ -259,15 +286,18 @@ impl Watch {
     pub fn grade(&self, now: Moment, round_trip: Duration) -> Option<Grade> {
         let silence = self.silence(now).saturating_sub(round_trip);
         let replaced_for = self.replaced_for(now);
+        // Once the broker is demoted, only a stall of a graver kind is left to judge.
+        let stall = self.stall().filter(|stall| stall.is_total() || self.duty.can_be_demoted_for(stall.work));
+        let long_stall = stall.filter(|stall| stall.is_serious() && self.stuck_for() >= LONG_WAIT);
         if self.is_refused() {
             Some(Grade::Gone)
         } else if replaced_for.is_some_and(|time| time >= TIME_TO_REGISTER) {
             Some(Grade::Replaced)
         } else if silence >= LONG_WAIT {
             Some(Grade::Silent)
-        } else if self.stuck_for() >= LONG_WAIT {
-            Some(Grade::Hung)
-        } else if silence >= NOTABLE_SILENCE || self.stuck_for() >= STALL_OF_NOTE || replaced_for.is_some() {
+        } else if let Some(stall) = long_stall {
+            Some(if stall.is_total() { Grade::Hung } else { Grade::Stalled })
+        } else if silence >= NOTABLE_SILENCE || stall.is_some() || replaced_for.is_some() {
             Some(Grade::Doubted)
         } else {
             (self.answered()? > self.rumour_began(now)?).then_some(Grade::Well)
@@ -275,7 +305,10 @@ impl Watch {
     }
 
     pub fn has_served_probation(&self, now: Moment) -> bool {
-        let probation = PROBATION * (1 << self.relapses.min(MOST_DOUBLINGS));
+        let probation = match self.duty {
+            Duty::Demoted(_) => PROBATION_IF_DEMOTED * (1 << self.relapses.min(MOST_DOUBLINGS_IF_DEMOTED)),
+            _ => PROBATION * (1 << self.relapses.min(MOST_DOUBLINGS)),
+        };
         self.silence(now) < STALL_OF_NOTE && self.answer.is_some_and(|it| it.at - it.well_since >= probation)
     }
 }

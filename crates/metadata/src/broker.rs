@@ -3,7 +3,7 @@
 use std::net::SocketAddr;
 
 use serde::{Deserialize, Serialize};
-use shoal_base::{BrokerId, DiskId, Incarnation, Sender};
+use shoal_base::{BrokerId, DiskId, Incarnation, Sender, Work};
 
 use crate::SetAside;
 
@@ -37,10 +37,36 @@ pub enum Duty {
     Serving,
     /// Its disk is full. It serves what nobody else can, but is given nothing.
     Full,
-    /// Found dead, hung or unreachable. It may ask to return.
+    /// Found dead, stuck or unreachable. It may ask to return.
     Fenced,
     /// Has handed over in order to exit. Only a new registration brings it back.
     Stopped,
+    /// It answers, but is too slow at this work. It leads, and is in an ISR, only where no serving broker can take
+    /// its place. It goes on copying, and may ask to return.
+    Demoted(Work),
+}
+
+impl Duty {
+    pub fn is_live(self) -> bool {
+        matches!(self, Self::Serving | Self::Full | Self::Demoted(_))
+    }
+
+    /// Whether the broker can do its part in a write, as far as the record says.
+    pub fn can_store_writes(self) -> bool {
+        match self {
+            Self::Demoted(work) => !work.holds_up_writes(),
+            duty => duty.is_live(),
+        }
+    }
+
+    /// Whether a demotion for this work would be news. A second one is, if it says that writes are now held up.
+    pub fn can_be_demoted_for(self, work: Work) -> bool {
+        self.can_store_writes() && (!self.is_demoted() || work.holds_up_writes())
+    }
+
+    pub fn is_demoted(self) -> bool {
+        matches!(self, Self::Demoted(_))
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -71,6 +97,6 @@ impl Broker {
     }
 
     pub fn is_live(&self) -> bool {
-        matches!(self.duty, Duty::Serving | Duty::Full)
+        self.duty.is_live()
     }
 }

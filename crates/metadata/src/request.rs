@@ -21,7 +21,7 @@ pub enum Request {
         registration: Registration,
         replaces: Option<Incarnation>,
     },
-    /// The sender is fenced or full on record, and well again.
+    /// The sender is fenced, demoted or full on record, and well again.
     Return,
     DiskFull,
     /// The sender is about to exit.

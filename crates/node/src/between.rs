@@ -1,5 +1,6 @@
 //! What the two planes of one broker tell each other, in order.
 
+use shoal_api::Troubles;
 use shoal_base::{BrokerId, DiskId};
 use shoal_metadata::{Admin, Delta, Image, QuorumStatus, Reply, Request};
 use shoal_storage::Health;
@@ -10,10 +11,8 @@ pub enum ToData {
     Image(Box<Image>, Delta),
     Quorum(QuorumStatus),
     AdminReply(u64, Reply),
-    /// Are you still turning? And, for operators who ask you: this is what keeps us from a controller.
-    Checkup {
-        waiting: Option<String>,
-    },
+    /// Asks whether the data thread and its disk still work, and tells it what the control thread knows.
+    Checkup(Troubles),
 }
 
 pub enum FromData {

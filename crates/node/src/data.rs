@@ -113,10 +113,10 @@ impl DataPlane {
                 api.handle_quorum(status);
             }
             DataInput::Control(ToData::AdminReply(token, reply)) => api.handle_admin_reply(token, reply),
-            DataInput::Control(ToData::Checkup { waiting }) => {
+            DataInput::Control(ToData::Checkup(troubles)) => {
                 replicas.sound(now);
                 replicas.review_removed(now);
-                api.handle_waiting(waiting);
+                api.handle_troubles(troubles);
                 let modes = Modes {
                     paired_turns: replicas.paired_turns(),
                     bytes_written_once: replicas.store().bytes_written_once(),
@@ -140,7 +140,9 @@ impl DataPlane {
         self.replicas.settle(now);
         self.api.poll(now, &mut self.replicas, &mut self.from_api);
         self.replicas.poll(now, self.api.pace(now.at), &mut self.from_replicas);
-        self.congested = self.replicas.disk_health(now).congested;
+        // Once the disk is overwhelmed, writes are read again in order to be refused.
+        let health = self.replicas.disk_health(now);
+        self.congested = health.congested && !health.overwhelmed;
         self.modes.congested_turns += u64::from(self.congested);
 
         mark!("node: producers are held back for the disk", if self.congested);

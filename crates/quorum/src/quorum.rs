@@ -191,8 +191,15 @@ impl Quorum {
     }
 
     /// The age of the disk job in flight.
-    pub fn stalled_for(&self, now: Now) -> Duration {
-        self.member().map_or(Duration::ZERO, |member| member.consensus.writer.stalled_for(now.at))
+    pub fn stalled_for(&self, now: Moment) -> Duration {
+        self.member().map_or(Duration::ZERO, |member| member.consensus.writer.stalled_for(now))
+    }
+
+    /// Gives an idle disk a job that changes nothing, so that [`Self::stalled_for`] shows whether it works.
+    pub fn probe_disk(&mut self) {
+        if let Some(member) = self.input() {
+            member.consensus.writer.probe();
+        }
     }
 
     pub fn poll(&mut self, time: Now, out: &mut Vec<Output>) {

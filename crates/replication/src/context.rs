@@ -22,6 +22,10 @@ pub struct Context {
     pub controller: Option<BrokerId>,
     pub controller_since: Moment,
     pub disk_full: bool,
+    /// The disk is so far behind that writes are refused.
+    pub overwhelmed: bool,
+    /// Followers take no batches, because the disk has no room or the memory in front of it has none.
+    pub stopped_copying: bool,
     pub notices: VecDeque<Notice>,
     /// In the order of their tickets.
     pub unsynced: VecDeque<(Ticket, AfterSync)>,
@@ -43,6 +47,10 @@ pub enum AfterSync {
 impl Context {
     pub fn log(&self, id: PartitionId) -> &Log {
         self.store.log(id).expect("a log is open while it has a role")
+    }
+
+    pub fn is_demoted(&self, broker: BrokerId) -> bool {
+        self.image.broker(broker).is_some_and(|broker| broker.duty.is_demoted())
     }
 
     /// Waits for all that has been written so far.

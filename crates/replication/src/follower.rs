@@ -41,7 +41,7 @@ impl Follower {
         let log = cx.log(self.session.partition);
         let opening = if log.is_damaged() {
             FromFollower::Damaged
-        } else if cx.disk_full {
+        } else if cx.stopped_copying {
             FromFollower::Leave
         } else {
             FromFollower::Follow { last_epoch: log.last_epoch(), end: log.end() }

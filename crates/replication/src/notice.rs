@@ -28,7 +28,7 @@ pub enum Refusal {
     TooFewReplicas,
     #[error("too few replicas confirmed the write, which may yet take effect")]
     TooFewReplicasAfterAppend,
-    #[error("this broker's disk is full or damaged")]
+    #[error("this broker's disk is full, damaged or too slow")]
     DiskTrouble,
     #[error("the batch does not follow its producer's last")]
     OutOfOrderSequence,

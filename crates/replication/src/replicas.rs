@@ -56,6 +56,8 @@ impl Replicas {
             controller: None,
             controller_since: Moment::START,
             disk_full: false,
+            overwhelmed: false,
+            stopped_copying: false,
             notices: VecDeque::new(),
             unsynced: VecDeque::new(),
             watched: Vec::new(),
@@ -127,7 +129,10 @@ impl Replicas {
                 }
             }
         }
-        if std::mem::replace(&mut self.cx.disk_full, health.full) != health.full {
+        (self.cx.disk_full, self.cx.overwhelmed) = (health.full, health.overwhelmed);
+        // Each new link has a new window, so withholding credit does not bound what a disk that hangs for hours is sent.
+        let must_stop = health.full || health.overwhelmed && self.cx.is_demoted(self.cx.me.id);
+        if std::mem::replace(&mut self.cx.stopped_copying, must_stop) != must_stop {
             for role in self.roles.values_mut() {
                 if let Role::Follower(follower) = role {
                     follower.open_session(&mut self.cx);

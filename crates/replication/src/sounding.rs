@@ -1,7 +1,7 @@
 //! Finding out, while nothing is being written, whether a write could succeed.
 //!
-//! A hung disk or a cut link shows only to what waits for it. So a broker that leads anything makes one
-//! small write and pings each peer every few seconds, however many partitions it has.
+//! A hung disk or a cut link shows only to what waits for it. So every few seconds a broker that holds any
+//! partition makes one small write, and one that leads any pings each peer, however many partitions it has.
 
 use std::time::Duration;
 
@@ -19,11 +19,14 @@ impl Replicas {
     pub fn sound(&mut self, now: Now) {
         self.set_time(now);
         let cx = &mut self.cx;
+        cx.store.probe();
         if now.at - self.sounded_at >= EVERY {
             self.sounded_at = now.at;
-            if let Some((&id, _)) = self.roles.iter().find(|(_, role)| matches!(role, Role::Leader(_))) {
-                cx.links.peers().for_each(|peer| peer.ping(now.at));
+            if let Some(&id) = self.roles.keys().next() {
                 cx.store.touch(id);
+            }
+            if self.roles.values().any(|role| matches!(role, Role::Leader(_))) {
+                cx.links.peers().for_each(|peer| peer.ping(now.at));
             }
         }
 

@@ -1,8 +1,9 @@
 //! Disk work, as the store hands it out and gets it back.
 
+use shoal_base::Moment;
 use shoal_disk::Disk;
 
-use crate::{background, compaction, journal, reads, set_aside};
+use crate::{background, compaction, journal, probe, reads, set_aside};
 
 /// Lanes run side by side, so that a journal write never queues behind other work.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -15,38 +16,46 @@ pub enum Lane {
     Read,
 }
 
-pub struct Job(pub(crate) Work);
+pub struct Job {
+    pub(crate) work: Work,
+    /// When the store handed it out.
+    pub(crate) began: Moment,
+}
 
 pub(crate) enum Work {
     Journal(Box<journal::Write>),
     Background(Box<background::Round>),
     Compaction(Box<compaction::Pass>),
+    Probe(probe::Probe),
     Read(Box<reads::Load>),
     SetAside(Box<set_aside::Part>),
 }
 
 /// A job that has run, with its outcome inside.
-pub struct Done(pub(crate) Work);
+pub struct Done(pub(crate) Job);
 
 impl Job {
     pub fn lane(&self) -> Lane {
-        match self.0 {
+        match self.work {
             Work::Journal(_) => Lane::Journal,
-            Work::Background(_) | Work::Compaction(_) | Work::SetAside(_) => Lane::Background,
+            Work::Background(_) | Work::Compaction(_) | Work::SetAside(_) | Work::Probe(_) => {
+                Lane::Background
+            }
             Work::Read(_) => Lane::Read,
         }
     }
 
     /// Blocks.
     pub fn run(mut self, disk: &dyn Disk) -> Done {
-        match &mut self.0 {
+        match &mut self.work {
             Work::Journal(write) => write.run(disk),
             Work::Background(round) => round.run(disk),
             Work::Compaction(pass) => pass.run(disk),
+            Work::Probe(probe) => probe.run(disk),
             Work::Read(load) => load.run(disk),
             Work::SetAside(part) => part.run(disk),
         }
-        Done(self.0)
+        Done(self)
     }
 }
 

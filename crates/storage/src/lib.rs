@@ -23,6 +23,7 @@ mod job;
 mod journal;
 mod limits;
 mod log;
+mod probe;
 mod reads;
 mod segment;
 mod set_aside;

@@ -11,7 +11,7 @@ pub struct Counts {
     pub total: usize,
     /// Without a leader.
     pub offline: usize,
-    /// With a leader, but too few live copies that are in sync and have room to take a write.
+    /// With a leader, but too few working copies that are in sync and have room to take a write.
     pub read_only: usize,
     /// Those of the read-only that have a copy on a full disk.
     #[serde(default)]
@@ -30,7 +30,8 @@ pub struct TopicSummary {
 
 #[derive(Clone, Copy, Default)]
 pub(crate) struct Holdings {
-    live: bool,
+    /// Whether it can do its part in a write.
+    works: bool,
     full: bool,
     pub leaders: usize,
     pub copies: usize,
@@ -47,7 +48,7 @@ pub(crate) struct Census {
 impl Census {
     pub fn of(image: &Image) -> Self {
         let nothing_yet = |broker: &Broker| Holdings {
-            live: broker.is_live(),
+            works: broker.duty.can_store_writes(),
             full: broker.duty == Duty::Full,
             ..Holdings::default()
         };
@@ -60,7 +61,7 @@ impl Census {
                 let (mut sound, mut has_full_copy, mut has_full_leader) = (0, false, false);
                 for replica in &partition.replicas {
                     let holder = brokers.entry(replica.broker).or_default();
-                    let is_sound = holder.live && replica.standing == Standing::Trusted;
+                    let is_sound = holder.works && replica.standing == Standing::Trusted;
                     let leads = partition.leader == Some(replica.broker);
                     // A full broker stays in sync on record if it cannot be spared, but stores nothing.
                     sound += usize::from(is_sound && !holder.full);

@@ -2,7 +2,8 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use shoal_base::BrokerId;
+use shoal_base::{BrokerId, Stall};
+use shoal_metadata::Duty;
 use shoal_metadata::words::{self, count};
 
 use crate::{BrokerState, BrokerStatus, Counts, Finding, Health, Viewpoint};
@@ -19,6 +20,8 @@ pub fn verdict(from: Viewpoint<'_>, partitions: Counts, brokers: &[BrokerStatus]
         (Health::Failing, format!("Broker {} reaches no controller. {writes}.", from.me))
     } else if refusing > 0 {
         (Health::Failing, format!("Writes are refused on {}.", share(refusing, partitions)))
+    } else if undemoted_stall(from).is_some() {
+        (Health::Degraded, format!("Broker {} does not keep up, and its clients may be waiting.", from.me))
     } else if from.image.losses().open() > 0 {
         (Health::Degraded, "Every partition takes writes, but acknowledged records may be lost.".to_owned())
     } else if partitions.short > 0 || brokers.iter().any(is_ailing) {
@@ -26,6 +29,12 @@ pub fn verdict(from: Viewpoint<'_>, partitions: Counts, brokers: &[BrokerStatus]
     } else {
         (Health::Healthy, "Every partition takes writes, and has all its copies.".to_owned())
     }
+}
+
+/// A serious stall of the broker that answers, which the cluster has not acted on.
+fn undemoted_stall(from: Viewpoint<'_>) -> Option<Stall> {
+    let is_demoted = from.image.broker(from.me).is_some_and(|me| me.duty.is_demoted());
+    from.stall.filter(|stall| stall.is_serious() && !is_demoted)
 }
 
 /// A drained broker is meant to be stopped.
@@ -45,6 +54,12 @@ pub fn list(from: Viewpoint<'_>, partitions: Counts, brokers: &[BrokerStatus]) -
     let mut found = |what: String, advice: &str| {
         findings.push(Finding { what: sentence(&what), advice: advice.to_owned() });
     };
+    if let Some(Stall { work, lasted, .. }) = undemoted_stall(from).filter(|_| from.registered) {
+        found(
+            format!("broker {} has been too slow at {} for {} s", from.me, work.in_words(), lasted.as_secs()),
+            "It is demoted unless most voters are slow too. If other brokers say the same, look for overload or shared storage.",
+        );
+    }
     if !from.registered || from.quorum.controller.is_none() {
         let waiting = match from.quorum.controller {
             Some(_) => "waiting to be registered by the controller",
@@ -104,6 +119,21 @@ pub fn list(from: Viewpoint<'_>, partitions: Counts, brokers: &[BrokerStatus]) -
     }
 
     let wait = from.image.settings().rebuild_after.as_secs();
+    let mut demoted = BTreeMap::<_, Vec<_>>::new();
+    for broker in from.image.brokers() {
+        if let Duty::Demoted(work) = broker.duty {
+            demoted.entry(work.in_words()).or_default().push(broker.id());
+        }
+    }
+    for (work, ids) in demoted {
+        let who = subject(brokers, |broker| ids.contains(&BrokerId(broker.id))).expect("they are brokers");
+        found(
+            format!("{who} demoted for being too slow at {work}"),
+            &format!(
+                "Look at the disk, processor and network. Service resumes by itself, or copies are rebuilt after {wait} s."
+            ),
+        );
+    }
     let come_back = format!(
         "Start what is down, and it catches up by itself. After {wait} s its copies are rebuilt wherever racks allow."
     );

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use shoal_base::BrokerId;
+use shoal_base::{BrokerId, Stall};
 use shoal_metadata::{Image, QuorumStatus};
 
 use crate::{Status, Traffic, Viewpoint};
@@ -14,8 +14,7 @@ pub struct Sample {
     pub image: Image,
     pub quorum: QuorumStatus,
     pub waiting: Option<String>,
-    /// For how long its data thread or its data disk has been stuck.
-    pub stalled_for: Duration,
+    pub stall: Option<Stall>,
     pub load: Load,
     /// For how long its data thread has owed an answer. It is zero while that thread recovers the logs.
     pub data_thread_silent_for: Duration,
@@ -48,7 +47,7 @@ pub struct Modes {
 
 impl Sample {
     pub fn status(&self) -> Status {
-        let Self { me, registered, ref image, ref quorum, .. } = *self;
-        Status::of(Viewpoint { me, registered, image, quorum, waiting: self.waiting.as_deref() })
+        let Self { me, registered, ref image, ref quorum, stall, .. } = *self;
+        Status::of(Viewpoint { me, registered, image, quorum, waiting: self.waiting.as_deref(), stall })
     }
 }

@@ -1,7 +1,7 @@
 //! The cluster's health, as one broker sees it.
 
 use serde::{Deserialize, Serialize};
-use shoal_base::BrokerId;
+use shoal_base::{BrokerId, Stall};
 use shoal_metadata::{Duty, Image, QuorumStatus};
 
 use crate::census::Census;
@@ -16,6 +16,8 @@ pub struct Viewpoint<'a> {
     pub quorum: &'a QuorumStatus,
     /// While it cannot found a cluster, join one or elect a controller: why not.
     pub waiting: Option<&'a str>,
+    /// The worst of its own stalls.
+    pub stall: Option<Stall>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -74,13 +76,16 @@ pub enum BrokerState {
     Up,
     CatchingUp,
     Full,
+    /// It answers, but does not get its work done.
+    Demoted,
     /// Of its own accord.
     Stopped,
     Dead,
 }
 
 impl BrokerState {
-    pub const ALL: [Self; 5] = [Self::Up, Self::CatchingUp, Self::Full, Self::Stopped, Self::Dead];
+    pub const ALL: [Self; 6] =
+        [Self::Up, Self::CatchingUp, Self::Full, Self::Demoted, Self::Stopped, Self::Dead];
 
     pub fn is_live(self) -> bool {
         !matches!(self, Self::Stopped | Self::Dead)
@@ -91,6 +96,7 @@ impl BrokerState {
             Self::Up => "up",
             Self::CatchingUp => "catching_up",
             Self::Full => "full",
+            Self::Demoted => "demoted",
             Self::Stopped => "stopped",
             Self::Dead => "dead",
         }
@@ -131,6 +137,7 @@ impl Status {
                     Duty::Serving if held.behind > 0 => BrokerState::CatchingUp,
                     Duty::Serving => BrokerState::Up,
                     Duty::Full => BrokerState::Full,
+                    Duty::Demoted(_) => BrokerState::Demoted,
                     Duty::Stopped => BrokerState::Stopped,
                     Duty::Fenced => BrokerState::Dead,
                 },

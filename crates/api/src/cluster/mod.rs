@@ -20,10 +20,10 @@ pub(crate) use api_versions::TooNew;
 pub(crate) use metadata::{MetadataCache, write_broker};
 
 impl Api {
-    /// Hangs up if this broker hears from no other. Its image may be long out of date, and a client that
-    /// got any answer would keep asking here instead of trying another broker.
+    /// Hangs up if this broker hears from no other, or gets no metadata. Its image may be long out of date, and a
+    /// client that got any answer would keep asking here instead of trying another broker.
     pub(crate) fn unless_cut_off<'a>(&mut self, call: Call<'a>) -> Option<Call<'a>> {
-        if !call.replicas.is_cut_off() {
+        if !call.replicas.is_cut_off() && !self.troubles.lacks_metadata {
             return Some(call);
         }
         self.connections.close(call.to, "this broker is cut off from the cluster");

@@ -40,7 +40,8 @@ pub fn elect_preferred(draft: &mut Draft, id: PartitionId) -> Answer {
         return refuse(RefusalKind::ElectionNotNeeded, "The preferred replica already leads.");
     }
     if first.standing != Standing::Trusted || !draft.is_serving(first.broker) {
-        let message = format!("Broker {} is down, full or not in sync; try again later.", first.broker);
+        let message =
+            format!("Broker {} is down, full, demoted or not in sync; try again later.", first.broker);
         return refuse(RefusalKind::PreferredUnavailable, message);
     }
     draft.change(id, &before, Partition { leader: Some(first.broker), ..before.clone() });

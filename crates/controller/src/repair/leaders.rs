@@ -40,7 +40,9 @@ impl Homecoming {
             if partition.leader == Some(first.broker) || first.standing != Standing::Trusted {
                 continue;
             }
-            let Some(candidate) = draft.candidate(first.broker).filter(|it| !it.full && !it.draining) else {
+            let Some(candidate) =
+                draft.candidate(first.broker).filter(|it| !it.full && !it.demoted && !it.draining)
+            else {
                 continue;
             };
             let unchanged = earlier.get(&id).filter(|(version, _)| *version == partition.version);

@@ -69,6 +69,10 @@ impl Alarm {
             && self.has_passed(draft.history.unchanged_since(broker.id()) + STEADY_AFTER.get())
     }
 
+    fn is_demoted_for(&mut self, draft: &Draft, broker: &Broker, wait: Duration) -> bool {
+        broker.duty.is_demoted() && self.has_passed(draft.history.unchanged_since(broker.id()) + wait)
+    }
+
     fn is_down_for(&mut self, draft: &Draft, broker: &Broker, wait: Duration) -> bool {
         !broker.is_live() && self.has_passed(draft.history.unchanged_since(broker.id()) + wait)
     }
@@ -116,14 +120,16 @@ impl Repair {
     fn move_copies(&mut self, draft: &mut Draft, alarm: &mut Alarm) {
         let image = draft.image().clone();
         let wait = image.settings().rebuild_after;
+        let lost = image.brokers().filter(|broker| !broker.draining);
         let lost =
-            image.brokers().filter(|broker| !broker.draining && alarm.is_down_for(draft, broker, wait));
+            lost.filter(|it| alarm.is_down_for(draft, it, wait) || alarm.is_demoted_for(draft, it, wait));
         let lost: BTreeSet<_> = lost.map(Broker::id).collect();
         let news: Vec<_> = lost.difference(&self.told_lost).copied().collect();
         if !news.is_empty() {
+            let state = if news.iter().any(|&id| image.is_live(id)) { "out of service" } else { "down" };
             let (news, wait) = (words::brokers(&news), wait.as_secs());
             draft.note_trouble(format!(
-                "{news} down for over {wait} s; copies are rebuilt wherever racks allow"
+                "{news} {state} for over {wait} s; copies are rebuilt wherever racks allow"
             ));
         }
 

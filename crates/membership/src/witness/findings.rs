@@ -29,6 +29,7 @@ pub struct Announced {
     lost: BTreeMap<BrokerId, Moment>,
     dead: Vec<(BrokerId, Incarnation)>,
     verdict: Option<Moment>,
+    stalled: Option<Moment>,
 }
 
 impl Witness {
@@ -70,9 +71,14 @@ impl Witness {
             self.watches.get(&id).is_some_and(|watch| {
                 let wait = dark + self.round_trip(id);
                 let (ignored_for, knocks) = watch.ignored_knocks(now);
+                let hinders = watch.stall().is_some_and(|stall| stall.work.hinders_a_controller());
+                // No witness watches itself, so a controller can be demoted only by its successor.
+                let is_useless = self.report.grade(watch.ordinal) == Some(Grade::Stalled);
                 watch.is_refused()
+                    || is_useless
                     || watch.silence(now) >= wait && ignored_for >= wait / 2 && knocks >= 2
-                    || watch.silence(now).max(watch.stuck_for()) >= VOTER_STALLED
+                    || watch.silence(now) >= VOTER_STALLED
+                    || hinders && watch.stuck_for() >= VOTER_STALLED
             })
         };
         // The controller comes last, and its loss lowers the bar: the election must not wait for its rack-mates.
@@ -107,13 +113,37 @@ impl Witness {
         }
     }
 
+    pub(super) fn announce_stalled(&mut self, now: Moment, outbox: &mut Outbox) {
+        let mut accused = self
+            .watches
+            .values()
+            .filter(|it| self.report.grade(it.ordinal) == Some(Grade::Stalled))
+            .peekable();
+        let may_announce =
+            self.controller == Some(self.me.id) && is_due(self.announced.stalled, VERDICT_REPEAT, now);
+        if !may_announce || accused.peek().is_none() {
+            return;
+        }
+        let jury = self.jury(now);
+        let condemned = accused.filter(|watch| jury.condemns_broker(watch.ordinal));
+        let stalled: Vec<_> = condemned.filter_map(|watch| Some((watch.broker, watch.stall()?))).collect();
+        if !stalled.is_empty() {
+            self.announced.stalled = Some(now);
+            outbox.push(Output::Stalled(stalled));
+        }
+    }
+
+    fn jury(&self, now: Moment) -> Jury<'_> {
+        let reports = self.testimony.fresh(now).chain([(self.me.id, &self.report)]);
+        let reports = reports.map(|(witness, report)| (rack_of(&self.image, witness), report)).collect();
+        Jury { reports, majority: self.majority() }
+    }
+
     fn verdict(&self, now: Moment) -> Option<(Vec<(BrokerId, Incarnation)>, String)> {
         if self.report.brokers.is_empty() && self.report.racks.is_empty() {
             return None;
         }
-        let reports = self.testimony.fresh(now).chain([(self.me.id, &self.report)]);
-        let reports = reports.map(|(witness, report)| (rack_of(&self.image, witness), report)).collect();
-        let jury = Jury { reports, majority: self.majority() };
+        let jury = self.jury(now);
 
         let mut dead = Vec::new();
         let mut evidence = Vec::new();
@@ -137,8 +167,8 @@ impl Witness {
                 Some(Grade::Replaced) if now - self.controller_since < TIME_TO_REGISTER => continue,
                 Some(Grade::Replaced) => "restarted, and has not registered",
                 Some(Grade::Silent) => "no answer for 3 s",
-                Some(Grade::Hung) => "stuck on its disk or its data for 3 s",
-                Some(Grade::Well | Grade::Doubted) | None => continue,
+                Some(Grade::Hung) => "its data thread has been stuck for 3 s",
+                Some(Grade::Well | Grade::Stalled | Grade::Doubted) | None => continue,
             };
             if jury.condemns_broker(watch.ordinal) {
                 dead.push((watch.broker.id, watch.broker.incarnation));

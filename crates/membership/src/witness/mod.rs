@@ -1,7 +1,8 @@
 //! A voter's work as a witness: ask, listen, and tell the other voters.
 //!
 //! A witness counts only the time in which it could have heard an answer. While it is stalled itself, or
-//! out of touch with a majority of the voters, its clocks stand still.
+//! out of touch with a majority of the voters, its clocks stand still. While its own work is late, it holds
+//! nobody else's late work against them: so a cause that most voters share, such as overload, demotes nobody.
 
 mod findings;
 
@@ -9,7 +10,7 @@ use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use shoal_base::{BrokerId, Moment, Sender};
+use shoal_base::{BrokerId, Moment, Sender, Stall};
 use shoal_metadata::Image;
 
 use crate::jury::Testimony;
@@ -48,6 +49,8 @@ pub struct Witness {
     woke: Moment,
     blind_for: Duration,
     sighted_for: Duration,
+    /// Whether this broker's own work is late.
+    pub is_stalled: bool,
 }
 
 impl Witness {
@@ -71,6 +74,7 @@ impl Witness {
             woke: now,
             blind_for: Duration::ZERO,
             sighted_for: Duration::ZERO,
+            is_stalled: false,
         }
     }
 
@@ -123,12 +127,15 @@ impl Witness {
         })
     }
 
-    pub fn handle_pong(&mut self, now: Moment, from: Sender, pinged: Moment, stall: Duration) {
+    pub fn handle_pong(&mut self, now: Moment, from: Sender, pinged: Moment, stall: Option<Stall>) {
         let Some(watch) = self.watches.get_mut(&from.id) else { return };
         if watch.is_knocked_at() {
             self.next_review = now;
         }
         let is_prompt = watch.handle_pong(now, from.incarnation, pinged, stall);
+        if self.is_stalled {
+            watch.excuse_stall();
+        }
         let were_we_awake = pinged >= self.woke && now - self.reviewed <= BEAT * 2;
         if let Some(rack) = self.racks.get_mut(rack_of(&self.image, from.id)) {
             rack.close_question();
@@ -185,6 +192,7 @@ impl Witness {
         self.testify(now, outbox);
         self.announce_lost_voters(now, outbox);
         self.announce_verdict(now, outbox);
+        self.announce_stalled(now, outbox);
         let is_alert = self.watches.values().any(|it| it.is_knocked_at() && it.silence(now) < ms(500));
         self.next_review = if is_alert { self.next_beat.min(now + ALERT_BEAT) } else { self.next_beat };
     }

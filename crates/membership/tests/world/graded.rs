@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use rand::RngExt;
 use rand::rngs::SmallRng;
-use shoal_base::{BrokerId, Incarnation, Moment, Now, Sender, earliest};
+use shoal_base::{BrokerId, Incarnation, Moment, Now, Sender, Stall, Work, earliest};
 use shoal_membership::{Membership, Output};
 use shoal_metadata::{Delta, Duty, Endpoint, Image, Record, Registration, Settings};
 
@@ -120,7 +120,7 @@ impl Detector for Graded {
     fn handle(&mut self, now: Moment, broker: usize, input: Input<Self::Message>) {
         let Broker { membership, disk_hung, .. } = &mut self.brokers[broker];
         let stall = disk_hung.filter(|&(since, time)| now - since < time).map(|(since, _)| now - since);
-        membership.set_stall(clock(now), stall.unwrap_or_default());
+        membership.set_stall(clock(now), stall.and_then(|age| Stall::of_job(Work::Journal, age)));
         match input {
             Input::Message((from, mut bytes)) => {
                 if let Some(rng) = &mut self.mangler
@@ -180,6 +180,14 @@ impl Detector for Graded {
                         self.commit(Record::DutyChanged(id, Duty::Fenced));
                     }
                     actions.push(Action::Condemn(dead.iter().map(|(id, _)| id.0 as usize).collect()));
+                    actions.push(Action::Broadcast);
+                }
+                Output::Stalled(stalled) => {
+                    assert_eq!(number, self.controller);
+                    for (broker, stall) in &stalled {
+                        self.commit(Record::DutyChanged(broker.id, Duty::Demoted(stall.work)));
+                    }
+                    actions.push(Action::Condemn(stalled.iter().map(|(it, _)| it.id.0 as usize).collect()));
                     actions.push(Action::Broadcast);
                 }
             }

@@ -54,7 +54,7 @@ impl ControlPlane {
             ControlInput::Data(FromData::Suspect(broker)) => self.membership.handle_hint(now, broker),
             ControlInput::Data(FromData::Recovered(disk)) => self.life.handle_disk(disk),
             ControlInput::Data(FromData::Checkup(health, load)) => {
-                self.vitals.handle_checkup(&health, *load);
+                self.vitals.handle_checkup(now.at, &health, *load);
                 // Exiting is the quickest way to be fenced, and a restart trusts nothing on the disk.
                 if let Some(error) = health.failed {
                     let reason =
@@ -104,8 +104,10 @@ impl ControlPlane {
     }
 
     fn take_request(&mut self, now: Now, from: Sender, request: Request) {
-        let fenced = self.quorum.image().broker(from.id).is_some_and(|b| b.duty == Duty::Fenced);
-        let too_soon = request == Request::Return && fenced && !self.membership.vouches_for(now, from.id);
+        let duty = self.quorum.image().broker(from.id).map(|broker| broker.duty);
+        let on_probation = matches!(duty, Some(Duty::Fenced | Duty::Demoted(_)));
+        let too_soon =
+            request == Request::Return && on_probation && !self.membership.vouches_for(now, from.id);
         if let Some(office) = self.office.as_mut().filter(|_| !too_soon) {
             office.controller.handle_request(now, from, request);
         }

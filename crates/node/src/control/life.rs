@@ -19,8 +19,10 @@ const LINGER: Duration = Duration::from_millis(300);
 pub struct Circumstances<'a> {
     pub image: &'a Image,
     pub controller: Option<BrokerId>,
-    /// The data plane is still starting, or stuck.
+    /// The data thread is still starting, or stuck.
     pub stalled: bool,
+    /// Some of the broker's work is late.
+    pub late: bool,
     pub disk_full: bool,
 }
 
@@ -121,6 +123,7 @@ impl Life {
             _ if self.exit_at.is_some() => Some(Request::HandOver),
             Duty::Serving if world.disk_full => Some(Request::DiskFull),
             Duty::Fenced if !world.stalled => Some(Request::Return),
+            Duty::Demoted(_) if !world.late => Some(Request::Return),
             Duty::Full if !world.disk_full => Some(Request::Return),
             _ => None,
         })

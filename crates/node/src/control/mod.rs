@@ -14,10 +14,11 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use bytes::Bytes;
-use shoal_base::{BrokerId, ClusterId, Moment, Now, Sender, earliest};
+use shoal_api::Troubles;
+use shoal_base::{BrokerId, ClusterId, Moment, Now, Sender, Stall, Work, earliest};
 use shoal_disk::Disk;
 use shoal_membership::{self as membership, Membership};
-use shoal_metadata::{Delta, Image, QuorumStatus, Request};
+use shoal_metadata::{Delta, Duty, Image, QuorumStatus, Request};
 use shoal_quorum::{self as quorum, Quorum, StartError};
 use shoal_view::Sample;
 
@@ -30,8 +31,10 @@ use self::office::Office;
 use self::vitals::Vitals;
 use crate::{Config, ToData};
 
-/// A broker stuck for this long should not be the controller.
+/// A broker whose metadata disk or data thread has been late for this long should not be the controller.
 const TOO_STALLED_TO_LEAD: Duration = Duration::from_secs(1);
+/// A broker that has lacked its peers' metadata for this long gives clients none of its own.
+const STALE_AFTER: Duration = Duration::from_secs(5);
 const FIRST_COMPLAINT: Duration = Duration::from_secs(3);
 const NEXT_COMPLAINT: Duration = Duration::from_secs(15);
 
@@ -117,7 +120,7 @@ impl ControlPlane {
             image: self.image().clone(),
             quorum: self.status.clone(),
             waiting: self.quorum.waiting_for(),
-            stalled_for: self.vitals.stalled_for(now),
+            stall: self.stall(now),
             load: self.vitals.load.clone(),
             data_thread_silent_for: self.vitals.silent_for(now),
         }
@@ -130,20 +133,26 @@ impl ControlPlane {
 
     pub fn poll(&mut self, now: Now, outputs: &mut Vec<ControlOutput>) {
         self.polled_at = now.at;
-        if self.vitals.poll(now.at) {
-            self.outputs.push(ControlOutput::Data(ToData::Checkup { waiting: self.quorum.waiting_for() }));
+        if self.vitals.poll(now.at, self.quorum.image().index) {
+            self.begin_checkup(now.at);
         }
-        let stall = self.vitals.stalled_for(now.at).max(self.quorum.stalled_for(now));
+        let stall = self.stall(now.at);
         self.membership.set_stall(now, stall);
+        let is_demoted = self.image().broker(self.me.id).is_some_and(|me| me.duty.is_demoted());
+        let too_stalled = stall.is_some_and(|stall| {
+            is_demoted || stall.work.hinders_a_controller() && stall.lasted > TOO_STALLED_TO_LEAD
+        });
 
         // Evidence, election, verdict and commit follow each other without a turn of the driver between.
         self.stirred = true;
         while std::mem::take(&mut self.stirred) {
-            self.quorum.step_aside(stall > TOO_STALLED_TO_LEAD || self.life.has_handed_over());
+            // A slow controller is better than none, so a stalled broker stands again once there is none.
+            let defers = too_stalled && self.quorum.controller().is_some();
+            self.quorum.step_aside(defers || self.life.has_handed_over());
             self.poll_quorum(now);
             self.spread_news(now);
             self.poll_membership(now);
-            self.poll_life(now, stall > TOO_STALLED_TO_LEAD || !self.vitals.has_started);
+            self.poll_life(now, stall.is_some());
             self.poll_errands(now);
             self.poll_office(now);
         }
@@ -160,6 +169,23 @@ impl ControlPlane {
             self.errands.deadline(self.polled_at),
             Some(self.vitals.deadline(self.polled_at)),
         ])
+    }
+
+    fn stall(&self, now: Moment) -> Option<Stall> {
+        self.vitals.stall(now, self.quorum.stalled_for(now))
+    }
+
+    fn begin_checkup(&mut self, now: Moment) {
+        let troubles = Troubles {
+            waiting: self.quorum.waiting_for(),
+            stall: self.stall(now),
+            lacks_metadata: self.vitals.metadata_stall(now).is_some_and(|stall| stall.lasted > STALE_AFTER),
+        };
+        self.outputs.push(ControlOutput::Data(ToData::Checkup(troubles)));
+        // The metadata disk is mostly idle, and would look well between one entry and the next.
+        if self.image().broker(self.me.id).is_some_and(|me| me.duty == Duty::Demoted(Work::MetadataDisk)) {
+            self.quorum.probe_disk();
+        }
     }
 
     fn poll_quorum(&mut self, now: Now) {
@@ -222,6 +248,7 @@ impl ControlPlane {
                     self.stirred = true;
                 }
                 membership::Output::NewerIndex { index, at } => {
+                    self.vitals.handle_newer_index(now.at, index);
                     self.quorum.handle_newer_index(now, index, at);
                     self.stirred = true;
                 }
@@ -230,13 +257,19 @@ impl ControlPlane {
                         office.controller.handle_verdict(now, dead, evidence);
                     }
                 }
+                membership::Output::Stalled(stalled) => {
+                    if let Some(office) = &mut self.office {
+                        office.controller.handle_stalled(now, stalled);
+                    }
+                }
             }
         }
     }
 
-    fn poll_life(&mut self, now: Now, stalled: bool) {
+    fn poll_life(&mut self, now: Now, late: bool) {
+        let stalled = !self.vitals.has_started || self.vitals.data_thread_stall(now.at).is_some();
         let (image, controller) = (self.quorum.image(), self.status.controller);
-        let world = Circumstances { image, controller, stalled, disk_full: self.vitals.disk_full };
+        let world = Circumstances { image, controller, stalled, late, disk_full: self.vitals.disk_full };
         match self.life.poll(now.at, &world) {
             Some(life::Step::Ask(request)) => self.ask(now, request),
             Some(life::Step::Knock(address)) => self.outputs.push(ControlOutput::Knock(address)),

@@ -1,61 +1,125 @@
-//! Whether the data plane and its disk still work. A broker whose gossip is lively may be dead to its
-//! clients, and only it can tell the witnesses so.
+//! Whether this broker gets its work done. One whose gossip is lively may be useless to its clients, and only it
+//! can tell the witnesses so.
+//!
+//! The control thread asks the data thread for a checkup twice a second. The answer says how the data disk
+//! does, and the time that it takes says how the data thread does.
 
 use std::time::Duration;
 
-use shoal_base::Moment;
+use shoal_base::{JobTimer, Moment, Stall, Work};
 use shoal_storage::Health;
 use shoal_view::Load;
 
 const WHEN_WELL: Duration = Duration::from_millis(500);
 const WHEN_STALLED: Duration = Duration::from_millis(100);
+/// A peer's word that it has newer metadata is believed for this long, since the peer may be from a history
+/// that an operator has overridden. The witnesses repeat their word far more often to a broker that stalls.
+const HEARSAY_LASTS: Duration = Duration::from_secs(4);
 
-#[derive(Default)]
 pub struct Vitals {
     asked_at: Moment,
-    unanswered: bool,
-    disk_stalled_for: Duration,
+    checkups: JobTimer,
+    /// As of the last checkup.
+    data_disk: Option<Stall>,
+    missing_metadata: Option<MissingMetadata>,
     /// The data plane answers its first checkup once it has recovered its logs.
     pub has_started: bool,
     pub disk_full: bool,
     pub load: Load,
 }
 
+/// An entry of the metadata log that a peer has applied, and this broker has not.
+struct MissingMetadata {
+    index: u64,
+    since: Moment,
+    /// When a peer last said that it is ahead.
+    confirmed: Moment,
+}
+
+impl Default for Vitals {
+    fn default() -> Self {
+        Self {
+            asked_at: Moment::START,
+            checkups: JobTimer::new(Work::DataThread),
+            data_disk: None,
+            missing_metadata: None,
+            has_started: false,
+            disk_full: false,
+            load: Load::default(),
+        }
+    }
+}
+
 impl Vitals {
-    pub fn handle_checkup(&mut self, health: &Health, load: Load) {
-        (self.has_started, self.unanswered) = (true, false);
-        self.disk_stalled_for = health.stalled_for;
+    pub fn handle_checkup(&mut self, now: Moment, health: &Health, load: Load) {
+        self.checkups.end(now, self.asked_at);
+        if !std::mem::replace(&mut self.has_started, true) {
+            // Recovering the logs may take long, and says nothing of how the thread will do.
+            self.checkups.forgive();
+        }
+        self.data_disk = health.stall;
         self.disk_full = health.full;
         self.load = load;
     }
 
-    /// Whether the data plane is due for a checkup.
-    pub fn poll(&mut self, now: Moment) -> bool {
-        let due = !self.unanswered && (!self.has_started || now >= self.deadline(now));
+    /// A peer has applied the metadata log up to `index`.
+    pub fn handle_newer_index(&mut self, now: Moment, index: u64) {
+        let missing =
+            self.missing_metadata.get_or_insert(MissingMetadata { index, since: now, confirmed: now });
+        missing.confirmed = now;
+    }
+
+    /// Returns whether the data plane is due for a checkup. `applied` is this broker's index in the metadata log.
+    pub fn poll(&mut self, now: Moment, applied: u64) -> bool {
+        self.missing_metadata.take_if(|it| it.index <= applied || now - it.confirmed > HEARSAY_LASTS);
+        let due = self.checkups.busy_since().is_none() && (!self.has_started || now >= self.deadline(now));
         if due {
-            (self.asked_at, self.unanswered) = (now, true);
+            self.asked_at = now;
+            self.checkups.begin(now);
         }
         due
     }
 
-    /// Zero unless it is longer than ordinary work takes.
-    pub fn stalled_for(&self, now: Moment) -> Duration {
-        let loop_stalled_for = if self.unanswered { now - self.asked_at } else { Duration::ZERO };
-        Some(loop_stalled_for.max(self.disk_stalled_for))
-            .filter(|&stall| stall > WHEN_STALLED)
-            .unwrap_or_default()
+    /// The worst stall of the whole broker, given the age of the job that its metadata disk is running.
+    pub fn stall(&self, now: Moment, metadata_job: Duration) -> Option<Stall> {
+        let data_thread = self.data_thread_stall(now);
+        if data_thread.is_some_and(Stall::is_total) {
+            return data_thread;
+        }
+        // A slow data thread also hears late of what its disk has done, and the disk is not to blame for that.
+        let is_disks_own = |disk: &Stall| data_thread.is_none_or(|thread| disk.lasted > 2 * thread.lasted);
+        let metadata_disk = Stall::of_job(Work::MetadataDisk, metadata_job);
+        Stall::worst([
+            data_thread,
+            self.data_disk.filter(is_disks_own),
+            metadata_disk,
+            self.metadata_stall(now),
+        ])
+    }
+
+    pub fn data_thread_stall(&self, now: Moment) -> Option<Stall> {
+        self.checkups.stall(now)
+    }
+
+    pub fn metadata_stall(&self, now: Moment) -> Option<Stall> {
+        Stall::of_job(Work::Metadata, now - self.missing_metadata.as_ref()?.since)
     }
 
     /// For how long a checkup has gone unanswered. Recovering the logs may take any time, and does not count.
     pub fn silent_for(&self, now: Moment) -> Duration {
-        if self.has_started && self.unanswered { now - self.asked_at } else { Duration::ZERO }
+        self.checkups
+            .busy_since()
+            .filter(|_| self.has_started)
+            .map_or(Duration::ZERO, |asked_at| now - asked_at)
     }
 
     pub fn deadline(&self, now: Moment) -> Moment {
-        match (self.unanswered, self.disk_stalled_for > WHEN_STALLED) {
-            (true, _) => now + WHEN_STALLED,
-            (false, true) => self.asked_at + WHEN_STALLED,
-            (false, false) => self.asked_at + WHEN_WELL,
+        if self.checkups.busy_since().is_some() {
+            now + WHEN_STALLED
+        } else if self.data_disk.is_some() || self.checkups.needs_probe() {
+            self.asked_at + WHEN_STALLED
+        } else {
+            self.asked_at + WHEN_WELL
         }
     }
 }

@@ -88,6 +88,11 @@ impl Writer {
         self.identity.contacts = contacts;
     }
 
+    /// Has the identity written again as it is, unless a job is running anyway.
+    pub fn probe(&mut self) {
+        self.identity_changed |= self.running_since.is_none();
+    }
+
     /// The term or the vote has changed, or entries were put in after some index.
     pub fn note_change(&mut self, appended_after: Option<u64>) {
         self.need = self.need.max(Need::Step);

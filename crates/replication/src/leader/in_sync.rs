@@ -3,6 +3,7 @@
 
 use std::time::Duration;
 
+use shoal_base::mark;
 use shoal_metadata::{Duty, InSyncProposal, Standing};
 use smallvec::SmallVec;
 
@@ -134,7 +135,10 @@ impl Leader {
                 let welcome =
                     needed || cx.links.peer(follower.broker).is_some_and(|p| !p.is_on_probation(now));
                 let close = at_the_tail && lag < PROMPT && follower.durability.synced.is_some();
-                if serving && welcome && close { fit_or_nearly } else { Fitness::Unfit }
+                // A demoted broker may be slow only at work that no write waits for.
+                let allowed = serving || needed && cx.is_demoted(follower.broker);
+                mark!("replication: a demoted follower is needed in the ISR", if allowed && !serving && close);
+                if allowed && welcome && close { fit_or_nearly } else { Fitness::Unfit }
             }
         }
     }

@@ -109,7 +109,7 @@ pub(crate) struct Journal {
     waiting: VecDeque<Frame>,
     /// Of all that is gathering, waiting or in flight.
     weight: u64,
-    in_flight_since: Option<Moment>,
+    in_flight: bool,
     retry_at: Option<Moment>,
     measure_at: Moment,
     buffers: Buffers,
@@ -130,7 +130,7 @@ impl Journal {
             gathered_weight: 0,
             waiting: VecDeque::new(),
             weight: 0,
-            in_flight_since: None,
+            in_flight: false,
             retry_at: None,
             measure_at: Moment::START,
             buffers: Buffers::default(),
@@ -166,10 +166,6 @@ impl Journal {
         self.weight
     }
 
-    pub fn stalled_for(&self, now: Moment) -> Duration {
-        self.in_flight_since.map_or(Duration::ZERO, |since| now - since)
-    }
-
     /// Whether whole frames are queueing for a shared file.
     pub fn has_shared_backlog(&self) -> bool {
         !self.is_stuck() && self.waiting.iter().any(|frame| frame.is_shared)
@@ -181,7 +177,7 @@ impl Journal {
     }
 
     pub fn deadline(&self) -> Option<Moment> {
-        self.retry_at.filter(|_| self.in_flight_since.is_none())
+        self.retry_at.filter(|_| !self.in_flight)
     }
 
     /// Returns where a replay would go on from a checkpoint of the present state.
@@ -202,7 +198,7 @@ impl Journal {
     }
 
     pub fn poll(&mut self, now: Moment, reserve: &Reserve) -> Option<Box<Write>> {
-        if self.in_flight_since.is_some() || self.retry_at.is_some_and(|at| now < at) {
+        if self.in_flight || self.retry_at.is_some_and(|at| now < at) {
             return None;
         }
         while let Some(covered) = self.waiting.pop_front_if(|frame| frame.last <= self.synced) {
@@ -216,7 +212,7 @@ impl Journal {
             self.retry_at = None;
             return None;
         };
-        self.in_flight_since = Some(now);
+        self.in_flight = true;
         let (prepared, buffers) = (self.prepared[frame.mark.file], mem::take(&mut self.buffers));
         let (named, growth) = (self.named, self.limits.journal_growth);
         let must_measure = self.measure_at <= now;
@@ -238,7 +234,7 @@ impl Journal {
     }
 
     pub fn handle_done(&mut self, now: Moment, write: Write) -> Result<Written, Trouble> {
-        self.in_flight_since = None;
+        self.in_flight = false;
         self.prepared[write.frame.mark.file] = write.prepared;
         self.named = write.named;
         if write.buffers.capacity() <= LARGEST_KEPT_BUFFER {

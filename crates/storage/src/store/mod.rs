@@ -10,13 +10,15 @@ mod scrub;
 mod setting_aside;
 mod sharing;
 mod sweep;
+mod timing;
 mod upkeep;
 
 use std::collections::VecDeque;
-use std::time::Duration;
 
 use rustc_hash::FxHashMap;
-use shoal_base::{Batch, ClusterId, LeaderEpoch, Moment, Now, Offset, PartitionId, Retention, earliest};
+use shoal_base::{
+    Batch, ClusterId, LeaderEpoch, Moment, Now, Offset, PartitionId, Retention, Stall, earliest,
+};
 
 use self::checkpointing::Checkpoints;
 use self::flushing::Tails;
@@ -28,6 +30,7 @@ use self::scrub::Scrub;
 use self::setting_aside::SetAside;
 use self::sharing::Sharing;
 use self::sweep::Sweep;
+use self::timing::Timers;
 use self::upkeep::Upkeep;
 use crate::background::{Background, Garbage};
 use crate::change::{Change, Stored};
@@ -36,6 +39,7 @@ use crate::job::{Done, Job, Work};
 use crate::journal::{Journal, Ticket};
 use crate::limits::Limits;
 use crate::log::{Label, Log, PastProducers};
+use crate::probe::Probe;
 use crate::reads::Reads;
 use crate::segment::Segment;
 use crate::trouble::Trouble;
@@ -51,14 +55,16 @@ pub enum Notice {
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Health {
-    /// The age of the journal write in flight.
-    pub stalled_for: Duration,
+    /// The worst of its stalls, if any of its work is late.
+    pub stall: Option<Stall>,
     /// Set early, while there is still room for what has been taken in.
     pub full: bool,
     /// A write or a sync failed. Nothing more will be stored until a restart.
     pub failed: Option<String>,
     /// Too much is waiting for the disk, and callers should hold back.
     pub congested: bool,
+    /// It has been congested for so long that callers should refuse writes, and no longer keep them waiting.
+    pub overwhelmed: bool,
 }
 
 /// Changes take effect in memory at once and enter the journal in the order of the calls. A crash keeps
@@ -78,6 +84,7 @@ pub struct Store {
     scrub: Scrub,
     producers: ProducerBudget,
     set_aside: SetAside,
+    timers: Timers,
     notices: VecDeque<Notice>,
     failed: Option<String>,
 }
@@ -186,10 +193,11 @@ impl Store {
 
     pub fn health(&self, now: Now) -> Health {
         Health {
-            stalled_for: self.journal.stalled_for(now.at),
+            stall: self.stall(now.at),
             full: self.is_full(),
             failed: self.failed.clone(),
             congested: self.is_congested(),
+            overwhelmed: self.timers.overwhelmed && self.is_congested(),
         }
     }
 
@@ -197,9 +205,10 @@ impl Store {
         self.notices.pop_front()
     }
 
-    pub fn handle_done(&mut self, now: Now, done: Done) {
+    pub fn handle_done(&mut self, now: Now, Done(job): Done) {
+        self.timers.end(now.at, &job);
         let was_full = self.is_full();
-        let outcome = match done.0 {
+        let outcome = match job.work {
             Work::Journal(write) => {
                 self.room.note_free_bytes(write.free_bytes);
                 self.journal.handle_done(now.at, *write).map(|frame| self.note_written(&frame))
@@ -207,6 +216,7 @@ impl Store {
             Work::Background(round) => self.finish_round(now.at, *round),
             Work::Compaction(pass) => self.finish_slice(now, pass),
             Work::SetAside(part) => self.finish_part_to_set_aside(now.at, *part),
+            Work::Probe(probe) => probe.outcome(),
             Work::Read(load) => return self.finish_load(now.at, *load),
         };
         match outcome {
@@ -231,9 +241,10 @@ impl Store {
     }
 
     fn hand_out(&mut self, now: Now, may_write_journal: bool, jobs: &mut Vec<Job>) {
+        self.timers.note_congestion(now.at, self.is_congested());
         self.scrub(now);
         while let Some(load) = self.reads.poll(now.at, &self.limits) {
-            jobs.push(Job(Work::Read(load)));
+            jobs.push(self.begin(now, Work::Read(load)));
         }
         if self.failed.is_some() {
             return;
@@ -241,11 +252,20 @@ impl Store {
         self.evict(now.at);
         self.sweep(now);
         if may_write_journal && let Some(write) = self.journal.poll(now.at, &self.room.reserve) {
-            jobs.push(Job(Work::Journal(write)));
+            jobs.push(self.begin(now, Work::Journal(write)));
         }
-        jobs.extend(self.next_slice(now).map(|pass| Job(Work::Compaction(pass))));
-        jobs.extend(self.next_part_to_set_aside(now.at).map(|part| Job(Work::SetAside(part))));
-        jobs.extend(self.next_round(now).map(|round| Job(Work::Background(round))));
+        if self.timers.background_needs_probe() {
+            jobs.push(self.begin(now, Work::Probe(Probe::default())));
+        }
+        jobs.extend(self.next_slice(now).map(|pass| self.begin(now, Work::Compaction(pass))));
+        jobs.extend(self.next_part_to_set_aside(now.at).map(|part| self.begin(now, Work::SetAside(part))));
+        jobs.extend(self.next_round(now).map(|round| self.begin(now, Work::Background(round))));
+    }
+
+    fn begin(&mut self, now: Now, work: Work) -> Job {
+        let job = Job { work, began: now.at };
+        self.timers.begin(job.lane(), now.at);
+        job
     }
 
     pub fn deadline(&self) -> Option<Moment> {
@@ -256,7 +276,7 @@ impl Store {
             self.sweep.due,
             self.set_aside.retry_at,
         ]);
-        earliest([self.reads.deadline(), writing.filter(|_| self.failed.is_none())])
+        earliest([self.reads.deadline(), self.timers.deadline(), writing.filter(|_| self.failed.is_none())])
     }
 
     /// The last append of a quiet log carried an older high watermark. After a restart, only the newer one

@@ -25,6 +25,7 @@ use super::scrub::Scrub;
 use super::setting_aside::SetAside;
 use super::sharing::Sharing;
 use super::sweep::Sweep;
+use super::timing::Timers;
 use super::upkeep::Upkeep;
 use super::{Notice, Store};
 use crate::background::{Background, Garbage};
@@ -72,6 +73,7 @@ impl Store {
             scrub: Scrub::default(),
             producers: ProducerBudget::new(producer_budget),
             set_aside: SetAside::among(&disk.list()?),
+            timers: Timers::default(),
             notices: VecDeque::new(),
             failed: None,
         };

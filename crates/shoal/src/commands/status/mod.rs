@@ -163,7 +163,7 @@ fn coloured(state: BrokerState) -> StyledObject<String> {
     let name = style(state.name().replace('_', " "));
     match state {
         BrokerState::Up => name.green(),
-        BrokerState::Dead => name.red(),
+        BrokerState::Dead | BrokerState::Demoted => name.red(),
         BrokerState::CatchingUp | BrokerState::Full | BrokerState::Stopped => name.yellow(),
     }
 }

@@ -1,0 +1,148 @@
+//! Whether the disk gets the store's work done in time, and the probes that find out when nothing else would.
+
+use std::time::Duration;
+
+use shoal_base::{JobTimer, Moment, Stall, Work, mark};
+
+use super::Store;
+use crate::job::{self, Job, Lane};
+use crate::reads::Want;
+
+/// A probe writes one block, as the smallest write of the journal does.
+const PROMPT_PROBE: Duration = Work::Journal.allowance();
+
+pub(super) struct Timers {
+    journal: JobTimer,
+    background: JobTimer,
+    /// The start of a serious stall that the background lane may have caused. Its rounds differ too much in size
+    /// for a quick one to prove anything, so only a prompt probe ends this.
+    background_late_since: Option<Moment>,
+    reads: JobTimer,
+    /// Since when writers have been held back without a break.
+    congested_since: Option<Moment>,
+    /// Whether they had been held back for too long at the last poll.
+    pub overwhelmed: bool,
+    read_probes: usize,
+}
+
+impl Default for Timers {
+    fn default() -> Self {
+        Self {
+            journal: JobTimer::new(Work::Journal),
+            background: JobTimer::new(Work::Segments),
+            background_late_since: None,
+            reads: JobTimer::new(Work::Reads),
+            congested_since: None,
+            overwhelmed: false,
+            read_probes: 0,
+        }
+    }
+}
+
+impl Timers {
+    pub fn begin(&mut self, lane: Lane, now: Moment) {
+        self.of(lane).begin(now);
+    }
+
+    pub fn end(&mut self, now: Moment, job: &Job) {
+        self.of(job.lane()).end(now, job.began);
+        if job.lane() == Lane::Background {
+            self.background.forgive();
+            let took = now - job.began;
+            if matches!(job.work, job::Work::Probe(_)) && took < PROMPT_PROBE {
+                mark!("storage: a probe ends a stall of the background lane");
+                self.background_late_since = None;
+            } else if took >= Work::Segments.allowance() {
+                self.background_late_since.get_or_insert(job.began);
+            }
+        }
+    }
+
+    pub fn background_needs_probe(&self) -> bool {
+        self.background_late_since.is_some() && self.background.busy_since().is_none()
+    }
+
+    pub fn note_congestion(&mut self, now: Moment, congested: bool) {
+        if !congested && self.backlog_stall(now).is_some_and(Stall::is_serious) {
+            self.background_late_since = self.background_late_since.or(self.congested_since);
+        }
+        self.congested_since = congested.then(|| self.congested_since.unwrap_or(now));
+        self.overwhelmed = self.backlog_stall(now).is_some();
+    }
+
+    /// When writers will have been held back for too long.
+    pub fn deadline(&self) -> Option<Moment> {
+        self.congested_since.filter(|_| !self.overwhelmed).map(|since| since + Work::Backlog.allowance())
+    }
+
+    fn background_stall(&self, now: Moment) -> Option<Stall> {
+        let Some(since) = self.background_late_since else { return self.background.stall(now) };
+        let oldest_job = self.background.busy_since().map_or(Duration::ZERO, |began| now - began);
+        Some(Stall { work: Work::Segments, lasted: oldest_job.max(now - since), oldest_job })
+    }
+
+    fn backlog_stall(&self, now: Moment) -> Option<Stall> {
+        Stall::of_job(Work::Backlog, now - self.congested_since?)
+    }
+
+    fn of(&mut self, lane: Lane) -> &mut JobTimer {
+        match lane {
+            Lane::Journal => &mut self.journal,
+            Lane::Background => &mut self.background,
+            Lane::Read => &mut self.reads,
+        }
+    }
+}
+
+impl Store {
+    pub(super) fn stall(&self, now: Moment) -> Option<Stall> {
+        let timers = &self.timers;
+        // A full disk has a backlog however fast it is, and is reported as full.
+        let backlog = timers.backlog_stall(now).filter(|_| !self.is_full());
+        Stall::worst([
+            timers.journal.stall(now),
+            timers.background_stall(now),
+            timers.reads.stall(now),
+            backlog,
+        ])
+    }
+
+    /// Gives the journal or the readers a small job if they are idle and their last was late, so that [`Health::stall`](super::Health::stall) stays true. To be
+    /// called a few times a second. It costs nothing while the disk keeps up.
+    pub fn probe(&mut self) {
+        if self.timers.journal.needs_probe() {
+            mark!("storage: a late journal is probed");
+            self.probe_journal();
+        }
+        if self.timers.reads.needs_probe() {
+            mark!("storage: late reads are probed");
+            self.probe_reads();
+        }
+    }
+
+    fn probe_journal(&mut self) {
+        match self.logs.keys().next().filter(|_| !self.is_full()) {
+            Some(&id) => self.touch(id),
+            None => self.timers.journal.forgive(),
+        }
+    }
+
+    /// Takes the segments in turn, because the page cache would answer for one that was just read.
+    fn probe_reads(&mut self) {
+        let sound_logs = self.logs.values().filter(|log| !log.is_damaged());
+        let on_disk = sound_logs.flat_map(|log| {
+            let (start, in_memory_from) = (log.start(), log.tail.from());
+            let wants = log.segments().iter().map(move |&(mut segment)| {
+                segment.end = segment.end.min(in_memory_from);
+                Want { segment, from: segment.base.max(start), time: None }
+            });
+            wants.filter(|want| want.from < want.segment.end)
+        });
+        self.timers.read_probes += 1;
+        let turn = self.timers.read_probes % on_disk.clone().count().max(1);
+        match on_disk.clone().nth(turn) {
+            Some(want) => self.reads.ask(want),
+            None => self.timers.reads.forgive(),
+        }
+    }
+}
