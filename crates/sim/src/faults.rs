@@ -8,7 +8,7 @@ use shoal_node::ControlInput;
 use tracing::info;
 
 use crate::world::Plane;
-use crate::{Backup, Drive, Sim, Weather};
+use crate::{Backup, Drive, JobKind, Sim, Weather};
 
 impl Sim {
     /// Powers the machine and starts its broker, unless that runs already or its disk hangs.
@@ -136,6 +136,12 @@ impl Sim {
         self.world().machine_mut(broker).device_mut(drive).slowness = slowness;
     }
 
+    /// Each job of this kind takes at least so long, while the disk's other work is prompt. See [`crate::HANG`].
+    pub fn delay_jobs(&self, broker: BrokerId, kind: JobKind, delay: Duration) {
+        info!("* b{broker}'s {kind:?} jobs take {delay:?}");
+        self.world().machine_mut(broker).device_mut(kind.drive()).delays[kind as usize] = delay;
+    }
+
     pub fn hang_disk(&self, broker: BrokerId, drive: Drive) {
         info!("* b{broker}'s {drive:?} disk hangs");
         self.world().machine_mut(broker).device_mut(drive).hung = true;
@@ -171,7 +177,7 @@ impl Sim {
         if !device.is_well() {
             info!("* b{broker}'s {drive:?} disk is well again");
         }
-        (device.slowness, device.hung, device.failing, device.full) = Default::default();
+        (device.slowness, device.delays, device.hung, device.failing, device.full) = Default::default();
         device.disk.fail_syncs(false);
         device.disk.set_capacity(None);
     }

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use shoal_base::BrokerId;
 
-use super::mishaps::{Blow, MISHAPS, Mishap};
+use super::mishaps::{Blow, LINGERING, MISHAPS, Mishap};
 use crate::world::Cue;
 use crate::{Dice, Sim, ms, secs};
 
@@ -15,6 +15,8 @@ pub struct Nemesis {
     dice: Dice,
     /// A mishap is here as many times as it is likely.
     repertoire: Vec<&'static Mishap>,
+    /// Strikes first, and lasts for most of the storm.
+    lingering: Option<&'static Mishap>,
     lasts: Duration,
     longest_gap: Duration,
     longest_fault: Duration,
@@ -28,8 +30,11 @@ impl Nemesis {
         let usable = MISHAPS.iter().filter(|mishap| least_copies > 1 || !mishap.forgets);
         let deck: Vec<_> = usable.flat_map(|mishap| std::iter::repeat_n(mishap, mishap.weight)).collect();
         let repertoire = (0..dice.scale(2, 16)).map(|_| dice.pick(&deck)).collect();
+        let deck = LINGERING.iter().flat_map(|mishap| std::iter::repeat_n(mishap, mishap.weight));
+        let lingering = dice.pick_any(deck).filter(|_| dice.chance(0.1));
         // Only a long storm can break the promise of 15 s, and only a slow one lets it come due.
         let (lasts, longest_gap, longest_fault) = match dice.chance(0.1) {
+            _ if lingering.is_some() => (secs(22) + dice.up_to(secs(10)), secs(30), secs(8)),
             true => (secs(18) + dice.up_to(secs(12)), dice.span(secs(2), secs(16)), secs(40)),
             false => (dice.span(secs(2), secs(12)), dice.span(ms(200), secs(3)), dice.span(ms(400), secs(8))),
         };
@@ -38,6 +43,7 @@ impl Nemesis {
             sim: sim.clone(),
             dice,
             repertoire,
+            lingering,
             lasts,
             longest_gap,
             longest_fault,
@@ -52,8 +58,13 @@ impl Nemesis {
         let backups = Rc::<RefCell<Vec<_>>>::default();
         sim.timeout(self.lasts, async {
             loop {
-                self.bide().await;
-                let mishap = self.dice.pick(&self.repertoire);
+                let (mishap, lasts) = match self.lingering.take() {
+                    Some(mishap) => (mishap, self.lasts - self.dice.up_to(secs(8))),
+                    None => {
+                        self.bide().await;
+                        (self.dice.pick(&self.repertoire), self.duration())
+                    }
+                };
                 if self.repertoire.iter().any(|mishap| mishap.forgets) {
                     backups.borrow_mut().push(sim.copy_disks(self.aim()));
                 }
@@ -62,7 +73,7 @@ impl Nemesis {
                     dice: Dice::new(self.dice.seed()),
                     name: mishap.name,
                     victim: self.aim(),
-                    lasts: self.duration(),
+                    lasts,
                     least_copies: self.least_copies,
                     backups: Rc::clone(&backups),
                 };

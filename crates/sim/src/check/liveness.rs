@@ -11,7 +11,7 @@ use shoal_metadata::{Partition, Standing};
 
 use super::order::describe;
 use crate::promise::broken;
-use crate::world::{Drive, World};
+use crate::world::{Drive, JobKind, World};
 use crate::{ms, secs};
 
 const NEW_LEADER_WITHIN: Duration = secs(15);
@@ -126,7 +126,19 @@ impl World {
         let mut peers = partition.brokers().filter(|&peer| peer != leader);
         self.process(leader).is_none_or(|process| process.data_thread.paused)
             || self.machine(leader).device(Drive::Logs).hung
+            || self.is_useless(leader)
             || peers.all(|peer| !self.network.joins(leader, peer))
+    }
+
+    /// Whether a broker is too slow to acknowledge a write within a second, sits on a job that will never end, or
+    /// will not hear of the newest metadata for longer than a failover may take.
+    fn is_useless(&self, broker: BrokerId) -> bool {
+        let machine = self.machine(broker);
+        let is_behind =
+            |process: &crate::world::Process| process.control.image().index < self.checks.order.newest.index;
+        machine.device(Drive::Logs).delays[JobKind::Journal as usize] >= secs(1)
+            || JobKind::ALL.iter().any(|&kind| machine.has_hung_job(kind))
+            || machine.metadata_lag > NEW_LEADER_WITHIN && self.process(broker).is_some_and(is_behind)
     }
 
     fn is_steady(&self, broker: BrokerId) -> bool {

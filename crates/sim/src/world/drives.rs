@@ -7,6 +7,7 @@ use shoal_disk::MemoryDisk;
 use shoal_node::{ControlInput, DataInput};
 use shoal_storage::Lane;
 
+use super::machine::Machine;
 use super::{Event, World};
 use crate::dice::{micros, ms};
 
@@ -20,11 +21,33 @@ impl Drive {
     pub const BOTH: &[Self] = &[Self::Metadata, Self::Logs];
 }
 
+/// The kinds of job that a broker gives to its disks. Each has threads of its own.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum JobKind {
+    Journal,
+    Segments,
+    Reads,
+    Metadata,
+}
+
+impl JobKind {
+    pub const ALL: &[Self] = &[Self::Journal, Self::Segments, Self::Reads, Self::Metadata];
+
+    pub fn drive(self) -> Drive {
+        if self == Self::Metadata { Drive::Metadata } else { Drive::Logs }
+    }
+}
+
+/// A delay of a kind of job that lasts until the disk is repaired.
+pub const HANG: Duration = Duration::MAX;
+
 #[derive(Default)]
 pub struct Device {
     pub disk: MemoryDisk,
     /// Added to each job, at most.
     pub slowness: Duration,
+    /// By kind of job: the least that each takes.
+    pub delays: [Duration; 4],
     pub hung: bool,
     pub failing: bool,
     pub full: bool,
@@ -34,7 +57,11 @@ pub struct Device {
 
 impl Device {
     pub fn is_well(&self) -> bool {
-        self.slowness.is_zero() && !self.hung && !self.failing && !self.full
+        self.slowness.is_zero()
+            && self.delays.iter().all(Duration::is_zero)
+            && !self.hung
+            && !self.failing
+            && !self.full
     }
 }
 
@@ -51,11 +78,19 @@ pub enum Work {
 }
 
 impl Work {
-    fn drive(&self) -> Drive {
+    fn kind(&self) -> JobKind {
         match self {
-            Self::Metadata(_) => Drive::Metadata,
-            Self::Logs(_) => Drive::Logs,
+            Self::Metadata(_) => JobKind::Metadata,
+            Self::Logs(job) => match job.lane() {
+                Lane::Journal => JobKind::Journal,
+                Lane::Background => JobKind::Segments,
+                Lane::Read => JobKind::Reads,
+            },
         }
+    }
+
+    fn drive(&self) -> Drive {
+        self.kind().drive()
     }
 
     fn must_follow(&self, earlier: &Self) -> bool {
@@ -72,14 +107,22 @@ impl Work {
 pub struct Job {
     number: u64,
     work: Work,
-    started: bool,
+    started: Option<Duration>,
+}
+
+impl Machine {
+    /// Whether a job of this kind is running that will not end before the disk is repaired.
+    pub fn has_hung_job(&self, kind: JobKind) -> bool {
+        self.device(kind.drive()).delays[kind as usize] == HANG
+            && self.jobs.iter().any(|job| job.work.kind() == kind)
+    }
 }
 
 impl World {
     pub(super) fn submit_job(&mut self, broker: BrokerId, work: Work) {
         let machine = self.machine_mut(broker);
         machine.jobs_given += 1;
-        machine.jobs.push(Job { number: machine.jobs_given, work, started: false });
+        machine.jobs.push(Job { number: machine.jobs_given, work, started: None });
         self.start_jobs(broker);
     }
 
@@ -87,8 +130,8 @@ impl World {
         let machine = &mut self.machines[broker.0 as usize];
         for at in 0..machine.jobs.len() {
             let (earlier, [job, ..]) = machine.jobs.split_at_mut(at) else { continue };
-            if !job.started && !earlier.iter().any(|earlier| job.work.must_follow(&earlier.work)) {
-                job.started = true;
+            if job.started.is_none() && !earlier.iter().any(|earlier| job.work.must_follow(&earlier.work)) {
+                job.started = Some(self.now);
                 let longest = self.setup.disk_delay + machine.devices[job.work.drive() as usize].slowness;
                 let done = self.now + micros(30) + self.dice.up_to(longest);
                 self.agenda.add(done, Event::DiskJob(broker, job.number));
@@ -98,10 +141,12 @@ impl World {
 
     /// A job touches the disk only now, or when [`Self::interrupt_jobs`] catches it halfway.
     pub(super) fn finish_job(&mut self, broker: BrokerId, number: u64) {
+        let now = self.now;
         let machine = self.machine_mut(broker);
         let Some(at) = machine.jobs.iter().position(|job| job.number == number) else { return };
-        let device = &machine.devices[machine.jobs[at].work.drive() as usize];
-        if device.hung {
+        let Job { work, started, .. } = &machine.jobs[at];
+        let device = &machine.devices[work.drive() as usize];
+        if device.hung || started.is_some_and(|started| now - started < device.delays[work.kind() as usize]) {
             return self.after(ms(50), Event::DiskJob(broker, number));
         }
         let disk = device.disk.clone();
@@ -123,7 +168,7 @@ impl World {
     /// The process dies: each job that had started gets some of its calls in, or none, or all.
     pub(super) fn interrupt_jobs(&mut self, broker: BrokerId) {
         let machine = &mut self.machines[broker.0 as usize];
-        for job in machine.jobs.drain(..).filter(|job| job.started) {
+        for job in machine.jobs.drain(..).filter(|job| job.started.is_some()) {
             let disk = &machine.devices[job.work.drive() as usize].disk;
             disk.fail_calls(disk.calls() + self.dice.scale(1, 32) - 1..u64::MAX);
             match job.work {

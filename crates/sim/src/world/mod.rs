@@ -19,7 +19,7 @@ use shoal_base::thresholds::Lowered;
 use shoal_storage::Limits;
 
 use self::agenda::{Agenda, Alarm};
-pub use self::drives::{Backup, Drive};
+pub use self::drives::{Backup, Drive, HANG, JobKind};
 pub(crate) use self::machine::{Machine, Process};
 pub use self::network::Weather;
 use self::network::{Network, Packet};

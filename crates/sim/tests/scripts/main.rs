@@ -11,4 +11,5 @@ mod cuts;
 mod order;
 mod refusals;
 mod replicas;
+mod stalls;
 mod voters;

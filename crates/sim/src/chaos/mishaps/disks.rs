@@ -1,16 +1,34 @@
 //! Disks that are slow, hung, full or failing, and disks that forget.
 
 use std::rc::Rc;
+use std::time::Duration;
 
 use shoal_base::BrokerId;
 
 use super::Blow;
-use crate::{Drive, Sim, ms, secs};
+use crate::{Drive, HANG, JobKind, Sim, ms, secs};
 
 impl Blow {
     pub(super) async fn slow_disk(&mut self) {
         let slowness = self.dice.span(ms(20), secs(2));
         self.trouble_disks(|sim, broker, drive| sim.slow_disk(broker, drive, slowness)).await;
+    }
+
+    pub(super) async fn delay_jobs(&mut self) {
+        let delay = if self.dice.chance(0.5) { HANG } else { self.dice.span(ms(300), secs(5)) };
+        self.delay_jobs_of(&[self.victim], delay).await;
+    }
+
+    pub(super) async fn delay_everyones_jobs(&mut self) {
+        let delay = self.dice.span(ms(300), secs(5));
+        self.delay_jobs_of(&self.sim.brokers(), delay).await;
+    }
+
+    async fn delay_jobs_of(&mut self, brokers: &[BrokerId], delay: Duration) {
+        let kind = self.dice.pick(JobKind::ALL);
+        brokers.iter().for_each(|&broker| self.sim.delay_jobs(broker, kind, delay));
+        self.hold().await;
+        brokers.iter().for_each(|&broker| self.sim.delay_jobs(broker, kind, Duration::ZERO));
     }
 
     pub(super) async fn hang_disk(&mut self) {

@@ -56,6 +56,7 @@ pub const MISHAPS: &[Mishap] = mishaps![
     1 "clock rate" skew_clock,
     1 "wall clock jump" jump_clock,
     2 "slow disk" slow_disk,
+    2 "one kind of disk work crawls or hangs" delay_jobs,
     2 "hung disk" hang_disk,
     2 "failed syncs" fail_syncs,
     2 "full disk" fill_disk,
@@ -71,6 +72,14 @@ pub const MISHAPS: &[Mishap] = mishaps![
     2 "reassignment" reassign,
     2 "drain of a voter" drain,
     1 "election of preferred leaders" elect_preferred,
+];
+
+/// Faults that leave a broker up and useless. Nothing is done about them for some seconds, and the promise of 15 s
+/// comes due later still, so a storm that has one begins with it and keeps it to the end.
+pub const LINGERING: &[Mishap] = mishaps![
+    6 "one kind of disk work crawls or hangs, for long" delay_jobs,
+    1 "every disk crawls, for long" delay_everyones_jobs,
+    2 "metadata withheld, for long" withhold_metadata,
 ];
 
 pub struct Blow {

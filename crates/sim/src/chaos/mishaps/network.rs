@@ -78,6 +78,20 @@ impl Blow {
         self.sim.set_weather(Weather::default());
     }
 
+    /// Then the victim's followers restart, which it would have to hear of in order to go on leading.
+    pub(super) async fn withhold_metadata(&mut self) {
+        self.sim.delay_metadata(self.victim, secs(30));
+        let image = self.sim.image();
+        let led = self.dice.pick_any(image.partitions().filter(|(_, it)| it.leader == Some(self.victim)));
+        for follower in led.iter().flat_map(|(_, it)| it.brokers()).filter(|&it| it != self.victim) {
+            self.sim.crash(follower);
+            self.sim.start(follower);
+            self.sim.sleep(self.dice.span(ms(1), secs(1))).await;
+        }
+        self.hold().await;
+        self.sim.delay_metadata(self.victim, Duration::ZERO);
+    }
+
     pub(super) async fn delay_metadata(&mut self) {
         self.sim.delay_metadata(self.victim, self.dice.span(ms(50), secs(6)));
         self.hold().await;

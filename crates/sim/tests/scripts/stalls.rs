@@ -1,0 +1,379 @@
+//! A broker that is up but does not get its work done is relieved of it, and only such a broker.
+
+use std::cell::Cell;
+use std::rc::Rc;
+use std::time::Duration;
+
+use kafka_protocol::ResponseError;
+use shoal_base::{BrokerId, Work};
+use shoal_metadata::{Duty, Standing};
+use shoal_sim::{
+    Bookmark, Drive, HANG, JobKind, Producer, Setup, Sim, TopicPartition, Trouble, ms, script, secs,
+};
+
+use crate::cast::*;
+
+const PROMPTLY: Duration = secs(5);
+const CRAWL: Duration = ms(2500);
+
+/// A kind of job, how long each takes, and the work that the broker may be demoted for.
+type Fault = (JobKind, Duration, &'static [Work]);
+
+const FAULTS: [Fault; 8] = [
+    (JobKind::Journal, HANG, &[Work::Journal]),
+    (JobKind::Journal, secs(4), &[Work::Journal]),
+    (JobKind::Journal, CRAWL, &[Work::Journal]),
+    (JobKind::Journal, ms(700), &[Work::Journal]),
+    (JobKind::Segments, HANG, &[Work::Segments, Work::Backlog]),
+    (JobKind::Segments, secs(9), &[Work::Segments, Work::Backlog]),
+    (JobKind::Reads, HANG, &[Work::Reads]),
+    (JobKind::Reads, CRAWL, &[Work::Reads]),
+];
+/// Only voters write the metadata log as it grows.
+const FAULTS_OF_VOTERS: [Fault; 2] =
+    [(JobKind::Metadata, HANG, &[Work::MetadataDisk]), (JobKind::Metadata, secs(4), &[Work::MetadataDisk])];
+
+fn duty(sim: &Sim, broker: BrokerId) -> Duty {
+    sim.image().broker(broker).unwrap().duty
+}
+
+fn demotions(sim: &Sim) -> usize {
+    sim.image().numbered_events().filter(|(_, event)| event.text.contains(" demoted: ")).count()
+}
+
+/// Keeps a partition's disks busy with every kind of job: it is written to, and read from its start again and again.
+struct Traffic {
+    acknowledged_at: Rc<Cell<Duration>>,
+    tasks: [shoal_sim::Task; 2],
+}
+
+impl Traffic {
+    async fn start(sim: &Sim, partition: &TopicPartition, mut producer: Producer) -> Self {
+        let acknowledged_at = Rc::new(Cell::new(sim.now()));
+        let (last, partition) = (Rc::clone(&acknowledged_at), partition.clone());
+        producer.record_bytes = 8 << 10;
+        producer.request_timeout = PROMPTLY;
+        let writer = sim.spawn(async move |sim| {
+            loop {
+                producer.enqueue(32).await;
+                producer.flush().await;
+                last.set(sim.now());
+                sim.sleep(ms(100)).await;
+            }
+        });
+        let reader = sim.spawn(async move |sim| {
+            loop {
+                sim.consumer(&partition).poll().await;
+                sim.sleep(ms(1500)).await;
+            }
+        });
+        sim.sleep(secs(3)).await;
+        Self { acknowledged_at, tasks: [writer, reader] }
+    }
+
+    fn is_flowing(&self, sim: &Sim) -> bool {
+        sim.now() - self.acknowledged_at.get() < FAILOVER
+    }
+
+    fn stop(self, sim: &Sim) {
+        self.tasks.into_iter().for_each(|task| sim.cancel(task));
+    }
+}
+
+/// The victim leads one partition and follows in another.
+async fn is_relieved_until_it_recovers(sim: &Sim, [victim, b, c]: [BrokerId; 3], fault: Fault) {
+    let (kind, delay, causes) = fault;
+    let (led, producer) = written(sim, "led", &[victim, b, c]).await;
+    let (followed, mut bystander) = written(sim, "followed", &[b, victim, c]).await;
+    let traffic = Traffic::start(sim, &led, producer).await;
+    sim.delay_jobs(victim, kind, delay);
+    // This gives the metadata disk something to do.
+    sim.create_partition("other", &[b, c]).await;
+
+    let is_relieved = || {
+        let is_out = |partition| standing(sim, partition, victim) == Standing::Behind;
+        duty(sim, victim).is_demoted() && is_out(&led) && is_out(&followed)
+    };
+    sim.expect(FAILOVER, "it is demoted, and out of both ISRs", is_relieved).await;
+    assert!(causes.iter().any(|&work| duty(sim, victim) == Duty::Demoted(work)), "{:?}", duty(sim, victim));
+    sim.within(secs(1), "its followed partition takes writes", bystander.write()).await;
+    let is_settled = || is_relieved() && traffic.is_flowing(sim) && sim.controller() != Some(victim);
+    sim.expect_throughout(secs(30), "it stays out, and writes flow", is_settled).await;
+    sim.within(PROMPTLY, "old records are served", sim.consumer(&led).read_to(2)).await;
+    assert!(demotions(sim) <= causes.len());
+
+    traffic.stop(sim);
+    sim.repair_disk(victim, kind.drive());
+    sim.expect(secs(30), "it leads again", || sim.leader_of(&led) == Some(victim)).await;
+}
+
+#[test]
+fn a_broker_is_relieved_of_work_that_hangs_or_crawls_until_it_recovers() {
+    for fault in FAULTS {
+        apart(async move |sim| is_relieved_until_it_recovers(sim, [A, B, C], fault).await);
+    }
+}
+
+#[test]
+fn so_is_the_controller_of_three_brokers() {
+    for fault in FAULTS.into_iter().chain(FAULTS_OF_VOTERS) {
+        script(Setup::of(3), async move |sim| {
+            is_relieved_until_it_recovers(sim, voters(sim).await, fault).await
+        });
+    }
+}
+
+#[test]
+fn an_idle_leader_finds_out_that_its_disk_crawls() {
+    apart(async |sim| {
+        let (partition, _) = written(sim, "t", &[A, B, C]).await;
+        sim.delay_jobs(A, JobKind::Journal, CRAWL);
+        sim.expect(FAILOVER, "another leads", || sim.leader_of(&partition) != Some(A)).await;
+        sim.expect_throughout(secs(60), "it stays demoted", || duty(sim, A).is_demoted()).await;
+    });
+}
+
+#[test]
+fn a_group_leaves_a_coordinator_whose_disk_crawls() {
+    script(Setup::of(6), async |sim| {
+        let (partition, _) = written(sim, "t", &[0, 1, 2].map(BrokerId)).await;
+        let bookmark = Bookmark { group: "g".into(), partition };
+        let commit = async || {
+            while sim.commit(&mut sim.connect(sim.coordinator(&bookmark).await), &bookmark).await.is_err() {
+                sim.sleep(ms(50)).await;
+            }
+        };
+        commit().await;
+        let victim = sim.coordinator(&bookmark).await;
+        sim.delay_jobs(victim, JobKind::Journal, CRAWL);
+        sim.within(FAILOVER, "the group commits elsewhere", async {
+            while sim.coordinator(&bookmark).await == victim {
+                commit().await;
+            }
+            commit().await;
+        })
+        .await;
+    });
+}
+
+/// Each stall is short enough to be ridden out by itself.
+#[test]
+fn a_data_thread_that_only_ever_gets_a_moment_is_relieved() {
+    apart(async |sim| {
+        let (partition, _) = written(sim, "t", &[A, B, C]).await;
+        let starve = sim.spawn(async |sim| {
+            loop {
+                sim.pause_data(A);
+                sim.sleep(secs(2)).await;
+                sim.resume(A);
+                sim.sleep(ms(1) / 5).await;
+            }
+        });
+        sim.expect(FAILOVER, "another leads", || sim.leader_of(&partition) != Some(A)).await;
+        assert_eq!(duty(sim, A), Duty::Demoted(Work::DataThread));
+        sim.cancel(starve);
+        sim.pause_data(A);
+        sim.expect(PROMPTLY, "it is fenced once it is stuck for good", || duty(sim, A) == Duty::Fenced).await;
+    });
+}
+
+#[test]
+fn a_leader_that_gets_gossip_but_no_metadata_is_replaced_even_if_all_its_followers_restart() {
+    apart(async |sim| {
+        let (partition, mut producer) = written(sim, "t", &[A, B, C]).await;
+        sim.delay_metadata(A, secs(60));
+        for follower in [B, C] {
+            sim.crash(follower);
+            sim.start(follower);
+        }
+        sim.within(FAILOVER, "writes resume", async {
+            refusal(sim, &mut producer, A, PROMPTLY).await;
+            producer.flush().await;
+        })
+        .await;
+        assert_eq!(duty(sim, A), Duty::Demoted(Work::Metadata));
+        let stays_out = || duty(sim, A).is_demoted() && sim.leader_of(&partition) != Some(A);
+        sim.expect_throughout(secs(30), "it stays out", stays_out).await;
+    });
+}
+
+#[test]
+fn a_leader_that_nobody_can_replace_refuses_promptly_and_still_serves_reads() {
+    apart(async |sim| {
+        let (partition, mut producer) = written(sim, "only-copy", &[A]).await;
+        (producer.record_bytes, producer.request_timeout) = (8 << 10, PROMPTLY);
+        sim.delay_jobs(A, JobKind::Segments, HANG);
+        let mut end = 0;
+        let first_failure = loop {
+            producer.enqueue(32).await;
+            match producer.try_write_at(A).await {
+                Ok(offset) => end = offset,
+                Err(trouble) => break trouble,
+            }
+        };
+        assert_eq!(first_failure, Trouble::Refused(ResponseError::KafkaStorageError));
+        for _ in 0..20 {
+            refusal(sim, &mut producer, A, ms(20)).await;
+            sim.sleep(secs(1)).await;
+        }
+        assert!(duty(sim, A).is_demoted());
+        sim.within(PROMPTLY, "it serves reads", sim.consumer(&partition).read_to(end)).await;
+        sim.repair_disk(A, Drive::Logs);
+        sim.within(FAILOVER, "writes resume", producer.flush()).await;
+    });
+}
+
+#[test]
+fn the_record_says_when_a_demoted_broker_stops_storing_writes() {
+    apart(async |sim| {
+        let (partition, producer) = written(sim, "only-copy", &[A]).await;
+        let traffic = Traffic::start(sim, &partition, producer).await;
+        sim.delay_jobs(A, JobKind::Reads, HANG);
+        sim.expect(FAILOVER, "it is demoted", || duty(sim, A) == Duty::Demoted(Work::Reads)).await;
+        sim.delay_jobs(A, JobKind::Segments, HANG);
+        sim.expect(FAILOVER, "its backlog is on record", || !duty(sim, A).can_store_writes()).await;
+        traffic.stop(sim);
+    });
+}
+
+/// The leader cannot tell that its only follower is at fault, and asks to resign.
+#[test]
+fn a_leader_does_not_resign_in_favour_of_a_demoted_follower() {
+    apart(async |sim| {
+        let (partition, mut producer) = written(sim, "t", &[A, B]).await;
+        sim.delay_jobs(B, JobKind::Journal, HANG);
+        refusal(sim, &mut producer, A, PROMPTLY).await;
+        assert_eq!(sim.latest_offset(&mut sim.connect(A), &partition).await, Ok(1));
+        sim.cut(&[A], &[B]);
+        sim.expect_throughout(FOR_GOOD, "A leads", || sim.leader_of(&partition) == Some(A)).await;
+    });
+}
+
+#[test]
+fn a_demoted_follower_whose_disk_hangs_stops_taking_records_into_memory() {
+    apart(async |sim| {
+        let (partition, producer) = written(sim, "t", &[B, A, C]).await;
+        let traffic = Traffic::start(sim, &partition, producer).await;
+        sim.delay_jobs(A, JobKind::Journal, HANG);
+        sim.sleep(FAILOVER).await;
+        let end = sim.log_of(A, &partition).unwrap().end;
+        for _ in 0..5 {
+            sim.reset_connections(A, 1.0);
+            sim.sleep(secs(2)).await;
+        }
+        assert_eq!(sim.log_of(A, &partition).unwrap().end, end);
+        traffic.stop(sim);
+    });
+}
+
+#[test]
+fn a_broker_that_was_demoted_for_its_reads_stores_writes_when_it_is_needed() {
+    apart(async |sim| {
+        let (partition, producer) = written(sim, "t", &[A, B, C]).await;
+        let traffic = Traffic::start(sim, &partition, producer).await;
+        sim.delay_jobs(A, JobKind::Reads, HANG);
+        sim.expect(FAILOVER, "it is dropped", || standing(sim, &partition, A) == Standing::Behind).await;
+        sim.crash(sim.leader_of(&partition).unwrap());
+        sim.expect_throughout(secs(30), "writes flow", || traffic.is_flowing(sim)).await;
+        assert!(duty(sim, A).is_demoted() && sim.leader_of(&partition) != Some(A));
+        traffic.stop(sim);
+    });
+}
+
+#[test]
+fn voters_whose_reads_hang_still_elect_a_controller() {
+    script(Setup::of(3), async |sim| {
+        let [controller, b, c] = voters(sim).await;
+        let mut traffic = Vec::new();
+        for (name, replicas) in [("b", [b, c]), ("c", [c, b])] {
+            let (partition, producer) = written(sim, name, &replicas).await;
+            traffic.push(Traffic::start(sim, &partition, producer).await);
+        }
+        [b, c].into_iter().for_each(|broker| sim.delay_jobs(broker, JobKind::Reads, HANG));
+        sim.sleep(secs(10)).await;
+        sim.crash(controller);
+        sim.expect(FAILOVER, "the dead one is fenced", || duty(sim, controller) == Duty::Fenced).await;
+        traffic.into_iter().for_each(|it| it.stop(sim));
+    });
+}
+
+#[test]
+fn when_every_disk_crawls_nobody_is_demoted_or_fenced() {
+    for (brokers, delay) in [(3, ms(700)), (3, secs(4)), (8, ms(700)), (8, CRAWL), (8, secs(4))] {
+        script(Setup::of(brokers), async move |sim| {
+            let mut traffic = Vec::new();
+            for first in 0..brokers as i32 {
+                let replicas = [0, 1, 2].map(|next| BrokerId((first + next) % brokers as i32));
+                let (partition, producer) = written(sim, &format!("t{first}"), &replicas).await;
+                traffic.push(Traffic::start(sim, &partition, producer).await);
+            }
+            for broker in sim.brokers() {
+                sim.delay_jobs(broker, JobKind::Journal, delay);
+                sim.delay_jobs(broker, JobKind::Metadata, delay);
+                sim.sleep(ms(200)).await;
+            }
+            let is_calm = || {
+                let keeps_leader =
+                    |(_, it): (_, &shoal_metadata::Partition)| it.leader == it.brokers().next();
+                sim.image().brokers().all(|broker| broker.duty == Duty::Serving)
+                    && sim.image().partitions().all(keeps_leader)
+                    && (delay > secs(1) || traffic.iter().all(|it| it.is_flowing(sim)))
+            };
+            sim.expect_throughout(secs(30), "nothing changes", is_calm).await;
+            traffic.into_iter().for_each(|it| it.stop(sim));
+        });
+    }
+}
+
+#[test]
+fn repeated_stalls_of_two_seconds_in_any_kind_of_work_demote_nobody() {
+    apart(async |sim| {
+        let (partition, producer) = written(sim, "t", &[A, B, C]).await;
+        let traffic = Traffic::start(sim, &partition, producer).await;
+        for &kind in JobKind::ALL {
+            for _ in 0..8 {
+                sim.delay_jobs(A, kind, HANG);
+                sim.sleep(secs(2)).await;
+                sim.repair_disk(A, kind.drive());
+                sim.sleep(ms(500)).await;
+            }
+        }
+        assert_eq!((demotions(sim), sim.state_of(&partition).unwrap().epoch.0), (0, 0));
+        traffic.stop(sim);
+    });
+}
+
+#[test]
+fn a_disk_that_keeps_relapsing_soon_gets_no_leadership_back() {
+    apart(async |sim| {
+        let (partition, _) = written(sim, "t", &[A, B, C]).await;
+        let relapse = async || {
+            sim.delay_jobs(A, JobKind::Journal, CRAWL);
+            sim.sleep(secs(12)).await;
+            sim.repair_disk(A, Drive::Logs);
+            sim.sleep(secs(20)).await;
+        };
+        for _ in 0..3 {
+            relapse().await;
+        }
+        let epoch = sim.state_of(&partition).unwrap().epoch;
+        for _ in 0..5 {
+            relapse().await;
+        }
+        assert_eq!(sim.state_of(&partition).unwrap().epoch, epoch);
+    });
+}
+
+#[test]
+fn a_broker_that_stays_demoted_loses_its_vote_and_has_its_copies_rebuilt() {
+    script(Setup::of(9), async |sim| {
+        sim.configure_cluster(&[("rebuild.after.ms", "20000".into())]).await;
+        let [_, victim, ..] = voters::<5>(sim).await;
+        let replicas = [0, 1, 2].map(|next| BrokerId((victim.0 + next) % 9));
+        let (partition, _) = written(sim, "t", &replicas).await;
+        sim.delay_jobs(victim, JobKind::Journal, HANG);
+        let is_replaced =
+            || !sim.voters().contains(&victim) && sim.state_of(&partition).unwrap().replica(victim).is_none();
+        sim.expect(secs(60), "others have its seat and its copy", is_replaced).await;
+    });
+}
