@@ -23,6 +23,7 @@ mod repair;
 mod rig;
 mod stalls;
 mod syncs;
+mod useless;
 
 mod limits {
     use std::time::Duration;

@@ -1,5 +1,7 @@
 //! Single requests to one broker, for tests of the answer itself, which the load would retry and hide.
 
+use std::time::Duration;
+
 use kafka_protocol::ResponseError;
 use kafka_protocol::messages::create_topics_request::{CreatableReplicaAssignment, CreatableTopic};
 use kafka_protocol::messages::delete_records_request::{DeleteRecordsPartition, DeleteRecordsTopic};
@@ -106,11 +108,7 @@ impl Probe {
     pub fn read_up_to(&mut self, cluster: &Cluster, end: i64) -> Result<(), ResponseError> {
         let mut next = 0;
         while next < end {
-            let partition = FetchPartition::default().with_partition(self.partition).with_fetch_offset(next);
-            let partitions = vec![partition.with_partition_max_bytes(1 << 20)];
-            let topic = FetchTopic::default().with_topic_id(self.topic.topic_id).with_partitions(partitions);
-            let request = FetchRequest::default().with_min_bytes(1).with_max_wait_ms(30_000);
-            let answer = self.call(cluster, &request.with_topics(vec![topic]));
+            let answer = self.call(cluster, &self.fetch_request(next).with_max_wait_ms(30_000));
             let answer = &answer.responses[0].partitions[0];
             ResponseError::try_from_code(answer.error_code).map_or(Ok(()), Err)?;
             let mut records = answer.records.clone().unwrap_or_default();
@@ -121,6 +119,21 @@ impl Probe {
             }
         }
         Ok(())
+    }
+
+    /// Asks for the first records on a connection of its own, and does not wait long for them.
+    pub fn begin_reading(&self, cluster: &Cluster, broker: Broker) {
+        let (mut reader, request) = (self.at(cluster, broker), self.fetch_request(0));
+        cluster.block_on(async {
+            _ = timeout(Duration::from_millis(200), reader.connection.call(&request)).await
+        });
+    }
+
+    fn fetch_request(&self, from: i64) -> FetchRequest {
+        let partition = FetchPartition::default().with_partition(self.partition).with_fetch_offset(from);
+        let partitions = vec![partition.with_partition_max_bytes(1 << 20)];
+        let topic = FetchTopic::default().with_topic_id(self.topic.topic_id).with_partitions(partitions);
+        FetchRequest::default().with_min_bytes(1).with_topics(vec![topic])
     }
 
     fn open(cluster: &Cluster, broker: Broker, topic: MetadataResponseTopic, partition: i32) -> Self {
