@@ -17,7 +17,8 @@ const WHEN_STALLED: Duration = Duration::from_millis(100);
 const HEARSAY_LASTS: Duration = Duration::from_secs(4);
 
 pub struct Vitals {
-    asked_at: Moment,
+    /// The next checkup is timed from here, so that a thread that runs only in snatches cannot answer two in one.
+    answered_at: Moment,
     checkups: JobTimer,
     /// As of the last checkup.
     data_disk: Option<Stall>,
@@ -39,7 +40,7 @@ struct MissingMetadata {
 impl Default for Vitals {
     fn default() -> Self {
         Self {
-            asked_at: Moment::START,
+            answered_at: Moment::START,
             checkups: JobTimer::new(Work::DataThread),
             data_disk: None,
             missing_metadata: None,
@@ -52,7 +53,9 @@ impl Default for Vitals {
 
 impl Vitals {
     pub fn handle_checkup(&mut self, now: Moment, health: &Health, load: Load) {
-        self.checkups.end(now, self.asked_at);
+        let asked_at = self.checkups.busy_since().expect("only a checkup is answered");
+        self.checkups.end(now, asked_at);
+        self.answered_at = now;
         if !std::mem::replace(&mut self.has_started, true) {
             // Recovering the logs may take long, and says nothing of how the thread will do.
             self.checkups.forgive();
@@ -74,7 +77,6 @@ impl Vitals {
         self.missing_metadata.take_if(|it| it.index <= applied || now - it.confirmed > HEARSAY_LASTS);
         let due = self.checkups.busy_since().is_none() && (!self.has_started || now >= self.deadline(now));
         if due {
-            self.asked_at = now;
             self.checkups.begin(now);
         }
         due
@@ -117,9 +119,9 @@ impl Vitals {
         if self.checkups.busy_since().is_some() {
             now + WHEN_STALLED
         } else if self.data_disk.is_some() || self.checkups.needs_probe() {
-            self.asked_at + WHEN_STALLED
+            self.answered_at + WHEN_STALLED
         } else {
-            self.asked_at + WHEN_WELL
+            self.answered_at + WHEN_WELL
         }
     }
 }

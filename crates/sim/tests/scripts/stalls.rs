@@ -241,7 +241,7 @@ fn the_record_says_when_a_demoted_broker_stops_storing_writes() {
 fn a_leader_does_not_resign_in_favour_of_a_demoted_follower() {
     apart(async |sim| {
         let (partition, mut producer) = written(sim, "t", &[A, B]).await;
-        sim.delay_jobs(B, JobKind::Journal, HANG);
+        sim.hang_disk(B, Drive::Logs);
         refusal(sim, &mut producer, A, PROMPTLY).await;
         assert_eq!(sim.latest_offset(&mut sim.connect(A), &partition).await, Ok(1));
         sim.cut(&[A], &[B]);
