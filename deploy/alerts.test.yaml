@@ -68,3 +68,22 @@ tests:
           - exp_labels: { job: shoal, severity: critical }
             exp_annotations: { summary: "Acknowledged records are gone or may be. `shoal losses` lists the 2 open alarms." }
       - { eval_time: 8m, alertname: ShoalRecordsLost }
+
+  - name: full disks and a lasting flood of producers are told
+    interval: 1m
+    input_series:
+      - { series: 'shoal_has_controller{job="shoal",instance="a"}', values: 1x30 }
+      - { series: 'shoal_cluster_partitions_out_of_space{job="shoal",instance="a"}', values: 0+0x4 12x25 }
+      - { series: 'shoal_evicted_producers_total{job="shoal",instance="a"}', values: 0+1000x30 }
+    alert_rule_test:
+      - { eval_time: 4m, alertname: ShoalPartitionsOutOfSpace }
+      - eval_time: 7m
+        alertname: ShoalPartitionsOutOfSpace
+        exp_alerts:
+          - exp_labels: { job: shoal, severity: critical }
+            exp_annotations: { summary: "12 partitions refuse writes until a topic is deleted, retention is shortened or the disks grow." }
+      - eval_time: 20m
+        alertname: ShoalProducersEvicted
+        exp_alerts:
+          - exp_labels: { job: shoal, instance: a, severity: warning }
+            exp_annotations: { summary: "a has more producers than it can remember, so a late retry may fail." }

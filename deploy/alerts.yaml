@@ -16,7 +16,14 @@ groups:
         for: 30s
         labels: { severity: critical }
         annotations:
-          summary: "{{ $value }} partitions have too few copies in sync to take writes."
+          summary: "{{ $value }} partitions have too few copies in sync, or with disk space, to take writes."
+
+      - alert: ShoalPartitionsOutOfSpace
+        expr: max by (job) (shoal_cluster_partitions_out_of_space and on (job, instance) shoal_has_controller == 1) > 0
+        for: 30s
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ $value }} partitions refuse writes until a topic is deleted, retention is shortened or the disks grow."
 
       - alert: ShoalRecordsLost
         expr: max by (job) (shoal_cluster_losses and on (job, instance) shoal_has_controller == 1) > 0
@@ -79,6 +86,13 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: "Work on {{ $labels.instance }} has been late for {{ $value | humanizeDuration }}."
+
+      - alert: ShoalProducersEvicted
+        expr: increase(shoal_evicted_producers_total[10m]) > 0
+        for: 15m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} has more producers than it can remember, so a late retry may fail."
 
       - alert: ShoalSlowWrites
         expr: histogram_quantile(0.99, sum by (job, instance, le) (rate(shoal_write_wait_seconds_bucket[5m]))) > 0.5

@@ -62,7 +62,7 @@ pub fn list(from: Viewpoint<'_>, partitions: Counts, brokers: &[BrokerStatus]) -
     }
     if !from.registered || from.quorum.controller.is_none() {
         let waiting = match from.quorum.controller {
-            Some(_) => "waiting to be registered by the controller",
+            Some(_) => from.waiting.unwrap_or("waiting to be registered by the controller"),
             None => from.waiting.unwrap_or("waiting for a controller to be elected"),
         };
         found(format!("it is {waiting}"), "If other brokers say the same, start those that are missing.");

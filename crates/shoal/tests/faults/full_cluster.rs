@@ -1,7 +1,10 @@
-//! Every disk of a cluster is full to the last byte, and the only way out is to keep less.
+//! Every disk of a cluster is full, and the only way out is to keep less.
+
+use std::time::Instant;
 
 use shoal_view::{BrokerState, Health};
 
+use crate::limits::EVENTUALLY;
 use crate::rig::{Cluster, Probe, wait_for, without_load};
 
 const ALL: &[i32] = &[0, 1, 2];
@@ -22,6 +25,26 @@ fn a_cluster_restarted_on_full_disks_recovers_once_retention_is_shortened() {
 #[test]
 fn deleting_a_topic_makes_room_although_it_shares_every_file_with_one_that_stays() {
     fill_up_and_recover(SHARED_BATCH, &["topic", "delete", "bulk", "--yes"]);
+}
+
+#[test]
+fn a_cluster_that_fills_its_own_disks_says_so_and_recovers_once_a_topic_is_deleted() {
+    without_load(3, |cluster| {
+        ALL.iter().for_each(|&broker| cluster.disk(broker).fill_but_for(128 << 20));
+        let [bulk, kept] = ["bulk", "kept"].map(|name| Probe::of_new_topic(cluster, name, ALL));
+        let (value, mut kept_end, began) = (vec![7; SHARED_BATCH], 0, Instant::now());
+        while cluster.status_at(0).is_none_or(|status| status.partitions.out_of_space < 2) {
+            assert!(began.elapsed() < EVENTUALLY, "status never says that the disks are full");
+            let [mut bulk, mut kept] = [(&bulk, "bulk"), (&kept, "kept")]
+                .map(|(probe, topic)| probe.at(cluster, await_leader(cluster, topic)));
+            (0..8).for_each(|_| _ = bulk.write_value(cluster, &value));
+            kept_end = kept.write_value(cluster, &value).map_or(kept_end, |offset| offset + 1);
+        }
+        assert_eq!(cluster.status_at(0).unwrap().headline, "Writes are refused on all 2 partitions.");
+
+        assert!(cluster.shoal(0, &["topic", "delete", "bulk", "--yes"]).status.success());
+        assert_recovers(cluster, &kept, kept_end);
+    });
 }
 
 fn fill_up_and_recover(batch_bytes: usize, remedy: &[&str]) {
@@ -49,23 +72,31 @@ fn fill_up_and_recover(batch_bytes: usize, remedy: &[&str]) {
             cluster.start(ALL);
             assert_everything_says_full(cluster);
         }
-        let leader = |cluster: &Cluster| wait_for("it is led", || cluster.leader_of("kept"));
-        kept.at(cluster, leader(cluster)).assert_refused(cluster);
+        kept.at(cluster, await_leader(cluster, "kept")).assert_refused(cluster);
         fill_every_disk(cluster);
 
         operate(cluster, remedy);
-        cluster.await_healthy();
-        for &broker in ALL {
-            wait_for("it is ready", || cluster.http(broker, "/readyz").filter(|(code, _)| *code == 200));
-        }
-        wait_for("it takes writes", || kept.at(cluster, leader(cluster)).write(cluster).ok());
-        // After a power cut, each copy must have every batch on its disk.
-        cluster.cut_power(ALL);
-        cluster.start(ALL);
-        cluster.await_healthy();
-        wait_for("all is read", || kept.at(cluster, leader(cluster)).read_up_to(cluster, kept_end).ok());
-        assert!(ALL.iter().all(|&broker| !cluster.log_of(broker).contains("is damaged")));
+        assert_recovers(cluster, &kept, kept_end);
     });
+}
+
+fn assert_recovers(cluster: &mut Cluster, kept: &Probe, kept_end: i64) {
+    let at_leader = |cluster: &Cluster| kept.at(cluster, await_leader(cluster, "kept"));
+    cluster.await_healthy();
+    for &broker in ALL {
+        wait_for("it is ready", || cluster.http(broker, "/readyz").filter(|(code, _)| *code == 200));
+    }
+    wait_for("it takes writes", || at_leader(cluster).write(cluster).ok());
+    // After a power cut, what is read comes from the disk.
+    cluster.cut_power(ALL);
+    cluster.start(ALL);
+    cluster.await_healthy();
+    wait_for("all is read", || at_leader(cluster).read_up_to(cluster, kept_end).ok());
+    assert!(ALL.iter().all(|&broker| !cluster.log_of(broker).contains("is damaged")));
+}
+
+fn await_leader(cluster: &Cluster, topic: &str) -> i32 {
+    wait_for("the topic has a leader", || cluster.leader_of(topic))
 }
 
 fn wait_until_written(cluster: &Cluster, probe: &mut Probe, value: &[u8]) -> i64 {

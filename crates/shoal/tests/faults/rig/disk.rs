@@ -65,6 +65,13 @@ impl Disk {
         }
     }
 
+    pub fn fill_but_for(&self, bytes: u64) {
+        self.fill();
+        let ballast = File::options().write(true).open(self.ballast()).unwrap();
+        ballast.set_len(ballast.metadata().unwrap().len() - bytes).unwrap();
+        ballast.sync_all().unwrap();
+    }
+
     pub fn make_room(&self) {
         fs::remove_file(self.ballast()).unwrap();
     }
