@@ -15,6 +15,8 @@ what was measured and what is only reasoning. Read [the design](../docs/design.m
 - [write-ahead-log](write-ahead-log.md): one journal and one sync for every partition.
 - [shared-log](shared-log.md): segments against one shared log, and writing large batches only once.
 - [storage-recovery](storage-recovery.md): after any crash, a state that the store once had.
+- [producer-budget](producer-budget.md): forgetting producers without storing a retry twice, and what else grows.
+- [full-disks](full-disks.md): keeping the room that it takes to make room.
 - [compaction](compaction.md): in slices, beside the old segments.
 - [group-coordinator](group-coordinator.md): deciding at once, and answering when it is durable.
 
