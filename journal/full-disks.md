@@ -67,6 +67,8 @@ They were killed and restarted twice, with the disks filled again each time.
 - **That twice the size at which the metadata log is rewritten would do.** While entries keep coming, the rewrite is put off until
   the file is twice as long, and by then the new file no longer fitted beside it. With entries of 400 KB the voters stuck
   within ten. A voter that lives on its reserve now rewrites early.
+- **That cutting the power between jobs would test the holes.** The planted bug `holes-come-before-the-checkpoint` got through, since on a
+  full disk a checkpoint follows in the same job. A second test now stops the disk at every call.
 
 ## Limits
 

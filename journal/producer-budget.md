@@ -82,6 +82,12 @@ We read every stored structure and every message between brokers for the same fa
 | Leader epochs | 16 bytes for each leader that wrote a record which is still kept. Left, since replicas need them to compare logs. |
 | Segments | About 100 bytes of memory for each. Left: the disk and its inodes bound them, but a tiny `segment.bytes` makes many. |
 
+## How it is tested
+
+Seeds flood a cluster whose budget holds a few producers, so that steady ones are evicted too, in the middle of other faults.
+`evicted-producer-is-taken-for-new` failed the sixth seed. A script catches `eviction-takes-steady-producers-first`, and a test of the
+store `compaction-drops-evicted-batches`. A rebuild with more state than a frame may hold takes minutes and gigabytes, so that was run only by hand.
+
 ## Limits
 
 - After the error, a client may renumber the batches that were behind the refused one, and one of those may have been stored too.

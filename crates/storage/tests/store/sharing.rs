@@ -129,3 +129,26 @@ fn a_full_disk_gets_room_from_shared_files_that_must_stay_and_no_power_cut_harms
     assert!(!rig.store.health(rig.now).full && rig.disk.used_bytes() < used / 2);
     assert_eq!(rig.after_power_cut(0).read_all(P), kept);
 }
+
+#[test]
+fn no_hole_is_made_in_a_frame_that_recovery_may_replay() {
+    for calls in 0..150 {
+        let mut rig = Rig::new(keep_all());
+        rig.store.open(OTHER, keep_all());
+        rig.append(None);
+        // The frame is too short to bring a checkpoint, and a whole block of it is the doomed batch's.
+        let [doomed, kept] = [(9000, 0), (300, 1)]
+            .map(|(size, offset)| NewBatch::wrap(&vec![1; size], 1, 0, None).place(offset, LeaderEpoch(0)));
+        rig.wait(1);
+        rig.store.append(rig.now, OTHER, doomed);
+        rig.store.append(rig.now, P, kept.clone());
+        rig.settle();
+        rig.disk.set_capacity(Some(rig.disk.used_bytes()));
+        let mut rig = Rig::on(rig.disk.copy());
+        rig.store.remove(OTHER);
+        rig.disk.fail_calls(rig.disk.calls() + calls..u64::MAX);
+        rig.wait(2);
+        rig.disk.fail_calls(0..0);
+        assert_eq!(Rig::on(rig.disk.copy()).read_all(P).last(), Some(&kept), "after {calls} calls");
+    }
+}
