@@ -14,9 +14,12 @@ use super::tiers::{Tier, TierBytes};
 
 /// As many batches as a Kafka producer may have in flight to one broker.
 const REMEMBERED: usize = 5;
-/// It may still await that many from each earlier leader, while it goes on writing to the next. Those are
+/// A producer that changes leaders may have that many in flight to the new one while it awaits as many from
+/// the old. When it gives those up and sends them again, a new leader can get all of them before it answers any.
+const AT_A_NEW_LEADER: usize = 2 * REMEMBERED;
+/// It may still await batches from each earlier leader, while it goes on writing to the next. Those are
 /// kept for a few leaders, and not for a time: a batch's timestamp can come from any clock.
-const MOST_AWAITED: usize = 4 * REMEMBERED;
+const MOST_AWAITED: usize = 4 * AT_A_NEW_LEADER;
 /// A silent producer is forgotten after one to two of these. Kafka's default is one.
 const LAP: Duration = Duration::from_secs(24 * 60 * 60);
 /// What a producer takes besides its batches: its entry in a hash table that is two-thirds full.
@@ -58,6 +61,8 @@ struct Sent {
     first: i32,
     count: u32,
     leader_epoch: LeaderEpoch,
+    /// How many batches of this producer that leader had taken before, up to 255.
+    place: u8,
     base_offset: Offset,
     max_timestamp: i64,
 }
@@ -127,9 +132,13 @@ impl Producer {
         self.sent.last().map_or(0, Sent::end_offset)
     }
 
-    /// Whether the batch is among the last five that its leader took.
+    /// Whether the batch is among the last five that its leader took, or that leader followed another and took no
+    /// more than ten.
     fn closes_an_epoch(&self, at: usize) -> bool {
-        self.sent.get(at + REMEMBERED).is_none_or(|later| later.leader_epoch != self.sent[at].leader_epoch)
+        let epoch = self.sent[at].leader_epoch;
+        let of_its_leader = || self.sent[at..].iter().take_while(|it| it.leader_epoch == epoch);
+        of_its_leader().nth(REMEMBERED).is_none()
+            || epoch > LeaderEpoch(0) && of_its_leader().all(|sent| usize::from(sent.place) < AT_A_NEW_LEADER)
     }
 
     /// The batches that it may send again, newest first.
@@ -236,7 +245,9 @@ impl Producers {
         producer.trim(committed);
         let (base_offset, max_timestamp) = (header.base_offset(), header.max_timestamp());
         let (count, leader_epoch) = ((header.end_offset() - base_offset) as u32, header.leader_epoch());
-        let sent = Sent { epoch, first, count, leader_epoch, base_offset, max_timestamp };
+        let before = producer.sent.last().filter(|last| last.leader_epoch == leader_epoch);
+        let place = before.map_or(0, |before| before.place.saturating_add(1));
+        let sent = Sent { epoch, first, count, leader_epoch, place, base_offset, max_timestamp };
         producer.push(sent, header.base_timestamp());
         self.bytes[producer.tier()] += producer.bytes();
     }
@@ -340,6 +351,18 @@ mod tests {
     #[test]
     fn a_retry_is_recognised_after_any_number_of_writes_to_the_next_leader() {
         assert_eq!(recognised(0), [15, 16, 17, 18, 19, 95, 96, 97, 98, 99]);
+    }
+
+    #[test]
+    fn a_new_leader_recognises_all_of_its_first_ten_batches_until_it_takes_an_eleventh() {
+        let sequence = |first| Sequence { producer: 1, epoch: 0, first, last: first };
+        let mut producers = Producers::default();
+        for n in 0..20 {
+            let batch = NewBatch::wrap(b"", 1, 0, Some(sequence(n))).place(n.into(), LeaderEpoch(1));
+            producers.note(batch.header(), n.into());
+            let is_known = |n: &i32| matches!(producers.check(sequence(*n)), SequenceCheck::Duplicate { .. });
+            assert_eq!((0..=n).find(is_known), Some(if n < 10 { 0 } else { n - 4 }));
+        }
     }
 
     #[test]

@@ -40,12 +40,14 @@ pub struct Script {
     /// Every state so far, with the ticket that makes it durable.
     history: Vec<(Ticket, State)>,
     epoch: LeaderEpoch,
+    /// For each start that a log has had, the batches below it, whose producers the log still knows.
+    deleted: BTreeMap<(PartitionId, Offset), Vec<Batch>>,
 }
 
 impl Script {
     pub fn new(seed: u64) -> Self {
         let (rng, history) = (SmallRng::seed_from_u64(seed), vec![Default::default()]);
-        Self { rng, state: State::new(), history, epoch: LeaderEpoch(0) }
+        Self { rng, state: State::new(), history, epoch: LeaderEpoch(0), deleted: BTreeMap::new() }
     }
 
     /// From the last that was reported durable.
@@ -93,12 +95,15 @@ impl Script {
                 log.end = to;
             }
             4..6 => {
+                let mut deleted = self.deleted.get(&(id, log.start)).cloned().unwrap_or_default();
                 log.start += (somewhere - log.start) / 2;
                 store.raise_start(id, log.start);
-                log.batches.retain(|batch| batch.header().end_offset() > log.start);
+                deleted.extend(log.batches.extract_if(.., |batch| batch.header().end_offset() <= log.start));
+                self.deleted.insert((id, log.start), deleted);
             }
             6 if rng.random() => {
                 store.restart_at(id, somewhere + 5, PastProducers::default());
+                self.deleted.remove(&(id, somewhere + 5));
                 log = NaiveLog { start: somewhere + 5, end: somewhere + 5, ..NaiveLog::default() };
             }
             6 => {
@@ -155,18 +160,27 @@ impl Script {
 
         let log = rig.store.log(id).unwrap();
         assert_eq!((log.start(), log.end(), log.stamp()), (naive.start, naive.end, naive.stamp));
-        // A producer's last five batches of each leader epoch are known, up to twenty in all.
+        // A producer's last five batches of each leader epoch are known, or all if a leader after the first
+        // took no more than ten, and up to forty altogether.
+        let mut taken = BTreeMap::new();
+        for batch in self.deleted.get(&(id, naive.start)).into_iter().flatten().chain(&naive.batches) {
+            let header = batch.header();
+            *taken.entry((header.sequence().unwrap().producer, header.leader_epoch())).or_insert(0) += 1;
+        }
         let (mut seen, mut known) = (BTreeMap::new(), [0; PRODUCERS as usize]);
         for header in naive.batches.iter().rev().map(Batch::header) {
             assert_eq!(log.epoch_at(header.end_offset() - 1), Some(header.leader_epoch()));
             let sequence = header.sequence().unwrap();
             let in_epoch = seen.entry((sequence.producer, header.leader_epoch())).or_insert(0);
             *in_epoch += 1;
-            known[sequence.producer as usize] += usize::from(*in_epoch <= 5);
+            let is_new_leader =
+                header.leader_epoch().0 > 0 && taken[&(sequence.producer, header.leader_epoch())] <= 10;
+            let is_kept = *in_epoch <= 5 || is_new_leader;
+            known[sequence.producer as usize] += usize::from(is_kept);
             let (base_offset, end_offset, max_timestamp) =
                 (header.base_offset(), header.end_offset(), header.max_timestamp());
-            let expected = match (*in_epoch, known[sequence.producer as usize]) {
-                (..=5, ..=20) => SequenceCheck::Duplicate { base_offset, end_offset, max_timestamp },
+            let expected = match (is_kept, known[sequence.producer as usize]) {
+                (true, ..=40) => SequenceCheck::Duplicate { base_offset, end_offset, max_timestamp },
                 _ => SequenceCheck::OutOfOrder,
             };
             assert_eq!(log.check_sequence(sequence), expected);
