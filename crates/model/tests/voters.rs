@@ -11,11 +11,22 @@ const THREE: Voters = Voters {
     entries: 2,
     crashes: 0,
     rollbacks: 2,
+    anchors: 0,
+    anchorings: 0,
     tries_recovery: false,
     without: None,
 };
 const FIVE: Voters = Voters { voters: 5, campaigns: 1, entries: 1, ..THREE };
 const BLACKOUT: Voters = Voters { campaigns: 0, crashes: 5, rollbacks: 0, tries_recovery: true, ..FIVE };
+/// Two of three are anchors, which are set and lifted again.
+const ANCHORED: Voters =
+    Voters { anchors: 2, anchorings: 4, campaigns: 1, entries: 0, rollbacks: 1, ..THREE };
+/// They are only set, and an entry follows.
+const ANCHORED_FOR_GOOD: Voters = Voters { anchorings: 2, entries: 1, ..ANCHORED };
+/// What a clean stop leaves behind.
+const ONE_ANCHOR: Voters = Voters { anchors: 1, ..ANCHORED_FOR_GOOD };
+const ANCHORS_RESTART: Voters =
+    Voters { campaigns: 0, entries: 0, crashes: 2, tries_recovery: true, ..ANCHORED_FOR_GOOD };
 
 holds! {
     three_voters_survive_two_rollbacks_in_turn: THREE;
@@ -24,6 +35,13 @@ holds! {
     /// Execution 4.
     any_four_of_five_recover_from_a_blackout: BLACKOUT;
     three_voters_recover_from_crashes_and_a_rollback: Voters { voters: 3, campaigns: 1, crashes: 2, rollbacks: 1, ..BLACKOUT };
+    two_anchors_survive_a_rollback: ANCHORED_FOR_GOOD;
+    one_anchor_survives_a_rollback: ONE_ANCHOR;
+    anchors_are_lifted_safely: ANCHORED;
+    two_anchors_recover_without_the_third_voter: ANCHORS_RESTART;
+    one_anchor_recovers_with_either_other_voter: Voters { anchors: 1, ..ANCHORS_RESTART };
+    three_anchors_recover_without_the_other_two_voters: Voters { voters: 5, anchors: 3, crashes: 1, ..ANCHORS_RESTART };
+    two_anchors_of_five_recover_with_any_third_voter: Voters { voters: 5, crashes: 0, ..ANCHORS_RESTART };
     #[ignore = "takes up to a few minutes"]
     three_voters_survive_a_crash_as_well: Voters { crashes: 1, ..THREE };
     #[ignore = "takes up to a few minutes"]
@@ -32,6 +50,26 @@ holds! {
     five_voters_survive_with_two_entries: Voters { entries: 2, ..FIVE };
     #[ignore = "takes up to a few minutes"]
     five_voters_survive_two_rollbacks_among_rival_candidates: Voters { campaigns: 2, ..FIVE };
+    #[ignore = "takes up to a few minutes"]
+    two_anchors_are_lifted_around_an_entry: Voters { entries: 1, ..ANCHORED };
+    #[ignore = "takes up to a few minutes"]
+    one_anchor_is_lifted_around_an_entry: Voters { anchorings: 4, ..ONE_ANCHOR };
+    #[ignore = "takes up to a few minutes"]
+    two_anchors_survive_a_crash_as_well: Voters { crashes: 1, ..ANCHORED_FOR_GOOD };
+    #[ignore = "takes up to a few minutes"]
+    one_anchor_survives_a_crash_as_well: Voters { crashes: 1, ..ONE_ANCHOR };
+    #[ignore = "takes up to a few minutes"]
+    two_anchors_survive_two_campaigns: Voters { campaigns: 2, ..ANCHORED_FOR_GOOD };
+    #[ignore = "takes up to a few minutes"]
+    one_anchor_survives_two_campaigns: Voters { campaigns: 2, ..ONE_ANCHOR };
+    #[ignore = "takes up to a few minutes"]
+    two_anchors_survive_two_rollbacks_in_turn: Voters { rollbacks: 2, ..ANCHORED_FOR_GOOD };
+    #[ignore = "takes up to a few minutes"]
+    one_anchor_survives_two_rollbacks_in_turn: Voters { rollbacks: 2, ..ONE_ANCHOR };
+    #[ignore = "takes up to a few minutes"]
+    three_anchors_of_five_survive_a_rollback: Voters { voters: 5, anchors: 3, entries: 0, ..ANCHORED_FOR_GOOD };
+    #[ignore = "takes up to a few minutes"]
+    two_anchors_of_five_survive_a_rollback: Voters { voters: 5, entries: 0, ..ANCHORED_FOR_GOOD };
 }
 
 needs! {
@@ -50,4 +88,16 @@ needs! {
     a_blackout_would_be_for_good: SuspectsStillVote, BLACKOUT;
     two_disks_at_once_are_too_many: ForgetfulWhileSuspect, THREE;
     a_lingering_rival_adds_up_two_rollbacks: ForgetfulWhileRivalsRemain, FIVE;
+    /// This is why a voter that has never restarted cannot simply vouch for one that has, even after a clean
+    /// stop, and why nothing can be done for a crash while the third voter may be alive: the two others may
+    /// have decided something without it.
+    the_voter_that_seemed_dead_would_have_decided_with_the_one_that_forgot: AnchorsAreRequired, ONE_ANCHOR;
+    a_restarted_anchor_would_be_the_only_one_in_a_quorum: TwoOfManyAnchorsAreRequired, ANCHORED_FOR_GOOD;
+    a_lone_anchor_would_vouch_for_its_own_old_disk: FewAnchorsMustBeTrusted, ONE_ANCHOR;
+    a_lone_anchor_would_hold_the_only_copy: AnchorsNeedAMajority, ONE_ANCHOR;
+    a_voter_would_not_know_that_anchors_are_set: AnchorsAreRequiredFirst, ANCHORED_FOR_GOOD;
+    an_anchor_would_not_know_that_it_is_lifted: AnchorsAreRequiredLast, ANCHORED;
+    a_candidate_would_go_by_anchors_of_long_ago: ProposalsCarryTheCommit, ANCHORED;
+    #[ignore = "takes up to a few minutes"]
+    a_lingering_candidate_adds_up_two_rollbacks: ForgetfulWhileItsVoteCounts, Voters { rollbacks: 2, ..ANCHORED_FOR_GOOD };
 }

@@ -6,6 +6,7 @@
 //! A voter syncs before it replies, so a write lost in a crash is a request that never arrived; a leader
 //! sends entries before it syncs them, so it appends to its own disk as it does to any other.
 
+mod anchors;
 mod recovery;
 mod state;
 mod steps;
@@ -39,10 +40,26 @@ pub enum Rule {
     TrustAwaitsTheOwnLog,
     /// A suspect does vote, or nobody could lead after a blackout.
     SuspectsStillVote,
+    /// While there are anchors, a quorum without them is none...
+    AnchorsAreRequired,
+    /// ...and if they are a majority, so that a suspect among them counts, a quorum needs two of them.
+    TwoOfManyAnchorsAreRequired,
+    /// Anchors that are fewer than a majority suffice only while none of them has restarted...
+    FewAnchorsMustBeTrusted,
+    /// ...and only together with enough others to make a majority.
+    AnchorsNeedAMajority,
+    /// One entry makes the anchors required, and only the next makes them sufficient.
+    AnchorsAreRequiredFirst,
+    /// They are lifted in two entries as well.
+    AnchorsAreRequiredLast,
+    /// A voter that stores a proposal stores with it that all earlier entries are committed.
+    ProposalsCarryTheCommit,
     /// The assumption: no disk forgets while the last that did is still suspect...
     ForgetfulWhileSuspect,
     /// ...or while a leader or candidate that it has left behind still counts its replies.
     ForgetfulWhileRivalsRemain,
+    /// Where there are anchors, that includes a candidate of a term that it has forgotten.
+    ForgetfulWhileItsVoteCounts,
 }
 
 /// The model, and how far to explore it. It begins with voter 0 elected in term 1 by a bare majority.
@@ -56,6 +73,10 @@ pub struct Voters {
     pub crashes: u8,
     /// Restarts with an old or an empty disk.
     pub rollbacks: u8,
+    /// How many of the voters a leader may make anchors.
+    pub anchors: usize,
+    /// Entries that set or lift the anchors, on top of the other `entries`.
+    pub anchorings: u8,
     /// Whether to try a recovery from every state as well, which is slow.
     pub tries_recovery: bool,
     pub without: Option<Rule>,
@@ -74,8 +95,11 @@ impl Voters {
         self.voters / 2 + 1
     }
 
-    fn is_quorum(&self, trusted: usize, all: usize) -> bool {
-        trusted >= self.majority() || all >= self.voters.min(self.majority() + 1)
+    /// Every set of so many voters.
+    fn sets_of(&self, size: usize) -> impl Iterator<Item = Vec<usize>> {
+        let voters = self.voters;
+        let sets = (0u32..1 << voters).filter(move |set| set.count_ones() as usize == size);
+        sets.map(move |set| (0..voters).filter(|voter| set >> voter & 1 == 1).collect())
     }
 }
 
@@ -84,7 +108,7 @@ impl Model for Voters {
     type Action = Step;
 
     fn init_states(&self) -> Vec<State> {
-        vec![State::first(self)]
+        self.sets_of(self.anchors).map(|anchors| State::first(self, &anchors)).collect()
     }
 
     fn actions(&self, state: &State, steps: &mut Vec<Step>) {
@@ -106,6 +130,9 @@ impl Model for Voters {
             }),
             Property::always("a majority plus one can recover", |model: &Self, state| {
                 !model.tries_recovery || model.can_recover(state)
+            }),
+            Property::always("sufficient anchors can recover", |model: &Self, state| {
+                !model.tries_recovery || model.anchors_can_recover(state)
             }),
         ]
     }

@@ -1,22 +1,38 @@
 //! No state is a dead end: once the faults stop, any majority plus one can elect a leader and become trusted.
+//! So can sufficient anchors, with only as many others as make a majority.
 
 use super::Voters;
+use super::anchors::Anchoring;
 use super::state::State;
 use super::steps::{Step, rank};
 
 impl Voters {
     pub(super) fn can_recover(&self, state: &State) -> bool {
         let needed = self.voters.min(self.majority() + 1);
-        (0u32..1 << self.voters).filter(|set| set.count_ones() as usize == needed).all(|set| {
-            let live: Vec<usize> = (0..self.voters).filter(|voter| set >> voter & 1 == 1).collect();
-            self.recovers_with(*state, &live)
-        })
+        self.sets_of(needed).all(|live| self.recovers_with(*state, &live))
+    }
+
+    /// Anchors that are a majority may all have restarted, and one may have forgotten everything.
+    pub(super) fn anchors_can_recover(&self, state: &State) -> bool {
+        let anchors = || state.voters.iter().enumerate().filter(|(_, voter)| voter.is_anchor);
+        let are_fit = self.anchors >= self.majority() || anchors().all(|(_, anchor)| anchor.trusted);
+        let with_anchors = |live: &Vec<usize>| anchors().all(|(anchor, _)| live.contains(&anchor));
+        let know_it = |live: &Vec<usize>| self.best_of(state, live).1 == Anchoring::Sufficient;
+        let mut sets = self.sets_of(self.majority()).filter(with_anchors).filter(know_it);
+        !are_fit || sets.all(|live| self.recovers_with(*state, &live))
+    }
+
+    /// The voter with the newest log, and what it goes by once it has been told what is committed.
+    fn best_of(&self, state: &State, live: &[usize]) -> (usize, Anchoring) {
+        let best = *live.iter().max_by_key(|&&voter| rank(&state.voters[voter].log)).expect("some are live");
+        let known = self.known_anchorings(state, &state.voters[best].log).last();
+        (best, known.expect("it goes by something"))
     }
 
     fn recovers_with(&self, mut state: State, live: &[usize]) -> bool {
-        let best = *live.iter().max_by_key(|&&voter| rank(&state.voters[voter].log)).expect("some are live");
+        let (best, anchoring) = self.best_of(&state, live);
         let campaign = state.campaigns.len();
-        state = self.take(state, Step::Campaign { voter: best, term: state.unused_term() });
+        state = self.take(state, Step::Campaign { voter: best, term: state.unused_term(), anchoring });
         for &voter in live {
             if !state.campaigns[campaign].won && self.would_vote(&state, &state.voters[voter], campaign) {
                 state = self.take(state, Step::Vote { voter, campaign });

@@ -2,12 +2,13 @@
 
 use std::hash::{Hash, Hasher};
 
+use super::anchors::Anchoring;
 use super::{Rule, Voters};
 use crate::list::List;
 
 const MAX_CAMPAIGNS: usize = 4;
 
-pub type Log = List<Entry, 4>;
+pub type Log = List<Entry, 6>;
 
 /// Any entry may be the registration of any voter that started before it was written.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -15,6 +16,8 @@ pub struct Entry {
     pub term: u8,
     /// How many restarts had happened when it was written.
     pub written_after: u8,
+    /// What holds once it is applied.
+    pub anchoring: Anchoring,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -26,6 +29,8 @@ pub struct Voter {
     /// How many restarts had happened once it had started.
     pub incarnation: u8,
     pub trusted: bool,
+    /// Whenever the log has anchors, it is one of them.
+    pub is_anchor: bool,
     /// It lost synced writes and the cluster has not yet made up for that. No rule may read this.
     pub forgetful: bool,
     /// The campaign that it still runs, as candidate or leader.
@@ -51,6 +56,8 @@ pub struct Campaign {
     pub log: Log,
     pub won: bool,
     pub committed: u8,
+    /// As of the last entry that its candidate has applied.
+    pub anchoring: Anchoring,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
@@ -58,6 +65,7 @@ pub struct State {
     pub voters: List<Voter, 5>,
     pub campaigns: List<Campaign, MAX_CAMPAIGNS>,
     pub entries: u8,
+    pub anchorings: u8,
     pub crashes: u8,
     pub rollbacks: u8,
 }
@@ -67,16 +75,16 @@ impl Hash for State {
     fn hash<H: Hasher>(&self, hasher: &mut H) {
         let mut voters = self.voters;
         voters.sort_unstable();
-        (voters, self.campaigns, self.entries, self.crashes, self.rollbacks).hash(hasher);
+        (voters, self.campaigns, self.entries, self.anchorings, self.crashes, self.rollbacks).hash(hasher);
     }
 }
 
 impl State {
-    pub fn first(model: &Voters) -> Self {
+    pub fn first(model: &Voters, anchors: &[usize]) -> Self {
         let mut state = Self::default();
         state.campaigns.push(Campaign { term: 1, won: true, ..Campaign::default() });
         for place in 0..model.voters {
-            let mut voter = Voter { trusted: true, ..Voter::default() };
+            let mut voter = Voter { trusted: true, is_anchor: anchors.contains(&place), ..Voter::default() };
             if place < model.majority() {
                 (voter.term, voter.vote) = (1, Some(0));
                 voter.parts[0] = Part { voted: true, voted_trusted: true, ..Part::default() };

@@ -1,13 +1,15 @@
 //! What can happen to the voters next.
 
+use super::anchors::{Anchoring, anchoring_of};
 use super::state::{Campaign, Entry, Log, State, Voter};
 use super::{Rule, Voters};
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Step {
-    Campaign { voter: usize, term: u8 },
+    Campaign { voter: usize, term: u8, anchoring: Anchoring },
     Vote { voter: usize, campaign: usize },
     Write { campaign: usize },
+    Anchor { campaign: usize, anchoring: Anchoring },
     Append { voter: usize, campaign: usize, end: u8 },
     Crash { voter: usize },
     RollBack { voter: usize, log: Log },
@@ -17,13 +19,16 @@ impl Voters {
     pub(super) fn possible_steps(&self, state: &State, steps: &mut Vec<Step>) {
         for (voter, me) in state.voters.iter().enumerate() {
             if state.campaigns.end() <= self.campaigns {
-                steps.extend((me.term + 1..=state.unused_term()).map(|term| Step::Campaign { voter, term }));
+                for anchoring in self.known_anchorings(state, &me.log) {
+                    let terms = me.term + 1..=state.unused_term();
+                    steps.extend(terms.map(|term| Step::Campaign { voter, term, anchoring }));
+                }
             }
             for (campaign, it) in state.campaigns.iter().enumerate().filter(|(_, it)| it.term >= me.term) {
                 if it.won {
                     steps.extend((1..=it.log.end()).map(|end| Step::Append { voter, campaign, end }));
-                    if me.runs == Some(campaign as u8) && state.entries < self.entries {
-                        steps.push(Step::Write { campaign });
+                    if me.runs == Some(campaign as u8) {
+                        self.possible_writes(state, campaign, steps);
                     }
                 } else if self.would_vote(state, me, campaign) {
                     steps.push(Step::Vote { voter, campaign });
@@ -39,6 +44,20 @@ impl Voters {
                     steps.extend(logs.map(|log| Step::RollBack { voter, log }));
                 }
             }
+        }
+    }
+
+    /// Only the anchors' rules need a leader to propose one entry at a time, so the others do without.
+    fn possible_writes(&self, state: &State, campaign: usize, steps: &mut Vec<Step>) {
+        let reign = &state.campaigns[campaign];
+        let has_written = reign.log.last().map_or(1, |entry| entry.term) == reign.term;
+        let may_propose = has_written && reign.committed == reign.log.end();
+        if state.entries < self.entries && (may_propose || !has_written || self.anchors == 0) {
+            steps.push(Step::Write { campaign });
+        }
+        if state.anchorings < self.anchorings && may_propose {
+            let next = self.next_anchorings(reign.anchoring).iter();
+            steps.extend(next.map(|&anchoring| Step::Anchor { campaign, anchoring }));
         }
     }
 
@@ -64,12 +83,16 @@ impl Voters {
 
     pub(super) fn take(&self, mut state: State, step: Step) -> State {
         match step {
-            Step::Campaign { voter, term } => self.campaign(&mut state, voter, term),
+            Step::Campaign { voter, term, anchoring } => self.campaign(&mut state, voter, term, anchoring),
             Step::Vote { voter, campaign } => self.vote(&mut state, voter, campaign),
             Step::Write { campaign } => {
-                let entry = Entry { term: state.campaigns[campaign].term, written_after: state.restarts() };
-                state.campaigns[campaign].log.push(entry);
+                let unchanged = anchoring_of(&state.campaigns[campaign].log);
+                state.write(campaign, unchanged);
                 state.entries += 1;
+            }
+            Step::Anchor { campaign, anchoring } => {
+                state.write(campaign, anchoring);
+                state.anchorings += 1;
             }
             Step::Append { voter, campaign, end } => self.append(&mut state, voter, campaign, end),
             Step::Crash { voter } => {
@@ -89,9 +112,10 @@ impl Voters {
         state
     }
 
-    fn campaign(&self, state: &mut State, voter: usize, term: u8) {
+    fn campaign(&self, state: &mut State, voter: usize, term: u8, anchoring: Anchoring) {
         let campaign = state.campaigns.len();
-        state.campaigns.push(Campaign { term, log: state.voters[voter].log, ..Campaign::default() });
+        let log = state.voters[voter].log;
+        state.campaigns.push(Campaign { term, log, anchoring, ..Campaign::default() });
         if !self.keeps(Rule::RepliesNameTheirRecipient) {
             let mine = state.voters[voter].parts;
             for earlier in (0..campaign).filter(|&c| mine[c].is_candidate && state.campaigns[c].term == term)
@@ -116,8 +140,8 @@ impl Voters {
         part.voted = true;
         part.voted_trusted |= me.trusted || !(self.keeps(Rule::SuspectVotesCountLess) || part.is_candidate);
 
-        let trusted = state.count(campaign, |part| part.voted_trusted);
-        state.campaigns[campaign].won = self.is_quorum(trusted, state.count(campaign, |part| part.voted));
+        state.campaigns[campaign].won =
+            self.is_quorum(state, campaign, |part| part.voted, |part| part.voted_trusted);
     }
 
     fn append(&self, state: &mut State, voter: usize, campaign: usize, end: u8) {
@@ -139,9 +163,9 @@ impl Voters {
             return;
         }
         for end in (reign.committed + 1..=end).filter(|&end| reign.log[end as usize - 1].term == reign.term) {
-            let trusted = state.count(campaign, |part| part.acked_trusted >= end);
-            if self.is_quorum(trusted, state.count(campaign, |part| part.acked >= end)) {
-                state.campaigns[campaign].committed = end;
+            if self.is_quorum(state, campaign, |part| part.acked >= end, |part| part.acked_trusted >= end) {
+                let reign = &mut state.campaigns[campaign];
+                (reign.committed, reign.anchoring) = (end, anchoring_of(&reign.log.prefix(end)));
             }
         }
     }
@@ -169,7 +193,9 @@ impl Voters {
             let rival_remains = self.keeps(Rule::ForgetfulWhileRivalsRemain)
                 && state.voters.iter().filter_map(|other| other.runs).any(|campaign| {
                     let it = &state.campaigns[campaign as usize];
+                    let has_its_vote = !it.won && me.parts[campaign as usize].voted;
                     (it.term, it.won) < (me.term, true)
+                        || has_its_vote && self.anchors > 0 && self.keeps(Rule::ForgetfulWhileItsVoteCounts)
                 });
             let me = &mut state.voters[voter];
             me.trusted = trusted;
@@ -188,6 +214,9 @@ impl Voters {
             if is_run && !it.won {
                 continue;
             }
+            if !is_run {
+                it.anchoring = Anchoring::Off;
+            }
             if !it.won {
                 *it = Campaign { term: it.term, ..Campaign::default() };
             }
@@ -200,8 +229,19 @@ impl Voters {
                     part.acked = part.acked.min(it.committed);
                     part.matched = part.matched.min(it.committed);
                 }
+                if self.anchors > 0 {
+                    // Anchors change nothing about heartbeats, so these runs leave them out.
+                    (part.acked, part.matched) = (part.acked.max(it.committed), 0);
+                }
             }
         }
+    }
+}
+
+impl State {
+    fn write(&mut self, campaign: usize, anchoring: Anchoring) {
+        let entry = Entry { term: self.campaigns[campaign].term, written_after: self.restarts(), anchoring };
+        self.campaigns[campaign].log.push(entry);
     }
 }
 
