@@ -178,6 +178,8 @@ pub struct QuorumStatus {
     pub term: u64,
     pub committed: u64,
     pub voters: Vec<VoterStatus>,
+    /// The voters on which the quorum rests while the others are down. Usually there are none.
+    pub anchors: Vec<BrokerId>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -50,6 +50,8 @@ pub enum Output {
         message: Message,
     },
     Disk(Job),
+    /// A bare TCP connect. If it is refused, say so with [`Quorum::handle_knock_refused`].
+    Knock(SocketAddr),
     /// The broker must exit with this sentence.
     Fatal(String),
 }

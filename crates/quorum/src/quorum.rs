@@ -1,5 +1,6 @@
 //! The crate's face: a broker that is first outside any cluster, then stores its membership, then is a member.
 
+use std::net::SocketAddr;
 use std::time::Duration;
 
 use shoal_base::{BrokerId, ClusterId, Moment, Now, Sender};
@@ -84,6 +85,7 @@ impl Quorum {
             term: member.consensus.term(),
             committed: member.state.index(),
             voters: self.voters().into_iter().map(voter).collect(),
+            anchors: member.state.anchors.ids().to_vec(),
         }
     }
 
@@ -104,6 +106,11 @@ impl Quorum {
     /// Whether our votes count in full: our own synced log holds this run's committed registration.
     pub fn is_trusted(&self) -> bool {
         self.member().is_some_and(|member| member.consensus.trusts(self.config.me.id))
+    }
+
+    /// Whether we have handed over, but should stay until the quorum is able to take us back.
+    pub fn awaits_anchors(&self) -> bool {
+        self.member().is_some_and(|member| member.consensus.awaits_anchors(&member.state))
     }
 
     /// Our term, while we are the Raft leader.
@@ -173,6 +180,13 @@ impl Quorum {
     pub fn handle_lost(&mut self, now: Now, id: BrokerId) {
         if let Some(member) = self.input() {
             member.handle_lost(now.at, id);
+        }
+    }
+
+    /// The machine at this address is up, and no broker listens there.
+    pub fn handle_knock_refused(&mut self, now: Now, address: SocketAddr) {
+        if let Some(member) = self.input() {
+            member.consensus.handle_knock_refused(now.at, address, &member.state);
         }
     }
 

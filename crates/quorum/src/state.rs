@@ -21,11 +21,35 @@ pub struct Seat {
     pub address: SocketAddr,
 }
 
+/// The voters on which the quorum rests while the others are down, so that it survives a restart.
+///
+/// An entry changes this only to a neighbour in the list, with the same ids. Two candidates go by states that
+/// are one entry apart at most, so whenever one finds the anchors sufficient, the other requires them.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Anchors {
+    None,
+    /// A quorum must include two of them, or one if they are fewer than a majority.
+    Required(Vec<BrokerId>),
+    /// In return, a majority that has them all is a quorum though some of it has restarted. If they are fewer
+    /// than a majority, they must not have restarted themselves.
+    Sufficient(Vec<BrokerId>),
+}
+
+impl Anchors {
+    pub fn ids(&self) -> &[BrokerId] {
+        match self {
+            Self::None => &[],
+            Self::Required(ids) | Self::Sufficient(ids) => ids,
+        }
+    }
+}
+
 #[derive(Debug, Serialize, Deserialize)]
 pub enum Change {
     Records(Vec<Record>),
-    /// Differs from the voters before it by one at most.
+    /// Differs from the voters before it by one at most. The voters change only while there are no anchors.
     Voters(Vec<Seat>),
+    Anchors(Anchors),
 }
 
 /// Packed, this is a snapshot.
@@ -38,6 +62,7 @@ pub struct State {
     /// A third voter that has just joined two. It counts as a suspect until the same voters are named again,
     /// for the reason that `consensus/seating.rs` gives.
     pub on_probation: Option<BrokerId>,
+    pub anchors: Anchors,
 }
 
 #[derive(Debug)]
@@ -46,14 +71,20 @@ pub struct Unreadable;
 impl State {
     /// A broker that knows which cluster it belongs to, and nothing more.
     pub fn blank(cluster: ClusterId) -> Self {
-        Self { image: Image::new(cluster), term: 0, voters: Vec::new(), on_probation: None }
+        Self {
+            image: Image::new(cluster),
+            term: 0,
+            voters: Vec::new(),
+            on_probation: None,
+            anchors: Anchors::None,
+        }
     }
 
     /// A cluster's first state. No entry leads to it, so every other broker starts from a snapshot.
     pub fn founded(cluster: ClusterId, voters: Vec<Seat>) -> Self {
         let mut image = Image::new(cluster);
         image.index = 1;
-        Self { image, term: 1, voters, on_probation: None }
+        Self { image, term: 1, voters, on_probation: None, anchors: Anchors::None }
     }
 
     pub fn index(&self) -> u64 {
@@ -81,6 +112,7 @@ impl State {
                 Some((&RECORDS, records)) => self.image = applied(self.image.clone(), records, delta)?,
                 _ => match shoal_base::decode(&plain) {
                     Ok(Change::Voters(voters)) if !voters.is_empty() => self.seat(voters),
+                    Ok(Change::Anchors(anchors)) => self.anchors = anchors,
                     _ => return Err(Unreadable),
                 },
             }

@@ -141,6 +141,7 @@ fn any_broker_names_the_controller() {
         term: 3,
         committed: 9,
         voters,
+        anchors: Vec::new(),
     });
     for version in 0..=2 {
         let quorum = cluster.ask(0, version, &request).topics.remove(0).partitions.remove(0);

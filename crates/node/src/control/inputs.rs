@@ -41,6 +41,8 @@ impl ControlPlane {
             ControlInput::Knocked(address, knock) => {
                 if knock == Knock::Accepted {
                     self.life.handle_knock_accepted(address);
+                } else if knock == Knock::Refused {
+                    self.quorum.handle_knock_refused(now, address);
                 }
                 self.membership.handle_knock(now, address, knock);
             }

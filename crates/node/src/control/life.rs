@@ -24,6 +24,8 @@ pub struct Circumstances<'a> {
     /// Some of the broker's work is late.
     pub late: bool,
     pub disk_full: bool,
+    /// We are a voter, and if we exit now the others will not be able to take us back.
+    pub awaits_anchors: bool,
 }
 
 pub enum Step {
@@ -115,6 +117,7 @@ impl Life {
         };
         (self.registered, self.twin) = (true, None);
         Ok(match ours.duty {
+            Duty::Stopped if world.awaits_anchors => None,
             Duty::Stopped | Duty::Fenced if self.exit_at.is_some() => {
                 self.handed_over = true;
                 self.exit_by(now + LINGER);

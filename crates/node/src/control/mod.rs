@@ -195,6 +195,7 @@ impl ControlPlane {
             match output {
                 quorum::Output::Send { to, message } => self.post(to, &Letter::Quorum(message)),
                 quorum::Output::Disk(job) => self.outputs.push(ControlOutput::Disk(job)),
+                quorum::Output::Knock(address) => self.outputs.push(ControlOutput::Knock(address)),
                 quorum::Output::Fatal(reason) => self.outputs.push(ControlOutput::Exit(Err(reason))),
             }
         }
@@ -269,7 +270,8 @@ impl ControlPlane {
     fn poll_life(&mut self, now: Now, late: bool) {
         let stalled = !self.vitals.has_started || self.vitals.data_thread_stall(now.at).is_some();
         let (image, controller) = (self.quorum.image(), self.status.controller);
-        let world = Circumstances { image, controller, stalled, late, disk_full: self.vitals.disk_full };
+        let (disk_full, awaits_anchors) = (self.vitals.disk_full, self.quorum.awaits_anchors());
+        let world = Circumstances { image, controller, stalled, late, disk_full, awaits_anchors };
         match self.life.poll(now.at, &world) {
             Some(life::Step::Ask(request)) => self.ask(now, request),
             Some(life::Step::Knock(address)) => self.outputs.push(ControlOutput::Knock(address)),

@@ -23,6 +23,7 @@ use super::translate::raft_id;
 use crate::listed;
 use crate::log::Position;
 use crate::message::Rpc;
+use crate::state::Anchors;
 
 /// Of a leader, before the first in rank stands.
 const SILENCE: Duration = Duration::from_millis(1000);
@@ -256,8 +257,9 @@ impl Consensus {
     /// raft-rs would win on a bare majority, so it is shown the votes only once they are enough.
     fn close_ballot(&mut self, now: Moment) {
         let Some((term, trial)) = self.ballot() else { return };
-        let votes = self.election.votes.values().copied().chain([self.trusts(self.me.id)]);
-        if is_enough(self.voters.len(), votes) && (trial || self.writer.is_clean()) {
+        let votes = self.election.votes.iter().map(|(id, trusted)| (*id, *trusted));
+        let votes = votes.chain([(self.me.id, self.trusts(self.me.id))]);
+        if is_enough(self.voters.len(), &self.anchors, votes) && (trial || self.writer.is_clean()) {
             for voter in mem::take(&mut self.election.votes).into_keys() {
                 self.step(now, voter, term, &Rpc::Vote { trial, granted: true });
             }
@@ -270,10 +272,15 @@ impl Consensus {
             *id == self.me.id || self.peers.get(id).is_some_and(|it| now - it.heard < SILENCE)
         };
         let (near, missing): (Vec<_>, Vec<_>) = self.voters.iter().copied().partition(is_near);
-        if is_enough(self.voters.len(), near.iter().map(|id| self.trusts(*id))) {
+        let are_enough =
+            |anchors| is_enough(self.voters.len(), anchors, near.iter().map(|id| (*id, self.trusts(*id))));
+        if are_enough(&self.anchors) {
             return format!("the voters (brokers {}) to elect a controller", listed(&self.voters));
         }
-        let why = if near.len() > self.voters.len() / 2 {
+        let why = if are_enough(&Anchors::None) {
+            let anchors = listed(self.anchors.ids());
+            format!("the quorum has rested on voters {anchors} since the others went down")
+        } else if near.len() > self.voters.len() / 2 {
             let suspects = listed(near.iter().filter(|id| !self.trusts(**id)));
             format!(
                 "some that answer ({suspects}) have restarted, and too few others can vouch for their disks"

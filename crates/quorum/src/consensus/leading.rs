@@ -6,11 +6,12 @@ use std::time::Duration;
 use raft::{Progress, eraftpb};
 use shoal_base::{BrokerId, Moment};
 
+use super::anchoring::Knocks;
 use super::counting::{held_by_enough, is_enough};
 use super::seating::Seating;
 use super::translate::raft_id;
 use super::{APPENDS_IN_FLIGHT, Consensus, HEARTBEAT, LATELY};
-use crate::state::{Change, State, pack};
+use crate::state::{Anchors, Change, State, pack};
 
 /// A leader that too few have answered for this long steps down (Raft's check-quorum).
 const ABANDONED: Duration = Duration::from_millis(1500);
@@ -25,6 +26,7 @@ pub struct Leadership {
     next_heartbeat: Moment,
     answered: BTreeMap<BrokerId, Moment>,
     pub seating: Seating,
+    pub knocks: Knocks,
     paused_until: Option<Moment>,
     next_handover: Moment,
     handovers: usize,
@@ -37,6 +39,10 @@ impl Leadership {
 
     pub fn excuse_silence(&mut self, now: Moment) {
         self.listening_since = now;
+    }
+
+    pub fn has_listened(&self, now: Moment, at_least: Duration) -> bool {
+        now - self.listening_since >= at_least
     }
 
     pub fn has_heard(&self, now: Moment, id: BrokerId, within: Duration) -> bool {
@@ -79,10 +85,25 @@ impl Consensus {
     }
 
     pub(super) fn is_followed(&self, now: Moment, voters: &[BrokerId], within: Duration) -> bool {
+        self.is_followed_under(&self.anchors, now, voters, within)
+    }
+
+    pub(super) fn is_followed_under(
+        &self,
+        anchors: &Anchors,
+        now: Moment,
+        voters: &[BrokerId],
+        within: Duration,
+    ) -> bool {
         let Some(leadership) = &self.leadership else { return false };
         let present =
             voters.iter().filter(|id| **id == self.me.id || leadership.has_heard(now, **id, within));
-        is_enough(voters.len(), present.map(|id| self.trusts(*id)))
+        is_enough(voters.len(), anchors, present.map(|id| (*id, self.trusts(*id))))
+    }
+
+    /// Whether this voter is ourselves, or has just answered us as its leader.
+    pub(super) fn answers(&self, now: Moment, id: BrokerId) -> bool {
+        id == self.me.id || self.leadership.as_ref().is_some_and(|it| it.has_heard(now, id, LATELY))
     }
 
     /// Replaces the commit index that raft-rs has worked out from a bare majority.
@@ -95,8 +116,8 @@ impl Consensus {
                 Some(Leadership { listening_since: now, next_heartbeat, ..Leadership::default() });
         }
         let matched = |id| self.raft.prs().get(raft_id(id)).map_or(0, |progress| progress.matched);
-        let held: Vec<_> = self.voters.iter().map(|id| (matched(*id), self.trusts(*id))).collect();
-        let held = self.log().position(held_by_enough(&held));
+        let held: Vec<_> = self.voters.iter().map(|id| (*id, matched(*id), self.trusts(*id))).collect();
+        let held = self.log().position(held_by_enough(&self.anchors, &held));
         self.raft.raft_log.committed = self.committed;
         if let Some(held) = held.filter(|held| held.term == self.raft.term && held.index > self.committed) {
             self.raft.raft_log.committed = held.index;
@@ -128,7 +149,7 @@ impl Consensus {
     pub(super) fn poll_leadership(&mut self, now: Moment, state: &State) {
         let Some(leadership) = &mut self.leadership else { return };
         leadership.paused_until.take_if(|until| *until <= now);
-        let has_listened = now - leadership.listening_since >= ABANDONED;
+        let has_listened = leadership.has_listened(now, ABANDONED);
         if now >= leadership.next_heartbeat {
             leadership.next_heartbeat = now + HEARTBEAT;
             self.drive(now, |raft| raft.ping());

@@ -7,7 +7,7 @@ use shoal_base::{BrokerId, Moment, Threshold, threshold};
 use super::translate::raft_id;
 use super::{APPENDS_IN_FLIGHT, Consensus};
 use crate::log::{Log, Position, Run};
-use crate::state::State;
+use crate::state::{Anchors, State};
 use crate::store::Promise;
 
 const LARGEST_APPEND: Threshold<u64> = threshold!("quorum: bytes of an append", 4 << 20, 64);
@@ -76,6 +76,14 @@ impl Consensus {
     pub fn note_applied(&mut self, now: Moment, state: &State) {
         self.raft.raft_log.applied = state.index();
         self.on_probation = state.on_probation;
+        if state.anchors != self.anchors {
+            self.withdraw(now);
+            self.anchors = state.anchors.clone();
+            if self.is_voter() && matches!(self.anchors, Anchors::Sufficient(_)) {
+                // Should we all restart, somebody's disk must say that this entry has committed.
+                self.writer.note_change(None);
+            }
+        }
         let voters = state.voter_ids();
         if voters != self.voters {
             let was_voter = self.is_voter();

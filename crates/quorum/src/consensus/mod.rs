@@ -2,11 +2,12 @@
 //!
 //! Three things are ours. Time: the library is never ticked, so its unseeded timeouts are never read
 //! (`election`, `leading`). Counting: votes reach it only once they are enough, and its commit index is held
-//! back to what enough voters have (`counting`). And runs: whatever we believe of a peer's log belongs to one
-//! incarnation of that peer.
+//! back to what enough voters have (`counting`, `anchoring`). And runs: whatever we believe of a peer's log
+//! belongs to one incarnation of that peer.
 //!
 //! Every broker has an instance. On one that is not a voter it only holds committed entries (`learning`).
 
+mod anchoring;
 mod counting;
 mod election;
 mod leading;
@@ -27,7 +28,7 @@ use self::leading::Leadership;
 use self::translate::{broker_id, from_raft, raft_id, to_raft};
 use crate::log::{Log, Position, Run};
 use crate::message::{RaftMessage, Rpc};
-use crate::state::State;
+use crate::state::{Anchors, State};
 use crate::store::{Done, Job, Promise, Stored, Ticket, Writer};
 
 const APPENDS_IN_FLIGHT: Threshold<usize> = threshold!("quorum: appends in flight", 64, 1);
@@ -38,8 +39,9 @@ const LATELY: Duration = Duration::from_millis(400);
 pub struct Consensus {
     me: Sender,
     raft: Raft<Log>,
-    /// As of the last entry applied.
+    /// As of the last entry applied, like the anchors.
     voters: Vec<BrokerId>,
+    anchors: Anchors,
     /// As of the same entry. See [`State::on_probation`].
     on_probation: Option<BrokerId>,
     peers: BTreeMap<BrokerId, Peer>,
@@ -73,6 +75,7 @@ impl Consensus {
             raft: learning::instance(me.id, log, promise),
             voters: Vec::new(),
             on_probation: state.on_probation,
+            anchors: state.anchors.clone(),
             peers: BTreeMap::new(),
             committed: promise.committed,
             leaders_commit: 0,

@@ -16,7 +16,7 @@ use shoal_base::{BrokerId, Incarnation, Moment, Sender, mark};
 use super::{Consensus, HEARTBEAT, LATELY};
 use crate::listed;
 use crate::message::Body;
-use crate::state::{Change, Seat, State};
+use crate::state::{Anchors, Change, Seat, State};
 
 #[derive(Default)]
 pub struct Seating {
@@ -24,6 +24,11 @@ pub struct Seating {
     /// When each newcomer last said that it was ready.
     ready: BTreeMap<BrokerId, (Sender, Moment)>,
     next_invitation: Moment,
+}
+
+enum Move {
+    Leave(BrokerId),
+    Join(Sender),
 }
 
 impl Consensus {
@@ -67,25 +72,43 @@ impl Consensus {
         }
     }
 
-    /// One step towards the wanted voters. Nobody leaves until a replacement is ready. A silent voter then
-    /// goes before the newcomer comes, so that the quorum never rests on the newcomer; one that answers goes
-    /// after, and we go last.
+    /// One step towards the wanted voters, for which any anchors are lifted first, or else towards the
+    /// wanted anchors.
     pub(super) fn move_voters(&mut self, now: Moment, state: &State) {
         if state.on_probation.is_some() {
             mark!("quorum: a third voter ends its probation");
             self.propose(now, &Change::Voters(state.voters.clone()));
             return;
         }
-        let Some(leadership) = self.leadership.as_ref().filter(|it| !it.seating.wanted.is_empty()) else {
-            return;
-        };
+        let mut seats = state.voters.clone();
+        let mut relied_on = self.voters.clone();
+        match self.next_move(now, state) {
+            None => return self.move_anchors(now, state, false),
+            Some(_) if self.anchors != Anchors::None => return self.move_anchors(now, state, true),
+            Some(Move::Leave(id)) if id == self.me.id => return self.hand_over(now),
+            Some(Move::Leave(id)) => {
+                seats.retain(|seat| seat.id != id);
+                relied_on.retain(|voter| *voter != id);
+            }
+            Some(Move::Join(run)) => seats.push(Seat { id: run.id, address: run.address }),
+        }
+        if self.is_followed(now, &relied_on, LATELY) {
+            tracing::info!(voters = listed(seats.iter().map(|seat| seat.id)), "changing the voters");
+            self.propose(now, &Change::Voters(seats));
+        }
+    }
+
+    /// Nobody leaves until a replacement is ready. A silent voter then goes before the newcomer comes, so
+    /// that the quorum never rests on the newcomer; one that answers goes after, and we go last.
+    fn next_move(&self, now: Moment, state: &State) -> Option<Move> {
+        let leadership = self.leadership.as_ref().filter(|it| !it.seating.wanted.is_empty())?;
         let Seating { wanted, ready, .. } = &leadership.seating;
         let newcomer = ready.values().find(|(run, at)| {
             now - *at < LATELY
                 && !self.voters.contains(&run.id)
                 && state.image.is_current(run.id, run.incarnation)
         });
-        let answers = |id| id == self.me.id || leadership.has_heard(now, id, LATELY);
+        let answers = |id| self.answers(now, id);
         let unwanted = self.voters.iter().copied().filter(|id| !wanted.contains(id));
         let leaver = unwanted.min_by_key(|id| (answers(*id), *id == self.me.id)).filter(|&id| {
             let (seats, needed) = (self.voters.len(), wanted.len());
@@ -94,21 +117,6 @@ impl Consensus {
                 Some(_) => id != self.me.id && (seats > needed || (seats == needed && !answers(id))),
             }
         });
-
-        let mut seats = state.voters.clone();
-        let mut relied_on = self.voters.clone();
-        match (leaver, newcomer) {
-            (Some(id), _) if id == self.me.id => return self.hand_over(now),
-            (Some(id), _) => {
-                seats.retain(|seat| seat.id != id);
-                relied_on.retain(|voter| *voter != id);
-            }
-            (None, Some((run, _))) => seats.push(Seat { id: run.id, address: run.address }),
-            (None, None) => return,
-        }
-        if self.is_followed(now, &relied_on, LATELY) {
-            tracing::info!(voters = listed(seats.iter().map(|seat| seat.id)), "changing the voters");
-            self.propose(now, &Change::Voters(seats));
-        }
+        leaver.map(Move::Leave).or(newcomer.map(|(run, _)| Move::Join(*run)))
     }
 }

@@ -272,6 +272,7 @@ impl Member {
             self.pulses.beat(now, self.me, term, self.consensus.is_confirmed(now));
         }
         out.extend(self.consensus.next_job(now, &self.state).map(Output::Disk));
+        out.extend(self.consensus.take_knocks(now, &self.state).into_iter().map(Output::Knock));
         self.spread(now);
 
         let (term, applied) = (self.consensus.term(), self.state.index());

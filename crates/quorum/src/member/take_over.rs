@@ -6,7 +6,7 @@ use shoal_base::Now;
 use shoal_metadata::{Delta, Event, Record};
 
 use super::Member;
-use crate::state::Seat;
+use crate::state::{Anchors, Seat};
 
 /// Before taking over, a broker gathers what its peers have applied, and gives an election its chance.
 pub const TAKE_OVER_AFTER: Duration = Duration::from_secs(3);
@@ -44,6 +44,7 @@ impl Member {
         );
         state.image.apply(Record::LossRaised(Event::of_trouble(unix_ms, text)), &mut Delta::default());
         state.seat(vec![Seat { id: self.me.id, address: self.me.address }]);
+        state.anchors = Anchors::None;
         self.consensus.enter_term(now, state.term);
         self.install(now, state);
         Ok(())

@@ -31,6 +31,8 @@ pub fn id(n: usize) -> BrokerId {
 pub struct Machine {
     pub disk: MemoryDisk,
     pub process: Option<Process>,
+    /// Its last process died with the power, so nothing refuses a knock.
+    lost_power: bool,
     pub join: Vec<usize>,
     /// Another machine whose broker id it was given by mistake.
     pub twin_of: Option<usize>,
@@ -47,6 +49,7 @@ enum Event {
     Message(Sender, Option<ClusterId>, Vec<u8>),
     Register(Sender),
     Lost(BrokerId),
+    Refused(SocketAddr),
     Disk(Incarnation),
     Wake(Moment),
 }
@@ -132,6 +135,7 @@ impl World {
     /// The job in flight gets part of the way.
     pub fn crash(&mut self, n: usize) {
         let machine = &mut self.machines[n];
+        machine.lost_power &= machine.process.is_none();
         if let Some(job) = machine.process.take().and_then(|process| process.job) {
             machine.disk.fail_calls(machine.disk.calls() + self.rng.random_range(0..14)..u64::MAX);
             job.run(&machine.disk);
@@ -141,6 +145,7 @@ impl World {
 
     pub fn cut_power(&mut self, n: usize) {
         self.crash(n);
+        self.machines[n].lost_power = true;
         self.machines[n].disk.cut_power(self.rng.random());
     }
 
@@ -264,6 +269,7 @@ impl World {
             },
             Event::Register(applicant) => _ = process.applicants.insert(applicant.id, applicant),
             Event::Lost(lost) => process.quorum.handle_lost(now, lost),
+            Event::Refused(address) => process.quorum.handle_knock_refused(now, address),
             Event::Disk(run) if run == process.me.incarnation => {
                 process.quorum.handle_done(now, process.job.take().unwrap().run(&machine.disk));
             }
@@ -307,6 +313,15 @@ impl World {
                     assert!(self.machines[n].process.as_mut().unwrap().job.replace(job).is_none());
                     let sync_time = self.rng.random_range(self.sync_time.clone());
                     self.schedule(sync_time, n, Event::Disk(me.incarnation));
+                }
+                Output::Knock(address) => {
+                    let there = usize::from(address.port().wrapping_sub(10_000));
+                    let has_exited =
+                        self.machines.get(there).is_some_and(|it| it.process.is_none() && !it.lost_power);
+                    // Now and then a firewall refuses in a live broker's stead.
+                    if has_exited || self.rng.random_bool(self.mishaps) {
+                        self.transmit(there, me.address, || Event::Refused(address));
+                    }
                 }
                 Output::Fatal(reason) => {
                     self.machines[n].last_words = Some(reason);

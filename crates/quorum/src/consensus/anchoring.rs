@@ -1,0 +1,135 @@
+//! When the leader sets anchors, so that a voter can restart while others are down, and when it lifts them.
+//!
+//! Anchors rule some majorities out. They are set only when each of those needs a process that has exited,
+//! and so could never have formed. That is a matter of availability alone: `counting` is safe with any
+//! anchors at any time, as long as they change one step at a time.
+
+use std::collections::BTreeMap;
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use shoal_base::{BrokerId, Moment, mark};
+use shoal_metadata::Duty;
+
+use super::counting::majority_of;
+use super::{Consensus, LATELY};
+use crate::listed;
+use crate::state::{Anchors, Change, State};
+
+const KNOCK_AGAIN: Duration = Duration::from_secs(1);
+
+/// Tells a fenced voter whose process has exited from one that may only be cut off.
+#[derive(Default)]
+pub struct Knocks {
+    refused: BTreeMap<BrokerId, Moment>,
+    next: Moment,
+}
+
+impl Consensus {
+    /// The addresses at which to knock now.
+    pub fn take_knocks(&mut self, now: Moment, state: &State) -> Vec<SocketAddr> {
+        let is_due = self.leadership.as_ref().is_some_and(|leadership| now >= leadership.knocks.next);
+        if !is_due || self.anchors != Anchors::None || self.present(now, state).len() != self.majority() {
+            return Vec::new();
+        }
+        let fenced = self.voters.iter().filter(|id| duty(state, **id) == Some(Duty::Fenced));
+        let addresses: Vec<_> = fenced.filter_map(|id| state.address_of(*id)).collect();
+        if let Some(leadership) = self.leadership.as_mut().filter(|_| !addresses.is_empty()) {
+            leadership.knocks.next = now + KNOCK_AGAIN;
+        }
+        addresses
+    }
+
+    pub fn handle_knock_refused(&mut self, now: Moment, address: SocketAddr, state: &State) {
+        if let Some(leadership) = &mut self.leadership {
+            let there = self.voters.iter().filter(|id| state.address_of(**id) == Some(address));
+            leadership.knocks.refused.extend(there.map(|id| (*id, now)));
+        }
+    }
+
+    /// Whether we have handed over and leave no majority behind, while the anchors that will let us back in
+    /// still need our acknowledgement.
+    pub fn awaits_anchors(&self, state: &State) -> bool {
+        let live = self.voters.iter().filter(|id| state.image.is_live(**id)).count();
+        // A few anchors of which we are one date from another voter's stop, and cannot vouch for us.
+        let are_in_place = match &self.anchors {
+            Anchors::Sufficient(ids) => ids.len() == self.majority() || !ids.contains(&self.me.id),
+            Anchors::None | Anchors::Required(_) => false,
+        };
+        self.is_voter()
+            && duty(state, self.me.id) == Some(Duty::Stopped)
+            && self.can_be_anchored()
+            && live + 1 == self.majority()
+            && !are_in_place
+    }
+
+    /// Proposes the next step towards the anchors that we want, unless too few would follow us after it.
+    pub(super) fn move_anchors(&mut self, now: Moment, state: &State, voters_must_change: bool) {
+        let wanted = if voters_must_change { None } else { self.wanted_anchors(now, state) };
+        let next = match (&self.anchors, wanted) {
+            (Anchors::None, None) | (Anchors::Sufficient(_), Some(_)) => return,
+            (Anchors::None, Some(ids)) => Anchors::Required(ids),
+            (Anchors::Required(_), Some(ids)) => Anchors::Sufficient(ids),
+            (Anchors::Sufficient(ids), None) => Anchors::Required(ids.clone()),
+            (Anchors::Required(_), None) => Anchors::None,
+        };
+        if !self.is_followed_under(&next, now, &self.voters, LATELY) {
+            return;
+        }
+        match &next {
+            Anchors::Sufficient(ids) => {
+                mark!("quorum: a majority become anchors", if ids.len() == self.majority());
+                mark!("quorum: a clean stop leaves anchors behind", if ids.len() < self.majority());
+                tracing::info!(anchors = listed(ids), "the quorum now rests on the voters that remain");
+            }
+            Anchors::None => {
+                mark!("quorum: anchors are lifted");
+                mark!("quorum: anchors are lifted for a change of voters", if voters_must_change);
+                tracing::info!("the quorum no longer rests on anchors");
+            }
+            Anchors::Required(_) => {}
+        }
+        self.propose(now, &Change::Anchors(next));
+    }
+
+    fn wanted_anchors(&self, now: Moment, state: &State) -> Option<Vec<BrokerId>> {
+        let leadership = self.leadership.as_ref().filter(|_| self.can_be_anchored())?;
+        if self.anchors != Anchors::None {
+            let mut others = self.voters.iter().filter(|id| !self.anchors.ids().contains(id));
+            let is_back = |id: &BrokerId| state.image.is_live(*id) && self.answers(now, *id);
+            return (!others.any(is_back)).then(|| self.anchors.ids().to_vec());
+        }
+
+        let has_exited = |id: &BrokerId| match duty(state, *id) {
+            Some(Duty::Stopped) => true,
+            Some(Duty::Fenced) => leadership.knocks.refused.get(id).is_some_and(|at| now - *at < KNOCK_AGAIN),
+            _ => false,
+        };
+        let is_leaving = |id: &BrokerId| duty(state, *id) == Some(Duty::Stopped) && self.answers(now, *id);
+        let present = self.present(now, state);
+        let is_bare_majority = present.len() == self.majority() && self.voters.iter().any(has_exited);
+        let is_one_short = present.len() + 1 == self.majority() && self.voters.iter().any(is_leaving);
+        (is_bare_majority || is_one_short).then_some(present)
+    }
+
+    /// The voters that are live on record, and that we have not listened for in vain.
+    fn present(&self, now: Moment, state: &State) -> Vec<BrokerId> {
+        let has_listened = self.leadership.as_ref().is_some_and(|it| it.has_listened(now, LATELY));
+        let is_present =
+            |id: &BrokerId| state.image.is_live(*id) && (!has_listened || self.answers(now, *id));
+        self.voters.iter().copied().filter(is_present).collect()
+    }
+
+    /// One or two voters are all needed anyway, and there are four or six only while the voters change.
+    fn can_be_anchored(&self) -> bool {
+        matches!(self.voters.len(), 3 | 5)
+    }
+
+    fn majority(&self) -> usize {
+        majority_of(self.voters.len())
+    }
+}
+
+fn duty(state: &State, id: BrokerId) -> Option<Duty> {
+    state.image.broker(id).map(|broker| broker.duty)
+}
