@@ -64,6 +64,7 @@ needs! {
     a_member_would_join_without_this_epochs_writes: JoiningNeedsTheWatermark, ROLLBACK;
     /// Execution 6.
     a_member_would_join_without_the_last_epochs_writes: JoiningNeedsTheStamp, TWO_ELECTIONS;
+    a_silent_suspect_would_be_vouched_for: OnlyTheTrustedStayUnheard, ROLLBACK;
     a_proposal_would_land_after_it_stopped_counting: ProposalsNameTheVersion, ROLLBACK;
     a_proposal_would_admit_a_restored_disk: ProposalsNameIncarnations, ROLLBACK;
     a_copy_of_a_refused_proposal_would_land: RefusalIsFinal, ROLLBACK;
@@ -77,6 +78,7 @@ needs! {
     a_restored_disk_would_win_on_its_last_record: ReportsRankByStamp, PAIR;
     old_acknowledgements_would_vouch_for_a_cut_log: DamageEndsTheEpoch, DAMAGE;
     a_log_would_be_cut_after_its_admission: CutAwaitsItsRecord, DAMAGE;
+    a_damaged_log_would_be_vouched_for_and_then_cut: VouchingAwaitsTheCut, DAMAGE;
     a_cut_log_would_win_on_its_stamp: CutClearsTheStamp, DAMAGED_PAIR;
     two_disks_at_once_are_too_many: ForgetfulWhileSuspect, TWO_ROLLBACKS;
 }

@@ -38,10 +38,16 @@ impl Follower {
         cx.attempts = cx.attempts.wrapping_add(1);
         self.session.attempt = cx.attempts;
         (self.epoch_start, self.is_setting_aside) = (None, false);
+        if cx.log(self.session.partition).is_damaged() {
+            cx.links.send(self.leader, &Message::ToLeader(self.session, FromFollower::Damaged));
+        } else {
+            self.ask_for_batches(cx);
+        }
+    }
+
+    fn ask_for_batches(&self, cx: &mut Context) {
         let log = cx.log(self.session.partition);
-        let opening = if log.is_damaged() {
-            FromFollower::Damaged
-        } else if cx.stopped_copying {
+        let opening = if cx.stopped_copying {
             FromFollower::Leave
         } else {
             FromFollower::Follow { last_epoch: log.last_epoch(), end: log.end() }
@@ -58,6 +64,7 @@ impl Follower {
                 return self.confirm_when_synced(cx);
             }
             FromLeader::Committed(high_watermark) => return self.commit(cx, high_watermark),
+            FromLeader::CarryOn => return self.ask_for_batches(cx),
             FromLeader::Diverged(theirs) => self.cut_back(cx, theirs),
             FromLeader::Restart { start: ..0, .. } => true,
             FromLeader::Restart { start, past } => restart(cx, id, start, past),

@@ -72,6 +72,8 @@ pub enum FromLeader {
     Discard,
     /// The high watermark, when no batch is there to carry it.
     Committed(Offset),
+    /// Nobody can take your place yet: keep the damaged log, and follow from its end in this session.
+    CarryOn,
 }
 
 impl FromLeader {

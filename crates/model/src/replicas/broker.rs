@@ -68,9 +68,16 @@ impl Replicas {
             offer(Step::HearRefusal);
         } else if state.used.set_changes < self.set_changes {
             let bar = if self.keeps(Rule::JoiningNeedsTheWatermark) { reign.watermark } else { 0 };
+            let is_sound = |b: usize| {
+                leading.progress[b].is_none_or(|it| !it.damaged) || !self.keeps(Rule::VouchingAwaitsTheCut)
+            };
+            let stays_unheard = |b: usize| {
+                view.is_trusted(b) || view.is_member(b) && !self.keeps(Rule::OnlyTheTrustedStayUnheard)
+            };
+            let is_fit = |b| stays_unheard(b) || is_sound(b) && holds(b, bar, Rule::JoiningNeedsTheStamp);
             for set in SETS_OF_TWO_OR_MORE.into_iter().filter(|set| set[leader]) {
                 let is_news = brokers().any(|b| if set[b] { !view.is_trusted(b) } else { view.is_member(b) });
-                if is_news && brokers().all(|b| !set[b] || holds(b, bar, Rule::JoiningNeedsTheStamp)) {
+                if is_news && brokers().all(|b| !set[b] || is_fit(b)) {
                     offer(Step::Propose(set));
                 }
             }
@@ -80,7 +87,9 @@ impl Replicas {
     /// The reign whose appends `broker` takes.
     pub(super) fn followed_by(&self, state: &State, broker: usize) -> Option<usize> {
         let may_follow = state.is_registered(broker) || !self.keeps(Rule::FollowingAwaitsRegistration);
-        let is_follower = !state.brokers[broker].damaged && !state.view_of(broker).is_led_by(broker);
+        let (me, view) = (&state.brokers[broker], state.view_of(broker));
+        let carries_on = view.damages[broker] == me.damages && view.is_member(broker);
+        let is_follower = (!me.damaged || carries_on) && !view.is_led_by(broker);
         state.reign_of(broker).filter(|_| may_follow && is_follower)
     }
 

@@ -53,8 +53,10 @@ impl Replicas {
                 if broker == leader || follows {
                     let held = if self.keeps(Rule::AcksAwaitTheSync) { it.synced } else { it.written };
                     let end = held.log.agreement(&it.written.log);
-                    let ack = Progress { end, stamped: held.stamp == reign.epoch };
-                    leading.progress[broker] = leading.progress[broker].max(Some(ack));
+                    let ack = Progress { end, stamped: held.stamp == reign.epoch, damaged: it.damaged };
+                    // After a cut, the follower opens a new session.
+                    let earlier = leading.progress[broker].filter(|earlier| earlier.damaged == ack.damaged);
+                    leading.progress[broker] = earlier.max(Some(ack));
                 }
             }
             state.brokers[leader].leading = Some(leading);

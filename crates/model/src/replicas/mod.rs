@@ -40,6 +40,8 @@ pub enum Rule {
     JoiningNeedsTheWatermark,
     /// ...and its stamp, and so the start of the epoch.
     JoiningNeedsTheStamp,
+    /// A proposal may keep a trusted member that has not answered, but not a suspect.
+    OnlyTheTrustedStayUnheard,
     /// The controller refuses a proposal made at another version...
     ProposalsNameTheVersion,
     /// ...or with another incarnation of a member.
@@ -63,6 +65,8 @@ pub enum Rule {
     DamageEndsTheEpoch,
     /// A damaged replica cuts its log only once it has applied that record, even if it seems to be Behind.
     CutAwaitsItsRecord,
+    /// Until then it may acknowledge new writes, but no leader vouches for it on those.
+    VouchingAwaitsTheCut,
     /// The cut clears the stamp.
     CutClearsTheStamp,
     /// The assumption: a disk counts as forgetful past its registration, for as long as it is Suspect.

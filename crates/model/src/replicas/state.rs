@@ -58,7 +58,8 @@ pub struct Broker {
     pub backups: List<Stamped, 16>,
     pub leading: Option<Leading>,
     pub damages: u8,
-    /// It has found damage and not yet cut it off. Meanwhile it neither leads, follows nor reports.
+    /// It has found damage and not yet cut it off. Meanwhile it neither leads nor reports, and follows
+    /// only as a member whose damage is on record.
     pub damaged: bool,
     /// It lost synced writes, and the cluster has not yet made up for that. No rule may read this.
     pub forgetful: bool,
@@ -74,6 +75,8 @@ pub struct Leading {
 pub struct Progress {
     pub end: u8,
     pub stamped: bool,
+    /// It comes from a log that has yet to be cut.
+    pub damaged: bool,
 }
 
 /// All that one leader has written and committed.
@@ -134,7 +137,7 @@ impl State {
         for broker in &mut state.brokers {
             (broker.written.stamp, broker.synced.stamp) = (1, 1);
         }
-        let progress = [Some(Progress { end: 0, stamped: true }); 3];
+        let progress = [Some(Progress { end: 0, stamped: true, damaged: false }); 3];
         state.brokers[0].leading = Some(Leading { progress, proposed: None });
         state
     }

@@ -64,7 +64,7 @@ impl Leader {
         let trusted = self.followers.iter().filter(|it| it.live && it.standing == Standing::Trusted).count();
         let all_prompt =
             self.followers.iter().zip(lags).all(|(it, &lag)| !it.counts() || it.live && lag < SLOW);
-        let writable = !self.stuck && 1 + trusted >= self.least && all_prompt;
+        let writable = !self.stuck && 1 + trusted >= self.min_isr && all_prompt;
         if writable { ASK_AGAIN_AT_LEISURE } else { ASK_AGAIN }
     }
 
@@ -75,7 +75,7 @@ impl Leader {
     fn rethink(&mut self, cx: &mut Context, lags: &[Duration]) {
         let keeping_up =
             self.followers.iter().zip(lags).filter(|&(f, &lag)| f.live && f.is_in_sync() && lag < SLOW);
-        let short_handed = 1 + keeping_up.count() < self.least;
+        let short_handed = 1 + keeping_up.count() < self.min_isr;
         let judge = |(follower, &lag)| self.fitness(cx, follower, lag, short_handed);
         let fitness: SmallVec<[_; 4]> = self.followers.iter().zip(lags).map(judge).collect();
 
@@ -92,22 +92,27 @@ impl Leader {
             || self.followers.iter().zip(&fitness).zip(lags).map(|((f, &fitness), &lag)| (f, fitness, lag));
         let admits =
             judged().any(|(f, fitness, _)| fitness == Fitness::Fit && f.standing != Standing::Trusted);
-        let drops = judged().any(|(f, fitness, _)| fitness == Fitness::Unfit && f.is_in_sync());
         // A proposal can only vouch for a member or drop it, so one that is nearly fit is worth a moment.
         let undecided = judged().any(|(f, fitness, _)| fitness == Fitness::Nearly && f.is_in_sync());
-        // When everyone is slow, dropping the slowest gains nothing and costs a copy.
         let heard = judged().filter(|(follower, ..)| follower.durability.synced.is_some());
         let prompt = heard.filter(|&(_, fitness, lag)| fitness == Fitness::Fit && lag < PROMPT).count();
-        if !(admits || drops) || undecided || 1 + prompt < self.least {
+        // If too few would remain to take writes, dropping the slow gains nothing and costs a copy.
+        let keeps_the_slow = 1 + prompt < self.min_isr;
+        let is_spared = |f: &Progress| keeps_the_slow && f.live && f.damaged.is_none();
+        let drops =
+            judged().any(|(f, fitness, _)| fitness == Fitness::Unfit && f.is_in_sync() && !is_spared(f));
+        if !(admits || drops) || undecided || 1 + prompt < self.safe_isr {
             return;
         }
+        mark!("replication: a leader vouches below the topic's minimum", if admits && keeps_the_slow);
 
         let mut members = SmallVec::from_slice(&[(cx.me.id, cx.me.incarnation)]);
         for (follower, fitness, _) in judged() {
-            match fitness {
-                Fitness::Fit => members.push((follower.broker, follower.incarnation)),
-                Fitness::Unfit if follower.standing == Standing::Trusted => put_on_probation(cx, follower),
-                _ => {}
+            let is_trusted = follower.standing == Standing::Trusted;
+            if fitness == Fitness::Fit || (is_trusted && is_spared(follower)) {
+                members.push((follower.broker, follower.incarnation));
+            } else if is_trusted {
+                put_on_probation(cx, follower);
             }
         }
         self.proposal = Some(InSyncProposal { partition: self.id, version: self.version, members });
@@ -115,7 +120,7 @@ impl Leader {
     }
 
     fn fitness(&self, cx: &mut Context, follower: &Progress, lag: Duration, needed: bool) -> Fitness {
-        if !follower.live || lag >= SLOW || matches!(follower.feed, Feed::Damaged(_)) {
+        if !follower.live || lag >= SLOW || follower.damaged.is_some() {
             return Fitness::Unfit;
         }
         let log = cx.log(self.id);
@@ -144,15 +149,24 @@ impl Leader {
     }
 
     /// A damaged log still holds records that may exist nowhere else, so it is cut only once the others
-    /// can do without it, or if no replica could ever take its place.
+    /// can do without it, or if no replica could ever take its place. Until then it goes on as the second copy
+    /// of new writes.
     fn let_damage_go(&mut self, cx: &mut Context) {
-        let irreplaceable = self.followers.len() < self.least;
+        let irreplaceable = self.followers.len() < self.safe_isr;
         for follower in &mut self.followers {
             let spare = !follower.counts() || (irreplaceable && follower.standing == Standing::Suspect);
-            if let (Feed::Damaged(session), true) = (&follower.feed, spare) {
-                cx.links.send(follower.broker, &Message::ToFollower(*session, FromLeader::Discard));
-                follower.feed = Feed::None;
-            }
+            let Some(session) = follower.damaged else { continue };
+            let answer = if spare {
+                (follower.damaged, follower.durability.synced) = (None, None);
+                FromLeader::Discard
+            } else if follower.standing == Standing::Suspect && matches!(follower.feed, Feed::Damaged) {
+                mark!("replication: a damaged copy goes on following");
+                FromLeader::CarryOn
+            } else {
+                continue;
+            };
+            cx.links.send(follower.broker, &Message::ToFollower(session, answer));
+            follower.feed = Feed::None;
         }
     }
 
@@ -161,7 +175,7 @@ impl Leader {
         // A follower's lag starts afresh when it restarts or when we stall, and a client's wait does not.
         let oldest_write = self.waiting.iter().map(|write| cx.now.at - write.since).max();
         let longest = counted.map(|(_, &lag)| lag).chain(self.own.lag(&cx.clock)).chain(oldest_write).max();
-        self.stuck = self.has_too_few_in_sync() || longest > Some(GIVE_UP);
+        self.stuck = self.isr_size() < self.safe_isr || longest > Some(GIVE_UP);
         if self.stuck {
             self.fail_waiting(cx, Refusal::TooFewReplicasAfterAppend);
         } else if self.confirmations.oldest_wait(cx) > Some(GIVE_UP) {

@@ -25,8 +25,11 @@ pub struct Leader {
     pub epoch_start: Offset,
     /// Of the metadata that `followers` reflect.
     version: u32,
-    /// The fewest copies, ours included, that must hold a write.
-    least: usize,
+    /// The smallest ISR that is safe, ourselves included. With so many we vouch for followers and raise the
+    /// high watermark, whatever the topic asks for.
+    safe_isr: usize,
+    /// The smallest ISR with which we accept and acknowledge writes. It is never below `safe_isr`.
+    min_isr: usize,
     own: Durability,
     followers: SmallVec<[Progress; 2]>,
     /// In the order of their ends, all above the high watermark.
@@ -60,7 +63,8 @@ impl Leader {
             epoch,
             epoch_start,
             version: 0,
-            least: usize::MAX,
+            safe_isr: usize::MAX,
+            min_isr: usize::MAX,
             own: Durability::default(),
             followers: SmallVec::new(),
             waiting: VecDeque::new(),
@@ -77,7 +81,8 @@ impl Leader {
         if settled {
             (self.version, self.proposal) = (partition.version, None);
         }
-        self.least = partition.least_in_sync().max(config.min_in_sync);
+        self.safe_isr = partition.least_in_sync();
+        self.min_isr = self.safe_isr.max(config.min_in_sync);
 
         let log = cx.log(self.id);
         let mut before = std::mem::take(&mut self.followers);
@@ -102,13 +107,17 @@ impl Leader {
             self.followers.push(follower);
         }
         self.stuck = false;
+        if self.isr_size() < self.min_isr {
+            self.fail_writes(cx, Refusal::TooFewReplicasAfterAppend);
+        }
         self.advance(cx);
         self.finish_confirmations(cx);
         self.watch(cx);
     }
 
     pub fn append(&mut self, cx: &mut Context, batch: NewBatch, waiter: Waiter) -> Result<(), Refusal> {
-        if self.stuck || 1 + self.followers.iter().filter(|f| f.live && f.is_in_sync()).count() < self.least {
+        let live_isr = 1 + self.followers.iter().filter(|f| f.live && f.is_in_sync()).count();
+        if self.stuck || live_isr < self.min_isr {
             return Err(Refusal::TooFewReplicas);
         }
         self.watch(cx);
@@ -168,7 +177,7 @@ impl Leader {
 
     /// Raises the high watermark to what every copy that counts has synced.
     fn advance(&mut self, cx: &mut Context) {
-        if self.has_too_few_in_sync() {
+        if self.isr_size() < self.safe_isr {
             return;
         }
         let counted = self.followers.iter().filter(|follower| follower.counts());
@@ -177,15 +186,17 @@ impl Leader {
         if let Some(held) = held_by_all.filter(|&held| held > cx.log(self.id).committed()) {
             cx.store.commit(self.id, held);
             cx.notices.push_back(Notice::Readable(self.id));
+            mark!("replication: the high watermark rises below the topic's minimum", if self.isr_size() < self.min_isr);
             self.stuck = false;
             self.acknowledge(cx);
         }
     }
 
-    fn has_too_few_in_sync(&self) -> bool {
-        1 + self.followers.iter().filter(|follower| follower.is_in_sync()).count() < self.least
+    fn isr_size(&self) -> usize {
+        1 + self.followers.iter().filter(|follower| follower.is_in_sync()).count()
     }
 
+    /// No write waits while the ISR is below `min_isr`: none is accepted, and those that waited have failed.
     fn acknowledge(&mut self, cx: &mut Context) {
         let high_watermark = cx.log(self.id).committed();
         while let Some(done) = self.waiting.pop_front_if(|first| first.end <= high_watermark) {
@@ -194,8 +205,12 @@ impl Leader {
     }
 
     pub fn fail_waiting(&mut self, cx: &mut Context, refusal: Refusal) {
-        cx.notices.extend(self.waiting.drain(..).map(|write| Notice::Written(write.waiter, Err(refusal))));
+        self.fail_writes(cx, refusal);
         self.fail_confirmations(cx);
+    }
+
+    fn fail_writes(&mut self, cx: &mut Context, refusal: Refusal) {
+        cx.notices.extend(self.waiting.drain(..).map(|write| Notice::Written(write.waiter, Err(refusal))));
     }
 
     pub fn step_down(mut self, cx: &mut Context) {

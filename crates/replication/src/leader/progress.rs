@@ -46,8 +46,8 @@ pub enum Feed {
     },
     /// The follower must start afresh. Telling it so can take megabytes, which wait in the link's backlog.
     Restarting(Session),
-    /// The follower waits for leave to cut its log.
-    Damaged(Session),
+    /// The follower waits to hear whether it may cut its damaged log.
+    Damaged,
 }
 
 pub struct Progress {
@@ -62,6 +62,9 @@ pub struct Progress {
     /// controller may already have admitted it, or it is about to be.
     pub joining: bool,
     pub feed: Feed,
+    /// The session in which it told us that its log is damaged, until it opens another. What it syncs meanwhile
+    /// is a copy like any other, but we do not vouch for it.
+    pub damaged: Option<Session>,
     pub durability: Durability,
     /// It has been sent the log up to here, and what follows is damaged on our disk.
     pub stranded_at: Option<Offset>,
@@ -79,6 +82,7 @@ impl Progress {
             arriving: false,
             joining: false,
             feed: Feed::None,
+            damaged: None,
             durability: Durability::default(),
             stranded_at: None,
             checked: 0,
@@ -92,7 +96,7 @@ impl Progress {
     /// Whether its standing may be about to change.
     pub fn is_unsettled(&self) -> bool {
         match (self.standing, &self.feed) {
-            (Standing::Trusted, Feed::Damaged(_)) | (Standing::Suspect, _) => self.live,
+            (Standing::Trusted, Feed::Damaged) | (Standing::Suspect, _) => self.live,
             (Standing::Trusted, _) | (Standing::Behind, Feed::None) => self.joining,
             (Standing::Behind, _) => self.live,
         }

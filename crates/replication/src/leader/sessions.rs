@@ -46,6 +46,7 @@ impl Leader {
             }
         } else {
             (follower.feed, follower.durability.synced) = (Feed::None, None);
+            follower.damaged.take_if(|told_in| *told_in != session);
         }
         match said {
             FromFollower::Follow { last_epoch, end } => match objection(cx.log(id), last_epoch, end) {
@@ -62,7 +63,9 @@ impl Leader {
                 }
             },
             FromFollower::Damaged => {
-                self.follower(from).into_iter().for_each(|f| f.feed = Feed::Damaged(session))
+                if let Some(follower) = self.follower(from) {
+                    (follower.feed, follower.damaged) = (Feed::Damaged, Some(session));
+                }
             }
             FromFollower::Synced(_) | FromFollower::Leave => {}
         }
@@ -112,7 +115,7 @@ impl Leader {
                 mark!("replication: a follower starts over at the leader's log start offset");
                 return restart(cx, to, session);
             }
-            Feed::None | Feed::Damaged(_) => return Fed::Nothing,
+            Feed::None | Feed::Damaged => return Fed::Nothing,
         };
         if rebuilding && !may_rebuild {
             mark!("replication: a rebuild is throttled");
