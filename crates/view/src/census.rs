@@ -16,6 +16,9 @@ pub struct Counts {
     /// Those of the read-only that have a copy on a full disk.
     #[serde(default)]
     pub out_of_space: usize,
+    /// Those of `read_only` that would have enough if a leader had vouched for every live member of the ISR.
+    /// They take writes if those members keep up, as a damaged copy does.
+    pub unvouched: usize,
     /// Taking writes, with fewer copies than it should have.
     pub short: usize,
     pub moving: usize,
@@ -73,11 +76,14 @@ impl Census {
                 }
                 // A copy on its way makes a partition no weaker than it was.
                 let had = partition.replicas.iter().filter(|it| it.motion != Motion::Arriving).count();
+                let min_isr = partition.least_in_sync().max(topic.config.min_in_sync);
                 if partition.leader.is_none() {
                     counts.offline += 1;
-                } else if has_full_leader || sound < partition.least_in_sync().max(topic.config.min_in_sync) {
+                } else if has_full_leader || sound < min_isr {
+                    let working = partition.in_sync().filter(|member| brokers[member].works).count();
                     counts.read_only += 1;
                     counts.out_of_space += usize::from(has_full_copy);
+                    counts.unvouched += usize::from(!has_full_copy && working >= min_isr);
                 } else if sound < had {
                     counts.short += 1;
                 }
@@ -98,6 +104,7 @@ impl Counts {
         self.offline += other.offline;
         self.read_only += other.read_only;
         self.out_of_space += other.out_of_space;
+        self.unvouched += other.unvouched;
         self.short += other.short;
         self.moving += other.moving;
     }

@@ -3,8 +3,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use shoal_base::{BrokerId, Stall};
-use shoal_metadata::Duty;
 use shoal_metadata::words::{self, count};
+use shoal_metadata::{Duty, Image, Topic};
 
 use crate::{BrokerState, BrokerStatus, Counts, Finding, Health, Viewpoint};
 
@@ -19,7 +19,8 @@ pub fn verdict(from: Viewpoint<'_>, partitions: Counts, brokers: &[BrokerStatus]
         };
         (Health::Failing, format!("Broker {} reaches no controller. {writes}.", from.me))
     } else if refusing > 0 {
-        (Health::Failing, format!("Writes are refused on {}.", share(refusing, partitions)))
+        let are = if refusing > partitions.unvouched { "are" } else { "may be" };
+        (Health::Failing, format!("Writes {are} refused on {}.", share(refusing, partitions)))
     } else if undemoted_stall(from).is_some() {
         (Health::Degraded, format!("Broker {} does not keep up, and its clients may be waiting.", from.me))
     } else if from.image.losses().open() > 0 {
@@ -110,11 +111,26 @@ pub fn list(from: Viewpoint<'_>, partitions: Counts, brokers: &[BrokerStatus]) -
             "Delete a topic, shorten retention or grow the disks. The first two work with no byte free.",
         );
     }
-    let out_of_sync = partitions.read_only - partitions.out_of_space;
+    let out_of_sync = partitions.read_only - partitions.out_of_space - partitions.unvouched;
     if out_of_sync > 0 {
         found(
             format!("too few copies in sync to take writes on {}", count(out_of_sync, "partition")),
             "Bring back a broker that holds a copy. Until it has caught up, reads too may stop short of the end.",
+        );
+    }
+    if partitions.unvouched > 0 {
+        found(
+            format!(
+                "writes depend on a restarted or damaged copy on {}",
+                count(partitions.unvouched, "partition")
+            ),
+            "They wait while it catches up. A damaged copy takes writes, and is mended once another copy is back.",
+        );
+    }
+    if let Some(name) = topic_with_too_high_a_minimum(from.image) {
+        found(
+            format!("topic {name} has fewer copies than its min.insync.replicas"),
+            "It takes no writes until you lower that setting or add copies.",
         );
     }
 
@@ -155,6 +171,12 @@ pub fn list(from: Viewpoint<'_>, partitions: Counts, brokers: &[BrokerStatus]) -
             found(format!("{who} {what}"), advice);
         }
     }
+    if let Some(silent) = voters_that_may_only_be_cut_off(from) {
+        found(
+            format!("no voter can be spared, and {} may only be cut off", words::brokers(&silent)),
+            "Meanwhile restart other voters only with SIGTERM, and one at a time. A crash would leave no controller.",
+        );
+    }
     if partitions.short > 0 {
         let what = format!("a copy is missing from {}", share(partitions.short, partitions));
         let advice = match losses.open() {
@@ -180,6 +202,24 @@ pub fn list(from: Viewpoint<'_>, partitions: Counts, brokers: &[BrokerStatus]) -
         found(format!("{who} drained"), "Stop the process, and the cluster forgets it.");
     }
     findings
+}
+
+fn topic_with_too_high_a_minimum(image: &Image) -> Option<&str> {
+    let lacks_copies = |topic: &&Topic| {
+        let minimum = topic.config.min_in_sync;
+        minimum > 1 && topic.partitions.iter().any(|partition| partition.replicas.len() < minimum)
+    };
+    image.topics().find(lacks_copies).map(|topic| topic.name.as_str())
+}
+
+/// Those that are fenced, if a bare majority remains and has no anchors with which to survive a crash.
+fn voters_that_may_only_be_cut_off(from: Viewpoint<'_>) -> Option<Vec<BrokerId>> {
+    let voters = || from.quorum.voters.iter().map(|voter| voter.id);
+    let is_fenced = |id: &BrokerId| from.image.broker(*id).is_some_and(|broker| broker.duty == Duty::Fenced);
+    let (live, fenced) =
+        (voters().filter(|id| from.image.is_live(*id)), Vec::from_iter(voters().filter(is_fenced)));
+    let is_bare_majority = live.count() == voters().count() / 2 + 1;
+    (is_bare_majority && from.quorum.anchors.is_empty() && !fenced.is_empty()).then_some(fenced)
 }
 
 /// "broker 4 is", "rack b (brokers 1, 4, 7) and broker 2 are". `None` if no broker is `chosen`.

@@ -2,7 +2,9 @@
 
 use expect_test::expect;
 use shoal_base::{BrokerId, Incarnation, PartitionId, TopicId};
-use shoal_metadata::{Delta, Duty, Endpoint, Partition, Record, Registration, Standing, VoterStatus};
+use shoal_metadata::{
+    Delta, Duty, Endpoint, Partition, Record, Registration, Standing, TopicConfig, VoterStatus,
+};
 use shoal_view::Sample;
 
 use super::describe;
@@ -63,6 +65,8 @@ fn a_lost_rack_among_three_hundred_brokers() {
 
         - All of rack1 (brokers 1, 4, 7, 10, 13, 16 and 94 more) is dead.
           Start what is down, and it catches up by itself. After 300 s its copies are rebuilt wherever racks allow.
+        - No voter can be spared, and broker 1 may only be cut off.
+          Meanwhile restart other voters only with SIGTERM, and one at a time. A crash would leave no controller.
         - A copy is missing from all 300 partitions.
           No acknowledged write is lost, but another failure could stop writes there.
 
@@ -120,6 +124,44 @@ fn partitions_that_refuse_writes() {
              4  rack1  dead         host4:9092        0       3  draining
              2  rack2  up           host2:9092        1       3  voter
              5  rack2  catching up  host5:9092        2       3"#]].assert_eq(&shown(&sample));
+}
+
+#[test]
+fn a_dead_voter_whose_process_has_exited_and_a_copy_that_nobody_has_vouched_for() {
+    let mut sample = cluster(3);
+    take_down(&mut sample, [2], Duty::Fenced);
+    sample.quorum.anchors = vec![BrokerId(0), BrokerId(1)];
+    edit(&mut sample, |id, partition| {
+        if id.index == 0 {
+            partition.replicas[1].standing = Standing::Suspect;
+        }
+    });
+    expect![[r#"
+        Failing. Writes may be refused on 1 of 3 partitions.
+
+        - Writes depend on a restarted or damaged copy on 1 partition.
+          They wait while it catches up. A damaged copy takes writes, and is mended once another copy is back.
+        - Broker 2 is dead.
+          Start what is down, and it catches up by itself. After 300 s its copies are rebuilt wherever racks allow.
+        - Broker 1 is catching up.
+          There is nothing to do.
+        - A copy is missing from 2 of 3 partitions.
+          No acknowledged write is lost, but another failure could stop writes there."#]].assert_eq(shown(&sample).split_once("\n\ncluster").unwrap().0);
+}
+
+#[test]
+fn a_minimum_that_can_never_be_met() {
+    let mut sample = cluster(3);
+    let config = TopicConfig { min_in_sync: 4, ..TopicConfig::default() };
+    apply(&mut sample, [Record::TopicConfigured(TopicId(0), Box::new(config))]);
+    expect![[r#"
+        Failing. Writes are refused on all 3 partitions.
+
+        - Too few copies in sync to take writes on 3 partitions.
+          Bring back a broker that holds a copy. Until it has caught up, reads too may stop short of the end.
+        - Topic orders has fewer copies than its min.insync.replicas.
+          It takes no writes until you lower that setting or add copies."#]]
+    .assert_eq(shown(&sample).split_once("\n\ncluster").unwrap().0);
 }
 
 #[test]
