@@ -3,6 +3,7 @@
 use std::fs::{self, File};
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
+use std::time::Instant;
 
 use crate::limits::FAILOVER;
 use crate::rig::{Cluster, Probe, Setup, under_load, wait_for};
@@ -139,6 +140,26 @@ fn a_shared_file_of_a_running_broker_is_truncated() {
 #[test]
 fn a_shared_file_of_a_stopped_broker_is_truncated() {
     in_a_shared_file(truncate, true);
+}
+
+/// The damaged copy is the only second one that new writes can have, and is not cut until it can be spared.
+#[test]
+fn a_bit_flips_while_another_broker_is_down() {
+    under_load(Setup { value_bytes: 4000, ..Setup::of(3) }, |cluster| {
+        let segments = await_segments(cluster);
+        cluster.assert_failover(&[2], FAILOVER, Cluster::kill);
+        segments.iter().for_each(|(path, at)| flip_a_bit(path, *at));
+        let mut probe = Probe::of_the_load(cluster, VICTIM, cluster.led_by(VICTIM)[0]);
+        wait_for("status tells of the damage", || {
+            let _ = probe.read_up_to(cluster, 500);
+            let status = cluster.shoal(1, &["status"]).stdout;
+            String::from_utf8_lossy(&status).contains("a restarted or damaged copy").then_some(())
+        });
+        let found = Instant::now();
+        cluster.await_writes(1);
+        assert!(found.elapsed() <= FAILOVER, "writes resumed only after {:?}", found.elapsed());
+        cluster.start(&[2]);
+    });
 }
 
 /// The repair shows when another voter dies, and no decision can be made without the one that was damaged.

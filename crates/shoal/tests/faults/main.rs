@@ -14,6 +14,7 @@ mod floods;
 mod foreign;
 mod forgetting;
 mod full_cluster;
+mod going_on;
 mod groups;
 mod heavy;
 mod losses;

@@ -139,6 +139,10 @@ pub fn draw_topic(dice: &mut Dice, name: String, copies: i16) -> NewTopic {
     if dice.chance(0.12) {
         config.push(("retention.bytes", dice.scale(500, 32_000).to_string()));
     }
+    if dice.chance(0.3) {
+        let minimum = dice.pick(&[1, 2, 3, 3, 3, 3, 4, 5]).min(copies);
+        config.push(("min.insync.replicas", minimum.to_string()));
+    }
     // Most topics keep every record, however the wall clock jumps.
     let max_age_ms = if dice.chance(0.08) { dice.scale(200, 8000) as i64 } else { -1 };
     config.push(("retention.ms", max_age_ms.to_string()));

@@ -7,6 +7,7 @@ mod disaster;
 mod load;
 mod mishaps;
 mod nemesis;
+mod outage;
 mod rebalances;
 
 use shoal_base::thresholds::{self, Lowered};
@@ -69,6 +70,9 @@ async fn storm(sim: Sim) {
     }
     nemesis.rage().await;
     sim.heal();
+    if sim.roll(|dice| dice.chance(0.1)) {
+        outage::endure(&sim).await;
+    }
     sim.within(TIME_TO_MEND, "after healing, every write that was sent is acknowledged", load.finish()).await;
     load.disperse().await;
     sim.audit().await;

@@ -1,7 +1,7 @@
 //! The two promises about time: a new leader within 15 s, and a prompt answer to every write.
 //!
 //! The first has conditions, which are judged here from the faults themselves and never from what the
-//! brokers believe.
+//! brokers believe. `progress` asks for more, of a cluster that is left in peace.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -14,7 +14,7 @@ use crate::promise::broken;
 use crate::world::{Drive, JobKind, World};
 use crate::{ms, secs};
 
-const NEW_LEADER_WITHIN: Duration = secs(15);
+pub(super) const NEW_LEADER_WITHIN: Duration = secs(15);
 /// How we read "prompt".
 const ANSWER_WITHIN: Duration = secs(5);
 
@@ -185,8 +185,18 @@ impl World {
         let counted = || voters.iter().copied().filter(|&voter| counts(voter));
         let is_trusted = |voter| self.process(voter).is_some_and(|process| process.control.is_trusted());
         !voters.is_empty()
+            && !counted().any(|voter| self.still_needs_anchors(voter, &counted().collect::<Vec<_>>()))
             && (counted().count() >= voters.len().min(majority + 1)
                 || counted().filter(|&it| is_trusted(it)).count() >= majority)
+    }
+
+    /// Anchors are lifted two entries after a voter's return has committed. A majority that lacks them is
+    /// excused if that was cut short, and never for the sake of a voter that was merely out of reach.
+    fn still_needs_anchors(&self, believer: BrokerId, majority: &[BrokerId]) -> bool {
+        let anchors = self.process(believer).map_or(&[][..], |process| &process.control.status().anchors);
+        let (held, others): (Vec<BrokerId>, Vec<_>) = majority.iter().partition(|it| anchors.contains(it));
+        let required = if 2 * anchors.len() > self.voters().len() { 2 } else { anchors.len().min(1) };
+        held.len() < required && others.iter().any(|&other| self.checks.order.newest.is_live(other))
     }
 
     /// By the word of the running broker that has applied the most.

@@ -10,6 +10,7 @@ mod ledger;
 mod liveness;
 mod order;
 mod ownership;
+mod progress;
 mod replicas;
 mod survivors;
 mod synced;

@@ -25,6 +25,7 @@ use super::{TopicPartition, Trouble, outcome, text, topic_name};
 use crate::{Sim, ms, secs};
 
 const TIMEOUT_MS: i32 = 2000;
+const TOPIC_RESOURCE: i8 = 2;
 const BROKER_RESOURCE: i8 = 4;
 
 #[derive(Clone, Debug)]
@@ -83,6 +84,10 @@ impl Sim {
             let staying =
                 self.brokers().len() - self.image().brokers().filter(|broker| broker.draining).count();
             topic.replication_factor = topic.replication_factor.min(staying as i16);
+            for config in topic.configs.iter_mut().filter(|it| it.name.as_str() == "min.insync.replicas") {
+                let minimum: Option<usize> = config.value.as_ref().and_then(|value| value.parse().ok());
+                config.value = minimum.map(|minimum| text(&minimum.min(staying).to_string()));
+            }
             let request =
                 CreateTopicsRequest::default().with_topics(vec![topic.clone()]).with_timeout_ms(TIMEOUT_MS);
             match self.connect(self.any_broker()).call(&request, 7, secs(2)).await {
@@ -128,7 +133,7 @@ impl Sim {
         Ok(())
     }
 
-    /// Asks once. `None` cancels a reassignment.
+    /// Asks any broker, once. `None` cancels a reassignment.
     pub async fn reassign(
         &self,
         partition: &TopicPartition,
@@ -208,13 +213,23 @@ impl Sim {
     }
 
     pub async fn configure_cluster(&self, settings: &[(&str, String)]) {
+        self.configure(BROKER_RESOURCE, "", settings).await;
+    }
+
+    /// Not for retention or compaction, which the checks learn of only when a topic is created.
+    pub async fn configure_topic(&self, topic: &str, settings: &[(&str, String)]) {
+        self.configure(TOPIC_RESOURCE, topic, settings).await;
+    }
+
+    async fn configure(&self, kind: i8, name: &str, settings: &[(&str, String)]) {
         let set = |(name, value): &(&str, String)| {
             AlterableConfig::default().with_name(text(name)).with_value(Some(text(value)))
         };
-        let cluster = AlterConfigsResource::default()
-            .with_resource_type(BROKER_RESOURCE)
+        let resource = AlterConfigsResource::default()
+            .with_resource_type(kind)
+            .with_resource_name(text(name))
             .with_configs(settings.iter().map(set).collect());
-        let request = IncrementalAlterConfigsRequest::default().with_resources(vec![cluster]);
+        let request = IncrementalAlterConfigsRequest::default().with_resources(vec![resource]);
         self.insist(&request, 1, |answer| answer.responses[0].error_code == 0).await;
     }
 }

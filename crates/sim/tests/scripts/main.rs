@@ -8,6 +8,7 @@ mod bounds;
 mod cast;
 mod cleanup;
 mod cuts;
+mod going_on;
 mod order;
 mod refusals;
 mod replicas;

@@ -1,0 +1,107 @@
+//! One broker stays dead, and the others restart. The cluster goes on wherever that is safe, and else says why not.
+
+use std::time::Instant;
+
+use crate::limits::FAILOVER;
+use crate::rig::{Broker, Cluster, Probe, Setup, under_load, wait_for};
+
+/// Every partition of the load takes writes again in time, and the broker's copies have been vouched for.
+fn assert_resumes(cluster: &mut Cluster, restarted: &[Broker]) {
+    let start = Instant::now();
+    cluster.start(restarted);
+    cluster.await_members();
+    cluster.await_writes(restarted[0]);
+    await_status(cluster, restarted[0], "Every partition takes writes");
+    assert!(start.elapsed() <= FAILOVER, "writes resumed only after {:?}", start.elapsed());
+}
+
+fn await_status(cluster: &Cluster, broker: Broker, words: &str) -> String {
+    wait_for(&format!("status says {words:?}"), || {
+        let status = String::from_utf8(cluster.shoal(broker, &["status"]).stdout).unwrap();
+        let status = status.split_whitespace().collect::<Vec<_>>().join(" ");
+        status.contains(words).then_some(status)
+    })
+}
+
+#[test]
+fn after_one_voter_of_three_is_killed_the_others_survive_any_restart() {
+    under_load(Setup::of(3), |cluster| {
+        cluster.back_up(0);
+        cluster.assert_failover(&[2], FAILOVER, Cluster::kill);
+        let has_anchors = |broker| cluster.log_of(broker).contains("the quorum now rests on");
+        wait_for("the other two are anchors", || (has_anchors(0) || has_anchors(1)).then_some(()));
+
+        cluster.stop(1);
+        assert_resumes(cluster, &[1]);
+        cluster.kill(&[0]);
+        cluster.disk(0).restore();
+        assert_resumes(cluster, &[0]);
+        cluster.cut_power(&[0, 1]);
+        assert_resumes(cluster, &[0, 1]);
+        cluster.start(&[2]);
+    });
+}
+
+#[test]
+fn while_one_voter_of_three_has_no_power_the_others_restart_cleanly_and_a_crash_waits() {
+    under_load(Setup::of(3), |cluster| {
+        cluster.assert_failover(&[2], FAILOVER, Cluster::cut_power);
+        for broker in [0, 1] {
+            cluster.stop(broker);
+            assert_resumes(cluster, &[broker]);
+        }
+        await_status(cluster, 0, "broker 2 may only be cut off");
+
+        cluster.kill(&[1]);
+        cluster.start(&[1]);
+        let status = await_status(cluster, 0, "(1) have restarted");
+        assert!(status.contains("waiting for voters 2 to return"), "{status}");
+        assert_resumes(cluster, &[2]);
+    });
+}
+
+#[test]
+fn while_two_voters_of_five_have_no_power_the_others_restart_cleanly() {
+    under_load(Setup::of(5), |cluster| {
+        cluster.await_voters(5);
+        let rack = cluster.rack_of(0);
+        cluster.assert_failover(&rack, FAILOVER, Cluster::cut_power);
+        for broker in cluster.running() {
+            cluster.stop(broker);
+            assert_resumes(cluster, &[broker]);
+        }
+        cluster.start(&rack);
+    });
+}
+
+#[test]
+fn a_partition_that_needs_three_in_sync_and_has_two_keeps_a_successor() {
+    under_load(Setup::of(6), |cluster| {
+        cluster.await_voters(5);
+        // The first two share a rack, so that the load never lacks more than one copy.
+        let [leader, third, second] = [0, 3, 1];
+        let mut probe = Probe::of_new_topic(cluster, "strict", &[leader, second, third]);
+        assert!(cluster.shoal(leader, &["topic", "set", "strict", "min.insync.replicas=3"]).status.success());
+        let last = probe.await_acknowledgement(cluster);
+
+        cluster.assert_failover(&[third], FAILOVER, Cluster::kill);
+        await_status(cluster, leader, "Writes are refused on 1 of");
+        probe.assert_refused(cluster);
+        cluster.stop(second);
+        cluster.start(&[second]);
+        cluster.await_members();
+        wait_for("it is vouched for", || {
+            let status = await_status(cluster, leader, "Writes are refused on 1 of");
+            (!status.contains("catching up")).then_some(())
+        });
+
+        let start = Instant::now();
+        cluster.kill(&[leader]);
+        let mut probe = probe.at(cluster, second);
+        wait_for("the last replica serves what was acknowledged", || {
+            probe.read_up_to(cluster, last + 1).ok()
+        });
+        assert!(start.elapsed() <= FAILOVER, "it led only after {:?}", start.elapsed());
+        cluster.start(&[leader, third]);
+    });
+}

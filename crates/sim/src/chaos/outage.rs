@@ -1,0 +1,68 @@
+//! An outage that lasts: as many voters as the quorum can spare stay down, while the others restart in turn.
+//!
+//! A storm's faults overlap, and end too soon to show that a cluster which could go on does so. Here it must,
+//! after every restart.
+
+use std::time::Duration;
+
+use shoal_base::BrokerId;
+
+use crate::{Backup, Dice, Drive, Sim, ms, secs};
+
+/// For the dead to be fenced, and for the quorum to prepare itself.
+const TIME_TO_NOTICE: Duration = secs(5);
+/// A cluster with brokers to spare then has new voters. A restart in the midst of that change may have to wait.
+const TIME_TO_REPLACE: Duration = secs(16);
+
+pub async fn endure(sim: &Sim) {
+    // With lowered thresholds, a follower may catch up only once the load has stopped. The audit waits for that.
+    let is_whole = sim.timeout(secs(20), sim.settle()).await.is_some();
+    let (dice, voters) = (&mut sim.dice(), sim.voters());
+    if !is_whole || voters.len() < 3 || !sim.is_sound() {
+        return;
+    }
+    let backups: Vec<_> = voters.iter().map(|&voter| sim.copy_disks(voter)).collect();
+    let dead = dice.several((voters.len() - 1) / 2, voters.clone());
+    let are_silent = dice.chance(0.4);
+    for &voter in &dead {
+        match (are_silent, dice.chance(0.5)) {
+            (true, _) => sim.cut_power(voter),
+            (false, true) => sim.crash(voter),
+            (false, false) => sim.terminate(voter),
+        }
+    }
+    sim.world().tally.add("fault: outage of a minority of the voters", 1);
+    sim.sleep(if sim.brokers().len() > voters.len() { TIME_TO_REPLACE } else { TIME_TO_NOTICE }).await;
+    sim.expect_progress().await;
+
+    let survivors: Vec<_> = backups.iter().filter(|backup| !dead.contains(&backup.broker)).collect();
+    for _ in 0..dice.between(1, 3) {
+        let backup = dice.pick(&survivors);
+        // A silent voter may be alive, and only a clean stop shows that we have decided nothing with it.
+        if are_silent || dice.chance(0.2) {
+            stop(sim, backup.broker).await;
+        } else {
+            knock_down(sim, dice, backup.broker);
+        }
+        if dice.chance(0.4) && sim.may_forget(backup.broker) {
+            forget(sim, dice, backup);
+        }
+        sim.sleep(dice.span(ms(1), secs(4))).await;
+        sim.start(backup.broker);
+        sim.expect_progress().await;
+    }
+    sim.heal();
+}
+
+async fn stop(sim: &Sim, broker: BrokerId) {
+    sim.terminate(broker);
+    sim.expect(secs(15), "it exits", || !sim.is_up(broker)).await;
+}
+
+fn knock_down(sim: &Sim, dice: &mut Dice, broker: BrokerId) {
+    if dice.chance(0.5) { sim.crash(broker) } else { sim.cut_power(broker) }
+}
+
+fn forget(sim: &Sim, dice: &mut Dice, backup: &Backup) {
+    if dice.chance(0.5) { sim.restore(backup, Drive::BOTH) } else { sim.wipe(backup.broker, Drive::BOTH) }
+}
