@@ -1,4 +1,4 @@
-//! Several disks at once that are empty or old, in stories that end with nothing lost.
+//! Several disks at once that are empty or old.
 
 use shoal_base::BrokerId;
 use shoal_sim::{Drive, Setup, ms, script};
@@ -75,4 +75,49 @@ fn voters_without_their_disks_do_not_start_from_the_metadata_of_a_former_voter()
         sim.heal();
         assert_eq!(sim.within(FAILOVER, "writes resume", producer.write()).await, 1);
     });
+}
+
+#[test]
+fn copies_in_sync_that_are_all_unmounted_are_waited_for() {
+    apart(async |sim| {
+        let (partition, mut producer) = written(sim, "t", &[A, B]).await;
+        blackout(sim);
+        let unmounted = [A, B].map(|broker| sim.copy_disks(broker));
+        [A, B].into_iter().for_each(|broker| sim.wipe(broker, Drive::BOTH));
+        sim.heal();
+        sim.expect(FAILOVER, "both are blank", || sim.state_of(&partition).unwrap().is_all_blank()).await;
+        sim.expect_throughout(FOR_GOOD, "nobody leads", || sim.leader_of(&partition).is_none()).await;
+
+        unmounted.iter().for_each(|disk| sim.restore(disk, Drive::BOTH));
+        sim.heal();
+        assert_eq!(sim.within(FAILOVER, "writes resume", producer.write()).await, 1);
+    });
+}
+
+/// Whether there is an alarm depends on whether C's disk has had the time to learn that its record was committed.
+#[test]
+fn a_record_that_two_old_disks_have_outvoted_is_set_aside() {
+    for (quiet_for, committed_files, unconfirmed_files) in [(ms(0), 0, 1), (ms(2000), 1, 0)] {
+        apart(async move |sim| {
+            let (partition, mut producer) = written(sim, "t", &[A, B, C]).await;
+            let copies = [A, B].map(|broker| sim.copy_disks(broker));
+            producer.write().await;
+            sim.sleep(quiet_for).await;
+            blackout(sim);
+            sim.waive(&partition.topic);
+            copies.iter().for_each(|copy| sim.restore(copy, Drive::BOTH));
+            sim.all_but(&[C]).into_iter().for_each(|broker| sim.start(broker));
+            let is_outvoted = || !sim.image().is_live(C) && sim.leader_of(&partition).is_some();
+            sim.expect(FAILOVER, "an old disk leads", is_outvoted).await;
+
+            sim.start(C);
+            let files = || sim.image().broker(C).unwrap().set_aside.clone();
+            sim.expect(FAILOVER, "C sets the record aside", || files() != Default::default()).await;
+            assert_eq!(
+                (files().committed_files, files().unconfirmed_files),
+                (committed_files, unconfirmed_files)
+            );
+            assert_eq!(sim.image().losses().open(), u64::from(committed_files));
+        });
+    }
 }
