@@ -69,7 +69,7 @@ That still leaves the last second. Keeping every tail that is ever cut would wri
 for records that provably nobody acknowledged. The proof holds while each leader was vouched for by the one before, so the
 metadata records where that chain breaks: a partition's *lineage* lists its elections by reports and by override, each with
 the winner's end. Only a replica that missed one keeps its tail. That raises no alarm, or every blackout under load would.
-When all replicas have reported, which is usual, nothing is recorded.
+When all replicas have reported and none is blank, which is usual, nothing is recorded.
 
 ## The form of what is set aside
 
@@ -91,7 +91,10 @@ first 20,000, 18 failed these checks:
   to have missed every election since. A log now notes when a leader has found it to be a prefix of its own. We traced two.
 - **2: the check was wrong.** It demanded that records be served which only a removed replica still held.
 
-We traced three of the first twelve. All 20,000 then passed these checks.
+We traced three of the first twelve. All 20,000 then passed these checks, and still a hole was left, which two seeds found as
+soon as other changes had shifted their traces. An election in which every replica had reported was not recorded, even if one
+had reported from an empty disk. When that broker's own disk came back, its tail was cut without being set aside. We had taken
+a blank copy for evidence once more, in the very code that was meant to stop that.
 
 ## What is not solved
 

@@ -117,6 +117,7 @@ impl Reports {
     }
 
     /// From where on some copy may hold more than the winner. `None` if every copy has reported, and none does.
+    /// A blank report says nothing of the disk that is missing, which may be mounted again later.
     fn doubtful_from(
         &self,
         image: &Image,
@@ -124,9 +125,15 @@ impl Reports {
         partition: &Partition,
         winner: &LogReport,
     ) -> Option<Offset> {
-        let is_covered = |broker| self.of(image, id, broker).is_some_and(|its| reach(&its) <= reach(winner));
+        let is_covered = |replica: &Replica| self.is_witness(image, id, replica, winner);
         let may_have_leftovers = image.lineage(id).is_some_and(Lineage::has_removals);
-        (may_have_leftovers || !partition.brokers().all(is_covered)).then_some(winner.end)
+        (may_have_leftovers || !partition.replicas.iter().all(is_covered)).then_some(winner.end)
+    }
+
+    /// Whether the replica has reported a copy that is not blank, and that reaches no further than the winner's.
+    fn is_witness(&self, image: &Image, id: PartitionId, replica: &Replica, winner: &LogReport) -> bool {
+        let report = self.of(image, id, replica.broker).filter(|report| reach(report) <= reach(winner));
+        report.is_some_and(|report| replica.missing_disk.is_none() && !report.is_blank())
     }
 
     fn current(&self, image: &Image, id: PartitionId) -> impl Iterator<Item = &Heard> {
@@ -144,9 +151,7 @@ impl Reports {
         let (winner, furthest) = candidates.min_by_key(|(_, report)| Reverse(reach(report)))?;
 
         let covered = |member: &Replica| report(member).filter(|its| reach(its) <= reach(&furthest));
-        let is_witness = |member: &&Replica| {
-            member.missing_disk.is_none() && covered(member).is_some_and(|report| !report.is_blank())
-        };
+        let is_witness = |member: &&Replica| self.is_witness(image, id, member, &furthest);
         let wins = if members().all(|member| covered(member).is_some()) {
             !partition.is_all_blank() || partition.least_in_sync() == 1
         } else {

@@ -121,3 +121,25 @@ fn a_record_that_two_old_disks_have_outvoted_is_set_aside() {
         });
     }
 }
+
+/// C reports from an empty disk, which says nothing of what its own disk holds.
+#[test]
+fn a_disk_that_was_unmounted_during_an_election_keeps_what_the_winner_lacks() {
+    apart(async |sim| {
+        let (partition, mut producer) = written(sim, "t", &[A, B, C]).await;
+        let copies = [A, B].map(|broker| sim.copy_disks(broker));
+        producer.write().await;
+        blackout(sim);
+        sim.waive(&partition.topic);
+        let unmounted = sim.copy_disks(C);
+        copies.iter().for_each(|copy| sim.restore(copy, Drive::BOTH));
+        sim.wipe(C, Drive::BOTH);
+        sim.heal();
+        sim.settle().await;
+
+        sim.restore(&unmounted, Drive::BOTH);
+        sim.start(C);
+        let files = || sim.image().broker(C).unwrap().set_aside.unconfirmed_files;
+        sim.expect(FAILOVER, "C sets the record aside", || files() == 1).await;
+    });
+}
