@@ -20,6 +20,13 @@ fn black_out(cluster: &mut Cluster) {
     cluster.cut_power(&cluster.running());
 }
 
+/// On a busy machine a slow follower leaves the in-sync set for a moment, and the story would be another one.
+fn keep_all_three_in_sync(cluster: &mut Cluster) {
+    let topic = cluster.view_of(0).unwrap().name.unwrap();
+    cluster.run(0, &format!("topic set {} min.insync.replicas=3", topic.as_str()));
+    cluster.await_whole();
+}
+
 #[test]
 fn two_empty_disks_wait_for_the_third_copy() {
     without_load(9, |cluster| {
@@ -57,6 +64,7 @@ fn two_missing_logs_folders_wait_for_the_third_copy_under_load() {
         cluster.await_voters(5);
         let [first, second, last] = first_replicas(cluster);
         let others = cluster.all_but(&[last]);
+        keep_all_three_in_sync(cluster);
         black_out(cluster);
         [first, second].into_iter().for_each(|broker| cluster.disk(broker).unmount("logs"));
         cluster.start(&others);
@@ -100,6 +108,7 @@ fn two_disks_that_are_mounted_again_over_newer_folders_wait_for_the_third_copy()
             cluster.await_whole();
         }
         let others = cluster.all_but(&[last]);
+        keep_all_three_in_sync(cluster);
         black_out(cluster);
         [first, second].into_iter().for_each(|broker| cluster.disk(broker).mount_again("logs"));
         cluster.start(&others);
