@@ -108,9 +108,12 @@ fn fill_every_disk(cluster: &Cluster) {
     ALL.iter().for_each(|&broker| cluster.disk(broker).fill());
 }
 
+/// A start removes the segments that were written since the last checkpoint, whose batches the journal still has.
+/// That can free more than the margin, so the disks are filled again at every look.
 fn assert_everything_says_full(cluster: &Cluster) {
     for &broker in ALL {
         let status = wait_for("it has registered, and knows that all are full", || {
+            fill_every_disk(cluster);
             let status = cluster.status_at(broker)?;
             let all_full = status.brokers.iter().all(|it| it.state == BrokerState::Full);
             (status.registered && all_full && status.partitions.offline == 0).then_some(status)
@@ -118,9 +121,11 @@ fn assert_everything_says_full(cluster: &Cluster) {
         assert_eq!(status.health, Health::Failing, "{}", status.headline);
         assert_eq!(status.headline, "Writes are refused on all 2,002 partitions.");
         wait_for("it is not ready, and says why", || {
+            fill_every_disk(cluster);
             cluster.http(broker, "/readyz").filter(|(code, why)| *code == 503 && why.contains("full"))
         });
         wait_for("its metrics count every partition", || {
+            fill_every_disk(cluster);
             let count = |kind| cluster.metric(broker, &format!("shoal_cluster_partitions_{kind}"));
             (["read_only", "out_of_space"].map(count) == [Some(2002.0); 2]).then_some(())
         });
