@@ -25,6 +25,7 @@ mod logins;
 mod missing_metadata;
 mod retention;
 mod settings;
+mod sockets;
 mod streams;
 mod tls;
 mod tools;
