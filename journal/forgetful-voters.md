@@ -26,6 +26,27 @@ no controller until the rack returned 15 s later. Our tests had replaced only on
 Now a newcomer is invited first, and seated only when it is trusted already. A silent voter leaves before its replacement
 sits down, and a change of voters restarts the leader's patience.
 
+## From two voters to three
+
+The model check left out changes to the set of voters, and a seed found a hole there. A silent voter leaves before its replacement
+comes, so three voters become two, A and B, and then three again with C. A stores the entry that adds C, but its disk fills before it
+can store that the entry committed. B and C go on deciding. Then the power fails, and B's disk is wiped. A starts, still counts
+among two, and wins with the vote of the empty B, in a term that has had a leader already. Only one disk had forgotten anything.
+
+A set that relies on a suspect must share two voters with every earlier majority. Among three voters or more, a majority plus one
+does so even if a voter has been added or removed since. But two voters have no majority plus one, and they share only B with B and C.
+
+| Option | |
+|---|---|
+| Add the newcomer first, and pass through four | It leaves the same step open in a cluster that grows from two brokers to three. |
+| A candidate that holds the entry also asks C | If the entry never committed, C is no voter, and two sound voters could wait for it for ever. |
+| A takes the entry for committed, since two voters cannot elect without it | It is true only as long as A's own disk remembers. |
+| **C counts as a suspect for one more entry** | Chosen. Whoever stores that entry also stores that the first one committed. |
+
+Only the last was built. It is Raft's joint consensus, expressed in the counting that we already had. A new leader's empty entry does
+not end the probation, because it may be stored before the first entry commits. The price is one more round of syncs in which both old
+voters are needed. The argument is by hand and by seeds, and the model still has a fixed set of voters.
+
 ## Can the tests fail?
 
 6,000 seeds of loss, reordering, cuts, pauses, power cuts, rollbacks, flipped bits and voter changes pass (463,000 entries,

@@ -1,13 +1,14 @@
 # Planted bugs
 
-A check that has never failed may be unable to. So `xtask/bugs` holds 35 bugs, each a patch of a line or a few, with a
+A check that has never failed may be unable to. So `xtask/bugs` holds bugs, each a patch of a line or a few, with a
 sentence that says what it does.
 
     cargo xtask plant                     # all of them: about half a minute each on 8 cores
     cargo xtask plant one-report-elects   # or those named
 
 It copies the sources to `target/plant`, and first sees the simulator pass there. Then it applies one patch at a time,
-runs seeds 0 to 1999 until one fails, and runs the scripts. It fails if any bug gets through.
+runs seeds 0 to 1999 until one fails, and runs the scripts. It fails if any bug gets through. A patch may name a test or a
+fuzz target that must catch it, for code that the simulator does not run.
 
 Feature flags would keep the bugs compiling as the code changes, but would put a switch in the broker's source. A patch
 cannot be switched on in any binary. The price is that it goes stale when its own line changes; the task then names it.

@@ -85,9 +85,8 @@ A later run of over 70,000 seeds, with producers that move on, found two more, a
 
 ## Not covered
 
-- Seeded clients use one partition a request and no fetch sessions. They send no tombstones,
-  and commit offsets from outside any group, so no seed has a rebalance or compacts the groups' topic.
-- No run is long enough for the metadata log to be trimmed or rewritten for its size.
+- Seeded producers write to one partition a request, and send no tombstones. No seed compacts the groups' topic.
+- [heavy-modes](heavy-modes.md) lists the paths that no test takes.
 - Nothing reads a follower's old segments, so damage there can stay unfound. The simulator then lets no other disk
   forget, and leaves that disk out of the audit. A real cluster has no such protection.
 - The sockets, threads and handshakes of `crates/server` are not in it.
