@@ -7,6 +7,7 @@ mod catcher;
 
 use std::collections::BTreeSet;
 use std::fs;
+use std::os::unix::fs::symlink;
 use std::path::{Path, PathBuf};
 use std::process::Command;
 
@@ -17,11 +18,13 @@ use crate::root;
 
 const BUGS: &str = "xtask/bugs";
 const SCRATCH: &str = "target/plant";
+const CLIENTS: [&str; 5] = ["go-clients", "java-client", "java-tools", "node-client", "python-client"];
 
 /// With no names, plants every bug.
 pub fn plant(names: &[String]) -> Result<()> {
     let names = if names.is_empty() { all_bugs()? } else { names.to_vec() };
     copy_sources()?;
+    link_clients()?;
     let mut bugs = Vec::new();
     for name in names {
         apply(&name, &["--check"]).with_context(|| format!("bring {BUGS}/{name}.patch up to date"))?;
@@ -71,6 +74,17 @@ fn copy_sources() -> Result<()> {
         if fs::read(&copy).ok().as_ref() != Some(&source) {
             fs::create_dir_all(copy.parent().expect("it lies in the scratch folder"))?;
             fs::write(copy, source)?;
+        }
+    }
+    Ok(())
+}
+
+/// The tests on real processes look for Kafka's clients where `cargo xtask fetch` has put them.
+fn link_clients() -> Result<()> {
+    fs::create_dir_all(scratch().join("target"))?;
+    for folder in CLIENTS.map(|name| Path::new("target").join(name)) {
+        if !scratch().join(&folder).is_symlink() {
+            symlink(root().join(&folder), scratch().join(&folder))?;
         }
     }
     Ok(())
