@@ -35,6 +35,9 @@ fn rebalance_through_faults(protocol: &str) {
             members.await_progress(cluster, witness);
             undo(cluster, &coordinator);
             cluster.await_whole();
+            // The coordinator has just moved back. librdkafka says only once that it leaves, and if it told the
+            // wrong broker, the group would wait out its session of 45 s.
+            members.await_progress(cluster, witness);
             members.resize(2);
             members.await_progress(cluster, witness);
         }
