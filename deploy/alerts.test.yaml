@@ -87,3 +87,23 @@ tests:
         exp_alerts:
           - exp_labels: { job: shoal, instance: a, severity: warning }
             exp_annotations: { summary: "a has more producers than it can remember, so a late retry may fail." }
+
+  - name: a clock that is behind is named, and one that is nearly right is not
+    interval: 1m
+    input_series:
+      - { series: 'shoal_clock_ahead_seconds{job="shoal",instance="a"}', values: -7200+0x10 }
+      - { series: 'shoal_clock_ahead_seconds{job="shoal",instance="b"}', values: 1x10 }
+      - { series: 'shoal_has_controller{job="shoal",instance="b"}', values: 1x10 }
+      - { series: 'shoal_cluster_clocks_disputed{job="shoal",instance="b"}', values: 0+0x4 2x5 }
+    alert_rule_test:
+      - eval_time: 4m
+        alertname: ShoalClockWrong
+        exp_alerts:
+          - exp_labels: { job: shoal, instance: a, severity: warning }
+            exp_annotations: { summary: "The clock of a is off by 2h 0m 0s." }
+      - { eval_time: 4m, alertname: ShoalClocksDisputed }
+      - eval_time: 9m
+        alertname: ShoalClocksDisputed
+        exp_alerts:
+          - exp_labels: { job: shoal, severity: warning }
+            exp_annotations: { summary: "No majority of the voters' clocks agree on the date, so retention by time runs late." }

@@ -101,6 +101,20 @@ groups:
         annotations:
           summary: "The slowest 1% of writes to {{ $labels.instance }} wait {{ $value | humanizeDuration }}."
 
+      - alert: ShoalClockWrong
+        expr: abs(shoal_clock_ahead_seconds) > 5
+        for: 2m
+        labels: { severity: warning }
+        annotations:
+          summary: "The clock of {{ $labels.instance }} is off by {{ $value | humanizeDuration }}."
+
+      - alert: ShoalClocksDisputed
+        expr: max by (job) (shoal_cluster_clocks_disputed and on (job, instance) shoal_has_controller == 1) > 0
+        for: 2m
+        labels: { severity: warning }
+        annotations:
+          summary: "No majority of the voters' clocks agree on the date, so retention by time runs late."
+
       - alert: ShoalControllerFlapping
         expr: max by (job) (changes(shoal_cluster_term[30m])) > 5
         for: 5m

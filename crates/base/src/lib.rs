@@ -1,6 +1,7 @@
 //! The words that every part of Shoal shares: identities, time, and record batches.
 
 mod batch;
+mod cluster_time;
 mod encoding;
 mod frame;
 mod ids;
@@ -11,6 +12,7 @@ pub mod thresholds;
 mod time;
 
 pub use batch::{Batch, BatchError, BatchHeader, NewBatch, Sequence};
+pub use cluster_time::{ClusterTime, Date, Timekeeper};
 pub use encoding::{Undecodable, decode, decode_next, encode};
 pub use frame::Frame;
 pub use ids::{BrokerId, ClusterId, DiskId, Incarnation, LeaderEpoch, Offset, PartitionId, Sender, TopicId};

@@ -36,8 +36,16 @@ impl Sub for Moment {
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Now {
     pub at: Moment,
-    /// May jump either way, so it is only for timestamps that people and clients see.
+    /// This machine's wall clock. It may be wrong and may jump, so nothing is deleted or refused by it alone:
+    /// see [`ClusterTime`](crate::ClusterTime).
     pub unix_ms: i64,
+}
+
+impl Now {
+    /// The time that has passed by both clocks, which a jump of one of them cannot lengthen.
+    pub fn ms_since(self, earlier: Self) -> i64 {
+        self.unix_ms.saturating_sub(earlier.unix_ms).clamp(0, (self.at - earlier.at).as_millis() as i64)
+    }
 }
 
 /// The first of several optional deadlines.

@@ -50,6 +50,7 @@ impl Inbox {
     pub fn is_ripe(&mut self, now: Moment, image: &Image) -> bool {
         let is_routine = |(_, request): &&(Sender, Request)| match request {
             Request::ChangeInSync(proposals) => proposals.iter().all(|it| in_sync::is_routine(image, it)),
+            Request::ReportClock(_) => true,
             _ => false,
         };
         self.routine += self.requests[self.routine..].iter().take_while(is_routine).count();
@@ -103,6 +104,7 @@ impl Inbox {
             | Request::DiskFull
             | Request::HandOver
             | Request::Echo(_)
+            | Request::ReportClock(_)
             | Request::ReportSetAside(_) => 0,
         };
         self.deadline.get_or_insert(now + ROUTINE_WAIT);

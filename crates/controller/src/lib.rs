@@ -9,8 +9,10 @@
 
 mod admin;
 mod brokers;
+mod clocks;
 mod demotion;
 mod draft;
+mod floors;
 mod history;
 mod in_sync;
 mod inbox;
@@ -117,6 +119,7 @@ impl Controller {
 
         let requests = self.inbox.take_requests();
         brokers::change_duties(&mut draft, &requests);
+        clocks::record(&mut draft, &requests);
         for (from, request) in requests {
             if !draft.image().is_current(from.id, from.incarnation) {
                 continue;
@@ -128,7 +131,11 @@ impl Controller {
                 Request::ReportDamage(damaged) => in_sync::distrust(&mut draft, from.id, &damaged),
                 Request::Echo(number) => brokers::echo(&mut draft, from.id, number),
                 Request::ReportSetAside(files) => losses::hear_set_aside(&mut draft, from.id, files),
-                Request::Register { .. } | Request::Return | Request::DiskFull | Request::HandOver => {}
+                Request::ReportClock(_)
+                | Request::Register { .. }
+                | Request::Return
+                | Request::DiskFull
+                | Request::HandOver => {}
             }
         }
         self.reports.hold_elections(&mut draft);

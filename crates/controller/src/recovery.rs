@@ -17,7 +17,7 @@ use shoal_metadata::{Image, Lineage, LogReport, Partition, Replica, Standing};
 use smallvec::SmallVec;
 
 use crate::draft::Draft;
-use crate::{leadership, words};
+use crate::{floors, leadership, words};
 
 /// How long two reports wait for that of a third member that is up. If both came from old disks, it saves a loss.
 const WAIT_FOR_ALL: Duration = Duration::from_secs(1);
@@ -65,6 +65,8 @@ impl Reports {
                 true => (&mut lost, Some(0)),
                 false => (&mut recovered, self.doubtful_from(draft.image(), id, &before, &report)),
             };
+            let reports = Vec::from_iter(self.current(draft.image(), id).map(|heard| heard.report));
+            floors::even_out(draft, id, &report, &reports);
             self.crown(draft, id, &before, before.clone(), winner, doubtful_from);
             self.heard.remove(&id);
             decided.push(id);

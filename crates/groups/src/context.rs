@@ -3,7 +3,7 @@
 use rand::RngExt;
 use rand::rngs::SmallRng;
 use serde::Serialize;
-use shoal_base::{Moment, Now, earliest, encode};
+use shoal_base::{ClusterTime, Moment, Now, earliest, encode};
 use shoal_metadata::Image;
 
 use crate::record::{Key, Unwritten};
@@ -12,6 +12,7 @@ use crate::{Outcome, Ticket};
 /// What all the groups of a broker share.
 pub struct World<'a> {
     pub now: Now,
+    pub time: ClusterTime,
     pub image: &'a Image,
     /// Grows when a topic is created, grown or deleted.
     pub topics_version: u64,
@@ -67,6 +68,6 @@ impl Context<'_, '_> {
 
     fn write(&mut self, key: Key<'_>, value: Option<&[u8]>) {
         self.reshaped |= !matches!(key, Key::Offset(_));
-        self.turn.records.push(self.world.now.unix_ms, self.group, key, value);
+        self.turn.records.push(self.world.time.unix_ms, self.group, key, value);
     }
 }

@@ -84,7 +84,8 @@ impl Coordinator {
             Some(seat) => seat.serving(replicas),
             None => Err(Refusal::NotCoordinator),
         };
-        let world = &mut World { now, image, topics_version: self.topics_version, rng: &mut self.rng };
+        let time = replicas.timekeeper().time(now);
+        let world = &mut World { now, time, image, topics_version: self.topics_version, rng: &mut self.rng };
         self.busy = true;
         match shard {
             Ok(shard) => shard.handle(world, room, ticket, group, question),
@@ -160,7 +161,8 @@ impl Coordinator {
             return;
         }
         let (image, mut allowance) = (&replicas.image().clone(), LOAD_BYTES.get());
-        let world = &mut World { now, image, topics_version: self.topics_version, rng: &mut self.rng };
+        let time = replicas.timekeeper().time(now);
+        let world = &mut World { now, time, image, topics_version: self.topics_version, rng: &mut self.rng };
         for seat in self.seats.values_mut() {
             seat.load(world, replicas, &mut allowance);
             if seat.stage == Stage::Serving {

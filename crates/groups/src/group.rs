@@ -12,6 +12,7 @@ use crate::context::Context;
 use crate::limits::{LONGEST_ID, MOST_MEMBERS};
 use crate::offsets::Offsets;
 use crate::record::Key;
+use crate::since::Since;
 use crate::{Answer, Caller, Description, Kind, Outcome, Partitions, Question, Refusal, Summary, Ticket};
 
 /// Kept from when a group first has a member.
@@ -19,7 +20,7 @@ use crate::{Answer, Caller, Description, Kind, Outcome, Partitions, Question, Re
 struct Standing {
     kind: Kind,
     /// Offsets start to age only when the last member has left.
-    empty_since_ms: Option<i64>,
+    empty: Option<Since>,
 }
 
 #[derive(Default)]
@@ -101,12 +102,12 @@ impl Group {
 
     /// Forgets the offsets of deleted topics, and what nobody has used for a long time.
     pub fn sweep(&mut self, cx: &mut Context) {
-        let image = cx.world.image;
-        let horizon_ms = cx.world.now.unix_ms - image.settings().offsets_retention.as_millis() as i64;
-        let empty_since_ms = self.standing.map_or(Some(i64::MIN), |standing| standing.empty_since_ms);
-        let abandoned = empty_since_ms.is_some_and(|since| since <= horizon_ms);
+        let (image, time) = (cx.world.image, cx.world.time);
+        let is_old = |since: &mut Since| since.has_lasted(image.settings().offsets_retention, time);
+        let abandoned =
+            self.standing.as_mut().is_none_or(|standing| standing.empty.as_mut().is_some_and(is_old));
         self.offsets.delete_if(cx, |id, entry| {
-            image.topic(id.topic).is_none() || abandoned && entry.committed_ms <= horizon_ms
+            image.topic(id.topic).is_none() || is_old(&mut entry.committed) && abandoned
         });
         if self.offsets.is_empty() && !self.has_members() && !self.classic.expects_newcomers() {
             self.delete(cx);
@@ -116,12 +117,12 @@ impl Group {
     /// To be called after anything that may have changed the members.
     pub fn take_stock(&mut self, cx: &mut Context) {
         self.member_bytes = self.classic.bytes() + self.consumer.bytes();
-        let occupied = |kind| Some(Standing { kind, empty_since_ms: None });
+        let occupied = |kind| Some(Standing { kind, empty: None });
         let standing = match self.standing {
             _ if !self.classic.is_empty() => occupied(Kind::Classic),
             _ if !self.consumer.is_empty() => occupied(Kind::Consumer),
-            Some(Standing { kind, empty_since_ms: None }) => {
-                Some(Standing { kind, empty_since_ms: Some(cx.world.now.unix_ms) })
+            Some(Standing { kind, empty: None }) => {
+                Some(Standing { kind, empty: Some(Since::new(cx.world.time)) })
             }
             unchanged => unchanged,
         };

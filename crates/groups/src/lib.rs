@@ -22,6 +22,7 @@ mod offsets;
 mod question;
 mod record;
 mod shard;
+mod since;
 mod topic;
 
 pub use answer::{

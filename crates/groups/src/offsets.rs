@@ -7,12 +7,13 @@ use shoal_base::PartitionId;
 
 use crate::context::Context;
 use crate::record::Key;
+use crate::since::Since;
 use crate::{Committed, Partitions, Position, Refusal};
 
 #[derive(Serialize, Deserialize)]
 pub struct Entry {
     position: Position,
-    pub committed_ms: i64,
+    pub committed: Since,
 }
 
 #[derive(Default)]
@@ -38,7 +39,7 @@ impl Offsets {
             return Err(Refusal::NoRoomForOffsets);
         }
         for (id, position) in positions {
-            let entry = Entry { position, committed_ms: cx.world.now.unix_ms };
+            let entry = Entry { position, committed: Since::new(cx.world.time) };
             cx.save(Key::Offset(id), &entry);
             self.set(id, Some(entry));
         }
@@ -53,7 +54,7 @@ impl Offsets {
         }
     }
 
-    pub fn delete_if(&mut self, cx: &mut Context, doomed: impl Fn(PartitionId, &Entry) -> bool) {
+    pub fn delete_if(&mut self, cx: &mut Context, doomed: impl Fn(PartitionId, &mut Entry) -> bool) {
         for (id, entry) in self.entries.extract_if(.., |&id, entry| doomed(id, entry)) {
             self.bytes -= weight(&entry.position);
             cx.erase(Key::Offset(id));

@@ -131,7 +131,8 @@ impl Shard {
         if group.is_blank() {
             self.groups.remove(&name);
         } else {
-            self.next_sweep.get_or_insert(world.now.at + SWEEP_EVERY.get());
+            let pause = SWEEP_EVERY.get().min(world.image.settings().offsets_retention / 10);
+            self.next_sweep.get_or_insert(world.now.at + pause);
         }
     }
 }

@@ -47,6 +47,8 @@ fn cluster(page: &mut Page, sample: &Sample, status: &Status) {
     let partitions = status.partitions;
     page.gauge("shoal_cluster_voters", "Brokers that keep the metadata log.", status.voters.len());
     page.gauge("shoal_cluster_voters_live", "Those of them that are up.", live_voters.count());
+    let disputing = status.brokers.iter().filter(|broker| broker.clock_disputed);
+    page.gauge("shoal_cluster_clocks_disputed", "Brokers that find no majority of the voters' clocks in agreement.", disputing.count());
     page.gauge("shoal_cluster_term", "Grows with every election of a controller.", sample.quorum.term);
     page.gauge("shoal_cluster_topics", "Topics.", status.topics.len());
     page.gauge("shoal_cluster_partitions", "Partitions.", partitions.total);
@@ -74,6 +76,8 @@ fn broker(page: &mut Page, sample: &Sample, status: &Status) {
     page.value("shoal_set_aside_files{records=\"committed\"}", set_aside.map_or(0, |it| it.committed_files));
     page.value("shoal_set_aside_files{records=\"unconfirmed\"}", set_aside.map_or(0, |it| it.unconfirmed_files));
     page.gauge("shoal_stalled_seconds", "For how long some of its work has been late.", sample.stall.map_or(0.0, |stall| stall.lasted.as_secs_f64()));
+    page.gauge("shoal_date_agreed", "Whether it knows a date on which most voters' clocks agree.", flag(sample.clock_ahead_ms.is_some()));
+    page.gauge("shoal_clock_ahead_seconds", "How far its wall clock is ahead of that date, or 0 without one.", sample.clock_ahead_ms.unwrap_or(0) as f64 / 1e3);
     page.gauge("shoal_client_connections", "Open connections from clients.", sample.load.connections);
     page.gauge("shoal_producer_state_bytes", "Its memory for recognising producers' retries.", sample.load.producer_state_bytes);
     page.counter("shoal_evicted_producers_total", "Producers that a partition forgot early, for lack of that memory.", sample.load.evicted_producers);

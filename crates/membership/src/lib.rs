@@ -17,7 +17,10 @@
 //! sees. Whichever of them is the controller weighs that word (`jury`), so a new controller starts with
 //! the evidence in hand. Only a promise of time depends on any of this: a wrong verdict moves leaders,
 //! and loses nothing.
+//!
+//! The same datagrams let every broker compare its wall clock with the voters' (`clocks`).
 
+mod clocks;
 mod gossip;
 mod hints;
 mod jury;
@@ -33,6 +36,7 @@ use std::net::SocketAddr;
 
 use shoal_base::{BrokerId, Incarnation, Sender, Stall};
 
+pub use clocks::Comparison;
 pub use membership::Membership;
 pub use message::Message;
 

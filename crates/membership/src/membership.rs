@@ -6,6 +6,7 @@ use std::time::Duration;
 use shoal_base::{BrokerId, Moment, Now, Sender, Stall, earliest};
 use shoal_metadata::{Duty, Image};
 
+use crate::clocks::{Clocks, Comparison};
 use crate::gossip::Gossip;
 use crate::hints::Hints;
 use crate::message::{Body, IDS_PER_MESSAGE, Outbox};
@@ -28,6 +29,7 @@ pub struct Membership {
     gossip: Option<Gossip>,
     witness: Option<Witness>,
     hints: Hints,
+    clocks: Clocks,
     /// What the next poll sends, and whom it reports lost.
     replies: Vec<(SocketAddr, Body)>,
     lost: Vec<BrokerId>,
@@ -47,6 +49,7 @@ impl Membership {
             gossip: None,
             witness: None,
             hints: Hints::default(),
+            clocks: Clocks::new(me, now),
             replies: Vec::new(),
             lost: Vec::new(),
             ahead: None,
@@ -63,6 +66,7 @@ impl Membership {
     ) {
         let before = std::mem::replace(&mut self.image, image.clone());
         voters.clone_into(&mut self.voters);
+        self.clocks.handle_roster(now.at, image, voters);
         if voters.contains(&self.me.id) {
             let witness = self.witness.get_or_insert_with(|| Witness::new(self.me, self.seed, now.at));
             witness.handle_roster(now.at, image, voters, controller);
@@ -120,6 +124,12 @@ impl Membership {
             (Body::Fenced(ids), None) if is_ahead => {
                 self.lost.extend(ids.into_iter().filter(|&id| self.image.is_live(id)));
             }
+            (Body::AskDate(echo), _) if self.replies.len() < MOST_REPLIES => {
+                self.replies.push((from.address, Body::Date { echo, unix_ms: now.unix_ms }));
+            }
+            (Body::Date { echo, unix_ms }, _) if echo.incarnation == mine => {
+                self.clocks.handle_answer(now, from.id, echo.at, unix_ms);
+            }
             // Meant for an earlier run of ours, or for a role that we do not have.
             _ => {}
         }
@@ -169,6 +179,15 @@ impl Membership {
         self.witness.as_ref().is_some_and(Witness::doubts_a_rack)
     }
 
+    /// Whether comparing the clocks now would say much more than it last did.
+    pub fn has_news_of_clocks(&self) -> bool {
+        self.clocks.has_news()
+    }
+
+    pub fn compare_clocks(&mut self, now: Now) -> Comparison {
+        self.clocks.compare(now, self.image.broker(self.me.id))
+    }
+
     pub fn poll(&mut self, now: Now, outputs: &mut Vec<Output>) {
         let outbox = &mut Outbox { index: self.image.index, outputs };
         self.replies.drain(..).for_each(|(to, body)| outbox.send(to, body));
@@ -192,10 +211,12 @@ impl Membership {
         if let Some(witness) = &mut self.witness {
             witness.poll(now.at, outbox);
         }
+        self.clocks.poll(now.at, outbox);
     }
 
     pub fn deadline(&self) -> Option<Moment> {
         let gossip = self.gossip.as_ref().and_then(Gossip::deadline);
-        earliest([gossip, self.hints.deadline(), self.witness.as_ref().map(Witness::deadline)])
+        let witness = self.witness.as_ref().map(Witness::deadline);
+        earliest([gossip, self.hints.deadline(), witness, self.clocks.deadline()])
     }
 }

@@ -41,6 +41,12 @@ pub enum Body {
     },
     /// These have just been fenced, so do not wait for them to pass that on.
     Fenced(Vec<BrokerId>),
+    /// What does your wall clock read?
+    AskDate(Reading),
+    Date {
+        echo: Reading,
+        unix_ms: i64,
+    },
 }
 
 /// A clock reading, which only the process that took it can read. Whatever echoes it is younger.

@@ -69,6 +69,18 @@ impl Duty {
     }
 }
 
+/// How a broker's wall clock compares with the voters'. It is on record for operators, and decides nothing.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum ClockState {
+    /// Or there is no other clock to compare it with.
+    Right,
+    Wrong {
+        ahead_ms: i64,
+    },
+    /// Enough voters answer, but no majority of them agrees on the date.
+    Disputed,
+}
+
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Broker {
     pub registration: Registration,
@@ -81,6 +93,7 @@ pub struct Broker {
     pub echo: u64,
     /// As it last reported. This outlasts restarts.
     pub set_aside: SetAside,
+    pub clock: ClockState,
 }
 
 impl Broker {

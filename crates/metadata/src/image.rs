@@ -7,7 +7,9 @@ use serde::{Deserialize, Serialize};
 use shoal_base::{BrokerId, ClusterId, Incarnation, PartitionId, TopicId};
 use uuid::Uuid;
 
-use crate::{Access, Broker, Delta, Duty, Event, Lineage, Losses, Partition, Record, Settings, Topic};
+use crate::{
+    Access, Broker, ClockState, Delta, Duty, Event, Lineage, Losses, Partition, Record, Settings, Topic,
+};
 
 const EVENTS_KEPT: usize = 500;
 const DELETED_TOPICS_KEPT: usize = 1000;
@@ -150,8 +152,8 @@ impl Image {
                 let set_aside = self.broker(id).map(|before| before.set_aside.clone()).unwrap_or_default();
                 self.registrations += 1;
                 let ordinal = self.registrations;
-                let (registration, duty) = (*registration, Duty::Serving);
-                let broker = Broker { registration, ordinal, duty, draining, echo: 0, set_aside };
+                let (registration, duty, clock) = (*registration, Duty::Serving, ClockState::Right);
+                let broker = Broker { registration, ordinal, duty, draining, echo: 0, set_aside, clock };
                 self.brokers.insert(id, Arc::new(broker));
                 delta.brokers.push(id);
             }
@@ -164,6 +166,7 @@ impl Image {
                 delta.brokers.push(id);
             }
             Record::Echoed(id, echo) => self.edit_broker(id, |broker| broker.echo = echo),
+            Record::ClockCompared(id, clock) => self.edit_broker(id, |broker| broker.clock = clock),
             Record::BrokerRemoved(id) => {
                 self.brokers.remove(&id);
                 delta.brokers.push(id);
@@ -206,13 +209,18 @@ impl Image {
                 });
             }
             Record::FloorRaised(id, floor) => {
-                self.edit_topic(id.topic, |topic| _ = topic.floors.insert(id.index, floor));
+                self.edit_topic(id.topic, |topic| topic.raise_floor(id.index, floor));
                 delta.partitions.push(id);
             }
             Record::PartitionsPinned(id, indexes) => {
                 self.edit_topic(id, |topic| topic.pinned.extend(indexes))
             }
-            Record::SettingsChanged(settings) => self.settings = settings.into(),
+            Record::SettingsChanged(settings) => {
+                if settings.retention_grace != self.settings.retention_grace {
+                    delta.topics.extend(self.topics.keys());
+                }
+                self.settings = settings.into();
+            }
             Record::EventTimed(number, took) => {
                 let position = number.checked_sub(self.first_event());
                 if let Some(event) = position.and_then(|position| self.events.get_mut(position as usize)) {

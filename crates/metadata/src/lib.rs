@@ -21,7 +21,7 @@ mod waiting;
 pub mod words;
 
 pub use access::{Access, Acl, AclFilter, NameFilter, Operation, ResourceKind, Rule};
-pub use broker::{Broker, Duty, Endpoint, Registration};
+pub use broker::{Broker, ClockState, Duty, Endpoint, Registration};
 pub use config::{ConfigKey, ConfigKind, Settings, TopicConfig};
 pub use delta::Delta;
 pub use event::Event;
@@ -34,4 +34,4 @@ pub use request::{
     Admin, InSyncProposal, LogReport, NewPartitions, QuorumStatus, Refusal, RefusalKind, Reply, Request,
     VoterStatus,
 };
-pub use topic::Topic;
+pub use topic::{Floor, Topic};

@@ -6,10 +6,12 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use shoal_auth::{Credential, Hash};
-use shoal_base::{BrokerId, Offset, PartitionId, TopicId};
+use shoal_base::{BrokerId, PartitionId, TopicId};
 use uuid::Uuid;
 
-use crate::{Acl, Duty, Event, Lineage, Partition, Registration, SetAside, Settings, TopicConfig};
+use crate::{
+    Acl, ClockState, Duty, Event, Floor, Lineage, Partition, Registration, SetAside, Settings, TopicConfig,
+};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Record {
@@ -27,7 +29,7 @@ pub enum Record {
     TopicDeleted(TopicId),
     PartitionsAdded(TopicId, Vec<Partition>),
     PartitionChanged(PartitionId, Partition),
-    FloorRaised(PartitionId, Offset),
+    FloorRaised(PartitionId, Floor),
     SettingsChanged(Box<Settings>),
     Noted(Event),
     PartitionsPinned(TopicId, Range<u32>),
@@ -48,4 +50,5 @@ pub enum Record {
     LossRaised(Event),
     /// An operator has seen this many losses, counted from the founding.
     LossesAcknowledged(u64),
+    ClockCompared(BrokerId, ClockState),
 }

@@ -11,7 +11,7 @@ use shoal_auth::{Credential, Hash};
 use shoal_base::{BrokerId, Incarnation, LeaderEpoch, Offset, PartitionId, TopicId};
 use smallvec::SmallVec;
 
-use crate::{Acl, AclFilter, Registration, SetAside};
+use crate::{Acl, AclFilter, ClockState, Floor, Registration, SetAside};
 
 /// All but `Register` count only from the sender's current incarnation.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -35,6 +35,8 @@ pub enum Request {
     /// Commit this number. An image that shows it has every decision from before the sender chose it.
     Echo(u64),
     ReportSetAside(SetAside),
+    /// The sender's wall clock is no longer what the image says of it.
+    ReportClock(ClockState),
 }
 
 /// A leader's wish for a new in-sync set, whose members it vouches for.
@@ -56,6 +58,7 @@ pub struct LogReport {
     pub epoch: LeaderEpoch,
     /// The last epoch whose start this log has reached.
     pub stamp: Option<LeaderEpoch>,
+    pub start: Offset,
     pub end: Offset,
 }
 
@@ -106,7 +109,7 @@ pub enum Admin {
     /// From the partition's leader, who has checked the offset against its high watermark.
     DeleteRecords {
         partition: PartitionId,
-        before: Offset,
+        floor: Floor,
     },
     /// `None` cancels a reassignment.
     Reassign {

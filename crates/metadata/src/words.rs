@@ -43,3 +43,13 @@ pub fn partitions(image: &Image, ids: &[PartitionId]) -> String {
         n => format!("{topic}-{} and {}", first.index, count(n - 1, "more partition")),
     }
 }
+
+/// "8 days ahead", "40 seconds behind".
+pub fn clock_error(ahead_ms: i64) -> String {
+    const UNITS: [(u64, &str); 3] = [(86_400, "days"), (3600, "hours"), (60, "minutes")];
+    let seconds = ahead_ms.unsigned_abs() as f64 / 1000.0;
+    let (unit, name) =
+        UNITS.into_iter().find(|&(unit, _)| seconds >= 2.0 * unit as f64).unwrap_or((1, "seconds"));
+    let side = if ahead_ms > 0 { "ahead" } else { "behind" };
+    format!("{} {name} {side}", number((seconds / unit as f64).round() as usize))
+}

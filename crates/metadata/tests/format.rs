@@ -9,8 +9,8 @@ use expect_test::expect;
 use shoal_auth::{Credential, Hash};
 use shoal_base::{BrokerId, Incarnation, LeaderEpoch, PartitionId, TopicId, crc32c, decode, encode};
 use shoal_metadata::{
-    Acl, Delta, Duty, Endpoint, Event, Image, Lineage, Operation, Partition, Record, Registration,
-    ResourceKind, Rule, SetAside, Settings, TopicConfig,
+    Acl, ClockState, Delta, Duty, Endpoint, Event, Floor, Image, Lineage, Operation, Partition, Record,
+    Registration, ResourceKind, Rule, SetAside, Settings, TopicConfig,
 };
 use uuid::Uuid;
 
@@ -53,7 +53,7 @@ fn one_of_each_kind() -> Vec<Record> {
         Record::TopicDeleted(TopicId(8)),
         Record::PartitionsAdded(topic, vec![Partition::new([broker])]),
         Record::PartitionChanged(id, Partition { version: 9, ..Partition::new([broker, BrokerId(5)]) }),
-        Record::FloorRaised(id, 10),
+        Record::FloorRaised(id, Floor { offset: 10, epoch: LeaderEpoch(15) }),
         Record::SettingsChanged(Settings::parse(given("num.partitions", "11")).unwrap().into()),
         Record::Noted(Event::new(12, "news".into())),
         Record::PartitionsPinned(topic, 0..1),
@@ -70,6 +70,7 @@ fn one_of_each_kind() -> Vec<Record> {
         Record::SetAsideChanged(broker, set_aside.into()),
         Record::LossRaised(Event::of_trouble(19, "loss".into())),
         Record::LossesAcknowledged(0),
+        Record::ClockCompared(broker, ClockState::Wrong { ahead_ms: -16 }),
     ]
 }
 
@@ -93,7 +94,7 @@ fn records_and_images_keep_their_bytes() {
         kind 6: 12777e2f
         kind 7: a900afa8
         kind 8: 3d144a88
-        kind 9: fbcd80e4
+        kind 9: ca0ad99c
         kind 10: 2e0a14a9
         kind 11: 3ffc1625
         kind 12: 7805c8dc
@@ -106,7 +107,8 @@ fn records_and_images_keep_their_bytes() {
         kind 19: d53983c4
         kind 20: 4b85742d
         kind 21: 938c7ff8
-        image: e3f908e3
+        kind 22: 77c6d9b9
+        image: 9fa22bc7
     "#]]
     .assert_eq(&checksums);
 }

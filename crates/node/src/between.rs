@@ -1,7 +1,7 @@
 //! What the two planes of one broker tell each other, in order.
 
 use shoal_api::Troubles;
-use shoal_base::{BrokerId, DiskId};
+use shoal_base::{BrokerId, Date, DiskId};
 use shoal_metadata::{Admin, Delta, Image, QuorumStatus, Reply, Request};
 use shoal_storage::Health;
 use shoal_view::Load;
@@ -11,6 +11,8 @@ pub enum ToData {
     Image(Box<Image>, Delta),
     Quorum(QuorumStatus),
     AdminReply(u64, Reply),
+    /// Comes before the first image, and at least with every checkup.
+    Date(Date),
     /// Asks whether the data thread and its disk still work, and tells it what the control thread knows.
     Checkup(Troubles),
 }

@@ -113,6 +113,7 @@ impl DataPlane {
                 api.handle_quorum(status);
             }
             DataInput::Control(ToData::AdminReply(token, reply)) => api.handle_admin_reply(token, reply),
+            DataInput::Control(ToData::Date(date)) => replicas.handle_date(date),
             DataInput::Control(ToData::Checkup(troubles)) => {
                 replicas.sound(now);
                 replicas.review_removed(now);

@@ -1,15 +1,21 @@
 //! What a producer's batch must be before it may enter a log. Every consumer will have to read it, and
 //! offsets stay dense only if its header tells the truth.
 
+use std::ops::RangeInclusive;
+
 use shoal_base::{BatchError, BatchHeader, NewBatch};
 
 use crate::{Allowance, Codec, RecordError, Records};
+
+const NO_TIMESTAMP: i64 = -1;
 
 #[derive(Clone, Debug)]
 pub struct Validated {
     pub batch: NewBatch,
     /// A compacted topic takes no record without a key.
     pub all_keyed: bool,
+    /// From the earliest to the latest of its records' timestamps. It is empty if no record has one.
+    pub timestamps: RangeInclusive<i64>,
 }
 
 /// Checks and copies the one batch that `bytes` must be. What it decompresses comes out of `allowance`.
@@ -22,15 +28,16 @@ pub fn validate(bytes: &[u8], allowance: &mut Allowance<'_>) -> Result<Validated
     let mut records = Records::within(bytes, *allowance)?;
     let survey = survey(batch.header(), &mut records);
     allowance.bytes = allowance.bytes.saturating_sub(records.inflated());
-    let (max_timestamp, all_keyed) = survey.map_err(|error| match error {
+    let (timestamps, all_keyed) = survey.map_err(|error| match error {
         RecordError::Compression if (allowance.is_overdue)() => RecordError::TooSlow,
         error => error,
     })?;
+    let max_timestamp = NO_TIMESTAMP.max(*timestamps.end());
     // Some clients leave this field out. Kafka fills it in too, as retention and look-ups depend on it.
     if max_timestamp != batch.header().max_timestamp() {
         batch.set_max_timestamp(max_timestamp);
     }
-    Ok(Validated { batch, all_keyed })
+    Ok(Validated { batch, all_keyed, timestamps })
 }
 
 fn check_header(header: BatchHeader<'_>) -> Result<(), RecordError> {
@@ -48,16 +55,22 @@ fn check_header(header: BatchHeader<'_>) -> Result<(), RecordError> {
     Ok(())
 }
 
-/// The latest timestamp, and whether every record has a key.
-fn survey(header: BatchHeader<'_>, records: &mut Records<'_>) -> Result<(i64, bool), RecordError> {
-    let (mut expected, mut max_timestamp, mut all_keyed) = (header.base_offset(), -1, true);
+/// The range of the timestamps, and whether every record has a key.
+fn survey(
+    header: BatchHeader<'_>,
+    records: &mut Records<'_>,
+) -> Result<(RangeInclusive<i64>, bool), RecordError> {
+    let (mut expected, mut all_keyed) = (header.base_offset(), true);
+    let (mut earliest, mut latest) = (i64::MAX, i64::MIN);
     while let Some(record) = records.next_record()? {
         if record.offset != expected {
             return Err(BatchError::Offsets.into());
         }
         expected += 1;
-        max_timestamp = max_timestamp.max(record.timestamp);
+        if record.timestamp != NO_TIMESTAMP {
+            (earliest, latest) = (earliest.min(record.timestamp), latest.max(record.timestamp));
+        }
         all_keyed &= record.key.is_some();
     }
-    Ok((max_timestamp, all_keyed))
+    Ok((earliest..=latest, all_keyed))
 }

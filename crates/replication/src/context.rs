@@ -41,6 +41,7 @@ pub struct Context {
 pub enum AfterSync {
     LeaderHolds(PartitionId, LeaderEpoch, Offset),
     FollowerHolds(BrokerId, Session, Offset),
+    FollowerDeleted(BrokerId, Session, Offset),
     Credit(LinkId, usize),
 }
 

@@ -1,12 +1,12 @@
 //! A replica that copies its leader's log.
 
 use shoal_base::{Batch, BrokerId, LeaderEpoch, Offset, PartitionId, mark};
-use shoal_storage::PastProducers;
+use shoal_storage::{Cutoffs, PastProducers};
 
 use crate::context::{AfterSync, Context};
 use crate::link::BadFrame;
-use crate::message::{FromFollower, FromLeader, Message, Session};
-use crate::safekeeping::{may_cut, may_discard, note_match};
+use crate::message::{FromFollower, FromLeader, Message, Position, Session};
+use crate::safekeeping::{delete_before, may_cut, may_discard, note_match};
 
 pub struct Follower {
     pub leader: BrokerId,
@@ -50,7 +50,8 @@ impl Follower {
         let opening = if cx.stopped_copying {
             FromFollower::Leave
         } else {
-            FromFollower::Follow { last_epoch: log.last_epoch(), end: log.end() }
+            let (start, end, purged) = (log.start(), log.end(), log.purged());
+            FromFollower::Follow(Position { last_epoch: log.last_epoch(), start, end, purged })
         };
         cx.links.send(self.leader, &Message::ToLeader(self.session, opening));
     }
@@ -58,13 +59,15 @@ impl Follower {
     pub fn handle(&mut self, cx: &mut Context, message: FromLeader) {
         let id = self.session.partition;
         let is_done = match message {
-            FromLeader::Begin { epoch_start } => {
+            FromLeader::Begin { epoch_start, cutoffs, purged } => {
+                cx.store.continue_from(id, cutoffs, purged);
                 self.epoch_start = Some(epoch_start);
                 note_match(cx, id, self.session.epoch);
                 return self.confirm_when_synced(cx);
             }
             FromLeader::Committed(high_watermark) => return self.commit(cx, high_watermark),
             FromLeader::CarryOn => return self.ask_for_batches(cx),
+            FromLeader::Delete(cutoffs) => return self.delete(cx, cutoffs),
             FromLeader::Diverged(theirs) => self.cut_back(cx, theirs),
             FromLeader::Restart { start: ..0, .. } => true,
             FromLeader::Restart { start, past } => restart(cx, id, start, past),
@@ -112,6 +115,17 @@ impl Follower {
         self.commit(cx, high_watermark);
         self.confirm_when_synced(cx);
         Ok(())
+    }
+
+    /// A follower whose disk is full takes no batches, and needs to delete more than any other.
+    fn delete(&self, cx: &mut Context, cutoffs: Cutoffs) {
+        let id = self.session.partition;
+        mark!("replication: a follower that takes no batches is told to delete", if self.epoch_start.is_none());
+        delete_before(cx, id, cutoffs.start);
+        if self.epoch_start.is_some() {
+            cx.store.purge_before(id, cutoffs.purge);
+        }
+        cx.after_sync(AfterSync::FollowerDeleted(self.leader, self.session, cutoffs.start));
     }
 
     fn commit(&self, cx: &mut Context, high_watermark: Offset) {

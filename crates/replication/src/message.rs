@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 use shoal_base::{BrokerId, ClusterId, Incarnation, LeaderEpoch, Offset, PartitionId};
-use shoal_storage::PastProducers;
+use shoal_storage::{Cutoffs, PastProducers};
 
 #[derive(Debug, Serialize, Deserialize)]
 pub enum Message {
@@ -51,19 +51,31 @@ pub struct Session {
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub enum FromFollower {
     /// Opens a session.
-    Follow { last_epoch: Option<LeaderEpoch>, end: Offset },
+    Follow(Position),
     /// Opens a session only to ask leave to cut a damaged log.
     Damaged,
     /// The log is synced this far, and so is its stamp of this epoch.
     Synced(Offset),
     /// Send no more.
     Leave,
+    /// Answers `Delete`: the log holds nothing before this start, and that is synced.
+    Deleted(Offset),
+}
+
+/// What a leader must know of a follower's log, to tell whether it can be continued.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Position {
+    pub last_epoch: Option<LeaderEpoch>,
+    pub start: Offset,
+    pub end: Offset,
+    /// See [`Log::purged`](shoal_storage::Log::purged).
+    pub purged: Offset,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum FromLeader {
-    /// Your log is a prefix of mine. Batches follow.
-    Begin { epoch_start: Offset },
+    /// Your log is a prefix of mine. Batches follow, from a log that is cut off and purged this far.
+    Begin { epoch_start: Offset, cutoffs: Cutoffs, purged: Offset },
     /// It is not. This is my newest epoch that is not after your last, and where it ends.
     Diverged(Option<(LeaderEpoch, Offset)>),
     /// I no longer hold what you would need: start afresh here.
@@ -74,6 +86,8 @@ pub enum FromLeader {
     Committed(Offset),
     /// Nobody can take your place yet: keep the damaged log, and follow from its end in this session.
     CarryOn,
+    /// This much of the log is to go. It is also said in a session that carries no batches.
+    Delete(Cutoffs),
 }
 
 impl FromLeader {

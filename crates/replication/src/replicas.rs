@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use rustc_hash::FxHashMap;
-use shoal_base::{BrokerId, Moment, Now, PartitionId, Sender, earliest, mark};
+use shoal_base::{BrokerId, Date, Moment, Now, PartitionId, Sender, Timekeeper, earliest, mark};
 use shoal_metadata::Image;
 use shoal_storage::{self as storage, Done, Health, Job, ProducerUsage, Store};
 
@@ -89,6 +89,16 @@ impl Replicas {
         if self.cx.controller != controller {
             (self.cx.controller, self.cx.controller_since) = (controller, now.at);
         }
+    }
+
+    /// To be called about twice a second, with what the brokers' clocks say together.
+    pub fn handle_date(&mut self, date: Date) {
+        self.cx.store.set_date(date);
+    }
+
+    /// The time that decides what is old, and which timestamps are believable.
+    pub fn timekeeper(&self) -> &Timekeeper {
+        self.cx.store.timekeeper()
     }
 
     pub fn handle_disk(&mut self, now: Now, done: Done) {
@@ -190,6 +200,9 @@ impl Replicas {
                     }
                     _ => {}
                 },
+                AfterSync::FollowerDeleted(leader, session, start) => {
+                    cx.links.send(leader, &Message::ToLeader(session, FromFollower::Deleted(start)));
+                }
                 AfterSync::Credit(link, bytes) => self.credits.push((link, bytes)),
             }
         }
@@ -199,6 +212,12 @@ impl Replicas {
         while let Some(notice) = self.cx.store.next_notice() {
             let id = match notice {
                 storage::Notice::Loaded(id) => id,
+                storage::Notice::Expired(id, cutoffs) => {
+                    if let Some(Role::Leader(leader)) = self.roles.get_mut(&id) {
+                        leader.handle_expired(&mut self.cx, cutoffs);
+                    }
+                    continue;
+                }
                 storage::Notice::SetAside(id) => {
                     self.handle_set_aside(id);
                     continue;

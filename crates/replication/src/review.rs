@@ -71,7 +71,13 @@ impl Replicas {
                     let yields = self.damaged.get(&id).is_some_and(|damage| damage.yields);
                     let (stamp, end) =
                         if yields { (None, LogReport::YIELDS) } else { (log.stamp(), log.end()) };
-                    asks.reports.push(LogReport { partition: id, epoch: *epoch, stamp, end });
+                    asks.reports.push(LogReport {
+                        partition: id,
+                        epoch: *epoch,
+                        stamp,
+                        start: log.start(),
+                        end,
+                    });
                 }
                 true
             }

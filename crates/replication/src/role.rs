@@ -1,6 +1,6 @@
 //! What this broker is to each of its partitions, as the metadata dictates.
 
-use shoal_base::{BrokerId, LeaderEpoch, Now, PartitionId};
+use shoal_base::{BrokerId, LeaderEpoch, Now, PartitionId, Retention};
 use shoal_metadata::{Delta, Image, Partition, Topic};
 use shoal_storage::{Label, Ticket};
 
@@ -8,7 +8,7 @@ use crate::Replicas;
 use crate::context::{Asked, Context};
 use crate::follower::Follower;
 use crate::leader::Leader;
-use crate::safekeeping::is_of_another_topic;
+use crate::safekeeping::{delete_before, is_of_another_topic};
 
 pub enum Role {
     Leader(Box<Leader>),
@@ -116,12 +116,14 @@ impl Replicas {
         self.removed_at.remove(&id);
 
         let cx = &mut self.cx;
-        cx.store.open(id, topic.config.retention);
+        cx.store.open(id, Retention { grace: image.settings().retention_grace, ..topic.config.retention });
         if cx.log(id).label().is_none() {
             cx.store.label(id, Label { uuid: topic.uuid, name: topic.name.clone() });
         }
-        if let Some(&floor) = topic.floors.get(&id.index) {
-            cx.store.raise_start(id, floor);
+        for floor in topic.floors_of(id.index) {
+            if let Some((_, epoch_end)) = cx.log(id).end_of_epoch(floor.epoch) {
+                delete_before(cx, id, floor.offset.min(epoch_end));
+            }
         }
         if cx.log(id).is_damaged() {
             self.damaged.entry(id).or_default();

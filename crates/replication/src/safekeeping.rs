@@ -50,6 +50,13 @@ pub fn may_discard(cx: &mut Context, id: PartitionId, from: Offset) -> bool {
     cx.store.set_aside(id, from, certainty(log, from))
 }
 
+/// Raises the log's start, but not over records that a later leader's offsets may not stand for. Those are
+/// dealt with when the two logs are compared.
+pub fn delete_before(cx: &mut Context, id: PartitionId, start: Offset) {
+    let doubtful_from = doubtful_from(&cx.image, id, cx.log(id));
+    cx.store.raise_start(id, doubtful_from.map_or(start, |doubtful| doubtful.min(start)));
+}
+
 /// The leader has all that the log holds, so no earlier election casts doubt on it any more.
 pub fn note_match(cx: &mut Context, id: PartitionId, epoch: LeaderEpoch) {
     if doubtful_from(&cx.image, id, cx.log(id)).is_some() {

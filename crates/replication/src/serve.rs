@@ -100,6 +100,15 @@ impl Replicas {
         (leader != self.cx.me.id || self.leading(id).is_ok()).then_some((leader, epoch))
     }
 
+    pub fn log(&self, id: PartitionId) -> Option<&Log> {
+        self.roles.contains_key(&id).then(|| self.cx.log(id))
+    }
+
+    /// Whether every change to every log has reached the disk.
+    pub fn is_synced(&self) -> bool {
+        self.cx.store.synced() == self.cx.store.written()
+    }
+
     pub fn logs(&self) -> impl Iterator<Item = (PartitionId, &Log)> {
         self.roles.keys().map(|&id| (id, self.cx.log(id)))
     }

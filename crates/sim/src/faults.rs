@@ -128,7 +128,7 @@ impl Sim {
         info!("* b{broker}'s wall clock is off by {error_ms} ms");
         let world = &mut *self.world();
         world.machine_mut(broker).clock.wall_error_ms = error_ms;
-        world.checks.ledger.clocks.note_error(error_ms);
+        world.checks.ledger.clocks.note_error(broker, error_ms);
     }
 
     pub fn slow_disk(&self, broker: BrokerId, drive: Drive, slowness: Duration) {
@@ -237,12 +237,19 @@ impl Sim {
         self.repair_disk(broker, drive);
     }
 
-    /// Undoes every fault, and starts every broker that is down, stopping, or has seen a sync fail.
+    /// Undoes every fault, and starts every broker that is down, stopping, or has seen a sync fail. One wall
+    /// clock is left wrong, if there is another to compare it with.
     pub fn heal(&self) {
         let all = self.brokers();
         info!("* everything is healed");
         self.set_cut(&all, &all, false);
         self.world().network.weather = Weather::default();
+        let is_wrong = |&broker: &BrokerId| self.world().machine(broker).clock.wall_error_ms != 0;
+        let wrong: Vec<_> = all.iter().copied().filter(is_wrong).collect();
+        wrong
+            .iter()
+            .skip(usize::from(all.len() > 1))
+            .for_each(|&broker| self.set_wall_clock_error(broker, 0));
         for broker in all {
             Drive::BOTH.iter().for_each(|&drive| self.repair_disk(broker, drive));
             self.resume(broker);

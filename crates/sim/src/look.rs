@@ -8,7 +8,10 @@ use crate::{Sim, TopicPartition};
 /// One replica's log, synced or not.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Extent {
+    pub start: Offset,
     pub end: Offset,
+    /// Tombstones before this may be missing.
+    pub purged: Offset,
     pub committed: Offset,
     pub last_epoch: Option<LeaderEpoch>,
     pub stamp: Option<LeaderEpoch>,
@@ -35,9 +38,9 @@ impl Sim {
     pub fn log_of(&self, broker: BrokerId, partition: &TopicPartition) -> Option<Extent> {
         let world = self.world();
         let id = world.id_of(partition)?;
-        let (_, log) = world.process(broker)?.data.replicas().logs().find(|(held, _)| *held == id)?;
-        let (end, committed) = (log.end(), log.committed());
-        Some(Extent { end, committed, last_epoch: log.last_epoch(), stamp: log.stamp() })
+        let log = world.process(broker)?.data.replicas().log(id)?;
+        let (start, end, purged, committed) = (log.start(), log.end(), log.purged(), log.committed());
+        Some(Extent { start, end, purged, committed, last_epoch: log.last_epoch(), stamp: log.stamp() })
     }
 
     pub fn belief_of(&self, broker: BrokerId) -> Belief {

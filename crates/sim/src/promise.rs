@@ -8,6 +8,8 @@ pub(crate) enum Promise {
     Offsets,
     /// A producer's records are there once each, and in order.
     Idempotence,
+    /// Nothing that was deleted returns, and what has expired goes.
+    Deletion,
     /// A group's committed offset never goes back, and an acknowledged one is never lost.
     Commits,
     /// A partition has one owner in a group, and a member that keeps its time-outs keeps its place.

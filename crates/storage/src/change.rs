@@ -1,7 +1,7 @@
 //! What the journal records. A live store and a recovering one apply the very same changes.
 
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
-use shoal_base::{Batch, LeaderEpoch, Offset, PartitionId};
+use shoal_base::{Batch, ClusterTime, LeaderEpoch, Offset, PartitionId};
 
 use crate::log::{Label, PastProducers};
 
@@ -12,7 +12,7 @@ pub(crate) enum Change {
     /// `committed` rides along, so that recovery knows nearly all of it at no cost. The batch comes last,
     /// which is how it is found in a shared frame.
     Append {
-        unix_ms: i64,
+        arrived: ClusterTime,
         committed: Offset,
         batch: Stored,
     },
@@ -30,9 +30,22 @@ pub(crate) enum Change {
     Match(LeaderEpoch),
     /// The high watermark, when no batch is there to carry it.
     Commit(Offset),
+    /// Sets [`Log::purged`](crate::Log::purged).
+    Purged(Offset),
+    /// The store's uptime had come this far. It changes no log.
+    Uptime(u64),
 }
 
 impl Change {
+    /// The store's uptime was at least this when the change was made.
+    pub fn uptime_ms(&self) -> u64 {
+        match self {
+            Self::Append { arrived, .. } => arrived.uptime_ms,
+            Self::Uptime(uptime_ms) => *uptime_ms,
+            _ => 0,
+        }
+    }
+
     /// Roughly what it takes to hold this in memory.
     pub fn weight(&self) -> u64 {
         let carried = match self {

@@ -23,6 +23,7 @@ pub(crate) struct Checkpoint {
     pub replay_from: Mark,
     pub next_file: u64,
     pub producer_budget: u64,
+    pub uptime_ms: u64,
     pub logs: Vec<(PartitionId, SavedLog)>,
 }
 
@@ -33,6 +34,7 @@ impl Checkpoint {
         replay_from: Mark::FIRST,
         next_file: 0,
         producer_budget: u64::MAX,
+        uptime_ms: 0,
         logs: Vec::new(),
     };
 

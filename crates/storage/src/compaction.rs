@@ -26,7 +26,7 @@ pub(crate) struct Plan {
     pub start: Offset,
     /// No two records before this share a key.
     pub cleaned: Offset,
-    /// Tombstones before this have lived long enough.
+    /// Tombstones before this go, as far as the pass gets with removing the values that they replaced.
     pub horizon: Offset,
     /// In order, the base offsets of batches that a new replica needs to know their producers.
     pub pinned: Vec<Offset>,
@@ -80,27 +80,28 @@ impl Pass {
     }
 
     fn advance(&mut self, disk: &dyn Disk) -> Result<(), Stop> {
-        let batches = self.read_slice(disk)?;
+        let input = self.plan.inputs.iter().find(|input| input.end > self.cursor).copied();
+        let batches = input.map_or(Ok(Vec::new()), |input| self.read_slice(disk, input))?;
         let end = self.plan.inputs.last().expect("a pass has inputs").end;
         if self.noted_until.is_some() {
-            self.copy(disk, &batches, self.cursor >= end).map_err(Stop::Trouble)?;
+            if let Some(input) = input {
+                self.copy(disk, &input, &batches, self.cursor >= end).map_err(Stop::Trouble)?;
+            }
             return if self.cursor >= end { Err(Stop::Finished) } else { Ok(()) };
         }
         batches.iter().for_each(|batch| self.note_keys(batch));
         if self.cursor >= end || self.latest_weight >= self.limits.keys {
             let needed = self.plan.inputs.partition_point(|input| input.end < self.cursor) + 1;
             self.plan.inputs.truncate(needed);
+            self.plan.horizon = self.plan.horizon.min(self.cursor);
             self.noted_until = Some(mem::replace(&mut self.cursor, self.plan.start));
         }
         Ok(())
     }
 
     /// The next batches of one input.
-    fn read_slice(&mut self, disk: &dyn Disk) -> Result<Vec<Batch>, Stop> {
+    fn read_slice(&mut self, disk: &dyn Disk, input: Segment) -> Result<Vec<Batch>, Stop> {
         let (mut batches, mut bytes) = (Vec::new(), 0);
-        let Some(&input) = self.plan.inputs.iter().find(|input| input.end > self.cursor) else {
-            return Ok(batches);
-        };
         let stop = |error| match error {
             ScanError::Damaged(at) => Stop::Damaged(input.file, at),
             ScanError::Passing(error) => Stop::Trouble(Trouble::Passing(error)),
@@ -140,11 +141,18 @@ impl Pass {
         if self.latest.get(key).is_some_and(|&latest| latest > record.offset) {
             return false;
         }
-        self.kept_new_tombstone |= record.value.is_none() && record.offset >= self.plan.cleaned;
+        self.kept_new_tombstone |=
+            record.value.is_none() && record.offset >= self.plan.cleaned.max(self.plan.horizon);
         record.value.is_some() || record.offset >= self.plan.horizon
     }
 
-    fn copy(&mut self, disk: &dyn Disk, batches: &[Batch], is_last_slice: bool) -> Result<(), Trouble> {
+    fn copy(
+        &mut self,
+        disk: &dyn Disk,
+        input: &Segment,
+        batches: &[Batch],
+        is_last_slice: bool,
+    ) -> Result<(), Trouble> {
         let mut piece: Option<Piece> = None;
         for (at, batch) in batches.iter().enumerate() {
             // Records that cannot be decoded cannot be judged, and so stay.
@@ -164,13 +172,13 @@ impl Pass {
             }
             if piece.is_none() && self.outputs.last().is_none_or(|last| last.size >= self.plan.segment_bytes)
             {
-                let created_ms = self.plan.inputs.iter().map(|input| input.created_ms).max().unwrap_or(0);
                 let file = self.spare_file.take().expect("each slice comes with one");
-                self.outputs.push(Segment::new(file, base, created_ms));
+                self.outputs.push(Segment::new(file, base, input.created));
             }
             let output = self.outputs.last_mut().expect("one was just made if need be");
             let piece = piece.get_or_insert_with(|| output.begin_piece());
             output.push(batch, None, piece, self.limits.index_interval);
+            output.arrived = input.arrived;
         }
         piece.map_or(Ok(()), |piece| piece.write(disk, &mut Vec::new(), true))
     }

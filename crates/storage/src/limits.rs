@@ -41,6 +41,8 @@ pub struct Limits {
     pub(crate) slice: u64,
     /// Memory for the producer state of one log. See [`crate::Store::set_producer_budget`] for that of all.
     pub(crate) producers_of_a_log: u64,
+    /// How long a segment that lies mostly before its log's start is left, before the rest of it is copied.
+    pub(crate) trim_delay: Duration,
     /// From the end of one scrub to the start of the next.
     pub(crate) scrub_pause: Duration,
     /// Free space, beyond what the store has reserved or may yet write, below which the disk counts as full.
@@ -67,6 +69,7 @@ impl Default for Limits {
             keys: 16 * MB,
             slice: MB,
             producers_of_a_log: 16 * MB,
+            trim_delay: Duration::from_secs(60),
             scrub_pause: Duration::from_secs(3600),
             margin: 8 * MB,
         }
@@ -94,6 +97,7 @@ impl Limits {
             keys: 512,
             slice: 512,
             producers_of_a_log: 64 * KB,
+            trim_delay: Duration::from_secs(3),
             scrub_pause: Duration::from_secs(8),
             margin: 32 * KB,
         }

@@ -27,6 +27,8 @@ pub fn verdict(from: Viewpoint<'_>, partitions: Counts, brokers: &[BrokerStatus]
         (Health::Degraded, "Every partition takes writes, but acknowledged records may be lost.".to_owned())
     } else if partitions.short > 0 || brokers.iter().any(is_ailing) {
         (Health::Degraded, "Every partition takes writes, but with less to spare.".to_owned())
+    } else if brokers.iter().any(|broker| broker.clock_ahead_ms.is_some() || broker.clock_disputed) {
+        (Health::Degraded, "Every partition takes writes, but the brokers' clocks disagree.".to_owned())
     } else {
         (Health::Healthy, "Every partition takes writes, and has all its copies.".to_owned())
     }
@@ -193,6 +195,15 @@ pub fn list(from: Viewpoint<'_>, partitions: Counts, brokers: &[BrokerStatus]) -
             "`shoal losses` counts the files, and `shoal losses read` prints one. They stay until you remove them.",
         );
     }
+    if let Some(what) = wrong_clocks(brokers) {
+        found(what, "Set it right. Meanwhile retention and timestamps go by the other brokers' clocks.");
+    }
+    if brokers.iter().any(|broker| broker.clock_disputed) {
+        found(
+            "no majority of the voters' clocks agree on the date".to_owned(),
+            "Set them right. Meanwhile nothing is deleted early: records age only while their broker runs.",
+        );
+    }
     if let Some(who) = subject(brokers, |broker| broker.draining && broker.copies > 0) {
         found(format!("{who} being drained"), "`shoal drain ID` shows how far it has come.");
     }
@@ -220,6 +231,19 @@ fn voters_that_may_only_be_cut_off(from: Viewpoint<'_>) -> Option<Vec<BrokerId>>
         (voters().filter(|id| from.image.is_live(*id)), Vec::from_iter(voters().filter(is_fenced)));
     let is_bare_majority = live.count() == voters().count() / 2 + 1;
     (is_bare_majority && from.quorum.anchors.is_empty() && !fenced.is_empty()).then_some(fenced)
+}
+
+/// Names the clock that is furthest off, and the other brokers whose clocks are wrong.
+fn wrong_clocks(brokers: &[BrokerStatus]) -> Option<String> {
+    let wrong = brokers.iter().filter_map(|broker| Some((BrokerId(broker.id), broker.clock_ahead_ms?)));
+    let (worst, ahead_ms) = wrong.clone().max_by_key(|(_, ahead_ms)| ahead_ms.unsigned_abs())?;
+    let others: Vec<_> = wrong.map(|(id, _)| id).filter(|&id| id != worst).collect();
+    let what = format!("the clock of broker {worst} is {}", words::clock_error(ahead_ms));
+    Some(if others.is_empty() {
+        what
+    } else {
+        format!("{what}, and that of {} is wrong too", words::brokers(&others))
+    })
 }
 
 /// "broker 4 is", "rack b (brokers 1, 4, 7) and broker 2 are". `None` if no broker is `chosen`.

@@ -18,6 +18,8 @@ pub struct Sample {
     pub load: Load,
     /// For how long its data thread has owed an answer. It is zero while that thread recovers the logs.
     pub data_thread_silent_for: Duration,
+    /// How far its wall clock is ahead of the agreed date. `None` while it knows of no such date.
+    pub clock_ahead_ms: Option<i64>,
 }
 
 #[derive(Clone, Debug, Default)]

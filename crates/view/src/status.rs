@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 use shoal_base::{BrokerId, Stall};
-use shoal_metadata::{Duty, Image, QuorumStatus};
+use shoal_metadata::{ClockState, Duty, Image, QuorumStatus};
 
 use crate::census::Census;
 use crate::{Counts, Losses, TopicSummary, findings};
@@ -24,7 +24,8 @@ pub struct Viewpoint<'a> {
 #[serde(rename_all = "snake_case")]
 pub enum Health {
     Healthy,
-    /// Every partition takes writes, but something is down or short of copies, or a loss is unacknowledged.
+    /// Every partition takes writes, but something is down or short of copies, a loss is unacknowledged, or a
+    /// clock is wrong.
     Degraded,
     /// Some partition takes no writes, or there is no controller to tell.
     Failing,
@@ -68,6 +69,10 @@ pub struct BrokerStatus {
     pub leaders: usize,
     pub copies: usize,
     pub copies_behind: usize,
+    /// By how much its wall clock is ahead, if it is live and has found that clock wrong.
+    pub clock_ahead_ms: Option<i64>,
+    /// It is live, and finds that no majority of the voters' clocks agree.
+    pub clock_disputed: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -145,6 +150,11 @@ impl Status {
                 leaders: held.leaders,
                 copies: held.copies,
                 copies_behind: held.behind,
+                clock_ahead_ms: match broker.clock {
+                    ClockState::Wrong { ahead_ms } if broker.is_live() => Some(ahead_ms),
+                    _ => None,
+                },
+                clock_disputed: broker.clock == ClockState::Disputed && broker.is_live(),
             }
         });
         let brokers: Vec<_> = brokers.collect();

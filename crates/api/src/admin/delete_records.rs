@@ -2,7 +2,7 @@
 //! records do not return with a new leader or an old disk.
 
 use shoal_base::Offset;
-use shoal_metadata::{Admin, Operation};
+use shoal_metadata::{Admin, Floor, Operation};
 use shoal_replication::Replicas;
 use shoal_wire::ErrorCode;
 use shoal_wire::messages::delete_records_request::DeleteRecordsPartition;
@@ -66,5 +66,6 @@ fn plan(
         HIGH_WATERMARK => leading.high_watermark,
         _ => return Err(ErrorCode::OffsetOutOfRange.into()),
     };
-    Ok((Admin::DeleteRecords { partition, before }, before.max(leading.log.start())))
+    let floor = Floor { offset: before.max(leading.log.start()), epoch: leading.epoch };
+    Ok((Admin::DeleteRecords { partition, floor }, floor.offset))
 }

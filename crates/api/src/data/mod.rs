@@ -8,6 +8,7 @@ mod list_offsets;
 mod offset_for_leader_epoch;
 mod pace;
 mod produce;
+mod timestamps;
 
 pub(crate) use fetch::Fetches;
 pub use gaps::GAP_MESSAGE;

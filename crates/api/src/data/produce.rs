@@ -14,6 +14,7 @@ use slab::Slab;
 use smallvec::SmallVec;
 
 use super::leadership::Hints;
+use super::timestamps;
 use crate::Api;
 use crate::connections::Responder;
 use crate::failure::Failure;
@@ -135,7 +136,7 @@ impl Entry {
         let topic = self.topic.find(replicas.image())?;
         let id = topics::partition_of(topic, self.index)?;
         let broker_time = topic.config.log_append_time;
-        let Validated { mut batch, all_keyed } =
+        let Validated { mut batch, all_keyed, timestamps } =
             match mem::replace(&mut self.stage, Stage::Appended { broker_time, records: 0, bytes: 0 }) {
                 Stage::Checked(validated) => validated,
                 Stage::Failed(failure) => return Err(failure),
@@ -149,9 +150,7 @@ impl Entry {
         if topic.config.retention.compact && !all_keyed {
             return Err(Failure::new(ErrorCode::InvalidRecord, "A compacted topic's records need keys."));
         }
-        if broker_time {
-            batch.set_log_append_time(now.unix_ms);
-        }
+        timestamps::settle(&mut batch, timestamps, &topic.config, replicas.timekeeper(), now)?;
         let (records, bytes) = (batch.header().record_count() as u32, batch.len() as u32);
         self.stage = Stage::Appended { broker_time, records, bytes };
         Ok(replicas.append(now, id, batch, waiter)?)

@@ -1,5 +1,5 @@
-use shoal_base::TopicId;
-use shoal_metadata::{Admin, NewPartitions, Refusal, RefusalKind};
+use shoal_base::{LeaderEpoch, TopicId};
+use shoal_metadata::{Admin, Floor, NewPartitions, Refusal, RefusalKind};
 use shoal_wire::ErrorCode;
 use shoal_wire::messages::create_topics_request::CreatableTopic;
 use shoal_wire::messages::delete_records_request::{DeleteRecordsPartition, DeleteRecordsTopic};
@@ -97,7 +97,7 @@ fn only_the_leader_deletes_records_and_only_safe_ones() {
     }
     assert_eq!(
         asks(&mut cluster, 2, &before(-1)),
-        [Admin::DeleteRecords { partition: partition(0), before: 1 }]
+        [Admin::DeleteRecords { partition: partition(0), floor: Floor { offset: 1, epoch: LeaderEpoch(0) } }]
     );
 }
 

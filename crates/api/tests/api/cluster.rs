@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use bytes::{Bytes, BytesMut};
 use shoal_api::{Api, ConnectionId, Origin, Output, PasswordCheck, Policy, Request};
-use shoal_base::{BrokerId, Frame, Incarnation, Now, PartitionId, TopicId};
+use shoal_base::{BrokerId, Date, Frame, Incarnation, Now, PartitionId, TopicId};
 use shoal_disk::MemoryDisk;
 use shoal_metadata::{Admin, Delta, Endpoint, Image, Partition, Record, Registration, TopicConfig};
 use shoal_replication::{self as replication, LinkId, Replicas};
@@ -167,6 +167,7 @@ impl Cluster {
     fn step(&mut self, me: usize) -> bool {
         let (now, Broker { api, replicas, .. }) = (self.now, &mut self.brokers[me]);
         let (mut answers, mut work) = (Vec::new(), Vec::new());
+        replicas.handle_date(Date { agreed: true, ..Date::by_own_clock(now) });
         replicas.settle(now);
         api.poll(now, replicas, &mut answers);
         replicas.poll(now, std::time::Duration::ZERO, &mut work);

@@ -1,4 +1,5 @@
-use shoal_metadata::Record;
+use shoal_base::LeaderEpoch;
+use shoal_metadata::{Floor, Record};
 use shoal_records::Codec;
 use shoal_storage::Limits;
 use shoal_wire::ErrorCode;
@@ -52,7 +53,7 @@ fn deleted_records_are_neither_found_nor_fetched() {
     cluster.write(0, &batch(&[50, 10], 5, Codec::None, None));
     cluster.write(0, &batch(&[20], 5, Codec::None, None));
     cluster.write(0, &batch(&[45], 5, Codec::None, None));
-    cluster.commit([Record::FloorRaised(partition(0), 1)]);
+    cluster.commit([Record::FloorRaised(partition(0), Floor { offset: 1, epoch: LeaderEpoch(0) })]);
     assert_eq!(look_up(&mut cluster, 0, 8, EARLIEST), Ok((1, -1)));
     assert_eq!(look_up(&mut cluster, 0, 8, 40), Ok((3, 45)));
     assert_eq!(

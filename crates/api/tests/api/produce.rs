@@ -151,3 +151,24 @@ fn the_brokers_time_is_told_only_where_it_is_used() {
     cluster.configure("message.timestamp.type", "LogAppendTime");
     assert_eq!(cluster.write(0, &small()).log_append_time_ms, cluster.now.unix_ms);
 }
+
+#[test]
+fn every_timestamp_of_a_batch_must_lie_within_the_topics_limits() {
+    const HOUR: i64 = 3_600_000;
+    let mut cluster = Cluster::new(1);
+    let now = cluster.now.unix_ms;
+    let is_taken = |cluster: &mut Cluster, times: &[i64]| {
+        let code = cluster.write(0, &batch(times, 5, Codec::None, None)).error_code;
+        assert!([0, ErrorCode::InvalidTimestamp.code()].contains(&code));
+        code == 0
+    };
+    assert!(is_taken(&mut cluster, &[0, now + HOUR]));
+    assert!(!is_taken(&mut cluster, &[now, now + HOUR + 1, now]));
+
+    cluster.configure("message.timestamp.before.max.ms", "1000");
+    assert!(is_taken(&mut cluster, &[now - 1000, -1]), "-1 is no timestamp");
+    assert!(!is_taken(&mut cluster, &[now, now - 1001, now]));
+
+    cluster.configure("message.timestamp.type", "LogAppendTime");
+    assert!(is_taken(&mut cluster, &[now + 2 * HOUR]));
+}

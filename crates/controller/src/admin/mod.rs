@@ -70,7 +70,7 @@ impl<'a> Desk<'a> {
                 configs::topic(draft, topic, changes, replace)
             }
             Admin::ConfigureCluster { changes, replace } => configs::cluster(draft, changes, replace),
-            Admin::DeleteRecords { partition, before } => partitions::raise_floor(draft, partition, before),
+            Admin::DeleteRecords { partition, floor } => partitions::raise_floor(draft, partition, floor),
             Admin::Reassign { partition, replicas } => {
                 partitions::reassign(draft, partition, replicas).map(|()| self.reassigned.push(partition))
             }

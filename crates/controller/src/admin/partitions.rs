@@ -2,19 +2,17 @@
 
 use std::cmp::Reverse;
 
-use shoal_base::{BrokerId, Offset, PartitionId};
-use shoal_metadata::{Partition, Record, RefusalKind, Replica, Standing};
+use shoal_base::{BrokerId, PartitionId};
+use shoal_metadata::{Floor, Partition, Record, RefusalKind, Replica, Standing};
 
-use super::{Answer, check_assignment, find_partition, find_topic, refuse};
+use super::{Answer, check_assignment, find_partition, refuse};
 use crate::draft::Draft;
-use crate::reassignment;
 use crate::recovery::{self, Reports};
+use crate::{floors, reassignment};
 
-pub fn raise_floor(draft: &mut Draft, id: PartitionId, floor: Offset) -> Answer {
+pub fn raise_floor(draft: &mut Draft, id: PartitionId, floor: Floor) -> Answer {
     find_partition(draft.image(), id)?;
-    if floor > find_topic(draft.image(), id.topic)?.floors.get(&id.index).copied().unwrap_or(0) {
-        draft.push(Record::FloorRaised(id, floor));
-    }
+    floors::raise(draft, id, floor);
     Ok(())
 }
 

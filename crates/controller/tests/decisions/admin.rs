@@ -1,7 +1,7 @@
 //! What clients and operators ask for.
 
-use shoal_base::{BrokerId, TopicId};
-use shoal_metadata::{Acl, Admin, NewPartitions, Operation, RefusalKind, ResourceKind, Rule};
+use shoal_base::{BrokerId, LeaderEpoch, TopicId};
+use shoal_metadata::{Acl, Admin, Floor, NewPartitions, Operation, RefusalKind, ResourceKind, Rule};
 
 use crate::world::{P, World, ids};
 
@@ -130,10 +130,16 @@ fn configs_are_merged_restored_or_replaced() {
 #[test]
 fn a_floor_only_rises() {
     let mut world = World::with_one_partition(4);
-    for before in [7, 3] {
-        world.admin(Admin::DeleteRecords { partition: P, before }).unwrap();
-    }
-    assert_eq!(world.image.topic(P.topic).unwrap().floors[&0], 7);
+    let floor = |offset, epoch| Floor { offset, epoch: LeaderEpoch(epoch) };
+    let mut floors_after = |floor| {
+        world.admin(Admin::DeleteRecords { partition: P, floor }).unwrap();
+        world.image.topic(P.topic).unwrap().floors_of(0).to_vec()
+    };
+    assert_eq!(floors_after(floor(7, 0)), [floor(7, 0)]);
+    assert_eq!(floors_after(floor(3, 0)), [floor(7, 0)]);
+    // A later leader's offsets may name other records, so neither floor replaces the other.
+    assert_eq!(floors_after(floor(3, 1)), [floor(7, 0), floor(3, 1)]);
+    assert_eq!(floors_after(floor(7, 1)), [floor(7, 1)]);
 }
 
 #[test]

@@ -139,7 +139,7 @@ fn two_reports_elect_by_stamp_before_length() {
 fn a_report_dies_with_its_epoch_and_with_its_process() {
     let mut world = world();
     world.restart([1, 2, 3]);
-    let early = LogReport { partition: P, epoch: LeaderEpoch(0), stamp: None, end: 0 };
+    let early = LogReport { partition: P, epoch: LeaderEpoch(0), stamp: None, start: 0, end: 0 };
     world.send(3, Request::ReportLogs(vec![early]));
     world.report(1, 0, 5);
     world.restart([1]);

@@ -3,6 +3,8 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use shoal_base::Retention;
+
 use super::ConfigKind::{Boolean, Int, Long};
 use super::{ConfigKey, at_least, between, boolean, millis, set_all};
 use crate::{Refusal, Topic};
@@ -21,6 +23,7 @@ pub struct Settings {
     pub auto_create_topics: bool,
     pub default_partitions: u32,
     pub offsets_retention: Duration,
+    pub retention_grace: Duration,
     pub longest_gathering: Duration,
     pub scatter_width: u32,
     pub producer_state_bytes: u64,
@@ -40,6 +43,7 @@ impl Default for Settings {
             auto_create_topics: false,
             default_partitions: 1,
             offsets_retention: Duration::from_mins(10_080),
+            retention_grace: Retention::default().grace,
             longest_gathering: Duration::from_millis(1),
             scatter_width: 20,
             producer_state_bytes: 256 << 20,
@@ -81,6 +85,13 @@ impl Settings {
                 between(value, 1, i32::MAX as u64)
                     .map(|minutes| settings.offsets_retention = Duration::from_mins(minutes))
             },
+        },
+        ConfigKey {
+            name: "retention.grace.ms",
+            kind: Long,
+            default: "300000",
+            doc: "How long a record with an old timestamp is kept after it arrives, or retention.ms if that is less.",
+            set: |settings, value| millis(value, 0).map(|grace| settings.retention_grace = grace),
         },
         ConfigKey {
             name: "auto.leader.rebalance.enable",

@@ -20,6 +20,8 @@ pub struct TopicConfig {
     pub retention: Retention,
     pub max_batch_bytes: usize,
     pub log_append_time: bool,
+    /// How far a producer's timestamp may lie in the past. The limit for the future is part of `retention`.
+    pub timestamp_lag: Duration,
     /// Can raise a partition's `least_in_sync`, never lower it.
     pub min_in_sync: usize,
 }
@@ -31,6 +33,7 @@ impl Default for TopicConfig {
             retention: Retention::default(),
             max_batch_bytes: 1_048_588,
             log_append_time: false,
+            timestamp_lag: Duration::from_millis(i64::MAX as u64),
             min_in_sync: 1,
         }
     }
@@ -169,15 +172,15 @@ impl TopicConfig {
             name: "message.timestamp.before.max.ms",
             kind: Long,
             default: FOREVER,
-            doc: "Only the default: no timestamp is refused for being old.",
-            set: |_, value| one_of(value, &[FOREVER]),
+            doc: "How far a record's timestamp may lie in the past. It does not apply with LogAppendTime.",
+            set: |config, value| millis(value, 0).map(|lag| config.timestamp_lag = lag),
         },
         ConfigKey {
             name: "message.timestamp.after.max.ms",
             kind: Long,
-            default: FOREVER,
-            doc: "Only the default: no timestamp is refused for lying in the future.",
-            set: |_, value| one_of(value, &[FOREVER]),
+            default: "3600000",
+            doc: "How far a record's timestamp may lie in the future, and so how long it can put off retention.",
+            set: |config, value| millis(value, 0).map(|lead| config.retention.timestamp_lead = lead),
         },
         ConfigKey {
             name: "flush.messages",

@@ -2,6 +2,7 @@
 //! controller, none of which knows the others.
 
 mod chronicle;
+mod clock;
 mod detour;
 mod envelope;
 mod errands;
@@ -22,6 +23,7 @@ use shoal_metadata::{Delta, Duty, Image, QuorumStatus, Request};
 use shoal_quorum::{self as quorum, Quorum, StartError};
 use shoal_view::Sample;
 
+use self::clock::Clock;
 use self::detour::Detour;
 use self::envelope::{Errand, Letter};
 use self::errands::Errands;
@@ -61,6 +63,7 @@ pub struct ControlPlane {
     vitals: Vitals,
     errands: Errands,
     detour: Detour,
+    clock: Clock,
     /// Whether the data plane has had its first image.
     serving: bool,
     /// What membership and the data plane were last told.
@@ -89,6 +92,7 @@ impl ControlPlane {
             vitals: Vitals::default(),
             errands: Errands::default(),
             detour: Detour::default(),
+            clock: Clock::default(),
             serving: false,
             roster: (Vec::new(), None),
             status: QuorumStatus::default(),
@@ -123,6 +127,7 @@ impl ControlPlane {
             stall: self.stall(now),
             load: self.vitals.load.clone(),
             data_thread_silent_for: self.vitals.silent_for(now),
+            clock_ahead_ms: self.clock.ahead_ms(),
         }
     }
 
@@ -133,7 +138,11 @@ impl ControlPlane {
 
     pub fn poll(&mut self, now: Now, outputs: &mut Vec<ControlOutput>) {
         self.polled_at = now.at;
-        if self.vitals.poll(now.at, self.quorum.image().index) {
+        let is_checkup_due = self.vitals.poll(now.at, self.quorum.image().index);
+        if is_checkup_due || self.membership.has_news_of_clocks() {
+            self.compare_clocks(now);
+        }
+        if is_checkup_due {
             self.begin_checkup(now.at);
         }
         let stall = self.stall(now.at);
@@ -205,7 +214,7 @@ impl ControlPlane {
     fn keep_office(&mut self, now: Now) {
         let term = self.quorum.leading();
         if self.office.as_ref().map(|office| office.term) != term {
-            self.office = term.map(|term| Office::new(self.me.id, term, self.seed, now));
+            self.office = term.map(|term| Office::new(self.me.id, term, self.seed, self.clock.correct(now)));
         }
     }
 
@@ -228,8 +237,11 @@ impl ControlPlane {
             if first {
                 tracing::info!(broker = %self.me.id, cluster = %image.cluster, "registered");
             }
-            let delta = if first { Delta::everything() } else { delta };
-            self.outputs.push(ControlOutput::Data(ToData::Image(Box::new(image.clone()), delta)));
+            let (image, delta) = (Box::new(image.clone()), if first { Delta::everything() } else { delta });
+            if first {
+                self.compare_clocks(now);
+            }
+            self.outputs.push(ControlOutput::Data(ToData::Image(image, delta)));
         }
     }
 
@@ -299,7 +311,7 @@ impl ControlPlane {
             office.controller.expect_verdict(now);
         }
         let could_propose = self.quorum.can_propose();
-        let replies = office.poll(now, &mut self.quorum);
+        let replies = office.poll(self.clock.correct(now), &mut self.quorum);
         self.stirred |= could_propose && !self.quorum.can_propose();
         for (errand, reply) in replies {
             self.send(now, errand.origin, Letter::AdminReply(errand, Some(reply)));

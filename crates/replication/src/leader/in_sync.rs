@@ -47,8 +47,10 @@ impl Leader {
             asks.proposals.extend(self.proposal.clone());
         }
 
+        let is_deleting = self.review_deletion(cx);
         let log = cx.log(self.id);
         self.watched = self.proposal.is_some()
+            || is_deleting
             || self.stuck
             || log.committed() < log.end()
             || self.confirmations.oldest_wait(cx).is_some()
@@ -126,7 +128,8 @@ impl Leader {
         let log = cx.log(self.id);
         // Being stamped, it has reached the epoch's start as well: our own high watermark may be lower
         // than what the last leader acknowledged.
-        let holds_all = follower.durability.synced >= Some(log.committed());
+        let holds_all =
+            follower.durability.synced >= Some(log.committed()) && follower.has_deleted(log.start());
         let at_the_tail = matches!(follower.feed, Feed::Streaming { sent, .. } if sent == log.end());
         let fit_or_nearly = if holds_all { Fitness::Fit } else { Fitness::Nearly };
         match follower.standing {

@@ -1,6 +1,7 @@
 //! A partition's leader, for one epoch: it numbers writes, pushes them, and acknowledges them.
 
 mod confirm;
+mod deletion;
 mod in_sync;
 mod progress;
 mod sessions;
@@ -9,7 +10,7 @@ use std::collections::VecDeque;
 
 use shoal_base::{BrokerId, LeaderEpoch, Moment, NewBatch, Offset, PartitionId, mark};
 use shoal_metadata::{InSyncProposal, Motion, Partition, Standing, TopicConfig};
-use shoal_storage::SequenceCheck;
+use shoal_storage::{Cutoffs, SequenceCheck};
 use smallvec::SmallVec;
 
 use self::confirm::{Confirmations, Purpose};
@@ -38,6 +39,8 @@ pub struct Leader {
     /// Stands until the metadata shows a later version, since until then it may still take effect.
     proposal: Option<InSyncProposal>,
     asked: Asked,
+    /// How much of the log is to go. Our own log follows once the followers have been dealt with.
+    expired: Cutoffs,
     /// Writes have waited too long, and new ones are refused until that changes.
     stuck: bool,
     /// It is listed for the next review.
@@ -55,6 +58,7 @@ impl Leader {
     /// `handle_metadata` must follow.
     pub fn new(cx: &mut Context, id: PartitionId, epoch: LeaderEpoch) -> Self {
         let epoch_start = cx.log(id).end();
+        cx.store.begin_leading(id);
         cx.store.stamp(id, epoch);
         cx.after_sync(AfterSync::LeaderHolds(id, epoch, epoch_start));
         cx.notices.push_back(Notice::Elected(id));
@@ -71,6 +75,7 @@ impl Leader {
             confirmations: Confirmations::default(),
             proposal: None,
             asked: Asked::default(),
+            expired: Cutoffs::default(),
             stuck: false,
             watched: false,
         }
@@ -215,6 +220,7 @@ impl Leader {
 
     pub fn step_down(mut self, cx: &mut Context) {
         self.fail_waiting(cx, Refusal::NotLeader);
+        cx.store.stop_leading(self.id);
         cx.notices.push_back(Notice::Deposed(self.id));
     }
 

@@ -5,6 +5,7 @@ use std::time::Duration;
 use shoal_base::{BrokerId, Incarnation, Moment, Offset};
 use shoal_metadata::Standing;
 
+use super::deletion::Deletions;
 use crate::message::Session;
 use crate::patience::Stopwatch;
 
@@ -65,6 +66,8 @@ pub struct Progress {
     /// The session in which it told us that its log is damaged, until it opens another. What it syncs meanwhile
     /// is a copy like any other, but we do not vouch for it.
     pub damaged: Option<Session>,
+    /// `None` while it has no session.
+    pub deletions: Option<Deletions>,
     pub durability: Durability,
     /// It has been sent the log up to here, and what follows is damaged on our disk.
     pub stranded_at: Option<Offset>,
@@ -83,6 +86,7 @@ impl Progress {
             joining: false,
             feed: Feed::None,
             damaged: None,
+            deletions: None,
             durability: Durability::default(),
             stranded_at: None,
             checked: 0,

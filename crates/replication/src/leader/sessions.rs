@@ -5,9 +5,10 @@ use shoal_metadata::Standing;
 use shoal_storage::{Log, Lookup};
 
 use super::Leader;
+use super::deletion::{Deletions, would_miss_tombstones};
 use super::progress::Feed;
 use crate::context::Context;
-use crate::message::{FromFollower, FromLeader, Message, Session};
+use crate::message::{FromFollower, FromLeader, Message, Position, Session};
 
 /// What a batch counts for beyond its bytes when feeding. A megabyte of one-record batches would hold up both
 /// brokers' loops for several milliseconds.
@@ -44,15 +45,20 @@ impl Leader {
                 follower.durability.reach(synced, log_end, cx.now.at);
                 self.advance(cx);
             }
+        } else if let FromFollower::Deleted(start) = said {
+            follower.deletions.iter_mut().for_each(|deletions| deletions.confirm(session, start));
         } else {
             (follower.feed, follower.durability.synced) = (Feed::None, None);
             follower.damaged.take_if(|told_in| *told_in != session);
+            follower.deletions = Some(Deletions::new(session));
         }
         match said {
-            FromFollower::Follow { last_epoch, end } => match objection(cx.log(id), last_epoch, end) {
+            FromFollower::Follow(position) => match objection(cx.log(id), position) {
                 None => {
-                    self.begin_streaming(cx, from, session, end);
-                    cx.links.send(from, &Message::ToFollower(session, FromLeader::Begin { epoch_start }));
+                    self.begin_streaming(cx, from, session, position.end);
+                    let (cutoffs, purged) = self.compare_deletions(cx, from, position);
+                    let begin = FromLeader::Begin { epoch_start, cutoffs, purged };
+                    cx.links.send(from, &Message::ToFollower(session, begin));
                 }
                 Some(Objection::Diverged(ours)) => {
                     cx.links.send(from, &Message::ToFollower(session, FromLeader::Diverged(ours)));
@@ -67,7 +73,7 @@ impl Leader {
                     (follower.feed, follower.damaged) = (Feed::Damaged, Some(session));
                 }
             }
-            FromFollower::Synced(_) | FromFollower::Leave => {}
+            FromFollower::Synced(_) | FromFollower::Deleted(_) | FromFollower::Leave => {}
         }
         self.watch(cx);
     }
@@ -85,7 +91,7 @@ impl Leader {
     /// What the follower has synced stays true; what was on its way may be lost.
     pub fn end_session(&mut self, with: BrokerId) {
         if let Some(follower) = self.follower(with) {
-            follower.feed = Feed::None;
+            (follower.feed, follower.deletions) = (Feed::None, None);
         }
     }
 
@@ -108,8 +114,10 @@ impl Leader {
         let rebuilding = follower.arriving && !follower.counts();
         let log = cx.log(id);
         let (end, high_watermark) = (log.end(), log.committed());
+        let purged = follower.deletions.as_ref().map_or(0, |deletions| deletions.purged);
+        let can_go_on = |sent| sent >= log.start() && !would_miss_tombstones(log, sent, purged);
         let (session, sent, told) = match &mut follower.feed {
-            Feed::Streaming { session, sent, told } if *sent >= log.start() => (session, sent, told),
+            Feed::Streaming { session, sent, told } if can_go_on(*sent) => (session, sent, told),
             &mut (Feed::Streaming { session, .. } | Feed::Restarting(session)) => {
                 follower.feed = Feed::None;
                 mark!("replication: a follower starts over at the leader's log start offset");
@@ -171,8 +179,8 @@ enum Objection {
 
 /// Why a follower whose log ends so cannot simply be sent the rest of ours. One leader wrote all records
 /// of an epoch, so two logs agree up to any offset where they have the same epoch.
-fn objection(log: &Log, last_epoch: Option<LeaderEpoch>, end: Offset) -> Option<Objection> {
-    if end < log.start() {
+fn objection(log: &Log, Position { last_epoch, end, purged, .. }: Position) -> Option<Objection> {
+    if end < log.start() || would_miss_tombstones(log, end, purged) {
         return Some(Objection::MustRestart);
     }
     let Some(last_epoch) = last_epoch else { return (end > log.end()).then_some(Objection::MustRestart) };

@@ -2,11 +2,11 @@
 
 use std::fs;
 use std::path::Path;
-use std::time::{SystemTime, UNIX_EPOCH};
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use anyhow::{Context, Result, ensure};
 use rustix::fs::{Advice, fadvise};
-use shoal_base::{Moment, NewBatch, Now, Retention};
+use shoal_base::{Date, Moment, NewBatch, Now, Retention};
 use shoal_disk::FolderDisk;
 use shoal_storage::{Log, Lookup, Store};
 
@@ -39,6 +39,18 @@ pub fn fill(data: &Path, bytes: u64, record: &[u8], unix_ms: i64) -> Result<()> 
         work(&mut store, &disk, now);
         ensure!(!store.health(now).full && store.health(now).failed.is_none(), "the disk takes no more");
     }
+    Ok(())
+}
+
+/// Makes it as if the broker had run for this long, since a cluster of one counts no other time as age.
+pub fn age(data: &Path, by_ms: i64) -> Result<()> {
+    let disk = FolderDisk::new(data.join("logs"))?;
+    let (mut store, now) = (Store::recover(&disk)?, Now::default());
+    let later = Now { at: now.at + Duration::from_millis(by_ms as u64), unix_ms: by_ms };
+    [now, later].into_iter().for_each(|now| store.set_date(Date::by_own_clock(now)));
+    let any = store.partitions().next().context("there are no logs")?;
+    store.touch(any);
+    work(&mut store, &disk, later);
     Ok(())
 }
 

@@ -117,6 +117,7 @@ fn measure(layout: Layout) -> Result<()> {
 fn delete(layout: Layout) -> Result<()> {
     let data = layout.data_dir(0);
     let middle_ms = folder::middle_timestamp(&data)?;
+    folder::age(&data, folder::unix_ms() - middle_ms + 60_000)?;
     let cluster = LocalCluster::start(layout)?;
     let quarter = folder::size(&data)? / 4 / LOGS as u64;
     for (name, value) in

@@ -133,7 +133,11 @@ pub fn draw_topic(dice: &mut Dice, name: String, copies: i16) -> NewTopic {
     }
     let policy = dice.pick(&["delete", "delete", "delete", "delete", "delete", "compact", "compact,delete"]);
     config.push(("cleanup.policy", policy.to_owned()));
-    if dice.chance(0.3) {
+    let purges = policy.contains("compact") && dice.chance(0.7);
+    if purges {
+        config.push(("delete.retention.ms", dice.scale(50, 4000).to_string()));
+    }
+    if purges || dice.chance(0.3) {
         config.push(("segment.ms", dice.scale(100, 4000).to_string()));
     }
     if dice.chance(0.12) {
@@ -143,8 +147,9 @@ pub fn draw_topic(dice: &mut Dice, name: String, copies: i16) -> NewTopic {
         let minimum = dice.pick(&[1, 2, 3, 3, 3, 3, 4, 5]).min(copies);
         config.push(("min.insync.replicas", minimum.to_string()));
     }
-    // Most topics keep every record, however the wall clock jumps.
-    let max_age_ms = if dice.chance(0.08) { dice.scale(200, 8000) as i64 } else { -1 };
+    // No run lasts an hour, so most topics must keep every record, however the wall clocks jump.
+    let longer_than_any_run = dice.pick(&[-1, 3_600_000, 3_600_000, 604_800_000]);
+    let max_age_ms = if dice.chance(0.12) { dice.scale(200, 8000) as i64 } else { longer_than_any_run };
     config.push(("retention.ms", max_age_ms.to_string()));
     NewTopic { name, partitions: dice.scale(1, 4) as i32, copies, config }
 }
@@ -199,6 +204,10 @@ impl Crowd {
             producer.acks = dice.pick(&[-1, 1]);
             producer.codec = if dice.chance(0.1) { dice.pick(&Codec::ALL) } else { Codec::None };
             producer.record_bytes = dice.scale(16, 2000);
+            if sim.world().checks.ledger.is_compacted(partition) {
+                producer.tombstone_share = dice.pick(&[0.0, 0.2, 0.5]);
+            }
+            producer.backdates = dice.chance(0.1);
             producer.set_staleness(dice.pick(&[0.0, 0.1, 0.5]));
             while !self.stopping.get() && !producer.was_evicted && !dice.chance(0.01) {
                 for _ in 0..dice.pick(&[1, 1, 1, 1, 1, 1, 2, 5]) {

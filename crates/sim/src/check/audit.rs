@@ -61,10 +61,10 @@ impl Sim {
             .await;
         }
         self.settle().await;
-        let world = &mut *self.world();
-        world.audit_alarms();
-        partitions.iter().for_each(|partition| world.audit_epochs(partition));
-        world.brokers().for_each(|broker| world.audit_disk(broker, &partitions));
+        self.world().audit_alarms();
+        partitions.iter().for_each(|partition| self.world().audit_epochs(partition));
+        self.brokers().into_iter().for_each(|broker| self.world().audit_disk(broker, &partitions));
+        self.audit_retention(&partitions).await;
     }
 }
 
@@ -143,6 +143,7 @@ impl World {
             let start = store.log(id).map_or(0, |log| log.start());
             self.checks.ledger.check_start(partition, start);
             let (mut position, end) = (start, self.checks.ledger.end(partition));
+            let mut held = Vec::new();
             while position < end {
                 let Some(batches) =
                     read(&mut store, &disk, id, position, end).filter(|batches| !batches.is_empty())
@@ -155,7 +156,9 @@ impl World {
                 batches
                     .iter()
                     .for_each(|batch| position = self.checks.ledger.read(partition, position, batch));
+                held.extend(batches);
             }
+            self.checks.ledger.check_deleted_keys(partition, &held, broker);
         }
     }
 }

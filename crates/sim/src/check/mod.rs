@@ -1,10 +1,11 @@
 //! The promises, as checks that run throughout.
 //!
 //! The `ledger` believes only what clients saw. `order` and `liveness` look at each broker's metadata,
-//! `replicas` at its logs and the `audit` at its disk, which finds a broken promise sooner than a client would.
+//! `replicas` and `deletion` at its logs and the `audit` at its disk, which finds a broken promise sooner than a client would.
 
 mod audit;
 mod bookmarks;
+mod deletion;
 mod forgetting;
 mod ledger;
 mod liveness;

@@ -54,15 +54,7 @@ impl Sim {
 
     /// The controller places it.
     pub async fn create_topic(&self, topic: &NewTopic) -> Vec<TopicPartition> {
-        let config = |(name, value): &(&str, String)| {
-            CreatableTopicConfig::default().with_name(text(name)).with_value(Some(text(value)))
-        };
-        let wanted = CreatableTopic::default()
-            .with_num_partitions(topic.partitions)
-            .with_replication_factor(topic.copies)
-            .with_configs(topic.config.iter().map(config).collect());
-        self.world().checks.ledger.configure(topic);
-        self.create(&topic.name, wanted).await;
+        self.create(&topic.name, self.describe(topic)).await;
         (0..topic.partitions)
             .map(|index| TopicPartition { topic: topic.name.as_str().into(), index })
             .collect()
@@ -70,11 +62,33 @@ impl Sim {
 
     /// A topic of one partition, which the first of `replicas` leads.
     pub async fn create_partition(&self, topic: &str, replicas: &[BrokerId]) -> TopicPartition {
+        self.create_partition_with(topic, replicas, &[]).await
+    }
+
+    pub async fn create_partition_with(
+        &self,
+        topic: &str,
+        replicas: &[BrokerId],
+        config: &[(&'static str, &str)],
+    ) -> TopicPartition {
+        let config = config.iter().map(|&(name, value)| (name, value.to_owned())).collect();
+        let described = NewTopic { name: topic.to_owned(), partitions: -1, copies: -1, config };
         let placed = CreatableReplicaAssignment::default()
             .with_broker_ids(replicas.iter().map(|it| it.0.into()).collect());
-        let wanted = CreatableTopic::default().with_num_partitions(-1).with_replication_factor(-1);
-        self.create(topic, wanted.with_assignments(vec![placed])).await;
+        self.create(topic, self.describe(&described).with_assignments(vec![placed])).await;
         TopicPartition { topic: topic.into(), index: 0 }
+    }
+
+    /// Tells the ledger what the topic's configs allow, and puts them as the request wants them.
+    fn describe(&self, topic: &NewTopic) -> CreatableTopic {
+        let config = |(name, value): &(&str, String)| {
+            CreatableTopicConfig::default().with_name(text(name)).with_value(Some(text(value)))
+        };
+        self.world().checks.ledger.configure(topic);
+        CreatableTopic::default()
+            .with_num_partitions(topic.partitions)
+            .with_replication_factor(topic.copies)
+            .with_configs(topic.config.iter().map(config).collect())
     }
 
     /// A drain may leave too few brokers for the copies that were wanted. Then one on each will do.

@@ -24,6 +24,7 @@ const WINDOW: usize = 5;
 const REFRESH: Duration = ms(50);
 /// The first with hints to the new leader.
 const VERSION: i16 = 10;
+const BACKDATED_BY_MS: i64 = 30 * 86_400_000;
 
 pub struct Producer {
     pub request_timeout: Duration,
@@ -33,6 +34,9 @@ pub struct Producer {
     pub record_bytes: u64,
     /// Whether it goes on writing to a new leader while the old one still owes it answers, as Java's does.
     pub moves_on: bool,
+    pub tombstone_share: f64,
+    /// Its timestamps are older than any retention.
+    pub backdates: bool,
     sim: Sim,
     partition: TopicPartition,
     route: Route,
@@ -86,6 +90,8 @@ impl Sim {
             codec: Codec::None,
             record_bytes: 100,
             moves_on: false,
+            tombstone_share: 0.0,
+            backdates: false,
             sim: self.clone(),
             partition: partition.clone(),
             route: Route::new(self, partition),
@@ -140,8 +146,18 @@ impl Producer {
         for _ in 0..count {
             let world = &mut *self.sim.world();
             let size = world.dice.scale(1, self.record_bytes) as usize;
-            let value = world.checks.ledger.add_record(&self.partition, self.next, size);
-            builder.push(world.unix_ms(), Some(&self.next.key()), Some(&value));
+            let (timestamp, ledger) = (world.unix_ms(), &mut world.checks.ledger);
+            let value = if self.tombstone_share > 0.0 && world.dice.chance(self.tombstone_share) {
+                ledger.add_tombstone(&self.partition, self.next);
+                None
+            } else {
+                Some(ledger.add_record(&self.partition, self.next, size))
+            };
+            if self.backdates {
+                ledger.backdate(self.next);
+            }
+            let timestamp = if self.backdates { timestamp - BACKDATED_BY_MS } else { timestamp };
+            builder.push(timestamp, Some(&self.next.key()), value.as_deref());
             self.next.number += 1;
         }
         let (from, to) = (first.number as i32, self.next.number as i32 - 1);
@@ -287,7 +303,10 @@ impl Producer {
             let is_gap = error == ResponseError::OutOfOrderSequenceNumber
                 || answer.error_message.as_deref() == Some(shoal_api::GAP_MESSAGE);
             let is_wrong = if is_gap { sent.in_turn } else { !error.is_retriable() };
-            if is_wrong && !world.checks.ledger.is_closed(partition) {
+            // Our timestamps are right, and it takes two wrong clocks to refuse them, or the only one.
+            let is_misled = error == ResponseError::InvalidTimestamp
+                && world.checks.ledger.clocks.ever_wrong() >= world.setup.brokers.min(2);
+            if is_wrong && !is_misled && !world.checks.ledger.is_closed(partition) {
                 broken!(Refusal, "broker {broker} refused {first} of {partition} for good, with {error:?}");
             }
             return Err(trouble);

@@ -179,6 +179,7 @@ impl World {
                 Event::DiskJob(broker, job) => self.finish_job(broker, job),
                 Event::Inspect => {
                     self.check_trusted_replicas();
+                    self.check_starts();
                     self.check_liveness();
                     self.after(INSPECT_EVERY, Event::Inspect);
                 }

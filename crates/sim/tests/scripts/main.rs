@@ -9,6 +9,7 @@ mod bounds;
 mod cast;
 mod cleanup;
 mod cuts;
+mod deletion;
 mod going_on;
 mod order;
 mod refusals;

@@ -1,9 +1,15 @@
 //! When a log is worth compacting, and what it remembers of earlier passes.
+//!
+//! Each replica compacts by itself, since that changes no key's last value. Purging a tombstone is different:
+//! a replica that holds the key's value and has yet to get the tombstone would keep the value for good. So the
+//! leader says which tombstones go, and every log remembers how far they are gone.
+
+use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use shoal_base::{Offset, Retention};
+use shoal_base::{ClusterTime, Offset, Retention, mark};
 
-use super::retention::later;
+use super::retention::Vintage;
 use super::{Log, State};
 use crate::compaction::{Pass, Plan};
 use crate::segment::{FileId, Segment};
@@ -16,81 +22,139 @@ pub(super) struct Cleaning {
     /// No two records before this share a key.
     cleaned: Offset,
     /// Generations of tombstones, oldest first: where each ends, and when it had replaced its values.
-    tombstones: Vec<(Offset, i64)>,
+    tombstones: Vec<(Offset, ClusterTime)>,
+    /// The log is to be compacted up to here without waiting for it to be worth the copying.
+    clean_before: Offset,
+    /// The leader has said that tombstones before this are to go.
+    pub purge_before: Offset,
+    /// See [`Log::purged`].
+    pub purged: Offset,
 }
 
 impl Cleaning {
+    pub fn times_mut(&mut self) -> impl Iterator<Item = &mut ClusterTime> {
+        self.tombstones.iter_mut().map(|(_, since)| since)
+    }
+
     pub fn truncate(&mut self, to: Offset) {
-        self.cleaned = self.cleaned.min(to);
-        self.tombstones.iter_mut().for_each(|(end, _)| *end = to.min(*end));
+        let generations = self.tombstones.iter_mut().map(|(end, _)| end);
+        for offset in generations.chain([
+            &mut self.cleaned,
+            &mut self.clean_before,
+            &mut self.purge_before,
+            &mut self.purged,
+        ]) {
+            *offset = to.min(*offset);
+        }
     }
 }
 
 /// What compaction needs next from a log.
 pub(crate) enum Need {
-    /// Its tail would have filled or outlived a segment.
+    /// Its tail would have filled or outlived a segment, or holds tombstones that are to go.
     Flush,
     Pass,
-    /// Nothing until this time, or until the log changes.
-    Wait(Option<i64>),
+    /// Nothing for this long, or until the log changes.
+    Wait(Option<Duration>),
 }
 
 impl Log {
-    /// Also closes the last segment if it is old enough. Copying `few_bytes` is always worth it.
-    pub(crate) fn compaction_need(&mut self, unix_ms: i64, few_bytes: u64) -> Need {
+    /// Tombstones before this offset may be missing, and none after it is. The log holds no value that a
+    /// tombstone before it replaced.
+    ///
+    /// It lies beyond the end while the log is being copied from one that was purged that far.
+    pub fn purged(&self) -> Offset {
+        self.state.cleaning.purged
+    }
+
+    pub(crate) fn set_purge_cutoff(&mut self, before: Offset) {
+        let cleaning = &mut self.state.cleaning;
+        cleaning.purge_before = before;
+        cleaning.clean_before = cleaning.clean_before.max(before).min(self.state.end.max(before));
+    }
+
+    /// Returns the offset before which tombstones have lived long enough, and how long until more have.
+    pub(crate) fn expired_tombstones(
+        &self,
+        retention: &Retention,
+        time: ClusterTime,
+    ) -> (Offset, Option<Duration>) {
+        let mut expired = self.state.cleaning.purge_before;
+        for &(end, since) in self.state.cleaning.tombstones.iter().filter(|_| retention.compact) {
+            match retention.tombstone_life.saturating_sub(time.since(since)) {
+                Duration::ZERO => expired = expired.max(end),
+                time_left => return (expired, Some(time_left)),
+            }
+        }
+        (expired, None)
+    }
+
+    /// Also closes the last segment if it is due. Copying `few_bytes` is always worth it.
+    pub(crate) fn compaction_need(&mut self, time: ClusterTime, few_bytes: u64) -> Need {
         let Some(retention) = self.retention.filter(|retention| retention.compact && !self.is_damaged())
         else {
             return Need::Wait(None);
         };
-        let State { segments, unflushed_since_ms, .. } = &mut self.state;
-        let flush_at = (self.tail.weight() > 0).then(|| later(*unflushed_since_ms, retention.segment_age));
-        let open = segments.last_mut().filter(|last| last.open);
-        let close_at = open.as_ref().map(|open| later(open.created_ms, retention.segment_age));
-        if let Some(open) = open {
-            open.open = close_at.is_some_and(|at| unix_ms < at);
+        let overdue = self.overdue_until();
+        let State { segments, arrivals, .. } = &mut self.state;
+        let until_too_old = |since| retention.segment_age.saturating_sub(time.since(since));
+        let flush_in = arrivals.first().filter(|_| self.tail.weight() > 0).map(until_too_old);
+        let flushed = segments.last().map_or(0, |last| last.end);
+        let mut close_in = None;
+        if let Some(open) = segments.last_mut().filter(|last| last.open) {
+            close_in = Some(until_too_old(open.created));
+            let holds_overdue = overdue.is_some_and(|until| open.base < until && until <= open.end);
+            open.open = close_in != Some(Duration::ZERO) && !holds_overdue;
         }
 
-        let ripe = self.ripe_segments(&retention, unix_ms);
-        let Cleaning { cleaned, tombstones } = &self.state.cleaning;
-        let (clean, dirty) = ripe.split_at(ripe.partition_point(|segment| segment.end <= *cleaned));
+        let ripe = self.ripe_segments(&retention, time);
+        let cleaned = self.state.cleaning.cleaned;
+        let (clean, dirty) = ripe.split_at(ripe.partition_point(|segment| segment.end <= cleaned));
         let size = |segments: &[Segment]| segments.iter().map(Segment::bytes).sum::<u64>();
-        let purge_at = tombstones.first().map(|&(_, since)| later(since, retention.tombstone_life));
         // Waiting until half is new keeps the copying in proportion to the writing.
         let is_worth_it = !dirty.is_empty() && size(clean) <= size(dirty).max(few_bytes);
-        if is_worth_it || (!ripe.is_empty() && purge_at.is_some_and(|at| at <= unix_ms)) {
+        if is_worth_it || overdue.zip(ripe.last()).is_some_and(|(until, last)| until <= last.end) {
             return Need::Pass;
         }
-        if flush_at.is_some_and(|at| at <= unix_ms) || self.tail.unflushed_bytes() > retention.segment_bytes {
+        if flush_in == Some(Duration::ZERO)
+            || self.tail.unflushed_bytes() > retention.segment_bytes
+            || (overdue > Some(flushed) && flush_in.is_some())
+        {
             return Need::Flush;
         }
-        let ripen_at =
-            self.segments().get(ripe.len()).map(|next| later(next.newest_ms(), retention.compaction_lag));
-        Need::Wait(
-            [flush_at, close_at, purge_at, ripen_at].into_iter().flatten().filter(|&at| at > unix_ms).min(),
-        )
+        let ripen_in = self.segments().get(ripe.len()).map(|next| time_until_ripe(next, &retention, time));
+        Need::Wait([flush_in, close_in, ripen_in].into_iter().flatten().filter(|it| !it.is_zero()).min())
     }
 
-    fn ripe_segments(&self, retention: &Retention, unix_ms: i64) -> &[Segment] {
-        let lag = retention.compaction_lag;
+    /// The offset up to which the log must be compacted now, however little that gains.
+    fn overdue_until(&self) -> Option<Offset> {
+        let Cleaning { clean_before, cleaned, purge_before, purged, .. } = self.state.cleaning;
+        let is_due =
+            |&(done, until): &(Offset, Offset)| done.max(self.start()) < until && until <= self.committed();
+        [(cleaned, clean_before), (purged, purge_before)]
+            .into_iter()
+            .filter(is_due)
+            .map(|(_, until)| until)
+            .max()
+    }
+
+    fn ripe_segments(&self, retention: &Retention, time: ClusterTime) -> &[Segment] {
         let is_ripe = |segment: &&Segment| {
             !segment.open
                 && segment.end <= self.committed()
-                && (lag.is_zero() || later(segment.newest_ms(), lag) <= unix_ms)
+                && time_until_ripe(segment, retention, time).is_zero()
         };
         &self.segments()[..self.segments().iter().take_while(is_ripe).count()]
     }
 
     /// Only after [`Need::Pass`].
-    pub(crate) fn plan_pass(&self, unix_ms: i64) -> Plan {
+    pub(crate) fn plan_pass(&self, time: ClusterTime) -> Plan {
         let retention = self.retention.unwrap_or_default();
-        let Cleaning { cleaned, tombstones } = &self.state.cleaning;
-        let of_age =
-            tombstones.iter().take_while(|&&(_, since)| later(since, retention.tombstone_life) <= unix_ms);
         Plan {
-            inputs: self.ripe_segments(&retention, unix_ms).to_vec(),
+            inputs: self.ripe_segments(&retention, time).to_vec(),
             start: self.start(),
-            cleaned: *cleaned,
-            horizon: of_age.last().map_or(-1, |&(end, _)| end),
+            cleaned: self.state.cleaning.cleaned,
+            horizon: self.state.cleaning.purge_before,
             pinned: self.state.producers.remembered_batches(),
             evicted: self.state.producers.evicted_offsets(),
             segment_bytes: retention.segment_bytes,
@@ -100,6 +164,9 @@ impl Log {
 
     /// Closes the segment, so that all its batches can be copied to a file of their own.
     pub(crate) fn plan_copy(&mut self, file: FileId) -> Option<Plan> {
+        if self.segments().first()?.file == file {
+            self.note_trimmed();
+        }
         let segment = self.state.segments.iter_mut().find(|segment| segment.file == file)?;
         segment.open = false;
         let (inputs, start) = (vec![*segment], self.start());
@@ -117,11 +184,12 @@ impl Log {
         let extent = |segment: &Segment| (segment.file, segment.end);
         let held = self.segments()[self.position_of(plan)..].iter().take(plan.inputs.len());
         (plan.keeps_all || self.retention.is_some_and(|retention| retention.compact))
+            && plan.horizon <= self.state.cleaning.purge_before
             && held.map(extent).eq(plan.inputs.iter().map(extent))
     }
 
     /// Returns the outputs that the log's start has passed meanwhile.
-    pub(crate) fn finish_pass(&mut self, pass: &Pass, unix_ms: i64) -> Vec<Segment> {
+    pub(crate) fn finish_pass(&mut self, pass: &Pass, time: ClusterTime) -> Vec<Segment> {
         let first = self.position_of(&pass.plan);
         let State { segments, start, cleaning, .. } = &mut self.state;
         let closed = pass.outputs.iter().map(|output| output.closed());
@@ -131,11 +199,22 @@ impl Log {
             return useless;
         }
         cleaning.cleaned = pass.noted_until.expect("keys are noted before anything is copied");
+        // Memory must not go on serving a value whose tombstone is gone from the segments.
+        self.tail.evict(cleaning.cleaned);
+        mark!("storage: tombstones are purged", if pass.plan.horizon > cleaning.purged);
+        cleaning.purged = cleaning.purged.max(pass.plan.horizon);
         cleaning.tombstones.retain(|&(end, _)| end > pass.plan.horizon);
         if pass.kept_new_tombstone {
             cleaning.tombstones.truncate(MOST_GENERATIONS - 1);
-            cleaning.tombstones.push((cleaning.cleaned, unix_ms));
+            cleaning.tombstones.push((cleaning.cleaned, time));
         }
         useless
+    }
+}
+
+fn time_until_ripe(segment: &Segment, retention: &Retention, time: ClusterTime) -> Duration {
+    match retention.compaction_lag {
+        Duration::ZERO => Duration::ZERO,
+        lag => Vintage::of(segment).time_until(lag, retention, time),
     }
 }

@@ -1,5 +1,6 @@
 //! One partition's log: its segments, its tail, and what is known about its records without reading them.
 
+mod arrivals;
 mod cleaning;
 mod epochs;
 mod evicted;
@@ -10,15 +11,17 @@ mod tail;
 mod tiers;
 
 use serde::{Deserialize, Serialize};
-use shoal_base::{Batch, BatchHeader, LeaderEpoch, Moment, Offset, Retention, Sequence, mark};
+use shoal_base::{Batch, BatchHeader, ClusterTime, LeaderEpoch, Moment, Offset, Retention, Sequence, mark};
 use uuid::Uuid;
 
+use self::arrivals::Arrivals;
 use self::cleaning::Cleaning;
 pub(crate) use self::cleaning::Need;
 use self::epochs::Epochs;
 use self::producers::Producers;
 pub use self::producers::{PastProducers, SequenceCheck};
-use self::retention::later;
+pub use self::retention::Cutoffs;
+use self::retention::Trimming;
 use self::tail::Tail;
 pub(crate) use self::tiers::{Tier, TierBytes};
 use crate::change::{Change, Stored};
@@ -35,6 +38,9 @@ pub struct Log {
     pub(crate) journaled_commit: Offset,
     /// All records from here to the end have been set aside.
     pub(crate) set_aside_from: Option<Offset>,
+    /// Only the leader's log is asked what has expired.
+    pub(crate) leads: bool,
+    trimming: Trimming,
 }
 
 /// Which topic a log is of. Its number does not say: metadata that has been rolled back gives that out again.
@@ -56,9 +62,7 @@ struct State {
     matched: Option<LeaderEpoch>,
     /// Where the first known damage begins.
     damage: Option<Offset>,
-    appended_ms: i64,
-    /// When the oldest batch that has no segment was appended.
-    unflushed_since_ms: i64,
+    arrivals: Arrivals,
     cleaning: Cleaning,
     epochs: Epochs,
     producers: Producers,
@@ -76,10 +80,11 @@ pub(crate) struct SavedLog {
 impl SavedLog {
     /// Whether its parts lie in order and within its bounds, as those of every live log do.
     pub fn is_possible(&self) -> bool {
-        let State { start, committed, end, segments, .. } = &self.state;
+        let State { start, committed, end, segments, arrivals, .. } = &self.state;
         let in_segments = segments.iter().map(|segment| segment.end);
         let in_tail = self.unflushed.iter().map(|batch| batch.0.header().end_offset());
         [0, *start, *committed, *end].is_sorted()
+            && (self.unflushed.is_empty() || arrivals.reach(*end))
             && segments.iter().filter_map(|segment| segment.shared).all(Shared::is_possible)
             && [*start].into_iter().chain(in_segments).chain(in_tail).chain([*end]).is_sorted()
     }
@@ -179,10 +184,6 @@ impl Log {
         self.state.damage
     }
 
-    pub(crate) fn appended_ms(&self) -> i64 {
-        self.state.appended_ms
-    }
-
     pub(crate) fn note_damage(&mut self, at: Offset) {
         self.state.damage = Some(self.state.damage.map_or(at, |known| known.min(at)));
     }
@@ -205,9 +206,13 @@ impl Log {
             Change::Truncate { to } => (0..=self.end()).contains(to),
             Change::RaiseStart(start) => (self.start()..=self.end()).contains(start),
             Change::Restart { start, .. } => *start >= 0,
-            Change::Stamp(_) | Change::Remove | Change::Label(_) | Change::Match(_) | Change::Commit(_) => {
-                true
-            }
+            Change::Stamp(_)
+            | Change::Remove
+            | Change::Label(_)
+            | Change::Match(_)
+            | Change::Commit(_)
+            | Change::Purged(_)
+            | Change::Uptime(_) => true,
         }
     }
 
@@ -221,10 +226,10 @@ impl Log {
     pub(crate) fn apply(&mut self, change: &Change) -> Vec<Segment> {
         assert!(self.admits(change), "a change does not fit the log {}..{}", self.start(), self.end());
         match change {
-            Change::Append { batch, unix_ms, committed } => {
+            Change::Append { batch, arrived, committed } => {
                 self.commit(*committed);
                 (self.journaled_commit, self.set_aside_from) = (*committed, None);
-                self.append(&batch.0, *unix_ms);
+                self.append(&batch.0, *arrived);
                 Vec::new()
             }
             Change::Commit(committed) => {
@@ -244,6 +249,11 @@ impl Log {
                 self.state.stamp = *stamp;
                 Vec::new()
             }
+            Change::Purged(purged) => {
+                self.state.cleaning.purged = *purged;
+                Vec::new()
+            }
+            Change::Uptime(_) => Vec::new(),
             Change::Truncate { to } => self.truncate(*to),
             Change::RaiseStart(start) => self.raise_start(*start),
             Change::Restart { start, past } => self.restart(*start, past),
@@ -251,15 +261,12 @@ impl Log {
         }
     }
 
-    fn append(&mut self, batch: &Batch, unix_ms: i64) {
+    fn append(&mut self, batch: &Batch, arrived: ClusterTime) {
         let (state, header) = (&mut self.state, batch.header());
         // A gap that compaction left counts as the new epoch's, since the old one may not have reached it.
         state.epochs.note(header.leader_epoch(), state.end);
         state.end = header.end_offset();
-        state.appended_ms = unix_ms;
-        if self.tail.weight() == 0 {
-            state.unflushed_since_ms = unix_ms;
-        }
+        state.arrivals.note(state.end, arrived);
         state.producers.note(header, state.committed);
         self.tail.push(batch);
     }
@@ -269,6 +276,7 @@ impl Log {
         (state.start, state.committed, state.end) = (state.start.min(to), state.committed.min(to), to);
         state.damage = state.damage.filter(|&damage| damage.max(state.start) < to);
         state.epochs.truncate(to);
+        state.arrivals.truncate(to);
         state.cleaning.truncate(to);
         state.producers.truncate(to);
         self.tail.truncate(to);
@@ -284,6 +292,7 @@ impl Log {
         let state = &mut self.state;
         (state.start, state.committed) = (start, state.committed.max(start));
         state.epochs.raise_start(start);
+        state.arrivals.forget_until(start);
         self.tail.raise_start(start);
         state.segments.drain(..state.segments.partition_point(|segment| segment.end <= start)).collect()
     }
@@ -305,17 +314,18 @@ impl Log {
         mut new_file: impl FnMut() -> FileId,
     ) -> Vec<Piece> {
         let Retention { segment_bytes, segment_age, .. } = self.retention.unwrap_or_default();
-        let State { segments, appended_ms, unflushed_since_ms, .. } = &mut self.state;
-        if let Some(last) = segments.last_mut() {
-            last.open &= *appended_ms < later(last.created_ms, segment_age);
+        let State { segments, arrivals, .. } = &mut self.state;
+        if let Some((last, newest)) = segments.last_mut().zip(arrivals.last()) {
+            last.open &= newest.since(last.created) < segment_age;
         }
         let mut pieces: Vec<Piece> = Vec::new();
         for (batch, spot) in self.tail.flush(all) {
+            let arrived = arrivals.of(batch.header().end_offset());
             if let Some(last) = segments.last_mut() {
                 last.open &= last.bytes() + batch.len() as u64 <= segment_bytes;
             }
             if segments.last().is_none_or(|last| !last.open) {
-                segments.push(Segment::new(new_file(), batch.header().base_offset(), *unflushed_since_ms));
+                segments.push(Segment::new(new_file(), batch.header().base_offset(), arrived));
             }
             let segment = segments.last_mut().expect("one was just made if need be");
             if pieces.last().is_none_or(|piece| piece.file != segment.file) {
@@ -323,7 +333,9 @@ impl Log {
             }
             let spot = spot.filter(|spot| spot.file >= open_from);
             segment.push(batch, spot, pieces.last_mut().expect("likewise"), index_interval);
+            segment.arrived = arrived;
         }
+        arrivals.forget_until(segments.last().map_or(0, |last| last.end));
         pieces
     }
 
@@ -339,6 +351,6 @@ impl Log {
         state.producers.recount();
         let mut tail = Tail::starting_at(state.segments.last().map_or(state.start, |last| last.end));
         unflushed.iter().for_each(|batch| tail.push(&batch.0));
-        Self { journaled_commit: state.committed, state, tail, retention: None, set_aside_from: None }
+        Self { journaled_commit: state.committed, state, tail, ..Self::default() }
     }
 }

@@ -1,21 +1,93 @@
-//! How far a log's start may rise by age and by size.
+//! When records are old, and how far a log's start may rise by age and by size.
 
 use std::time::Duration;
 
-use shoal_base::{Offset, Retention};
+use serde::{Deserialize, Serialize};
+use shoal_base::{ClusterTime, Offset, Retention};
 
-use super::Log;
+use super::{Log, State};
+use crate::segment::{FileId, Segment};
 
-pub(super) fn later(unix_ms: i64, by: Duration) -> i64 {
-    unix_ms.saturating_add(i64::try_from(by.as_millis()).unwrap_or(i64::MAX))
+/// How much of a log is to go. The partition's leader decides this for all replicas.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Cutoffs {
+    /// The log start offset: every record before it goes.
+    pub start: Offset,
+    /// Tombstones before this go, along with the values that they replaced.
+    pub purge: Offset,
+}
+
+impl Cutoffs {
+    pub fn furthest(self, other: Self) -> Self {
+        Self { start: self.start.max(other.start), purge: self.purge.max(other.purge) }
+    }
+}
+
+/// The two things that say how old some records are. Both are of the newest among them.
+#[derive(Clone, Copy)]
+pub(super) struct Vintage {
+    /// A client chose this, and it is negative if the client gave none.
+    timestamp: i64,
+    arrived: ClusterTime,
+}
+
+impl Vintage {
+    pub fn of(segment: &Segment) -> Self {
+        Self { timestamp: segment.max_timestamp, arrived: segment.arrived }
+    }
+
+    /// How long it is until the records are of this age. It is never zero too early, whatever one clock says.
+    ///
+    /// Age goes by the timestamp, as in Kafka, within two bounds that go by the arrival. An old timestamp
+    /// shortens the stay only down to the grace period, and not at all while no date is agreed. A timestamp in
+    /// the future lengthens it only by as much as the topic allows a timestamp to be ahead.
+    pub fn time_until(self, age: Duration, retention: &Retention, time: ClusterTime) -> Duration {
+        let is_dated = self.timestamp >= 0;
+        let shortest_stay = if is_dated && time.agreed { age.min(retention.grace) } else { age };
+        let longest_stay = age.saturating_add(retention.timestamp_lead);
+        let by_timestamp = match is_dated {
+            true => {
+                let ahead_ms = self.timestamp.saturating_sub(time.unix_ms).max(0) as u64;
+                let total = age.saturating_add(Duration::from_millis(ahead_ms));
+                total.saturating_sub(time.since_date(self.timestamp))
+            }
+            false => Duration::ZERO,
+        };
+        by_timestamp
+            .max(shortest_stay.saturating_sub(time.since(self.arrived)))
+            .min(longest_stay.saturating_sub(time.uptime_since(self.arrived)))
+    }
+}
+
+/// Where a log's start was last seen to be, and since when. It is `None` once that start has been acted on.
+#[derive(Default)]
+pub(super) struct Trimming {
+    start: Offset,
+    since: Option<ClusterTime>,
 }
 
 impl Log {
-    /// Returns the start that retention allows now, and when age will next raise it.
+    pub fn cutoffs(&self) -> Cutoffs {
+        Cutoffs { start: self.start(), purge: self.state.cleaning.purge_before }
+    }
+
+    /// Dates what happened while no date was agreed, so that from now on it also ages while the broker is down.
+    pub(crate) fn date_from(&mut self, time: ClusterTime) {
+        let State { segments, arrivals, cleaning, .. } = &mut self.state;
+        let of_segments =
+            segments.iter_mut().flat_map(|segment| [&mut segment.created, &mut segment.arrived]);
+        of_segments.chain(arrivals.times_mut()).chain(cleaning.times_mut()).for_each(|it| it.date_from(time));
+    }
+
+    /// Returns the start that retention allows now, and how long it is until age raises it further.
     ///
     /// Segments go whole. Batches that have no segment yet go one by one, since a quiet log may never
     /// get one.
-    pub(crate) fn retained_start(&self, retention: &Retention, unix_ms: i64) -> (Offset, Option<i64>) {
+    pub(crate) fn retained_start(
+        &self,
+        retention: &Retention,
+        time: ClusterTime,
+    ) -> (Offset, Option<Duration>) {
         let mut start = self.start();
         if !retention.delete {
             return (start, None);
@@ -26,21 +98,38 @@ impl Log {
         let segments = self
             .segments()
             .iter()
-            .map(|segment| (segment.end, segment.least_batch_bytes, segment.newest_ms()));
+            .map(|segment| (segment.end, segment.least_batch_bytes, Vintage::of(segment)));
         let batches = self.tail.unflushed().map(|batch| {
-            let (header, size) = (batch.header(), batch.len() as u64);
-            let newest_ms = Some(header.max_timestamp()).filter(|&ms| ms >= 0).unwrap_or(self.appended_ms());
-            (header.end_offset(), size, newest_ms)
+            let (end, timestamp) = (batch.header().end_offset(), batch.header().max_timestamp());
+            (end, batch.len() as u64, Vintage { timestamp, arrived: self.state.arrivals.of(end) })
         });
-        for (end, size, newest_ms) in segments.chain(batches).take_while(|&(end, ..)| end <= self.committed())
-        {
-            let expiry = retention.max_age.map(|age| later(newest_ms, age));
+        for (end, size, vintage) in segments.chain(batches).take_while(|&(end, ..)| end <= self.committed()) {
+            let time_left = retention.max_age.map(|age| vintage.time_until(age, retention, time));
             let is_surplus = retention.max_bytes.is_some_and(|most| bytes.saturating_sub(size) >= most);
-            if !is_surplus && expiry.is_none_or(|expiry| unix_ms < expiry) {
-                return (start, expiry);
+            if !is_surplus && time_left != Some(Duration::ZERO) {
+                return (start, time_left);
             }
             (start, bytes) = (end, bytes.saturating_sub(size));
         }
         (start, None)
+    }
+
+    /// The first segment, if most of it lies before the start, and how long to wait before copying the rest.
+    ///
+    /// A follower's segments do not end where its leader's do, so it could otherwise keep a whole segment for
+    /// the sake of a few records. The wait spares a busy log, whose start soon passes the segment anyway.
+    pub(crate) fn wasted_segment(&mut self, time: ClusterTime, wait: Duration) -> Option<(FileId, Duration)> {
+        let start = self.start();
+        let is_wasted = |first: &&Segment| start - first.base > first.end - start && !self.is_damaged();
+        let file = self.segments().first().filter(is_wasted)?.file;
+        if self.trimming.start != start {
+            self.trimming = Trimming { start, since: Some(time) };
+        }
+        Some((file, wait.saturating_sub(time.since(self.trimming.since?))))
+    }
+
+    /// A start inside a large batch leaves the copy as wasted as the original, so each start gets one copy.
+    pub(super) fn note_trimmed(&mut self) {
+        self.trimming.since = None;
     }
 }

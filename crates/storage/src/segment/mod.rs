@@ -12,7 +12,7 @@ use std::ops::RangeInclusive;
 
 use bytes::BufMut;
 use serde::{Deserialize, Serialize};
-use shoal_base::{Batch, BatchHeader, Offset, PartitionId, Threshold, crc32c, threshold};
+use shoal_base::{Batch, BatchHeader, ClusterTime, Offset, PartitionId, Threshold, crc32c, threshold};
 use shoal_disk::Disk;
 
 pub(crate) use self::holes::make_holes;
@@ -88,8 +88,9 @@ pub(crate) struct Segment {
     pub least_batch_bytes: u64,
     /// Hidden batches count too.
     pub max_timestamp: i64,
-    /// When its first batch was appended.
-    pub created_ms: i64,
+    /// When its first batch was appended to this replica, and when its last was.
+    pub created: ClusterTime,
+    pub arrived: ClusterTime,
     pub index_points: u64,
     /// Only the last segment can be open, and a truncation or a restart closes it.
     #[serde(skip)]
@@ -99,7 +100,7 @@ pub(crate) struct Segment {
 }
 
 impl Segment {
-    pub fn new(file: FileId, base: Offset, created_ms: i64) -> Self {
+    pub fn new(file: FileId, base: Offset, created: ClusterTime) -> Self {
         Self {
             file,
             base,
@@ -108,7 +109,8 @@ impl Segment {
             shared: None,
             least_batch_bytes: 0,
             max_timestamp: i64::MIN,
-            created_ms,
+            created,
+            arrived: created,
             index_points: 0,
             open: true,
             last_point_at: 0,
@@ -127,11 +129,6 @@ impl Segment {
 
     pub fn closed(self) -> Self {
         Self { open: false, ..self }
-    }
-
-    /// The time that its age is counted from.
-    pub fn newest_ms(&self) -> i64 {
-        if self.max_timestamp >= 0 { self.max_timestamp } else { self.created_ms }
     }
 
     /// An empty write at the present end, for [`Segment::push`] to fill.

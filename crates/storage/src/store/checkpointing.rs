@@ -137,6 +137,7 @@ impl Store {
             replay_from,
             next_file: self.upkeep.next_file,
             producer_budget: self.producers.limit,
+            uptime_ms: self.timekeeper.uptime_ms(),
             logs: self.logs.iter().filter_map(|(&id, log)| Some((id, log.save()?))).collect(),
         });
     }

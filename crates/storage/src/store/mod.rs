@@ -1,6 +1,7 @@
 //! The store's face: changes go in, and disk jobs come out.
 
 mod checkpointing;
+mod deletion;
 mod flushing;
 mod lookup;
 mod producer_budget;
@@ -17,7 +18,7 @@ use std::collections::VecDeque;
 
 use rustc_hash::FxHashMap;
 use shoal_base::{
-    Batch, ClusterId, LeaderEpoch, Moment, Now, Offset, PartitionId, Retention, Stall, earliest,
+    Batch, ClusterId, LeaderEpoch, Moment, Now, Offset, PartitionId, Retention, Stall, Timekeeper, earliest,
 };
 
 use self::checkpointing::Checkpoints;
@@ -38,7 +39,7 @@ use crate::identity::Identity;
 use crate::job::{Done, Job, Work};
 use crate::journal::{Journal, Ticket};
 use crate::limits::Limits;
-use crate::log::{Label, Log, PastProducers};
+use crate::log::{Cutoffs, Label, Log, PastProducers};
 use crate::probe::Probe;
 use crate::reads::Reads;
 use crate::segment::Segment;
@@ -51,6 +52,8 @@ pub enum Notice {
     Damaged(PartitionId),
     /// Whoever asked for records to be set aside should ask again.
     SetAside(PartitionId),
+    /// Retention would let this much go from a log that leads. The store deletes nothing until it is told to.
+    Expired(PartitionId, Cutoffs),
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -87,6 +90,7 @@ pub struct Store {
     timers: Timers,
     notices: VecDeque<Notice>,
     failed: Option<String>,
+    timekeeper: Timekeeper,
 }
 
 impl Store {
@@ -123,8 +127,8 @@ impl Store {
     /// The batch must not begin before the log's end, unless the log is empty and starts inside it.
     /// It stays in memory for a while, so it should not share a much larger buffer.
     pub fn append(&mut self, now: Now, id: PartitionId, batch: Batch) {
-        let committed = self.logs[&id].committed();
-        self.record(id, Change::Append { batch: Stored(batch), unix_ms: now.unix_ms, committed });
+        let (committed, arrived) = (self.logs[&id].committed(), self.timekeeper.time(now));
+        self.record(id, Change::Append { batch: Stored(batch), arrived, committed });
     }
 
     /// Drops the batches that end after `to`, and keeps the stamp. Unless it is the log's start, `to` must
@@ -154,10 +158,11 @@ impl Store {
         self.record(id, Change::Match(epoch));
     }
 
-    /// Changes nothing, but goes through the journal, so that [`Health`] shows whether the disk works.
+    /// Changes no log, but goes through the journal, so that [`Health`] shows whether the disk works. It
+    /// records the uptime, so that records go on ageing across restarts although nothing is written.
     pub fn touch(&mut self, id: PartitionId) {
         if !self.is_full() {
-            self.record(id, Change::Stamp(self.logs[&id].stamp()));
+            self.record(id, Change::Uptime(self.timekeeper.uptime_ms()));
         }
     }
 
@@ -173,13 +178,6 @@ impl Store {
     /// Only ever rises. Retention and compaction stay below it.
     pub fn commit(&mut self, id: PartitionId, high_watermark: Offset) {
         self.sweep.touched |= self.logs.get_mut(&id).is_some_and(|log| log.commit(high_watermark));
-    }
-
-    /// No further than the log's end.
-    pub fn raise_start(&mut self, id: PartitionId, floor: Offset) {
-        if let Some(log) = self.logs.get(&id).filter(|log| floor.min(log.end()) > log.start()) {
-            self.record(id, Change::RaiseStart(floor.min(log.end())));
-        }
     }
 
     /// A change is durable once [`Store::synced`] has reached what this returned after it.
@@ -309,10 +307,12 @@ impl Store {
             | Change::Stamp(_)
             | Change::Label(_)
             | Change::Match(_)
-            | Change::Commit(_) => {
+            | Change::Commit(_)
+            | Change::Purged(_)
+            | Change::Uptime(_) => {
                 return Vec::new();
             }
-            Change::RaiseStart(_) => {}
+            Change::RaiseStart(_) => self.sweep.touched = true,
             Change::Truncate { .. } | Change::Restart { .. } => {
                 self.forget_past(id);
                 self.set_aside.give_up(id);

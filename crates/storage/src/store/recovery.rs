@@ -14,7 +14,7 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::io::{self, ErrorKind};
 
-use shoal_base::{Moment, Offset};
+use shoal_base::{Moment, Offset, Timekeeper};
 use shoal_disk::Disk;
 
 use super::checkpointing::Checkpoints;
@@ -49,7 +49,7 @@ impl Store {
     pub fn recover_with(disk: &dyn Disk, limits: Limits) -> io::Result<Self> {
         let (checkpoint, first_copy) = Checkpoint::recover(disk)?;
         let has_checkpoint = checkpoint.is_some();
-        let Checkpoint { number, replay_from, next_file, producer_budget, logs } =
+        let Checkpoint { number, replay_from, next_file, producer_budget, uptime_ms, logs } =
             checkpoint.unwrap_or(Checkpoint::NONE);
         let shared_from = replay_from.shared_file();
         let room = Room::of(disk)?;
@@ -76,7 +76,9 @@ impl Store {
             timers: Timers::default(),
             notices: VecDeque::new(),
             failed: None,
+            timekeeper: Timekeeper::default(),
         };
+        store.timekeeper.resume_from(uptime_ms);
         (store.checkpoints.begun, store.upkeep.next_file) = (number, next_file);
         store.tails.unflushed = store.logs.values().map(|log| log.tail.weight()).sum();
         store.recount_producers();
@@ -91,6 +93,7 @@ impl Store {
                 if !store.logs.get(id).unwrap_or(&Log::default()).admits(change) {
                     return Err(io::Error::other(format!("the journal contradicts itself about log {id}")));
                 }
+                store.timekeeper.resume_from(change.uptime_ms());
                 let useless = store.apply(*id, change);
                 store.remove_when_synced(useless);
             }

@@ -1,20 +1,20 @@
-//! Lets logs forget: applies retention, and compacts one log at a time.
+//! Lets logs forget: finds what has expired in those that lead, and compacts one log at a time.
 
 use std::collections::VecDeque;
 use std::mem;
 use std::time::Duration;
 
-use shoal_base::{Moment, Now, PartitionId, earliest};
+use shoal_base::{Moment, Now, PartitionId, earliest, mark};
 
-use super::Store;
+use super::{Notice, Store};
 use crate::background::Garbage;
 use crate::compaction::{Pass, Stop};
-use crate::log::Need;
+use crate::log::{Cutoffs, Need};
 use crate::segment::FileId;
 use crate::trouble::Trouble;
 
 const DELAY: Duration = Duration::from_secs(1);
-/// The wall clock, which retention goes by, may jump.
+/// The date, which retention goes by, drifts from the monotonic clock, which timers go by.
 const LONGEST_DELAY: Duration = Duration::from_secs(600);
 
 #[derive(Default)]
@@ -24,7 +24,7 @@ pub(super) struct Sweep {
     pub due: Option<Moment>,
     /// Logs that want a flush or a pass, in turn.
     needy: VecDeque<PartitionId>,
-    /// A segment that keeps too much of the shared files from being freed.
+    /// A segment that is mostly deleted, or that keeps too much of the shared files from being freed.
     wasteful: Option<FileId>,
     /// The log being compacted. Its pass is in `resting` between two slices.
     compacting: Option<PartitionId>,
@@ -41,30 +41,41 @@ impl Store {
         if sweep.due.is_none_or(|due| now.at < due) {
             return;
         }
-        let (mut starts, mut next_ms, refill) = (Vec::new(), None, sweep.needy.is_empty());
-        let mut lap_ends = None;
+        let (time, refill) = (self.timekeeper.time(now), sweep.needy.is_empty());
+        // Producers are forgotten by the uptime alone. If a date could end a lap, a retry would be stored twice.
+        let uptime = Moment::START + Duration::from_millis(time.uptime_ms);
+        let (mut next_in, mut lap_ends, mut wasted) = (None, None, None);
         for (&id, log) in &mut self.logs {
             let Some(retention) = log.retention else { continue };
-            let (start, expiry) = log.retained_start(&retention, now.unix_ms);
-            starts.extend((start > log.start()).then_some((id, start)));
-            let compaction = match log.compaction_need(now.unix_ms, self.limits.slice) {
-                Need::Wait(until) => until,
+            let mut wait = |time_left| next_in = [next_in, time_left].into_iter().flatten().min();
+            if log.leads {
+                let (start, more_records_in) = log.retained_start(&retention, time);
+                let (purge, more_tombstones_in) = log.expired_tombstones(&retention, time);
+                let expired = Cutoffs { start, purge };
+                self.notices.extend((expired != log.cutoffs()).then_some(Notice::Expired(id, expired)));
+                wait(more_records_in);
+                wait(more_tombstones_in);
+            }
+            match log.compaction_need(time, self.limits.slice) {
+                Need::Wait(time_left) => wait(time_left),
                 Need::Flush | Need::Pass => {
                     sweep.needy.extend(refill.then_some(id));
-                    Some(now.unix_ms)
+                    wait(Some(Duration::ZERO));
                 }
-            };
-            next_ms = [next_ms, expiry, compaction].into_iter().flatten().min();
-            lap_ends = earliest([lap_ends, log.expire_producers(now.at)]);
+            }
+            if let Some((file, time_left)) = log.wasted_segment(time, self.limits.trim_delay) {
+                mark!("storage: a segment that is mostly deleted is copied", if time_left.is_zero());
+                wasted = wasted.or(time_left.is_zero().then_some(file));
+                wait(Some(time_left));
+            }
+            lap_ends = earliest([lap_ends, log.expire_producers(uptime)]);
         }
-        let by_wall_clock = next_ms.map(|ms| {
-            let delay = Duration::from_millis(ms.saturating_sub(now.unix_ms).max(0) as u64);
-            now.at + delay.clamp(DELAY, LONGEST_DELAY)
-        });
-        sweep.due = earliest([by_wall_clock, lap_ends.map(|at| at.max(now.at + DELAY))]);
+        sweep.due = earliest([
+            next_in.map(|time_left| now.at + time_left.clamp(DELAY, LONGEST_DELAY)),
+            lap_ends.map(|at| now.at + (at - uptime).max(DELAY)),
+        ]);
         self.recount_producers();
-        starts.into_iter().for_each(|(id, start)| self.raise_start(id, start));
-        self.sweep.wasteful = self.sweep_shared_files();
+        self.sweep.wasteful = self.sweep_shared_files().or(wasted);
         self.journal_high_watermarks();
         self.plan_scrub(now.at);
     }
@@ -81,11 +92,12 @@ impl Store {
             }
             let id = self.sweep.needy.pop_front()?;
             let Some(log) = self.logs.get_mut(&id) else { continue };
-            match log.compaction_need(now.unix_ms, self.limits.slice) {
+            let time = self.timekeeper.time(now);
+            match log.compaction_need(time, self.limits.slice) {
                 Need::Wait(_) => {}
                 Need::Flush => self.flush(id, true),
                 Need::Pass => {
-                    self.sweep.resting = Some(Box::new(Pass::new(log.plan_pass(now.unix_ms), self.limits)));
+                    self.sweep.resting = Some(Box::new(Pass::new(log.plan_pass(time), self.limits)));
                     self.sweep.compacting = Some(id);
                 }
             }
@@ -106,10 +118,11 @@ impl Store {
                 return Ok(());
             }
             (Some(Stop::Finished), Some(log)) => {
-                let useless = log.finish_pass(&pass, now.unix_ms);
+                let useless = log.finish_pass(&pass, self.timekeeper.time(now));
                 pass.outputs.iter().for_each(|output| self.background.sync_with_checkpoint(output.file));
                 self.remove_after_checkpoint(now.at, pass.plan.inputs.iter().copied().chain(useless));
                 self.sweep.wasteful = self.sweep_shared_files();
+                self.sweep.touched = true;
                 self.forget_past(id);
                 return Ok(());
             }

@@ -69,7 +69,7 @@ fn the_table_survives_truncations_and_power_cuts_in_every_codec() {
                 }
                 31 => {
                     rig = rig.after_power_cut(rng.random());
-                    rig.store.open(P, compacted());
+                    rig.lead(P, compacted());
                     written.truncate(rig.log().end() as usize);
                     let kept = records(&rig.read_all(P));
                     assert!(kept.iter().all(|record| written[record.0 as usize] == *record));
@@ -127,6 +127,28 @@ fn a_tombstone_outlives_its_values_and_then_goes_but_the_end_stays() {
     assert_eq!((records(&batches), batches[1].header().end_offset()), (vec![(1, 2, Some(2))], 3));
     rig.wait(5);
     assert_eq!(rig.store.deadline(), None);
+}
+
+#[test]
+fn a_follower_purges_as_soon_as_it_is_told_unless_it_is_elected_first() {
+    for is_elected in [false, true] {
+        let mut rig = Rig::new(Retention { segment_age: Duration::from_hours(1), ..compacted() });
+        rig.store.stop_leading(P);
+        put(&mut rig, &[(1, Some(1)), (2, Some(2))], Codec::None, None);
+        put(&mut rig, &[(1, None)], Codec::None, None);
+        rig.commit_all();
+        rig.wait(100);
+        assert_eq!(records(&rig.read_all(P)).len(), 3);
+
+        rig.store.purge_before(P, 3);
+        if is_elected {
+            rig.store.begin_leading(P);
+            rig.wait(29);
+            assert_eq!(records(&rig.read_all(P)), [(1, 2, Some(2)), (2, 1, None)]);
+        }
+        rig.wait(10);
+        assert_eq!((records(&rig.read_all(P)), rig.log().purged()), (vec![(1, 2, Some(2))], 3));
+    }
 }
 
 #[test]

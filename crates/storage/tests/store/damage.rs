@@ -70,7 +70,7 @@ fn every_flipped_byte_of_a_segment_is_found_by_reading() {
         rig.disk.flip_bit(&name, at * 8 + at % 8);
         let good = at as usize / (4 + batches[0].len());
         assert_eq!(rig.read_all(P), batches[..good]);
-        assert!(std::iter::from_fn(|| rig.store.next_notice()).any(|notice| notice == Notice::Damaged(P)));
+        assert!(std::iter::from_fn(|| rig.next_notice()).any(|notice| notice == Notice::Damaged(P)));
         rig.store.discard_damage(P);
         assert_eq!((rig.log().end(), rig.log().stamp()), (good as i64, None));
     }
@@ -86,7 +86,7 @@ fn damage_that_nobody_reads_is_found_by_the_scrub() {
     let (name, size) = rig.segment_files().remove(2);
     rig.disk.flip_bit(&name, size * 8 - 1);
     (0..30).for_each(|_| rig.wait(1));
-    assert!(std::iter::from_fn(|| rig.store.next_notice()).any(|notice| notice == Notice::Damaged(P)));
+    assert!(std::iter::from_fn(|| rig.next_notice()).any(|notice| notice == Notice::Damaged(P)));
     rig.store.discard_damage(P);
     assert_eq!(rig.read_all(P), batches[..3 * size as usize / (4 + batches[0].len()) - 1]);
 }
@@ -96,7 +96,7 @@ fn a_short_segment_is_found_at_start_before_any_read() {
     let (rig, batches) = filled();
     rig.disk.truncate(&rig.segment_files()[0].0, 3 * (4 + batches[0].len() as u64) + 70);
     let mut rig = rig.after_power_cut(0);
-    assert_eq!(rig.store.next_notice(), Some(Notice::Damaged(P)));
+    assert_eq!(rig.next_notice(), Some(Notice::Damaged(P)));
     rig.store.discard_damage(P);
     assert_eq!(rig.read_all(P), batches[..3]);
 }

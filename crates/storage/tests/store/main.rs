@@ -3,6 +3,7 @@
 mod behaviour;
 mod compaction;
 mod damage;
+mod deletion;
 mod faults;
 mod producer_budget;
 mod rig;

@@ -3,9 +3,11 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use shoal_base::{Batch, LeaderEpoch, NewBatch, Now, Offset, PartitionId, Retention, Sequence, TopicId};
+use shoal_base::{
+    Batch, Date, LeaderEpoch, NewBatch, Now, Offset, PartitionId, Retention, Sequence, TopicId,
+};
 use shoal_disk::MemoryDisk;
-use shoal_storage::{Done, Job, Lane, Limits, Log, Lookup, Store};
+use shoal_storage::{Done, Job, Lane, Limits, Log, Lookup, Notice, Store};
 
 pub const P: PartitionId = partition(0);
 pub const LANES: [Lane; 3] = [Lane::Journal, Lane::Background, Lane::Read];
@@ -22,6 +24,10 @@ pub struct Rig {
     pub disk: MemoryDisk,
     pub store: Store,
     pub now: Now,
+    /// Whether other brokers' clocks bear ours out.
+    pub is_date_agreed: bool,
+    /// All but those of expiry, which the rig acts on as a leader without followers would.
+    notices: VecDeque<Notice>,
     jobs: Vec<Job>,
     /// Run, but not yet reported.
     done: VecDeque<Done>,
@@ -33,29 +39,56 @@ impl Rig {
     }
 
     pub fn with(store: Store, disk: MemoryDisk) -> Self {
-        Self { disk, store, now: Now::default(), jobs: Vec::new(), done: VecDeque::new() }
+        Self {
+            disk,
+            store,
+            now: Now::default(),
+            is_date_agreed: true,
+            notices: VecDeque::new(),
+            jobs: Vec::new(),
+            done: VecDeque::new(),
+        }
     }
 
     /// With the log `P` open.
     pub fn new(retention: Retention) -> Self {
         let mut rig = Self::on(MemoryDisk::new());
-        rig.store.open(P, retention);
+        rig.lead(P, retention);
         rig
+    }
+
+    pub fn lead(&mut self, id: PartitionId, retention: Retention) {
+        self.store.open(id, retention);
+        self.store.begin_leading(id);
     }
 
     /// Another store, on a copy of the disk that has lost power.
     pub fn after_power_cut(&self, seed: u64) -> Self {
         let disk = self.disk.copy();
         disk.cut_power(seed);
-        Self { now: self.now, ..Self::on(disk) }
+        Self { now: self.now, is_date_agreed: self.is_date_agreed, ..Self::on(disk) }
     }
 
     pub fn log(&self) -> &Log {
         self.store.log(P).unwrap()
     }
 
+    pub fn next_notice(&mut self) -> Option<Notice> {
+        self.notices.pop_front().or_else(|| self.store.next_notice())
+    }
+
     pub fn poll(&mut self) {
+        self.store.set_date(Date { agreed: self.is_date_agreed, ..Date::by_own_clock(self.now) });
         self.store.poll(self.now, &mut self.jobs);
+        while let Some(notice) = self.store.next_notice() {
+            if let Notice::Expired(id, cutoffs) = notice {
+                self.store.raise_start(id, cutoffs.start);
+                self.store.purge_before(id, cutoffs.purge);
+                self.store.poll(self.now, &mut self.jobs);
+            } else {
+                self.notices.push_back(notice);
+            }
+        }
     }
 
     pub fn run_one(&mut self, lane: Lane) {

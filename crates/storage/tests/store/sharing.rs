@@ -22,7 +22,7 @@ fn append(rig: &mut Rig, id: PartitionId) -> Batch {
 fn interleaved() -> (Rig, Vec<Batch>) {
     let retention = Retention { segment_bytes: 5 * SIZE, ..keep_all() };
     let mut rig = Rig::new(retention);
-    rig.store.open(OTHER, retention);
+    rig.lead(OTHER, retention);
     let mut batches = Vec::new();
     for _ in 0..20 {
         batches.push(append(&mut rig, P));
@@ -92,7 +92,7 @@ fn damage_to_a_pointer_or_to_what_it_leads_to_is_found_by_reading() {
         rig.disk.flip_bit(&name, at * 8 + at % 8);
         let read = rig.read_all(P);
         assert!(read.len() < batches.len() && batches.starts_with(&read), "{name} at {at}");
-        assert!(std::iter::from_fn(|| rig.store.next_notice()).any(|notice| notice == Notice::Damaged(P)));
+        assert!(std::iter::from_fn(|| rig.next_notice()).any(|notice| notice == Notice::Damaged(P)));
     }
 }
 

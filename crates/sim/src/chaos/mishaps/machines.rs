@@ -74,8 +74,12 @@ impl Blow {
     }
 
     pub(super) async fn jump_clock(&mut self) {
-        let error_ms = self.dice.scale(100, 30 * 86_400_000) as i64 * self.dice.pick(&[-1, 1]);
+        let least_ms = self.dice.pick(&[100, 86_400_000]);
+        let error_ms = self.dice.scale(least_ms, 30 * 86_400_000) as i64 * self.dice.pick(&[-1, 1]);
         self.sim.set_wall_clock_error(self.victim, error_ms);
-        self.count();
+        self.hold().await;
+        if self.dice.chance(0.3) {
+            self.sim.set_wall_clock_error(self.victim, 0);
+        }
     }
 }

@@ -54,7 +54,7 @@ pub const MISHAPS: &[Mishap] = mishaps![
     3 "loss, delay and duplication" bad_weather,
     2 "metadata delayed" delay_metadata,
     1 "clock rate" skew_clock,
-    1 "wall clock jump" jump_clock,
+    3 "wall clock jump" jump_clock,
     2 "slow disk" slow_disk,
     2 "one kind of disk work crawls or hangs" delay_jobs,
     2 "hung disk" hang_disk,

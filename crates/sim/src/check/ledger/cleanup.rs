@@ -1,9 +1,12 @@
-//! The only excuses for a record to be missing: it was deleted on request, retention was entitled to it, or
-//! compaction had a later value of its key. All are judged from what clients sent, never from a broker's word.
+//! The only excuses for a record to be missing: it was deleted on request, retention was entitled to it,
+//! compaction had a later value of its key, or it is a tombstone that has lived its time. All are judged from what clients sent, never from a broker's word.
 
+use std::collections::BTreeMap;
 use std::ops::Range;
+use std::time::Duration;
 
-use shoal_base::Offset;
+use shoal_base::{Batch, BrokerId, Offset};
+use shoal_records::Records;
 
 use super::{Ledger, RecordId, Written};
 use crate::promise::broken;
@@ -12,6 +15,10 @@ use crate::{NewTopic, TopicPartition};
 /// A batch's header, and all of a record but its padding, at most.
 const OVERHEAD_BYTES: usize = 61 + 24;
 const KEYS: u32 = 24;
+const DAY_MS: i64 = 86_400_000;
+const GRACE_MS: i64 = 300_000;
+/// A broker notes an arrival by the date that it last heard, which a slow answer or a slow clock makes lag.
+const LAG_OF_DATE_MS: i64 = 1500;
 
 /// What a topic's configs allow.
 #[derive(Clone, Copy, Default)]
@@ -20,6 +27,8 @@ pub struct Cleanup {
     deletes: bool,
     max_bytes: Option<usize>,
     max_age_ms: Option<i64>,
+    tombstone_life_ms: i64,
+    bears_brokers_time: bool,
 }
 
 impl Cleanup {
@@ -29,25 +38,10 @@ impl Cleanup {
         let (compacts, deletes) = (policy.contains("compact"), policy.contains("delete"));
         let limit = |name| config(name).filter(|_| deletes)?.parse::<usize>().ok();
         let max_age_ms = limit("retention.ms").map(|ms| ms as i64);
-        Self { compacts, deletes, max_bytes: limit("retention.bytes"), max_age_ms }
-    }
-}
-
-/// The true time, and how wrong any broker's wall clock has ever been.
-#[derive(Default)]
-pub struct WallClocks {
-    pub unix_ms: i64,
-    errors_ms: (i64, i64),
-}
-
-impl WallClocks {
-    pub fn note_error(&mut self, error_ms: i64) {
-        self.errors_ms = (self.errors_ms.0.min(error_ms), self.errors_ms.1.max(error_ms));
-    }
-
-    /// To the fastest clock, if the slowest stamped it.
-    fn greatest_age_ms(&self, sent_ms: i64) -> i64 {
-        self.unix_ms - sent_ms + self.errors_ms.1 - self.errors_ms.0
+        let tombstone_life_ms = config("delete.retention.ms").map_or(DAY_MS, |ms| ms.parse().unwrap());
+        let bears_brokers_time = config("message.timestamp.type").is_some_and(|it| it == "LogAppendTime");
+        let max_bytes = limit("retention.bytes");
+        Self { compacts, deletes, max_bytes, max_age_ms, tombstone_life_ms, bears_brokers_time }
     }
 }
 
@@ -88,15 +82,36 @@ impl Ledger {
         self.books.get(partition).map_or(0, |book| book.buried)
     }
 
+    pub fn gone(&self, partition: &TopicPartition) -> Offset {
+        self.books.get(partition).map_or(0, |book| book.gone)
+    }
+
+    pub fn note_gone(&mut self, partition: &TopicPartition, start: Offset) {
+        self.books.entry(partition.clone()).or_default().gone = start;
+    }
+
+    /// The age at which every record must go. A broker that cannot check its wrong clock may date some later.
+    pub fn sure_retention(&self, partition: &TopicPartition) -> Option<Duration> {
+        let cleanup = self.cleanup(partition);
+        let may_be_postdated = cleanup.bears_brokers_time && self.clocks.ever_wrong() > 0;
+        let max_age_ms = cleanup.max_age_ms.filter(|_| !may_be_postdated && !self.is_closed(partition))?;
+        Some(Duration::from_millis(max_age_ms as u64))
+    }
+
     /// A log is said to start here.
     pub fn check_start(&self, partition: &TopicPartition, start: Offset) {
         let (cleanup, last) = (self.cleanup(partition), start - 1);
         if self.is_closed(partition) || start <= self.books.get(partition).map_or(0, |book| book.doomed) {
             return;
         }
-        let age_ms = self.record_at(partition, last).map(|(_, it)| self.clocks.greatest_age_ms(it.sent_ms));
-        let is_old = |most| age_ms.is_none_or(|age| age >= most);
-        let bytes_kept = || self.after(partition, last).map(|(_, it)| it.padding + OVERHEAD_BYTES).sum();
+        let is_old = |most: i64| {
+            self.record_at(partition, last).is_none_or(|(_, record)| {
+                let least = if record.is_backfill { most.min(GRACE_MS) - LAG_OF_DATE_MS } else { most };
+                self.clocks.greatest_age_ms(record.sent_ms) >= least
+            })
+        };
+        let bytes = |(_, record): (_, &Written)| record.padding.unwrap_or(0) + OVERHEAD_BYTES;
+        let bytes_kept = || self.after(partition, last).map(bytes).sum();
         if !cleanup.max_age_ms.is_some_and(is_old) && cleanup.max_bytes.is_none_or(|most| most > bytes_kept())
         {
             broken!(Durability, "{partition} starts at {start}, but nothing allowed offset {last} to go");
@@ -108,9 +123,32 @@ impl Ledger {
         if !gap.is_empty() && !self.is_compacted(partition) {
             broken!(Offsets, "offset {} of {partition} was due, but {} came", gap.start, gap.end);
         }
-        for (offset, (lost, _)) in gap.filter_map(|at| Some((at, self.record_at(partition, at)?))) {
-            if self.after(partition, offset).all(|(later, _)| later.key() != lost.key()) {
+        for (offset, (lost, record)) in gap.filter_map(|at| Some((at, self.record_at(partition, at)?))) {
+            let may_be_purged = record.padding.is_none()
+                && self.clocks.greatest_age_ms(record.sent_ms) + LAG_OF_DATE_MS
+                    >= self.cleanup(partition).tombstone_life_ms;
+            if !may_be_purged && self.after(partition, offset).all(|(later, _)| later.key() != lost.key()) {
                 broken!(Durability, "{lost} at offset {offset} of {partition} is gone, the last of its key");
+            }
+        }
+    }
+
+    /// Takes all that one replica holds. No value in it may be the last of its key there, yet have a tombstone.
+    pub fn check_deleted_keys(&self, partition: &TopicPartition, held: &[Batch], broker: BrokerId) {
+        let mut last_held = BTreeMap::new();
+        for batch in held {
+            let mut records = Records::of(batch).expect("it has been read before");
+            while let Some(record) = records.next_record().expect("it has been read before") {
+                last_held.insert(record.key.map(Vec::from), record.value.map(|_| record.offset));
+            }
+        }
+        for (offset, entry) in self.entries(partition) {
+            let is_tombstone = self.record_at(partition, offset).is_some_and(|(_, it)| it.padding.is_none());
+            if let Some(&Some(value)) = last_held.get(&Some(entry.record.key().into()))
+                && is_tombstone
+                && value < offset
+            {
+                broken!(Deletion, "broker {broker} keeps offset {value} of {partition}, deleted at {offset}");
             }
         }
     }

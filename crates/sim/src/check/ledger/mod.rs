@@ -1,6 +1,7 @@
 //! What clients have been told about each partition. Whatever is told twice must be told the same.
 
 mod cleanup;
+mod clocks;
 #[cfg(test)]
 mod tests;
 
@@ -11,7 +12,8 @@ use std::rc::Rc;
 use shoal_base::{Batch, BrokerId, LeaderEpoch, Offset};
 use shoal_records::Records;
 
-use self::cleanup::{Cleanup, WallClocks};
+use self::cleanup::Cleanup;
+use self::clocks::WallClocks;
 use crate::promise::broken;
 use crate::{NewTopic, TopicPartition};
 
@@ -66,6 +68,8 @@ struct Book {
     /// Deletion has been asked for up to the one, and acknowledged up to the other.
     doomed: Offset,
     buried: Offset,
+    /// Every in-sync replica has synced a start this high.
+    gone: Offset,
 }
 
 struct Writer {
@@ -76,8 +80,11 @@ struct Writer {
 
 struct Written {
     partition: TopicPartition,
-    padding: usize,
+    /// `None` for a tombstone.
+    padding: Option<usize>,
     sent_ms: i64,
+    /// Its timestamp is far older than that, so that only its arrival protects it.
+    is_backfill: bool,
     /// The partition's end before this was sent. It cannot lie below.
     floor: Offset,
     offset: Option<Offset>,
@@ -139,10 +146,29 @@ impl Ledger {
 
     /// Returns the value to send.
     pub fn add_record(&mut self, partition: &TopicPartition, id: RecordId, padding: usize) -> Vec<u8> {
-        let (floor, sent_ms) = (self.end(partition), self.clocks.unix_ms);
-        let written = Written { partition: partition.clone(), padding, sent_ms, floor, offset: None };
-        self.writers[id.writer as usize].records.push(written);
+        self.add(partition, id, Some(padding));
         id.value(padding)
+    }
+
+    pub fn add_tombstone(&mut self, partition: &TopicPartition, id: RecordId) {
+        self.add(partition, id, None);
+    }
+
+    fn add(&mut self, partition: &TopicPartition, id: RecordId, padding: Option<usize>) {
+        let (floor, sent_ms, partition) = (self.end(partition), self.clocks.unix_ms, partition.clone());
+        let written = Written { partition, padding, sent_ms, is_backfill: false, floor, offset: None };
+        self.writers[id.writer as usize].records.push(written);
+    }
+
+    pub fn backdate(&mut self, id: RecordId) {
+        self.writers[id.writer as usize].records[id.number as usize].is_backfill = true;
+    }
+
+    /// A tombstone has no value to say whose it is, but its batch does.
+    fn sender_of(&self, batch: &Batch, offset: Offset) -> Option<RecordId> {
+        let (sequence, base) = (batch.header().sequence()?, batch.header().base_offset());
+        let writer = self.writers.iter().position(|writer| writer.producer_id == sequence.producer)?;
+        Some(RecordId { writer: writer as u32, number: sequence.first as u32 + (offset - base) as u32 })
     }
 
     /// A client was told that the partition reaches this far.
@@ -182,14 +208,17 @@ impl Ledger {
         let mut due = position;
         let mut records = Records::of(batch).expect("the batch is as it was sent");
         while let Some(record) = records.next_record().expect("the batch is as it was sent") {
-            let (offset, value) = (record.offset, record.value.unwrap_or_default());
+            let (offset, value) = (record.offset, record.value);
             let was_sent = |id: &RecordId| {
                 let written =
                     self.writers.get(id.writer as usize).and_then(|it| it.records.get(id.number as usize));
-                written.is_some_and(|it| it.partition == *partition && id.value(it.padding) == value)
-                    && record.key == Some(&id.key())
+                written.is_some_and(|it| {
+                    it.partition == *partition
+                        && it.padding.map(|padding| id.value(padding)).as_deref() == value
+                }) && record.key == Some(&id.key())
             };
-            let Some(id) = RecordId::of(value).filter(was_sent) else {
+            let Some(id) = value.map_or_else(|| self.sender_of(batch, offset), RecordId::of).filter(was_sent)
+            else {
                 broken!(Offsets, "offset {offset} of {partition} holds a record that nobody sent there")
             };
             self.check_gap(partition, due..offset);

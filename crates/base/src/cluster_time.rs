@@ -1,0 +1,181 @@
+//! The time by which things grow old. No single clock can bring it forward.
+//!
+//! It has two parts. The *date* counts only while a majority of the voters' wall clocks agree on it. The
+//! *uptime* needs no other machine: it is how long this data folder has been in use, over all its runs, and
+//! it advances only as far as both the wall clock and the monotonic clock do. So a jump of either is not
+//! counted, and neither is the time for which the broker was down.
+
+use std::ops::RangeInclusive;
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+
+use crate::Now;
+
+/// A date that has not been renewed for this long rests on our own clock, and no longer counts as agreed.
+const AGREEMENT_LASTS: Duration = Duration::from_secs(3);
+
+/// What a broker knew of the date at one moment, after comparing its clock with others.
+#[derive(Clone, Debug)]
+pub struct Date {
+    pub as_of: Now,
+    /// The best estimate.
+    pub unix_ms: i64,
+    /// Whether a majority of clocks, and at least two, stand behind the estimate.
+    pub agreed: bool,
+    /// From the slowest to the fastest of the clocks that may be right.
+    pub possible_ms: RangeInclusive<i64>,
+    /// The broker has only just asked the others, so for a moment this is its own clock and nothing more.
+    pub pending: bool,
+}
+
+impl Date {
+    /// Clocks agree if they are this close.
+    pub const TOLERANCE_MS: u64 = 2000;
+
+    /// As if all that there is to know were this machine's wall clock.
+    pub fn by_own_clock(now: Now) -> Self {
+        Self {
+            as_of: now,
+            unix_ms: now.unix_ms,
+            agreed: false,
+            possible_ms: now.unix_ms..=now.unix_ms,
+            pending: false,
+        }
+    }
+}
+
+/// Its uptime means nothing to another broker.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ClusterTime {
+    pub uptime_ms: u64,
+    pub unix_ms: i64,
+    /// Unless this holds, `unix_ms` is only a guess, and must not make anything old.
+    pub agreed: bool,
+}
+
+impl ClusterTime {
+    /// How much time has surely passed.
+    pub fn since(self, earlier: Self) -> Duration {
+        let by_date = match self.agreed && earlier.agreed {
+            true => self.since_date(earlier.unix_ms),
+            false => Duration::ZERO,
+        };
+        by_date.max(self.uptime_since(earlier))
+    }
+
+    /// Gives a date to a time that was noted while none was agreed. It may come out late, but never early.
+    pub fn date_from(&mut self, later: Self) {
+        if later.agreed && !self.agreed {
+            let unix_ms = later.unix_ms.saturating_sub(later.uptime_since(*self).as_millis() as i64);
+            *self = Self { unix_ms, agreed: true, ..*self };
+        }
+    }
+
+    pub fn uptime_since(self, earlier: Self) -> Duration {
+        Duration::from_millis(self.uptime_ms.saturating_sub(earlier.uptime_ms))
+    }
+
+    /// Zero for a date that is yet to come. It is only as sure as `self.agreed` says.
+    pub fn since_date(self, unix_ms: i64) -> Duration {
+        Duration::from_millis(self.unix_ms.saturating_sub(unix_ms).max(0) as u64)
+    }
+}
+
+/// Turns a broker's own clocks, and the date that it was last told, into [`ClusterTime`].
+#[derive(Default)]
+pub struct Timekeeper {
+    /// The uptime when `date` was taken.
+    uptime_ms: u64,
+    date: Option<Date>,
+}
+
+impl Timekeeper {
+    /// For recovery: an earlier run had reached this uptime.
+    pub fn resume_from(&mut self, uptime_ms: u64) {
+        self.uptime_ms = self.uptime_ms.max(uptime_ms);
+    }
+
+    /// To be called every second or so. The uptime stands still until the first call.
+    pub fn set_date(&mut self, date: Date) {
+        self.uptime_ms = self.time(date.as_of).uptime_ms;
+        self.date = Some(date);
+    }
+
+    pub fn uptime_ms(&self) -> u64 {
+        self.uptime_ms
+    }
+
+    pub fn is_pending(&self) -> bool {
+        self.date.as_ref().is_some_and(|date| date.pending)
+    }
+
+    pub fn time(&self, now: Now) -> ClusterTime {
+        let Some(date) = &self.date else {
+            return ClusterTime { uptime_ms: self.uptime_ms, unix_ms: now.unix_ms, agreed: false };
+        };
+        let passed_ms = now.ms_since(date.as_of);
+        ClusterTime {
+            uptime_ms: self.uptime_ms.saturating_add_signed(passed_ms),
+            unix_ms: date.unix_ms.saturating_add(passed_ms),
+            agreed: date.agreed && now.at - date.as_of.at < AGREEMENT_LASTS,
+        }
+    }
+
+    /// What to write into a record that bears the broker's time. Our own clock is the more precise, if it is right.
+    pub fn timestamp(&self, now: Now) -> i64 {
+        let date_ms = self.time(now).unix_ms;
+        if date_ms.abs_diff(now.unix_ms) <= Date::TOLERANCE_MS { now.unix_ms } else { date_ms }
+    }
+
+    /// The dates that it may be. A client's timestamp is refused only if it fits none of them.
+    pub fn possible_ms(&self, now: Now) -> RangeInclusive<i64> {
+        let Some(Date { as_of, possible_ms, .. }) = &self.date else { return now.unix_ms..=now.unix_ms };
+        // One of our two clocks may have jumped since, so each end goes by the one that widens the range.
+        let by_wall_clock = now.unix_ms.saturating_sub(as_of.unix_ms);
+        let at_most_ms = by_wall_clock.max((now.at - as_of.at).as_millis() as i64);
+        possible_ms.start().saturating_add(now.ms_since(*as_of))
+            ..=possible_ms.end().saturating_add(at_most_ms)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::Moment;
+
+    const WEEK_MS: i64 = 7 * 24 * 60 * 60 * 1000;
+
+    fn now(monotonic_ms: i64, unix_ms: i64) -> Now {
+        Now { at: Moment::START + Duration::from_millis(monotonic_ms as u64), unix_ms }
+    }
+
+    #[test]
+    fn a_jump_of_either_clock_alone_makes_nothing_older() {
+        for jumped in [now(500, WEEK_MS), now(WEEK_MS, 500)] {
+            let mut keeper = Timekeeper::default();
+            keeper.set_date(Date::by_own_clock(now(0, 0)));
+            let before = keeper.time(now(0, 0));
+            keeper.set_date(Date::by_own_clock(jumped));
+            assert_eq!(keeper.time(jumped).since(before), Duration::from_millis(500));
+        }
+    }
+
+    #[test]
+    fn time_that_a_broker_was_down_counts_only_between_two_agreed_dates() {
+        for (agreed_before, agreed_after) in [(true, true), (true, false), (false, true)] {
+            let before = ClusterTime { uptime_ms: 70, unix_ms: 0, agreed: agreed_before };
+            let after = ClusterTime { uptime_ms: 90, unix_ms: WEEK_MS, agreed: agreed_after };
+            let expected = if agreed_before && agreed_after { WEEK_MS } else { 20 };
+            assert_eq!(after.since(before).as_millis() as i64, expected);
+        }
+    }
+
+    #[test]
+    fn an_agreement_that_is_not_renewed_lapses() {
+        let mut keeper = Timekeeper::default();
+        keeper.set_date(Date { agreed: true, ..Date::by_own_clock(now(0, 0)) });
+        assert!(keeper.time(now(1000, 1000)).agreed);
+        assert!(!keeper.time(now(WEEK_MS, WEEK_MS)).agreed);
+    }
+}

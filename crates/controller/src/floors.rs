@@ -1,0 +1,27 @@
+//! Records that one replica has deleted must not return with a leader that was elected on its report.
+
+use shoal_base::{PartitionId, mark};
+use shoal_metadata::{Floor, LogReport, Record};
+
+use crate::draft::Draft;
+
+/// Ignores a floor that is covered by one on record.
+pub fn raise(draft: &mut Draft, id: PartitionId, floor: Floor) {
+    let known = draft.image().topic(id.topic).map_or(&[][..], |topic| topic.floors_of(id.index));
+    if floor.offset > 0 && !known.iter().any(|known| known.covers(floor)) {
+        draft.push(Record::FloorRaised(id, floor));
+    }
+}
+
+/// For an election among restarted replicas, whose winner may have an old disk. It takes a record only where
+/// their starts differ, which outside of such accidents they do for a few milliseconds at a time.
+pub fn even_out(draft: &mut Draft, id: PartitionId, winner: &LogReport, reports: &[LogReport]) {
+    for report in reports.iter().filter(|report| report.start > winner.start && report.stamp <= winner.stamp)
+    {
+        // The stamp keeps the floor from covering what later leaders wrote at the same offsets.
+        if let Some(epoch) = report.stamp {
+            mark!("controller: an election's winner has missed a deletion");
+            raise(draft, id, Floor { offset: report.start, epoch });
+        }
+    }
+}

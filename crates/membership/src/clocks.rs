@@ -1,0 +1,295 @@
+//! What the date is, by the word of several machines.
+//!
+//! Every broker asks the voters for their wall clocks every few seconds, or less often in a large cluster. The date is *agreed* while a majority of
+//! them, and at least two, are within [`TOLERANCE_MS`] of each other. A minority of wrong clocks can then move it
+//! by no more than that, and a single one never forward. No controller, log entry or disk is involved.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use shoal_base::{BrokerId, Date, Moment, Now, Sender, mark};
+use shoal_metadata::{Broker, ClockState, Image};
+
+use crate::message::{Body, Outbox, Reading};
+use crate::timing::ms;
+
+const TOLERANCE_MS: u64 = Date::TOLERANCE_MS;
+/// A clock is reported once it is off by this much, and is right again once it is within the tolerance.
+const WRONG_MS: u64 = 5000;
+/// An answer that took longer says too little about the present.
+const LONGEST_ROUND_TRIP: Duration = ms(1000);
+const OWN_CLOCKS_PART_MS: u64 = 500;
+const SHORTEST_PAUSE: Duration = ms(2000);
+const FIRST_RETRY: Duration = ms(100);
+/// How long a broker that has never had enough answers expects them, before it does without.
+const PENDING_FOR: Duration = ms(3000);
+/// In a large cluster the pause grows, so that a voter is asked ten times a second at most.
+const PAUSE_PER_BROKER: Duration = ms(100);
+/// An answer counts for this many pauses, so that a lost datagram or two change nothing.
+const PAUSES_AN_ANSWER_LASTS: u32 = 3;
+/// A cluster with fewer voters also asks other brokers.
+const FEWEST_ASKED: usize = 3;
+
+pub struct Clocks {
+    me: Sender,
+    /// The brokers whose clocks count, which may include us.
+    panel: Vec<Sender>,
+    pause: Duration,
+    ask_at: Moment,
+    /// While too few have answered, we ask again after this long, which doubles each time.
+    retry: Duration,
+    /// What each clock of the panel read, and when we heard so.
+    answers: BTreeMap<BrokerId, (i64, Now)>,
+    /// The last date that was agreed, and when. We can go on from it by the monotonic clock.
+    last_agreed: Option<(i64, Moment)>,
+    started: Now,
+    /// `None` once enough clocks have answered.
+    pending_until: Option<Moment>,
+    /// Enough have answered since the last comparison, and had not before.
+    has_news: bool,
+    disputed_since: Option<Moment>,
+}
+
+/// What follows from comparing the clocks.
+pub struct Comparison {
+    pub date: Date,
+    /// What the metadata should say of our own clock.
+    pub state: ClockState,
+}
+
+impl Clocks {
+    pub fn new(me: Sender, now: Now) -> Self {
+        Self {
+            me,
+            panel: Vec::new(),
+            pause: SHORTEST_PAUSE,
+            ask_at: now.at,
+            retry: FIRST_RETRY,
+            answers: BTreeMap::new(),
+            last_agreed: None,
+            started: now,
+            pending_until: Some(now.at),
+            has_news: false,
+            disputed_since: None,
+        }
+    }
+
+    pub fn handle_roster(&mut self, now: Moment, image: &Image, voters: &[BrokerId]) {
+        let others = image.brokers().filter(|broker| !voters.contains(&broker.id()));
+        let voting = voters.iter().filter_map(|&id| image.broker(id));
+        let members = voting.chain(others).take(voters.len().max(FEWEST_ASKED));
+        let panel: Vec<_> = members.map(|broker| broker.registration.sender()).collect();
+        if panel != self.panel {
+            self.answers.retain(|id, _| panel.iter().any(|member| member.id == *id));
+            self.pause = SHORTEST_PAUSE.max(PAUSE_PER_BROKER * image.brokers().count() as u32);
+            self.panel = panel;
+            // While the answers in hand suffice, a change of voters must not make every broker ask at once.
+            if self.lacks_answers() {
+                (self.ask_at, self.retry) = (now, FIRST_RETRY);
+                self.pending_until = self.pending_until.map(|_| now + PENDING_FOR);
+            }
+        }
+    }
+
+    pub fn handle_answer(&mut self, now: Now, from: BrokerId, asked_at: Moment, unix_ms: i64) {
+        if now.at - asked_at <= LONGEST_ROUND_TRIP && self.panel.iter().any(|member| member.id == from) {
+            let lacked_answers = self.lacks_answers();
+            self.answers.insert(from, (unix_ms, now));
+            if lacked_answers && !self.lacks_answers() {
+                (self.has_news, self.pending_until) = (true, None);
+            }
+        }
+    }
+
+    pub fn has_news(&self) -> bool {
+        self.has_news
+    }
+
+    pub fn poll(&mut self, now: Moment, outbox: &mut Outbox) {
+        if self.deadline().is_some_and(|at| at <= now) {
+            self.ask_at = now + if self.lacks_answers() { self.retry } else { self.pause };
+            self.retry = self.pause.min(2 * self.retry);
+            let question = Body::AskDate(Reading { incarnation: self.me.incarnation, at: now });
+            self.others().for_each(|member| outbox.send(member.address, question.clone()));
+        }
+    }
+
+    pub fn deadline(&self) -> Option<Moment> {
+        self.others().next().map(|_| self.ask_at)
+    }
+
+    pub fn compare(&mut self, now: Now, on_record: Option<&Broker>) -> Comparison {
+        self.has_news = false;
+        self.forget_stale_answers(now);
+        let (readings, needed) = (self.readings(now), self.needed());
+        let recorded = on_record.map_or(ClockState::Right, |broker| broker.clock);
+
+        if let Some(agreeing) = largest_agreement(&readings).filter(|agreeing| agreeing.len() >= needed) {
+            // Of two the earlier, so that one clock cannot bring the date forward.
+            let unix_ms = agreeing[(agreeing.len() - 1) / 2];
+            (self.last_agreed, self.disputed_since) = (Some((unix_ms, now.at)), None);
+            let ahead_ms = now.unix_ms.saturating_sub(unix_ms);
+            mark!("membership: a broker's clock is outvoted", if ahead_ms.unsigned_abs() > TOLERANCE_MS);
+            let own = (ahead_ms.unsigned_abs() <= TOLERANCE_MS).then_some(now.unix_ms);
+            let possible_ms = span(agreeing.iter().copied().chain(own));
+            let date = Date { as_of: now, unix_ms, agreed: true, possible_ms, pending: false };
+            return Comparison { date, state: judge(ahead_ms, recorded) };
+        }
+
+        // When all clocks are set at once, the answers in hand disagree until the next are in.
+        let is_disputed = readings.len() >= needed;
+        self.disputed_since = is_disputed.then(|| self.disputed_since.unwrap_or(now.at));
+        let has_lasted = self.disputed_since.is_some_and(|since| now.at - since > 2 * self.pause);
+        mark!("membership: no majority of clocks agrees", if has_lasted);
+        let state = match self.panel.len() {
+            1 => ClockState::Right,
+            _ if has_lasted => ClockState::Disputed,
+            _ => recorded,
+        };
+        Comparison { date: self.guess(now, &readings), state }
+    }
+
+    /// While no date is agreed, any clock may be the right one, and so may one that has since been set.
+    fn guess(&self, now: Now, readings: &[i64]) -> Date {
+        let carry_on =
+            |(unix_ms, at): (i64, Moment)| unix_ms.saturating_add((now.at - at).as_millis() as i64);
+        let carried = self.last_agreed.map(carry_on);
+        let from_start = carry_on((self.started.unix_ms, self.started.at));
+        let known = span(readings.iter().copied().chain([now.unix_ms, carried.unwrap_or(from_start)]));
+        let pending = self.panel.len() > 1 && self.pending_until.is_some_and(|until| now.at < until);
+        let (unix_ms, possible_ms) = match (self.panel.len(), carried) {
+            (1, _) => (now.unix_ms, known),
+            _ if pending => (now.unix_ms, known),
+            (_, Some(carried)) => (carried, known),
+            // Too late a timestamp on a record does less harm than too early a one.
+            (_, None) if readings.len() >= self.needed() => (*known.end(), known),
+            (_, None) => (*known.end(), i64::MIN..=i64::MAX),
+        };
+        Date { as_of: now, unix_ms, agreed: false, possible_ms, pending }
+    }
+
+    /// We carry an answer forward by our own two clocks, so it is worth nothing once those have parted.
+    fn forget_stale_answers(&mut self, now: Now) {
+        let had_enough = !self.lacks_answers();
+        self.answers.retain(|_, &mut (_, heard)| {
+            let (age, age_by_wall_ms) = (now.at - heard.at, now.unix_ms.saturating_sub(heard.unix_ms));
+            age <= PAUSES_AN_ANSWER_LASTS * self.pause
+                && age_by_wall_ms.abs_diff(age.as_millis() as i64) <= OWN_CLOCKS_PART_MS
+        });
+        if had_enough && self.lacks_answers() {
+            (self.ask_at, self.retry) = (now.at, FIRST_RETRY);
+        }
+    }
+
+    /// What the panel's clocks read now, at least, in order.
+    fn readings(&self, now: Now) -> Vec<i64> {
+        let theirs =
+            self.answers.values().map(|&(unix_ms, heard)| unix_ms.saturating_add(now.ms_since(heard)));
+        let own = self.panel.iter().any(|member| member.id == self.me.id).then_some(now.unix_ms);
+        let mut readings: Vec<_> = theirs.chain(own).collect();
+        readings.sort_unstable();
+        readings
+    }
+
+    fn needed(&self) -> usize {
+        (self.panel.len() / 2 + 1).max(2)
+    }
+
+    fn lacks_answers(&self) -> bool {
+        let unheard = self.others().filter(|member| !self.answers.contains_key(&member.id));
+        self.panel.len() - unheard.count() < self.needed()
+    }
+
+    fn others(&self) -> impl Iterator<Item = &Sender> {
+        self.panel.iter().filter(|member| member.id != self.me.id)
+    }
+}
+
+/// The most readings that lie within the tolerance of each other. Of equally many, the earliest.
+fn largest_agreement(sorted: &[i64]) -> Option<&[i64]> {
+    let from_each = (0..sorted.len()).rev().map(|first| {
+        let later = &sorted[first..];
+        &later[..later.partition_point(|reading| reading.abs_diff(later[0]) <= TOLERANCE_MS)]
+    });
+    from_each.max_by_key(|agreeing| agreeing.len())
+}
+
+fn span(readings: impl Iterator<Item = i64>) -> std::ops::RangeInclusive<i64> {
+    let (earliest, latest) = readings.fold((i64::MAX, i64::MIN), |(min, max), it| (min.min(it), max.max(it)));
+    earliest..=latest
+}
+
+/// Keeps what is on record unless the truth is well away from it, so that a drifting clock costs few commits.
+fn judge(ahead_ms: i64, recorded: ClockState) -> ClockState {
+    let error_ms = ahead_ms.unsigned_abs();
+    match recorded {
+        _ if error_ms <= TOLERANCE_MS => ClockState::Right,
+        ClockState::Wrong { ahead_ms: known } if known.abs_diff(ahead_ms) <= WRONG_MS.max(error_ms / 4) => {
+            recorded
+        }
+        _ if error_ms < WRONG_MS => ClockState::Right,
+        _ => ClockState::Wrong { ahead_ms },
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use shoal_base::Incarnation;
+
+    use super::*;
+
+    const TRUE_MS: i64 = 1_800_000_000_000;
+    const WEEK_MS: i64 = 7 * 86_400_000;
+
+    /// What broker 0 concludes from the errors of the panel's clocks, its own first. `None` does not answer.
+    fn compare(errors_ms: &[Option<i64>]) -> Comparison {
+        let address = "10.0.0.1:9093".parse().unwrap();
+        let sender = |id| Sender { id: BrokerId(id as i32), incarnation: Incarnation(1), address };
+        let now = Now { at: Moment::START, unix_ms: TRUE_MS + errors_ms[0].unwrap() };
+        let mut clocks =
+            Clocks { panel: (0..errors_ms.len()).map(sender).collect(), ..Clocks::new(sender(0), now) };
+        for (id, error_ms) in errors_ms.iter().enumerate().skip(1) {
+            error_ms.inspect(|error_ms| clocks.handle_answer(now, sender(id).id, now.at, TRUE_MS + error_ms));
+        }
+        clocks.compare(now, None)
+    }
+
+    #[test]
+    fn a_minority_of_wrong_clocks_never_brings_the_date_forward_nor_refuses_the_true_one() {
+        let errors_ms = [-WEEK_MS, -1900, 1900, 2100, WEEK_MS];
+        for (size, error_ms) in [2, 3, 5].into_iter().flat_map(|size| errors_ms.map(|it| (size, it))) {
+            let most_wrong = ((size - 1) / 2).max(1);
+            // Each clock is right, wrong or silent.
+            for code in 0..3usize.pow(size) {
+                let states = (0..size).map(|at| [Some(0), Some(error_ms), None][code / 3usize.pow(at) % 3]);
+                let panel: Vec<_> = states.collect();
+                if panel[0].is_none()
+                    || panel.iter().filter(|&&it| it == Some(error_ms)).count() > most_wrong as usize
+                {
+                    continue;
+                }
+                let date = compare(&panel).date;
+                assert!(date.possible_ms.contains(&TRUE_MS), "{panel:?}");
+                assert!(!date.agreed || date.unix_ms.abs_diff(TRUE_MS) <= TOLERANCE_MS, "{panel:?}");
+                let is_one_wrong = panel.iter().filter(|&&it| it == Some(error_ms)).count() <= 1;
+                assert!(!date.agreed || !is_one_wrong || date.unix_ms <= TRUE_MS, "{panel:?}");
+                let right = panel.iter().filter(|&&it| it == Some(0)).count();
+                assert!(date.agreed || right < (size as usize / 2 + 1), "{panel:?}");
+            }
+        }
+    }
+
+    #[test]
+    fn one_clock_is_no_agreement() {
+        assert!(!compare(&[Some(0)]).date.agreed);
+    }
+
+    #[test]
+    fn a_drifting_clock_is_reported_anew_only_when_it_has_moved_far() {
+        let recorded = judge(60_000, ClockState::Right);
+        assert_eq!(recorded, ClockState::Wrong { ahead_ms: 60_000 });
+        assert_eq!(judge(70_000, recorded), recorded);
+        assert_eq!(judge(-60_000, recorded), ClockState::Wrong { ahead_ms: -60_000 });
+        assert_eq!(judge(100, recorded), ClockState::Right);
+    }
+}

@@ -1,0 +1,129 @@
+//! How the replicas of a partition come to delete the same records. Only the leader decides what has expired.
+//!
+//! - **The log start offset moves on the followers first.** The leader's own moves once every in-sync follower
+//!   in service has synced the new one, so what a client has seen deleted is deleted on any successor.
+//! - **Every session begins with the higher of the two starts,** so a replica that was away, or that leads with
+//!   an old disk, catches up with what was deleted meanwhile.
+//! - **A follower never skips a tombstone.** The leader purges none that a follower in session has yet to be
+//!   sent, and one that comes back too late for a tombstone must drop its log and copy the leader's.
+
+use shoal_base::{BrokerId, Offset, mark};
+use shoal_metadata::Duty;
+use shoal_storage::{Cutoffs, Log};
+
+use super::Leader;
+use super::progress::{Feed, Progress};
+use crate::context::Context;
+use crate::message::{FromLeader, Message, Position, Session};
+
+/// What a leader and one follower have said about deletion in their present session.
+pub struct Deletions {
+    session: Session,
+    told: Cutoffs,
+    /// The follower holds nothing before this, or will not by the time that it first reports a sync.
+    start: Offset,
+    /// How far our log was purged when the session began, which is all that the follower has allowed for.
+    pub purged: Offset,
+}
+
+impl Deletions {
+    pub fn new(session: Session) -> Self {
+        Self { session, told: Cutoffs::default(), start: 0, purged: 0 }
+    }
+
+    pub fn confirm(&mut self, session: Session, start: Offset) {
+        if session == self.session {
+            self.start = self.start.max(start.min(self.told.start));
+        }
+    }
+}
+
+impl Progress {
+    /// Nobody is vouched for without this, since it could then be elected and serve what has been deleted.
+    pub(super) fn has_deleted(&self, start: Offset) -> bool {
+        self.deletions.as_ref().map_or(0, |deletions| deletions.start) >= start
+    }
+}
+
+/// Whether a follower that has our log up to `end` may hold a value whose tombstone we can no longer send.
+///
+/// It holds none if it has nothing that we still keep, or if all it has was copied from a log that was already
+/// purged as far as ours.
+pub fn would_miss_tombstones(log: &Log, end: Offset, purged: Offset) -> bool {
+    let would_miss = log.start() < end && end.max(purged) < log.purged();
+    mark!("replication: a follower is too late for a tombstone", if would_miss);
+    would_miss
+}
+
+impl Leader {
+    pub fn handle_expired(&mut self, cx: &mut Context, expired: Cutoffs) {
+        self.expired = self.expired.furthest(expired);
+        self.watch(cx);
+    }
+
+    /// For a follower whose log has proved to be a prefix of ours. Returns the cutoffs that it must apply, and
+    /// how far our log is purged.
+    pub(super) fn compare_deletions(
+        &mut self,
+        cx: &mut Context,
+        broker: BrokerId,
+        theirs: Position,
+    ) -> (Cutoffs, Offset) {
+        // An earlier leader deleted this. Without an epoch, nothing shows that the offset is of our history.
+        if theirs.last_epoch.is_some() && theirs.start > self.expired.start {
+            self.expired.start = theirs.start;
+            cx.store.raise_start(self.id, theirs.start.min(cx.log(self.id).committed()));
+        }
+        let (cutoffs, purged) = (cx.log(self.id).cutoffs(), cx.log(self.id).purged());
+        if let Some(deletions) = self.follower(broker).and_then(|follower| follower.deletions.as_mut()) {
+            (deletions.told, deletions.start, deletions.purged) =
+                (cutoffs, theirs.start.max(cutoffs.start), purged);
+        }
+        (cutoffs, purged)
+    }
+
+    /// Takes the next steps towards deleting what has expired. Returns whether any remain.
+    pub(super) fn review_deletion(&mut self, cx: &mut Context) -> bool {
+        let (id, log) = (self.id, cx.log(self.id));
+        self.expired = self.expired.furthest(log.cutoffs());
+        let (Cutoffs { start, purge }, committed) = (self.expired, log.committed());
+
+        if self.followers.iter().all(|follower| !is_yet_to_be_sent(cx, follower, purge)) {
+            cx.store.purge_before(id, purge);
+        }
+        mark!("replication: a purge waits for a follower", if cx.log(id).cutoffs().purge < purge);
+        let cutoffs = Cutoffs { start, ..cx.log(id).cutoffs() };
+        let mut all_told = true;
+        for follower in &mut self.followers {
+            all_told &= tell(cx, follower, cutoffs);
+        }
+        if start <= committed && !self.followers.iter().any(|follower| holds_up(cx, follower, start)) {
+            cx.store.raise_start(id, start);
+        }
+        !all_told || cx.log(id).cutoffs() != self.expired
+    }
+}
+
+/// A session is on record until the next link replaces it, so one whose link is gone must not be waited for.
+fn is_yet_to_be_sent(cx: &mut Context, follower: &Progress, offset: Offset) -> bool {
+    matches!(follower.feed, Feed::Streaming { sent, .. } if sent < offset)
+        && cx.links.peer(follower.broker).is_some_and(|peer| peer.link.is_some())
+}
+
+/// Returns false if the follower must be told later, because it would take batches before the start afterwards.
+fn tell(cx: &mut Context, follower: &mut Progress, cutoffs: Cutoffs) -> bool {
+    let is_too_early = is_yet_to_be_sent(cx, follower, cutoffs.start);
+    let Some(deletions) = follower.deletions.as_mut().filter(|it| it.told != cutoffs) else { return true };
+    if !is_too_early {
+        deletions.told = cutoffs;
+        cx.links.send(follower.broker, &Message::ToFollower(deletions.session, FromLeader::Delete(cutoffs)));
+    }
+    !is_too_early
+}
+
+/// We do not wait for a follower that is down or whose disk is full, since deleting may be what ends the trouble.
+fn holds_up(cx: &Context, follower: &Progress, start: Offset) -> bool {
+    follower.counts()
+        && !follower.has_deleted(start)
+        && cx.image.broker(follower.broker).is_some_and(|broker| broker.duty == Duty::Serving)
+}

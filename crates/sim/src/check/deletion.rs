@@ -1,0 +1,82 @@
+//! What was deleted stays deleted, on whichever replica could lead next, and what has expired does go.
+
+use std::time::Duration;
+
+use shoal_base::{BrokerId, Offset, PartitionId};
+use shoal_metadata::Standing;
+
+use crate::promise::broken;
+use crate::world::World;
+use crate::{Sim, TopicPartition, ms, secs};
+
+/// Retention that is longer than this is not waited for.
+const SHORT_RETENTION: Duration = secs(10);
+/// On top of the retention: for a sweep, for the followers' answers, and for a date that has to be agreed anew.
+const TIME_TO_EXPIRE: Duration = secs(10);
+
+impl World {
+    /// Once every in-sync replica has synced a start, no trusted replica may ever start before it.
+    pub fn check_starts(&mut self) {
+        let image = self.checks.order.newest.clone();
+        for topic in image.topics() {
+            for (id, state) in topic.partitions() {
+                let partition = TopicPartition { topic: topic.name.as_str().into(), index: id.index as i32 };
+                if self.checks.ledger.is_closed(&partition) {
+                    continue;
+                }
+                let gone = self.checks.ledger.gone(&partition);
+                for replica in state.replicas.iter().filter(|replica| replica.standing == Standing::Trusted) {
+                    let broker = replica.broker;
+                    if let Some((start, _)) = self.start_at(broker, id).filter(|&(start, _)| start < gone) {
+                        broken!(
+                            Deletion,
+                            "{partition} was deleted up to {gone}, but starts at {start} on broker {broker}"
+                        );
+                    }
+                }
+                let synced = |broker| self.start_at(broker, id).filter(|it| it.1).map_or(0, |it| it.0);
+                let everywhere = state.in_sync().map(synced).min().unwrap_or(0);
+                if everywhere > gone {
+                    self.checks.ledger.note_gone(&partition, everywhere);
+                    self.tally.add("deletion: starts that all in-sync replicas synced", 1);
+                }
+            }
+        }
+    }
+
+    /// The log's start and whether it is synced, if the broker runs and has the newest metadata.
+    fn start_at(&self, broker: BrokerId, id: PartitionId) -> Option<(Offset, bool)> {
+        let (image, process) = (&self.checks.order.newest, self.process(broker)?);
+        let replicas = process.data.replicas();
+        let is_current =
+            image.is_current(broker, process.incarnation) && replicas.image().index == image.index;
+        let start = replicas.log(id).filter(|_| is_current)?.start();
+        Some((start, replicas.is_synced()))
+    }
+}
+
+impl Sim {
+    /// For a healed cluster that takes no more writes, though one of its clocks may still be wrong.
+    pub(super) async fn audit_retention(&self, partitions: &[TopicPartition]) {
+        let began = self.now();
+        for partition in partitions {
+            let retention = self.world().checks.ledger.sure_retention(partition);
+            let Some(retention) = retention.filter(|&retention| retention <= SHORT_RETENTION) else {
+                continue;
+            };
+            let holders: Vec<_> = self.state_of(partition).iter().flat_map(|it| it.brokers()).collect();
+            let holds_any =
+                |&broker: &BrokerId| self.log_of(broker, partition).is_some_and(|it| it.start < it.end);
+            while let Some(broker) = holders.iter().copied().find(holds_any) {
+                if self.now() > began + retention + TIME_TO_EXPIRE {
+                    broken!(
+                        Deletion,
+                        "broker {broker} keeps records of {partition} long after {retention:?}"
+                    );
+                }
+                self.sleep(ms(100)).await;
+            }
+            self.world().tally.add("deletion: partitions seen to expire on every replica", 1);
+        }
+    }
+}

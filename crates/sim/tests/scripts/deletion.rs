@@ -1,0 +1,217 @@
+//! Replicas delete the same, and no one clock makes them do so early.
+
+use shoal_base::BrokerId;
+use shoal_metadata::{ClockState, Standing};
+use shoal_sim::{Bookmark, Drive, Setup, Sim, TopicPartition, ms, script, secs};
+
+use crate::cast::*;
+
+const DAY_MS: i64 = 86_400_000;
+const PURGES_SOON: &[(&str, &str)] =
+    &[("cleanup.policy", "compact"), ("segment.ms", "200"), ("delete.retention.ms", "500")];
+
+fn start(sim: &Sim, broker: BrokerId, partition: &TopicPartition) -> i64 {
+    sim.log_of(broker, partition).unwrap().start
+}
+
+#[test]
+fn a_clock_that_is_weeks_wrong_deletes_nothing_and_refuses_nothing_in_a_cluster_of_any_size() {
+    for (brokers, days) in [1, 2, 3].into_iter().flat_map(|brokers| [(brokers, 20), (brokers, -20)]) {
+        script(Setup::of(brokers), async move |sim| {
+            let (victim, mut partitions) = (BrokerId(0), Vec::new());
+            sim.settle().await;
+            // With no grace, a record whose timestamp looks old would go at once.
+            sim.configure_cluster(&[("retention.grace.ms", "0".to_owned())]).await;
+            for kind in ["CreateTime", "LogAppendTime"] {
+                let config = [("message.timestamp.type", kind), ("message.timestamp.before.max.ms", "60000")];
+                partitions.push(sim.create_partition_with(kind, &[victim], &config).await);
+            }
+            for error_ms in [0, days * DAY_MS, 0] {
+                sim.set_wall_clock_error(victim, error_ms);
+                for partition in &partitions {
+                    sim.within(secs(1), "a write is taken", sim.producer(partition).await.write()).await;
+                }
+                sim.sleep(secs(10)).await;
+            }
+            sim.set_wall_clock_error(victim, days * DAY_MS);
+            sim.crash(victim);
+            sim.start(victim);
+            sim.settle().await;
+            sim.sleep(FOR_GOOD).await;
+            assert!(partitions.iter().all(|partition| start(sim, victim, partition) == 0));
+        });
+    }
+}
+
+#[test]
+fn a_wrong_clock_does_not_stop_retention_and_is_put_on_record() {
+    for brokers in [1, 2, 3] {
+        script(Setup::of(brokers), async move |sim| {
+            let leader = BrokerId(0);
+            sim.settle().await;
+            sim.set_wall_clock_error(leader, -20 * DAY_MS);
+            sim.sleep(secs(1)).await;
+            let config = [("retention.ms", "5000"), ("message.timestamp.type", "LogAppendTime")];
+            let partition = sim.create_partition_with("t", &sim.brokers(), &config).await;
+            sim.producer(&partition).await.write().await;
+            sim.expect_throughout(ms(4900), "it is kept", || start(sim, leader, &partition) == 0).await;
+            sim.expect(secs(3), "it expires", || start(sim, leader, &partition) == 1).await;
+
+            let on_record = || sim.image().broker(leader).unwrap().clock;
+            sim.sleep(secs(5)).await;
+            match brokers {
+                1 => assert_eq!(on_record(), ClockState::Right),
+                2 => assert_eq!(on_record(), ClockState::Disputed),
+                _ => {
+                    assert!(matches!(on_record(), ClockState::Wrong { ahead_ms } if ahead_ms / DAY_MS <= -19))
+                }
+            }
+            sim.set_wall_clock_error(leader, 0);
+            sim.expect(secs(10), "it is right again", || on_record() == ClockState::Right).await;
+        });
+    }
+}
+
+#[test]
+fn a_lone_broker_counts_the_time_of_all_its_runs() {
+    script(Setup::of(1), async |sim| {
+        let alone = BrokerId(0);
+        let partition = sim.create_partition_with("t", &[alone], &[("retention.ms", "60000")]).await;
+        sim.producer(&partition).await.write().await;
+        for _ in 0..4 {
+            assert_eq!(start(sim, alone, &partition), 0);
+            sim.sleep(secs(19)).await;
+            sim.cut_power(alone);
+            sim.start(alone);
+            sim.settle().await;
+        }
+        sim.expect(secs(2), "it has expired", || start(sim, alone, &partition) == 1).await;
+    });
+}
+
+#[test]
+fn a_coordinator_with_a_wrong_clock_expires_no_offsets() {
+    for (when_committed, afterwards) in [(0, 20), (-20, 0)] {
+        for brokers in [1, 3] {
+            script(Setup::of(brokers), async move |sim| {
+                let (partition, _) = written(sim, "t", &[BrokerId(0)]).await;
+                sim.configure_cluster(&[("offsets.retention.minutes", "2".to_owned())]).await;
+                let bookmark = Bookmark { group: "g".into(), partition };
+                let coordinator = sim.coordinator(&bookmark).await;
+                sim.set_wall_clock_error(coordinator, when_committed * DAY_MS);
+                sim.sleep(secs(2)).await;
+                let offset = sim.commit(&mut sim.connect(coordinator), &bookmark).await.unwrap();
+                sim.set_wall_clock_error(coordinator, afterwards * DAY_MS);
+                sim.sleep(secs(60)).await;
+                assert_eq!(sim.committed(&mut sim.connect(coordinator), &bookmark).await, Ok(Some(offset)));
+            });
+        }
+    }
+}
+
+#[test]
+fn a_start_that_the_leader_shows_is_already_on_its_followers_disks() {
+    apart(async |sim| {
+        let partition = sim.create_partition_with("t", &[A, B, C], &[("retention.ms", "3000")]).await;
+        sim.producer(&partition).await.write().await;
+        [B, C].into_iter().for_each(|follower| sim.slow_disk(follower, Drive::Logs, ms(150)));
+        while start(sim, A, &partition) == 0 {
+            sim.sleep(ms(1) / 10).await;
+        }
+        blackout(sim);
+        sim.all_but(&[A]).into_iter().for_each(|broker| sim.start(broker));
+        let has_returned = |broker| sim.log_of(broker, &partition).is_some();
+        sim.expect(FAILOVER, "the followers return", || has_returned(B) && has_returned(C)).await;
+        assert_eq!([B, C].map(|follower| start(sim, follower, &partition)), [1, 1]);
+    });
+}
+
+#[test]
+fn a_leader_elected_with_an_old_disk_honours_what_was_deleted_since() {
+    apart(async |sim| {
+        let partition = sim.create_partition_with("t", &[A, B], &[("retention.ms", "5000")]).await;
+        sim.producer(&partition).await.write().await;
+        sim.sleep(secs(1)).await;
+        let backup = sim.copy_disks(A);
+        sim.expect(secs(10), "it expires", || start(sim, A, &partition) == 1).await;
+        sim.sleep(secs(1)).await;
+
+        sim.crash(B);
+        sim.restore(&backup, &[Drive::Logs]);
+        [A, B].into_iter().for_each(|broker| sim.start(broker));
+        while sim.image_of(A).and_then(|image| leader_in(&image, &partition)) != Some(A)
+            || sim.log_of(A, &partition).is_none()
+        {
+            sim.sleep(ms(1) / 10).await;
+        }
+        assert_eq!(start(sim, A, &partition), 1);
+    });
+}
+
+#[test]
+fn a_leader_that_missed_a_deletion_takes_the_start_from_its_follower() {
+    apart(async |sim| {
+        let config = [("retention.bytes", "1")];
+        let partition = sim.create_partition_with("t", &[A, B, C], &config).await;
+        let mut producer = sim.producer(&partition).await;
+        producer.write().await;
+        producer.write().await;
+        // Only C hears of the deletion, and B is elected before its own sweep could make it.
+        sim.cut(&[A], &[B]);
+        sim.expect(secs(2), "C deletes", || start(sim, C, &partition) == 1).await;
+        sim.crash(A);
+        assert_eq!(start(sim, B, &partition), 0);
+        sim.expect(FAILOVER, "B leads", || sim.leader_of(&partition) == Some(B)).await;
+        sim.expect(ms(500), "B deletes", || start(sim, B, &partition) == 1).await;
+    });
+}
+
+/// Writes a value and then a tombstone for most keys. The audit finds any value that a replica keeps.
+#[test]
+fn a_replica_that_was_away_for_a_tombstones_whole_life_does_not_keep_the_value() {
+    for is_restored in [false, true] {
+        apart(async move |sim| {
+            let partition = sim.create_partition_with("t", &[A, B, C], PURGES_SOON).await;
+            let mut producer = sim.producer(&partition).await;
+            producer.record_bytes = 1;
+            producer.enqueue(20).await;
+            producer.flush().await;
+            sim.sleep(ms(100)).await;
+            let backup = sim.copy_disks(C);
+            if !is_restored {
+                drop_follower(sim, &partition, C).await;
+            }
+            producer.tombstone_share = 1.0;
+            producer.enqueue(60).await;
+            producer.flush().await;
+            let is_purged = |broker| sim.log_of(broker, &partition).unwrap().purged == 80;
+            sim.expect(secs(10), "the others purge", || is_purged(A) && is_purged(B)).await;
+            if is_restored {
+                sim.restore(&backup, Drive::BOTH);
+            }
+        });
+    }
+}
+
+#[test]
+fn a_slow_rebuild_ends_although_tombstones_are_purged_all_the_while() {
+    apart(async |sim| {
+        sim.configure_cluster(&[("rebuild.bytes.per.second", "8000".to_owned())]).await;
+        let partition = sim.create_partition_with("t", &[A, B], PURGES_SOON).await;
+        let mut producer = sim.producer(&partition).await;
+        (producer.record_bytes, producer.tombstone_share) = (20_000, 0.3);
+        let mut purges = 0;
+        while purges < 3 || standing(sim, &partition, C) != Standing::Trusted {
+            assert!(sim.now() < secs(120), "the rebuild never ends");
+            let before = sim.log_of(A, &partition).unwrap().purged;
+            producer.write().await;
+            sim.sleep(ms(400)).await;
+            if sim.log_of(A, &partition).unwrap().purged > before {
+                purges += 1;
+                if purges == 3 {
+                    sim.reassign(&partition, Some(&[A, B, C])).await.unwrap();
+                }
+            }
+        }
+    });
+}

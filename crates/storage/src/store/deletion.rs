@@ -1,0 +1,75 @@
+//! What the store is told about time and deletion. It finds out what has expired, and says so, but it deletes
+//! only on its caller's word, so that all the replicas of a partition delete the same.
+
+use shoal_base::{Date, Offset, PartitionId, Timekeeper};
+
+use super::Store;
+use crate::change::Change;
+use crate::log::Cutoffs;
+
+/// A date that is further than this from what the last one led us to expect makes our timers wrong.
+const JUMP_MS: u64 = 1000;
+
+impl Store {
+    pub fn set_date(&mut self, date: Date) {
+        let expected = self.timekeeper.time(date.as_of);
+        self.sweep.touched |=
+            date.agreed != expected.agreed || date.unix_ms.abs_diff(expected.unix_ms) > JUMP_MS;
+        let (as_of, is_newly_agreed) = (date.as_of, date.agreed && !expected.agreed);
+        self.timekeeper.set_date(date);
+        if is_newly_agreed {
+            let time = self.timekeeper.time(as_of);
+            self.logs.values_mut().for_each(|log| log.date_from(time));
+        }
+    }
+
+    pub fn timekeeper(&self) -> &Timekeeper {
+        &self.timekeeper
+    }
+
+    /// From now on, there is a [`Notice::Expired`](super::Notice::Expired) when part of this log may go.
+    pub fn begin_leading(&mut self, id: PartitionId) {
+        self.continue_from(id, Cutoffs::default(), 0);
+        let log = self.logs.get_mut(&id).expect("a leader's log is open");
+        // We may still hold values that the last leader had long removed. Whoever reads one from us must have a
+        // tombstone's whole life in which to reach the tombstone, so that life begins again with our own pass.
+        log.set_purge_cutoff(log.purged());
+        log.leads = true;
+        self.sweep.touched = true;
+    }
+
+    pub fn stop_leading(&mut self, id: PartitionId) {
+        self.logs.get_mut(&id).into_iter().for_each(|log| log.leads = false);
+    }
+
+    /// The log's next batches will come from one that has these cutoffs, and is purged this far.
+    ///
+    /// What an earlier source said about offsets that we never got from it no longer holds. If we have yet to
+    /// reach `purged`, the caller has made sure that we hold no value whose tombstone we will miss.
+    pub fn continue_from(&mut self, id: PartitionId, cutoffs: Cutoffs, purged: Offset) {
+        self.raise_start(id, cutoffs.start);
+        let log = self.logs.get_mut(&id).expect("only open logs are continued");
+        log.set_purge_cutoff(log.cutoffs().purge.min(log.end()));
+        let purged = if log.end() < purged { purged } else { log.purged().min(log.end()) };
+        if purged != log.purged() {
+            self.record(id, Change::Purged(purged));
+        }
+        self.purge_before(id, cutoffs.purge);
+    }
+
+    /// No further than the log's end.
+    pub fn raise_start(&mut self, id: PartitionId, floor: Offset) {
+        if let Some(log) = self.logs.get(&id).filter(|log| floor.min(log.end()) > log.start()) {
+            self.record(id, Change::RaiseStart(floor.min(log.end())));
+        }
+    }
+
+    /// Has the log compacted up to this offset soon, and the tombstones before it removed. A crash may forget
+    /// this, and then the tombstones stay until it is said again.
+    pub fn purge_before(&mut self, id: PartitionId, offset: Offset) {
+        if let Some(log) = self.logs.get_mut(&id).filter(|log| offset > log.cutoffs().purge) {
+            log.set_purge_cutoff(offset);
+            self.sweep.touched = true;
+        }
+    }
+}
