@@ -5,7 +5,9 @@
 //! those in [`limits`]. The tests need root, and say so when they are skipped.
 
 mod blank_disks;
+mod clocks;
 mod damage;
+mod deletion;
 mod disks;
 mod failover;
 mod floods;

@@ -18,6 +18,7 @@ mod probe;
 #[allow(dead_code, reason = "its first tests are being written")]
 mod shim;
 mod system;
+mod topic;
 
 use std::io::{self, Write};
 use std::time::Duration;
@@ -34,6 +35,7 @@ pub use observer::wait_for;
 pub use probe::Probe;
 #[allow(unused_imports, reason = "its first tests are being written")]
 pub use shim::{DiskCalls, HANG};
+pub use topic::{OwnTopic, true_time_ms};
 
 /// A broker's id. Broker `n` stands in rack `n % 3`, and the first three are the join list.
 pub type Broker = i32;
