@@ -18,6 +18,7 @@ what was measured and what is only reasoning. Read [the design](../docs/design.m
 - [producer-budget](producer-budget.md): forgetting producers without storing a retry twice, and what else grows.
 - [full-disks](full-disks.md): keeping the room that it takes to make room.
 - [compaction](compaction.md): in slices, beside the old segments.
+- [deletion](deletion.md): the leader decides what goes, by a date that most clocks agree on.
 - [group-coordinator](group-coordinator.md): deciding at once, and answering when it is durable.
 
 ## Speed
