@@ -6,12 +6,19 @@
 
 use std::alloc::{GlobalAlloc, Layout, System};
 use std::cell::Cell;
+use std::sync::atomic::{AtomicU8, Ordering};
 use std::time::Duration;
 
 use rustix::time::{ClockId, clock_gettime};
 
 /// An allocation that would take a thread beyond this fails, which ends the process before the machine suffers.
 const MOST_BYTES: isize = 512 << 20;
+
+/// libFuzzer clears this section before each input, and counts what is set in it afterwards as coverage.
+#[cfg_attr(target_os = "linux", unsafe(link_section = "__libfuzzer_extra_counters"))]
+#[used]
+static MAGNITUDES: [[[AtomicU8; 16]; 2]; 256] =
+    [const { [const { [const { AtomicU8::new(0) }; 16] }; 2] }; 256];
 
 #[derive(Clone, Copy, Debug)]
 pub struct Cost {
@@ -28,6 +35,16 @@ impl Cost {
         let peak = PEAK.get();
         PEAK.set(peak.max(outer_peak));
         Self { cpu: thread_cpu() - cpu_before, memory: (peak - in_use_before) as usize }
+    }
+
+    /// Makes libFuzzer keep an input that takes an order of magnitude of time or memory that it has not yet seen for
+    /// this `kind` of work. Coverage alone cannot lead it towards costly inputs, which run the same code as cheap ones.
+    pub fn report(self, kind: u8) {
+        let magnitudes =
+            [self.cpu.as_millis() as usize, self.memory >> 20].map(|amount| (amount + 1).ilog2() as usize);
+        for (counters, magnitude) in MAGNITUDES[usize::from(kind)].iter().zip(magnitudes) {
+            counters[magnitude.min(counters.len() - 1)].store(1, Ordering::Relaxed);
+        }
     }
 
     pub fn assert_within(self, limit: Self, what: &str) {

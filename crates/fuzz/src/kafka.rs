@@ -60,6 +60,7 @@ pub fn send_all(frames: Vec<Bytes>) {
             cluster.submit(0, request);
             cluster.pass(Duration::from_millis(10));
         });
+        cost.report(key.map_or(u8::MAX, |key| key as u8));
         // A request that only tries out a new topic does the work of placing it, and leaves no partitions.
         let places = matches!(key, Some(ApiKey::CreateTopics | ApiKey::CreatePartitions));
         let involved = cluster.partitions().max(if places { Topic::MOST_PARTITIONS as usize / 8 } else { 0 });

@@ -27,9 +27,9 @@ pub fn run(input: &[u8]) {
 pub fn seeds() -> Vec<Vec<u8>> {
     let apis = (0..shoal_api::supported_versions().count() as u8).map(|api| {
         [
-            [api, shape::BY_NAME, 21, 0, 13, 0, shape::DISTINCT, 0],
-            [api, shape::BY_NAME, 7, 5, 5, 3, shape::DISTINCT, 1],
-            [api, shape::BY_NAME, 0, 5, 5, 3, shape::REAL, 0],
+            [api, shape::BY_NAME, 5, 0, 3, 0, shape::DISTINCT, 0],
+            [api, shape::BY_NAME, 2, 1, 1, 1, shape::DISTINCT, 1],
+            [api, shape::BY_NAME, 0, 1, 1, 1, shape::REAL, 0],
         ]
     });
     apis.flatten().map(Vec::from).collect()

@@ -21,6 +21,9 @@ const SWITCH: u8 = 8;
 /// Of all names together, and again of all details.
 const MOST_TEXT_BYTES: usize = 2 << 20;
 const MOST_ENTRIES: usize = 1 << 16;
+/// A few sizes, far apart and at the broker's limits, leave the fuzzer few combinations to try.
+const LENGTHS: [usize; 6] = [1, 8, 249, 1024, i16::MAX as usize, MOST_TEXT_BYTES];
+const COUNTS: [usize; 5] = [1, 32, 1024, 8192, MOST_ENTRIES];
 const NUMBERS: [i32; 8] = [0, 1, -1, -2, 3, 1000, 200_000, i32::MAX];
 
 /// A request is a list of *names*, such as topics. Under each is a list of *details*, such as partitions.
@@ -47,12 +50,11 @@ impl Shape {
             (BY_NAME, _) => *versions.end(),
             (back, _) => versions.end() - i16::from(back - 1) % versions.len() as i16,
         };
-        let power = |exponent: u8| 1usize << (exponent % 22);
-        // The longest string that Kafka takes is one short of a power of two.
-        let length = |exponent: u8| power(exponent) - usize::from(power(exponent) == 1 << 15);
+        let length = |choice: u8| LENGTHS[usize::from(choice) % LENGTHS.len()];
+        let count = |choice: u8| COUNTS[usize::from(choice) % COUNTS.len()];
         let name_bytes = length(name_bytes);
-        let names = power(names).min(MOST_ENTRIES).min(MOST_TEXT_BYTES / name_bytes);
-        let details = power(details).min(MOST_ENTRIES / names);
+        let names = count(names).min(MOST_TEXT_BYTES / name_bytes);
+        let details = count(details).min(MOST_ENTRIES / names);
         let detail_bytes = length(detail_bytes).min(MOST_TEXT_BYTES / (names * details));
         let (switch, number) = (flags & SWITCH != 0, NUMBERS[usize::from(number) % NUMBERS.len()]);
         Self { key, version, switch, number, names, name_bytes, details, detail_bytes, flags }

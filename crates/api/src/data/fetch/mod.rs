@@ -14,7 +14,7 @@ use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
 use rustc_hash::FxHashMap;
-use shoal_base::{Moment, Now, PartitionId, Threshold, threshold};
+use shoal_base::{Moment, Now, PartitionId, Threshold, mark, threshold};
 use shoal_replication::{Refusal, Replicas, Waiter};
 use shoal_wire::ErrorCode;
 use shoal_wire::messages::{FetchRequest, FetchResponse};
@@ -33,7 +33,7 @@ const MAX_SESSION_BYTES: usize = 96 << 20;
 const MAX_GATHERED_BYTES: usize = 64 << 20;
 /// One write or one moment can end thousands of waits. A poll goes through this many bytes of cursors and
 /// responses, and leaves the other fetches for the next.
-const BYTES_A_POLL: usize = 32 << 20;
+const BYTES_A_POLL: Threshold<usize> = threshold!("api: bytes of fetches in one poll", 32 << 20, 1);
 /// Of one response, unless its first batch alone is larger. Writers wait while it is put together.
 const MAX_BYTES: Threshold<usize> = threshold!("api: bytes of a fetch", 2 << 20, 512);
 
@@ -128,11 +128,12 @@ impl Fetches {
     pub fn poll(&mut self, now: Now, replicas: &mut Replicas, connections: &mut Connections) {
         self.woken.extend(std::iter::from_fn(|| self.alarms.take_due(now.at)));
         let mut handled_bytes = 0;
-        while handled_bytes < BYTES_A_POLL
+        while handled_bytes < BYTES_A_POLL.get()
             && let Some(connection) = self.woken.pop_front()
         {
             handled_bytes += self.attempt(now, connection, replicas, connections);
         }
+        mark!("api: fetches wait for the next poll", if !self.woken.is_empty());
         self.behind_since = (!self.woken.is_empty()).then_some(now.at);
     }
 
