@@ -23,11 +23,14 @@ pub fn run(input: &[u8]) {
     kafka::send_all(frames);
 }
 
-/// For every API: a huge name over a long list, and then modest sizes, which leave the rest to the fuzzer.
+/// For every API: a huge name over a long list, a long list of names, one real entry over and over, and two modest
+/// shapes. The fuzzer is slow to reach the extremes by itself, so they are all here.
 pub fn seeds() -> Vec<Vec<u8>> {
     let apis = (0..shoal_api::supported_versions().count() as u8).map(|api| {
         [
             [api, shape::BY_NAME, 5, 0, 3, 0, shape::DISTINCT, 0],
+            [api, shape::BY_NAME, 1, 3, 0, 0, shape::DISTINCT, 0],
+            [api, shape::BY_NAME, 0, 1, 2, 0, shape::REAL, 0],
             [api, shape::BY_NAME, 2, 1, 1, 1, shape::DISTINCT, 1],
             [api, shape::BY_NAME, 0, 1, 1, 1, shape::REAL, 0],
         ]
