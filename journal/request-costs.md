@@ -83,6 +83,11 @@ Editing bytes never makes a large request, because every length must stay right.
 bytes as a request's shape instead. It soon found what reading had missed: ElectLeaders made a step of over a kilobyte from
 each four bytes that named the same partition again.
 
+Its seeds hold the extreme shapes of every API, and one of them catches the planted long name, at 23 s against a limit of
+8 s. Without those seeds the fuzzer did not find that bug in 7,800 runs. Nor did it in 14,500 more, after we had left it fewer sizes
+to choose from, and had made each new order of magnitude of cost count as coverage. So for bugs that need two extremes at
+once, it is the seeds that we rely on.
+
 ## Wrong guesses
 
 - **That a fully built DFA would tame patterns.** It refused `.*orders.*|.*bills.*|...` beside a counted class, which is an
