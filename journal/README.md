@@ -49,6 +49,7 @@ what was measured and what is only reasoning. Read [the design](../docs/design.m
 - [model-check](model-check.md): the rules for old and empty disks, and the holes that the first ones had.
 - [forgetful-voters](forgetful-voters.md): those rules, fitted around Raft.
 - [blank-disks](blank-disks.md): an empty disk is no evidence, and the last copy is set aside instead of cut.
+- [needless-stops](needless-stops.md): restarting while a voter is dead, and going on below a topic's minimum.
 - [placement](placement.md): a copy in each rack, and few peers for each broker.
 - [self-repair](self-repair.md): rebuilding and balancing without a stored plan.
 - [watching](watching.md): status, metrics and a dashboard that do not slow the broker.

@@ -14,7 +14,7 @@ settled in [model-check.md](model-check.md); this is how they were fitted around
 - **The override**, `--take-over TERM`, makes one broker the only voter, after gathering what its peers have applied. Term
   and index leap ahead, so whoever returns is just far behind. Naming the term makes the flag work once.
 
-The price: of three voters, one dead and one restarted elect nobody, and say so.
+The price: of three voters, one dead and one restarted elect nobody, and say so. [Anchors](needless-stops.md) later removed most of it.
 
 ## A wrong guess: newcomers need no learner stage
 

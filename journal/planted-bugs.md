@@ -63,6 +63,23 @@ Measured with the present load:
 | `vote-is-for-an-id` | none of 2,000 |  | `a_leader_that_rolled_back_and_is_invited_again_does_not_get_the_same_vote_twice` |
 | `voter-progress-outlives-a-restart` | none of 2,000 |  | `a_restored_tail_is_not_committed_on_the_strength_of_an_earlier_runs_acknowledgement` |
 
+## Stopping without need
+
+| Bug | First failing seed | Its check | Scripts that fail |
+|---|--:|---|---|
+| `vouching-awaits-the-minimum` | 23 | Progress | 1 |
+| `watermark-awaits-the-minimum` | 1107 | Progress | 1 |
+| `write-is-acknowledged-below-the-minimum` | none of 2,000 |  | 1 |
+| `slow-member-is-dropped-below-the-minimum` | none of 2,000 |  | 1 |
+| `damaged-copy-stops-following` | none of 2,000 |  | 1 |
+| `damaged-copy-is-vouched-for` | none of 2,000 |  | 1 |
+| `exited-voter-leaves-no-anchors` | 23 | Progress | 3 |
+| `silent-voter-is-taken-for-exited` | 1866 | Progress | 3 |
+| `anchors-are-never-lifted` | 20 | Progress | 2 |
+| `anchors-are-not-required` | none of 2,000 |  | 1 |
+| `clean-stop-does-not-await-anchors` | At first none, now 608 | Progress | At first none, now one with slow disks |
+| `new-leader-remembers-five-batches` |  |  | A unit test of the store |
+
 ## What the misses taught
 
 - **`old-reports-count` first got through everything,** even the script of execution 7: the controller drops a
