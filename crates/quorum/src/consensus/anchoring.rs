@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use shoal_base::{BrokerId, Moment, mark};
+use shoal_base::{BrokerId, Moment, Sender, mark};
 use shoal_metadata::Duty;
 
 use super::counting::majority_of;
@@ -63,6 +63,16 @@ impl Consensus {
             && !are_in_place
     }
 
+    /// Whether a voter has handed over and still answers us, though it may exit at any moment.
+    pub(super) fn is_a_voter_leaving(&self, now: Moment, state: &State) -> bool {
+        let is_leaving = |run: Sender| {
+            duty(state, run.id) == Some(Duty::Stopped)
+                && state.image.is_current(run.id, run.incarnation)
+                && self.answers(now, run.id)
+        };
+        self.peers.values().map(|peer| peer.sender).chain([self.me]).any(is_leaving)
+    }
+
     /// Proposes the next step towards the anchors that we want, unless too few would follow us after it.
     pub(super) fn move_anchors(&mut self, now: Moment, state: &State, voters_must_change: bool) {
         let wanted = if voters_must_change { None } else { self.wanted_anchors(now, state) };
@@ -105,10 +115,9 @@ impl Consensus {
             Some(Duty::Fenced) => leadership.knocks.refused.get(id).is_some_and(|at| now - *at < KNOCK_AGAIN),
             _ => false,
         };
-        let is_leaving = |id: &BrokerId| duty(state, *id) == Some(Duty::Stopped) && self.answers(now, *id);
         let present = self.present(now, state);
         let is_bare_majority = present.len() == self.majority() && self.voters.iter().any(has_exited);
-        let is_one_short = present.len() + 1 == self.majority() && self.voters.iter().any(is_leaving);
+        let is_one_short = present.len() + 1 == self.majority() && self.is_a_voter_leaving(now, state);
         (is_bare_majority || is_one_short).then_some(present)
     }
 

@@ -73,7 +73,7 @@ impl Consensus {
     }
 
     /// One step towards the wanted voters, for which any anchors are lifted first, or else towards the
-    /// wanted anchors.
+    /// wanted anchors. No change begins while a voter is leaving: it would count on that voter's answers.
     pub(super) fn move_voters(&mut self, now: Moment, state: &State) {
         if state.on_probation.is_some() {
             mark!("quorum: a third voter ends its probation");
@@ -82,7 +82,7 @@ impl Consensus {
         }
         let mut seats = state.voters.clone();
         let mut relied_on = self.voters.clone();
-        match self.next_move(now, state) {
+        match self.next_move(now, state).filter(|_| !self.is_a_voter_leaving(now, state)) {
             None => return self.move_anchors(now, state, false),
             Some(_) if self.anchors != Anchors::None => return self.move_anchors(now, state, true),
             Some(Move::Leave(id)) if id == self.me.id => return self.hand_over(now),

@@ -29,3 +29,19 @@ fn a_voter_that_was_taken_for_dead_decides_nothing_with_one_anchor() {
     world.cuts.clear();
     world.settle();
 }
+
+#[test]
+fn no_change_of_voters_lifts_the_anchors_that_a_stopping_voter_leaves_behind() {
+    let mut world = World::formed(1, 4, 3);
+    let [leader, stopping, silent] = [0, 1, 2].map(|n| (world.leader().unwrap() + n) % 3);
+    world.cut_power(silent);
+    world.commit(vec![Record::DutyChanged(id(silent), Duty::Fenced)]);
+    world.commit(vec![Record::DutyChanged(id(stopping), Duty::Stopped)]);
+    world.run(ms(300));
+    world.with(leader, |process, _| process.quorum.want_voters([leader, silent, 3].map(id).into()));
+    world.run(ms(500));
+    assert_eq!(world.quorum(leader).status(world.time()).anchors, [id(leader)]);
+
+    world.start(stopping);
+    world.settle();
+}
