@@ -79,6 +79,10 @@ The third run had 346,000 such retries of records.
   disks were fenced that could not happen. One seed in 20,000 found it.
 - **The record kept the first cause.** A broker demoted for hung segment writes later filled its memory and refused writes, while
   status said that every partition takes them. A fault test found it, on a busy machine. A graver cause now replaces the first.
+- **A demoted follower that had been needed for a moment stayed in the in-sync set,** because only the controller ever dropped one
+  that was prompt. Its leader now drops it as soon as the others are enough. Fault tests found this on a machine with a load average of 120.
+- **Crawling segment writes went unnoticed under a light load,** in that same run: each round was small enough to end within 8 s.
+  No write was harmed yet. A round of a second is now followed by a probe, which is held to the write-ahead log's allowance.
 - **Only leaders tried their idle disks,** so leadership was given back to an idle follower whose disk still crawled.
 - **Waiting twice as long after each relapse** gave leadership back three times to a disk that failed every half minute.
 - **The seeds hardly got here.** As ordinary faults among others, slow jobs led to 18 demotions in 2,000 seeds, and none for segments

@@ -133,6 +133,20 @@ fn an_idle_leader_finds_out_that_its_disk_crawls() {
     });
 }
 
+/// Its rounds of writes are so small that each ends within its allowance, and no backlog builds up.
+#[test]
+fn a_lightly_loaded_leader_finds_out_that_its_segment_writes_crawl() {
+    apart(async |sim| {
+        let (partition, mut producer) = written(sim, "t", &[A, B, C]).await;
+        sim.delay_jobs(A, JobKind::Segments, CRAWL);
+        producer.record_bytes = 8 << 10;
+        producer.enqueue(32).await;
+        producer.flush().await;
+        sim.expect(FAILOVER, "another leads", || sim.leader_of(&partition) != Some(A)).await;
+        sim.expect_throughout(secs(60), "it stays demoted", || duty(sim, A).is_demoted()).await;
+    });
+}
+
 #[test]
 fn a_group_leaves_a_coordinator_whose_disk_crawls() {
     script(Setup::of(6), async |sim| {
@@ -276,6 +290,10 @@ fn a_broker_that_was_demoted_for_its_reads_stores_writes_when_it_is_needed() {
         sim.crash(sim.leader_of(&partition).unwrap());
         sim.expect_throughout(secs(30), "writes flow", || traffic.is_flowing(sim)).await;
         assert!(duty(sim, A).is_demoted() && sim.leader_of(&partition) != Some(A));
+
+        [B, C].into_iter().for_each(|broker| sim.start(broker));
+        sim.expect(FAILOVER, "it is dropped again", || standing(sim, &partition, A) == Standing::Behind)
+            .await;
         traffic.stop(sim);
     });
 }

@@ -10,12 +10,15 @@ use crate::reads::Want;
 
 /// A probe writes one block, as the smallest write of the journal does.
 const PROMPT_PROBE: Duration = Work::Journal.allowance();
+/// A round that takes this long may just be large, or its disk may crawl. A probe tells which.
+const DOUBTFUL_ROUND: Duration = Duration::from_secs(1);
 
 pub(super) struct Timers {
     journal: JobTimer,
     background: JobTimer,
-    /// The start of a serious stall that the background lane may have caused. Its rounds differ too much in size
-    /// for a quick one to prove anything, so only a prompt probe ends this.
+    background_in_doubt: bool,
+    /// The start of a late probe, or of a serious stall that the background lane may have caused.
+    /// Its rounds differ too much in size for a quick one to prove anything, so only a prompt probe ends this.
     background_late_since: Option<Moment>,
     reads: JobTimer,
     /// Since when writers have been held back without a break.
@@ -30,6 +33,7 @@ impl Default for Timers {
         Self {
             journal: JobTimer::new(Work::Journal),
             background: JobTimer::new(Work::Segments),
+            background_in_doubt: false,
             background_late_since: None,
             reads: JobTimer::new(Work::Reads),
             congested_since: None,
@@ -49,17 +53,20 @@ impl Timers {
         if job.lane() == Lane::Background {
             self.background.forgive();
             let took = now - job.began;
-            if matches!(job.work, job::Work::Probe(_)) && took < PROMPT_PROBE {
-                mark!("storage: a probe ends a stall of the background lane");
+            let is_probe = matches!(job.work, job::Work::Probe(_));
+            self.background_in_doubt = !is_probe && (self.background_in_doubt || took >= DOUBTFUL_ROUND);
+            if is_probe && took < PROMPT_PROBE {
+                mark!("storage: a probe ends a stall of the background lane", if self.background_late_since.is_some());
                 self.background_late_since = None;
-            } else if took >= Work::Segments.allowance() {
+            } else if is_probe || took >= Work::Segments.allowance() {
                 self.background_late_since.get_or_insert(job.began);
             }
         }
     }
 
     pub fn background_needs_probe(&self) -> bool {
-        self.background_late_since.is_some() && self.background.busy_since().is_none()
+        (self.background_in_doubt || self.background_late_since.is_some())
+            && self.background.busy_since().is_none()
     }
 
     pub fn note_congestion(&mut self, now: Moment, congested: bool) {
