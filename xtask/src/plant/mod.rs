@@ -39,6 +39,7 @@ pub fn plant(names: &[String]) -> Result<()> {
     let mut missed = Vec::new();
     for (catchers, name) in bugs {
         println!("{name}");
+        let originals = files_changed_by(&name)?;
         apply(&name, &[])?;
         for catcher in catchers {
             let findings = catcher.hunt().with_context(|| format!("cannot try {name}"))?;
@@ -48,7 +49,8 @@ pub fn plant(names: &[String]) -> Result<()> {
                 missed.push(format!("{catcher} missed {name}"));
             }
         }
-        apply(&name, &["--reverse"])?;
+        // Reversing the patch would put a deleted line back by its number, which may be out of date.
+        originals.into_iter().try_for_each(|(file, bytes)| fs::write(file, bytes))?;
     }
     ensure!(missed.is_empty(), "{}", missed.join("; "));
     Ok(())
@@ -102,6 +104,13 @@ fn remove_leftovers(folder: &Path) -> Result<()> {
         }
     }
     Ok(())
+}
+
+/// Each with what it holds now.
+fn files_changed_by(name: &str) -> Result<Vec<(PathBuf, Vec<u8>)>> {
+    let patch = fs::read_to_string(root().join(format!("{BUGS}/{name}.patch")))?;
+    let files = patch.lines().filter_map(|line| Some(scratch().join(line.strip_prefix("+++ b/")?)));
+    files.map(|file| Ok((file.clone(), fs::read(file)?))).collect()
 }
 
 /// The patches have no context lines, so they outlive changes nearby.
