@@ -74,11 +74,14 @@ subscription after a lost answer. The simulator does not let a heartbeat arrive 
 protocol could tell it from a new one. On real processes, a group of librdkafka consumers in each protocol loses its coordinator to
 a kill, a cut and a blackout, each just as a member joins.
 
-## What the new seeds found
+## What this found
 
 - **Two controllers in one term,** when a voter is replaced and one disk is wiped. See
   [forgetful-voters](forgetful-voters.md#from-two-voters-to-three). No threshold was needed for it in the end, only other seeds.
 - **A coordinator whose clock was a week ahead swept away a group's offsets.** No run had lasted the ten minutes until a sweep.
+- **A leader that got no metadata and reached no follower was never replaced.** It knew of no controller, so it dropped its own
+  resignation. Now it sends such requests through the voters. No seed found this: we met it while writing a script for one of the
+  paths below, whose first version had passed without reaching its line. A planted bug showed that.
 
 ## What coverage found
 

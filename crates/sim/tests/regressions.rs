@@ -252,3 +252,18 @@ fn a_voter_that_missed_the_growth_from_two_to_three_cannot_win_with_a_wiped_one(
         sim.sleep(secs(10)).await;
     });
 }
+
+/// It hears of no controller, but the voters hear it. No other partition changes, so it never seems to be behind.
+#[test]
+fn a_leader_that_gets_no_metadata_and_reaches_no_follower_still_resigns() {
+    script(Setup::of(8), async |sim| {
+        sim.expect(secs(60), "five voters are seated", || sim.voters().len() == 5).await;
+        let replicas = sim.all_but(&sim.voters());
+        let partition = sim.create_partition("t", &replicas).await;
+        let mut producer = sim.producer(&partition).await;
+        producer.write().await;
+        sim.delay_metadata(replicas[0], secs(60));
+        sim.cut(&replicas[..1], &replicas[1..]);
+        sim.within(secs(15), "another leader takes a write", producer.write()).await;
+    });
+}

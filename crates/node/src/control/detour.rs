@@ -2,6 +2,7 @@
 //!
 //! The other voters still hear such a broker, so it is not fenced. If its requests went only the direct way,
 //! it could neither drop a follower nor resign, and its partitions would refuse writes until the cut healed.
+//! A broker that hears of no controller at all takes the same way.
 
 use std::time::Duration;
 

@@ -328,15 +328,18 @@ impl ControlPlane {
     }
 
     fn ask(&mut self, now: Now, request: Request) {
-        let Some(controller) = self.quorum.controller() else { return };
-        if controller != self.me && self.detour.is_needed(now.at) {
-            let others =
-                self.quorum.voters().into_iter().filter(|&id| id != controller.id && id != self.me.id);
+        let controller = self.quorum.controller();
+        // A broker that hears of no controller may be the only one that does not, and the voters may still hear it.
+        if controller.is_none_or(|controller| controller != self.me && self.detour.is_needed(now.at)) {
+            let is_other = |&id: &_| Some(id) != controller.map(|it| it.id) && id != self.me.id;
+            let others = self.quorum.voters().into_iter().filter(is_other);
             let addresses = others.filter_map(|id| Some(self.image().broker(id)?.registration.peer_address));
             let letter = Letter::Detour(self.me, request.clone());
             addresses.collect::<Vec<_>>().into_iter().for_each(|address| self.post(address, &letter));
         }
-        self.send(now, controller, Letter::Request(request));
+        if let Some(controller) = controller {
+            self.send(now, controller, Letter::Request(request));
+        }
     }
 
     fn send(&mut self, now: Now, to: Sender, letter: Letter) {

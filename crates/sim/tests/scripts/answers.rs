@@ -46,6 +46,21 @@ fn a_deposed_leader_does_not_say_that_an_offset_is_past_the_end() {
     });
 }
 
+/// Here the old leader still hears a peer, so it does not take itself for cut off, and only its question can tell.
+#[test]
+fn nor_does_a_deposed_leader_whose_followers_do_not_answer_its_question() {
+    apart(async |sim| {
+        let (partition, mut producer) = written(sim, "t", &[A, B, C]).await;
+        written(sim, "other", &[A, BrokerId(0)]).await;
+        sim.delay_metadata(A, secs(60));
+        sim.cut(&[A], &[B, C]);
+        producer.write().await;
+        assert_eq!(producer.write().await, 2);
+        assert_eq!(leader_in(&sim.image_of(A).unwrap(), &partition), Some(A), "A has not heard");
+        assert_eq!(fetch_error(sim, A, &partition, 3).await, ResponseError::NotLeaderOrFollower.code());
+    });
+}
+
 #[test]
 fn no_client_may_write_to_delete_or_grow_the_topic_of_the_groups() {
     script(Setup::of(3), async |sim| {
