@@ -1,8 +1,8 @@
 //! Replicas delete the same, and no one clock makes them do so early.
 
 use shoal_base::BrokerId;
-use shoal_metadata::{ClockState, Standing};
-use shoal_sim::{Bookmark, Drive, Setup, Sim, TopicPartition, ms, script, secs};
+use shoal_metadata::ClockState;
+use shoal_sim::{Bookmark, Drive, JobKind, Setup, Sim, TopicPartition, ms, script, secs};
 
 use crate::cast::*;
 
@@ -194,24 +194,26 @@ fn a_replica_that_was_away_for_a_tombstones_whole_life_does_not_keep_the_value()
 }
 
 #[test]
-fn a_slow_rebuild_ends_although_tombstones_are_purged_all_the_while() {
-    apart(async |sim| {
-        sim.configure_cluster(&[("rebuild.bytes.per.second", "8000".to_owned())]).await;
+fn a_slow_rebuild_ends_although_tombstones_expire_all_the_while() {
+    let one_batch_a_round = [("replication: bytes of a round", 1)].into();
+    apart_on(Setup { lowered: one_batch_a_round, ..Setup::of(8) }, async |sim| {
         let partition = sim.create_partition_with("t", &[A, B], PURGES_SOON).await;
         let mut producer = sim.producer(&partition).await;
-        (producer.record_bytes, producer.tombstone_share) = (20_000, 0.3);
-        let mut purges = 0;
-        while purges < 3 || standing(sim, &partition, C) != Standing::Trusted {
-            assert!(sim.now() < secs(120), "the rebuild never ends");
-            let before = sim.log_of(A, &partition).unwrap().purged;
+        (producer.record_bytes, producer.tombstone_share) = (1, 0.2);
+        for _ in 0..200 {
             producer.write().await;
-            sim.sleep(ms(400)).await;
-            if sim.log_of(A, &partition).unwrap().purged > before {
-                purges += 1;
-                if purges == 3 {
-                    sim.reassign(&partition, Some(&[A, B, C])).await.unwrap();
-                }
-            }
+        }
+        sim.sleep(secs(2)).await;
+        sim.delay_jobs(C, JobKind::Journal, ms(200));
+        sim.reassign(&partition, Some(&[A, B, C])).await.unwrap();
+
+        let (end_at, mut copied) = (|broker| sim.log_of(broker, &partition).map_or(0, |log| log.end), 0);
+        producer.tombstone_share = 1.0;
+        while copied < end_at(A) {
+            producer.write().await;
+            sim.sleep(ms(700)).await;
+            assert!(end_at(C) >= copied, "the rebuild has had to start over");
+            copied = end_at(C);
         }
     });
 }
