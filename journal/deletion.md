@@ -76,6 +76,8 @@ A DeleteRecords now names the leader epoch in which it was made, and covers no r
   so did the run on real processes that had shown the deleted key. Only a script that waited for the purge itself showed it.
 - **A broker that had not yet heard any other clock accepted any timestamp,** and the first real test wrote a record of twenty years
   ahead in those milliseconds. It now gives a retriable error to a write that depends on the answer, for 3 s at most.
+- **The first script for a slow rebuild could not fail,** as a planted bug showed: the whole log went in one round. The second
+  failed with no bug planted, because a purge that was decided just before the rebuild began still overtook it. It is now called off.
 - **A follower that is elected just after hearing of a purge** would have served a value and then removed its tombstone at once.
   It now compacts, and gives the tombstone a new life. This was found by reading, while thinking about a coordinator that loads its log.
 

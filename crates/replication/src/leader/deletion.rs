@@ -74,6 +74,10 @@ impl Leader {
             self.expired.start = theirs.start;
             cx.store.raise_start(self.id, theirs.start.min(cx.log(self.id).committed()));
         }
+        // A purge that has been decided, and has yet to happen, would overtake this follower.
+        if theirs.end < cx.log(self.id).cutoffs().purge {
+            cx.store.call_off_purge(self.id);
+        }
         let (cutoffs, purged) = (cx.log(self.id).cutoffs(), cx.log(self.id).purged());
         if let Some(deletions) = self.follower(broker).and_then(|follower| follower.deletions.as_mut()) {
             (deletions.told, deletions.start, deletions.purged) =

@@ -30,11 +30,10 @@ impl Store {
     /// From now on, there is a [`Notice::Expired`](super::Notice::Expired) when part of this log may go.
     pub fn begin_leading(&mut self, id: PartitionId) {
         self.continue_from(id, Cutoffs::default(), 0);
-        let log = self.logs.get_mut(&id).expect("a leader's log is open");
         // We may still hold values that the last leader had long removed. Whoever reads one from us must have a
         // tombstone's whole life in which to reach the tombstone, so that life begins again with our own pass.
-        log.set_purge_cutoff(log.purged());
-        log.leads = true;
+        self.call_off_purge(id);
+        self.logs.get_mut(&id).expect("a leader's log is open").leads = true;
         self.sweep.touched = true;
     }
 
@@ -62,6 +61,11 @@ impl Store {
         if let Some(log) = self.logs.get(&id).filter(|log| floor.min(log.end()) > log.start()) {
             self.record(id, Change::RaiseStart(floor.min(log.end())));
         }
+    }
+
+    /// Keeps the tombstones that the log still has, also from a pass that is under way, until it is told again.
+    pub fn call_off_purge(&mut self, id: PartitionId) {
+        self.logs.get_mut(&id).into_iter().for_each(|log| log.set_purge_cutoff(log.purged()));
     }
 
     /// Has the log compacted up to this offset soon, and the tombstones before it removed. A crash may forget
