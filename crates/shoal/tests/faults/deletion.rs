@@ -45,13 +45,24 @@ fn a_key_that_was_deleted_while_a_replica_was_away_or_since_its_backup_stays_del
 
 #[test]
 fn an_old_delete_records_spares_what_is_written_after_a_single_copy_lost_its_disk() {
+    delete_records_and_forget(|cluster, holder| cluster.disk(holder).wipe());
+}
+
+#[test]
+fn an_old_delete_records_holds_for_a_restored_disk_and_spares_what_is_written_to_it() {
+    delete_records_and_forget(|cluster, holder| cluster.disk(holder).restore());
+}
+
+fn delete_records_and_forget(forget: fn(&Cluster, Broker)) {
     without_load(3, |cluster| {
         let topic = OwnTopic::create(cluster, "t", 1, &[]);
         let [holder] = topic.replicas(cluster);
-        topic.write(cluster, &[("key", Some("old")); 1000]);
+        topic.write(cluster, &[("key", Some("old")); 500]);
+        cluster.back_up(holder);
+        topic.write(cluster, &[("key", Some("old")); 500]);
         topic.delete_records(cluster, 1000);
         cluster.stop(holder);
-        cluster.disk(holder).wipe();
+        forget(cluster, holder);
         cluster.start(&[holder]);
         let first = topic.write(cluster, &[("key", Some("new")); 50]);
 
