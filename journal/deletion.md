@@ -81,6 +81,17 @@ A DeleteRecords now names the leader epoch in which it was made, and covers no r
 - **A follower that is elected just after hearing of a purge** would have served a value and then removed its tombstone at once.
   It now compacts, and gives the tombstone a new life. This was found by reading, while thinking about a coordinator that loads its log.
 
+## The planted bugs
+
+| Bug | Caught by |
+|---|---|
+| `date-is-the-brokers-own` | Seed 57, three scripts, and a test on real processes |
+| `follower-skips-a-tombstone` | Seed 725, a script, and two tests on real processes, one of them of the groups' topic |
+| `backfill-has-no-grace` | Seed 5, and a test of the store |
+| `uptime-counts-a-jump`, `age-goes-by-a-guessed-date` | Two scripts each |
+| `leader-deletes-first`, `election-forgets-a-deletion`, `purge-overtakes-a-rebuild` | One script each, and none of 2,000 seeds |
+| `floor-covers-later-epochs` | A test on real processes. It got through the first, whose wiped disk had no old epoch left to mistake. |
+
 ## Left as it is
 
 Each replica forgets silent producers by its own uptime, after one to two days. They need not agree, since each remembers for at
