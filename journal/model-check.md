@@ -44,18 +44,18 @@ Replicas: one leader an epoch, and every leader holds, in place, all that an ear
 
 | Live replicas | Writes | Elections | Set changes | Crashes | Rollbacks | Damages | States |
 |--:|--:|--:|--:|--:|--:|--:|--:|
-| 3 | 1 | 1 | 1 | 0 | 1 | 0 | 214,719 |
-| 3 | 1 | 1 | 1 | 0 | 0 | 1 | 162,436 |
-| 3 | 1 | 1 | 0 | 1 | 1 | 0 | 341,784 |
-| 3 | 1 | 1 | 1 | 0 | 2 | 0 | 1,844,257 |
-| 3 | 1 | 2 | 1 | 0 | 0 | 0 | 322,886 |
+| 3 | 1 | 1 | 1 | 0 | 1 | 0 | 267,609 |
+| 3 | 1 | 1 | 1 | 0 | 0 | 1 | 233,415 |
+| 3 | 1 | 1 | 0 | 1 | 1 | 0 | 340,990 |
+| 3 | 1 | 1 | 1 | 0 | 2 | 0 | 2,218,065 |
+| 3 | 1 | 2 | 1 | 0 | 0 | 0 | 547,088 |
 | 2 | 2 | 3 | 0 | 0 | 1 | 0 | 1,450,833 |
-| 2 | 2 | 3 | 0 | 0 | 0 | 1 | 890,397 |
+| 2 | 2 | 3 | 0 | 0 | 0 | 1 | 1,118,262 |
 | 2 | 1 | 3 | 0 | 1 | 1 | 0 | 2,198,574* |
-| 3 | 1 | 2 | 1 | 0 | 1 | 0 | 9,862,466* |
-| 3 | 1 | 2 | 1 | 0 | 0 | 1 | 6,369,765* |
-| 3 | 1 | 1 | 1 | 0 | 1 | 1 | 3,720,266* |
-| 3 | 1 | 1 | 2 | 1 | 1 | 0 | 9,396,659* |
+| 3 | 1 | 2 | 1 | 0 | 1 | 0 | 15,212,672* |
+| 3 | 1 | 2 | 1 | 0 | 0 | 1 | 10,447,515* |
+| 3 | 1 | 1 | 1 | 0 | 1 | 1 | 5,532,741* |
+| 3 | 1 | 1 | 2 | 1 | 1 | 0 | 13,105,319* |
 | 3 | 1 | 1 | 0 | 3 | 0 | 0 | 575,831* |
 
 Voters: one leader a term, every leader holds what was committed, and no heartbeat commits anything else. Where marked,
@@ -74,6 +74,8 @@ also that from every state any majority plus one can elect a leader and become t
 | 5 | 2 | 1 | 0 | 2 | | 3,249,655* |
 
 \* Only with `--ignored`. Elections and campaigns are counted after the first.
+
+[needless-stops](needless-stops.md) adds rules to both models, with their bounds. The table above counts states with those rules in place.
 
 ## Each rule is needed
 
