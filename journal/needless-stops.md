@@ -107,6 +107,8 @@ the others restart, and after each restart it demands all the progress that is s
 - **A change of voters lifted the anchors that a stopping voter had just left behind,** and could not finish without it: 1 seed in 10,000.
   A later seed showed the root, which was older than anchors: a change counted on a voter that had handed over but still answered, removed
   a live one, and left two of four. The voters now do not change while one is leaving.
+- **A stopping voter left early beside a silent one that was not fenced yet,** in 1 seed of 12,000. It now also waits while the anchors are
+  changing, and as the leader it goes by who answers.
 - **A stored batch's retry was refused for good,** in 2 of those seeds. A producer left some batches with a dead leader, sent five more
   to the new one, gave up on those too, and sent the first again. The five then arrived late, so the first was not among the last five when
   it was retried. The hole was old, but a minimum of three keeps a slow follower in the ISR and so keeps batches unanswered for longer. A new

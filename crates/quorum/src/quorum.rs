@@ -110,7 +110,7 @@ impl Quorum {
 
     /// Whether we have handed over, but should stay until the quorum is able to take us back.
     pub fn awaits_anchors(&self) -> bool {
-        self.member().is_some_and(|member| member.consensus.awaits_anchors(&member.state))
+        self.member().is_some_and(|member| member.consensus.awaits_anchors(self.now, &member.state))
     }
 
     /// Our term, while we are the Raft leader.

@@ -39,7 +39,10 @@ pub struct Life {
     registered: bool,
     handed_over: bool,
     twin: Option<Twin>,
+    /// The latest that we exit, once we have been asked to.
     exit_at: Option<Moment>,
+    /// When we exit if the quorum does not need us again before.
+    linger_until: Option<Moment>,
     asked: Option<(Request, BrokerId, Moment)>,
 }
 
@@ -53,7 +56,15 @@ struct Twin {
 
 impl Life {
     pub fn new(me: Registration) -> Self {
-        Self { me, registered: false, handed_over: false, twin: None, exit_at: None, asked: None }
+        Self {
+            me,
+            registered: false,
+            handed_over: false,
+            twin: None,
+            exit_at: None,
+            linger_until: None,
+            asked: None,
+        }
     }
 
     pub fn has_handed_over(&self) -> bool {
@@ -70,11 +81,12 @@ impl Life {
     }
 
     pub fn terminate(&mut self, now: Moment) {
-        self.exit_by(if self.registered { now + HAND_OVER_LIMIT } else { now });
+        self.exit_at.get_or_insert(if self.registered { now + HAND_OVER_LIMIT } else { now });
     }
 
     pub fn poll(&mut self, now: Moment, world: &Circumstances) -> Option<Step> {
-        if self.exit_at.is_some_and(|at| at <= now) {
+        self.linger_until.take_if(|_| world.awaits_anchors);
+        if earliest([self.exit_at, self.linger_until]).is_some_and(|at| at <= now) {
             return Some(Step::Exit(Ok(())));
         }
         let wish = match self.wish(now, world) {
@@ -97,7 +109,7 @@ impl Life {
 
     pub fn deadline(&self) -> Option<Moment> {
         let twin = self.twin.as_ref().filter(|_| self.asked.is_none()).map(|twin| twin.knock_at);
-        earliest([self.exit_at, twin, self.asked.as_ref().map(|&(.., at)| at + ASK_AGAIN)])
+        earliest([self.exit_at, self.linger_until, twin, self.asked.as_ref().map(|&(.., at)| at + ASK_AGAIN)])
     }
 
     fn wish(&mut self, now: Moment, world: &Circumstances) -> Result<Option<Request>, String> {
@@ -120,7 +132,7 @@ impl Life {
             Duty::Stopped if world.awaits_anchors => None,
             Duty::Stopped | Duty::Fenced if self.exit_at.is_some() => {
                 self.handed_over = true;
-                self.exit_by(now + LINGER);
+                self.linger_until.get_or_insert(now + LINGER);
                 None
             }
             _ if self.exit_at.is_some() => Some(Request::HandOver),
@@ -152,9 +164,5 @@ impl Life {
                 Ok((!world.stalled).then(|| Request::Register { registration: self.me.clone(), replaces }))
             }
         }
-    }
-
-    fn exit_by(&mut self, moment: Moment) {
-        self.exit_at = earliest([self.exit_at, Some(moment)]);
     }
 }

@@ -47,20 +47,23 @@ impl Consensus {
         }
     }
 
-    /// Whether we have handed over and leave no majority behind, while the anchors that will let us back in
-    /// still need our acknowledgement.
-    pub fn awaits_anchors(&self, state: &State) -> bool {
-        let live = self.voters.iter().filter(|id| state.image.is_live(**id)).count();
-        // A few anchors of which we are one date from another voter's stop, and cannot vouch for us.
-        let are_in_place = match &self.anchors {
-            Anchors::Sufficient(ids) => ids.len() == self.majority() || !ids.contains(&self.me.id),
-            Anchors::None | Anchors::Required(_) => false,
+    /// Whether we have handed over, and the anchors that will let us back in still need our acknowledgement.
+    /// Only a leader knows of silent voters that are not fenced yet. A follower sees what it does about them.
+    pub fn awaits_anchors(&self, now: Moment, state: &State) -> bool {
+        let stays = |id: &&BrokerId| {
+            state.image.is_live(**id) && (self.leadership.is_none() || self.answers(now, **id))
         };
-        self.is_voter()
-            && duty(state, self.me.id) == Some(Duty::Stopped)
-            && self.can_be_anchored()
-            && live + 1 == self.majority()
-            && !are_in_place
+        let staying = self.voters.iter().filter(stays).count();
+        let are_unfinished = match &self.anchors {
+            Anchors::None => staying + 1 == self.majority(),
+            Anchors::Required(_) => staying + 1 >= self.majority(),
+            // A few anchors of which we are one date from another voter's stop, and cannot vouch for us.
+            Anchors::Sufficient(ids) => {
+                ids.len() < self.majority() && ids.contains(&self.me.id) && staying + 1 >= self.majority()
+            }
+        };
+        let has_handed_over = self.is_voter() && duty(state, self.me.id) == Some(Duty::Stopped);
+        has_handed_over && self.can_be_anchored() && are_unfinished
     }
 
     /// Whether a voter has handed over and still answers us, though it may exit at any moment.
