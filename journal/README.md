@@ -66,6 +66,7 @@ what was measured and what is only reasoning. Read [the design](../docs/design.m
 - [scripted-failures](scripted-failures.md): the long, exact stories that seeds do not reach.
 - [planted-bugs](planted-bugs.md): whether the checks can fail.
 - [heavy-modes](heavy-modes.md): reaching the modes of a heavy load with a light one, and what coverage found.
+- [replaced-tests](replaced-tests.md): every test that was changed or replaced, and whether it is as strict.
 - [fault-tests](fault-tests.md): real processes, sockets and disks, harmed under load.
 - [fuzzing](fuzzing.md): getting bad bytes past the checksums.
 - [load-generator](load-generator.md): thousands of producers, with every record checked.

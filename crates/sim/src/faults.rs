@@ -199,7 +199,7 @@ impl Sim {
 
     fn rot(&self, broker: BrokerId, drive: Drive) -> MemoryDisk {
         let world = &mut *self.world();
-        world.checks.forgetful = Some(broker);
+        world.checks.note_forgetting(broker);
         let device = world.machine_mut(broker).device_mut(drive);
         device.rotten = true;
         device.disk.clone()
@@ -230,7 +230,7 @@ impl Sim {
         {
             let world = &mut *self.world();
             world.kill(broker);
-            world.checks.forgetful = Some(broker);
+            world.checks.note_forgetting(broker);
             let device = world.machine_mut(broker).device_mut(drive);
             (device.disk, device.rotten) = (disk, rotten);
         }

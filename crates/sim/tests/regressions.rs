@@ -118,7 +118,7 @@ fn a_journal_overwrite_that_finds_no_room_waits_for_some() {
         let mut producer = sim.producer(&partition).await;
         producer.write().await;
         sim.truncate_file(C, Drive::Logs, "journal-0", 0);
-        sim.fill_disk(C, Drive::Logs, 0);
+        sim.fill_disk_despite_reserve(C, Drive::Logs, 0);
         producer.write().await;
         sim.sleep(secs(2)).await;
         assert!(sim.is_up(C));
@@ -240,7 +240,7 @@ fn a_voter_that_missed_the_growth_from_two_to_three_cannot_win_with_a_wiped_one(
         sim.crash(dead);
         sim.slow_disk(unaware, Drive::Metadata, ms(20));
         sim.expect(secs(60), "the newcomer has a seat", || sim.voters().contains(&newcomer)).await;
-        sim.fill_disk(unaware, Drive::Metadata, 0);
+        sim.fill_disk_despite_reserve(unaware, Drive::Metadata, 0);
         sim.timeout(secs(1), sim.create_partition("decided-by-two", &[controller, newcomer])).await;
 
         sim.cut_power(unaware);

@@ -44,8 +44,8 @@ fn idle_connections_keep_little_in_fetch_sessions() {
         let request = frame(&FetchRequest::default().with_session_epoch(0).with_topics(topics.collect()), 12);
         for _ in 0..24 {
             let mut socket = send(cluster.layout().address(0), &request);
-            // An answer and a closed connection will both do.
-            _ = read_answer(&mut socket);
+            // The longer names may be turned away. The shorter must be answered, or no session would be tested.
+            assert!(read_answer(&mut socket).is_ok() || name_bytes > 1000);
             idle.push(socket);
         }
     }
@@ -77,6 +77,7 @@ fn a_pipeline_of_decompression_bombs_does_not_hold_up_a_writer() {
 #[test]
 fn nor_do_bombs_on_many_connections() {
     writer_overtakes_bombs(100, 1);
+    writer_overtakes_bombs(30, 20);
 }
 
 /// The bombs are for a topic that does not exist, so they take no rights. Most are still unanswered when a write has been.
@@ -88,7 +89,7 @@ fn writer_overtakes_bombs(connections: usize, bombs_each: usize) {
     let write = produce_frame(batch(Codec::None, 1, 100), "trips");
     attackers.iter_mut().for_each(|socket| socket.write_all(&bombs).unwrap());
     let answer_bytes = read_answer(&mut attackers[0]).unwrap();
-    for _ in 0..2 {
+    for _ in 0..3 {
         writer.write_all(&write).unwrap();
         read_answer(&mut writer).unwrap();
     }

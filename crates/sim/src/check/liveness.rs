@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use shoal_base::{BrokerId, LeaderEpoch, PartitionId};
-use shoal_metadata::{Partition, Standing};
+use shoal_metadata::{Partition, Replica, Standing};
 
 use super::order::describe;
 use crate::promise::broken;
@@ -165,8 +165,11 @@ impl World {
             let mut logs = self.process(broker).into_iter().flat_map(|it| it.data.replicas().logs());
             logs.all(|(held, log)| held != id || log.stamp().is_some())
         };
-        let witnesses = members().filter(|it| it.missing_disk.is_none() && is_stamped(it.broker));
-        let needs_no_override = !partition.is_all_blank() || partition.least_in_sync() == 1;
+        // The metadata's word that a disk is missing excuses a wait only if a fault bears it out.
+        let has_its_disk =
+            |it: &&Replica| it.missing_disk.is_none() || !self.checks.ever_forgetful.contains(&it.broker);
+        let witnesses = members().filter(has_its_disk).filter(|it| is_stamped(it.broker));
+        let needs_no_override = members().any(|it| has_its_disk(&it)) || partition.least_in_sync() == 1;
         steady().any(|replica| replica.standing == Standing::Trusted && self.is_registered(replica.broker))
             || witnesses.count() >= partition.least_in_sync()
             || (members().count() == partition.in_sync().count() && needs_no_override)

@@ -16,6 +16,8 @@ mod replicas;
 mod survivors;
 mod synced;
 
+use std::collections::BTreeSet;
+
 pub(crate) use audit::TIME_TO_MEND;
 pub(crate) use ledger::{Attempt, RecordId};
 pub(crate) use ownership::{Exchange, MemberNumber};
@@ -36,6 +38,8 @@ pub(crate) struct Checks {
     liveness: Liveness,
     /// The broker that last lost something that it had synced.
     pub forgetful: Option<BrokerId>,
+    /// Every broker that ever has.
+    pub ever_forgetful: BTreeSet<BrokerId>,
     /// The story has gone beyond the promises, so a loss alarm is no false one.
     pub may_have_lost: bool,
 }
@@ -50,8 +54,14 @@ impl Checks {
             order,
             liveness,
             forgetful: None,
+            ever_forgetful: BTreeSet::new(),
             may_have_lost: false,
         }
+    }
+
+    pub fn note_forgetting(&mut self, broker: BrokerId) {
+        self.forgetful = Some(broker);
+        self.ever_forgetful.insert(broker);
     }
 
     pub fn handle_start(&mut self, broker: BrokerId) {

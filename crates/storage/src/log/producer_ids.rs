@@ -52,3 +52,19 @@ impl ProducerIds {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// No budget is at work here, so this is the limit that holds however much memory there is.
+    #[test]
+    fn ids_of_any_number_of_givers_take_bounded_room_and_stay_covered() {
+        let (mut ids, givers) = (ProducerIds::default(), 1..150_000);
+        let id = |giver: i64| giver << 32 | 7;
+        givers.clone().for_each(|giver| ids.add(id(giver)));
+        assert!(ids.highest.len() <= MOST_GIVERS);
+        assert!(!ids.covers(id(givers.end)));
+        assert!(givers.into_iter().all(|giver| ids.covers(id(giver))));
+    }
+}

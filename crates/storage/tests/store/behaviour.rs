@@ -152,7 +152,7 @@ fn a_filling_disk_is_noticed_while_writes_still_succeed() {
 fn a_disk_with_no_room_at_all_can_start_and_be_freed_by_deleting() {
     let mut rig = Rig::new(keep_all());
     let batches = rig.fill(600);
-    rig.disk.set_capacity(Some(rig.disk.used_bytes()));
+    rig.disk.fill_despite_reserve(0);
     let mut rig = rig.after_power_cut(0);
     assert!(rig.store.health(rig.now).full);
     assert_eq!(rig.read_all(P), batches);

@@ -52,7 +52,7 @@ fn large_batches_are_not_copied_to_segments() {
 #[test]
 fn shared_files_go_with_their_last_user_even_from_a_full_disk() {
     let (mut rig, _) = interleaved();
-    rig.disk.set_capacity(Some(rig.disk.used_bytes()));
+    rig.disk.fill_despite_reserve(0);
     rig.store.remove(P);
     rig.store.raise_start(OTHER, Offset::MAX);
     rig.wait(10);
