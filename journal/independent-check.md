@@ -2,7 +2,7 @@
 
 The tests and the simulator were written with the code, and share its assumptions; the simulator's producer, above all,
 does what we believed that producers do. So [audit/](../audit/README.md) was written from the documents alone, with real
-clients. Its authors read the code only after it had found something. The last pass is in
+clients, and shares no code with the brokers. Their code was consulted only to explain what it had found. The last pass is in
 [guarantees.md](../docs/guarantees.md#the-independent-check).
 
 Each broker's machine draws the same schedule from a seed and harms only itself. So one program serves for network
@@ -67,7 +67,7 @@ still fails the run.
 
 ## The third pass, under load
 
-A second author listed the promises afresh. Untested were any real load, retention, compaction, damaged bytes, a lone replica's
+The promises were listed afresh from the documents. Untested were any real load, retention, compaction, damaged bytes, a lone replica's
 reads, and fetches from a stale leader. All were added. The heavy load notes streaks of records, not records, and since it cannot
 all be kept it is read twice as it goes by. Java's producers could rarely fill a broker's data thread, so a new fault takes most
 of a broker's CPU away.
@@ -79,7 +79,7 @@ Two runs failed `brokers_do_not_die_by_themselves`. In both, a wipe had met a fu
 and not one byte to make it. It said so and exited, until there was room. No document promises otherwise, and we took the check to
 be wrong. It now excuses exactly that: exit code 1, at the start, with no folder and no room.
 
-Someone else reviewed that change, and the replacing of deadlocked consumers. The check also came to count a backup as a pause,
+That change and the replacing of deadlocked consumers are in the [list of replaced tests](replaced-tests.md). The check also came to count a backup as a pause,
 since it stops the broker while it copies what is now a gigabyte.
 
 ## The last pass
