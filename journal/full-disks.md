@@ -29,7 +29,7 @@ A voter keeps 3 MB and four times its snapshot. Other brokers keep 32 KB, for th
 The logs' reserve covers all that the store may still write if it takes nothing more in: the journal's backlog, the batches that no
 segment holds yet, the growth of a checkpoint, and 2.25 MB that batches may not use. With that last part the journal can go on for
 ever, since on a full disk each megabyte of it brings a checkpoint, which frees its file for reuse. The reserve stays at the largest
-size that it has needed. A store that has never made a segment keeps none, so a thousand idle brokers cost nothing more.
+size that it has needed. A store that has never made a segment or a long journal keeps none, so a thousand idle brokers cost nothing more.
 
 ## What else we weighed
 
@@ -69,6 +69,9 @@ They were killed and restarted twice, with the disks filled again each time.
   within ten. A voter that lives on its reserve now rewrites early.
 - **That cutting the power between jobs would test the holes.** The planted bug `holes-come-before-the-checkpoint` got through, since on a
   full disk a checkpoint follows in the same job. A second test now stops the disk at every call.
+- **That deleting a topic always frees its room.** The write-ahead log's two files never shrank, and after a restart they can be all that
+  holds a topic's newest records: a start removes the segments that no checkpoint names, and another program may take that room before they
+  are written again. A fault test on a busy machine left one broker full for good. On a full disk each checkpoint now cuts the file that it frees.
 
 ## Limits
 

@@ -41,6 +41,8 @@ enum Step {
     Remove(Garbage),
     /// An empty file, which can wait for the next start if there is no room for it.
     Create(String),
+    /// Cuts a file to this size.
+    Shrink(&'static str, u64),
     Sync(String),
     SyncNames,
     /// Holds the checkpoint until it is encoded, and then the copies that are still to be written.
@@ -126,6 +128,11 @@ impl Background {
         let save = Step::Save { checkpoint: Some(Box::new(checkpoint)), bytes: Vec::new(), copies };
         let syncs = mem::take(&mut self.unsynced).into_iter().map(Step::Sync);
         self.checkpoint = syncs.chain([Step::SyncNames, save]).collect();
+    }
+
+    /// Has a file cut once the checkpoint in progress is saved.
+    pub fn shrink_with_checkpoint(&mut self, name: &'static str, size: u64) {
+        self.checkpoint.push_back(Step::Shrink(name, size));
     }
 
     /// Gives the next round a few more steps of the checkpoint.
@@ -217,6 +224,11 @@ impl Step {
                 Err(error) if !is_full(&error) => Err(Trouble::Passing(error)),
                 _ => Ok(()),
             },
+            Self::Shrink(name, size) => {
+                let file = disk.open_existing(name).map_err(Trouble::Passing)?;
+                file.resize(*size).map_err(Trouble::Passing)?;
+                file.sync().map_err(Trouble::Fatal)
+            }
             Self::Sync(name) => match disk.open_existing(name) {
                 Ok(file) => file.sync().map_err(Trouble::Fatal),
                 Err(error) => unless_gone(error),

@@ -10,8 +10,7 @@ fn a_full_disk_refuses_hands_over_still_starts_and_recovers() {
     under_load(Setup::of(3), |cluster| {
         let victim = cluster.controller();
         let mut only_copy = Probe::of_new_topic(cluster, "only-copy", &[victim]);
-        cluster.disk(victim).fill();
-        cluster.assert_failover(&[victim], FAILOVER, |_, _| {});
+        cluster.assert_failover(&[victim], FAILOVER, |cluster, _| cluster.disk(victim).fill());
         cluster.await_log(victim, "the disk ");
         assert_eq!(only_copy.assert_refused(cluster), ResponseError::KafkaStorageError);
 

@@ -101,6 +101,8 @@ pub(crate) struct Journal {
     named: Option<SharedFile>,
     /// Whether recovery could do without the file that `next` is not in.
     other_is_free: bool,
+    /// The size to which the checkpoint in progress cuts that file.
+    shrinking: Option<u64>,
     /// Bytes of frames since the last checkpoint began.
     length: u64,
     gathering: Vec<Entry>,
@@ -125,6 +127,7 @@ impl Journal {
             prepared,
             named: None,
             other_is_free,
+            shrinking: None,
             length,
             gathering: Vec::new(),
             gathered_weight: 0,
@@ -180,6 +183,20 @@ impl Journal {
         self.retry_at.filter(|_| !self.in_flight)
     }
 
+    /// Whether a file is much longer than it would have to be on a full disk.
+    pub fn has_room_to_spare(&self) -> bool {
+        self.prepared.iter().any(|&size| size > 2 * self.limits.last_resort())
+    }
+
+    /// Gives up most of the file that the checkpoint in progress will free, and returns its name and new size.
+    /// It must be cut only once that checkpoint is saved, and before the next one begins to use it again.
+    pub fn shrink_other_file(&mut self) -> (&'static str, u64) {
+        assert!(!self.other_is_free, "a checkpoint is in progress");
+        let other = 1 - self.next.file;
+        let kept = (self.limits.last_resort() / 2).next_multiple_of(BLOCK as u64);
+        (FILES[other], *self.shrinking.insert(self.prepared[other].min(kept)))
+    }
+
     /// Returns where a replay would go on from a checkpoint of the present state.
     pub fn begin_checkpoint(&mut self) -> Mark {
         self.close_frame();
@@ -194,6 +211,9 @@ impl Journal {
     /// The checkpoint holds every change up to `covered`, even those that found no room here.
     pub fn finish_checkpoint(&mut self, covered: Ticket) {
         self.other_is_free = true;
+        if let Some(size) = self.shrinking.take() {
+            self.prepared[1 - self.next.file] = size;
+        }
         self.synced = self.synced.max(covered);
     }
 

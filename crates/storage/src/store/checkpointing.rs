@@ -97,6 +97,7 @@ impl Store {
         let long = (self.room.free_bytes / 4).clamp(limits.short_journal, limits.long_journal);
         length >= long
             || (length > 0 && self.journal.is_stuck())
+            || self.should_shrink_journal()
             || !self.checkpoints.awaiting_holes.is_empty()
             || self.checkpoints.due.is_some_and(|at| at <= now)
     }
@@ -140,5 +141,9 @@ impl Store {
             uptime_ms: self.timekeeper.uptime_ms(),
             logs: self.logs.iter().filter_map(|(&id, log)| Some((id, log.save()?))).collect(),
         });
+        if self.should_shrink_journal() {
+            let (name, size) = self.journal.shrink_other_file();
+            self.background.shrink_with_checkpoint(name, size);
+        }
     }
 }

@@ -58,19 +58,25 @@ impl Store {
         // A checkpoint is kept twice, and encodes a producer in under half of its memory.
         let new_producers = self.producers.used.total().saturating_sub(self.producers.most_saved);
         let checkpoints = 2 * self.limits.carried.min(batches) + new_producers;
-        let last_resort = if self.has_had_segments() { self.limits.last_resort() } else { 0 };
+        let last_resort = if self.has_stored_much() { self.limits.last_resort() } else { 0 };
         self.journal.unsynced_weight() + batches + blocks + checkpoints + last_resort
     }
 
     /// Until then no deletion could free anything, so an idle broker keeps no reserve.
-    fn has_had_segments(&self) -> bool {
-        self.upkeep.next_file > 0
+    fn has_stored_much(&self) -> bool {
+        self.upkeep.next_file > 0 || self.journal.has_room_to_spare()
+    }
+
+    /// The journal's files are kept at their largest size, since overwriting is cheap. But they may be all
+    /// that holds a deleted log's records, so on a full disk each checkpoint cuts the one that it frees.
+    pub(super) fn should_shrink_journal(&self) -> bool {
+        self.journal.has_room_to_spare() && self.is_full()
     }
 
     /// Returns the size that the reserve should have, and whether that is worth a round of its own. It grows
     /// ahead of the need, in a few large steps, and stays at its largest, since a burst gives no warning.
     pub(super) fn plan_reserve(&mut self) -> (Option<u64>, bool) {
-        if !self.has_had_segments() {
+        if !self.has_stored_much() {
             return (None, false);
         }
         let needed = self.room_needed();

@@ -7,6 +7,7 @@ mod deletion;
 mod faults;
 mod producer_budget;
 mod rig;
+mod room;
 mod set_aside;
 mod sharing;
 mod twin;
