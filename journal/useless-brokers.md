@@ -83,6 +83,9 @@ The third run had 346,000 such retries of records.
   that was prompt. Its leader now drops it as soon as the others are enough. Fault tests found this on a machine with a load average of 120.
 - **Crawling segment writes went unnoticed under a light load,** in that same run: each round was small enough to end within 8 s.
   No write was harmed yet. A round of a second is now followed by a probe, which is held to the write-ahead log's allowance.
+- **A useless controller could stay for good.** Each witness freed its voter of the controller for 150 ms in every 500, until the next
+  heartbeat. Two witnesses that had made up their minds a quarter of a second apart were never free at the same moment. Two seeds in
+  about 50,000 found it. A witness now repeats itself every 40 ms while the controller answers.
 - **Only leaders tried their idle disks,** so leadership was given back to an idle follower whose disk still crawled.
 - **Waiting twice as long after each relapse** gave leadership back three times to a disk that failed every half minute.
 - **The seeds hardly got here.** As ordinary faults among others, slow jobs led to 18 demotions in 2,000 seeds, and none for segments

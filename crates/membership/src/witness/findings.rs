@@ -18,6 +18,9 @@ use crate::watch::Watch;
 const VOTER_DARK: Duration = ms(100);
 const VOTER_STALLED: Duration = ms(1000);
 const LOST_REPEAT: Duration = ms(500);
+/// A controller that still sends heartbeats wins a voter back with each, and is unseated only if a majority is
+/// free of it at the same moment. So each witness frees its own voter again almost at once.
+const LOST_REPEAT_IF_ANSWERING: Duration = ms(40);
 const VERDICT_REPEAT: Duration = ms(100);
 
 /// After a blackout, brokers start a moment apart. One that we have never heard gets that moment.
@@ -87,10 +90,18 @@ impl Witness {
         let others = self.voters.iter().copied().filter(|&id| Some(id) != controller && is_lost(id, dark));
         let lost: Vec<_> = others.chain(controller).collect();
 
+        let is_answering = controller.is_some_and(|id| {
+            let watch = &self.watches[&id];
+            !watch.is_refused() && watch.silence(now) < VOTER_DARK
+        });
+        let for_controller = if is_answering { LOST_REPEAT_IF_ANSWERING } else { LOST_REPEAT };
         let announced = &mut self.announced;
         // A voter's loss is news again once we take it for the controller.
-        let is_stale =
-            |id, at| now - at >= LOST_REPEAT || Some(id) == controller && at < self.controller_since;
+        let is_stale = |id, at| {
+            let is_controller = Some(id) == controller;
+            now - at >= if is_controller { for_controller } else { LOST_REPEAT }
+                || is_controller && at < self.controller_since
+        };
         announced.lost.retain(|&id, &mut at| lost.contains(&id) && !is_stale(id, at));
         for id in lost {
             announced.lost.entry(id).or_insert_with(|| {
