@@ -99,7 +99,10 @@ impl Inbox {
             Request::Resign(led) => led.len(),
             Request::ReportLogs(reports) => reports.len(),
             Request::ReportDamage(damaged) => damaged.len(),
+            Request::ReleaseIps(removed) => removed.len(),
             Request::Register { .. }
+            | Request::Claim(_)
+            | Request::ReportHook { .. }
             | Request::Return
             | Request::DiskFull
             | Request::HandOver
@@ -113,8 +116,7 @@ impl Inbox {
 
     /// A wish to return that was made before a verdict must not undo it.
     pub fn forget_returns(&mut self, condemned: &[BrokerId]) {
-        self.requests
-            .retain(|(from, request)| !(*request == Request::Return && condemned.contains(&from.id)));
+        self.requests.retain(|(from, request)| !(request.is_return() && condemned.contains(&from.id)));
     }
 
     pub fn take_requests(&mut self) -> Vec<(Sender, Request)> {

@@ -12,6 +12,7 @@ mod brokers;
 mod clocks;
 mod demotion;
 mod draft;
+mod floating;
 mod floors;
 mod history;
 mod in_sync;
@@ -33,6 +34,7 @@ use shoal_metadata::{Admin, Image, Record, Refusal, Request, words};
 
 use crate::admin::{Desk, EFFORT_A_DECISION, SizeLimit};
 use crate::draft::Draft;
+use crate::floating::Floating;
 use crate::history::History;
 use crate::inbox::{Inbox, Verdict};
 use crate::recovery::Reports;
@@ -56,6 +58,7 @@ pub struct Controller {
     reports: Reports,
     resignations: Resignations,
     repair: Repair,
+    floating: Floating,
     size_limit: SizeLimit,
     /// The last answer of [`Self::choose_voters`] that called for a change, and the event that tells of it.
     wanted_voters: Vec<BrokerId>,
@@ -71,6 +74,7 @@ impl Controller {
             reports: Reports::default(),
             resignations: Resignations::default(),
             repair: Repair::new(now.at),
+            floating: Floating::default(),
             size_limit: SizeLimit::default(),
             wanted_voters: Vec::new(),
             voters_note: None,
@@ -103,7 +107,8 @@ impl Controller {
 
     /// To be called whenever a proposal is possible, with an image that holds every earlier decision.
     pub fn decide(&mut self, now: Now, image: &Image) -> Decision {
-        if !self.inbox.is_ripe(now.at, image) && !self.repair.is_due(now.at) {
+        if !self.inbox.is_ripe(now.at, image) && !self.repair.is_due(now.at) && !self.floating.is_due(now.at)
+        {
             return Decision::default();
         }
         let mut draft = Draft::new(now, image, &mut self.history);
@@ -112,12 +117,14 @@ impl Controller {
         let mut condemned = brokers::fence(&mut draft, self.inbox.take_verdicts(now.at));
         condemned.extend(demotion::demote(&mut draft, &self.inbox.take_stalled(now.at)));
         if !condemned.is_empty() {
+            self.floating.settle(&mut draft);
             self.inbox.forget_returns(&condemned);
             self.repair.wake(now.at);
             return Decision { records: draft.into_records(), replies: Vec::new() };
         }
 
-        let requests = self.inbox.take_requests();
+        let mut requests = self.inbox.take_requests();
+        self.floating.hear(&mut draft, &mut requests);
         brokers::change_duties(&mut draft, &requests);
         clocks::record(&mut draft, &requests);
         for (from, request) in requests {
@@ -133,6 +140,9 @@ impl Controller {
                 Request::ReportSetAside(files) => losses::hear_set_aside(&mut draft, from.id, files),
                 Request::ReportClock(_)
                 | Request::Register { .. }
+                | Request::Claim(_)
+                | Request::ReleaseIps(_)
+                | Request::ReportHook { .. }
                 | Request::Return
                 | Request::DiskFull
                 | Request::HandOver => {}
@@ -162,6 +172,7 @@ impl Controller {
             self.reports.prune(draft.image());
             self.repair.survey(&mut draft);
         }
+        self.floating.settle(&mut draft);
         if draft.len() > 0 {
             self.repair.wake(now.at);
         }
@@ -182,6 +193,6 @@ impl Controller {
 
     /// When [`Self::decide`] next has work without being asked. It matters only while a proposal is possible.
     pub fn deadline(&self) -> Option<Moment> {
-        earliest([self.inbox.deadline(), self.repair.deadline()])
+        earliest([self.inbox.deadline(), self.repair.deadline(), self.floating.deadline()])
     }
 }

@@ -94,6 +94,7 @@ impl<'a> Cluster<'a> {
             id: BrokerId(broker as i32),
             incarnation: Incarnation(seed),
             rack: format!("rack{broker}"),
+            floating_ip: None,
             client_endpoint: Endpoint { host: "broker".into(), port: 9092 },
             peer_address: address_of(broker),
             disk: None,
@@ -105,6 +106,7 @@ impl<'a> Cluster<'a> {
             pinned: None,
             logs_of: None,
             take_over: None,
+            leases_addresses: false,
             policy: Default::default(),
             seed,
         };
@@ -228,6 +230,7 @@ impl<'a> Cluster<'a> {
                     continue;
                 }
                 ControlOutput::Exit(_) => return self.kill(broker),
+                ControlOutput::Address(_) => unreachable!("these brokers have no floating addresses"),
             };
             self.inputs.extend(to.map(|to| (to, Input::Control(input))));
         }

@@ -49,6 +49,8 @@ fn cluster(page: &mut Page, sample: &Sample, status: &Status) {
     page.gauge("shoal_cluster_voters_live", "Those of them that are up.", live_voters.count());
     let disputing = status.brokers.iter().filter(|broker| broker.clock_disputed);
     page.gauge("shoal_cluster_clocks_disputed", "Brokers that find no majority of the voters' clocks in agreement.", disputing.count());
+    let inherited = status.brokers.iter().filter(|broker| broker.address_held_by.is_some());
+    page.gauge("shoal_cluster_floating_ips_inherited", "Floating addresses that an heir holds for their owner.", inherited.count());
     page.gauge("shoal_cluster_term", "Grows with every election of a controller.", sample.quorum.term);
     page.gauge("shoal_cluster_topics", "Topics.", status.topics.len());
     page.gauge("shoal_cluster_partitions", "Partitions.", partitions.total);
@@ -78,6 +80,9 @@ fn broker(page: &mut Page, sample: &Sample, status: &Status) {
     page.gauge("shoal_stalled_seconds", "For how long some of its work has been late.", sample.stall.map_or(0.0, |stall| stall.lasted.as_secs_f64()));
     page.gauge("shoal_date_agreed", "Whether it knows a date on which most voters' clocks agree.", flag(sample.clock_ahead_ms.is_some()));
     page.gauge("shoal_clock_ahead_seconds", "How far its wall clock is ahead of that date, or 0 without one.", sample.clock_ahead_ms.unwrap_or(0) as f64 / 1e3);
+    page.gauge("shoal_floating_ips_held", "Floating addresses that it holds, its own among them.", sample.floating.held);
+    page.gauge("shoal_floating_ip_failing", "Whether it has lately failed to add or remove one.", flag(sample.floating.is_failing));
+    page.counter("shoal_floating_ip_failures_total", "Failures to add or remove one.", sample.floating.failures);
     page.gauge("shoal_client_connections", "Open connections from clients.", sample.load.connections);
     page.gauge("shoal_producer_state_bytes", "Its memory for recognising producers' retries.", sample.load.producer_state_bytes);
     page.counter("shoal_evicted_producers_total", "Producers that a partition forgot early, for lack of that memory.", sample.load.evicted_producers);

@@ -1,6 +1,6 @@
 //! A broker as the metadata log knows it.
 
-use std::net::SocketAddr;
+use std::net::{IpAddr, SocketAddr};
 
 use serde::{Deserialize, Serialize};
 use shoal_base::{BrokerId, DiskId, Incarnation, Sender, Work};
@@ -24,6 +24,8 @@ pub struct Registration {
     pub peer_address: SocketAddr,
     /// The disk that holds its logs. It is known once they have been recovered.
     pub disk: Option<DiskId>,
+    /// The address at which it takes clients, if another broker is to hold that while this one is down.
+    pub floating_ip: Option<IpAddr>,
 }
 
 impl Registration {
@@ -94,6 +96,8 @@ pub struct Broker {
     /// As it last reported. This outlasts restarts.
     pub set_aside: SetAside,
     pub clock: ClockState,
+    /// It has lately failed to add or remove a floating address.
+    pub hook_fails: bool,
 }
 
 impl Broker {

@@ -1,5 +1,6 @@
 //! The state that a prefix of the metadata log builds.
 
+use std::net::IpAddr;
 use std::sync::Arc;
 
 use imbl::{OrdMap, Vector};
@@ -8,7 +9,8 @@ use shoal_base::{BrokerId, ClusterId, Incarnation, PartitionId, TopicId};
 use uuid::Uuid;
 
 use crate::{
-    Access, Broker, ClockState, Delta, Duty, Event, Lineage, Losses, Partition, Record, Settings, Topic,
+    Access, Broker, ClockState, Delta, Duty, Event, FloatingIp, Lineage, Losses, Partition, Record, Settings,
+    Topic,
 };
 
 const EVENTS_KEPT: usize = 500;
@@ -32,6 +34,8 @@ pub struct Image {
     /// Those with the highest ids.
     #[serde(deserialize_with = "crate::careful::map")]
     deleted_topics: OrdMap<TopicId, Uuid>,
+    #[serde(deserialize_with = "crate::careful::map")]
+    floating_ips: OrdMap<IpAddr, FloatingIp>,
     losses: Losses,
     settings: Arc<Settings>,
     access: Access,
@@ -67,6 +71,14 @@ impl Image {
     /// Whether this is the broker's newest registered run.
     pub fn is_current(&self, id: BrokerId, incarnation: Incarnation) -> bool {
         self.broker(id).is_some_and(|broker| broker.incarnation() == incarnation)
+    }
+
+    pub fn floating_ip(&self, ip: IpAddr) -> Option<&FloatingIp> {
+        self.floating_ips.get(&ip)
+    }
+
+    pub fn floating_ips(&self) -> impl Iterator<Item = (IpAddr, &FloatingIp)> {
+        self.floating_ips.iter().map(|(&ip, address)| (ip, address))
     }
 
     pub fn topic(&self, id: TopicId) -> Option<&Topic> {
@@ -153,7 +165,16 @@ impl Image {
                 self.registrations += 1;
                 let ordinal = self.registrations;
                 let (registration, duty, clock) = (*registration, Duty::Serving, ClockState::Right);
-                let broker = Broker { registration, ordinal, duty, draining, echo: 0, set_aside, clock };
+                let broker = Broker {
+                    registration,
+                    ordinal,
+                    duty,
+                    draining,
+                    echo: 0,
+                    set_aside,
+                    clock,
+                    hook_fails: false,
+                };
                 self.brokers.insert(id, Arc::new(broker));
                 delta.brokers.push(id);
             }
@@ -167,6 +188,9 @@ impl Image {
             }
             Record::Echoed(id, echo) => self.edit_broker(id, |broker| broker.echo = echo),
             Record::ClockCompared(id, clock) => self.edit_broker(id, |broker| broker.clock = clock),
+            Record::HookReported(id, fails) => self.edit_broker(id, |broker| broker.hook_fails = fails),
+            Record::FloatingIpChanged(ip, Some(address)) => _ = self.floating_ips.insert(ip, *address),
+            Record::FloatingIpChanged(ip, None) => _ = self.floating_ips.remove(&ip),
             Record::BrokerRemoved(id) => {
                 self.brokers.remove(&id);
                 delta.brokers.push(id);

@@ -1,6 +1,7 @@
 //! The facts that the metadata log is made of. A record says what is now so, never how to work it out,
 //! so brokers of different versions build the same image. New kinds go at the end.
 
+use std::net::IpAddr;
 use std::ops::Range;
 use std::time::Duration;
 
@@ -10,7 +11,8 @@ use shoal_base::{BrokerId, PartitionId, TopicId};
 use uuid::Uuid;
 
 use crate::{
-    Acl, ClockState, Duty, Event, Floor, Lineage, Partition, Registration, SetAside, Settings, TopicConfig,
+    Acl, ClockState, Duty, Event, FloatingIp, Floor, Lineage, Partition, Registration, SetAside, Settings,
+    TopicConfig,
 };
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -51,4 +53,8 @@ pub enum Record {
     /// An operator has seen this many losses, counted from the founding.
     LossesAcknowledged(u64),
     ClockCompared(BrokerId, ClockState),
+    /// `None` forgets the address.
+    FloatingIpChanged(IpAddr, Option<Box<FloatingIp>>),
+    /// Whether the broker fails to add or remove floating addresses.
+    HookReported(BrokerId, bool),
 }

@@ -5,15 +5,16 @@
 //! are answered.
 
 use std::collections::BTreeMap;
+use std::net::IpAddr;
 
 use serde::{Deserialize, Serialize};
 use shoal_auth::{Credential, Hash};
 use shoal_base::{BrokerId, Incarnation, LeaderEpoch, Offset, PartitionId, TopicId};
 use smallvec::SmallVec;
 
-use crate::{Acl, AclFilter, ClockState, Floor, Registration, SetAside};
+use crate::{Acl, AclFilter, Claim, ClockState, Floor, Registration, SetAside};
 
-/// All but `Register` count only from the sender's current incarnation.
+/// All but `Register`, `Claim` and `ReleaseIps` count only from the sender's current incarnation.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Request {
     /// `replaces` keeps a delayed request of a dead process from unseating its successor.
@@ -37,6 +38,23 @@ pub enum Request {
     ReportSetAside(SetAside),
     /// The sender's wall clock is no longer what the image says of it.
     ReportClock(ClockState),
+    Claim(Box<Claim>),
+    /// The sender was a former holder of these floating addresses in these epochs, and has removed them.
+    ReleaseIps(Vec<(IpAddr, u64)>),
+    /// Whether the sender has lately failed to add or remove a floating address.
+    ReportHook {
+        is_failing: bool,
+    },
+}
+
+impl Request {
+    /// Whether the sender asks to serve again, in the run that is on record.
+    pub fn is_return(&self) -> bool {
+        match self {
+            Self::Claim(claim) => claim.is_return(),
+            request => *request == Self::Return,
+        }
+    }
 }
 
 /// A leader's wish for a new in-sync set, whose members it vouches for.

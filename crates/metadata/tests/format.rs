@@ -9,8 +9,8 @@ use expect_test::expect;
 use shoal_auth::{Credential, Hash};
 use shoal_base::{BrokerId, Incarnation, LeaderEpoch, PartitionId, TopicId, crc32c, decode, encode};
 use shoal_metadata::{
-    Acl, ClockState, Delta, Duty, Endpoint, Event, Floor, Image, Lineage, Operation, Partition, Record,
-    Registration, ResourceKind, Rule, SetAside, Settings, TopicConfig,
+    Acl, ClockState, Delta, Duty, Endpoint, Event, FloatingIp, Floor, Image, Lineage, Operation, Partition,
+    Record, Registration, ResourceKind, Rule, SetAside, Settings, TopicConfig,
 };
 use uuid::Uuid;
 
@@ -22,6 +22,9 @@ fn given(name: &str, value: &str) -> BTreeMap<String, String> {
 fn one_of_each_kind() -> Vec<Record> {
     let (broker, topic) = (BrokerId(1), TopicId(2));
     let id = PartitionId { topic, index: 0 };
+    let ip = "10.0.1.1".parse().unwrap();
+    let holder = Some((broker, Incarnation(3)));
+    let floating = FloatingIp { holder, former_holders: vec![BrokerId(5)], epoch: 20 };
     let registration = Registration {
         id: broker,
         incarnation: Incarnation(3),
@@ -29,6 +32,7 @@ fn one_of_each_kind() -> Vec<Record> {
         client_endpoint: Endpoint { host: "host".into(), port: 9092 },
         peer_address: "10.0.0.1:9093".parse().unwrap(),
         disk: None,
+        floating_ip: Some(ip),
     };
     let acl = |name: &str| Acl {
         kind: ResourceKind::Topic,
@@ -71,6 +75,8 @@ fn one_of_each_kind() -> Vec<Record> {
         Record::LossRaised(Event::of_trouble(19, "loss".into())),
         Record::LossesAcknowledged(0),
         Record::ClockCompared(broker, ClockState::Wrong { ahead_ms: -16 }),
+        Record::FloatingIpChanged(ip, Some(floating.into())),
+        Record::HookReported(broker, true),
     ]
 }
 
@@ -85,7 +91,7 @@ fn records_and_images_keep_their_bytes() {
     }
     checksums += &format!("image: {:08x}\n", crc32c(&encode(&image)));
     expect![[r#"
-        kind 0: 2a99df19
+        kind 0: e2b5f2cc
         kind 1: f130f21e
         kind 2: fa25429a
         kind 3: ae64f773
@@ -108,7 +114,9 @@ fn records_and_images_keep_their_bytes() {
         kind 20: 4b85742d
         kind 21: 938c7ff8
         kind 22: 77c6d9b9
-        image: 9fa22bc7
+        kind 23: 4aa666a4
+        kind 24: fdb953d8
+        image: c88b6310
     "#]]
     .assert_eq(&checksums);
 }

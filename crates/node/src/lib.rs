@@ -15,7 +15,10 @@ mod data;
 use std::net::SocketAddr;
 
 pub use between::{FromData, ToData};
-pub use control::{ControlInput, ControlOutput, ControlPlane};
+pub use control::{
+    ADDRESS_JOB_LIMIT, ADDRESS_LEASE, AddressAction, AddressJob, ControlInput, ControlOutput, ControlPlane,
+    MOST_ADDRESS_JOBS,
+};
 pub use data::{DataInput, DataOutput, DataPlane};
 pub use shoal_api::{ConnectionId, Malformed, Origin, PasswordCheck, Passwords, Policy, Request};
 use shoal_base::ClusterId;
@@ -36,6 +39,8 @@ pub struct Config {
     pub logs_of: Option<ClusterId>,
     /// The operator's override for a lost majority: see [`quorum::Config::take_over`].
     pub take_over: Option<u64>,
+    /// A floating address leaves this machine by itself, [`ADDRESS_LEASE`] after the driver last added it.
+    pub leases_addresses: bool,
     pub policy: Policy,
     pub seed: u64,
 }

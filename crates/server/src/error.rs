@@ -37,6 +37,8 @@ pub enum Error {
     #[error("the logs folder belongs to broker {found}, not {given}; check what is mounted where")]
     OtherBrokersLogs { found: BrokerId, given: BrokerId },
     #[error(transparent)]
+    Floating(#[from] crate::floating::Error),
+    #[error(transparent)]
     Tls(#[from] shoal_tls::Error),
     /// In the deciding code's own words.
     #[error("{0}")]

@@ -19,6 +19,7 @@ use crate::certificates::Certificates;
 use crate::control::{ControlLoop, PeerPort, Peers, Probe, Reception};
 use crate::data::{DataLoop, Limits};
 use crate::events::{Reactor, Source};
+use crate::floating::{FloatingIp, Mover};
 use crate::folder::Folder;
 use crate::mail::ControlMail;
 use crate::net::Port;
@@ -32,6 +33,8 @@ pub struct Config {
     pub listen: Endpoint,
     /// Where clients are told to connect, if not to `listen`.
     pub advertise: Option<Endpoint>,
+    /// A second address for clients, at the port of `listen`. They are told this one, unless `advertise` is given.
+    pub floating_ip: Option<FloatingIp>,
     pub peer_listen: Endpoint,
     /// Where peers are told to connect, if not to `peer_listen`.
     pub peer_advertise: Option<Endpoint>,
@@ -58,16 +61,27 @@ pub fn run(config: Config, observe: impl FnOnce(Probe) -> io::Result<()>) -> Res
     let (peer_port, peer_address) = config.bind_for_peers()?;
     let peer_trouble = Error::port("--peer-listen", peer_port.tcp.address);
 
+    let (floating_port, mover) = config.bind_floating(client_port.address, peer_port.tcp.address)?.unzip();
+    let floating_ip = floating_port.as_ref().map(|port| port.address.ip());
+
     let of_logs = Identity::read(&*logs).map_err(Error::Logs)?;
     let (id, incarnation) = (config.id, Incarnation(clock::random()));
-    let registration =
-        Registration { id, incarnation, rack: config.rack, client_endpoint, peer_address, disk: None };
+    let registration = Registration {
+        id,
+        incarnation,
+        rack: config.rack,
+        client_endpoint,
+        peer_address,
+        disk: None,
+        floating_ip,
+    };
     let mut node = shoal_node::Config {
         registration,
         join: Vec::new(),
         pinned: config.cluster,
         logs_of: of_logs.cluster,
         take_over: config.take_over,
+        leases_addresses: mover.as_ref().is_some_and(Mover::leases),
         policy,
         seed: clock::random(),
     };
@@ -104,6 +118,7 @@ pub fn run(config: Config, observe: impl FnOnce(Probe) -> io::Result<()>) -> Res
         let result =
             DataPlane::recover(&node, &*logs, Default::default()).map_err(Error::Logs).and_then(|plane| {
                 DataLoop::new(plane, data_reactor, control.clone(), logs, client_port, certificates, limits)
+                    .with_floating_port(floating_port)
                     .run()
             });
         control.send(ControlMail::DataEnded(result));
@@ -114,7 +129,7 @@ pub fn run(config: Config, observe: impl FnOnce(Probe) -> io::Result<()>) -> Res
     let token = Source::Signals.token(0);
     reactor.registry().register(&mut signals, token, Interest::READABLE).map_err(Error::System)?;
     observe(probe).map_err(Error::System)?;
-    ControlLoop { plane, reactor, peers, signals, disk: metadata, data }.run()
+    ControlLoop { plane, reactor, peers, signals, disk: metadata, data, mover }.run()
 }
 
 impl Config {
@@ -132,6 +147,9 @@ impl Config {
 
     fn bind_for_clients(&self) -> Result<(Port, Endpoint), Error> {
         let address = names::resolve(&self.listen);
+        if self.floating_ip.is_some() && address.ip().is_unspecified() {
+            return Err(crate::floating::Error::ListensEverywhere(address).into());
+        }
         if self.advertise.is_none() && address.ip().is_unspecified() {
             return Err(Error::Unreachable(address, "--advertise"));
         }
@@ -145,8 +163,17 @@ impl Config {
             (true, Some(_)) => {}
         }
         // Clients are given a name as it was written, and look it up themselves.
-        let as_bound = Endpoint { host: self.listen.host.clone(), port: port.address.port() };
+        let host = self.floating_ip.as_ref().map_or_else(|| self.listen.host.clone(), |it| it.ip.to_string());
+        let as_bound = Endpoint { host, port: port.address.port() };
         Ok((port, self.advertise.clone().unwrap_or(as_bound)))
+    }
+
+    fn bind_floating(&self, clients: SocketAddr, peers: SocketAddr) -> Result<Option<(Port, Mover)>, Error> {
+        let Some(floating) = &self.floating_ip else { return Ok(None) };
+        let mover = Mover::new(floating, clients.ip(), peers.ip())?;
+        let address = SocketAddr::new(floating.ip, clients.port());
+        let port = Port::bind_absent(address).map_err(Error::port("--floating-ip", address))?;
+        Ok(Some((port, mover)))
     }
 
     fn bind_for_peers(&self) -> Result<(PeerPort, SocketAddr), Error> {

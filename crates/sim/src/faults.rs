@@ -8,7 +8,7 @@ use shoal_node::ControlInput;
 use tracing::info;
 
 use crate::world::Plane;
-use crate::{Backup, Drive, JobKind, Sim, Weather};
+use crate::{Backup, Drive, HookFault, JobKind, Sim, Weather};
 
 impl Sim {
     /// Powers the machine and starts its broker, unless that runs already or its disk hangs.
@@ -114,6 +114,13 @@ impl Sim {
     pub fn delay_metadata(&self, broker: BrokerId, lag: Duration) {
         info!("* b{broker}'s metadata is {lag:?} late");
         self.world().machine_mut(broker).metadata_lag = lag;
+    }
+
+    /// For the jobs that the broker begins from now on. `None` mends its hook.
+    pub fn set_hook_fault(&self, broker: BrokerId, fault: Option<HookFault>) {
+        if std::mem::replace(&mut self.world().addresses.host_mut(broker).fault, fault) != fault {
+            info!("* b{broker}'s hook has the fault {fault:?}");
+        }
     }
 
     pub fn set_clock_rate(&self, broker: BrokerId, percent: u64) {
@@ -252,6 +259,7 @@ impl Sim {
             .for_each(|&broker| self.set_wall_clock_error(broker, 0));
         for broker in all {
             Drive::BOTH.iter().for_each(|&drive| self.repair_disk(broker, drive));
+            self.set_hook_fault(broker, None);
             self.resume(broker);
             let world = &mut *self.world();
             let now = world.now;

@@ -24,6 +24,9 @@ pub(crate) enum Promise {
     Refusal,
     /// Beyond the promises, no broker destroys the last copy of a record, and alarms tell the truth.
     NoSilentLoss,
+    /// A broker is advertised only once its floating address leads to it, and in a calm cluster each address
+    /// has one holder: its owner, or an heir while the owner is down.
+    Addresses,
     /// Once the faults end, the cluster mends itself and takes writes.
     Progress,
     /// A broker starts, and neither spins nor exits unasked.

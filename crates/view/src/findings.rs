@@ -29,6 +29,8 @@ pub fn verdict(from: Viewpoint<'_>, partitions: Counts, brokers: &[BrokerStatus]
         (Health::Degraded, "Every partition takes writes, but with less to spare.".to_owned())
     } else if brokers.iter().any(|broker| broker.clock_ahead_ms.is_some() || broker.clock_disputed) {
         (Health::Degraded, "Every partition takes writes, but the brokers' clocks disagree.".to_owned())
+    } else if brokers.iter().any(|broker| broker.hook_fails) {
+        (Health::Degraded, "Every partition takes writes, but floating addresses may not move.".to_owned())
     } else {
         (Health::Healthy, "Every partition takes writes, and has all its copies.".to_owned())
     }
@@ -193,6 +195,12 @@ pub fn list(from: Viewpoint<'_>, partitions: Counts, brokers: &[BrokerStatus]) -
         found(
             format!("records that left their logs are set aside on {}", words::brokers(&keepers)),
             "`shoal losses` counts the files, and `shoal losses read` prints one. They stay until you remove them.",
+        );
+    }
+    if let Some(who) = subject(brokers, |broker| broker.hook_fails) {
+        found(
+            format!("{who} failing to add or remove floating addresses"),
+            "The broker's log has the reason. Meanwhile others are preferred as heirs, and a restart may keep it out of service.",
         );
     }
     if let Some(what) = wrong_clocks(brokers) {

@@ -20,6 +20,18 @@ pub struct Sample {
     pub data_thread_silent_for: Duration,
     /// How far its wall clock is ahead of the agreed date. `None` while it knows of no such date.
     pub clock_ahead_ms: Option<i64>,
+    pub floating: Floating,
+}
+
+/// How a broker does with floating addresses.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Floating {
+    /// The addresses that it should hold and has added, its own among them.
+    pub held: usize,
+    /// How often it has failed to add or remove one, since it started.
+    pub failures: u64,
+    /// The last such failure is recent.
+    pub is_failing: bool,
 }
 
 #[derive(Clone, Debug, Default)]

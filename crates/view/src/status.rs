@@ -25,7 +25,7 @@ pub struct Viewpoint<'a> {
 pub enum Health {
     Healthy,
     /// Every partition takes writes, but something is down or short of copies, a loss is unacknowledged, or a
-    /// clock is wrong.
+    /// clock or a hook is wrong.
     Degraded,
     /// Some partition takes no writes, or there is no controller to tell.
     Failing,
@@ -73,6 +73,10 @@ pub struct BrokerStatus {
     pub clock_ahead_ms: Option<i64>,
     /// It is live, and finds that no majority of the voters' clocks agree.
     pub clock_disputed: bool,
+    /// The broker that holds this one's floating address, if that is another.
+    pub address_held_by: Option<i32>,
+    /// It is live, and has lately failed to add or remove a floating address.
+    pub hook_fails: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -131,6 +135,8 @@ impl Status {
         let Census { partitions, topics, brokers: holdings } = Census::of(from.image);
         let brokers = from.image.brokers().map(|broker| {
             let (held, endpoint) = (holdings[&broker.id()], &broker.registration.client_endpoint);
+            let floating = broker.registration.floating_ip.and_then(|ip| from.image.floating_ip(ip));
+            let holder = floating.and_then(|address| address.holder).map(|(holder, _)| holder);
             BrokerStatus {
                 id: broker.id().0,
                 rack: broker.rack().to_owned(),
@@ -155,6 +161,8 @@ impl Status {
                     _ => None,
                 },
                 clock_disputed: broker.clock == ClockState::Disputed && broker.is_live(),
+                address_held_by: holder.filter(|&holder| holder != broker.id()).map(|holder| holder.0),
+                hook_fails: broker.hook_fails && broker.is_live(),
             }
         });
         let brokers: Vec<_> = brokers.collect();

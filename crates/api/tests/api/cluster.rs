@@ -50,6 +50,7 @@ pub fn registration(id: usize) -> Registration {
         id: BrokerId(id as i32),
         incarnation: Incarnation(id as u64),
         rack: format!("rack{id}"),
+        floating_ip: None,
         client_endpoint: Endpoint { host: format!("host{id}"), port: 9092 },
         peer_address: SocketAddr::from(([127, 0, 0, 1], id as u16)),
         disk: None,

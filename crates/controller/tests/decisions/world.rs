@@ -141,6 +141,7 @@ impl World {
             id: BrokerId(id),
             incarnation: Incarnation(self.incarnations),
             rack,
+            floating_ip: None,
             client_endpoint: Endpoint { host: "localhost".to_owned(), port: 9092 },
             peer_address: ([127, 0, 0, 1], 9093).into(),
             disk: None,

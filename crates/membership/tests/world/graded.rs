@@ -103,6 +103,7 @@ impl Graded {
             id: me.id,
             incarnation: me.incarnation,
             rack: format!("r{}", broker % self.layout.racks),
+            floating_ip: None,
             client_endpoint: Endpoint { host: String::new(), port: 0 },
             peer_address: me.address,
             disk: None,

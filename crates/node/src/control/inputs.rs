@@ -1,6 +1,6 @@
 //! Where each input of the control plane goes.
 
-use std::net::SocketAddr;
+use std::net::{IpAddr, SocketAddr};
 
 use bytes::Bytes;
 use shoal_base::{ClusterId, Now, Sender};
@@ -18,6 +18,8 @@ pub enum ControlInput {
     /// Our connection to this peer broke, or was refused.
     Disconnected(SocketAddr),
     Disk(shoal_quorum::Done),
+    /// The job for this floating address has ended, or failed for this reason.
+    Address(IpAddr, Result<(), String>),
     Data(FromData),
     /// Hand over and exit.
     Terminate,
@@ -50,6 +52,7 @@ impl ControlPlane {
                 let there = self.quorum.image().brokers().filter(|b| b.registration.peer_address == address);
                 there.for_each(|broker| self.membership.handle_hint(now, broker.id()));
             }
+            ControlInput::Address(ip, outcome) => self.addresses.handle_done(now.at, ip, outcome),
             ControlInput::Disk(done) => self.quorum.handle_done(now, done),
             ControlInput::Data(FromData::Ask(request)) => self.ask(now, request),
             ControlInput::Data(FromData::Admin(token, admin)) => self.errands.add(now.at, token, admin),
@@ -108,8 +111,7 @@ impl ControlPlane {
     fn take_request(&mut self, now: Now, from: Sender, request: Request) {
         let duty = self.quorum.image().broker(from.id).map(|broker| broker.duty);
         let on_probation = matches!(duty, Some(Duty::Fenced | Duty::Demoted(_)));
-        let too_soon =
-            request == Request::Return && on_probation && !self.membership.vouches_for(now, from.id);
+        let too_soon = request.is_return() && on_probation && !self.membership.vouches_for(now, from.id);
         if let Some(office) = self.office.as_mut().filter(|_| !too_soon) {
             office.controller.handle_request(now, from, request);
         }

@@ -4,8 +4,10 @@
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use shoal_base::{BrokerId, DiskId, Moment, earliest};
-use shoal_metadata::{Duty, Image, Registration, Request};
+use shoal_base::{BrokerId, DiskId, Incarnation, Moment, earliest};
+use shoal_metadata::{Claim, Duty, Image, Registration, Request};
+
+use super::addresses::OwnAddress;
 
 const ASK_AGAIN: Duration = Duration::from_millis(200);
 /// A dead broker at another address would have been fenced by now, unless its witnesses have moved too, as
@@ -26,6 +28,8 @@ pub struct Circumstances<'a> {
     pub disk_full: bool,
     /// We are a voter, and if we exit now the others will not be able to take us back.
     pub awaits_anchors: bool,
+    /// It matters only to a broker that has a floating address.
+    pub address: OwnAddress,
 }
 
 pub enum Step {
@@ -137,11 +141,24 @@ impl Life {
             }
             _ if self.exit_at.is_some() => Some(Request::HandOver),
             Duty::Serving if world.disk_full => Some(Request::DiskFull),
-            Duty::Fenced if !world.stalled => Some(Request::Return),
+            Duty::Fenced if !world.stalled => self.admission(Some(self.me.incarnation), world),
             Duty::Demoted(_) if !world.late => Some(Request::Return),
             Duty::Full if !world.disk_full => Some(Request::Return),
             _ => None,
         })
+    }
+
+    /// How to ask to be made live, and so advertised to clients, in place of the run that is on record.
+    fn admission(&self, replaces: Option<Incarnation>, world: &Circumstances) -> Option<Request> {
+        let registration = self.me.clone();
+        let added_in = match world.address {
+            _ if self.me.floating_ip.is_none() && self.registered => return Some(Request::Return),
+            _ if self.me.floating_ip.is_none() => return Some(Request::Register { registration, replaces }),
+            OwnAddress::Unwanted => return None,
+            OwnAddress::Wanted => None,
+            OwnAddress::AddedIn(epoch) => Some(epoch),
+        };
+        Some(Request::Claim(Box::new(Claim { registration, replaces, added_in })))
     }
 
     fn register(&mut self, now: Moment, world: &Circumstances) -> Result<Option<Request>, String> {
@@ -161,7 +178,7 @@ impl Life {
             )),
             _ => {
                 let replaces = before.map(|before| before.incarnation());
-                Ok((!world.stalled).then(|| Request::Register { registration: self.me.clone(), replaces }))
+                Ok(self.admission(replaces, world).filter(|_| !world.stalled))
             }
         }
     }

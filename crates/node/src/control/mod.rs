@@ -1,6 +1,7 @@
 //! The half of a broker that coordinates. It passes events between membership, the quorum and the
 //! controller, none of which knows the others.
 
+mod addresses;
 mod chronicle;
 mod clock;
 mod detour;
@@ -23,6 +24,8 @@ use shoal_metadata::{Delta, Duty, Image, QuorumStatus, Request};
 use shoal_quorum::{self as quorum, Quorum, StartError};
 use shoal_view::Sample;
 
+use self::addresses::Addresses;
+pub use self::addresses::{ADDRESS_JOB_LIMIT, ADDRESS_LEASE, AddressAction, AddressJob, MOST_ADDRESS_JOBS};
 use self::clock::Clock;
 use self::detour::Detour;
 use self::envelope::{Errand, Letter};
@@ -48,6 +51,8 @@ pub enum ControlOutput {
     Knock(SocketAddr),
     /// To be run in order, one at a time.
     Disk(quorum::Job),
+    /// To be answered by [`ControlInput::Address`]. Jobs for different addresses run side by side.
+    Address(AddressJob),
     Data(ToData),
     Exit(Result<(), String>),
 }
@@ -60,6 +65,7 @@ pub struct ControlPlane {
     /// While this broker leads the quorum.
     office: Option<Office>,
     life: Life,
+    addresses: Addresses,
     vitals: Vitals,
     errands: Errands,
     detour: Detour,
@@ -88,6 +94,7 @@ impl ControlPlane {
             quorum: Quorum::recover(of_quorum, disk, now)?,
             membership: Membership::new(me, seed, now),
             office: None,
+            addresses: Addresses::new(&registration, config.leases_addresses),
             life: Life::new(registration),
             vitals: Vitals::default(),
             errands: Errands::default(),
@@ -123,10 +130,11 @@ impl ControlPlane {
             registered: self.serving,
             image: self.image().clone(),
             quorum: self.status.clone(),
-            waiting: self.quorum.waiting_for(),
+            waiting: self.waiting_for(),
             stall: self.stall(now),
             load: self.vitals.load.clone(),
             data_thread_silent_for: self.vitals.silent_for(now),
+            floating: self.addresses.sample(),
             clock_ahead_ms: self.clock.ahead_ms(),
         }
     }
@@ -161,6 +169,7 @@ impl ControlPlane {
             self.poll_quorum(now);
             self.spread_news(now);
             self.poll_membership(now);
+            self.poll_addresses(now);
             self.poll_life(now, stall.is_some());
             self.poll_errands(now);
             self.poll_office(now);
@@ -175,6 +184,7 @@ impl ControlPlane {
             self.quorum.cluster().and_then(|_| self.membership.deadline()),
             self.office.as_ref().and_then(|office| office.deadline(&self.quorum)),
             self.life.deadline(),
+            self.addresses.deadline(),
             self.errands.deadline(self.polled_at),
             Some(self.vitals.deadline(self.polled_at)),
         ])
@@ -184,9 +194,13 @@ impl ControlPlane {
         self.vitals.stall(now, self.quorum.stalled_for(now))
     }
 
+    fn waiting_for(&self) -> Option<String> {
+        self.quorum.waiting_for().or_else(|| self.addresses.waiting_for(self.image()))
+    }
+
     fn begin_checkup(&mut self, now: Moment) {
         let troubles = Troubles {
-            waiting: self.quorum.waiting_for(),
+            waiting: self.waiting_for(),
             stall: self.stall(now),
             lacks_metadata: self.vitals.metadata_stall(now).is_some_and(|stall| stall.lasted > STALE_AFTER),
         };
@@ -279,11 +293,21 @@ impl ControlPlane {
         }
     }
 
+    fn poll_addresses(&mut self, now: Now) {
+        let is_informed = self.status.controller.is_some() && self.vitals.metadata_stall(now.at).is_none();
+        let jobs = self.addresses.poll(now.at, self.quorum.image(), is_informed);
+        self.outputs.extend(jobs.into_iter().map(ControlOutput::Address));
+        for report in self.addresses.reports(now.at, self.quorum.image()) {
+            self.ask(now, report);
+        }
+    }
+
     fn poll_life(&mut self, now: Now, late: bool) {
         let stalled = !self.vitals.has_started || self.vitals.data_thread_stall(now.at).is_some();
         let (image, controller) = (self.quorum.image(), self.status.controller);
         let (disk_full, awaits_anchors) = (self.vitals.disk_full, self.quorum.awaits_anchors());
-        let world = Circumstances { image, controller, stalled, late, disk_full, awaits_anchors };
+        let address = self.addresses.own_address(now.at, image);
+        let world = Circumstances { image, controller, stalled, late, disk_full, awaits_anchors, address };
         match self.life.poll(now.at, &world) {
             Some(life::Step::Ask(request)) => self.ask(now, request),
             Some(life::Step::Knock(address)) => self.outputs.push(ControlOutput::Knock(address)),
@@ -319,11 +343,11 @@ impl ControlPlane {
     }
 
     fn complain_if_waiting(&mut self, now: Moment) {
-        if self.status.controller.is_some() {
+        if self.status.controller.is_some() && self.addresses.waiting_for(self.image()).is_none() {
             self.complain_at = None;
         } else if *self.complain_at.get_or_insert(now + FIRST_COMPLAINT) <= now {
             self.complain_at = Some(now + NEXT_COMPLAINT);
-            tracing::warn!("{}", self.quorum.waiting_for().as_deref().unwrap_or("no controller is in reach"));
+            tracing::warn!("{}", self.waiting_for().as_deref().unwrap_or("no controller is in reach"));
         }
     }
 

@@ -81,6 +81,7 @@ fn registered(Sender { id, incarnation, address }: Sender) -> Record {
         id,
         incarnation,
         rack: rack_of(id),
+        floating_ip: None,
         client_endpoint,
         peer_address: address,
         disk: None,

@@ -21,6 +21,7 @@ use signal_hook_mio::v1_0::Signals;
 pub use self::peers::{PeerPort, Peers};
 pub use self::reception::Reception;
 use crate::events::{Mailbox, Reactor, Source};
+use crate::floating::Mover;
 use crate::mail::{ControlMail, DataMail, Delivery};
 use crate::workers::Workers;
 use crate::{Error, clock};
@@ -49,6 +50,8 @@ pub struct ControlLoop {
     pub signals: Signals,
     pub disk: Arc<dyn Disk>,
     pub data: Mailbox<DataMail>,
+    /// If the broker has a floating address.
+    pub mover: Option<Mover>,
 }
 
 impl ControlLoop {
@@ -74,6 +77,14 @@ impl ControlLoop {
                         let (disk, mailbox) = (Arc::clone(&self.disk), self.reactor.mailbox());
                         disk_worker.run(move || {
                             mailbox.send(ControlMail::Input(ControlInput::Disk(job.run(&*disk))))
+                        });
+                    }
+                    ControlOutput::Address(job) => {
+                        let mover =
+                            self.mover.as_ref().expect("only a broker with a floating address has such jobs");
+                        let mailbox = self.reactor.mailbox();
+                        mover.begin(job, move |outcome| {
+                            mailbox.send(ControlMail::Input(ControlInput::Address(job.ip, outcome)))
                         });
                     }
                     ControlOutput::Exit(result) => _ = exit.get_or_insert(result),

@@ -40,8 +40,10 @@ pub struct DataLoop {
     passwords: Workers,
     /// The client port is one of these two: it refuses connections until the broker can answer them.
     port: Option<Port>,
-    listener: Option<Listener>,
-    /// With these, the port goes to a lobby instead.
+    listeners: Vec<Listener>,
+    /// It listens only once the broker is registered, and so has added its floating address.
+    floating_port: Option<Port>,
+    /// With these, each port goes to a lobby instead.
     certificates: Option<Certificates>,
     clients: Clients,
     links: Channels,
@@ -69,7 +71,8 @@ impl DataLoop {
             reactor,
             control,
             port: Some(port),
-            listener: None,
+            listeners: Vec::new(),
+            floating_port: None,
             certificates,
             clients: Clients::new(limits),
             links: Channels::new(shoal_node::LARGEST_FRAME),
@@ -78,6 +81,10 @@ impl DataLoop {
             link_bytes: 0,
             stop_by: None,
         }
+    }
+
+    pub fn with_floating_port(self, floating_port: Option<Port>) -> Self {
+        Self { floating_port, ..self }
     }
 
     pub fn run(mut self) -> Result<(), Error> {
@@ -102,7 +109,7 @@ impl DataLoop {
                 self.wind_down(until);
                 return Ok(());
             }
-            let accepting = self.listener.as_ref().and_then(Listener::deadline);
+            let accepting = self.listeners.iter().filter_map(Listener::deadline).min();
             let unread = earliest([self.links.deadline(), self.clients.deadline()]);
             deadline = earliest([self.plane.deadline(), unread, accepting]);
             if unread.is_none() {
@@ -117,7 +124,7 @@ impl DataLoop {
             match source {
                 Source::Client => self.clients.note(id, event),
                 Source::Channel => self.links.note(id, event),
-                Source::Listener => self.listener.iter_mut().for_each(Listener::note),
+                Source::Listener => self.listeners.iter_mut().for_each(Listener::note),
                 _ => {}
             }
         }
@@ -153,7 +160,7 @@ impl DataLoop {
     fn serve_clients(&mut self, now: Now) {
         let mut handle = |input| self.plane.handle(now, input);
         self.clients.read(now.at, &mut self.scratch, &mut handle);
-        for (stream, from) in self.listener.iter_mut().flat_map(|listener| listener.accept(now.at)) {
+        for (stream, from) in self.listeners.iter_mut().flat_map(|listener| listener.accept(now.at)) {
             self.clients
                 .admit(now.at, self.reactor.registry(), stream, from)
                 .into_iter()
@@ -186,16 +193,19 @@ impl DataLoop {
     }
 
     fn listen(&mut self) -> Result<(), Error> {
-        let Some(port) = self.port.take() else { return Ok(()) };
+        self.port.take().map_or(Ok(()), |port| self.listen_on(port, "--listen"))
+    }
+
+    fn listen_on(&mut self, port: Port, flag: &'static str) -> Result<(), Error> {
         let address = port.address;
-        let trouble = Error::port("--listen", address);
-        if let Some(certificates) = self.certificates.take() {
+        let trouble = Error::port(flag, address);
+        if let Some(certificates) = self.certificates.clone() {
             let (lobby, inside) =
                 (Lobby::listen(port, certificates).map_err(trouble)?, self.reactor.mailbox());
             let run = move || lobby.run(|stream, from| inside.send(DataMail::Client(stream, from)));
             std::thread::Builder::new().name("lobby".into()).spawn(run).map_err(Error::System)?;
         } else {
-            self.listener = Some(port.listen(self.reactor.registry()).map_err(trouble)?);
+            self.listeners.push(port.listen(self.reactor.registry()).map_err(trouble)?);
         }
         tracing::info!("listening for clients on {address}");
         Ok(())
@@ -203,6 +213,9 @@ impl DataLoop {
 
     fn serve(&mut self) -> Result<(), Error> {
         self.listen()?;
+        if let Some(port) = self.floating_port.take() {
+            self.listen_on(port, "--floating-ip")?;
+        }
         self.control.send(ControlMail::Serving);
         Ok(())
     }
@@ -218,7 +231,7 @@ impl DataLoop {
     }
 
     fn wind_down(&mut self, until: Moment) {
-        self.listener = None;
+        self.listeners.clear();
         while !(self.links.is_flushed() && self.clients.is_flushed()) && clock::moment() < until {
             self.reactor.wait(Some(until), &mut Vec::new());
             self.note_events();

@@ -25,7 +25,17 @@ pub struct Port {
 
 impl Port {
     pub fn bind(address: SocketAddr) -> io::Result<Self> {
+        Self::bind_socket(Socket::new(Domain::for_address(address), Type::STREAM, None)?, address)
+    }
+
+    /// For an address that comes and goes. The port takes connections whenever the machine has it.
+    pub fn bind_absent(address: SocketAddr) -> io::Result<Self> {
         let socket = Socket::new(Domain::for_address(address), Type::STREAM, None)?;
+        socket.set_freebind_v4(true)?; // Linux has one such option for both families.
+        Self::bind_socket(socket, address)
+    }
+
+    fn bind_socket(socket: Socket, address: SocketAddr) -> io::Result<Self> {
         socket.set_reuse_address(true)?;
         socket.set_nonblocking(true)?;
         socket.bind(&address.into())?;

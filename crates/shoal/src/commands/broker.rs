@@ -2,7 +2,7 @@
 
 use std::env;
 use std::io::{self, IsTerminal};
-use std::net::TcpListener;
+use std::net::{IpAddr, TcpListener};
 use std::path::PathBuf;
 
 use anyhow::anyhow;
@@ -10,7 +10,7 @@ use clap::builder::NonEmptyStringValueParser;
 use shoal_auth::Password;
 use shoal_base::{BrokerId, ClusterId};
 use shoal_metadata::Endpoint;
-use shoal_server::{Config, Probe, Secret, TlsFiles};
+use shoal_server::{Config, FloatingIp, Probe, Secret, TlsFiles};
 use tracing::level_filters::LevelFilter;
 use tracing_appender::non_blocking::{NonBlockingBuilder, WorkerGuard};
 
@@ -44,6 +44,14 @@ pub struct Args {
     /// Where clients are told to connect, if not to --listen.
     #[arg(long, env = "SHOAL_ADVERTISE", value_name = "HOST:PORT", value_parser = endpoint)]
     advertise: Option<Endpoint>,
+    /// A second address for clients, at the port of --listen, and the one that they are told. Another broker holds
+    /// it while this one is down, so that they need not wait for their time-outs.
+    #[arg(long, env = "SHOAL_FLOATING_IP", value_name = "IP")]
+    floating_ip: Option<IpAddr>,
+    /// Run as `PROGRAM add IP` and `PROGRAM remove IP` to move floating addresses. Without it the broker adds them
+    /// to its own interface, which needs CAP_NET_ADMIN and CAP_NET_RAW.
+    #[arg(long, env = "SHOAL_FLOATING_IP_HOOK", value_name = "PROGRAM", requires = "floating_ip")]
+    floating_ip_hook: Option<PathBuf>,
     /// Where other brokers are told to connect, if not to --peer-listen.
     #[arg(long, env = "SHOAL_PEER_ADVERTISE", value_name = "HOST:PORT", value_parser = endpoint)]
     peer_advertise: Option<Endpoint>,
@@ -123,6 +131,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         data_dir: args.data_dir,
         listen: args.listen,
         advertise: args.advertise,
+        floating_ip: args.floating_ip.map(|ip| FloatingIp { ip, hook: args.floating_ip_hook }),
         peer_listen: args.peer_listen,
         peer_advertise: args.peer_advertise,
         join: args.join,

@@ -4,6 +4,7 @@
 //! Some seeds then go on to a disaster, in which more disks forget than the promises allow for.
 
 mod disaster;
+mod hooks;
 mod load;
 mod mishaps;
 mod nemesis;
@@ -18,7 +19,7 @@ use self::load::Load;
 use self::nemesis::Nemesis;
 use crate::check::TIME_TO_MEND;
 use crate::dice::micros;
-use crate::{Dice, Report, Setup, Sim, ms};
+use crate::{Dice, Floating, Report, Setup, Sim, ms};
 
 pub fn run(seed: u64, brokers: Option<usize>) -> Report {
     let drawn = draw_setup(seed);
@@ -48,6 +49,7 @@ fn draw_setup(seed: u64) -> Setup {
             _ => Limits::varied(|| dice.pick(&[1, 1, 2, 4, 8])),
         },
         lowered: draw_thresholds(dice),
+        floating: dice.pick(&[None, None, None, None, Some(Floating::Hook), Some(Floating::Leased)]),
     }
 }
 
@@ -68,7 +70,9 @@ async fn storm(sim: Sim) {
     if sim.roll(|dice| dice.chance(0.9)) {
         sim.within(TIME_TO_MEND, "a new cluster takes a topic", load.has_begun()).await;
     }
+    let hook_trouble = hooks::trouble(&sim);
     nemesis.rage().await;
+    hook_trouble.into_iter().for_each(|task| sim.cancel(task));
     sim.heal();
     if sim.roll(|dice| dice.chance(0.1)) {
         outage::endure(&sim).await;

@@ -15,6 +15,7 @@ const TIME_TO_NOTICE: Duration = secs(5);
 const TIME_TO_REPLACE: Duration = secs(16);
 
 pub async fn endure(sim: &Sim) {
+    sim.await_sound_hooks().await;
     // With lowered thresholds, a follower may catch up only once the load has stopped. The audit waits for that.
     let is_whole = sim.timeout(secs(20), sim.settle()).await.is_some();
     let (dice, voters) = (&mut sim.dice(), sim.voters());
@@ -51,6 +52,7 @@ pub async fn endure(sim: &Sim) {
         sim.start(backup.broker);
         sim.expect_progress().await;
     }
+    sim.expect_addresses_in_place().await;
     sim.heal();
 }
 

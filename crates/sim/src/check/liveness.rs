@@ -71,8 +71,9 @@ impl World {
     /// The well brokers, less as few as must go for the rest to reach each other.
     fn core(&self) -> Vec<BrokerId> {
         let weather = self.network.weather;
-        let is_fair =
-            weather.loss <= 0.05 && weather.latency + weather.straggle.mul_f64(weather.straggling) <= ms(50);
+        let is_fair = weather.loss <= 0.05
+            && weather.latency + weather.straggle.mul_f64(weather.straggling) <= ms(50)
+            && self.addresses.are_hooks_well(self.now);
         let mut core: Vec<_> = self.brokers().filter(|&broker| is_fair && self.is_well(broker)).collect();
         loop {
             let cuts = |broker| core.iter().filter(|&&other| !self.network.joins(broker, other)).count();

@@ -3,6 +3,7 @@
 //! The `ledger` believes only what clients saw. `order` and `liveness` look at each broker's metadata,
 //! `replicas` and `deletion` at its logs and the `audit` at its disk, which finds a broken promise sooner than a client would.
 
+mod addresses;
 mod audit;
 mod bookmarks;
 mod deletion;
@@ -24,6 +25,7 @@ pub(crate) use ownership::{Exchange, MemberNumber};
 use shoal_base::BrokerId;
 pub(crate) use survivors::{Demands, Survivors};
 
+use self::addresses::Admissions;
 use self::bookmarks::Bookmarks;
 use self::ledger::Ledger;
 use self::liveness::Liveness;
@@ -36,6 +38,7 @@ pub(crate) struct Checks {
     pub ownership: Ownership,
     pub order: Order,
     liveness: Liveness,
+    admissions: Admissions,
     /// The broker that last lost something that it had synced.
     pub forgetful: Option<BrokerId>,
     /// Every broker that ever has.
@@ -53,6 +56,7 @@ impl Checks {
             ownership: Ownership::default(),
             order,
             liveness,
+            admissions: Admissions::new(brokers),
             forgetful: None,
             ever_forgetful: BTreeSet::new(),
             may_have_lost: false,

@@ -13,7 +13,7 @@ use super::clock::Clock;
 use super::drives::{Device, Job};
 use super::network::{Cargo, address_of};
 use super::turns::Thread;
-use super::{Cue, Drive, Plane, World};
+use super::{Cue, Drive, Floating, Plane, World, floating_ip_of};
 use crate::promise::broken;
 use crate::trace::Stamp;
 
@@ -138,6 +138,7 @@ impl World {
             client_endpoint: Endpoint { host: address_of(id).ip().to_string(), port: 9092 },
             peer_address: address_of(id),
             disk: None,
+            floating_ip: self.setup.floating.map(|_| floating_ip_of(id)),
         };
         let join =
             self.brokers().take(JOIN_LIST).filter(|_| self.setup.brokers > 1).map(address_of).collect();
@@ -149,6 +150,7 @@ impl World {
                 .ok()
                 .and_then(|it| it.cluster),
             take_over: None,
+            leases_addresses: self.setup.floating == Some(Floating::Leased),
             policy: Default::default(),
             seed: self.dice.seed(),
         }
@@ -170,6 +172,7 @@ impl World {
 
     pub fn cut_power(&mut self, broker: BrokerId) {
         self.machine_mut(broker).powered = false;
+        self.addresses.lose_power(broker);
         self.kill(broker);
         for device in &self.machines[broker.0 as usize].devices {
             let lost = device.disk.cut_power(self.dice.seed());

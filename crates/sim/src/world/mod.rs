@@ -1,5 +1,6 @@
 //! Everything that a real broker gets from its machine and its network, driven by one agenda.
 
+mod addresses;
 mod agenda;
 mod clock;
 mod drives;
@@ -18,6 +19,8 @@ use shoal_base::BrokerId;
 use shoal_base::thresholds::Lowered;
 use shoal_storage::Limits;
 
+pub(crate) use self::addresses::{Addresses, Route, floating_ip_of};
+pub use self::addresses::{Floating, HookFault};
 use self::agenda::{Agenda, Alarm};
 pub use self::drives::{Backup, Drive, HANG, JobKind};
 pub(crate) use self::machine::{Machine, Process};
@@ -46,6 +49,8 @@ pub struct Setup {
     pub storage: Limits,
     /// Low thresholds make a light load enter the modes that are meant for a heavy one.
     pub lowered: Lowered,
+    /// Whether the brokers have floating addresses, and how they move them.
+    pub floating: Option<Floating>,
 }
 
 impl Setup {
@@ -59,6 +64,7 @@ impl Setup {
             disk_delay: ms(2),
             storage: Limits::tiny(),
             lowered: Lowered::new(),
+            floating: None,
         }
     }
 }
@@ -91,6 +97,7 @@ enum Event {
     Segment(Socket),
     DialTimeout(Socket),
     DiskJob(BrokerId, u64),
+    AddressJob(addresses::Step),
     Inspect,
 }
 
@@ -101,6 +108,7 @@ pub(crate) struct World {
     pub machines: Vec<Machine>,
     pub network: Network,
     pub streams: Streams,
+    pub addresses: Addresses,
     pub checks: Checks,
     pub tally: Tally,
     pub awaited: Vec<(Cue, TaskId)>,
@@ -121,6 +129,7 @@ impl World {
             machines: (0..setup.brokers).map(|_| Machine::new()).collect(),
             network: Network::new(setup.brokers),
             streams: Streams::default(),
+            addresses: Addresses::new(setup.brokers),
             checks: Checks::new(setup.brokers),
             tally: Tally::default(),
             awaited: Vec::new(),
@@ -177,6 +186,7 @@ impl World {
                 Event::Segment(socket) => self.deliver_segments(socket),
                 Event::DialTimeout(socket) => self.give_up_dialling(socket),
                 Event::DiskJob(broker, job) => self.finish_job(broker, job),
+                Event::AddressJob(step) => self.advance_address_job(step),
                 Event::Inspect => {
                     self.check_trusted_replicas();
                     self.check_starts();

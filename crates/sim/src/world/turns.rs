@@ -104,6 +104,7 @@ impl World {
         process.control.poll(now, &mut outputs);
         let deadline = process.control.deadline();
         self.check_metadata_of(broker);
+        self.check_admissions();
 
         let mut exit = None;
         for output in outputs {
@@ -116,6 +117,7 @@ impl World {
                 }
                 ControlOutput::Knock(to) => self.send_packet(broker, broker_at(to), Cargo::Knock(run)),
                 ControlOutput::Disk(job) => self.submit_job(broker, Work::Metadata(job)),
+                ControlOutput::Address(job) => self.begin_address_job(broker, run, job),
                 ControlOutput::Data(word) => self.tell_data(broker, DataInput::Control(word)),
                 ControlOutput::Exit(outcome) => exit = exit.or(Some(outcome)),
             }

@@ -127,12 +127,14 @@ fn brokers(status: &Status) -> Table {
     let mut table = Table::new(&[">broker", "rack", "state", "address", ">leaders", ">copies", "notes"]);
     let mut brokers: Vec<_> = status.brokers.iter().collect();
     brokers.sort_by_key(|broker| &broker.rack);
-    for BrokerStatus { id, rack, address, state, draining, leaders, copies, .. } in brokers {
+    for BrokerStatus { id, rack, address, state, draining, leaders, copies, address_held_by, .. } in brokers {
         let role = match status.controller == Some(*id) {
             true => Some("controller"),
             false => status.voters.contains(id).then_some("voter"),
         };
-        let notes = Vec::from_iter(role.into_iter().chain(draining.then_some("draining"))).join(", ");
+        let heir = address_held_by.map(|heir| format!("address held by broker {heir}"));
+        let notes = [role, draining.then_some("draining"), heir.as_deref()];
+        let notes = Vec::from_iter(notes.into_iter().flatten()).join(", ");
         table.row(&[id, rack, &coloured(*state), address, &number(*leaders), &number(*copies), &notes]);
     }
     table

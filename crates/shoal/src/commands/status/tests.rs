@@ -19,6 +19,7 @@ fn cluster(brokers: i32) -> Sample {
             id: BrokerId(id),
             incarnation: Incarnation(1),
             rack: format!("rack{}", id % 3),
+            floating_ip: None,
             client_endpoint: Endpoint { host: format!("host{id}"), port: 9092 },
             peer_address: ([10, 0, 0, 1], 9093).into(),
             disk: None,

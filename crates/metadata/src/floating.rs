@@ -1,0 +1,48 @@
+//! Floating addresses: which machine answers for each of them.
+//!
+//! An address belongs to the broker that registered with it, which is its owner. While the owner is down another
+//! broker, its heir, holds the address and refuses connections there, so that clients stop waiting for the owner.
+
+use std::net::IpAddr;
+
+use serde::{Deserialize, Serialize};
+use shoal_base::{BrokerId, Incarnation};
+
+use crate::Registration;
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct FloatingIp {
+    /// The only run that may add the address to its machine. Naming the run keeps a restarted broker from acting
+    /// on the old metadata that it finds on its disk.
+    pub holder: Option<(BrokerId, Incarnation)>,
+    /// Brokers that held the address, and have not reported that they removed it. This outlasts their restarts.
+    pub former_holders: Vec<BrokerId>,
+    /// Grows with every change. The holder adds the address again in each epoch, because a former holder's last
+    /// `add` may have finished after its own.
+    pub epoch: u64,
+}
+
+/// Takes the place of `Register`, and of a fenced broker's `Return`, if the sender has a floating address. It first
+/// makes the sender the holder of that address, and admits it only once clients can reach it there.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Claim {
+    pub registration: Registration,
+    /// The run that is on record under the sender's id. For a fenced broker that is its own.
+    pub replaces: Option<Incarnation>,
+    /// The epoch in which the sender has added the address, with no former holder left to wait for.
+    pub added_in: Option<u64>,
+}
+
+impl Claim {
+    pub fn is_return(&self) -> bool {
+        self.replaces == Some(self.registration.incarnation)
+    }
+}
+
+impl crate::Image {
+    /// A live broker other than `claimant` that has this address, which is a mistake in their flags.
+    pub fn rival_for(&self, ip: IpAddr, claimant: BrokerId) -> Option<BrokerId> {
+        let mut others = self.brokers().filter(|broker| broker.id() != claimant && broker.is_live());
+        others.find(|broker| broker.registration.floating_ip == Some(ip)).map(|broker| broker.id())
+    }
+}

@@ -1,0 +1,92 @@
+//! Adds floating addresses to this machine and removes them, with the operator's hook or by itself.
+
+mod announce;
+mod hook;
+mod interface;
+mod netlink;
+
+use std::io;
+use std::net::{IpAddr, SocketAddr};
+use std::path::PathBuf;
+use std::sync::Arc;
+
+use shoal_node::{AddressJob, MOST_ADDRESS_JOBS};
+
+use self::hook::Hook;
+use self::interface::Interface;
+use crate::workers::Workers;
+
+#[derive(Debug)]
+pub struct FloatingIp {
+    pub ip: IpAddr,
+    pub hook: Option<PathBuf>,
+}
+
+#[derive(Debug, thiserror::Error)]
+pub enum Error {
+    #[error(
+        "an heir must refuse connections to a dead broker's address, but {0} would take them; \
+         with --floating-ip, give --listen this machine's own address"
+    )]
+    ListensEverywhere(SocketAddr),
+    #[error("{0} cannot move between machines; give --floating-ip an address that is used for nothing else")]
+    CannotFloat(IpAddr),
+    #[error("{0} is not a program that this user can run; give --floating-ip-hook the path of one")]
+    NoHook(PathBuf),
+    #[error(
+        "this process may not add addresses; give it CAP_NET_ADMIN and CAP_NET_RAW \
+         (AmbientCapabilities in a systemd unit), or give --floating-ip-hook a program that can"
+    )]
+    MayNotAdd,
+    #[error(
+        "this process may not announce addresses, so clients would go on sending to a dead machine; \
+         give it CAP_NET_RAW as well as CAP_NET_ADMIN, or give --floating-ip-hook a program that can"
+    )]
+    MayNotAnnounce,
+    #[error(
+        "no Ethernet interface is on the network of {0} or has the address of --listen; give --floating-ip-hook a program that routes it"
+    )]
+    NoInterface(IpAddr),
+    #[error("cannot manage this machine's addresses ({0}); give --floating-ip-hook a program that can")]
+    System(#[from] io::Error),
+}
+
+enum Means {
+    Hook(Hook),
+    Interface(Interface),
+}
+
+pub struct Mover {
+    means: Arc<Means>,
+    workers: Workers,
+}
+
+impl Mover {
+    /// Tries all that can be tried without touching an address. `clients` and `peers` are where the broker listens.
+    pub fn new(FloatingIp { ip, hook }: &FloatingIp, clients: IpAddr, peers: IpAddr) -> Result<Self, Error> {
+        if [clients, peers].contains(ip) || ip.is_unspecified() || ip.is_multicast() {
+            return Err(Error::CannotFloat(*ip));
+        }
+        let means = match hook {
+            Some(program) => Means::Hook(Hook::find(program)?),
+            None => Means::Interface(Interface::find(*ip, clients)?),
+        };
+        Ok(Self { means: Arc::new(means), workers: Workers::new("addresses", MOST_ADDRESS_JOBS + 1) })
+    }
+
+    pub fn leases(&self) -> bool {
+        matches!(*self.means, Means::Interface(_))
+    }
+
+    /// Returns at once. `done` is called on another thread.
+    pub fn begin(&self, job: AddressJob, done: impl FnOnce(Result<(), String>) + Send + 'static) {
+        let means = Arc::clone(&self.means);
+        self.workers.run(move || {
+            let outcome = match &*means {
+                Means::Hook(hook) => hook.run(job),
+                Means::Interface(interface) => interface.run(job),
+            };
+            done(outcome.map_err(|why| why.to_string()));
+        });
+    }
+}
