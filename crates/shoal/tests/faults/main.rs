@@ -10,6 +10,7 @@ mod damage;
 mod deletion;
 mod disks;
 mod failover;
+mod floating;
 mod floods;
 #[allow(dead_code, reason = "the other suite runs more of these programs")]
 #[path = "../processes/foreign.rs"]

@@ -84,6 +84,22 @@ fn a_taken_port() {
 }
 
 #[test]
+fn a_floating_address_that_cannot_work() {
+    let folder = Folder::new();
+    let (own, peers) = (private_address(1), private_address(1));
+    let (everywhere, own_ip) = (format!("0.0.0.0:{}", own.port()), own.ip().to_string());
+    for (listen, ip, hook, culprit) in [
+        (&everywhere, "192.0.2.1", "true", "give --listen this machine's own address"),
+        (&own.to_string(), &own_ip, "true", "used for nothing else"),
+        (&own.to_string(), "192.0.2.1", "/etc/passwd", "--floating-ip-hook"),
+    ] {
+        let flags =
+            format!("--listen {listen} --peer-listen {peers} --floating-ip {ip} --floating-ip-hook {hook}");
+        refuses(shoal(&format!("broker --id 0 {flags} --data-dir")).arg(folder.join("data")), &[culprit]);
+    }
+}
+
+#[test]
 fn a_missing_or_wrong_secret() {
     let mut cluster = Cluster::of(1);
     refuses(newcomer(&cluster, 1).command().env_remove("SHOAL_CLUSTER_SECRET"), &["SHOAL_CLUSTER_SECRET"]);

@@ -1,9 +1,11 @@
 //! TLS for clients and between brokers.
 
 use std::fs;
+use std::net::{IpAddr, SocketAddr};
 
 use kafka_protocol::messages::MetadataRequest;
-use shoal_client::{Config, Connection, Error, Security};
+use shoal_client::{Client, Config, Connection, Error, Security};
+use shoal_local::private_address;
 
 use crate::certificates::Authority;
 use crate::harness::{Cluster, Expect, Folder, PATIENCE, eventually, shoal};
@@ -75,4 +77,31 @@ fn a_broker_that_has_the_secret_but_not_the_demanded_certificate_stays_out() {
     cluster.locks = locks;
     cluster.revive(&[2]).unwrap();
     cluster.await_all("the return", PATIENCE, |view| view.live_brokers() == 3).unwrap();
+}
+
+/// Every loopback address is already on this machine, so the hook has nothing to do.
+#[test]
+fn a_floating_address_takes_only_tls_and_is_the_one_that_clients_are_told() {
+    let folder = Folder::new();
+    let authority = Authority::new(&folder, "authority");
+    let floating = private_address(1);
+    let IpAddr::V4(private) = floating.ip() else { unreachable!() };
+    let [_, first, second, third] = private.octets();
+    // Private addresses lie in the upper half of 127/8.
+    let own = SocketAddr::from(([127, first & 127, second, third], floating.port()));
+    let mut broker = shoal(&format!(
+        "broker --id 0 --listen {own} --peer-listen {}:0 --floating-ip {} --floating-ip-hook true",
+        own.ip(),
+        floating.ip()
+    ));
+    broker.arg("--data-dir").arg(folder.join("data")).arg("--tls-cert").arg(authority.issue("broker"));
+    let mut broker = folder.start("broker", &mut broker);
+    broker.prints(&format!("listening for clients on {floating}"));
+
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
+    let plain = Config::new(vec![floating.to_string()]);
+    assert!(runtime.block_on(Connection::open(&floating.to_string(), &plain)).is_err());
+    let client = Client::new(Config { security: authority.client(None), ..plain });
+    let told = runtime.block_on(client.metadata(None)).unwrap().brokers.remove(0);
+    assert_eq!(format!("{}:{}", &*told.host, told.port), floating.to_string());
 }

@@ -10,6 +10,7 @@ mod cast;
 mod cleanup;
 mod cuts;
 mod deletion;
+mod floating;
 mod going_on;
 mod order;
 mod refusals;

@@ -13,7 +13,7 @@ use super::disk::Disk;
 use super::network::{Network, address_of};
 use super::observer::wait_for;
 use super::shim::Shim;
-use super::{Broker, system};
+use super::{Broker, Floating, Setup, system};
 use crate::limits::EVENTUALLY;
 
 const RACKS: Broker = 3;
@@ -22,6 +22,7 @@ const JOIN_LIST: Broker = 3;
 pub struct Cluster {
     machines: Vec<Machine>,
     pub network: Network,
+    pub(super) floating: Option<Floating>,
     pub(super) runtime: Runtime,
 }
 
@@ -34,7 +35,7 @@ struct Machine {
 }
 
 impl Cluster {
-    pub(super) fn form(brokers: Broker) -> Self {
+    pub(super) fn form(Setup { brokers, floating, .. }: Setup) -> Self {
         let scratch = scratch_folder();
         let machine = |id| Machine {
             process: None,
@@ -44,7 +45,8 @@ impl Cluster {
         };
         let mut cluster = Self {
             machines: (0..brokers).map(machine).collect(),
-            network: Network::new(),
+            network: Network::new(floating),
+            floating,
             runtime: runtime::Builder::new_current_thread().enable_all().build().unwrap(),
         };
         cluster.start(&cluster.everyone());
@@ -73,6 +75,11 @@ impl Cluster {
         &self.machines[broker as usize].disk
     }
 
+    /// Its network namespace, while it has power.
+    pub(super) fn host(&self, broker: Broker) -> Option<&File> {
+        self.machines[broker as usize].host.as_ref()
+    }
+
     pub(super) fn shim(&self, broker: Broker) -> &Shim {
         &self.machines[broker as usize].shim
     }
@@ -93,6 +100,7 @@ impl Cluster {
         command.args(["--join", &join.join(",")]).arg("--data-dir").arg(disk.data()).args(flags);
         command.env("SHOAL_HTTP", http_address(id));
         command.env("SHOAL_CLUSTER_SECRET", "only for the fault tests");
+        self.floating.iter().for_each(|floating| floating.configure(id, &mut command));
         shim.preload(&mut command);
         system::send_to_network(&mut command, host.get_or_insert_with(|| self.network.plug_in(id)));
         assert!(process.replace(Process::start(&mut command, log_path(id)).unwrap()).is_none());

@@ -6,6 +6,7 @@
 mod cluster;
 mod commands;
 mod disk;
+mod floating;
 mod flood;
 mod harm;
 mod load;
@@ -27,6 +28,7 @@ use std::{env, panic, thread};
 pub use cluster::Cluster;
 pub use commands::values;
 pub use disk::Disk;
+pub use floating::{Answer, Floating};
 pub use flood::{flood, idempotent_batch};
 pub use load::Load;
 pub use members::Members;
@@ -45,18 +47,19 @@ pub struct Setup {
     pub brokers: Broker,
     pub value_bytes: u32,
     pub request_timeout: Duration,
+    pub floating: Option<Floating>,
 }
 
 impl Setup {
     pub fn of(brokers: Broker) -> Self {
-        Self { brokers, value_bytes: 200, request_timeout: Duration::from_secs(1) }
+        Self { brokers, value_bytes: 200, request_timeout: Duration::from_secs(1), floating: None }
     }
 }
 
 /// The story begins on a whole cluster that takes writes, and must leave one that can become so again.
 pub fn under_load(setup: Setup, story: impl FnOnce(&mut Cluster) + Send) {
     in_private(|| {
-        let mut cluster = Cluster::form(setup.brokers);
+        let mut cluster = Cluster::form(setup);
         let load = Load::start(setup, &cluster);
         cluster.await_whole();
         story(&mut cluster);
@@ -70,7 +73,7 @@ pub fn under_load(setup: Setup, story: impl FnOnce(&mut Cluster) + Send) {
 #[allow(dead_code, reason = "its first tests are being written")]
 pub fn without_load(brokers: Broker, story: impl FnOnce(&mut Cluster) + Send) {
     in_private(|| {
-        let mut cluster = Cluster::form(brokers);
+        let mut cluster = Cluster::form(Setup::of(brokers));
         story(&mut cluster);
         cluster.assert_none_exited();
     });

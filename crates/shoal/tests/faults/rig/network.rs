@@ -1,9 +1,12 @@
 //! The router between the hosts. Each host's only link is a TUN device, so every packet passes through here,
 //! to be forwarded, held up, or dropped without a word. Hosts go by the last byte of their address.
+//!
+//! For floating addresses it can also follow the routes that hooks set, or be a switch between TAP devices.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs::File;
 use std::io::{Read, Write};
+use std::path::PathBuf;
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::thread;
 use std::time::{Duration, Instant};
@@ -12,7 +15,7 @@ use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
 
 use super::cluster::note;
-use super::{Broker, system};
+use super::{Broker, Floating, floating, system};
 
 /// The test's own namespace, and so the load's. No cut or weather comes between it and a broker.
 const CLIENTS: Broker = 200;
@@ -29,7 +32,13 @@ pub struct Weather {
 
 pub struct Network(Arc<Router>);
 
-struct Router(Mutex<State>);
+struct Router {
+    state: Mutex<State>,
+    /// Hosts then find each other by ARP and neighbour discovery, and go by the last byte of their MAC address.
+    is_switch: bool,
+    /// The folder in which hooks keep the routes of floating addresses.
+    routes: PathBuf,
+}
 
 struct State {
     links: BTreeMap<Broker, Arc<File>>,
@@ -44,17 +53,18 @@ pub fn address_of(host: Broker) -> String {
 }
 
 impl Network {
-    pub fn new() -> Self {
+    pub fn new(floating: Option<Floating>) -> Self {
         let (links, cuts, weather) = Default::default();
         let state = Mutex::new(State { links, cuts, weather, random: SmallRng::seed_from_u64(0) });
-        let network = Self(Arc::new(Router(state)));
-        network.attach(CLIENTS, new_link(CLIENTS));
+        let is_switch = floating.is_some_and(|floating| floating != Floating::Routed);
+        let network = Self(Arc::new(Router { state, is_switch, routes: floating::hooks_folder() }));
+        network.attach(CLIENTS, new_link(CLIENTS, is_switch));
         network
     }
 
     /// A host that has just booted, and knows of no connection. Returns its namespace.
     pub fn plug_in(&self, host: Broker) -> File {
-        let (namespace, link) = system::in_new_network(|| new_link(host));
+        let (namespace, link) = system::in_new_network(|| new_link(host, self.0.is_switch));
         self.attach(host, link);
         namespace
     }
@@ -92,7 +102,7 @@ impl Drop for Network {
 
 impl Router {
     fn state(&self) -> MutexGuard<'_, State> {
-        self.0.lock().unwrap()
+        self.state.lock().unwrap()
     }
 
     /// Each host's packets have a thread of their own, since a delivery does the work of the receiver's kernel.
@@ -107,7 +117,7 @@ impl Router {
             let length = if readable { link.as_ref().read(&mut buffer).unwrap_or(0) } else { 0 };
             plugged_in = self.state().links.get(&from).is_some_and(|current| Arc::ptr_eq(current, link));
             let packet = &buffer[..length];
-            if let Some(to) = receiver_of(packet).filter(|_| plugged_in) {
+            for to in self.receivers_of(packet).into_iter().filter(|&to| plugged_in && to != from) {
                 let travel_time = self.state().travel_time(from, to);
                 match travel_time {
                     None => {}
@@ -124,6 +134,19 @@ impl Router {
                 due.remove().iter().for_each(|(to, packet)| self.deliver(*to, packet));
             }
         }
+    }
+
+    fn receivers_of(&self, packet: &[u8]) -> Vec<Broker> {
+        let last_byte = match packet {
+            [first, ..] if self.is_switch && first & 1 == 1 => {
+                return self.state().links.keys().copied().collect();
+            }
+            _ if self.is_switch => packet.get(5),
+            [first, ..] if first >> 4 == 4 => packet.get(19),
+            _ => None,
+        };
+        let host = last_byte.map(|&last| Broker::from(last) - 1);
+        Vec::from_iter(host.and_then(|host| floating::route(&self.routes, host)))
     }
 
     fn deliver(&self, to: Broker, packet: &[u8]) {
@@ -144,20 +167,20 @@ impl State {
     }
 }
 
-fn receiver_of(packet: &[u8]) -> Option<Broker> {
-    let is_ipv4 = packet.first()? >> 4 == 4;
-    packet.get(19).filter(|_| is_ipv4).map(|&last| Broker::from(last) - 1)
-}
-
 /// Gives the calling thread's namespace this host's address, and returns the far end of its link.
-fn new_link(host: Broker) -> File {
+fn new_link(host: Broker, is_ethernet: bool) -> File {
     let link = File::options().read(true).write(true).open("/dev/net/tun").unwrap();
     let mut request = [0u8; size_of::<libc::ifreq>()];
     request[..4].copy_from_slice(b"tun0");
-    request[libc::IFNAMSIZ..][..2].copy_from_slice(&((libc::IFF_TUN | libc::IFF_NO_PI) as i16).to_ne_bytes());
+    let kind = if is_ethernet { libc::IFF_TAP } else { libc::IFF_TUN };
+    request[libc::IFNAMSIZ..][..2].copy_from_slice(&((kind | libc::IFF_NO_PI) as i16).to_ne_bytes());
     // SAFETY: those are the bytes of an `ifreq` with a name and flags.
     unsafe { system::ioctl(&link, libc::TUNSETIFF, &mut request) }.unwrap();
     system::run("ip address add dev tun0", [format!("{}/24", address_of(host))]);
+    if is_ethernet {
+        system::run("ip link set dev tun0 address", [format!("02:00:00:00:00:{:02x}", host + 1)]);
+        system::run("ip address add dev tun0", [&format!("fd00::{}/64", host + 1), "nodad"]);
+    }
     system::run("ip link set up txqueuelen 10000 dev", ["tun0"]);
     system::run("ip link set up dev", ["lo"]);
     link
@@ -168,9 +191,9 @@ fn packets_are_cut_one_way_and_delayed_as_asked() {
     use std::net::UdpSocket;
 
     super::in_private(|| {
-        let network = Network::new();
+        let network = Network::new(None);
         let sockets = [0, 1].map(|host| {
-            let open = || (new_link(host), UdpSocket::bind((address_of(host), 1)).unwrap());
+            let open = || (new_link(host, false), UdpSocket::bind((address_of(host), 1)).unwrap());
             let (_, (link, socket)) = system::in_new_network(open);
             network.attach(host, link);
             socket.set_read_timeout(Some(Duration::from_secs(2))).unwrap();

@@ -1,0 +1,238 @@
+//! A dead broker's floating address goes to an heir that refuses connections, and comes back in good order.
+
+use std::io::{ErrorKind, Read, Write};
+use std::net::TcpStream;
+use std::process::Command;
+use std::time::{Duration, Instant};
+
+use crate::limits::FAILOVER;
+use crate::rig::{Answer, Broker, Cluster, Floating, Setup, under_load, wait_for};
+
+/// The load waits as long for an answer as a stock client does.
+fn with_addresses(floating: Floating, story: impl FnOnce(&mut Cluster) + Send) {
+    let setup = Setup { floating: Some(floating), request_timeout: Duration::from_secs(30), ..Setup::of(6) };
+    under_load(setup, |cluster| {
+        cluster.await_addresses_at_home();
+        story(cluster);
+        cluster.await_addresses_at_home();
+    });
+}
+
+/// From the first moment at which clients are told of the broker, they must find it at its address.
+fn assert_reachable_once_advertised(cluster: &Cluster, owner: Broker, witness: Broker) {
+    wait_for(&format!("broker {owner} is advertised"), || {
+        cluster.is_advertised(owner, witness).then_some(())
+    });
+    assert_eq!(cluster.answer_at(owner), Answer::ServedBy(owner));
+}
+
+/// The controller's rack loses power, and a client that has just sent a request there is reset.
+fn lose_a_rack(floating: Floating) {
+    with_addresses(floating, |cluster| {
+        cluster.await_voters(5);
+        let rack = cluster.rack_of(cluster.controller());
+        let others = cluster.all_but(&rack);
+        let connect = |&owner: &Broker| TcpStream::connect(cluster.floating_address(owner)).unwrap();
+        let mut connections: Vec<_> = rack.iter().map(connect).collect();
+
+        cluster.assert_failover(&rack, FAILOVER, |cluster, rack| {
+            cluster.cut_power(rack);
+            connections.iter_mut().for_each(|connection| connection.write_all(&[0]).unwrap());
+            for mut connection in connections {
+                connection.set_read_timeout(Some(FAILOVER)).unwrap();
+                assert_eq!(connection.read(&mut [0]).unwrap_err().kind(), ErrorKind::ConnectionReset);
+            }
+        });
+        let heirs: Vec<_> = rack.iter().map(|&owner| cluster.await_heir(owner, &others)).collect();
+        assert_ne!(heirs[0], heirs[1]);
+        wait_for("the metrics show it", || {
+            let metrics = ["shoal_floating_ips_held", "shoal_cluster_floating_ips_inherited"];
+            (metrics.map(|name| cluster.metric(heirs[0], name)) == [Some(2.0); 2]).then_some(())
+        });
+        let events = String::from_utf8(cluster.shoal(others[0], &["events"]).stdout).unwrap();
+        assert!(events.contains("the floating address"), "{events}");
+
+        for owner in rack {
+            cluster.start(&[owner]);
+            assert_reachable_once_advertised(cluster, owner, others[0]);
+        }
+    });
+}
+
+#[test]
+fn a_dead_racks_clients_are_reset_on_a_routed_network() {
+    lose_a_rack(Floating::Routed);
+}
+
+#[test]
+fn a_dead_racks_clients_are_reset_on_one_segment() {
+    lose_a_rack(Floating::Segment);
+}
+
+#[test]
+fn a_dead_racks_clients_are_reset_on_one_segment_with_ipv6() {
+    lose_a_rack(Floating::SegmentIpv6);
+}
+
+/// Returns the owner, which has no power, and the heir, whose machine still has the address.
+fn kill_an_heir(cluster: &mut Cluster) -> (Broker, Broker) {
+    cluster.await_voters(5);
+    let owner = cluster.not_the_controller();
+    cluster.cut_power(&[owner]);
+    let heir = cluster.await_heir(owner, &cluster.running());
+    cluster.kill(&[heir]);
+    assert!(cluster.machines_with_address_of(owner).contains(&heir));
+    cluster.await_heir(owner, &cluster.running());
+    (owner, heir)
+}
+
+#[test]
+fn a_restarted_heir_removes_the_address_that_it_left_behind() {
+    with_addresses(Floating::Routed, |cluster| {
+        let (owner, heir) = kill_an_heir(cluster);
+        let witness = cluster.running()[0];
+        cluster.start(&[owner]);
+        assert_reachable_once_advertised(cluster, owner, witness);
+        cluster.start(&[heir]);
+    });
+}
+
+#[test]
+fn an_address_that_a_killed_heir_left_on_a_segment_goes_by_itself() {
+    with_addresses(Floating::Segment, |cluster| {
+        let (owner, heir) = kill_an_heir(cluster);
+        cluster.start(&[owner]);
+        cluster.await_addresses_at_home();
+        cluster.start(&[heir]);
+    });
+}
+
+fn fence_a_broker_that_still_runs(floating: Floating) {
+    type Step = fn(&mut Cluster, &[Broker]);
+    let harms: [(Step, Step); 2] =
+        [(Cluster::pause, Cluster::resume), (Cluster::isolate, |cluster, _| cluster.network.mend())];
+    with_addresses(floating, |cluster| {
+        for (harm, undo) in harms {
+            let owner = cluster.not_the_controller();
+            let others = cluster.all_but(&[owner]);
+            harm(cluster, &[owner]);
+            cluster.await_heir(owner, &others);
+            cluster.await_writes(others[0]);
+            undo(cluster, &[owner]);
+            assert_reachable_once_advertised(cluster, owner, others[0]);
+            cluster.await_whole();
+        }
+    });
+}
+
+#[test]
+fn a_fenced_broker_that_still_runs_loses_its_address_on_a_routed_network() {
+    fence_a_broker_that_still_runs(Floating::Routed);
+}
+
+#[test]
+fn a_fenced_broker_that_still_runs_loses_its_address_on_one_segment() {
+    fence_a_broker_that_still_runs(Floating::Segment);
+}
+
+#[test]
+fn addresses_come_home_after_a_power_cut_of_every_machine() {
+    with_addresses(Floating::Routed, |cluster| {
+        let owner = cluster.not_the_controller();
+        cluster.stop(owner);
+        cluster.await_heir(owner, &cluster.running());
+        let everyone = cluster.everyone();
+        cluster.cut_power(&cluster.running());
+        cluster.start(&everyone);
+    });
+}
+
+#[test]
+fn an_owner_waits_for_an_heir_whose_add_is_late() {
+    with_addresses(Floating::Routed, |cluster| {
+        let owner = cluster.not_the_controller();
+        let others = cluster.all_but(&[owner]);
+        others.iter().for_each(|&other| cluster.harm_hook(other, "[ $1 = remove ] || sleep 4"));
+        cluster.cut_power(&[owner]);
+        let heir = wait_for("there is an heir", || cluster.heir_of(owner, others[0]));
+        cluster.start(&[owner]);
+        assert_reachable_once_advertised(cluster, owner, others[0]);
+        // Until the late `add` has surely ended.
+        let began = Instant::now();
+        while began.elapsed() < Duration::from_secs(4) {
+            assert_eq!(cluster.machines_with_address_of(owner), [owner], "broker {heir} was the heir");
+        }
+        others.iter().for_each(|&other| cluster.harm_hook(other, ""));
+    });
+}
+
+#[test]
+fn an_heir_whose_hook_hangs_is_replaced_and_shown() {
+    with_addresses(Floating::Routed, |cluster| {
+        let owner = cluster.not_the_controller();
+        let others = cluster.all_but(&[owner]);
+        let ip = cluster.floating_address(owner).ip();
+        // Only the first `add` of that address hangs, on whichever broker.
+        let hang = format!("if [ $2 = {ip} ] && mkdir $HOOKS/hung; then echo no answer >&2; sleep 600; fi");
+        others.iter().for_each(|&other| cluster.harm_hook(other, &hang));
+        cluster.cut_power(&[owner]);
+        let first = wait_for("there is an heir", || cluster.heir_of(owner, others[0]));
+        cluster.await_heir(owner, &cluster.all_but(&[first]));
+
+        assert!(cluster.await_log(first, "the hook was killed after 10 s").contains("no answer"));
+        wait_for("status and metrics show it", || {
+            let finding = format!("Broker {first} is failing to add or remove floating addresses.");
+            let is_found = cluster.status_at(others[0])?.findings.iter().any(|it| it.what == finding);
+            (is_found && cluster.metric(first, "shoal_floating_ip_failing")? == 1.0).then_some(())
+        });
+        cluster.start(&[owner]);
+    });
+}
+
+#[test]
+fn a_broker_that_cannot_add_its_address_is_not_advertised() {
+    with_addresses(Floating::Routed, |cluster| {
+        let owner = cluster.not_the_controller();
+        let others = cluster.all_but(&[owner]);
+        cluster.cut_power(&[owner]);
+        cluster.await_heir(owner, &others);
+        cluster.harm_hook(owner, "echo over quota >&2; exit 3");
+        cluster.start(&[owner]);
+        wait_for("it says why it waits", || {
+            assert!(!cluster.is_advertised(owner, others[0]));
+            let has_retried = cluster.metric(owner, "shoal_floating_ip_failures_total")? >= 3.0;
+            let findings = cluster.status_at(owner)?.findings;
+            (has_retried && findings.iter().any(|it| it.what.contains("over quota"))).then_some(())
+        });
+        cluster.await_heir(owner, &others);
+        cluster.harm_hook(owner, "");
+        assert_reachable_once_advertised(cluster, owner, others[0]);
+    });
+}
+
+#[test]
+fn a_broker_without_the_right_to_move_addresses_says_what_it_needs() {
+    crate::rig::without_load(1, |_| {
+        for (dropped, complaint) in
+            [("-net_admin", "may not add addresses"), ("-net_raw", "may not announce")]
+        {
+            let folder = tempfile::tempdir().unwrap();
+            let mut command = Command::new("setpriv");
+            command.args([
+                "--bounding-set",
+                dropped,
+                "--inh-caps",
+                dropped,
+                env!("CARGO_BIN_EXE_shoal"),
+                "broker",
+            ]);
+            command.args(["--id", "0", "--floating-ip", "10.99.0.150", "--data-dir"]).arg(folder.path());
+            let output = command.output().unwrap();
+            let said = String::from_utf8_lossy(&output.stderr);
+            assert!(
+                !output.status.success() && said.contains(complaint) && said.contains("CAP_NET_RAW"),
+                "{said}"
+            );
+        }
+    });
+}
