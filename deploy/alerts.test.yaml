@@ -107,3 +107,16 @@ tests:
         exp_alerts:
           - exp_labels: { job: shoal, severity: warning }
             exp_annotations: { summary: "No majority of the voters' clocks agree on the date, so retention by time runs late." }
+
+  - name: a hook that fails is named until it has worked for a while
+    interval: 1m
+    input_series:
+      - { series: 'shoal_floating_ip_failures_total{job="shoal",instance="a"}', values: 0x2 3x10 }
+      - { series: 'shoal_floating_ip_failures_total{job="shoal",instance="b"}', values: 0x13 }
+    alert_rule_test:
+      - eval_time: 4m
+        alertname: ShoalFloatingIpFailing
+        exp_alerts:
+          - exp_labels: { job: shoal, instance: a, severity: warning }
+            exp_annotations: { summary: "a has failed to add or remove a floating address, so clients may wait out their time-outs." }
+      - { eval_time: 12m, alertname: ShoalFloatingIpFailing }

@@ -115,6 +115,12 @@ groups:
         annotations:
           summary: "No majority of the voters' clocks agree on the date, so retention by time runs late."
 
+      - alert: ShoalFloatingIpFailing
+        expr: increase(shoal_floating_ip_failures_total[5m]) > 0
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} has failed to add or remove a floating address, so clients may wait out their time-outs."
+
       - alert: ShoalControllerFlapping
         expr: max by (job) (changes(shoal_cluster_term[30m])) > 5
         for: 5m
