@@ -128,7 +128,7 @@ fn so_is_the_controller_of_three_brokers() {
 fn a_useless_controller_is_replaced_however_far_apart_its_witnesses_find_it_so() {
     for later_ms in (0..500).step_by(25) {
         script(Setup::of(3), async move |sim| {
-            let (_, mut producer) = written(&sim, "t", &sim.brokers()).await;
+            let (_, mut producer) = written(sim, "t", &sim.brokers()).await;
             let controller = sim.controller().unwrap();
             let witness = sim.brokers().into_iter().find(|&broker| broker != controller).unwrap();
             sim.delay_jobs(controller, JobKind::Journal, HANG);
@@ -137,7 +137,7 @@ fn a_useless_controller_is_replaced_however_far_apart_its_witnesses_find_it_so()
             let _writer = sim.spawn(async move |_| producer.flush().await);
             sim.sleep(secs(4)).await;
             sim.delay_jobs(witness, JobKind::Journal, Duration::ZERO);
-            sim.expect(secs(6), "it is demoted", || duty(&sim, controller).is_demoted()).await;
+            sim.expect(secs(6), "it is demoted", || duty(sim, controller).is_demoted()).await;
         });
     }
 }
