@@ -24,6 +24,7 @@ mod clocks;
 mod gossip;
 mod hints;
 mod jury;
+mod machines;
 mod membership;
 mod message;
 mod rack;

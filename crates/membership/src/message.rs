@@ -104,6 +104,8 @@ pub enum Grade {
     Gone,
     /// Another process answers in its place, and has had time to register.
     Replaced,
+    /// Not even its machine's kernel has answered for the short wait.
+    Dark,
     /// It has not answered for the long wait.
     Silent,
     /// It has said for the long wait that its data thread is stuck.

@@ -10,11 +10,8 @@ use shoal_base::{BrokerId, Moment};
 
 use crate::message::RackGrade;
 use crate::round_trip::RoundTrip;
-use crate::timing::{BEAT, is_due, ms};
+use crate::timing::{BEAT, KNOCKS_TO_BE_SURE, is_due, ms};
 use crate::watch::Watch;
-
-/// Fewer ignored knocks than this could be packet loss in front of a stalled rack.
-const KNOCKS_TO_BE_SURE: u32 = 6;
 
 #[derive(Default)]
 pub struct Rack {

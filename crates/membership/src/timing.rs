@@ -1,4 +1,4 @@
-//! The waits that more than one part must agree on. The rack's wait is a cluster setting.
+//! The waits that more than one part must agree on. The short waits for a rack and for a machine are cluster settings.
 
 use std::time::Duration;
 
@@ -13,6 +13,9 @@ pub const BEAT: Duration = ms(20);
 
 /// A stall must clearly outlast 2 s before it costs a broker its leadership.
 pub const LONG_WAIT: Duration = ms(3000);
+
+/// Fewer ignored knocks than this could be packet loss in front of a stalled process.
+pub const KNOCKS_TO_BE_SURE: u32 = 6;
 
 /// Work that has been late for this long is worth the witnesses' attention.
 pub const STALL_OF_NOTE: Duration = ms(500);

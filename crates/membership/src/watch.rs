@@ -3,6 +3,7 @@
 //! Silence counts from a question that got no answer, never from the last answer: a broker that nobody
 //! asked owes nothing.
 
+use std::net::IpAddr;
 use std::time::Duration;
 
 use shoal_base::{Incarnation, Moment, Sender, Stall, Work, mark};
@@ -97,6 +98,10 @@ impl Watch {
             relapses: 0,
             condemned: None,
         }
+    }
+
+    pub fn machine(&self) -> IpAddr {
+        self.broker.address.ip()
     }
 
     pub fn is_live(&self) -> bool {
@@ -274,6 +279,12 @@ impl Watch {
 
     pub fn is_knocked_at(&self) -> bool {
         self.is_live() && self.doubt.as_ref().is_some_and(|doubt| doubt.knocked.is_some())
+    }
+
+    /// Whether its kernel has accepted a knock since the broker last answered. The knocks that it ignores after
+    /// that may only have found the accept queue of a stalled process full.
+    pub fn has_accepted_a_knock(&self) -> bool {
+        self.doubt.as_ref().is_some_and(|doubt| doubt.accepted > 0)
     }
 
     /// For how long its kernel has ignored our knocks, and how many.

@@ -15,10 +15,18 @@ const NINE: Layout = Layout::of(9, 3);
 const NOBODY: [usize; 0] = [];
 
 fn worlds(layout: Layout, seeds: u64) -> impl Iterator<Item = World<Graded>> {
+    worlds_with(Settings::default(), layout, seeds)
+}
+
+fn worlds_with(settings: Settings, layout: Layout, seeds: u64) -> impl Iterator<Item = World<Graded>> {
     (0..seeds).map(move |seed| {
         println!("seed {seed}");
-        Graded::world(layout, Settings::default(), seed)
+        Graded::world(layout, settings.clone(), seed)
     })
+}
+
+fn without_machine_shortcut() -> Settings {
+    Settings { machine_shortcut: false, ..Settings::default() }
 }
 
 /// They are condemned within these many milliseconds, and nobody else is, then or later.
@@ -119,7 +127,7 @@ fn the_rack_shortcut_needs_the_setting_several_machines_and_two_other_racks() {
     for (layout, settings, rack) in [
         (NINE, off, 1),
         (Layout { one_machine: true, ..NINE }, Settings::default(), 1),
-        (Layout::of(3, 3), Settings::default(), 1),
+        (Layout::of(3, 3), without_machine_shortcut(), 1),
         (Layout::of(8, 2), Settings::default(), 1),
     ] {
         let mut world = Graded::world(layout, settings, 0);
@@ -153,11 +161,62 @@ fn anything_less_certain_is_fenced_after_the_long_wait() {
         [(NINE, [0, 1, 8]), (Layout::of(3, 1), [0, 1, 2]), (Layout::of(300, 3), [0, 1, 200])]
     {
         for (fault, victim) in faults.iter().flat_map(|fault| victims.map(|victim| (fault, victim))) {
-            for mut world in worlds(layout, 2) {
+            for mut world in worlds_with(without_machine_shortcut(), layout, 2) {
                 fault(&mut world, victim);
                 expect_fence(&mut world, &[victim], 2900..5500);
             }
         }
+    }
+}
+
+#[test]
+fn a_stalled_process_or_disk_gets_the_long_wait_whatever_the_settings() {
+    for victim in [0, 1, 8] {
+        for mut world in worlds(NINE, 2) {
+            world.pause(&[victim], ms(60_000));
+            expect_fence(&mut world, &[victim], 2900..5500);
+        }
+        for mut world in worlds(NINE, 2) {
+            world.detector.brokers[victim].disk_hung = Some((world.now, ms(60_000)));
+            expect_fence(&mut world, &[victim], 2900..5500);
+        }
+    }
+}
+
+#[test]
+fn one_or_two_silent_machines_get_the_short_wait() {
+    for (layout, victims) in [(NINE, &[0][..]), (NINE, &[8]), (NINE, &[1, 8]), (Layout::of(3, 3), &[0])] {
+        for mut world in worlds(layout, 10) {
+            world.cut_power(victims);
+            expect_fence(&mut world, victims, 390..550);
+        }
+    }
+}
+
+#[test]
+fn three_silent_machines_at_once_get_the_long_wait() {
+    for mut world in worlds(NINE, 10) {
+        world.cut_power(&[4, 6, 8]);
+        expect_fence(&mut world, &[4, 6, 8], 2900..4000);
+    }
+}
+
+/// As when a host freezes one virtual machine after another, or the same one again and again.
+#[test]
+fn freezes_that_go_round_the_cluster_fence_two_machines_a_minute_and_none_twice() {
+    for mut world in worlds(NINE, 5) {
+        let began = world.now;
+        for victim in (0..9).cycle().take(60) {
+            world.isolate(&[victim]);
+            world.run(ms(2000));
+            world.heal();
+            world.run(ms(3000));
+        }
+        let fenced: Vec<_> =
+            world.verdicts.iter().flat_map(|(at, dead)| dead.iter().map(move |it| (*at, it))).collect();
+        assert!(fenced.len() >= 2 && fenced[0].0 - began < ms(1000), "{fenced:?}");
+        assert!(fenced.windows(3).all(|three| three[2].0 - three[0].0 >= ms(60_000)), "{fenced:?}");
+        assert_eq!(fenced.len(), world.condemned().len(), "{fenced:?}");
     }
 }
 

@@ -22,8 +22,8 @@ fn main() {
     let (layout, seeds) = (Layout::of(argument(1, 9), 3), argument(2, 100) as u64);
     println!(
         "| detector | crash | rack | one machine | 2 s stall | 2 s rack stall | loss, jitter | starved \
-         | 100 ms blip | 150 ms | 300 ms | 1 s |\n|{}",
-        "---|".repeat(12)
+         | 100 ms blip | 150 ms | 300 ms | 1 s | machine, 300 ms blip | 600 ms | 2 s |\n|{}",
+        "---|".repeat(15)
     );
     thread::scope(|scope| {
         let mut rows = Vec::new();
@@ -38,12 +38,19 @@ fn main() {
             let world = move |seed| Heartbeats::world(layout, ms(timeout), seed);
             rows.push((format!("heartbeat, time-out {timeout}"), scope.spawn(move || row(seeds, world))));
         }
-        for wait in [None, Some(500), Some(200), Some(150), Some(100)] {
-            let name =
-                wait.map_or("graded, no shortcut".to_owned(), |wait| format!("graded, rack wait {wait}"));
+        let rack_waits = [None, Some(500), Some(200), Some(150), Some(100)].map(|wait| (wait, None));
+        let machine_waits = [1000, 400, 200, 100].map(|wait| (Some(200), Some(wait)));
+        for (wait, machine_wait) in rack_waits.into_iter().chain(machine_waits) {
+            let name = match (wait, machine_wait) {
+                (_, Some(wait)) => format!("graded, machine wait {wait}"),
+                (Some(wait), None) => format!("graded, rack wait {wait}"),
+                (None, None) => "graded, no shortcut".to_owned(),
+            };
             let settings = move || Settings {
                 rack_shortcut: wait.is_some(),
                 rack_silence: ms(wait.unwrap_or_default()),
+                machine_shortcut: machine_wait.is_some(),
+                machine_silence: ms(machine_wait.unwrap_or_default()),
                 ..Settings::default()
             };
             rows.push((
@@ -99,9 +106,11 @@ fn row<D: Detector>(seeds: u64, world: impl Fn(u64) -> World<D>) -> Vec<String> 
             world.run(ms(48_000));
         })
     }));
-    cells.extend([100, 150, 300, 1000].map(|blip| {
+    let of_rack = [100, 150, 300, 1000].map(|blip| (&rack[..], blip));
+    let of_machine = [300, 600, 2000].map(|blip| (&broker[..], blip));
+    cells.extend(of_rack.into_iter().chain(of_machine).map(|(victims, blip)| {
         false_verdicts(&|world| {
-            world.isolate(&rack);
+            world.isolate(victims);
             world.run(ms(blip));
             world.heal();
         })

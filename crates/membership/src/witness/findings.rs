@@ -1,10 +1,10 @@
 //! What a witness concludes, in rising order of proof: a report for the other voters, a lost voter for
 //! the election, and at the controller a verdict.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use shoal_base::{BrokerId, Incarnation, Moment};
+use shoal_base::{BrokerId, Incarnation, Moment, mark};
 
 use super::{Witness, rack_of};
 use crate::Output;
@@ -41,10 +41,21 @@ impl Witness {
         let is_starting = self.sighted_for < TIME_TO_START;
         let may_judge = |watch: &&Watch| watch.is_live() && !(is_starting && watch.answered().is_none());
         let round_trip = self.longest_round_trip();
-        let brokers = self.watches.values().filter(may_judge);
-        let brokers = brokers.filter_map(|watch| Some((watch.ordinal, watch.grade(now, round_trip)?)));
-
         let settings = self.image.settings();
+        let dark_machines = match settings.machine_shortcut {
+            true => {
+                let wait = settings.machine_silence + round_trip;
+                self.machines.dark(now, wait, self.me.address.ip(), &self.watches)
+            }
+            false => BTreeSet::new(),
+        };
+        let grade = |watch: &Watch| match watch.grade(now, round_trip) {
+            None | Some(Grade::Doubted) if dark_machines.contains(&watch.machine()) => Some(Grade::Dark),
+            grade => grade,
+        };
+        let brokers = self.watches.values().filter(may_judge);
+        let brokers = brokers.filter_map(|watch| Some((watch.ordinal, grade(watch)?)));
+
         let wait = settings.rack_silence;
         let racks = self.racks.values().filter(|_| settings.rack_shortcut);
         let racks = racks.filter(|rack| rack.members.iter().any(|id| may_judge(&&self.watches[id])));
@@ -177,11 +188,13 @@ impl Witness {
                 // Nobody could register while there was no controller.
                 Some(Grade::Replaced) if now - self.controller_since < TIME_TO_REGISTER => continue,
                 Some(Grade::Replaced) => "restarted, and has not registered",
+                Some(Grade::Dark) => "its machine has fallen silent, even to TCP",
                 Some(Grade::Silent) => "no answer for 3 s",
                 Some(Grade::Hung) => "its data thread has been stuck for 3 s",
                 Some(Grade::Well | Grade::Stalled | Grade::Doubted) | None => continue,
             };
             if jury.condemns_broker(watch.ordinal) {
+                mark!("membership: a machine gets the short wait", if self.report.grade(watch.ordinal) == Some(Grade::Dark));
                 dead.push((watch.broker.id, watch.broker.incarnation));
                 if !evidence.iter().any(|(given, _)| given == reason) {
                     evidence.push((reason.to_owned(), jury.witnesses_against(watch.ordinal)));

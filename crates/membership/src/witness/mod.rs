@@ -11,9 +11,10 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use shoal_base::{BrokerId, Moment, Sender, Stall};
-use shoal_metadata::Image;
+use shoal_metadata::{Duty, Image};
 
 use crate::jury::Testimony;
+use crate::machines::Machines;
 use crate::message::{Body, Grade, Outbox, Reading, Report};
 use crate::rack::Rack;
 use crate::timing::{BEAT, ms};
@@ -37,6 +38,7 @@ pub struct Witness {
     /// Every registered broker but us.
     watches: BTreeMap<BrokerId, Watch>,
     racks: BTreeMap<String, Rack>,
+    machines: Machines,
     testimony: Testimony,
     report: Report,
     /// Each other voter's last ping, for our reports to echo.
@@ -64,6 +66,7 @@ impl Witness {
             controller_since: now,
             watches: BTreeMap::new(),
             racks: BTreeMap::new(),
+            machines: Machines::default(),
             testimony: Testimony::default(),
             report: Report::default(),
             echoes: BTreeMap::new(),
@@ -102,6 +105,9 @@ impl Witness {
         self.racks.values_mut().for_each(|rack| rack.members.clear());
         for broker in image.brokers().filter(|broker| broker.id() != self.me.id) {
             let watch = self.watches.entry(broker.id()).or_insert_with(|| Watch::new(broker));
+            if watch.is_live() && broker.duty == Duty::Fenced {
+                self.machines.handle_fenced(now, watch.machine());
+            }
             watch.set_duty(now, broker.duty);
             watch.is_voter = voters.contains(&broker.id());
             if broker.is_live() {
@@ -113,7 +119,7 @@ impl Witness {
         self.racks.retain(|_, rack| !rack.members.is_empty());
         let my_rack = rack_of(image, self.me.id);
         for (name, rack) in &mut self.racks {
-            let machine = |id| self.watches[id].broker.address.ip();
+            let machine = |id| self.watches[id].machine();
             let has_several_machines = rack.members.iter().any(|id| machine(id) != machine(&rack.members[0]));
             rack.can_go_dark = has_several_machines && name != my_rack;
         }
@@ -188,6 +194,7 @@ impl Witness {
             self.next_beat = now + BEAT;
             self.ask_sentinels(now);
         }
+        self.machines.review(now, &mut self.watches);
         self.probe(now, outbox);
         self.testify(now, outbox);
         self.announce_lost_voters(now, outbox);
