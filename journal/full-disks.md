@@ -71,7 +71,8 @@ They were killed and restarted twice, with the disks filled again each time.
   full disk a checkpoint follows in the same job. A second test now stops the disk at every call.
 - **That deleting a topic always frees its room.** The write-ahead log's two files never shrank, and after a restart they can be all that
   holds a topic's newest records: a start removes the segments that no checkpoint names, and another program may take that room before they
-  are written again. A fault test on a busy machine left one broker full for good. On a full disk each checkpoint now cuts the file that it frees.
+  are written again. A fault test on a busy machine left one broker full for good. After a deletion on a full disk,
+  each checkpoint now cuts the file that it frees. Our first repair did so on any full disk, which handed the room to whatever had filled it.
 
 ## Limits
 

@@ -144,6 +144,8 @@ impl Store {
         if self.should_shrink_journal() {
             let (name, size) = self.journal.shrink_other_file();
             self.background.shrink_with_checkpoint(name, size);
+        } else {
+            self.room.has_deleted = false;
         }
     }
 }

@@ -302,6 +302,7 @@ impl Store {
         self.tails.unflushed += log.tail.weight();
         self.producers.used += log.producer_bytes();
         self.keep_producer_budgets(id);
+        self.room.has_deleted |= matches!(change, Change::RaiseStart(_) | Change::Remove);
         match change {
             Change::Append { .. }
             | Change::Stamp(_)

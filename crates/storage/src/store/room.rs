@@ -25,13 +25,15 @@ pub(super) struct Room {
     /// The most that the reserve has been asked to hold.
     asked_bytes: u64,
     pub measure_at: Option<Moment>,
+    /// Whether records were deleted that the journal's files may still hold.
+    pub has_deleted: bool,
 }
 
 impl Room {
     pub fn of(disk: &dyn Disk) -> io::Result<Self> {
         let reserved_bytes = disk.open_existing(Reserve::FILE).and_then(|file| file.size()).unwrap_or(0);
         let (reserve, free_bytes) = (Reserve::default(), disk.free_bytes()?);
-        Ok(Self { reserve, reserved_bytes, free_bytes, asked_bytes: 0, measure_at: None })
+        Ok(Self { reserve, reserved_bytes, free_bytes, asked_bytes: 0, measure_at: None, has_deleted: false })
     }
 
     pub fn note_free_bytes(&mut self, measured: Option<u64>) {
@@ -68,9 +70,10 @@ impl Store {
     }
 
     /// The journal's files are kept at their largest size, since overwriting is cheap. But they may be all
-    /// that holds a deleted log's records, so on a full disk each checkpoint cuts the one that it frees.
+    /// that holds a deleted log's records, so after a deletion on a full disk each checkpoint cuts the one that
+    /// it frees. Giving that room back any sooner would only hand it to whatever has filled the disk.
     pub(super) fn should_shrink_journal(&self) -> bool {
-        self.journal.has_room_to_spare() && self.is_full()
+        self.room.has_deleted && self.journal.has_room_to_spare() && self.is_full()
     }
 
     /// Returns the size that the reserve should have, and whether that is worth a round of its own. It grows
