@@ -34,6 +34,7 @@ what was measured and what is only reasoning. Read [the design](../docs/design.m
 ## The path of a failure
 
 - [failure-detection](failure-detection.md): grading the evidence, where others have one time-out.
+- [one-silent-machine](one-silent-machine.md): a short wait for a machine whose kernel answers nobody, and its bound.
 - [useless-brokers](useless-brokers.md): one rule for work that hangs or crawls, and demotion instead of a fence.
 - [swim-library](swim-library.md): which gossip library, and what is left to it.
 - [raft-library](raft-library.md): raft-rs, with our own time and counting.

@@ -1,0 +1,62 @@
+# A short wait for one silent machine
+
+## The problem
+
+One machine that loses its power or its network is the commonest failure, and it was our slowest. A dead process is fenced at
+once and a dark rack after 200 ms, but a single dark machine got the 3 s that a stall gets. In the yardstick's `machine-loss`
+the fence took 3.1 s, and the longest write waited 4.5 s.
+
+We had kept the long wait because one machine's silence has innocent causes that a whole rack's does not. A host can freeze a
+virtual machine for a second, to migrate it or because it is overloaded. The kernel then answers no knock, exactly as if the power
+had gone.
+
+## What a wrong verdict costs
+
+It loses nothing. The machine's leaders move, its copies leave the in-sync sets, and both come back once it has been well for a
+while. While it is frozen, writers are better off for the fence than without it. What it costs is churn: two moves for each
+leadership, a catch-up for each copy, and some seconds with two copies instead of three. So one wrong verdict is cheap, and a
+stream of them is not. The design is therefore mostly about the bound.
+
+## The rule
+
+A machine is *dark* to a witness when every broker on it has left pings and at least six knocks unanswered for
+`machine.silence.ms`, plus the measured round trip. The verdict needs what every other does: a majority of the witnesses, and no
+word against. Three things withhold the short wait, and the long one then applies as before:
+
+- **Its kernel has accepted a knock during this silence.** That is a stalled process, and any knocks that go unanswered later may
+  only have found its accept queue full.
+- **More than two machines** are quiet now or have had the short wait in the last minute. Three at once are more likely a fault of
+  the network than three losses of power, and a rack has its own rule.
+- **The same machine has had it in the last ten minutes.**
+
+Each witness keeps this count for itself, from the fences that it sees in the metadata. So it survives a change of controller, and
+needs no record.
+
+| Other bounds, by reasoning | Why not |
+|---|---|
+| A limit on the share of brokers that is fenced | A frozen machine returns within seconds and frees its place, so freezes could go round the cluster for ever. |
+| One machine a minute | Two machines often share a power strip or a host. |
+| A budget in the controller's memory | The silent machine may be the controller. |
+
+## The wait
+
+These are simulated times, from the world of [failure-detection](failure-detection.md), with nine brokers and 40 seeds a cell:
+
+    cargo run --release -p shoal-membership --example detectors 9 40
+
+| Wait | Fenced after, median / worst ms | 2 s stall | Loss, jitter | Starved | Frozen for 300 ms | 600 ms | 2 s |
+|---|--:|--:|--:|--:|--:|--:|--:|
+| none | 3,061 / 3,077 | 0% | 0% | 0% | 0% | 0% | 0% |
+| 1,000 ms | 1,061 / 1,079 | 0% | 0% | 0% | 0% | 0% | 100% |
+| **400 ms** | 451 / 465 | 0% | 0% | 0% | 0% | 100% | 100% |
+| 200 ms | 251 / 265 | 0% | 0% | 0% | 100% | 100% | 100% |
+| 100 ms | 205 / 219 | 0% | 0% | 0% | 100% | 100% | 100% |
+
+The percentages are the trials in which a living machine was fenced. A client with a time-out of 1 s gains nothing from a fence
+that comes much before that time-out, and loses a second round if the fence comes after it. In a large cluster the witnesses first
+need a hint, which takes 150 ms more. So 400 ms is about the longest wait that costs such a client nothing.
+
+## Not yet measured
+
+The default is on, by the reasoning above. How often real virtual machines under load are silent for that long has not been
+measured yet, and may change it.
