@@ -20,7 +20,7 @@ pub fn settle(
 ) -> Result<(), Failure> {
     let objection = match config.log_append_time {
         true => None,
-        false => objection(timestamps, config, timekeeper.possible_ms(now)),
+        false => objection(with_base(timestamps, batch), config, timekeeper.possible_ms(now)),
     };
     // A machine that has just booted is the likeliest to have a wrong clock, and the others' word is on its way.
     if timekeeper.is_pending() && (config.log_append_time || objection.is_some()) {
@@ -32,6 +32,13 @@ pub fn settle(
     objection.map_or(Ok(()), |message| Err(Failure::new(ErrorCode::InvalidTimestamp, message)))
 }
 
+/// The header's base timestamp need not be any record's. But a log takes it for the latest that an evicted producer
+/// can retry, and refuses earlier batches that may be retries. So it may be no further ahead than a record's.
+fn with_base(timestamps: RangeInclusive<i64>, batch: &NewBatch) -> RangeInclusive<i64> {
+    let (earliest, latest) = timestamps.into_inner();
+    earliest..=latest.max(batch.header().base_timestamp())
+}
+
 /// A batch is refused only if it is out of bounds by every date that is `possible`, so that one wrong clock,
 /// even our own, refuses no good timestamp.
 fn objection(
@@ -39,9 +46,6 @@ fn objection(
     config: &TopicConfig,
     possible: RangeInclusive<i64>,
 ) -> Option<String> {
-    if timestamps.is_empty() {
-        return None;
-    }
     let exceeds = |by_ms: i64, limit: Duration| u128::try_from(by_ms).is_ok_and(|ms| ms > limit.as_millis());
     let (earliest, latest) = timestamps.into_inner();
     let (behind_ms, ahead_ms) =

@@ -1,4 +1,4 @@
-use shoal_base::Sequence;
+use shoal_base::{NewBatch, Sequence};
 use shoal_metadata::{Record, Registration};
 use shoal_records::Codec;
 use shoal_wire::ErrorCode;
@@ -171,4 +171,16 @@ fn every_timestamp_of_a_batch_must_lie_within_the_topics_limits() {
 
     cluster.configure("message.timestamp.type", "LogAppendTime");
     assert!(is_taken(&mut cluster, &[now + 2 * HOUR]));
+}
+
+/// Once its producer was evicted, such a batch would have newcomers refused until that time.
+#[test]
+fn a_base_timestamp_beyond_the_limit_is_refused_although_no_record_has_it() {
+    let mut cluster = Cluster::new(1);
+    let limit = cluster.now.unix_ms + 3_600_000;
+    let a_millisecond_before_the_base = [12, 0, 1, 0, 1, 1, 0];
+    for (base, code) in [(limit, 0), (limit + 1, ErrorCode::InvalidTimestamp.code())] {
+        let batch = NewBatch::wrap(&a_millisecond_before_the_base, 1, base, None);
+        assert_eq!(cluster.write(0, &batch).error_code, code);
+    }
 }
