@@ -76,6 +76,8 @@ pub struct RaftMessage {
     pub to: Option<Incarnation>,
     /// The sender's synced log holds the committed registration of its present run.
     pub trusted: bool,
+    /// The sender began with an empty disk, and has not registered since.
+    pub blank: bool,
     /// The sender would lead if asked.
     pub willing: bool,
     pub term: u64,

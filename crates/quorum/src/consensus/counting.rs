@@ -6,6 +6,9 @@
 //!
 //! Anchors get the same overlap from a bare majority. Every quorum must include some of them, so a set that
 //! has them all shares with every other quorum either two voters, or one that has not restarted.
+//!
+//! All of this allows for one forgetful disk. A voter whose disk was empty knows that it has forgotten, so an
+//! election need not rest on that allowance twice: it counts at most one such voter, unless every voter agrees.
 
 use shoal_base::BrokerId;
 use smallvec::SmallVec;
@@ -36,6 +39,23 @@ pub fn is_enough(
         Anchors::Required(_) => is_ordinary && has_required,
         Anchors::Sufficient(_) => has_all || (is_ordinary && has_required),
     }
+}
+
+#[derive(Clone, Copy)]
+pub struct Vote {
+    pub from: BrokerId,
+    pub trusted: bool,
+    pub blank: bool,
+}
+
+/// However many disks were empty, the winner holds every committed entry that a voter with its own disk holds.
+pub fn can_elect(voters: usize, anchors: &Anchors, votes: &[Vote]) -> bool {
+    let is_unanimous = votes.len() == voters;
+    // If `spared` is not blank, no blank vote counts.
+    votes.iter().any(|spared| {
+        let counted = votes.iter().filter(|vote| is_unanimous || !vote.blank || vote.from == spared.from);
+        is_enough(voters, anchors, counted.map(|vote| (vote.from, vote.trusted)))
+    })
 }
 
 fn is_enough_without_anchors(voters: usize, trusted: impl Iterator<Item = bool>) -> bool {
@@ -82,6 +102,18 @@ mod tests {
         assert!(suffice(1, none, "a"));
         let held = [('A', 9, true), ('B', 9, true), ('C', 9, false), ('D', 7, false), ('E', 2, true)];
         assert_eq!(held_by_enough(none, &held.map(|(voter, index, trusted)| (id(voter), index, trusted))), 7);
+    }
+
+    #[test]
+    fn a_second_blank_vote_counts_only_if_every_voter_agrees() {
+        let elect = |anchors: &Anchors, agreeing: &str, blank: &str| {
+            let vote = |it| Vote { from: id(it), trusted: it.is_uppercase(), blank: blank.contains(it) };
+            can_elect(5, anchors, &Vec::from_iter(agreeing.chars().map(vote)))
+        };
+        let (none, anchors) = (&Anchors::None, &Anchors::Sufficient(ids("ABC")));
+        assert!(elect(none, "abcd", "a") && !elect(none, "abcd", "ab") && !elect(none, "abCD", "ab"));
+        assert!(elect(none, "abcde", "abcd") && elect(none, "CDE", ""));
+        assert!(elect(anchors, "abc", "a") && elect(anchors, "dabc", "da") && !elect(anchors, "abc", "ab"));
     }
 
     #[test]

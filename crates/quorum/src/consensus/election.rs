@@ -18,7 +18,7 @@ use rand::{RngExt, SeedableRng};
 use shoal_base::{BrokerId, Incarnation, Moment, Sender};
 
 use super::Consensus;
-use super::counting::is_enough;
+use super::counting::{Vote, can_elect, is_enough};
 use super::translate::raft_id;
 use crate::listed;
 use crate::log::Position;
@@ -53,8 +53,8 @@ pub struct Election {
     /// Somebody's ballot is under way, and we do not disturb it.
     quiet_until: Moment,
     terms_without_leader: u32,
-    /// Those who voted for us in the ballot under way, and whether each was trusted when it did.
-    votes: BTreeMap<BrokerId, bool>,
+    /// Those who voted for us in the ballot under way, each as it stood when it did.
+    votes: BTreeMap<BrokerId, Vote>,
     /// The run that got our vote in this term. If we have restarted since, we no longer know.
     voted_for: Option<Incarnation>,
     /// The leader has asked us to succeed it.
@@ -217,9 +217,10 @@ impl Consensus {
         }
     }
 
-    pub(super) fn count_vote(&mut self, from: BrokerId, term: u64, trial: bool, trusted: bool) {
+    pub(super) fn count_vote(&mut self, term: u64, trial: bool, vote: Vote) {
         if self.ballot() == Some((term, trial)) {
-            self.election.votes.insert(from, trusted && self.on_probation != Some(from));
+            let trusted = vote.trusted && self.on_probation != Some(vote.from);
+            self.election.votes.insert(vote.from, Vote { trusted, ..vote });
         }
     }
 
@@ -257,13 +258,21 @@ impl Consensus {
     /// raft-rs would win on a bare majority, so it is shown the votes only once they are enough.
     fn close_ballot(&mut self, now: Moment) {
         let Some((term, trial)) = self.ballot() else { return };
-        let votes = self.election.votes.iter().map(|(id, trusted)| (*id, *trusted));
-        let votes = votes.chain([(self.me.id, self.trusts(self.me.id))]);
-        if is_enough(self.voters.len(), &self.anchors, votes) && (trial || self.writer.is_clean()) {
+        let votes = Vec::from_iter(self.election.votes.values().copied().chain([self.vote_of(self.me.id)]));
+        if can_elect(self.voters.len(), &self.anchors, &votes) && (trial || self.writer.is_clean()) {
             for voter in mem::take(&mut self.election.votes).into_keys() {
                 self.step(now, voter, term, &Rpc::Vote { trial, granted: true });
             }
         }
+    }
+
+    /// What a vote of this voter would be worth now.
+    fn vote_of(&self, from: BrokerId) -> Vote {
+        let blank = match from == self.me.id {
+            true => self.is_blank(),
+            false => self.peers.get(&from).is_some_and(|peer| peer.blank),
+        };
+        Vote { from, trusted: self.trusts(from), blank }
     }
 
     /// Why this voter sees no election succeed.
@@ -274,10 +283,14 @@ impl Consensus {
         let (near, missing): (Vec<_>, Vec<_>) = self.voters.iter().copied().partition(is_near);
         let are_enough =
             |anchors| is_enough(self.voters.len(), anchors, near.iter().map(|id| (*id, self.trusts(*id))));
-        if are_enough(&self.anchors) {
+        let votes = Vec::from_iter(near.iter().map(|id| self.vote_of(*id)));
+        if can_elect(self.voters.len(), &self.anchors, &votes) {
             return format!("the voters (brokers {}) to elect a controller", listed(&self.voters));
         }
-        let why = if are_enough(&Anchors::None) {
+        let why = if are_enough(&self.anchors) {
+            let blank = listed(votes.iter().filter(|vote| vote.blank).map(|vote| vote.from));
+            format!("some that answer ({blank}) came back with empty metadata folders")
+        } else if are_enough(&Anchors::None) {
             let anchors = listed(self.anchors.ids());
             format!("the quorum has rested on voters {anchors} since the others went down")
         } else if near.len() > self.voters.len() / 2 {

@@ -103,6 +103,10 @@ impl Consensus {
             self.drive(now, |_| {});
         }
         if self.is_voter() && state.image.is_current(self.me.id, self.me.incarnation) {
+            if self.is_blank() {
+                // The disk must stop saying so before we are trusted.
+                self.writer.note_change(None);
+            }
             self.registered.get_or_insert((state.index(), self.writer.ticket()));
         }
     }

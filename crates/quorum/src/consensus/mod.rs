@@ -23,6 +23,7 @@ use std::time::Duration;
 use raft::{Raft, StateRole};
 use shoal_base::{BrokerId, Moment, Sender, Threshold, earliest, threshold};
 
+use self::counting::Vote;
 use self::election::Election;
 use self::leading::Leadership;
 use self::translate::{broker_id, from_raft, raft_id, to_raft};
@@ -51,6 +52,8 @@ pub struct Consensus {
     leaders_commit: u64,
     /// An index from which our log holds our committed registration, and the write that makes it durable.
     registered: Option<(u64, Ticket)>,
+    /// Whether this run began with no log, or with one that a blank run had left.
+    began_blank: bool,
     aside: bool,
     election: Election,
     leadership: Option<Leadership>,
@@ -64,6 +67,7 @@ struct Peer {
     sender: Sender,
     heard: Moment,
     trusted: bool,
+    blank: bool,
     willing: bool,
 }
 
@@ -80,6 +84,7 @@ impl Consensus {
             committed: promise.committed,
             leaders_commit: 0,
             registered: None,
+            began_blank: promise.blank || state.index() == 0,
             aside: false,
             election: Election::new(seed, now),
             leadership: None,
@@ -127,12 +132,19 @@ impl Consensus {
         }
     }
 
+    /// Whether our log says nothing of what this voter once acknowledged. Our registration ends that, since it
+    /// comes after all that was committed before this run.
+    fn is_blank(&self) -> bool {
+        self.began_blank && self.registered.is_none()
+    }
+
     fn is_willing(&self, now: Moment) -> bool {
         !self.aside && !self.writer.is_stuck(now)
     }
 
     fn promise(&self) -> Promise {
-        Promise { term: self.raft.term, vote: broker_id(self.raft.vote), committed: self.committed }
+        let (term, vote) = (self.raft.term, broker_id(self.raft.vote));
+        Promise { term, vote, blank: self.is_blank(), committed: self.committed }
     }
 
     pub fn enter_term(&mut self, now: Moment, term: u64) {
@@ -154,7 +166,8 @@ impl Consensus {
             Some(peer) if peer.sender.address != from.address && now - peer.heard < LATELY => return,
             _ => {}
         }
-        self.peers.insert(from.id, Peer { sender: from, heard: now, trusted: false, willing: false });
+        let peer = Peer { sender: from, heard: now, trusted: false, blank: false, willing: false };
+        self.peers.insert(from.id, peer);
         if self.leadership.is_some() {
             self.probe_afresh(now, from.id);
         } else {
@@ -164,11 +177,12 @@ impl Consensus {
 
     /// Call `hear` first. Returns false if the sender is mistaken about who we are, and should be told.
     pub fn handle(&mut self, now: Moment, from: Sender, message: RaftMessage) -> bool {
-        let RaftMessage { to, trusted, willing, term, rpc } = message;
+        let RaftMessage { to, trusted, blank, willing, term, rpc } = message;
         let for_this_run = to == Some(self.me.incarnation) || matches!(rpc, Rpc::AskVote { .. });
         let peer = self.peers.get_mut(&from.id);
         let Some(peer) = peer.filter(|peer| for_this_run && peer.sender == from) else { return false };
         peer.trusted |= trusted;
+        peer.blank = blank;
         peer.willing = willing;
 
         let (current, end) = (term == self.raft.term, self.log().end().index);
@@ -177,7 +191,9 @@ impl Consensus {
                 self.consider_trial(now, from.id, term, log_end, trusted)
             }
             Rpc::AskVote { trial: false, log_end } => self.consider_vote(now, from, term, log_end),
-            Rpc::Vote { trial, granted: true } => self.count_vote(from.id, term, trial, trusted),
+            Rpc::Vote { trial, granted: true } => {
+                self.count_vote(term, trial, Vote { from: from.id, trusted, blank })
+            }
             Rpc::StandNow if current => self.election.invited = true,
             // A refusal tells us no more than its news did.
             Rpc::Vote { .. } | Rpc::StandNow => {}
@@ -295,6 +311,7 @@ impl Consensus {
         let ours = RaftMessage {
             to: self.peers.get(&to).map(|peer| peer.sender.incarnation),
             trusted: self.is_trusted(),
+            blank: self.is_blank(),
             willing: self.is_willing(now),
             term: message.term,
             rpc,

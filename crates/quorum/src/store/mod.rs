@@ -35,6 +35,8 @@ pub struct Identity {
 pub struct Promise {
     pub term: u64,
     pub vote: Option<BrokerId>,
+    /// The log was copied from peers onto an empty disk, and no controller has yet brought it up to date.
+    pub blank: bool,
     pub committed: u64,
 }
 
@@ -55,6 +57,10 @@ pub struct Stored {
 impl Stored {
     pub fn at(state: State) -> Self {
         let log = Log::starting_after(Position { term: state.term, index: state.index() });
-        Self { promise: Promise { term: state.term, vote: None, committed: state.index() }, log, state }
+        Self {
+            promise: Promise { term: state.term, vote: None, blank: false, committed: state.index() },
+            log,
+            state,
+        }
     }
 }

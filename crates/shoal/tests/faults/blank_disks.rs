@@ -131,6 +131,31 @@ fn two_of_three_voters_come_back_empty_and_wait_for_the_third() {
 }
 
 #[test]
+fn two_old_and_two_empty_voters_wait_for_the_fifth() {
+    under_load(Setup::of(5), |cluster| {
+        cluster.await_voters(5);
+        cluster.run(0, "topic create earlier --partitions 1");
+        cluster.produce(0, "earlier", &values("v", 1));
+        [0, 1].into_iter().for_each(|broker| cluster.back_up(broker));
+        let written = values("v", 1000);
+        cluster.run(0, "topic create later --partitions 1");
+        cluster.produce(0, "later", &written);
+        black_out(cluster);
+
+        [0, 1].into_iter().for_each(|broker| cluster.disk(broker).restore_part("metadata"));
+        [2, 3].into_iter().for_each(|broker| cluster.disk(broker).unmount("metadata"));
+        cluster.start(&[0, 1, 2, 3]);
+        let why = "came back with empty metadata folders";
+        cluster.await_status(0, &["Failing.", "waiting for voters 4 to return", why]);
+        assert!(cluster.http(0, "/readyz").is_some_and(|(code, text)| code == 503 && text.contains(why)));
+
+        cluster.start(&[4]);
+        cluster.run(0, "status --wait 60");
+        assert_eq!(cluster.consume(0, "later").len(), written.len());
+    });
+}
+
+#[test]
 fn brokers_that_all_lack_their_metadata_found_no_new_cluster() {
     under_load(Setup::of(3), |cluster| {
         let all = cluster.everyone();

@@ -127,7 +127,7 @@ fn a_copy_that_was_rebuilt_elsewhere_is_set_aside_if_the_others_have_been_lost_s
     });
 }
 
-/// Two are rolled back and two are empty. The fifth has another history from then on, which it must give up.
+/// Three are rolled back and one is empty. The fifth has another history from then on, which it must give up.
 #[test]
 fn a_topic_that_four_of_five_voters_have_forgotten_is_set_aside() {
     without_load(5, |cluster| {
@@ -141,8 +141,8 @@ fn a_topic_that_four_of_five_voters_have_forgotten_is_set_aside() {
         let forgotten = cluster.consume(0, "t");
         cluster.cut_power(&all);
 
-        [0, 1].into_iter().for_each(|broker| cluster.disk(broker).restore_part("metadata"));
-        [2, 3].into_iter().for_each(|broker| cluster.disk(broker).unmount("metadata"));
+        [0, 1, 3].into_iter().for_each(|broker| cluster.disk(broker).restore_part("metadata"));
+        cluster.disk(2).unmount("metadata");
         cluster.start(&[0, 1, 2, 3]);
         cluster.await_status(0, &["3 loss alarms"]);
         (0..3).for_each(|broker| assert_eq!(cluster.read_set_aside(broker), forgotten));

@@ -143,3 +143,44 @@ fn a_disk_that_was_unmounted_during_an_election_keeps_what_the_winner_lacks() {
         sim.expect(FAILOVER, "C sets the record aside", || files() == 1).await;
     });
 }
+
+/// Three of five voters decide on a topic, and two of those come back empty. The other two lack it through no
+/// fault of their disks. The empty ones copy their metadata, and must not pass for sound when they restart on it.
+#[test]
+fn two_empty_voters_and_two_that_lag_wait_for_the_fifth() {
+    script(Setup::of(5), async |sim| {
+        let [fifth, empty_a, empty_b, lagging @ ..] = voters::<5>(sim).await;
+        let empty = [empty_a, empty_b];
+        lagging.iter().for_each(|&voter| sim.cut_power(voter));
+        let partition = sim.create_partition("t", &[fifth, empty_a]).await;
+        let mut producer = sim.producer(&partition).await;
+        producer.write().await;
+        blackout(sim);
+        empty.iter().for_each(|&voter| sim.wipe(voter, &[Drive::Metadata]));
+
+        lagging.iter().for_each(|&voter| sim.start(voter));
+        for _ in 0..2 {
+            for voter in empty {
+                sim.crash(voter);
+                sim.start(voter);
+            }
+            sim.expect_throughout(FOR_GOOD, "nobody is elected", || sim.controller().is_none()).await;
+            assert!(empty.iter().all(|&voter| sim.belief_of(voter).image.index > 0));
+        }
+        sim.start(fifth);
+        assert_eq!(sim.within(FAILOVER, "writes resume", producer.write()).await, 1);
+    });
+}
+
+/// One empty disk is within the promises, so it costs no more than any restart.
+#[test]
+fn one_empty_voter_and_three_that_restarted_do_not_wait_for_the_fifth() {
+    script(Setup::of(5), async |sim| {
+        let [dead, empty, holders @ ..] = voters::<5>(sim).await;
+        let (_, mut producer) = written(sim, "t", &holders).await;
+        blackout(sim);
+        sim.wipe(empty, Drive::BOTH);
+        sim.all_but(&[dead]).into_iter().for_each(|broker| sim.start(broker));
+        assert_eq!(sim.within(FAILOVER, "writes resume", producer.write()).await, 1);
+    });
+}
