@@ -37,6 +37,9 @@ const HURRY: Duration = Duration::from_millis(1000);
 const HURRIED_STAGGER: Duration = Duration::from_millis(3);
 const HURRIED_RETRY: Duration = Duration::from_millis(15);
 const MAKE_WAY: Duration = Duration::from_millis(40);
+/// In a hurry a voter grants one candidate's trial at a time. Two that stood at the same moment could otherwise
+/// both pass theirs, and split the real vote. By its end we have heard whether the first has passed.
+const BACKING: Duration = Duration::from_millis(4);
 /// A heartbeat that comes this soon after the evidence may have been sent before the leader died.
 const LAST_WORDS: Duration = Duration::from_millis(150);
 
@@ -52,6 +55,10 @@ pub struct Election {
     stand_at: Moment,
     /// Somebody's ballot is under way, and we do not disturb it.
     quiet_until: Moment,
+    /// The candidate whose trial we granted last, and until when we grant no other's.
+    backed: Option<(BrokerId, Moment)>,
+    /// The last trial that came meanwhile, and when to consider it.
+    put_off: Option<(Moment, Trial)>,
     terms_without_leader: u32,
     /// Those who voted for us in the ballot under way, each as it stood when it did.
     votes: BTreeMap<BrokerId, Vote>,
@@ -63,6 +70,14 @@ pub struct Election {
     rng: SmallRng,
 }
 
+/// A voter asks whether it would get our vote in `term`.
+pub struct Trial {
+    pub from: BrokerId,
+    pub term: u64,
+    pub log_end: Position,
+    pub trusted: bool,
+}
+
 impl Election {
     pub fn new(seed: u64, now: Moment) -> Self {
         Self {
@@ -71,6 +86,8 @@ impl Election {
             hurried_since: None,
             stand_at: now,
             quiet_until: now,
+            backed: None,
+            put_off: None,
             terms_without_leader: 0,
             votes: BTreeMap::new(),
             voted_for: None,
@@ -81,11 +98,16 @@ impl Election {
     }
 
     pub fn deadline(&self) -> Moment {
+        self.put_off.as_ref().map_or(self.may_stand_at(), |(at, _)| self.may_stand_at().min(*at))
+    }
+
+    fn may_stand_at(&self) -> Moment {
         self.stand_at.max(self.quiet_until)
     }
 
     pub fn begin_term(&mut self, now: Moment) {
         (self.leader, self.voted_for, self.invited) = (None, None, false);
+        (self.backed, self.put_off) = (None, None);
         self.votes.clear();
         self.loyal_until = now;
         self.stand_at = now;
@@ -132,7 +154,10 @@ impl Consensus {
         }
         self.election.lost.insert(id);
         if self.election.leader.map_or(self.raft.vote == raft_id(id), |leader| leader.id == id) {
-            self.election.quiet_until = now;
+            // Hearing again of the leader's death must not end the way that we have made for a candidate.
+            if self.election.leader.is_none() || !self.election.is_hurried(now) {
+                self.election.quiet_until = now;
+            }
             self.hurry(now);
         }
     }
@@ -183,14 +208,8 @@ impl Consensus {
         }
     }
 
-    pub(super) fn consider_trial(
-        &mut self,
-        now: Moment,
-        from: BrokerId,
-        term: u64,
-        log_end: Position,
-        trusted: bool,
-    ) {
+    pub(super) fn consider_trial(&mut self, now: Moment, trial: Trial) {
+        let Trial { from, term, log_end, trusted } = trial;
         if self.leadership.is_some() || now < self.election.loyal_until {
             return;
         }
@@ -199,6 +218,13 @@ impl Consensus {
             if self.is_willing(now) && merit > (log_end, trusted, Reverse(from)) {
                 self.election.stand_at = now;
                 return;
+            }
+            if let Some((_, until)) = self.election.backed.filter(|&(it, until)| it != from && now < until) {
+                self.election.put_off = Some((until, trial));
+                return;
+            }
+            if log_end >= self.log().end() {
+                self.election.backed = Some((from, now + BACKING));
             }
             if self.raft.state == StateRole::PreCandidate {
                 self.withdraw(now);
@@ -235,11 +261,16 @@ impl Consensus {
         let alone = self.voters.len() == 1;
         // A lone voter wins as it stands, and raft-rs insists that a winner's log is synced.
         let able = if alone { self.writer.is_clean() } else { self.is_willing(now) };
+        if let Some((_, trial)) = self.election.put_off.take_if(|(at, _)| *at <= now)
+            && self.voters.contains(&trial.from)
+        {
+            self.consider_trial(now, trial);
+        }
         self.close_ballot(now);
         if mem::take(&mut self.election.invited) && able && self.leadership.is_none() {
             self.drive(now, |raft| raft.campaign(raft::CAMPAIGN_ELECTION));
         }
-        if now < self.election.deadline() || self.leadership.is_some() {
+        if now < self.election.may_stand_at() || self.leadership.is_some() {
             return;
         }
         let hurried = self.election.is_hurried(now);

@@ -24,7 +24,7 @@ use raft::{Raft, StateRole};
 use shoal_base::{BrokerId, Moment, Sender, Threshold, earliest, threshold};
 
 use self::counting::Vote;
-use self::election::Election;
+use self::election::{Election, Trial};
 use self::leading::Leadership;
 use self::translate::{broker_id, from_raft, raft_id, to_raft};
 use crate::log::{Log, Position, Run};
@@ -188,7 +188,7 @@ impl Consensus {
         let (current, end) = (term == self.raft.term, self.log().end().index);
         match rpc {
             Rpc::AskVote { trial: true, log_end } => {
-                self.consider_trial(now, from.id, term, log_end, trusted)
+                self.consider_trial(now, Trial { from: from.id, term, log_end, trusted })
             }
             Rpc::AskVote { trial: false, log_end } => self.consider_vote(now, from, term, log_end),
             Rpc::Vote { trial, granted: true } => {

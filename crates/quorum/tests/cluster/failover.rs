@@ -36,7 +36,7 @@ fn evidence_elects_a_successor_in_one_term_and_a_few_round_trips() {
         assert_eq!(world.quorum(world.leader().unwrap()).leading(), Some(term + 1), "seed {seed}");
         time
     };
-    report("with evidence spread over 10 ms", (0..1000).map(elect).collect());
+    report("with evidence spread over 10 ms", (0..5000).map(elect).collect());
 }
 
 #[test]
