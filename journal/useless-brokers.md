@@ -79,6 +79,8 @@ The third run had 346,000 such retries of records.
   disks were fenced that could not happen. One seed in 20,000 found it.
 - **The record kept the first cause.** A broker demoted for hung segment writes later filled its memory and refused writes, while
   status said that every partition takes them. A fault test found it, on a busy machine. A graver cause now replaces the first.
+- **A demotion hid a full disk.** A broker demoted for its reads passes for one that stores writes, and could not be recorded as full. So it
+  refused writes that status said it took. A full disk now counts as the graver cause.
 - **A demoted follower that had been needed for a moment stayed in the in-sync set,** because only the controller ever dropped one
   that was prompt. Its leader now drops it as soon as the others are enough. Fault tests found this on a machine with a load average of 120.
 - **Crawling segment writes went unnoticed under a light load,** in that same run: each round was small enough to end within 8 s.

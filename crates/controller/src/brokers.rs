@@ -101,7 +101,7 @@ fn judge(image: &Image, from: Sender, request: &Request) -> Option<(Change, Reco
     let broker = image.broker(from.id).filter(|broker| broker.incarnation() == from.incarnation)?;
     let (change, duty) = match (request, broker.duty) {
         (Request::Return, Duty::Fenced | Duty::Full | Duty::Demoted(_)) => (Change::Returned, Duty::Serving),
-        (Request::DiskFull, Duty::Serving) => (Change::Filled, Duty::Full),
+        (Request::DiskFull, duty) if duty.can_become_full() => (Change::Filled, Duty::Full),
         (Request::HandOver, duty) if duty != Duty::Stopped => (Change::Stopped, Duty::Stopped),
         _ => return None,
     };

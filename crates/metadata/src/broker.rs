@@ -63,7 +63,13 @@ impl Duty {
 
     /// Whether a demotion for this work would be news. A second one is, if it says that writes are now held up.
     pub fn can_be_demoted_for(self, work: Work) -> bool {
-        self.can_store_writes() && (!self.is_demoted() || work.holds_up_writes())
+        let would_hide_fullness = self == Self::Full && Self::Demoted(work).can_become_full();
+        self.can_store_writes() && (!self.is_demoted() || work.holds_up_writes()) && !would_hide_fullness
+    }
+
+    /// Whether a full disk would be news. It is graver than slow reads or segment writes, which stop no write.
+    pub fn can_become_full(self) -> bool {
+        matches!(self, Self::Serving | Self::Demoted(Work::Reads | Work::Segments))
     }
 
     pub fn is_demoted(self) -> bool {

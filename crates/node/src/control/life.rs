@@ -140,7 +140,7 @@ impl Life {
                 None
             }
             _ if self.exit_at.is_some() => Some(Request::HandOver),
-            Duty::Serving if world.disk_full => Some(Request::DiskFull),
+            duty if world.disk_full && duty.can_become_full() => Some(Request::DiskFull),
             Duty::Fenced if !world.stalled => self.admission(Some(self.me.incarnation), world),
             Duty::Demoted(_) if !world.late => Some(Request::Return),
             Duty::Full if !world.disk_full => Some(Request::Return),

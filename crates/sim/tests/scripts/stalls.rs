@@ -414,3 +414,26 @@ fn a_broker_that_stays_demoted_loses_its_vote_and_has_its_copies_rebuilt() {
         sim.expect(secs(60), "others have its seat and its copy", is_replaced).await;
     });
 }
+
+/// A broker that is demoted for its reads passes for one that stores writes, so the record must say that it is full.
+#[test]
+fn the_record_says_that_a_disk_is_full_although_its_reads_hang() {
+    for fills_first in [false, true] {
+        apart(async move |sim| {
+            let (partition, producer) = written(sim, "only-copy", &[A]).await;
+            let traffic = Traffic::start(sim, &partition, producer).await;
+            sim.delay_jobs(A, JobKind::Reads, HANG);
+            if !fills_first {
+                sim.expect(FAILOVER, "it is demoted", || duty(sim, A) == Duty::Demoted(Work::Reads)).await;
+            }
+            // The broker's next checkpoints free some room, which is taken too.
+            for _ in 0..20 {
+                sim.fill_disk(A, Drive::Logs, 0);
+                sim.sleep(ms(100)).await;
+            }
+            sim.expect(FAILOVER, "it is full", || duty(sim, A) == Duty::Full).await;
+            sim.expect_throughout(FOR_GOOD, "it stays full", || duty(sim, A) == Duty::Full).await;
+            traffic.stop(sim);
+        });
+    }
+}
