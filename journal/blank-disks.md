@@ -96,10 +96,24 @@ soon as other changes had shifted their traces. An election in which every repli
 had reported from an empty disk. When that broker's own disk came back, its tail was cut without being set aside. We had taken
 a blank copy for evidence once more, in the very code that was meant to stop that.
 
+## Blank voters
+
+At first voters counted a blank disk as they do an old one. We only closed the likeliest way for empty disks alone to take the
+metadata back: a former voter no longer hands its old snapshot to them. With two old and two empty voters of five, real processes
+still elected without the fifth. We took that for an accident of four disks, but a later check showed that two are enough. Three
+voters decide while two are down, and two of the three come back empty. The two that merely lag then elect with them.
+
+| Rule | |
+|---|---|
+| A blank voter neither stands nor votes | A small cluster whose seeds are all wiped could not recover from its other brokers. |
+| A blank vote counts only if every voter agrees, as for partitions | One wiped disk and one dead voter of five would stop the controller after a blackout, which is within the promises. |
+| One blank vote counts, and a second only if every voter agrees | Chosen. One is the forgetful disk that the counting already allows for. |
+
+A blank voter copies its peers' metadata at once, and would look sound after another restart. So its disk says that it is blank until
+it holds its own registration. The rule only takes elections away, so the model's proofs of safety stand. The model does not have the
+rule itself: two scripts and a fault test hold it.
+
 ## What is not solved
 
-Voters still count a blank disk as they do an old one. We considered letting a blank voter neither stand nor vote, but then a
-small cluster whose seeds are all wiped could not recover from its other brokers. We only closed the likeliest way for empty
-disks alone to take the metadata back: a former voter no longer hands its old snapshot to them. With two old and two empty
-voters of five, real processes still elect without the fifth, which is then left with another history. The logs of the
-forgotten topics are set aside, and the alarm is raised.
+Old disks cannot be told from sound ones. With three old voters and one empty of five, real processes elect without the fifth, which is
+then left with another history. The logs of the forgotten topics are set aside, and the alarm is raised.

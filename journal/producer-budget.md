@@ -95,4 +95,8 @@ store `compaction-drops-evicted-batches`. A rebuild with more state than a frame
 - An evicted producer, or an old one that is new to the partition, gets the error needlessly if it dates its records before the latest evicted
   one. A higher epoch or a new id ends that.
 - Whoever may write to a partition can make up the highest id, epoch and timestamp, and have them evicted. Producers that are new to that partition
-  are then refused until the bounds expire, or the topic is made anew.
+  are then refused until their timestamps pass the forged one, the bounds expire, or the topic is made anew. A batch's base timestamp
+  could be any number, whatever its records said, so one burst did that for two days. It must now obey `message.timestamp.after.max.ms`,
+  which makes it an hour. A topic with LogAppendTime has no such limit.
+- We found no sound way to close that. An id has too few bits for a signature. Refusing ids that no broker gave out needs every broker's
+  counter on record. And a replica that left implausible batches out of its bounds would store the retry of a client with a fast clock twice.

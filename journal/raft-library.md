@@ -33,6 +33,19 @@ Simulated, with messages of 0.5 to 1.5 ms and syncs of 2 to 6 ms:
 | the same on silence alone | 100 | 1.008 s | 1.013 s |
 | all nine brokers are registered after a blackout, from the last start | 300 | 107 ms | 212 ms |
 
+That test passed by luck. One more write at founding shifted its random numbers, and a seed failed: two voters had stood within a
+message's time of each other, both had passed their pre-votes, and the four survivors split two against two. The next ballot comes 150 ms
+later. So in a hurry a voter now grants one candidate's pre-vote at a time. In 20,000 runs each:
+
+| A pre-vote that comes just after another candidate's is | Split votes | Mean | p99 |
+|---|--:|--:|--:|
+| Granted, as before | 15 | 25.3 ms | 35 ms |
+| Ignored for 4 ms | 0 | 30.6 ms | 52 ms |
+| Put off until 4 ms have passed (chosen) | 0 | 26.1 ms | 35 ms |
+
+The times leave out the split votes. Our first guess was that a second report of the leader's death ended the making of way. It did, and
+no longer does, but mending only that left 15 splits. Where a round trip takes over 4 ms, votes can still split.
+
 ## Bad bytes
 
 Changing one byte in a tenth of all messages panicked in 4 of 6 batches of 1,000 seeds. The one we traced was not Raft:

@@ -4,7 +4,7 @@ The house rule is that a failing fault test is answered by fixing the system. A 
 strict, and that change is checked apart from the work that needed it. This is the running list of such changes. Add a row whenever
 you change what a test does or demands.
 
-The second table was made from the diff between `02ccf13` and `f992815`, and not from anybody's list. It leaves out changes that only
+The later tables were made from the diff between `02ccf13` and `df3c900`, and not from anybody's list. It leaves out changes that only
 follow a new field or signature. "Restored" means that the check found the test weaker, made it strict again, and saw it pass.
 
 ## Before `02ccf13`
@@ -54,6 +54,8 @@ These rows repeat what the older entries say. We read those entries, and did not
 | `a_single_copy_that_fell_behind_its_arrival_survives_a_cancelled_move` | It asked any broker, which could be the one that it had paused. It asks B. | As strict |
 | `a_cluster_that_only_one_founder_had_stored_is_adopted_by_the_others` | A hung write could still reach the disk as the power failed, against the story's premise. Those two disks are now wiped. | As strict: no assertion changed. |
 | `a_leader_does_not_resign_in_favour_of_a_demoted_follower` | The whole disk hangs, where only the write-ahead log did. | As strict. We ran the old form: a checkpoint stores the write after 2 s, so the refusal that the story needs rightly never comes. |
+| `a_slow_rebuild_ends_although_tombstones_expire_all_the_while` | It only demanded that a throttled rebuild end within 120 s. The rebuild now outlasts several purges, and must never start over. | Stricter in what matters, though it has only the 600 s of any script. |
+| `evidence_elects_a_successor_in_one_term_and_a_few_round_trips` | A seed failed when the random numbers shifted. The election was mended, and the test went from 1,000 seeds to 5,000. | Stricter. Not yet checked apart from that work. |
 | `made_up_producer_ids_take_bounded_room` | It moved to the store, and went from 150,000 givers of ids to 10,000 under a small budget. | Weaker: nothing reached the limit of 16,384 givers any more. **Restored** as a unit test beside that limit. |
 | `a_disk_with_no_room_at_all_can_start_and_be_freed_by_deleting`, `shared_files_go_with_their_last_user_even_from_a_full_disk` | Their text did not change, but the reserve now gave them room. | Weaker without a sign. **Restored:** both take the reserve away. |
 | `a_full_disk_promises_nothing_until_there_is_room_again` | It takes the reserve away. | As strict |
@@ -71,10 +73,12 @@ These rows repeat what the older entries say. We read those entries, and did not
 
 ### Real processes
 
-These were new, and were changed after they had first been committed.
+All but the first were new, and were changed after they had first been committed.
 
 | Test | Change, and why | Verdict |
 |---|---|---|
+| `a_full_disk_refuses_hands_over_still_starts_and_recovers` | The disk is filled after the test has seen that the broker leads, and no longer before, when it could have handed over already. | Stricter: the 15 s now include the filling. |
+| `a_topic_that_four_of_five_voters_have_forgotten_is_set_aside` | Two old and two empty voters now wait for the fifth, which a new test demands. This one has three old and one empty, and the same assertions. | As strict. Not yet checked apart from that work. |
 | `two_missing_logs_folders_wait_for_the_third_copy_under_load`, `two_disks_that_are_mounted_again_over_newer_folders_wait_for_the_third_copy` | On a starved machine the third copy was out of the ISR at the blackout, and the cluster rightly waited for the other two. `min.insync.replicas=3` now keeps it in. | The test was wrong. Its demands are the same, elections ignore that setting, and `two_empty_disks_wait_for_the_third_copy` has the default. |
 | `full_cluster` | A restart freed real room, so the disks were not full. They are filled again at every look. | The test was wrong. It is now harsher. |
 | `groups` | A member now leaves only after the group has found its returned coordinator, since librdkafka says only once that it leaves. | The timing changed, for the client's sake. A member that leaves as the coordinator moves is left to the simulator. |

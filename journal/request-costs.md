@@ -100,6 +100,11 @@ once, it is the seeds that we rely on.
 
 ## Not solved
 
+The rests are for each account, so several accounts fill each other's. Twelve addresses sent bombs of a megabyte to each of three
+debug brokers on a busy machine. The longest time without an acknowledgement was 12 s in one run and the whole 30 s in another, and 4 s
+with bombs of 75 KB. One chain of rests for all accounts would only move the wait to an honest user's next large request. We think
+that the cure is to decompress on other threads.
+
 Work that a request leaves for the poll, such as encoding a group's answer, is bounded but charged to nobody. We have not
 looked for the worst case of the uniform assignor. The fuzzers run without authentication, and see neither sockets nor
 zstd's own allocations.
