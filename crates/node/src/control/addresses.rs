@@ -5,7 +5,8 @@
 //!
 //! 1. A run adds an address only while its image names that very run as the holder, with one job at a time.
 //! 2. A former holder removes the address and reports it. That begins a new epoch, in which the holder adds again.
-//! 3. The holder repeats its `add` at growing intervals, for the sake of a job that outlived its broker.
+//! 3. The holder repeats its `add` at growing intervals, for the sake of a job that outlived its broker. For the same
+//!    reason a `remove` in the first seconds of a run is repeated once.
 
 use std::collections::BTreeMap;
 use std::net::IpAddr;
@@ -62,7 +63,7 @@ struct Address {
     is_reached: bool,
     /// The job that is running, and the goal for which it was begun.
     running: Option<(AddressAction, Goal)>,
-    /// `None` until the first job for this goal has begun.
+    /// `None` until the first job for this goal has ended, and once the address is removed for good.
     repeat_at: Option<Moment>,
     pause: Duration,
 }
@@ -82,6 +83,8 @@ pub struct Addresses {
     are_leased: bool,
     /// Those that this run holds, or that may still be on its machine.
     addresses: BTreeMap<IpAddr, Address>,
+    /// Until then, an `add` of this broker's last run may still take effect.
+    old_jobs_end: Option<Moment>,
     image_index: u64,
     is_informed: bool,
     claim_after: Moment,
@@ -98,6 +101,7 @@ impl Addresses {
             own: me.floating_ip,
             are_leased,
             addresses: BTreeMap::new(),
+            old_jobs_end: None,
             image_index: 0,
             is_informed: false,
             claim_after: Moment::START,
@@ -119,7 +123,10 @@ impl Addresses {
                 address.is_reached = true;
                 tracing::info!("floating address {ip}: {verb} succeeded");
             }
-            address.repeat_at = Some(now + address.pause);
+            address.repeat_at = match (action, &outcome) {
+                (AddressAction::Remove, Ok(())) => self.old_jobs_end.filter(|&end| now < end),
+                _ => Some(now + address.pause),
+            };
             address.pause = longest.min(2 * address.pause);
         }
         if let Err(why) = outcome {
@@ -141,6 +148,7 @@ impl Addresses {
             return Vec::new();
         }
         self.is_informed = is_informed;
+        self.old_jobs_end.get_or_insert(now + ADDRESS_JOB_LIMIT);
         if std::mem::replace(&mut self.image_index, image.index) != image.index {
             self.set_goals(now, image);
         }
@@ -174,12 +182,12 @@ impl Addresses {
             let on_record = image.floating_ip(ip);
             let held = on_record.filter(|it| it.holder == Some(self.me));
             address.set_goal(now, held.map_or(Goal::Remove, |it| Goal::Hold { epoch: it.epoch }));
-            !address.is_removed() || on_record.is_some_and(|it| it.former_holders.contains(&self.me.0))
+            !address.is_done() || on_record.is_some_and(|it| it.former_holders.contains(&self.me.0))
         });
     }
 
     fn next_job(&self, ip: IpAddr, address: &Address) -> Option<(Moment, AddressAction)> {
-        if address.running.is_some() || address.is_removed() || !self.has_room_for(ip) {
+        if address.running.is_some() || address.is_done() || !self.has_room_for(ip) {
             return None;
         }
         match (address.goal, address.repeat_at) {
@@ -288,5 +296,9 @@ impl Address {
 
     fn is_removed(&self) -> bool {
         self.goal == Goal::Remove && self.is_reached
+    }
+
+    fn is_done(&self) -> bool {
+        self.is_removed() && self.repeat_at.is_none()
     }
 }

@@ -74,6 +74,22 @@ fn an_add_that_outlives_its_heir_is_undone() {
 }
 
 #[test]
+fn an_add_that_lands_after_the_next_runs_remove_is_removed_again() {
+    script(floating(5, Floating::Hook), async |sim| {
+        voters::<5>(sim).await;
+        sim.brokers().into_iter().for_each(|it| sim.set_hook_fault(it, Some(HookFault::Slow(secs(9)))));
+        let (owner, heir) = bequeath(sim).await;
+        sim.sleep(ms(100)).await;
+        sim.brokers().into_iter().for_each(|it| sim.set_hook_fault(it, None));
+        sim.crash(heir);
+        sim.start(heir);
+        sim.start(owner);
+        sim.sleep(secs(10)).await;
+        sim.expect_addresses_in_place().await;
+    });
+}
+
+#[test]
 fn a_restarted_heir_does_not_act_on_its_old_metadata() {
     script(floating(5, Floating::Hook), async |sim| {
         voters::<5>(sim).await;
