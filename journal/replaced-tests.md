@@ -86,7 +86,14 @@ All but the first were new, and were changed after they had first been committed
 | `idle_connections_keep_little_in_fetch_sessions` | The requests grew, and a closed connection was accepted for any of them. | It could have passed with no session at all. **Restored:** the shorter names must be answered. |
 | Two tests in `useless` | They passed on the old code with a delay of 2.5 s, and now use 1.2 s. | Stricter |
 
+## The short wait for one silent machine
+
+| Test | Change, and why | Verdict |
+|---|---|---|
+| `the_rack_shortcut_needs_the_setting_several_machines_and_two_other_racks` | Its rack of one machine runs with `machine.shortcut.enable` off, since that machine now gets the short wait. | As strict about the rack's rule. A new test has the same layout with the default. |
+| `anything_less_certain_is_fenced_after_the_long_wait` | It runs with that setting off. New tests demand the long wait of a stalled process or disk, and the short one after a power cut. | Weaker: cuts, one rack and 300 brokers no longer ran with the default. **Restored** for the upper limit, and for condemning nobody else. The lower limit is given up on purpose: a machine that is frozen or cut off for 2 s can now lose its leaderships. |
+
 ## What we learnt
 
-Four of the eight weakened tests had not been touched. A new mechanism, the reserve, had quietly taken their fault away. So when the
+Four of the nine tests that were restored had not been touched. A new mechanism, the reserve, had quietly taken their fault away. So when the
 system learns to survive something, look at every test that relies on that thing going wrong.

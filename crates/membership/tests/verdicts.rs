@@ -165,6 +165,11 @@ fn anything_less_certain_is_fenced_after_the_long_wait() {
                 fault(&mut world, victim);
                 expect_fence(&mut world, &[victim], 2900..5500);
             }
+            // With the short wait some go sooner, but none later, and still nobody else.
+            for mut world in worlds(layout, 2) {
+                fault(&mut world, victim);
+                expect_fence(&mut world, &[victim], 390..5500);
+            }
         }
     }
 }
