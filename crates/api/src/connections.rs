@@ -2,14 +2,18 @@
 
 use std::collections::VecDeque;
 use std::net::SocketAddr;
+use std::time::Duration;
 
 use rustc_hash::FxHashMap;
-use shoal_base::Frame;
+use shoal_base::{Frame, Moment};
 use shoal_wire::{Encodable, Header, Writer};
 
 use crate::data::Gaps;
 use crate::security::{Rights, is_for_strangers};
 use crate::{Output, Request};
+
+/// How long a client that meant another broker may stay, in order to learn where that one is.
+const MISROUTED_MAY_STAY: Duration = Duration::from_secs(1);
 
 /// Chosen by the driver, and never used twice.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -48,6 +52,7 @@ struct Connection {
     /// `None` while it is a stranger.
     rights: Option<Rights>,
     has_logged_in: bool,
+    is_misrouted: bool,
     gaps: Gaps,
     answered: u64,
     /// A place for each unanswered request. The first is never filled: its reply leaves at once.
@@ -57,6 +62,10 @@ struct Connection {
 #[derive(Default)]
 pub(crate) struct Connections {
     open: FxHashMap<ConnectionId, Connection>,
+    /// When to hang up on each connection that was meant for another broker, soonest first.
+    misrouted: VecDeque<(Moment, ConnectionId)>,
+    /// Whether a connection has opened or closed since their addresses were last asked for.
+    has_changed: bool,
     outputs: Vec<Output>,
     /// Sent in answer to fetches, and not yet metered.
     pub fetched_bytes: u64,
@@ -64,16 +73,33 @@ pub(crate) struct Connections {
 
 impl Connections {
     pub fn open(&mut self, id: ConnectionId, origin: Origin, rights: Option<Rights>) {
+        self.has_changed = true;
         let (gaps, replies) = (Gaps::default(), VecDeque::new());
-        self.open.insert(id, Connection { origin, rights, has_logged_in: false, gaps, answered: 0, replies });
+        self.open.insert(
+            id,
+            Connection {
+                origin,
+                rights,
+                has_logged_in: false,
+                is_misrouted: false,
+                gaps,
+                answered: 0,
+                replies,
+            },
+        );
     }
 
     pub fn len(&self) -> usize {
         self.open.len()
     }
 
+    pub fn addresses_if_changed(&mut self) -> Option<Vec<SocketAddr>> {
+        std::mem::take(&mut self.has_changed)
+            .then(|| self.open.values().map(|it| it.origin.address).collect())
+    }
+
     pub fn forget(&mut self, id: ConnectionId) {
-        self.open.remove(&id);
+        self.has_changed |= self.open.remove(&id).is_some();
     }
 
     /// `None` if we have closed the connection since the request was read, or do so now.
@@ -144,8 +170,26 @@ impl Connections {
     pub fn hang_up(&mut self, id: ConnectionId, why: &str) {
         if let Some(connection) = self.open.remove(&id) {
             tracing::debug!(client = %connection.origin.address, "closing a connection: {why}");
+            self.has_changed = true;
             self.outputs.push(Output::Close(id));
         }
+    }
+
+    pub fn note_misrouted(&mut self, now: Moment, id: ConnectionId) {
+        if self.open.get_mut(&id).is_some_and(|it| !std::mem::replace(&mut it.is_misrouted, true)) {
+            self.misrouted.push_back((now + MISROUTED_MAY_STAY, id));
+        }
+    }
+
+    pub fn poll(&mut self, now: Moment) {
+        while let Some(&(_, id)) = self.misrouted.front().filter(|(at, _)| *at <= now) {
+            self.misrouted.pop_front();
+            self.hang_up(id, "it meant another broker");
+        }
+    }
+
+    pub fn deadline(&self) -> Option<Moment> {
+        self.misrouted.front().map(|&(at, _)| at)
     }
 
     pub fn drain(&mut self) -> impl Iterator<Item = Output> {

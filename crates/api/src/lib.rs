@@ -26,6 +26,7 @@ mod security;
 mod table;
 mod topics;
 
+use std::net::SocketAddr;
 use std::time::Duration;
 
 use shoal_base::{BrokerId, Frame, Moment, Now, PartitionId, earliest};
@@ -153,10 +154,11 @@ impl Api {
     }
 
     /// To be called once `replicas` has the new image.
-    pub fn handle_image(&mut self, delta: &Delta, replicas: &Replicas) {
+    pub fn handle_image(&mut self, now: Now, delta: &Delta, replicas: &Replicas) {
         self.logins.handle_image(replicas.image());
         self.registered = true;
         self.metadata.invalidate(delta);
+        self.fetches.handle_image(now, replicas.image(), delta);
         self.groups.coordinator.handle_image(delta);
     }
 
@@ -179,6 +181,11 @@ impl Api {
         }
     }
 
+    /// The address of every client, if any has come or gone since the last call.
+    pub fn clients_if_changed(&mut self) -> Option<Vec<SocketAddr>> {
+        self.connections.addresses_if_changed()
+    }
+
     pub fn handle_admin_reply(&mut self, token: u64, reply: Reply) {
         self.errands.handle_reply(token, reply);
     }
@@ -198,6 +205,7 @@ impl Api {
         self.meter.at(now.unix_ms).bytes_out += std::mem::take(&mut self.connections.fetched_bytes);
         self.errands.poll(now, replicas.image(), &mut self.connections, outputs);
         self.logins.poll(now, &mut self.connections, outputs);
+        self.connections.poll(now.at);
         for output in self.connections.drain() {
             if let Output::Close(connection) = output {
                 self.logins.forget(connection);
@@ -209,6 +217,7 @@ impl Api {
 
     pub fn deadline(&self) -> Option<Moment> {
         earliest([
+            self.connections.deadline(),
             self.fetches.deadline(),
             self.lookups.deadline(),
             self.errands.deadline(),
@@ -245,10 +254,15 @@ impl Api {
                 Notice::Readable(id) => self.wake(id),
                 Notice::Elected(id) => {
                     coordinator.handle_elected(replicas.image(), id);
+                    // A partition's first leader has taken nobody's consumers.
+                    if replicas.image().partition(id).is_some_and(|partition| partition.epoch.0 > 0) {
+                        self.fetches.handle_leader_moved(now);
+                    }
                     self.wake(id);
                 }
                 Notice::Deposed(id) => {
                     coordinator.handle_deposed(id);
+                    self.fetches.handle_leader_moved(now);
                     self.wake(id);
                 }
             }

@@ -106,6 +106,7 @@ impl<'a> Cluster<'a> {
             pinned: None,
             logs_of: None,
             take_over: None,
+            client_port: 9092,
             leases_addresses: false,
             policy: Default::default(),
             seed,
@@ -230,7 +231,9 @@ impl<'a> Cluster<'a> {
                     continue;
                 }
                 ControlOutput::Exit(_) => return self.kill(broker),
-                ControlOutput::Address(_) => unreachable!("these brokers have no floating addresses"),
+                ControlOutput::Address(_) | ControlOutput::Tickle { .. } => {
+                    unreachable!("these brokers have no floating addresses")
+                }
             };
             self.inputs.extend(to.map(|to| (to, Input::Control(input))));
         }

@@ -1,5 +1,7 @@
 //! What the two planes of one broker tell each other, in order.
 
+use std::net::SocketAddr;
+
 use shoal_api::Troubles;
 use shoal_base::{BrokerId, Date, DiskId};
 use shoal_metadata::{Admin, Delta, Image, QuorumStatus, Reply, Request};
@@ -23,5 +25,7 @@ pub enum FromData {
     Ask(Request),
     Admin(u64, Admin),
     Suspect(BrokerId),
+    /// All who are connected now. Only a broker with a floating address says so, and only after a change.
+    Clients(Vec<SocketAddr>),
     Checkup(Health, Box<Load>),
 }

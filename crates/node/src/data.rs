@@ -60,6 +60,7 @@ pub struct DataPlane {
     api: Api,
     replicas: Replicas,
     serving: bool,
+    has_floating_ip: bool,
     explain_at: Option<Moment>,
     congested: bool,
     /// Only the counts that no other part keeps.
@@ -78,6 +79,7 @@ impl DataPlane {
             api: Api::new(config.registration.id, config.seed, config.policy.clone()),
             replicas: Replicas::new(config.registration.sender(), store),
             serving: false,
+            has_floating_ip: config.registration.floating_ip.is_some(),
             explain_at: None,
             congested: false,
             modes: Modes::default(),
@@ -103,7 +105,7 @@ impl DataPlane {
             DataInput::Disk(done) => replicas.handle_disk(now, done),
             DataInput::Control(ToData::Image(image, delta)) => {
                 replicas.handle_image(now, *image, &delta);
-                api.handle_image(&delta, replicas);
+                api.handle_image(now, &delta, replicas);
                 if !std::mem::replace(&mut self.serving, true) {
                     self.outputs.push(DataOutput::Serve);
                 }
@@ -129,6 +131,10 @@ impl DataPlane {
                 self.outputs.push(DataOutput::Control(checkup));
                 self.outputs
                     .extend(replicas.unreported_set_aside().map(FromData::Ask).map(DataOutput::Control));
+                if self.has_floating_ip {
+                    self.outputs
+                        .extend(api.clients_if_changed().map(FromData::Clients).map(DataOutput::Control));
+                }
                 if !self.serving && *self.explain_at.get_or_insert(now.at + SLOW_START) <= now.at {
                     self.outputs.push(DataOutput::Listen);
                 }

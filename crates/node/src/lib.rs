@@ -39,6 +39,8 @@ pub struct Config {
     pub logs_of: Option<ClusterId>,
     /// The operator's override for a lost majority: see [`quorum::Config::take_over`].
     pub take_over: Option<u64>,
+    /// The port at which it takes clients, whichever port it advertises.
+    pub client_port: u16,
     /// A floating address leaves this machine by itself, [`ADDRESS_LEASE`] after the driver last added it.
     pub leases_addresses: bool,
     pub policy: Policy,

@@ -81,6 +81,7 @@ pub fn run(config: Config, observe: impl FnOnce(Probe) -> io::Result<()>) -> Res
         pinned: config.cluster,
         logs_of: of_logs.cluster,
         take_over: config.take_over,
+        client_port: client_port.address.port(),
         leases_addresses: mover.as_ref().is_some_and(Mover::leases),
         policy,
         seed: clock::random(),

@@ -1,6 +1,5 @@
 //! ApiVersions, the first request on a connection.
 
-use shoal_metadata::Image;
 use shoal_wire::ErrorCode;
 use shoal_wire::messages::api_versions_response::ApiVersion;
 use shoal_wire::messages::{ApiVersionsRequest, ApiVersionsResponse};
@@ -13,18 +12,21 @@ impl Handler for ApiVersionsRequest {
         // Java asks for metadata over a connection that it has before it opens another, so a broker that
         // is cut off must keep new connections from becoming usable too.
         let Some(call) = api.unless_cut_off(call) else { return };
-        let error = misrouted(&self, api, call.replicas.image());
+        // From version 5 a client may say which broker of which cluster it meant to reach (KIP-1242).
+        let ours = call.replicas.image().cluster;
+        let error = match (&self.cluster_id, self.node_id) {
+            (None, -1) => None,
+            (None, _) | (_, -1) => Some(ErrorCode::InvalidRequest),
+            (Some(cluster), _) if **cluster != ours.to_string() => Some(ErrorCode::RebootstrapRequired),
+            (Some(_), broker) if broker == api.me.0 => None,
+            // Kafka answers REBOOTSTRAP_REQUIRED here too, on which Java 4.4.0 closes its healthy connections, and may
+            // throw or hang. The client needs only fresh metadata, which it can get here, and then a new connection.
+            (Some(_), _) => {
+                api.connections.note_misrouted(call.now.at, call.to.connection);
+                None
+            }
+        };
         api.connections.respond(call.to, &response(error));
-    }
-}
-
-/// From version 5 a client may say which broker of which cluster it meant to reach.
-fn misrouted(request: &ApiVersionsRequest, api: &Api, image: &Image) -> Option<ErrorCode> {
-    match (&request.cluster_id, request.node_id) {
-        (None, -1) => None,
-        (None, _) | (_, -1) => Some(ErrorCode::InvalidRequest),
-        (Some(cluster), broker) if broker == api.me.0 && **cluster == image.cluster.to_string() => None,
-        _ => Some(ErrorCode::RebootstrapRequired),
     }
 }
 

@@ -71,7 +71,11 @@ fn metadata_for_many_partitions() {
         let response = cluster.call(client, 12, &request);
         let mut ask = |changed: &[TopicId]| -> Frame {
             let broker = &mut cluster.brokers[2];
-            broker.api.handle_image(&Delta { topics: changed.into(), ..Delta::default() }, &broker.replicas);
+            broker.api.handle_image(
+                cluster.now,
+                &Delta { topics: changed.into(), ..Delta::default() },
+                &broker.replicas,
+            );
             cluster.send(client, 12, &request);
             cluster.frame(client).unwrap()
         };

@@ -10,6 +10,7 @@ mod limits;
 mod locked;
 mod login;
 mod metadata;
+mod nudge;
 mod offsets;
 mod produce;
 mod requests;

@@ -63,12 +63,20 @@ fn a_client_from_the_future_is_told_our_versions_in_version_zero() {
 }
 
 #[test]
-fn a_client_that_reached_the_wrong_broker_is_told_to_start_over() {
+fn a_client_that_reached_the_wrong_broker_is_served_for_a_second_and_one_of_another_cluster_must_start_over()
+{
     let mut cluster = Cluster::new(1);
-    let request =
-        ApiVersionsRequest::default().with_cluster_id(Some(cluster.image.cluster.to_string().into()));
-    let errors = [0, 1].map(|broker| cluster.ask(broker, 5, &request.clone().with_node_id(0)).error_code);
-    assert_eq!(errors, [0, ErrorCode::RebootstrapRequired.code()]);
+    let meant = |id: String| ApiVersionsRequest::default().with_cluster_id(Some(id.into())).with_node_id(0);
+    let ours = meant(cluster.image.cluster.to_string());
+    assert_eq!(cluster.ask(0, 5, &ours).error_code, 0);
+    assert_eq!(cluster.ask(0, 5, &meant("another".into())).error_code, ErrorCode::RebootstrapRequired.code());
+
+    let client = cluster.connect(1);
+    assert_eq!(cluster.call(client, 5, &ours).error_code, 0);
+    cluster.wait(990);
+    assert_eq!(cluster.call(client, 5, &ours).error_code, 0);
+    cluster.wait(10);
+    assert_eq!(cluster.closed, [client.id]);
 }
 
 #[test]

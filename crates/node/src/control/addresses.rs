@@ -266,10 +266,14 @@ impl Addresses {
         }
     }
 
+    /// Whether the address has been added to this machine, and is meant to stay.
+    pub fn holds(&self, ip: IpAddr) -> bool {
+        self.addresses.get(&ip).is_some_and(|address| address.goal != Goal::Remove && address.is_reached)
+    }
+
     pub fn sample(&self) -> Floating {
-        let is_held = |address: &&Address| address.goal != Goal::Remove && address.is_reached;
         Floating {
-            held: self.addresses.values().filter(is_held).count(),
+            held: self.addresses.keys().filter(|&&ip| self.holds(ip)).count(),
             failures: self.failures,
             is_failing: self.last_failure.is_some(),
         }

@@ -9,6 +9,8 @@ use serde::{Deserialize, Serialize};
 use shoal_base::{ClusterId, Sender};
 use shoal_metadata::{Admin, Reply, Request};
 
+use super::tickles::ClientList;
+
 /// Raised when a message changes in a way that older brokers cannot skip.
 const VERSION: u8 = 1;
 
@@ -33,6 +35,8 @@ pub enum Letter {
     Heard,
     /// A request of this sender's, to be passed on to the controller once.
     Detour(Sender, Request),
+    /// Who was connected to a floating address, from its owner or from one that kept the list.
+    Clients(ClientList),
 }
 
 /// Names an admin request. The incarnation keeps a late reply from reaching a later run's client.

@@ -57,6 +57,10 @@ impl ControlPlane {
             ControlInput::Data(FromData::Ask(request)) => self.ask(now, request),
             ControlInput::Data(FromData::Admin(token, admin)) => self.errands.add(now.at, token, admin),
             ControlInput::Data(FromData::Suspect(broker)) => self.membership.handle_hint(now, broker),
+            ControlInput::Data(FromData::Clients(clients)) => {
+                self.tickles.handle_clients(clients);
+                self.leave_client_list(now.at);
+            }
             ControlInput::Data(FromData::Recovered(disk)) => self.life.handle_disk(disk),
             ControlInput::Data(FromData::Checkup(health, load)) => {
                 self.vitals.handle_checkup(now.at, &health, *load);
@@ -88,6 +92,7 @@ impl ControlPlane {
                 self.take_request(now, from, request);
             }
             Letter::Request(_) => {}
+            Letter::Clients(list) => self.tickles.handle_list(now.at, list),
             Letter::Heard => self.detour.handle_heard(),
             Letter::Detour(origin, request) => match self.quorum.controller() {
                 Some(controller) if controller != self.me && from == origin => {

@@ -10,6 +10,7 @@ mod errands;
 mod inputs;
 mod life;
 mod office;
+mod tickles;
 mod vitals;
 
 use std::net::SocketAddr;
@@ -33,6 +34,7 @@ use self::errands::Errands;
 pub use self::inputs::ControlInput;
 use self::life::{Circumstances, Life};
 use self::office::Office;
+use self::tickles::Tickles;
 use self::vitals::Vitals;
 use crate::{Config, ToData};
 
@@ -53,6 +55,11 @@ pub enum ControlOutput {
     Disk(quorum::Job),
     /// To be answered by [`ControlInput::Address`]. Jobs for different addresses run side by side.
     Address(AddressJob),
+    /// Provoke a packet from each of these clients on its connection to `server`, an address that is now here.
+    Tickle {
+        server: SocketAddr,
+        clients: Vec<SocketAddr>,
+    },
     Data(ToData),
     Exit(Result<(), String>),
 }
@@ -66,6 +73,7 @@ pub struct ControlPlane {
     office: Option<Office>,
     life: Life,
     addresses: Addresses,
+    tickles: Tickles,
     vitals: Vitals,
     errands: Errands,
     detour: Detour,
@@ -95,6 +103,7 @@ impl ControlPlane {
             membership: Membership::new(me, seed, now),
             office: None,
             addresses: Addresses::new(&registration, config.leases_addresses),
+            tickles: Tickles::new(me, config.client_port),
             life: Life::new(registration),
             vitals: Vitals::default(),
             errands: Errands::default(),
@@ -152,6 +161,7 @@ impl ControlPlane {
         }
         if is_checkup_due {
             self.begin_checkup(now.at);
+            self.leave_client_list(now.at);
         }
         let stall = self.stall(now.at);
         self.membership.set_stall(now, stall);
@@ -174,6 +184,8 @@ impl ControlPlane {
             self.poll_errands(now);
             self.poll_office(now);
         }
+        let steps = self.tickles.poll(now.at, self.quorum.image(), |ip| self.addresses.holds(ip));
+        self.take_tickle_steps(steps);
         self.complain_if_waiting(now.at);
         outputs.append(&mut self.outputs);
     }
@@ -185,6 +197,7 @@ impl ControlPlane {
             self.office.as_ref().and_then(|office| office.deadline(&self.quorum)),
             self.life.deadline(),
             self.addresses.deadline(),
+            self.tickles.deadline(),
             self.errands.deadline(self.polled_at),
             Some(self.vitals.deadline(self.polled_at)),
         ])
@@ -299,6 +312,22 @@ impl ControlPlane {
         self.outputs.extend(jobs.into_iter().map(ControlOutput::Address));
         for report in self.addresses.reports(now.at, self.quorum.image()) {
             self.ask(now, report);
+        }
+    }
+
+    fn leave_client_list(&mut self, now: Moment) {
+        let steps = self.tickles.leave_list(now, self.quorum.image());
+        self.take_tickle_steps(steps);
+    }
+
+    fn take_tickle_steps(&mut self, steps: Vec<tickles::Step>) {
+        for step in steps {
+            match step {
+                tickles::Step::Send(to, list) => self.post(to, &Letter::Clients(list)),
+                tickles::Step::Tickle(list) => {
+                    self.outputs.push(ControlOutput::Tickle { server: list.server, clients: list.clients });
+                }
+            }
         }
     }
 

@@ -21,7 +21,7 @@ use signal_hook_mio::v1_0::Signals;
 pub use self::peers::{PeerPort, Peers};
 pub use self::reception::Reception;
 use crate::events::{Mailbox, Reactor, Source};
-use crate::floating::Mover;
+use crate::floating::{Mover, tickle};
 use crate::mail::{ControlMail, DataMail, Delivery};
 use crate::workers::Workers;
 use crate::{Error, clock};
@@ -57,6 +57,7 @@ pub struct ControlLoop {
 impl ControlLoop {
     pub fn run(mut self) -> Result<(), Error> {
         let disk_worker = Workers::new("metadata", 1);
+        let tickler = Workers::new("tickles", 1);
         let (mut inputs, mut outputs, mut exit) = (Vec::new(), Vec::new(), None);
         let mut deadline = Some(Moment::START);
         loop {
@@ -86,6 +87,9 @@ impl ControlLoop {
                         mover.begin(job, move |outcome| {
                             mailbox.send(ControlMail::Input(ControlInput::Address(job.ip, outcome)))
                         });
+                    }
+                    ControlOutput::Tickle { server, clients } => {
+                        tickler.run(move || tickle::send(server, &clients))
                     }
                     ControlOutput::Exit(result) => _ = exit.get_or_insert(result),
                 }

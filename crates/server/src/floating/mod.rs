@@ -4,6 +4,7 @@ mod announce;
 mod hook;
 mod interface;
 mod netlink;
+pub mod tickle;
 
 use std::io;
 use std::net::{IpAddr, SocketAddr};

@@ -143,6 +143,11 @@ impl Sim {
         }
     }
 
+    /// Each round of tickles from this broker's floating address so far: who sent it, and to how many clients.
+    pub fn tickles_for(&self, owner: BrokerId) -> Vec<(BrokerId, usize)> {
+        self.world().addresses.tickles.get(&floating_ip_of(owner)).cloned().unwrap_or_default()
+    }
+
     /// The machine that a client reaches at this broker's floating address, if any answers there.
     pub fn reached_at(&self, owner: BrokerId) -> Option<BrokerId> {
         let (world, ip) = (self.world(), floating_ip_of(owner));

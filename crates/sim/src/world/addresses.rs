@@ -43,6 +43,8 @@ pub enum HookFault {
 pub struct Addresses {
     hosts: Vec<Host>,
     pub routes: BTreeMap<IpAddr, Route>,
+    /// Each round of tickles that the replies could come back from: who sent it, and to how many clients.
+    pub tickles: BTreeMap<IpAddr, Vec<(BrokerId, usize)>>,
     /// Until then something may follow from a job that had a fault.
     troubled_until: Duration,
 }
@@ -87,7 +89,7 @@ pub fn floating_ip_of(broker: BrokerId) -> IpAddr {
 impl Addresses {
     pub fn new(brokers: usize) -> Self {
         let hosts = (0..brokers).map(|_| Host::default()).collect();
-        Self { hosts, routes: BTreeMap::new(), troubled_until: Duration::ZERO }
+        Self { hosts, routes: BTreeMap::new(), tickles: BTreeMap::new(), troubled_until: Duration::ZERO }
     }
 
     pub fn host_mut(&mut self, broker: BrokerId) -> &mut Host {
@@ -100,6 +102,12 @@ impl Addresses {
 
     pub fn are_hooks_well(&self, now: Duration) -> bool {
         self.troubled_until <= now
+    }
+
+    pub(super) fn tickle(&mut self, broker: BrokerId, ip: IpAddr, clients: usize) {
+        if self.routes.get(&ip).is_some_and(|route| route.to == broker) {
+            self.tickles.entry(ip).or_default().push((broker, clients));
+        }
     }
 
     pub(super) fn lose_power(&mut self, broker: BrokerId) {

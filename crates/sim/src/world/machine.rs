@@ -150,6 +150,7 @@ impl World {
                 .ok()
                 .and_then(|it| it.cluster),
             take_over: None,
+            client_port: 9092,
             leases_addresses: self.setup.floating == Some(Floating::Leased),
             policy: Default::default(),
             seed: self.dice.seed(),

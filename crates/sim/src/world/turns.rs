@@ -117,6 +117,9 @@ impl World {
                 }
                 ControlOutput::Knock(to) => self.send_packet(broker, broker_at(to), Cargo::Knock(run)),
                 ControlOutput::Disk(job) => self.submit_job(broker, Work::Metadata(job)),
+                ControlOutput::Tickle { server, clients } => {
+                    self.addresses.tickle(broker, server.ip(), clients.len())
+                }
                 ControlOutput::Address(job) => self.begin_address_job(broker, run, job),
                 ControlOutput::Data(word) => self.tell_data(broker, DataInput::Control(word)),
                 ControlOutput::Exit(outcome) => exit = exit.or(Some(outcome)),

@@ -45,6 +45,28 @@ fn the_entry_that_fences_a_large_rack_spreads_its_addresses_over_the_others() {
 }
 
 #[test]
+fn each_heir_tickles_the_clients_of_a_dead_rack_and_nobody_those_of_a_live_broker() {
+    script(floating(9, Floating::Hook), async |sim| {
+        voters::<3>(sim).await;
+        let rack = sim.rack_of(sim.controller().unwrap());
+        let (owner, bystander) = (rack[0], sim.all_but(&rack)[0]);
+        let _clients = [owner, owner, owner, bystander].map(|broker| sim.connect(broker));
+        sim.sleep(secs(1)).await;
+        rack.iter().for_each(|&broker| sim.cut_power(broker));
+        sim.expect(secs(1), "the first tickles", || !sim.tickles_for(owner).is_empty()).await;
+        sim.sleep(secs(30)).await;
+        let heir = holder_for(sim, owner).unwrap();
+        assert_eq!(sim.tickles_for(owner), [(heir, 3); 5]);
+        assert_eq!(sim.tickles_for(bystander), []);
+
+        sim.cut_power(heir);
+        let by_the_next =
+            || sim.tickles_for(owner).last().is_some_and(|&(by, clients)| by != heir && clients == 3);
+        sim.expect(FAILOVER, "the next heir tickles too", by_the_next).await;
+    });
+}
+
+#[test]
 fn an_owner_is_not_advertised_before_its_heirs_slow_add_has_ended() {
     script(floating(5, Floating::Hook), async |sim| {
         sim.brokers().into_iter().for_each(|it| sim.set_hook_fault(it, Some(HookFault::Slow(secs(5)))));

@@ -7,20 +7,25 @@
 //! one that lasts until it is answered.
 
 mod cursor;
+mod nudge;
 mod response;
 mod session;
+mod short_polls;
 
 use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
 use rustc_hash::FxHashMap;
-use shoal_base::{Moment, Now, PartitionId, Threshold, mark, threshold};
+use shoal_base::{Moment, Now, PartitionId, Threshold, earliest, mark, threshold};
+use shoal_metadata::{Delta, Image};
 use shoal_replication::{Refusal, Replicas, Waiter};
 use shoal_wire::ErrorCode;
 use shoal_wire::messages::{FetchRequest, FetchResponse};
 use slab::Slab;
 
+use self::nudge::Nudges;
 use self::session::{Poll, Session, cursor_bytes};
+use self::short_polls::ShortPolls;
 use crate::alarms::Alarms;
 use crate::connections::Connections;
 use crate::handler::{Call, Handler};
@@ -64,6 +69,8 @@ pub(crate) struct Fetches {
     /// The time of the last poll, if that left some of the woken.
     behind_since: Option<Moment>,
     alarms: Alarms,
+    nudges: Nudges,
+    short_polls: ShortPolls,
 }
 
 impl Handler for FetchRequest {
@@ -97,6 +104,19 @@ impl Fetches {
             woken: VecDeque::new(),
             behind_since: None,
             alarms: Alarms::default(),
+            nudges: Nudges::default(),
+            short_polls: ShortPolls::default(),
+        }
+    }
+
+    pub fn handle_image(&mut self, now: Now, image: &Image, delta: &Delta) {
+        self.nudges.handle_image(now.at, image, delta);
+    }
+
+    /// A partition has left this broker or come to it, and its consumers will follow.
+    pub fn handle_leader_moved(&mut self, now: Now) {
+        if self.short_polls.begin(now.at) {
+            self.woken.extend(self.sessions.keys());
         }
     }
 
@@ -127,6 +147,10 @@ impl Fetches {
 
     pub fn poll(&mut self, now: Now, replicas: &mut Replicas, connections: &mut Connections) {
         self.woken.extend(std::iter::from_fn(|| self.alarms.take_due(now.at)));
+        if self.nudges.poll(now.at) {
+            self.short_polls.begin(now.at);
+            self.woken.extend(self.sessions.keys());
+        }
         let mut handled_bytes = 0;
         while handled_bytes < BYTES_A_POLL.get()
             && let Some(connection) = self.woken.pop_front()
@@ -138,7 +162,7 @@ impl Fetches {
     }
 
     pub fn deadline(&self) -> Option<Moment> {
-        self.behind_since.or(self.alarms.next())
+        self.behind_since.or(earliest([self.alarms.next(), self.nudges.deadline()]))
     }
 
     /// The connection's session, changed as the request says.
@@ -182,7 +206,17 @@ impl Fetches {
         replicas: &mut Replicas,
         connections: &mut Connections,
     ) -> usize {
+        let limit = self.short_polls.limit(now.at, self.sessions.len());
         let Some(session) = self.sessions.get_mut(&connection) else { return 0 };
+        limit.inspect(|&limit| session.answer_by(limit));
+        if let Some(nudge) = self.nudges.take(connection, session.id != NO_SESSION, || session.first_by_id())
+        {
+            self.gathered_bytes -= session.gathered_bytes();
+            connections.respond(session.give_up(&mut self.alarms), &nudge);
+            let dropped_bytes = session.kept_bytes();
+            self.forget(connection);
+            return dropped_bytes;
+        }
         let marked_bytes = session.marked() * cursor_bytes(0);
         let gathered_before = session.gathered_bytes();
         self.gathered_bytes -= gathered_before;

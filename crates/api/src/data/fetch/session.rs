@@ -222,6 +222,29 @@ impl Session {
         Some((poll.to, frame))
     }
 
+    /// Brings the end of the waiting fetch forward, if it is later than this.
+    pub fn answer_by(&mut self, limit: Moment) {
+        if let Some(poll) = self.poll.as_mut().filter(|poll| limit < poll.due) {
+            mark!("api: a long poll is cut short after leaders have moved");
+            poll.due = limit;
+        }
+    }
+
+    /// A partition that the waiting fetch asks for, if there is such a fetch and it names its topics by id.
+    pub fn first_by_id(&self) -> Option<(Uuid, i32)> {
+        match self.poll.as_ref().and(self.keys.keys().next())? {
+            (TopicKey::Id(uuid), index) => Some((*uuid, *index)),
+            (TopicKey::Name(_), _) => None,
+        }
+    }
+
+    /// Leaves the waiting fetch to the caller to answer. After this the session can only be ended.
+    pub fn give_up(&mut self, alarms: &mut Alarms) -> Responder {
+        let mut poll = self.poll.take().expect("a fetch is waiting");
+        poll.set_alarm(None, alarms);
+        poll.to
+    }
+
     pub fn end(mut self, watch: &mut Watch, alarms: &mut Alarms) {
         self.cursors.iter_mut().for_each(|(_, cursor)| cursor.unwatch(watch));
         if let Some(at) = self.poll.and_then(|poll| poll.alarm) {

@@ -1,0 +1,121 @@
+//! What consumers are told after a broker has been fenced, and after leaders have moved.
+
+use shoal_base::BrokerId;
+use shoal_metadata::{Duty, Record};
+use shoal_wire::ErrorCode;
+use shoal_wire::messages::{FetchRequest, FetchResponse};
+
+use crate::cluster::{Client, Cluster};
+use crate::requests::{fetch, fetched, small};
+
+/// It has no copy of any partition, so its fate changes nothing else.
+const BYSTANDER: BrokerId = BrokerId(2);
+const BY_NAME: i16 = 12;
+const BY_ID: i16 = 17;
+
+/// A consumer whose fetch waits for ten minutes.
+struct Consumer {
+    client: Client,
+    version: i16,
+    request: FetchRequest,
+}
+
+impl Consumer {
+    fn waiting(cluster: &mut Cluster, version: i16, with_session: bool) -> Self {
+        let request = fetch(&[(0, 0), (1, 0)]).with_session_epoch(if with_session { 0 } else { -1 });
+        let consumer =
+            Self { client: cluster.connect(0), version, request: request.with_max_wait_ms(600_000) };
+        cluster.send(consumer.client, version, &consumer.request);
+        consumer
+    }
+
+    /// If its fetch has been answered, it sends the same again.
+    fn answer(&self, cluster: &mut Cluster) -> Option<FetchResponse> {
+        let response = cluster.receive::<FetchRequest>(self.client, self.version)?;
+        cluster.send(self.client, self.version, &self.request);
+        Some(response)
+    }
+
+    /// Goes on fetching for so long, and gives the time and the error of each answer.
+    fn answers(&self, cluster: &mut Cluster, milliseconds: u64) -> Vec<(u64, i16)> {
+        let mut answers = Vec::new();
+        for at in (0..milliseconds).step_by(10) {
+            while let Some(response) = self.answer(cluster) {
+                let of_partitions = fetched(&response).into_iter().map(|(_, error, _)| error);
+                answers.push((at, of_partitions.fold(response.error_code, i16::max)));
+            }
+            cluster.wait(10);
+        }
+        answers
+    }
+
+    fn errors(&self, cluster: &mut Cluster, milliseconds: u64) -> Vec<(u64, i16)> {
+        self.answers(cluster, milliseconds).into_iter().filter(|&(_, error)| error != 0).collect()
+    }
+}
+
+fn set_duty(cluster: &mut Cluster, duty: Duty) {
+    cluster.commit([Record::DutyChanged(BYSTANDER, duty)]);
+}
+
+#[test]
+fn each_kind_of_consumer_is_nudged_once_in_its_own_way_and_then_reads_on() {
+    for (version, with_session, expected) in [
+        (BY_ID, true, vec![(0, ErrorCode::FetchSessionTopicIdError.code())]),
+        (BY_ID, false, vec![(1000, ErrorCode::NotLeaderOrFollower.code())]),
+        (BY_NAME, true, vec![]),
+        (BY_NAME, false, vec![]),
+    ] {
+        let mut cluster = Cluster::new(2);
+        let consumer = Consumer::waiting(&mut cluster, version, with_session);
+        set_duty(&mut cluster, Duty::Fenced);
+        assert_eq!(consumer.errors(&mut cluster, 10_000), expected);
+        cluster.write(1, &small());
+        assert_eq!(fetched(&consumer.answer(&mut cluster).unwrap()), [(0, 0, vec![]), (1, 0, vec![0])]);
+        assert_eq!(cluster.closed, []);
+    }
+}
+
+#[test]
+fn a_clean_stop_or_a_return_disturbs_nobody() {
+    let mut cluster = Cluster::new(2);
+    let consumer = Consumer::waiting(&mut cluster, BY_ID, true);
+    for duty in [Duty::Stopped, Duty::Serving] {
+        set_duty(&mut cluster, duty);
+        assert_eq!(consumer.answers(&mut cluster, 3000), []);
+    }
+}
+
+#[test]
+fn a_broker_that_keeps_coming_and_going_causes_few_nudges_and_its_last_loss_is_not_forgotten() {
+    let mut cluster = Cluster::new(2);
+    let consumer = Consumer::waiting(&mut cluster, BY_ID, true);
+    let mut nudged_at = Vec::new();
+    for second in 0..200 {
+        if !(100..198).contains(&second) {
+            set_duty(&mut cluster, Duty::Serving);
+            set_duty(&mut cluster, Duty::Fenced);
+        }
+        nudged_at.extend(consumer.errors(&mut cluster, 1000).iter().map(|_| second));
+    }
+    assert_eq!(nudged_at, [0, 1, 2, 4, 8, 16, 32, 62, 92, 122, 198, 199]);
+}
+
+#[test]
+fn polls_are_short_for_five_seconds_after_this_broker_has_lost_or_gained_a_partition() {
+    let mut cluster = Cluster::new(3);
+    let consumer = Consumer::waiting(&mut cluster, BY_NAME, false);
+    for leader in [1, 0] {
+        cluster.elect(2, leader);
+        let expected = Vec::from_iter((50..=5000).step_by(50).map(|at| (at, 0)));
+        assert_eq!(consumer.answers(&mut cluster, 10_000), expected);
+    }
+}
+
+#[test]
+fn many_consumers_get_longer_polls_so_that_their_cost_is_bounded() {
+    let mut cluster = Cluster::new(3);
+    let consumers = Vec::from_iter((0..1000).map(|_| Consumer::waiting(&mut cluster, BY_NAME, false)));
+    cluster.elect(2, 1);
+    assert_eq!(consumers[0].answers(&mut cluster, 210), [(200, 0)]);
+}
