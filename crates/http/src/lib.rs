@@ -1,7 +1,7 @@
 //! A broker's HTTP port: Prometheus metrics, health checks and the dashboard.
 //!
 //! It has a thread of its own, and shares no lock with the broker. However many ask, the control thread
-//! hands over at most two [`Sample`]s a second, each a few cloned pointers, and all the counting and
+//! hands over two [`Sample`]s a second at most, or twenty while a proxy asks for verdicts, each a few cloned pointers, and all the counting and
 //! formatting happens here. What only other brokers know it fetches as any client would, and only while
 //! someone is looking.
 
@@ -14,6 +14,7 @@ mod routes;
 mod sampler;
 mod survey;
 mod tls;
+mod verdict;
 
 use std::convert::Infallible;
 use std::net::{IpAddr, TcpListener};

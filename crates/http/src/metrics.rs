@@ -10,7 +10,8 @@ use crate::machine;
 use crate::sampler::Snapshot;
 
 #[rustfmt::skip]
-pub fn render(Snapshot { sample, status }: &Snapshot, data_dir: &Path) -> String {
+pub fn render(snapshot: &Snapshot, data_dir: &Path) -> String {
+    let (sample, status) = (&snapshot.sample, snapshot.status());
     let mut page = Page::default();
     page.family("shoal_build_info", "gauge", "The version that this broker runs.");
     page.value(format!("shoal_build_info{{version=\"{}\"}}", status.version), 1);

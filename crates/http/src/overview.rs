@@ -11,7 +11,8 @@ use crate::survey::Survey;
 
 const EVENTS_SHOWN: u64 = 100;
 
-pub fn render(Snapshot { sample, status }: &Snapshot, survey: &Survey) -> Vec<u8> {
+pub fn render(snapshot: &Snapshot, survey: &Survey) -> Vec<u8> {
+    let (sample, status) = (&snapshot.sample, snapshot.status());
     let found = survey.look();
     let until = found.complete_until.unwrap_or_default();
     let current = found.latest.iter().filter(|(_, second)| second.unix >= until - 1);

@@ -21,7 +21,7 @@ use shoal_view::{BrokerState, Status};
 use crate::door::{Door, Visitor};
 use crate::sampler::{Sampler, Snapshot};
 use crate::survey::Survey;
-use crate::{Delivery, Tls, metrics, overview};
+use crate::{Delivery, Tls, metrics, overview, verdict};
 
 type Response = hyper::Response<Full<Bytes>>;
 
@@ -78,11 +78,19 @@ impl Site {
         if request.uri().path() == "/livez" {
             return self.liveness().await;
         }
-        let Some(snapshot) = self.sampler.take().await else {
+        let subject = verdict::subject(request.uri().path());
+        let snapshot = match subject {
+            Some(_) => self.sampler.take_within(verdict::FRESH_FOR).await,
+            None => self.sampler.take().await,
+        };
+        let Some(snapshot) = snapshot else {
             return say(StatusCode::SERVICE_UNAVAILABLE, "the broker's control thread does not answer");
         };
+        if let Some((status, text)) = subject.map(|subject| verdict::answer(&snapshot.sample, subject)) {
+            return say(status, text);
+        }
         match request.uri().path() {
-            "/readyz" => match unready(&snapshot.status, snapshot.sample.stall) {
+            "/readyz" => match unready(snapshot.status(), snapshot.sample.stall) {
                 Some(why) => say(StatusCode::SERVICE_UNAVAILABLE, &why),
                 None => say(StatusCode::OK, "ready"),
             },

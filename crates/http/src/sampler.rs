@@ -1,6 +1,6 @@
 //! The only way from here into the broker, and the bound on what HTTP can cost it.
 
-use std::cell::Cell;
+use std::cell::{Cell, OnceCell};
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -16,7 +16,14 @@ const PATIENCE: Duration = Duration::from_secs(3);
 
 pub struct Snapshot {
     pub sample: Sample,
-    pub status: Status,
+    status: OnceCell<Status>,
+}
+
+impl Snapshot {
+    /// It takes a pass over every partition, so it is worked out only for those who ask.
+    pub fn status(&self) -> &Status {
+        self.status.get_or_init(|| self.sample.status())
+    }
 }
 
 pub struct Sampler {
@@ -45,12 +52,17 @@ impl Sampler {
 
     /// `None` if the control thread does not answer.
     pub async fn take(&self) -> Option<Rc<Snapshot>> {
-        timeout(PATIENCE, self.fresh()).await.ok()?
+        self.take_within(FRESH_FOR).await
     }
 
-    async fn fresh(&self) -> Option<Rc<Snapshot>> {
+    /// The same, for those who need one that is younger than `age`.
+    pub async fn take_within(&self, age: Duration) -> Option<Rc<Snapshot>> {
+        timeout(PATIENCE, self.fresh(age)).await.ok()?
+    }
+
+    async fn fresh(&self, age: Duration) -> Option<Rc<Snapshot>> {
         let mut state = self.state.lock().await;
-        if state.latest.as_ref().is_none_or(|(_, taken)| taken.elapsed() >= FRESH_FOR) {
+        if state.latest.as_ref().is_none_or(|(_, taken)| taken.elapsed() >= age) {
             let awaited = state.awaited.get_or_insert_with(|| {
                 self.asked_at.set(Some(Instant::now()));
                 let (sender, receiver) = oneshot::channel();
@@ -61,7 +73,7 @@ impl Sampler {
             state.awaited = None;
             self.asked_at.set(None);
             let sample = delivered.ok()?;
-            state.latest = Some((Rc::new(Snapshot { status: sample.status(), sample }), Instant::now()));
+            state.latest = Some((Rc::new(Snapshot { status: OnceCell::new(), sample }), Instant::now()));
         }
         state.latest.as_ref().map(|(snapshot, _)| snapshot.clone())
     }

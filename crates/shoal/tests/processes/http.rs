@@ -121,6 +121,19 @@ fn a_broker_that_waits_for_others_is_alive_but_not_ready_and_says_for_whom() {
 }
 
 #[test]
+fn a_proxy_is_told_who_is_fenced_but_only_by_a_broker_that_has_a_controller() {
+    let mut cluster = Cluster::of(3);
+    let verdict = |cluster: &Cluster, id: i32| get(cluster, "http", &format!("/brokers/{id}/verdict"), &[]).0;
+    eventually("a verdict", || verdict(&cluster, 2) == 200);
+    assert_eq!(verdict(&cluster, 7), 404);
+    cluster.kill(&[2]);
+    eventually("the fence", || verdict(&cluster, 2) == 410);
+    assert_eq!(verdict(&cluster, 1), 200);
+    cluster.kill(&[1]);
+    eventually("no verdict without a controller", || verdict(&cluster, 2) == 503);
+}
+
+#[test]
 fn with_authentication_the_dashboard_takes_only_users_who_may_describe_the_cluster() {
     let folder = Folder::new();
     let authority = Authority::new(&folder, "authority");

@@ -1,0 +1,32 @@
+//! Tells a proxy whether the cluster has fenced a broker, so that the proxy needs no failure detector of its own.
+//!
+//! A proxy that cuts off a healthy broker makes producers send again, and so makes duplicates for those without
+//! idempotence. A broker therefore answers only while its metadata is likely to be current.
+
+use std::time::Duration;
+
+use hyper::StatusCode;
+use shoal_base::{BrokerId, Work};
+use shoal_metadata::Duty;
+use shoal_view::Sample;
+
+/// How old a sample may be. Each of the proxy's clients waits this much longer.
+pub const FRESH_FOR: Duration = Duration::from_millis(50);
+
+/// The broker that a path of the form `/brokers/ID/verdict` asks about.
+pub fn subject(path: &str) -> Option<BrokerId> {
+    path.strip_prefix("/brokers/")?.strip_suffix("/verdict")?.parse().ok().map(BrokerId)
+}
+
+pub fn answer(sample: &Sample, subject: BrokerId) -> (StatusCode, &'static str) {
+    let lacks_metadata =
+        sample.stall.is_some_and(|stall| matches!(stall.work, Work::Metadata | Work::MetadataDisk));
+    if !sample.registered || sample.quorum.controller.is_none() || lacks_metadata {
+        return (StatusCode::SERVICE_UNAVAILABLE, "this broker's metadata may be out of date; ask another");
+    }
+    match sample.image.broker(subject).map(|broker| broker.duty) {
+        Some(Duty::Fenced) => (StatusCode::GONE, "fenced"),
+        Some(_) => (StatusCode::OK, "not fenced"),
+        None => (StatusCode::NOT_FOUND, "the cluster has no such broker"),
+    }
+}
