@@ -14,12 +14,17 @@ type Tool = (&'static str, &'static str);
 const JDK: Tool = ("javac", "default-jdk-headless");
 const MAVEN: Tool = ("mvn", "maven");
 const IP: Tool = ("ip", "iproute2");
+const PYTHON: Tool = ("python3", "python3");
+const NFT: Tool = ("nft", "nftables");
 const MKFS: Tool = ("mkfs.ext4", "e2fsprogs");
 pub const FOR_TESTS: &[Tool] = &[
     JDK,
     MAVEN,
     IP,
     MKFS,
+    PYTHON,
+    NFT,
+    ("haproxy", "haproxy"),
     ("c++", "g++"),
     ("kcat", "kcat"),
     ("chromium", "chromium"),
@@ -30,7 +35,7 @@ pub const FOR_TESTS: &[Tool] = &[
     ("npm", "npm"),
     ("go", "golang-go"),
 ];
-pub const FOR_MEASURING: &[Tool] = &[JDK, MAVEN, IP, MKFS, ("python3", "python3"), ("nft", "nftables")];
+pub const FOR_MEASURING: &[Tool] = &[JDK, MAVEN, IP, MKFS, PYTHON, NFT];
 
 pub fn install(tools: &[Tool]) -> Result<()> {
     let missing: Vec<_> =

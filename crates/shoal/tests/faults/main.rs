@@ -26,6 +26,7 @@ mod refusal;
 mod repair;
 mod rig;
 mod stalls;
+mod stock_clients;
 mod syncs;
 mod useless;
 
@@ -40,6 +41,8 @@ mod limits {
     pub const REFUSAL: Duration = Duration::from_secs(5);
     /// A stall this long moves no leader.
     pub const STALL: Duration = Duration::from_secs(2);
+    /// No client with stock settings gives up on a silent broker by itself as soon as this.
+    pub const STOCK_CLIENTS: Duration = Duration::from_secs(10);
     /// No promise: what has no limit of its own, and has not happened by then, is taken never to happen.
     pub const EVENTUALLY: Duration = Duration::from_secs(60);
 }

@@ -22,6 +22,7 @@ mod system;
 mod topic;
 
 use std::io::{self, Write};
+use std::path::Path;
 use std::time::Duration;
 use std::{env, panic, thread};
 
@@ -82,6 +83,11 @@ pub fn without_load(brokers: Broker, story: impl FnOnce(&mut Cluster) + Send) {
 /// For a story about one disk, without a broker.
 pub fn with_disk(story: impl FnOnce(&Disk) + Send) {
     in_private(|| story(&Disk::new(cluster::scratch_folder().join("disk"))));
+}
+
+/// For a story that another program tells. It is given a folder for its logs.
+pub fn with_folder(story: impl FnOnce(&Path) + Send) {
+    in_private(|| story(&cluster::test_folder()));
 }
 
 /// Namespaces belong to a thread, so the test gets a new one.

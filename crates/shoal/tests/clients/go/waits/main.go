@@ -1,51 +1,90 @@
-// How long franz-go keeps a write waiting. See ../../README.md.
+// How long franz-go and Sarama keep records waiting. See ../../README.md.
 package main
 
 import (
-	"context"
+	"crypto/tls"
+	"crypto/x509"
 	"fmt"
+	"math/rand/v2"
 	"os"
 	"strconv"
 	"strings"
-	"sync"
+	"sync/atomic"
 	"time"
-
-	"github.com/twmb/franz-go/pkg/kgo"
 )
 
-var quick = []kgo.Opt{
-	kgo.ProduceRequestTimeout(500 * time.Millisecond),
-	kgo.RequestTimeoutOverhead(500 * time.Millisecond),
-	kgo.DialTimeout(300 * time.Millisecond),
-	kgo.MetadataMinAge(100 * time.Millisecond),
-	kgo.RetryBackoffFn(func(int) time.Duration { return 50 * time.Millisecond }),
+// One producer or consumer.
+type client struct {
+	bootstrap   []string
+	quick       bool
+	tls         *tls.Config
+	name, topic string
+	synchronous bool
 }
 
+type library interface {
+	// The function sends one record and reports its answer. If the client is synchronous, it waits for that.
+	producer(client) func(key string)
+	consume(client)
+}
+
+var stopped atomic.Bool
+
 func main() {
-	options := []kgo.Opt{kgo.SeedBrokers(strings.Split(os.Args[1], ",")...)}
-	if os.Args[2] == "quick" {
-		options = append(options, quick...)
+	library := map[string]library{"franz-go": franz{}, "Sarama": ibm{}}[os.Args[1]]
+	common := client{bootstrap: strings.Split(os.Args[2], ","), quick: os.Args[3] == "quick"}
+	if os.Args[4] != "plaintext" {
+		common.tls = &tls.Config{RootCAs: x509.NewCertPool()}
+		common.tls.RootCAs.AppendCertsFromPEM(must(os.ReadFile(os.Args[4])))
 	}
-	var producers [8]*kgo.Client
-	for i := range producers {
-		var err error
-		if producers[i], err = kgo.NewClient(options...); err != nil {
-			panic(err)
+	for _, description := range os.Args[5:] {
+		words, c := strings.Split(description, ":"), common
+		c.name, c.topic, c.synchronous = words[0], words[2], strings.HasSuffix(words[1], "-sync")
+		if strings.HasPrefix(words[1], "write") {
+			go c.write(library, time.Duration(must(strconv.Atoi(words[3])))*time.Millisecond)
+		} else {
+			go library.consume(c)
 		}
 	}
-	fmt.Println("ready")
 	fmt.Scanln()
-	var unanswered sync.WaitGroup
-	start := time.Now()
-	for number := range 10_000 {
-		due := start.Add(time.Duration(number) * 2500 * time.Microsecond)
+	stopped.Store(true)
+	time.Sleep(time.Hour)
+}
+
+func (c client) write(library library, pause time.Duration) {
+	send := library.producer(c)
+	for due := time.Now().Add(rand.N(pause)); !stopped.Load(); due = due.Add(pause) {
 		time.Sleep(time.Until(due))
-		unanswered.Add(1)
-		record := &kgo.Record{Topic: "waits", Key: []byte(strconv.Itoa(number))}
-		producers[number%len(producers)].Produce(context.Background(), record, func(_ *kgo.Record, err error) {
-			fmt.Println(number, time.Since(due).Seconds(), err == nil)
-			unanswered.Done()
-		})
+		key := fmt.Sprintf("%s@%d", c.name, due.UnixMilli())
+		c.say("sent", key)
+		send(key)
+		if c.synchronous {
+			due = time.Now()
+		}
 	}
-	unanswered.Wait()
+}
+
+func (c client) say(event string, what any) {
+	fmt.Println(c.name, event, time.Now().UnixMilli(), what)
+}
+
+func (c client) answered(key any, err error) {
+	if err == nil {
+		c.say("written", key)
+	} else {
+		c.say("threw", fmt.Sprint(key, " ", err))
+	}
+}
+
+func (c client) report(err error) {
+	if err != nil {
+		c.say("threw", err)
+	}
+}
+
+func must[T any](value T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return value
 }
