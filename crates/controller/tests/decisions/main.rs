@@ -3,6 +3,7 @@
 mod admin;
 mod chaos;
 mod failover;
+mod floating;
 mod placement;
 mod repair;
 mod scale;

@@ -29,8 +29,9 @@ const LONGEST_PAUSE_IF_LEASED: Duration = Duration::from_secs(3);
 const AWAIT_FORMER_HOLDERS: Duration = ADDRESS_JOB_LIMIT.saturating_add(Duration::from_secs(2));
 /// A broker that cannot add its own address leaves it to the heir for so long, and twice as long each time.
 const FIRST_PAUSE_IN_CLAIMS: Duration = Duration::from_secs(4);
-/// A broker is a last choice as an heir for so long after a job has failed.
-const FAILURE_COUNTS_FOR: Duration = Duration::from_secs(30);
+/// A broker is a last choice as an heir for so long after a job has failed. It is longer than the longest pause
+/// and a job that hangs, so that a broken hook does not look mended between two repeats.
+const FAILURE_COUNTS_FOR: Duration = Duration::from_secs(45);
 const ASK_AGAIN: Duration = Duration::from_millis(200);
 /// This does not count a job for the broker's own address, which waits for no other.
 pub const MOST_ADDRESS_JOBS: usize = 16;

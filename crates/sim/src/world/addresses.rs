@@ -18,7 +18,7 @@ use crate::promise::broken;
 use crate::{ms, secs};
 
 /// After a bad job, a broker may leave its own address alone for this long.
-const LONGEST_BACK_OFF: Duration = secs(16);
+const LONGEST_BACK_OFF: Duration = secs(30);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Floating {

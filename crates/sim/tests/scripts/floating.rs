@@ -162,6 +162,18 @@ fn an_heir_that_cannot_remove_an_address_delays_its_owner_only_for_a_while() {
 }
 
 #[test]
+fn hooks_that_stay_broken_are_told_of_once() {
+    script(floating(4, Floating::Hook), async |sim| {
+        voters::<3>(sim).await;
+        sim.brokers().into_iter().for_each(|it| sim.set_hook_fault(it, Some(HookFault::Hangs)));
+        bequeath(sim).await;
+        sim.sleep(secs(60)).await;
+        let told = sim.image().last_event();
+        sim.expect_throughout(secs(120), "there is no news", || sim.image().last_event() == told).await;
+    });
+}
+
+#[test]
 fn a_broker_that_hands_over_keeps_its_address_until_it_has_exited() {
     script(floating(3, Floating::Hook), async |sim| {
         let owner = sim.all_but(&[sim.controller().unwrap()])[0];

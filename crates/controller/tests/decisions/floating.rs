@@ -1,0 +1,128 @@
+//! Floating addresses when an operator changes or mistakes the flags, and when a large rack dies.
+
+use std::collections::BTreeSet;
+use std::net::IpAddr;
+
+use shoal_base::{BrokerId, Incarnation};
+use shoal_metadata::{Claim, Endpoint, Registration, Request};
+
+use crate::world::World;
+
+fn ip(number: i32) -> IpAddr {
+    [10, 1, (number / 256) as u8, number as u8].into()
+}
+
+/// A new run of a broker in rack `id % 3`.
+fn run(id: i32, incarnation: u64, floating_ip: IpAddr) -> Registration {
+    Registration {
+        id: BrokerId(id),
+        incarnation: Incarnation(incarnation),
+        rack: format!("rack{}", id % 3),
+        client_endpoint: Endpoint { host: floating_ip.to_string(), port: 9092 },
+        peer_address: ([127, 0, 0, 1], 9093).into(),
+        disk: None,
+        floating_ip: Some(floating_ip),
+    }
+}
+
+impl World {
+    fn with_floating_ips(brokers: i32) -> Self {
+        let mut world = Self::new(0, 3);
+        (0..brokers).for_each(|id| assert!(world.admit(&run(id, 1, ip(id)))));
+        world
+    }
+
+    fn claim(&mut self, run: &Registration, added_in: Option<u64>) {
+        let replaces = self.image.broker(run.id).map(|broker| broker.incarnation());
+        let claim = Claim { registration: run.clone(), replaces, added_in };
+        self.controller.handle_request(self.now, run.sender(), Request::Claim(claim.into()));
+        self.commit();
+    }
+
+    /// Claims the address, and adds it at once. Returns whether the run is then live.
+    fn admit(&mut self, run: &Registration) -> bool {
+        self.claim(run, None);
+        self.claim(run, self.epoch(run.floating_ip.unwrap()));
+        self.image.is_live(run.id) && self.image.is_current(run.id, run.incarnation)
+    }
+
+    fn epoch(&self, ip: IpAddr) -> Option<u64> {
+        self.image.floating_ip(ip).map(|address| address.epoch)
+    }
+
+    fn holder(&self, ip: IpAddr) -> Option<i32> {
+        self.image.floating_ip(ip)?.holder.map(|(id, _)| id.0)
+    }
+
+    fn release(&mut self, broker: i32, ip: IpAddr) {
+        self.send(broker, Request::ReleaseIps(vec![(ip, self.epoch(ip).unwrap())]));
+    }
+}
+
+#[test]
+fn one_entry_fences_a_hundred_brokers_and_gives_each_address_an_heir_of_its_own() {
+    let mut world = World::with_floating_ips(300);
+    let commits = world.commits;
+    world.fence((1..300).step_by(3));
+    assert_eq!(world.commits, commits + 1);
+    let heirs: BTreeSet<_> = (1..300).step_by(3).map(|id| world.holder(ip(id)).unwrap()).collect();
+    assert!(heirs.len() == 100 && heirs.iter().all(|heir| heir % 3 != 1));
+}
+
+#[test]
+fn an_add_from_an_earlier_epoch_admits_nobody() {
+    let (mut world, returning) = (World::with_floating_ips(3), run(1, 2, ip(1)));
+    world.fence([1]);
+    let heir = world.holder(ip(1)).unwrap();
+    world.claim(&returning, None);
+    let before_the_release = world.epoch(ip(1));
+    world.release(heir, ip(1));
+    world.claim(&returning, before_the_release);
+    assert!(!world.image.is_live(BrokerId(1)));
+    assert!(world.admit(&returning));
+}
+
+#[test]
+fn an_address_goes_back_to_an_heir_if_its_claimant_falls_silent() {
+    let mut world = World::with_floating_ips(3);
+    world.fence([1]);
+    world.claim(&run(1, 2, ip(1)), None);
+    assert_eq!(world.holder(ip(1)), Some(1));
+    world.wait(2000);
+    assert!(matches!(world.holder(ip(1)), Some(0 | 2)));
+}
+
+#[test]
+fn a_live_brokers_address_is_given_to_no_other_but_a_dead_ones_is() {
+    let (mut world, newcomer) = (World::with_floating_ips(3), run(7, 1, ip(1)));
+    assert!(!world.admit(&newcomer));
+    assert_eq!(world.holder(ip(1)), Some(1));
+
+    world.fence([1]);
+    assert!(world.admit(&newcomer));
+    assert!(!world.admit(&run(1, 2, ip(1))));
+    world.wait(10_000);
+    assert_eq!(world.holder(ip(1)), Some(7));
+}
+
+#[test]
+fn an_address_that_its_owner_no_longer_uses_is_taken_from_the_heir_and_forgotten() {
+    let mut world = World::with_floating_ips(3);
+    world.fence([1]);
+    let heir = world.holder(ip(1)).unwrap();
+    assert!(world.admit(&run(1, 2, ip(9))));
+    assert_eq!(world.holder(ip(1)), None);
+    world.release(heir, ip(1));
+    world.release(1, ip(1));
+    assert_eq!(world.image.floating_ip(ip(1)), None);
+}
+
+#[test]
+fn only_a_broker_with_an_address_of_the_same_family_is_an_heir() {
+    let mut world = World::new(2, 3);
+    assert!(world.admit(&run(2, 1, "fd00::2".parse().unwrap())) && world.admit(&run(3, 1, ip(3))));
+    world.fence([3]);
+    assert_eq!(world.holder(ip(3)), None);
+    assert!(world.admit(&run(6, 1, ip(6))));
+    assert_eq!(world.holder(ip(3)), Some(6));
+}
