@@ -61,7 +61,8 @@ pub fn run(config: Config, observe: impl FnOnce(Probe) -> io::Result<()>) -> Res
     let (peer_port, peer_address) = config.bind_for_peers()?;
     let peer_trouble = Error::port("--peer-listen", peer_port.tcp.address);
 
-    let (floating_port, mover) = config.bind_floating(client_port.address, peer_port.tcp.address)?.unzip();
+    let prepare = |floating| Mover::new(floating, client_port.address, peer_port.tcp.address.ip());
+    let (mover, floating_port) = config.floating_ip.as_ref().map(prepare).transpose()?.unzip();
     let floating_ip = floating_port.as_ref().map(|port| port.address.ip());
 
     let of_logs = Identity::read(&*logs).map_err(Error::Logs)?;
@@ -167,14 +168,6 @@ impl Config {
         let host = self.floating_ip.as_ref().map_or_else(|| self.listen.host.clone(), |it| it.ip.to_string());
         let as_bound = Endpoint { host, port: port.address.port() };
         Ok((port, self.advertise.clone().unwrap_or(as_bound)))
-    }
-
-    fn bind_floating(&self, clients: SocketAddr, peers: SocketAddr) -> Result<Option<(Port, Mover)>, Error> {
-        let Some(floating) = &self.floating_ip else { return Ok(None) };
-        let mover = Mover::new(floating, clients.ip(), peers.ip())?;
-        let address = SocketAddr::new(floating.ip, clients.port());
-        let port = Port::bind_absent(address).map_err(Error::port("--floating-ip", address))?;
-        Ok(Some((port, mover)))
     }
 
     fn bind_for_peers(&self) -> Result<(PeerPort, SocketAddr), Error> {

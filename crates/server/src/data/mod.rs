@@ -41,7 +41,7 @@ pub struct DataLoop {
     /// The client port is one of these two: it refuses connections until the broker can answer them.
     port: Option<Port>,
     listeners: Vec<Listener>,
-    /// It listens only once the broker is registered, and so has added its floating address.
+    /// It is opened by whoever adds the floating address, which comes before the broker registers.
     floating_port: Option<Port>,
     /// With these, each port goes to a lobby instead.
     certificates: Option<Certificates>,
@@ -193,6 +193,9 @@ impl DataLoop {
     }
 
     fn listen(&mut self) -> Result<(), Error> {
+        if let Some(port) = self.floating_port.take_if(|port| port.is_open()) {
+            self.listen_on(port, "--floating-ip")?;
+        }
         self.port.take().map_or(Ok(()), |port| self.listen_on(port, "--listen"))
     }
 
@@ -213,9 +216,6 @@ impl DataLoop {
 
     fn serve(&mut self) -> Result<(), Error> {
         self.listen()?;
-        if let Some(port) = self.floating_port.take() {
-            self.listen_on(port, "--floating-ip")?;
-        }
         self.control.send(ControlMail::Serving);
         Ok(())
     }

@@ -11,10 +11,11 @@ use std::net::{IpAddr, SocketAddr};
 use std::path::PathBuf;
 use std::sync::Arc;
 
-use shoal_node::{AddressJob, MOST_ADDRESS_JOBS};
+use shoal_node::{AddressAction, AddressJob, MOST_ADDRESS_JOBS};
 
 use self::hook::Hook;
 use self::interface::Interface;
+use crate::net::Port;
 use crate::workers::Workers;
 
 #[derive(Debug)]
@@ -59,20 +60,31 @@ enum Means {
 
 pub struct Mover {
     means: Arc<Means>,
+    /// The client port at the broker's own floating address.
+    port: Arc<Port>,
     workers: Workers,
 }
 
 impl Mover {
     /// Tries all that can be tried without touching an address. `clients` and `peers` are where the broker listens.
-    pub fn new(FloatingIp { ip, hook }: &FloatingIp, clients: IpAddr, peers: IpAddr) -> Result<Self, Error> {
-        if [clients, peers].contains(ip) || ip.is_unspecified() || ip.is_multicast() {
-            return Err(Error::CannotFloat(*ip));
+    /// Also returns the client port at the floating address, which opens when that address has first been added.
+    pub fn new(
+        FloatingIp { ip, hook }: &FloatingIp,
+        clients: SocketAddr,
+        peers: IpAddr,
+    ) -> Result<(Self, Port), crate::Error> {
+        if [clients.ip(), peers].contains(ip) || ip.is_unspecified() || ip.is_multicast() {
+            return Err(Error::CannotFloat(*ip).into());
         }
         let means = match hook {
             Some(program) => Means::Hook(Hook::find(program)?),
-            None => Means::Interface(Interface::find(*ip, clients)?),
+            None => Means::Interface(Interface::find(*ip, clients.ip())?),
         };
-        Ok(Self { means: Arc::new(means), workers: Workers::new("addresses", MOST_ADDRESS_JOBS + 1) })
+        let address = SocketAddr::new(*ip, clients.port());
+        let port = Port::bind_absent(address).map_err(crate::Error::port("--floating-ip", address))?;
+        let ours = Arc::new(port.try_clone().map_err(crate::Error::System)?);
+        let workers = Workers::new("addresses", MOST_ADDRESS_JOBS + 1);
+        Ok((Self { means: Arc::new(means), port: ours, workers }, port))
     }
 
     pub fn leases(&self) -> bool {
@@ -81,12 +93,15 @@ impl Mover {
 
     /// Returns at once. `done` is called on another thread.
     pub fn begin(&self, job: AddressJob, done: impl FnOnce(Result<(), String>) + Send + 'static) {
-        let means = Arc::clone(&self.means);
+        let (means, port) = (Arc::clone(&self.means), Arc::clone(&self.port));
         self.workers.run(move || {
             let outcome = match &*means {
                 Means::Hook(hook) => hook.run(job),
                 Means::Interface(interface) => interface.run(job),
             };
+            // Others advertise the broker before it hears that it is registered, and no client may be refused then.
+            let opens_port = job == AddressJob { ip: port.address.ip(), action: AddressAction::Add };
+            let outcome = outcome.and_then(|()| if opens_port { port.open() } else { Ok(()) });
             done(outcome.map_err(|why| why.to_string()));
         });
     }

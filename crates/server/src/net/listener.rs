@@ -43,9 +43,23 @@ impl Port {
         Ok(Self { socket, address })
     }
 
-    pub fn listen(self, registry: &Registry) -> io::Result<Listener> {
+    /// A second handle to the same port.
+    pub fn try_clone(&self) -> io::Result<Self> {
+        Ok(Self { socket: self.socket.try_clone()?, address: self.address })
+    }
+
+    /// From now on the kernel queues connections, until a [`Listener`] takes them. It may be called again.
+    pub fn open(&self) -> io::Result<()> {
         // The kernel lowers this to its limit. A stalled broker looks alive only while there is room.
-        self.socket.listen(i32::MAX)?;
+        self.socket.listen(i32::MAX)
+    }
+
+    pub fn is_open(&self) -> bool {
+        self.socket.is_listener().unwrap_or(false)
+    }
+
+    pub fn listen(self, registry: &Registry) -> io::Result<Listener> {
+        self.open()?;
         let mut socket = TcpListener::from_std(self.socket.into());
         registry.register(&mut socket, Source::Listener.token(0), Interest::READABLE)?;
         Ok(Listener { socket, due: None, failure: Complaint::default() })

@@ -1,12 +1,12 @@
 //! A dead broker's floating address goes to an heir that refuses connections, and comes back in good order.
 
 use std::io::{ErrorKind, Read, Write};
-use std::net::TcpStream;
+use std::net::{TcpListener, TcpStream};
 use std::process::Command;
 use std::time::{Duration, Instant};
 
 use crate::limits::FAILOVER;
-use crate::rig::{Answer, Broker, Cluster, Floating, Setup, under_load, wait_for};
+use crate::rig::{Answer, Broker, Cluster, Floating, Setup, Weather, under_load, wait_for};
 
 /// The load waits as long for an answer as a stock client does.
 fn with_addresses(floating: Floating, story: impl FnOnce(&mut Cluster) + Send) {
@@ -72,6 +72,20 @@ fn a_dead_racks_clients_are_reset_on_one_segment() {
 #[test]
 fn a_dead_racks_clients_are_reset_on_one_segment_with_ipv6() {
     lose_a_rack(Floating::SegmentIpv6);
+}
+
+/// The controller advertises it one delay of the network before it hears of that itself.
+#[test]
+fn an_owner_takes_connections_before_it_knows_that_it_is_advertised() {
+    with_addresses(Floating::Routed, |cluster| {
+        let (controller, owner) = (cluster.controller(), cluster.not_the_controller());
+        cluster.kill(&[owner]);
+        cluster.await_heir(owner, &cluster.running());
+        cluster.network.set_weather(Weather { delay: Duration::from_millis(100), ..Weather::default() });
+        cluster.start(&[owner]);
+        assert_reachable_once_advertised(cluster, owner, controller);
+        cluster.network.mend();
+    });
 }
 
 /// Returns the owner, which has no power, and the heir, whose machine still has the address.
@@ -233,6 +247,20 @@ fn a_broker_without_the_right_to_move_addresses_says_what_it_needs() {
                 !output.status.success() && said.contains(complaint) && said.contains("CAP_NET_RAW"),
                 "{said}"
             );
+        }
+    });
+}
+
+#[test]
+fn the_example_hook_can_be_repeated() {
+    crate::rig::without_load(1, |_| {
+        let hook = concat!(env!("CARGO_MANIFEST_DIR"), "/../../deploy/floating-ip-hook");
+        for ip in ["192.0.2.7", "2001:db8::7"] {
+            for verb in ["remove", "add", "add", "remove", "remove"] {
+                let status = Command::new(hook).args([verb, ip]).env("FLOATING_INTERFACE", "tun0").status();
+                assert!(status.unwrap().success(), "{verb} {ip}");
+                assert_eq!(TcpListener::bind((ip, 0)).is_ok(), verb == "add", "{verb} {ip}");
+            }
         }
     });
 }
