@@ -118,6 +118,10 @@ impl Addresses {
 
 impl World {
     pub(super) fn begin_address_job(&mut self, broker: BrokerId, run: Incarnation, job: AddressJob) {
+        let on_record = self.process(broker).and_then(|process| process.control.image().floating_ip(job.ip));
+        if job.action != AddressAction::Remove && on_record.and_then(|it| it.holder) != Some((broker, run)) {
+            broken!(Addresses, "broker {broker} adds {}, which is {on_record:?}", job.ip);
+        }
         let host = self.addresses.host_mut(broker);
         if !host.running.insert((run, job.ip)) {
             broken!(Addresses, "broker {broker} runs two jobs for {} at once", job.ip);

@@ -112,7 +112,25 @@ fn an_add_that_lands_after_the_next_runs_remove_is_removed_again() {
 }
 
 #[test]
-fn a_restarted_heir_does_not_act_on_its_old_metadata() {
+fn an_address_follows_one_heir_after_another() {
+    for how in [Floating::Hook, Floating::Leased] {
+        script(floating(9, how), async |sim| {
+            voters::<5>(sim).await;
+            let (owner, mut heir) = bequeath(sim).await;
+            for end in [Sim::crash, Sim::cut_power, Sim::terminate] {
+                sim.sleep(secs(20)).await;
+                end(sim, heir);
+                sim.expect(FAILOVER, "the heir is out of service", || !sim.image().is_live(heir)).await;
+                heir =
+                    holder_for(sim, owner).filter(|&next| next != heir).expect("that entry names the next");
+                sim.expect_addresses_in_place().await;
+            }
+        });
+    }
+}
+
+#[test]
+fn a_restarted_heir_leaves_the_route_with_the_owner() {
     script(floating(5, Floating::Hook), async |sim| {
         voters::<5>(sim).await;
         let (owner, heir) = bequeath(sim).await;
