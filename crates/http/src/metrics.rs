@@ -93,7 +93,7 @@ fn broker(page: &mut Page, sample: &Sample, status: &Status) {
 fn modes(page: &mut Page, modes: &Modes) {
     page.counter("shoal_paired_turns_total", "Turns that only synced or only sent, as work was gathered.", modes.paired_turns);
     page.counter("shoal_congested_turns_total", "Turns that held producers back for the disk.", modes.congested_turns);
-    page.counter("shoal_crew_jobs_total", "Times that several threads shared a turn's socket calls.", modes.crew_jobs);
+    page.counter("shoal_socket_jobs_total", "Lots of socket work that the data thread gave to others.", modes.socket_jobs);
     page.counter("shoal_written_once_bytes_total", "Bytes of large batches that need no second write.", modes.bytes_written_once);
     page.counter("shoal_cold_reads_total", "Reads of records that had left memory.", modes.cold_reads);
 }

@@ -185,9 +185,9 @@ impl DataPlane {
         self.congested
     }
 
-    /// The driver has shared a turn's socket calls among several threads. This is only counted.
-    pub fn note_crew_job(&mut self) {
-        self.modes.crew_jobs += 1;
+    /// The driver has given socket work to another thread. This is only counted.
+    pub fn note_socket_job(&mut self) {
+        self.modes.socket_jobs += 1;
     }
 
     pub fn replicas(&self) -> &Replicas {

@@ -15,7 +15,6 @@ mod certificates;
 mod clock;
 mod complaint;
 mod control;
-mod crew;
 mod data;
 mod error;
 mod events;

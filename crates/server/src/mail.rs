@@ -7,7 +7,8 @@ use shoal_node::{ControlInput, DataInput};
 use shoal_view::Sample;
 
 use crate::Error;
-use crate::net::Stream;
+use crate::data::Connection;
+use crate::net::{Loan, Stream};
 use crate::peer::Channel;
 
 pub enum ControlMail {
@@ -29,6 +30,9 @@ pub enum DataMail {
     Link(Box<Channel>, Option<SocketAddr>),
     /// From the lobby.
     Client(Stream, SocketAddr),
+    /// Back from a socket thread.
+    LentClients(Loan<Connection>),
+    LentLinks(Loan<Channel>),
     /// Send what is queued, and end.
     Stop {
         until: Moment,

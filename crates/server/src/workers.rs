@@ -35,9 +35,27 @@ impl Workers {
     }
 
     pub fn run(&self, work: impl FnOnce() + Send + 'static) {
+        self.add(Box::new(work), VecDeque::push_back);
+    }
+
+    /// The same, but ahead of all the work that waits.
+    pub fn run_first(&self, work: impl FnOnce() + Send + 'static) {
+        self.add(Box::new(work), VecDeque::push_front);
+    }
+
+    /// Does work on this thread that no worker is free for. Returns whether there was any.
+    pub fn run_one_here(&self) -> bool {
         let mut state = self.0.state();
-        state.queue.push_back(Box::new(work));
-        let must_wake = state.asleep > 0;
+        let is_spare = state.queue.len() > state.asleep;
+        let work = state.queue.pop_front_if(|_| is_spare);
+        drop(state);
+        work.map(|work| work()).is_some()
+    }
+
+    fn add(&self, work: Work, push: fn(&mut VecDeque<Work>, Work)) {
+        let mut state = self.0.state();
+        push(&mut state.queue, work);
+        let must_wake = state.asleep >= state.queue.len();
         let must_hire = state.queue.len() > state.asleep && state.threads < self.0.max_threads;
         state.threads += usize::from(must_hire);
         drop(state);

@@ -51,8 +51,8 @@ pub struct Modes {
     pub paired_turns: u64,
     /// Turns after which no produce request was read, because the disk was too far behind.
     pub congested_turns: u64,
-    /// How often a turn's socket calls were shared among several threads.
-    pub crew_jobs: u64,
+    /// How often the data thread gave socket work to another thread.
+    pub socket_jobs: u64,
     /// Of batches that were large enough to stay where the journal put them.
     pub bytes_written_once: u64,
     /// Reads of records that had left memory.

@@ -13,26 +13,18 @@ use std::time::Duration;
 use shoal_base::{Frame, Moment};
 use shoal_node::Request;
 
-use super::accounts::SLICE;
+use super::connection::Connection;
 use crate::clock;
-use crate::net::{Framed, Scratch, Stream};
+use crate::net::{Lend, Readiness, Scratch, Slot, Stream, Task};
 
-/// Kafka's `socket.request.max.bytes`.
-const MAX_REQUEST_BYTES: usize = 100 << 20;
-/// Ample for a name and a password.
-const MAX_STRANGERS_REQUEST_BYTES: usize = 8 << 10;
 const MAX_UNWRITTEN_BYTES: usize = 64 << 10;
 /// Of one client's unanswered produce requests.
 const MAX_PRODUCING_BYTES: usize = 16 << 20;
-/// The CPU time in which one request's batches must decompress. Honest ones reach their limit in bytes first.
-const TIME_TO_DECOMPRESS: Duration = Duration::from_millis(500);
-/// More than a producer keeps in flight.
-const MAX_REQUESTS_AHEAD: usize = 16;
 
 /// Why a client has no further request for now.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Pause {
-    /// Until its socket has news, or it is sent a reply.
+    /// Until its socket has news, it is sent a reply, or it is back from a socket thread.
     Event,
     /// Until the next turn: it has had its one read, or its time.
     Turn,
@@ -41,18 +33,13 @@ pub enum Pause {
 }
 
 pub struct Client {
-    pub framed: Framed,
+    connection: Slot<Connection>,
+    /// What the connection held, and had yet to write, when it was last lent.
+    lent_bytes: usize,
+    lent_unwritten_bytes: usize,
     pub address: SocketAddr,
     /// It has yet to log in, and may ask nothing else.
     pub stranger: bool,
-    /// Parsed but not yet let in.
-    next: Option<Request>,
-    /// What `read_ahead` found, which comes after `next`. Nothing follows an error.
-    ahead: VecDeque<io::Result<Request>>,
-    /// `read_ahead` has had this turn's one read.
-    has_read: bool,
-    /// How long `read_ahead` has taken, until that is put on the client's account.
-    pub time_ahead: Duration,
     /// The memory of each of its unanswered produce requests, oldest first.
     producing: VecDeque<usize>,
     producing_bytes: usize,
@@ -64,42 +51,52 @@ pub struct Client {
 
 impl Client {
     pub fn new(now: Moment, stream: Stream, address: SocketAddr, stranger: bool) -> Self {
-        let (framed, producing) = (Framed::new(stream), VecDeque::new());
         Self {
-            framed,
+            connection: Slot::new(Connection::new(stream)),
+            lent_bytes: 0,
+            lent_unwritten_bytes: 0,
             address,
             stranger,
-            next: None,
-            ahead: VecDeque::new(),
-            has_read: false,
-            time_ahead: Duration::ZERO,
-            producing,
+            producing: VecDeque::new(),
             producing_bytes: 0,
             alone: None,
             moved_at: now,
         }
     }
 
-    /// Does the reading and parsing that `serve` would begin with, which needs nothing but the client. It
-    /// starts on no request later than a slice after `now`.
-    pub fn read_ahead(&mut self, now: Moment, scratch: &mut Scratch) {
-        if self.stranger || self.next.is_some() || !self.ahead.is_empty() {
-            return;
+    pub fn note(&mut self, readiness: Readiness) {
+        self.connection.note(readiness);
+    }
+
+    /// What a socket thread could do for it. A stranger's requests are never parsed ahead, since what may follow
+    /// one depends on its answer.
+    pub fn task(&self, id: u64, lend: Lend, may_read: bool) -> Option<Task> {
+        let connection = self.connection.get()?;
+        let to_read = connection.bytes_to_read().filter(|_| may_read && !self.stranger);
+        lend.task(id, to_read, connection.framed.bytes_to_write())
+    }
+
+    pub fn lend(&mut self) -> Box<Connection> {
+        let connection = self.connection.lend();
+        self.lent_bytes = connection.held_bytes();
+        self.lent_unwritten_bytes = connection.framed.unwritten_bytes();
+        connection
+    }
+
+    pub fn is_lent(&self) -> bool {
+        self.connection.get().is_none()
+    }
+
+    pub fn take_back(&mut self, now: Moment, connection: Box<Connection>) {
+        if connection.has_read || connection.framed.unwritten_bytes() < self.lent_unwritten_bytes {
+            self.moved_at = now;
         }
-        if self.framed.stream.is_readable() && !self.framed.has_frame() {
-            (self.moved_at, self.has_read) = (now, true);
-            self.ahead.extend(self.framed.fill(scratch).err().map(Err));
-        }
-        let mut at = clock::moment();
-        while self.ahead.len() < MAX_REQUESTS_AHEAD
-            && at < now + SLICE
-            && self.ahead.back().is_none_or(Result::is_ok)
-            && let Some(parsed) = self.parse().transpose()
-        {
-            self.ahead.push_back(parsed);
-            let began = mem::replace(&mut at, clock::moment());
-            self.time_ahead += at - began;
-        }
+        self.connection.take_back(connection);
+    }
+
+    /// How long socket threads have parsed for it since this was last asked.
+    pub fn take_time_ahead(&mut self) -> Duration {
+        self.connection.get_mut().map_or(Duration::ZERO, |connection| mem::take(&mut connection.time_ahead))
     }
 
     /// Reads at most once and hands over what may go in, starting no produce request once those of
@@ -112,28 +109,32 @@ impl Client {
         until: Moment,
         mut take: impl FnMut(Request),
     ) -> io::Result<Pause> {
-        let (full_at, mut has_read) = (self.producing_bytes + room, mem::take(&mut self.has_read));
+        let Some(connection) = self.connection.get_mut() else { return Ok(Pause::Event) };
+        let (full_at, mut has_read) = (self.producing_bytes + room, mem::take(&mut connection.has_read));
         loop {
+            let connection = self.connection.get_mut().expect("it is not lent");
+            let stream = &connection.framed.stream;
             // Nobody is left to hear the answer. Produce requests, though, may want none.
-            if self.framed.stream.is_broken() || self.framed.stream.has_hung_up() && self.alone.is_some() {
+            if stream.is_broken() || stream.has_hung_up() && self.alone.is_some() {
                 return Err(ErrorKind::UnexpectedEof.into());
             }
             // What may follow depends on the answer.
             if self.stranger && self.alone.is_some() {
                 return Ok(Pause::Event);
             }
-            let Some(request) = self.next_request()? else {
-                if !self.framed.stream.is_readable() {
+            let Some(request) = connection.next_request(self.stranger)? else {
+                if !connection.framed.stream.is_readable() {
                     return Ok(Pause::Event);
                 } else if has_read {
                     return Ok(Pause::Turn);
                 }
-                self.framed.fill(scratch)?;
+                connection.fill(scratch)?;
                 (self.moved_at, has_read) = (now, true);
                 continue;
             };
+            let has_more = connection.has_request();
             if let Some(pause) = self.holds_back(&request, full_at) {
-                self.next = Some(request);
+                self.connection.get_mut().expect("it is not lent").put_back(request);
                 return Ok(pause);
             }
             if request.pipelines() {
@@ -143,7 +144,7 @@ impl Client {
                 self.alone = Some(request.memory());
             }
             take(request);
-            if (self.framed.has_frame() || !self.ahead.is_empty()) && clock::moment() >= until {
+            if has_more && clock::moment() >= until {
                 return Ok(Pause::Turn);
             }
         }
@@ -155,25 +156,31 @@ impl Client {
             self.producing_bytes -= self.producing.pop_front().expect("one reply to each request");
         }
         if !frame.is_empty() {
-            self.framed.send(frame);
+            self.connection.send(frame);
         }
     }
 
     pub fn flush(&mut self, now: Moment) {
-        let unwritten = self.framed.unwritten_bytes();
-        self.framed.flush();
-        if self.framed.unwritten_bytes() < unwritten {
+        let Some(Connection { framed, .. }) = self.connection.get_mut() else { return };
+        let unwritten = framed.unwritten_bytes();
+        framed.flush();
+        if framed.unwritten_bytes() < unwritten {
             self.moved_at = now;
         }
     }
 
+    pub fn is_flushed(&self) -> bool {
+        !self.is_lent() && self.unwritten_bytes() == 0
+    }
+
     /// Whether `serve` would get anywhere, given room.
     pub fn wants_turn(&self) -> bool {
-        match &self.next {
-            _ if self.framed.stream.is_broken() => true,
+        let Some(connection) = self.connection.get() else { return false };
+        match connection.peek() {
+            _ if connection.framed.stream.is_broken() => true,
             Some(request) => self.holds_back(request, usize::MAX).is_none(),
             None if self.stranger && self.alone.is_some() => false,
-            None => !self.ahead.is_empty() || self.framed.stream.is_readable() || self.framed.has_frame(),
+            None => connection.has_request() || connection.framed.stream.is_readable(),
         }
     }
 
@@ -183,34 +190,19 @@ impl Client {
 
     /// The memory that only the client can set free, by sending, reading or ceasing to wait.
     pub fn held_bytes(&self) -> usize {
-        let parsed = self.next.iter().chain(self.ahead.iter().flatten()).map(Request::memory);
-        let requests = parsed.sum::<usize>() + self.alone.unwrap_or(0);
-        requests + self.framed.unread_bytes() + self.framed.unwritten_bytes()
+        let in_connection = self.connection.get().map_or(self.lent_bytes, Connection::held_bytes);
+        in_connection + self.connection.unsent_bytes() + self.alone.unwrap_or(0)
     }
 
-    fn next_request(&mut self) -> io::Result<Option<Request>> {
-        match self.next.take().map(Ok).or_else(|| self.ahead.pop_front()) {
-            Some(parsed) => parsed.map(Some),
-            None => self.parse(),
-        }
-    }
-
-    fn parse(&mut self) -> io::Result<Option<Request>> {
-        let max_bytes = if self.stranger { MAX_STRANGERS_REQUEST_BYTES } else { MAX_REQUEST_BYTES };
-        let Some(frame) = self.framed.next_frame(max_bytes)? else { return Ok(None) };
-        let request = if self.stranger {
-            Request::parse_login(frame)
-        } else {
-            Request::parse_until(frame, &clock::cpu_limit(TIME_TO_DECOMPRESS))
-        };
-        request.map(Some).map_err(|why| io::Error::new(ErrorKind::InvalidData, why))
+    fn unwritten_bytes(&self) -> usize {
+        self.connection.get().map_or(self.lent_unwritten_bytes, |here| here.framed.unwritten_bytes())
     }
 
     fn holds_back(&self, request: &Request, full_at: usize) -> Option<Pause> {
         let own_limit = if request.pipelines() { MAX_PRODUCING_BYTES } else { 0 };
         if self.alone.is_some()
             || self.producing_bytes > own_limit
-            || self.framed.unwritten_bytes() > MAX_UNWRITTEN_BYTES
+            || self.unwritten_bytes() > MAX_UNWRITTEN_BYTES
         {
             return Some(Pause::Event);
         }

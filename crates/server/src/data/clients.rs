@@ -15,10 +15,11 @@ use shoal_node::{ConnectionId, DataInput, Origin};
 
 use super::accounts::{AccountId, Accounts, Holder};
 use super::client::{Client, Pause};
+use super::connection::Connection;
+use crate::clock;
 use crate::complaint::Complaint;
 use crate::events::Source;
-use crate::net::{Scratch, Stream};
-use crate::{clock, crew};
+use crate::net::{Lend, Loan, Scratch, Stream};
 
 /// For a client whose machine has vanished, or that has stopped reading altogether.
 const GIVE_UP_AFTER: Duration = Duration::from_secs(120);
@@ -62,6 +63,13 @@ struct Seat {
     place_in_line: Moment,
 }
 
+impl Seat {
+    /// Whether a socket thread may read for it.
+    fn may_read(&self) -> bool {
+        !self.resting && !self.wanting_room && !self.passed_over
+    }
+}
+
 #[derive(Default)]
 struct Totals {
     producing_bytes: usize,
@@ -91,6 +99,8 @@ impl Totals {
 pub struct Clients {
     limits: Limits,
     seats: FxHashMap<u64, Box<Seat>>,
+    /// Those that were closed while they were lent. Each is sent its last replies when it returns.
+    parting: FxHashMap<u64, Client>,
     last_id: u64,
     /// Those that may have something to read or write.
     active: Vec<u64>,
@@ -114,6 +124,7 @@ impl Clients {
         Self {
             limits,
             seats: FxHashMap::default(),
+            parting: FxHashMap::default(),
             last_id: 0,
             active: Vec::new(),
             wanting_room: VecDeque::new(),
@@ -179,7 +190,7 @@ impl Clients {
 
     pub fn note(&mut self, id: u64, event: &Event) {
         if let Some((client, _)) = self.activate(id) {
-            client.framed.stream.note(event);
+            client.note(event.into());
         }
     }
 
@@ -188,22 +199,29 @@ impl Clients {
         self.congested = congested;
     }
 
-    pub fn active(&self) -> usize {
-        self.active.len()
+    /// Hands out the socket work that is due, if it comes to `least_calls`. `read` and `flush` do the rest.
+    pub fn lend(&mut self, now: Moment, lend: Lend, least_calls: usize) -> Vec<Loan<Connection>> {
+        let task = |&id: &u64| {
+            let seat = self.seats.get(&id)?;
+            let is_barred = self.accounts.barred_until(now, seat.account).is_some();
+            seat.client.task(id, lend, seat.may_read() && !is_barred)
+        };
+        let tasks: Vec<_> = self.active.iter().filter_map(task).collect();
+        Loan::divide(now, &tasks, least_calls, |id| {
+            self.seats.get_mut(&id).expect("it has a task").client.lend()
+        })
     }
 
-    /// A job for the crew, after which `read` has little left to do.
-    pub fn read_ahead(&mut self, now: Moment) {
-        self.share(|seat, scratch| {
-            if !seat.resting {
-                seat.client.read_ahead(now, scratch);
+    pub fn take_back(&mut self, now: Moment, loan: Loan<Connection>) {
+        for (id, connection) in loan.into_connections() {
+            if let Some((client, totals)) = self.activate(id) {
+                totals.track(client, |client| client.take_back(now, connection));
+            } else {
+                let mut client = self.parting.remove(&id).expect("a lent client is kept");
+                client.take_back(now, connection);
+                client.flush(now);
             }
-        });
-    }
-
-    /// The same for `flush`.
-    pub fn flush_ahead(&mut self, now: Moment) {
-        self.share(|seat, _| seat.client.flush(now));
+        }
     }
 
     /// `handle` is to do a request's work at once, so that the time goes on the right account.
@@ -261,7 +279,11 @@ impl Clients {
             let Seat { mut client, account, wanting_room, .. } = *seat;
             self.accounts.leave(account);
             self.totals.subtract(&client);
-            client.framed.flush();
+            if client.is_lent() {
+                self.parting.insert(id, client);
+            } else {
+                client.flush(clock::moment());
+            }
             if wanting_room {
                 self.wanting_room.retain(|&other| other != id);
             }
@@ -269,7 +291,7 @@ impl Clients {
     }
 
     pub fn is_flushed(&self) -> bool {
-        self.seats.values().all(|seat| seat.client.framed.unwritten_bytes() == 0)
+        self.parting.is_empty() && self.seats.values().all(|seat| seat.client.is_flushed())
     }
 
     pub fn deadline(&self) -> Option<Moment> {
@@ -278,13 +300,6 @@ impl Clients {
             return Some(Moment::START);
         }
         self.resting.first().map(|&(until, _)| until)
-    }
-
-    fn share(&mut self, work: impl Fn(&mut Seat, &mut Scratch) + Sync) {
-        let Self { seats, active, totals, .. } = self;
-        active.iter().filter_map(|id| seats.get(id)).for_each(|seat| totals.subtract(&seat.client));
-        crew::share(seats, active, work);
-        active.iter().filter_map(|id| seats.get(id)).for_each(|seat| totals.add(&seat.client));
     }
 
     fn room(&self) -> usize {
@@ -298,6 +313,11 @@ impl Clients {
     fn serve(&mut self, now: Moment, id: u64, scratch: &mut Scratch, handle: &mut impl FnMut(DataInput)) {
         let room = self.room();
         let Some(seat) = self.seats.get_mut(&id).filter(|seat| !seat.resting) else { return };
+        if seat.client.is_lent() {
+            // Its return makes it active again.
+            seat.passed_over = false;
+            return;
+        }
         if let Some(until) = self.accounts.barred_until(now, seat.account) {
             return self.rest(id, until);
         }
@@ -315,7 +335,7 @@ impl Clients {
         let ended = clock::moment();
 
         self.accounts.spend(seat.account, ended - began);
-        let took = (ended - began) + mem::take(&mut seat.client.time_ahead);
+        let took = (ended - began) + seat.client.take_time_ahead();
         seat.place_in_line = ended + took * COST_IN_LINE;
         let rests_until = self.accounts.rest(ended, seat.account, took);
         match served {

@@ -1,17 +1,18 @@
 //! The data thread: clients, replication links and the log store.
 //!
 //! A turn reads every socket that has something, polls the data plane once, and writes each socket
-//! once. The busier the broker, the more a turn gathers, and the less each message costs. The
-//! sockets of a large turn are shared out among a [`Crew`].
+//! once. The busier the broker, the more a turn gathers, and the less each message costs. A busy
+//! broker lends its sockets to [`SocketThreads`], and decides on what they brought in a later turn.
 
 mod accounts;
 mod client;
 mod clients;
+mod connection;
 mod disk;
+mod socket_threads;
 #[cfg(test)]
 mod tests;
 
-use std::mem;
 use std::sync::Arc;
 use std::thread;
 
@@ -21,13 +22,14 @@ use shoal_node::{ControlInput, DataInput, DataOutput, DataPlane, LinkId};
 
 use self::clients::Clients;
 pub use self::clients::Limits;
+pub use self::connection::Connection;
 use self::disk::DiskLanes;
+use self::socket_threads::SocketThreads;
 use crate::certificates::Certificates;
-use crate::crew::Crew;
 use crate::events::{Mailbox, Reactor, Source};
 use crate::lobby::Lobby;
 use crate::mail::{ControlMail, DataMail};
-use crate::net::{Listener, Port, Scratch};
+use crate::net::{Lend, Listener, Port, Scratch};
 use crate::peer::{Arrival, Channels};
 use crate::workers::Workers;
 use crate::{Error, clock};
@@ -48,9 +50,7 @@ pub struct DataLoop {
     clients: Clients,
     links: Channels,
     scratch: Scratch,
-    crew: Crew,
-    /// What the last turn gave to links: the best guess at how much the next will read.
-    link_bytes: usize,
+    socket_threads: SocketThreads,
     stop_by: Option<Moment>,
 }
 
@@ -68,6 +68,7 @@ impl DataLoop {
             plane,
             disk: DiskLanes::new(disk, reactor.mailbox()),
             passwords: Workers::new("passwords", 1),
+            socket_threads: SocketThreads::new(reactor.mailbox()),
             reactor,
             control,
             port: Some(port),
@@ -77,8 +78,6 @@ impl DataLoop {
             clients: Clients::new(limits),
             links: Channels::new(shoal_node::LARGEST_FRAME),
             scratch: Scratch::default(),
-            crew: Crew::default(),
-            link_bytes: 0,
             stop_by: None,
         }
     }
@@ -95,7 +94,8 @@ impl DataLoop {
             self.note_events();
             mail.drain(..).for_each(|mail| self.open(mail, &mut inputs));
             let began = clock::moment();
-            self.read(began, &mut inputs);
+            self.lend(began, Lend::Readers);
+            self.read_links(&mut inputs);
 
             let now = clock::now();
             inputs.drain(..).for_each(|input| self.plane.handle(now, input));
@@ -104,6 +104,7 @@ impl DataLoop {
             self.clients.set_congested(self.plane.is_congested());
 
             outputs.drain(..).try_for_each(|output| self.carry_out(output))?;
+            self.lend(clock::moment(), Lend::ReadersAndWriters);
             self.flush(now.at);
             if let Some(until) = self.stop_by {
                 self.wind_down(until);
@@ -113,10 +114,15 @@ impl DataLoop {
             let unread = earliest([self.links.deadline(), self.clients.deadline()]);
             deadline = earliest([self.plane.deadline(), unread, accepting]);
             if unread.is_none() {
-                // Asleep rather than waiting for events, so that nobody pays for waking us.
-                thread::sleep(began + self.plane.pace(now.at) - clock::moment());
+                self.rest_until(began + self.plane.pace(now.at));
             }
         }
+    }
+
+    /// Lets work gather. It sleeps rather than waits for events, so that nobody pays for waking it.
+    fn rest_until(&self, until: Moment) {
+        while clock::moment() < until && self.socket_threads.run_one_here() {}
+        thread::sleep(until - clock::moment());
     }
 
     fn note_events(&mut self) {
@@ -140,15 +146,25 @@ impl DataLoop {
             DataMail::Client(stream, from) => {
                 inputs.extend(self.clients.admit(clock::moment(), self.reactor.registry(), stream, from));
             }
+            DataMail::LentClients(loan) => self.clients.take_back(clock::moment(), loan),
+            DataMail::LentLinks(loan) => self.links.take_back(loan),
             DataMail::Stop { until } => self.stop_by = Some(until),
         }
     }
 
-    fn read(&mut self, now: Moment, inputs: &mut Vec<DataInput>) {
-        let (sockets, bytes) = (self.links.active() + self.clients.active(), mem::take(&mut self.link_bytes));
-        if self.crew.help(sockets, bytes, || self.links.read_ahead(), || self.clients.read_ahead(now)) {
-            self.plane.note_crew_job();
+    fn lend(&mut self, now: Moment, lend: Lend) {
+        let Some(least_calls) = self.socket_threads.least_calls(now) else { return };
+        for loan in self.links.lend(now, lend, least_calls) {
+            self.socket_threads.run(loan, DataMail::LentLinks);
+            self.plane.note_socket_job();
         }
+        for loan in self.clients.lend(now, lend, least_calls) {
+            self.socket_threads.run(loan, DataMail::LentClients);
+            self.plane.note_socket_job();
+        }
+    }
+
+    fn read_links(&mut self, inputs: &mut Vec<DataInput>) {
         self.links.read(&mut self.scratch, |id, arrival| {
             inputs.push(match arrival {
                 Arrival::Frame(frame) => DataInput::LinkFrame(LinkId(id), frame),
@@ -176,10 +192,7 @@ impl DataLoop {
             DataOutput::Welcome(client, user) => self.clients.welcome(client, user),
             DataOutput::Close(client) => self.clients.close(client),
             DataOutput::Dial(to) => self.control.send(ControlMail::Dial(to)),
-            DataOutput::LinkSend(LinkId(id), frame) => {
-                self.link_bytes += frame.len();
-                self.links.send(id, &frame);
-            }
+            DataOutput::LinkSend(LinkId(id), frame) => self.links.send(id, &frame),
             DataOutput::Hangup(LinkId(id)) => self.links.close(id),
             DataOutput::Disk(job) => self.disk.run(job),
             DataOutput::CheckPassword(check) => {
@@ -222,10 +235,6 @@ impl DataLoop {
 
     /// Links first: what they carry has further to go.
     fn flush(&mut self, now: Moment) {
-        let (sockets, bytes) = (self.links.active() + self.clients.active(), self.link_bytes);
-        if self.crew.help(sockets, bytes, || self.links.flush_ahead(), || self.clients.flush_ahead(now)) {
-            self.plane.note_crew_job();
-        }
         self.links.flush();
         self.clients.flush(now);
     }
@@ -233,8 +242,11 @@ impl DataLoop {
     fn wind_down(&mut self, until: Moment) {
         self.listeners.clear();
         while !(self.links.is_flushed() && self.clients.is_flushed()) && clock::moment() < until {
-            self.reactor.wait(Some(until), &mut Vec::new());
+            let mut mail = Vec::new();
+            self.reactor.wait(Some(until), &mut mail);
             self.note_events();
+            mail.retain(|mail| matches!(mail, DataMail::LentClients(_) | DataMail::LentLinks(_)));
+            mail.into_iter().for_each(|mail| self.open(mail, &mut Vec::new()));
             self.flush(clock::moment());
         }
     }

@@ -1,5 +1,8 @@
 //! Clients over real loopback sockets, with the test in the data plane's place.
 
+mod lending;
+
+use std::cell::Cell;
 use std::io::{Read, Write};
 use std::net::{SocketAddr, TcpStream};
 use std::thread;
@@ -9,16 +12,22 @@ use bytes::Bytes;
 use shoal_base::{Frame, earliest};
 use shoal_node::{ConnectionId, DataInput};
 
+use super::Connection;
 use super::accounts::SLICE;
 use super::clients::{Clients, Limits};
 use crate::clock;
 use crate::events::{Reactor, Source};
-use crate::net::{Listener, Port, Scratch, length_prefix};
+use crate::net::{Lend, Listener, Loan, Port, Scratch, length_prefix};
 
 /// ApiVersions v0, and Produce v3 with no topics.
 const ASK: &[u8] = &[0, 0, 0, 10, 0, 18, 0, 0, 0, 0, 0, 1, 0, 0];
 const PRODUCE: &[u8] =
     &[0, 0, 0, 22, 0, 0, 0, 3, 0, 0, 0, 1, 0, 0, 255, 255, 255, 255, 0, 0, 0, 9, 0, 0, 0, 0];
+
+thread_local! {
+    /// Whether the brokers that this test makes lend all the socket work that they can.
+    static LENDS: Cell<bool> = const { Cell::new(false) };
+}
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum Seen {
@@ -34,8 +43,9 @@ struct Broker {
     clients: Clients,
     scratch: Scratch,
     seen: Vec<Seen>,
-    /// The crew goes first in every turn.
     helped: bool,
+    /// Each comes back in the turn after it was made, so events and replies find its connections away.
+    loans: Vec<Loan<Connection>>,
     /// The CPU time that handling a produce request takes.
     produce_takes: Duration,
 }
@@ -55,7 +65,8 @@ impl Broker {
             clients: Clients::new(limits),
             scratch: Scratch::default(),
             seen: vec![],
-            helped: false,
+            helped: LENDS.get(),
+            loans: Vec::new(),
             produce_takes: Duration::ZERO,
         }
     }
@@ -63,9 +74,8 @@ impl Broker {
     /// Returns the connection that it accepted, if any.
     fn turn(&mut self) -> Option<ConnectionId> {
         let (now, mut inputs, mut connected) = (clock::moment(), Vec::new(), None);
-        if self.helped {
-            self.clients.flush_ahead(now);
-        }
+        let mut due = std::mem::take(&mut self.loans);
+        self.lend(Lend::ReadersAndWriters);
         self.clients.flush(now);
         let deadline = earliest([Some(now + Duration::from_millis(1)), self.clients.deadline()]);
         self.reactor.wait(deadline, &mut Vec::new());
@@ -75,9 +85,9 @@ impl Broker {
                 _ => self.listener.note(),
             }
         }
-        if self.helped {
-            self.clients.read_ahead(now);
-        }
+        due.iter_mut().for_each(|loan| loan.run(&mut self.scratch));
+        due.into_iter().for_each(|loan| self.clients.take_back(now, loan));
+        self.lend(Lend::Readers);
         self.clients.read(now, &mut self.scratch, &mut |input| {
             if matches!(&input, DataInput::ClientRequest(_, request) if request.pipelines())
                 && !self.produce_takes.is_zero()
@@ -102,6 +112,12 @@ impl Broker {
             }
         }
         connected
+    }
+
+    fn lend(&mut self, lend: Lend) {
+        if self.helped {
+            self.loans.extend(self.clients.lend(clock::moment(), lend, 1));
+        }
     }
 
     fn until(&mut self, mut done: impl FnMut(&mut Self) -> bool) {

@@ -63,4 +63,9 @@ impl Framed {
     pub fn unwritten_bytes(&self) -> usize {
         self.outbox.len() + self.stream.unwritten_bytes()
     }
+
+    /// What `flush` would try to write, if anything.
+    pub fn bytes_to_write(&self) -> Option<usize> {
+        Some(self.unwritten_bytes()).filter(|&bytes| bytes > 0 && self.stream.is_writable())
+    }
 }

@@ -2,14 +2,16 @@
 
 mod framed;
 mod inbox;
+mod lending;
 mod listener;
 mod outbox;
 mod stream;
 mod tls;
 
 pub use framed::{Framed, Scratch};
+pub use lending::{Lend, Lendable, Loan, Slot, Task};
 pub use listener::{Listener, Port};
-pub use stream::Stream;
+pub use stream::{Readiness, Stream};
 
 /// Kafka's four big-endian bytes, used between brokers too.
 pub const LENGTH_BYTES: usize = 4;

@@ -14,9 +14,8 @@ use shoal_base::{Frame, Moment};
 use super::Agreement;
 use super::handshake::Seals;
 use super::secret::TAG_BYTES;
-use crate::crew;
 use crate::events::Source;
-use crate::net::{Framed, Scratch, Stream};
+use crate::net::{Framed, Lend, Lendable, Loan, Readiness, Scratch, Slot, Stream, Task};
 
 /// A channel carries the work of many clients, so it gets more reads a turn than one of them.
 const READS_A_TURN: usize = 16;
@@ -30,25 +29,69 @@ pub struct Channel {
     outcome: Option<io::Result<()>>,
     /// This turn's frames out.
     unsealed: Vec<Frame>,
-    /// It is in `Channels::active`.
-    listed: bool,
+    max_frame_bytes: usize,
+    /// How much the last turn's reads brought, which is the best guess for the next.
+    last_read: usize,
 }
 
 impl Channel {
     pub fn new(stream: Stream, address: SocketAddr, agreement: Agreement) -> Self {
         let (framed, (arrived, outcome, unsealed)) = (Framed::new(stream), Default::default());
-        Self { framed, address, seals: agreement.seals, arrived, outcome, unsealed, listed: false }
+        let seals = agreement.seals;
+        Self { framed, address, seals, arrived, outcome, unsealed, max_frame_bytes: 0, last_read: 0 }
     }
 
     pub fn is_encrypted(&self) -> bool {
         self.seals.is_none()
     }
 
-    /// Once a turn, whoever calls first.
-    fn read(&mut self, scratch: &mut Scratch, max_bytes: usize) {
+    /// Does nothing until the outcome of the last reads has been taken.
+    fn read(&mut self, scratch: &mut Scratch) {
         if self.outcome.is_none() {
-            self.outcome = Some(self.receive(scratch, max_bytes));
+            self.outcome = Some(self.receive(scratch));
         }
+    }
+
+    fn task(&self, id: u64, lend: Lend) -> Option<Task> {
+        let stream = &self.framed.stream;
+        let to_read = (stream.is_readable() && self.outcome.is_none()).then_some(self.last_read);
+        let to_write = Some(self.unwritten_bytes()).filter(|&bytes| bytes > 0 && stream.is_writable());
+        lend.task(id, to_read, to_write)
+    }
+
+    fn unwritten_bytes(&self) -> usize {
+        self.unsealed.iter().map(Frame::len).sum::<usize>() + self.framed.unwritten_bytes()
+    }
+
+    fn receive(&mut self, scratch: &mut Scratch) -> io::Result<()> {
+        for reads in 0..READS_A_TURN {
+            let count = self.framed.fill(scratch)?;
+            if count == 0 {
+                break;
+            }
+            self.last_read = count + if reads == 0 { 0 } else { self.last_read };
+            while let Some(frame) = self.framed.next_frame(self.max_frame_bytes + TAG_BYTES)? {
+                let forged = || io::Error::new(ErrorKind::InvalidData, "a frame was altered on its way");
+                self.arrived.push(match &mut self.seals {
+                    Some(seals) => seals.receiving.open(frame).ok_or_else(forged)?,
+                    None => frame,
+                });
+            }
+        }
+        Ok(())
+    }
+}
+
+impl Lendable for Channel {
+    /// Many clients wait for what one channel carries.
+    const IS_URGENT: bool = true;
+
+    fn note(&mut self, readiness: Readiness) {
+        self.framed.stream.note(readiness);
+    }
+
+    fn send(&mut self, frame: Frame) {
+        self.unsealed.push(frame);
     }
 
     fn flush(&mut self) {
@@ -61,25 +104,14 @@ impl Channel {
         self.framed.flush();
     }
 
-    fn unwritten_bytes(&self) -> usize {
-        self.unsealed.iter().map(Frame::len).sum::<usize>() + self.framed.unwritten_bytes()
+    fn read_ahead(&mut self, _: Moment, scratch: &mut Scratch) {
+        self.read(scratch);
     }
+}
 
-    fn receive(&mut self, scratch: &mut Scratch, max_bytes: usize) -> io::Result<()> {
-        for _ in 0..READS_A_TURN {
-            if self.framed.fill(scratch)? == 0 {
-                break;
-            }
-            while let Some(frame) = self.framed.next_frame(max_bytes + TAG_BYTES)? {
-                let forged = || io::Error::new(ErrorKind::InvalidData, "a frame was altered on its way");
-                self.arrived.push(match &mut self.seals {
-                    Some(seals) => seals.receiving.open(frame).ok_or_else(forged)?,
-                    None => frame,
-                });
-            }
-        }
-        Ok(())
-    }
+struct Open {
+    channel: Slot<Channel>,
+    is_active: bool,
 }
 
 #[derive(Debug, PartialEq, Eq)]
@@ -91,7 +123,9 @@ pub enum Arrival {
 
 pub struct Channels {
     max_frame_bytes: usize,
-    open: FxHashMap<u64, Box<Channel>>,
+    open: FxHashMap<u64, Open>,
+    /// Those that were closed while they were lent. Each is sent its last frames when it returns.
+    parting: FxHashMap<u64, Slot<Channel>>,
     last_id: u64,
     /// Those that may have something to read or write. The rest cost nothing.
     active: Vec<u64>,
@@ -99,42 +133,48 @@ pub struct Channels {
 
 impl Channels {
     pub fn new(max_frame_bytes: usize) -> Self {
-        Self { max_frame_bytes, open: FxHashMap::default(), last_id: 0, active: Vec::new() }
+        let (open, parting) = Default::default();
+        Self { max_frame_bytes, open, parting, last_id: 0, active: Vec::new() }
     }
 
     pub fn add(&mut self, registry: &Registry, mut channel: Channel) -> io::Result<u64> {
         self.last_id += 1;
         channel.framed.stream.register(registry, Source::Channel.token(self.last_id))?;
-        self.open.insert(self.last_id, Box::new(channel));
+        channel.max_frame_bytes = self.max_frame_bytes;
+        self.open.insert(self.last_id, Open { channel: Slot::new(channel), is_active: false });
         Ok(self.last_id)
     }
 
     pub fn note(&mut self, id: u64, event: &Event) {
         if let Some(channel) = self.activate(id) {
-            channel.framed.stream.note(event);
+            channel.note(event.into());
         }
     }
 
-    pub fn active(&self) -> usize {
-        self.active.len()
+    /// Hands out the socket work that is due, if it comes to `least_calls`. `read` and `flush` do the rest.
+    pub fn lend(&mut self, now: Moment, lend: Lend, least_calls: usize) -> Vec<Loan<Channel>> {
+        let task = |&id: &u64| self.open.get(&id)?.channel.get()?.task(id, lend);
+        let tasks: Vec<_> = self.active.iter().filter_map(task).collect();
+        Loan::divide(now, &tasks, least_calls, |id| {
+            self.open.get_mut(&id).expect("it has a task").channel.lend()
+        })
     }
 
-    /// A job for the crew, after which `read` has little left to do.
-    pub fn read_ahead(&mut self) {
-        crew::share(&mut self.open, &self.active, |channel, scratch| {
-            channel.read(scratch, self.max_frame_bytes)
-        });
-    }
-
-    /// The same for `flush`.
-    pub fn flush_ahead(&mut self) {
-        crew::share(&mut self.open, &self.active, |channel, _| channel.flush());
+    pub fn take_back(&mut self, loan: Loan<Channel>) {
+        for (id, channel) in loan.into_connections() {
+            match self.activate(id) {
+                Some(slot) => _ = slot.take_back(channel),
+                None => self.parting.remove(&id).expect("a lent channel is kept").take_back(channel).flush(),
+            }
+        }
     }
 
     pub fn read(&mut self, scratch: &mut Scratch, mut take: impl FnMut(u64, Arrival)) {
         for &id in &self.active {
-            let Some(channel) = self.open.get_mut(&id) else { continue };
-            channel.read(scratch, self.max_frame_bytes);
+            let Some(channel) = self.open.get_mut(&id).and_then(|open| open.channel.get_mut()) else {
+                continue;
+            };
+            channel.read(scratch);
             channel.arrived.drain(..).for_each(|frame| take(id, Arrival::Frame(frame)));
             if let Some(Err(error)) = channel.outcome.take() {
                 if error.kind() == ErrorKind::InvalidData {
@@ -151,42 +191,49 @@ impl Channels {
     /// Only queues the frame. One for a channel that has ended is dropped.
     pub fn send(&mut self, id: u64, frame: &Frame) {
         if let Some(channel) = self.activate(id) {
-            channel.unsealed.push(frame.clone());
+            channel.send(frame.clone());
         }
     }
 
     pub fn flush(&mut self) {
         self.active.retain(|id| {
-            let Some(channel) = self.open.get_mut(id) else { return false };
-            channel.flush();
-            channel.listed = channel.framed.stream.is_readable();
-            channel.listed
+            let Some(open) = self.open.get_mut(id) else { return false };
+            open.is_active = open.channel.get_mut().is_some_and(|channel| {
+                channel.flush();
+                channel.framed.stream.is_readable()
+            });
+            open.is_active
         });
     }
 
     pub fn close(&mut self, id: u64) {
-        if let Some(mut channel) = self.open.remove(&id) {
-            channel.flush();
+        let Some(Open { mut channel, .. }) = self.open.remove(&id) else { return };
+        match channel.get_mut() {
+            Some(channel) => channel.flush(),
+            None => _ = self.parting.insert(id, channel),
         }
     }
 
+    /// For an owner that lends nothing.
     pub fn unwritten_bytes(&self, id: u64) -> usize {
-        self.open.get(&id).map_or(0, |channel| channel.unwritten_bytes())
+        self.open.get(&id).and_then(|open| open.channel.get()).map_or(0, Channel::unwritten_bytes)
     }
 
     pub fn is_flushed(&self) -> bool {
-        self.open.values().all(|channel| channel.unwritten_bytes() == 0)
+        let is_flushed =
+            |open: &Open| open.channel.get().is_some_and(|channel| channel.unwritten_bytes() == 0);
+        self.parting.is_empty() && self.open.values().all(is_flushed)
     }
 
     pub fn deadline(&self) -> Option<Moment> {
         (!self.active.is_empty()).then_some(Moment::START)
     }
 
-    fn activate(&mut self, id: u64) -> Option<&mut Channel> {
-        let channel = self.open.get_mut(&id)?;
-        if !mem::replace(&mut channel.listed, true) {
+    fn activate(&mut self, id: u64) -> Option<&mut Slot<Channel>> {
+        let open = self.open.get_mut(&id)?;
+        if !mem::replace(&mut open.is_active, true) {
             self.active.push(id);
         }
-        Some(channel)
+        Some(&mut open.channel)
     }
 }

@@ -55,7 +55,7 @@ fn a_crowd_of_producers_on_slow_disks_loses_nothing_with_the_power() {
         sleep(Duration::from_secs(1));
         cluster.resume(&[0]);
         if std::thread::available_parallelism().is_ok_and(|cores| cores.get() > 1) {
-            cluster.await_count(&[0], "shoal_crew_jobs_total");
+            cluster.await_count(&[0], "shoal_socket_jobs_total");
         }
         cluster.cut_power(&[0]);
         cluster.await_growth(&[1, 2], "shoal_paired_turns_total", 100);
