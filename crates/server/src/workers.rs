@@ -52,6 +52,12 @@ impl Workers {
         work.map(|work| work()).is_some()
     }
 
+    /// Whether more work waits than all the threads could begin at once, beyond what those asleep will take.
+    pub fn are_behind(&self) -> bool {
+        let state = self.0.state();
+        state.queue.len() > state.asleep + self.0.max_threads
+    }
+
     fn add(&self, work: Work, push: fn(&mut VecDeque<Work>, Work)) {
         let mut state = self.0.state();
         push(&mut state.queue, work);

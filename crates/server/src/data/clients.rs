@@ -8,7 +8,6 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use mio::Registry;
-use mio::event::Event;
 use rustc_hash::FxHashMap;
 use shoal_base::{Frame, Moment};
 use shoal_node::{ConnectionId, DataInput, Origin};
@@ -19,7 +18,7 @@ use super::connection::Connection;
 use crate::clock;
 use crate::complaint::Complaint;
 use crate::events::Source;
-use crate::net::{Lend, Loan, Scratch, Stream};
+use crate::net::{Lend, Loan, Readiness, Scratch, Stream};
 
 /// For a client whose machine has vanished, or that has stopped reading altogether.
 const GIVE_UP_AFTER: Duration = Duration::from_secs(120);
@@ -66,7 +65,7 @@ struct Seat {
 impl Seat {
     /// Whether a socket thread may read for it.
     fn may_read(&self) -> bool {
-        !self.resting && !self.wanting_room && !self.passed_over
+        !self.resting && !self.passed_over
     }
 }
 
@@ -188,10 +187,9 @@ impl Clients {
         self.activate(id);
     }
 
-    pub fn note(&mut self, id: u64, event: &Event) {
-        if let Some((client, _)) = self.activate(id) {
-            client.note(event.into());
-        }
+    /// Returns whether the client is still here.
+    pub fn note(&mut self, id: u64, readiness: Readiness) -> bool {
+        self.activate(id).map(|(client, _)| client.note(readiness)).is_some()
     }
 
     /// While true, produce requests wait. Others still go in.
@@ -202,7 +200,8 @@ impl Clients {
     /// Hands out the socket work that is due, if it comes to `least_calls`. `read` and `flush` do the rest.
     pub fn lend(&mut self, now: Moment, lend: Lend, least_calls: usize) -> Vec<Loan<Connection>> {
         let task = |&id: &u64| {
-            let seat = self.seats.get(&id)?;
+            // One that was away when it was called from the line would lose its place.
+            let seat = self.seats.get(&id).filter(|seat| !seat.wanting_room)?;
             let is_barred = self.accounts.barred_until(now, seat.account).is_some();
             seat.client.task(id, lend, seat.may_read() && !is_barred)
         };

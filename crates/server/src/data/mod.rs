@@ -1,14 +1,16 @@
 //! The data thread: clients, replication links and the log store.
 //!
-//! A turn reads every socket that has something, polls the data plane once, and writes each socket
-//! once. The busier the broker, the more a turn gathers, and the less each message costs. A busy
-//! broker lends its sockets to [`SocketThreads`], and decides on what they brought in a later turn.
+//! A turn reads the links and some of the clients that have something, polls the data plane once, and
+//! writes each socket once. The busier the broker, the more a turn gathers, and the less each message
+//! costs. A busy broker lends its sockets to [`SocketThreads`], and decides on what they brought in a
+//! later turn.
 
 mod accounts;
 mod client;
 mod clients;
 mod connection;
 mod disk;
+mod ready;
 mod socket_threads;
 #[cfg(test)]
 mod tests;
@@ -24,6 +26,7 @@ use self::clients::Clients;
 pub use self::clients::Limits;
 pub use self::connection::Connection;
 use self::disk::DiskLanes;
+use self::ready::{CLIENTS_A_TURN, ReadyClients};
 use self::socket_threads::SocketThreads;
 use crate::certificates::Certificates;
 use crate::events::{Mailbox, Reactor, Source};
@@ -48,6 +51,7 @@ pub struct DataLoop {
     /// With these, each port goes to a lobby instead.
     certificates: Option<Certificates>,
     clients: Clients,
+    ready: ReadyClients,
     links: Channels,
     scratch: Scratch,
     socket_threads: SocketThreads,
@@ -76,6 +80,7 @@ impl DataLoop {
             floating_port: None,
             certificates,
             clients: Clients::new(limits),
+            ready: ReadyClients::default(),
             links: Channels::new(shoal_node::LARGEST_FRAME),
             scratch: Scratch::default(),
             stop_by: None,
@@ -94,6 +99,7 @@ impl DataLoop {
             self.note_events();
             mail.drain(..).for_each(|mail| self.open(mail, &mut inputs));
             let began = clock::moment();
+            self.attend_to_clients();
             self.lend(began, Lend::Readers);
             self.read_links(&mut inputs);
 
@@ -111,7 +117,8 @@ impl DataLoop {
                 return Ok(());
             }
             let accepting = self.listeners.iter().filter_map(Listener::deadline).min();
-            let unread = earliest([self.links.deadline(), self.clients.deadline()]);
+            let waiting = (!self.ready.is_empty()).then_some(Moment::START);
+            let unread = earliest([self.links.deadline(), self.clients.deadline(), waiting]);
             deadline = earliest([self.plane.deadline(), unread, accepting]);
             if unread.is_none() {
                 self.rest_until(began + self.plane.pace(now.at));
@@ -128,7 +135,7 @@ impl DataLoop {
     fn note_events(&mut self) {
         for (source, id, event) in self.reactor.events() {
             match source {
-                Source::Client => self.clients.note(id, event),
+                Source::Client => self.ready.note(id, event.into()),
                 Source::Channel => self.links.note(id, event),
                 Source::Listener => self.listeners.iter_mut().for_each(Listener::note),
                 _ => {}
@@ -152,8 +159,17 @@ impl DataLoop {
         }
     }
 
+    /// While the socket threads are behind, more reads would only delay the replies. So this thread helps them.
+    fn attend_to_clients(&mut self) {
+        if self.socket_threads.are_behind() {
+            self.socket_threads.run_one_here();
+        } else {
+            self.ready.pass_on(CLIENTS_A_TURN, |id, readiness| self.clients.note(id, readiness));
+        }
+    }
+
     fn lend(&mut self, now: Moment, lend: Lend) {
-        let Some(least_calls) = self.socket_threads.least_calls(now) else { return };
+        let Some(least_calls) = self.socket_threads.least_calls(now, !self.ready.is_empty()) else { return };
         for loan in self.links.lend(now, lend, least_calls) {
             self.socket_threads.run(loan, DataMail::LentLinks);
             self.plane.note_socket_job();
@@ -241,10 +257,13 @@ impl DataLoop {
 
     fn wind_down(&mut self, until: Moment) {
         self.listeners.clear();
+        self.ready.pass_on(usize::MAX, |id, readiness| self.clients.note(id, readiness));
+        self.flush(clock::moment());
         while !(self.links.is_flushed() && self.clients.is_flushed()) && clock::moment() < until {
             let mut mail = Vec::new();
             self.reactor.wait(Some(until), &mut mail);
             self.note_events();
+            self.ready.pass_on(usize::MAX, |id, readiness| self.clients.note(id, readiness));
             mail.retain(|mail| matches!(mail, DataMail::LentClients(_) | DataMail::LentLinks(_)));
             mail.into_iter().for_each(|mail| self.open(mail, &mut Vec::new()));
             self.flush(clock::moment());

@@ -17,9 +17,8 @@ use crate::workers::Workers;
 
 /// Beyond this, the data thread is the limit.
 const MOST_THREADS: usize = 8;
-/// The least work that is lent, in calls on a socket, by a broker that is busy and by one that is not.
-const LEAST_CALLS_WHEN_BUSY: usize = 8;
-const LEAST_CALLS_IN_A_BURST: usize = 128;
+/// The least work that is worth a hand-over, in calls on a socket.
+const LEAST_CALLS: usize = 8;
 /// A broker is busy from when it uses the first share of a core until it uses less than the second.
 const BUSY_FROM: f64 = 0.8;
 const BUSY_UNTIL: f64 = 0.65;
@@ -39,11 +38,15 @@ impl SocketThreads {
         Self { workers, data_thread, usage: CpuUsage::default() }
     }
 
-    /// How much work there must be for lending to pay, if it can pay at all.
-    pub fn least_calls(&mut self, now: Moment) -> Option<usize> {
+    /// How much work there must be for lending to pay, if it pays at all now.
+    pub fn least_calls(&mut self, now: Moment, clients_wait: bool) -> Option<usize> {
         self.workers.as_ref()?;
-        let is_busy = self.usage.is_busy(now, clock::process_cpu);
-        Some(if is_busy { LEAST_CALLS_WHEN_BUSY } else { LEAST_CALLS_IN_A_BURST })
+        (self.usage.is_busy(now, clock::process_cpu) || clients_wait).then_some(LEAST_CALLS)
+    }
+
+    /// Whether each of them has another loan waiting behind its present one.
+    pub fn are_behind(&self) -> bool {
+        self.workers.as_ref().is_some_and(Workers::are_behind)
     }
 
     /// The queue is bounded by the connections, since each is in at most one loan.

@@ -12,7 +12,7 @@ use super::{Readiness, Scratch};
 /// Copying and checking this many bytes takes about as long as one call on a socket, some 10 µs.
 const BYTES_A_CALL: usize = 16 << 10;
 /// Enough to be worth a wake-up, and little enough to spread a turn's work over the threads.
-const CALLS_A_LOAN: usize = 32;
+const CALLS_A_LOAN: usize = 48;
 
 /// The work of reading or writing this much on one socket, counted in calls.
 fn calls_for(bytes: usize) -> usize {
