@@ -6,7 +6,7 @@ profile at a light load, socket calls were the largest part of that work.
 **Options.**
 
 - **One loop**, as it was.
-- **One loop and a crew** (`server/src/crew.rs`). When a turn has 128 sockets to serve, or the like in bytes, a pool of
+- **One loop and a crew** (last in commit 1d5909d). When a turn has 128 sockets to serve, or the like in bytes, a pool of
   threads reads, parses and checks them, and later signs and writes them, while the loop waits. The deciding code and
   the simulator do not change, and a broker that never has such a turn never starts the pool.
 - **Partitions sharded over cores**, each shard with its own loop, journal and links. We measured it as one broker on
@@ -45,4 +45,4 @@ machine under one `--rack`.
 
 **Since then** [mimalloc is the default](allocator.md), and the rate grows with the cores: 56,600, 95,100 and 134,500 on one, two and
 four, in trials of 5 s. (The 168,200 above was one of 3 s, and did not come again.) On four, the crew has 60% of a profile and the loop
-27%, but they take turns, so 1.8 cores are all that it uses. Overlapping the two is what is left to gain.
+27%, but they take turns, so 1.8 cores are all that it uses. [Socket threads](overlapping-sockets.md) have since replaced the crew.
