@@ -55,6 +55,7 @@ what was measured and what is only reasoning. Read [the design](../docs/design.m
 - [needless-stops](needless-stops.md): restarting while a voter is dead, and going on below a topic's minimum.
 - [placement](placement.md): a copy in each rack, and few peers for each broker.
 - [self-repair](self-repair.md): rebuilding and balancing without a stored plan.
+- [balancing](balancing.md): moving load only when a broker is pressed, and then leaving it be.
 - [watching](watching.md): status, metrics and a dashboard that do not slow the broker.
 
 ## Strangers

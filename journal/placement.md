@@ -37,5 +37,5 @@ One topic of 40,000 is placed in 55 ms. A topic of 1,000 takes up to 9 ms, mostl
 at 1,000 brokers and 200,000 partitions (release build, busy machine; `crates/controller/tests/decisions/scale.rs`).
 
 There are 3.4 times the ideal number of copysets. Within a topic, brokers differ by at most one leader but by up to five
-copies. Load is counted in copies, not in bytes or traffic. A rack that is down still gets its copy, out of sync, so that a
+copies. Placement counts copies; [balancing](balancing.md) looks at traffic afterwards. A rack that is down still gets its copy, out of sync, so that a
 topic made during an outage needs no repair after it.

@@ -65,6 +65,10 @@ impl History {
         self.resigned.insert(broker, now);
     }
 
+    pub fn term_began(&self) -> Moment {
+        self.term_began
+    }
+
     /// Since when the broker's duty is known to have been what it is.
     pub fn unchanged_since(&self, broker: BrokerId) -> Moment {
         self.duty_changed.get(&broker).copied().unwrap_or(self.term_began)

@@ -28,10 +28,9 @@ pub fn successor(
     let able = partition.replicas.iter().filter(|replica| draft.can_lead(replica) && allowed(replica.broker));
     let ranked = able.filter_map(|replica| {
         let Candidate { full, demoted, draining, shunned, gained } = draft.candidate(replica.broker)?;
-        Some((
-            (demoted, full, shunned, draining || replica.motion == Motion::Leaving, gained),
-            replica.broker,
-        ))
+        let is_leaving = draining || replica.motion == Motion::Leaving;
+        let is_second_choice = partition.load_leader != Some(replica.broker);
+        Some(((demoted, full, shunned, is_leaving, is_second_choice, gained), replica.broker))
     });
     ranked.min_by_key(|(rank, _)| *rank).map(|(_, broker)| broker)
 }

@@ -30,7 +30,7 @@ mod voters;
 use rand::SeedableRng;
 use rand::rngs::SmallRng;
 use shoal_base::{BrokerId, Incarnation, Moment, Now, Sender, Stall, Threshold, earliest, threshold};
-use shoal_metadata::{Admin, Image, Record, Refusal, Request, words};
+use shoal_metadata::{Admin, Image, Record, Refusal, Request, UsageReport, words};
 
 use crate::admin::{Desk, EFFORT_A_DECISION, SizeLimit};
 use crate::draft::Draft;
@@ -38,6 +38,7 @@ use crate::floating::Floating;
 use crate::history::History;
 use crate::inbox::{Inbox, Verdict};
 use crate::recovery::Reports;
+pub use crate::repair::LoadMoves;
 use crate::repair::Repair;
 use crate::resignation::Resignations;
 
@@ -86,6 +87,14 @@ impl Controller {
         self.inbox.add_request(now.at, from, request);
     }
 
+    pub fn handle_usage(&mut self, now: Now, image: &Image, from: Sender, report: &UsageReport) {
+        self.repair.load.handle_report(now.at, image, from, report);
+    }
+
+    pub fn load_moves(&self) -> LoadMoves {
+        self.repair.load.moves
+    }
+
     pub fn handle_admin(&mut self, token: u64, admin: Admin) {
         self.inbox.add_admin(token, admin);
     }
@@ -109,6 +118,7 @@ impl Controller {
     pub fn decide(&mut self, now: Now, image: &Image) -> Decision {
         if !self.inbox.is_ripe(now.at, image) && !self.repair.is_due(now.at) && !self.floating.is_due(now.at)
         {
+            self.repair.review_load(now.at, image, &self.history);
             return Decision::default();
         }
         let mut draft = Draft::new(now, image, &mut self.history);
@@ -173,6 +183,7 @@ impl Controller {
             self.repair.survey(&mut draft);
         }
         self.floating.settle(&mut draft);
+        self.repair.review_load(now.at, draft.image(), draft.history);
         if draft.len() > 0 {
             self.repair.wake(now.at);
         }

@@ -19,7 +19,8 @@ pub fn begin(draft: &mut Draft, id: PartitionId, before: &Partition, destination
         .filter(|replica| !destination.contains(&replica.broker))
         .filter(|replica| replica.motion != Motion::Arriving || replica.is_in_sync())
         .map(|&replica| Replica { motion: Motion::Leaving, ..replica });
-    let mut after = Partition { replicas: wanted.chain(unwanted).collect(), ..*before };
+    let load_leader = before.load_leader.filter(|broker| destination.contains(broker));
+    let mut after = Partition { replicas: wanted.chain(unwanted).collect(), load_leader, ..*before };
     if after.in_sync().count() < after.least_in_sync() {
         start_from_the_arrival(&mut after);
     }

@@ -70,6 +70,8 @@ fn broker(page: &mut Page, sample: &Sample, status: &Status) {
     page.gauge("shoal_registered", "Whether this run has registered.", flag(status.registered));
     page.gauge("shoal_has_controller", "Whether it is in touch with a controller.", flag(status.controller.is_some()));
     page.gauge("shoal_is_controller", "Whether it is the controller.", flag(status.controller == Some(status.seen_by)));
+    page.counter("shoal_load_moved_leaders_total", "Leaders that it has moved for their load, as controller in this term.", sample.leaders_moved_for_load);
+    page.counter("shoal_load_moved_copies_total", "Copies that it has moved for their load, as controller in this term.", sample.copies_moved_for_load);
     page.gauge("shoal_metadata_index", "The last entry of the metadata log that it has applied.", sample.image.index);
     page.gauge("shoal_leaders", "Partitions that it leads.", me.map_or(0, |me| me.leaders));
     page.gauge("shoal_copies", "Partitions of which it holds a copy.", me.map_or(0, |me| me.copies));

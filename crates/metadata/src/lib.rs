@@ -18,6 +18,7 @@ mod partition;
 mod record;
 mod request;
 mod topic;
+mod usage;
 mod waiting;
 pub mod words;
 
@@ -37,3 +38,4 @@ pub use request::{
     VoterStatus,
 };
 pub use topic::{Floor, Topic};
+pub use usage::{Usage, UsageReport};

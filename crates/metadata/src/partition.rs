@@ -44,7 +44,7 @@ impl Replica {
 /// Every broker keeps one of these for every partition of the cluster, so it is small and flat.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Partition {
-    /// The preferred leader comes first.
+    /// The preferred leader comes first, unless there is a `load_leader`.
     #[serde(deserialize_with = "crate::careful::replicas")]
     pub replicas: SmallVec<[Replica; 3]>,
     /// Always a trusted replica.
@@ -52,6 +52,8 @@ pub struct Partition {
     pub epoch: LeaderEpoch,
     /// Grows with every change, so that a request made from an older view can be told.
     pub version: u32,
+    /// Set once the partition has been moved for its load: the replica that should lead it from then on.
+    pub load_leader: Option<BrokerId>,
 }
 
 impl Partition {
@@ -60,11 +62,16 @@ impl Partition {
         let replica = |broker| Replica::new(broker, Standing::Trusted, Motion::Staying);
         let replicas: SmallVec<_> = brokers.into_iter().map(replica).collect();
         let leader = replicas.first().map(|first: &Replica| first.broker);
-        Self { replicas, leader, epoch: LeaderEpoch(0), version: 0 }
+        Self { replicas, leader, epoch: LeaderEpoch(0), version: 0, load_leader: None }
     }
 
     pub fn replica(&self, broker: BrokerId) -> Option<&Replica> {
         self.replicas.iter().find(|replica| replica.broker == broker)
+    }
+
+    /// The replica that leads when all is well.
+    pub fn preferred(&self) -> &Replica {
+        self.load_leader.and_then(|broker| self.replica(broker)).unwrap_or(&self.replicas[0])
     }
 
     pub fn brokers(&self) -> impl Iterator<Item = BrokerId> + '_ {

@@ -98,8 +98,8 @@ fn records_and_images_keep_their_bytes() {
         kind 4: b7369c23
         kind 5: 907ebf7f
         kind 6: 12777e2f
-        kind 7: a900afa8
-        kind 8: 3d144a88
+        kind 7: 7a46be97
+        kind 8: 5a6f24ac
         kind 9: ca0ad99c
         kind 10: 2e0a14a9
         kind 11: 3ffc1625
@@ -116,7 +116,7 @@ fn records_and_images_keep_their_bytes() {
         kind 22: 77c6d9b9
         kind 23: 4aa666a4
         kind 24: fdb953d8
-        image: c88b6310
+        image: f80e9ea1
     "#]]
     .assert_eq(&checksums);
 }

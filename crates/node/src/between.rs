@@ -4,7 +4,7 @@ use std::net::SocketAddr;
 
 use shoal_api::Troubles;
 use shoal_base::{BrokerId, Date, DiskId};
-use shoal_metadata::{Admin, Delta, Image, QuorumStatus, Reply, Request};
+use shoal_metadata::{Admin, Delta, Image, QuorumStatus, Reply, Request, UsageReport};
 use shoal_storage::Health;
 use shoal_view::Load;
 
@@ -27,5 +27,6 @@ pub enum FromData {
     Suspect(BrokerId),
     /// All who are connected now. Only a broker with a floating address says so, and only after a change.
     Clients(Vec<SocketAddr>),
+    Usage(UsageReport),
     Checkup(Health, Box<Load>),
 }

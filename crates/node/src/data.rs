@@ -135,6 +135,7 @@ impl DataPlane {
                     self.outputs
                         .extend(api.clients_if_changed().map(FromData::Clients).map(DataOutput::Control));
                 }
+                self.outputs.extend(replicas.report_usage(now).map(FromData::Usage).map(DataOutput::Control));
                 if !self.serving && *self.explain_at.get_or_insert(now.at + SLOW_START) <= now.at {
                     self.outputs.push(DataOutput::Listen);
                 }

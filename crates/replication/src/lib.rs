@@ -29,6 +29,7 @@ mod safekeeping;
 mod serve;
 mod sounding;
 mod stride;
+mod usage;
 
 pub use link::{LARGEST_FRAME, LinkId};
 pub use notice::{Notice, Output, Refusal, Waiter, Written};

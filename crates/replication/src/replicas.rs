@@ -17,6 +17,7 @@ use crate::notice::{Notice, Output};
 use crate::patience::{REVIEW, Stopwatch};
 use crate::role::Role;
 use crate::stride::{Step, Stride};
+use crate::usage::UsageReporter;
 
 pub struct Replicas {
     pub(crate) roles: FxHashMap<PartitionId, Role>,
@@ -34,6 +35,7 @@ pub struct Replicas {
     pub(crate) peers_just_fell_silent: bool,
     pub(crate) pinged_at: Moment,
     pub(crate) sounded_at: Moment,
+    pub(crate) usage_reporter: UsageReporter,
     review_at: Option<Moment>,
     stride: Stride,
     /// Since the last poll.
@@ -76,6 +78,7 @@ impl Replicas {
             peers_just_fell_silent: false,
             pinged_at: Moment::START,
             sounded_at: Moment::START,
+            usage_reporter: UsageReporter::default(),
             review_at: None,
             stride: Stride::default(),
             sync_ended: false,

@@ -78,7 +78,11 @@ impl Replicas {
         max_bytes: usize,
     ) -> Result<Option<Vec<Batch>>, Refusal> {
         let high_watermark = self.leading(id)?.high_watermark;
-        found(self.cx.store.read(id, from, high_watermark, max_bytes))
+        let batches = found(self.cx.store.read(id, from, high_watermark, max_bytes))?;
+        if let Some((batches, Role::Leader(leader))) = batches.as_ref().zip(self.roles.get_mut(&id)) {
+            leader.usage.count_read(batches.iter().map(|batch| batch.len()).sum());
+        }
+        Ok(batches)
     }
 
     /// The first such batch with a record of this time or later. `None` while it loads.

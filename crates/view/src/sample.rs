@@ -16,6 +16,9 @@ pub struct Sample {
     pub waiting: Option<String>,
     pub stall: Option<Stall>,
     pub load: Load,
+    /// What it has moved for their load as the controller, in its present term.
+    pub leaders_moved_for_load: usize,
+    pub copies_moved_for_load: usize,
     /// For how long its data thread has owed an answer. It is zero while that thread recovers the logs.
     pub data_thread_silent_for: Duration,
     /// How far its wall clock is ahead of the agreed date. `None` while it knows of no such date.

@@ -17,11 +17,15 @@ pub fn raise_floor(draft: &mut Draft, id: PartitionId, floor: Floor) -> Answer {
 }
 
 pub fn reassign(draft: &mut Draft, id: PartitionId, destination: Option<Vec<BrokerId>>) -> Answer {
-    let before = find_partition(draft.image(), id)?;
+    let mut before = find_partition(draft.image(), id)?;
     let destination = match destination {
         Some(brokers) => {
             check_assignment(draft.image(), &brokers)?;
             draft.push(Record::PartitionsPinned(id.topic, id.index..id.index + 1));
+            if before.load_leader.is_some() {
+                draft.change(id, &before, Partition { load_leader: None, ..before.clone() });
+                before = find_partition(draft.image(), id)?;
+            }
             brokers
         }
         None if before.is_moving() => reassignment::origin(&before),
@@ -42,7 +46,7 @@ pub fn elect_preferred(draft: &mut Draft, id: PartitionId) -> Answer {
             format!("Broker {} is down, full, demoted or not in sync; try again later.", first.broker);
         return refuse(RefusalKind::PreferredUnavailable, message);
     }
-    draft.change(id, &before, Partition { leader: Some(first.broker), ..before.clone() });
+    draft.change(id, &before, Partition { leader: Some(first.broker), load_leader: None, ..before.clone() });
     Ok(())
 }
 

@@ -9,6 +9,7 @@ use rustc_hash::FxBuildHasher;
 use shoal_base::PartitionId;
 use shoal_metadata::{Partition, Standing};
 
+use super::load::Veto;
 use super::mover::{Mover, without};
 use crate::draft::Draft;
 use crate::layout::{Seat, Seats};
@@ -23,7 +24,7 @@ fn is_worth_evening(more: u32, fewer: u32) -> bool {
     more >= fewer + LEAST_GAP + 2 * (more / SLACK)
 }
 
-pub fn step(mover: &mut Mover, draft: &mut Draft) {
+pub fn step(mover: &mut Mover, draft: &mut Draft, veto: &mut Veto) {
     let image = draft.image().clone();
     let steady = || mover.racks.iter().flat_map(|rack| &rack.steady).copied();
     let mut is_steady = vec![false; mover.layout.hosts.len()];
@@ -47,12 +48,16 @@ pub fn step(mover: &mut Mover, draft: &mut Draft) {
 
     let mut reorders = 0;
     for (id, partition, group) in whole {
+        let mut trade = || {
+            let trade = market.trade(mover, &group);
+            trade.filter(|&(from, to)| veto.lets_replica_move(mover, id, partition, from, to))
+        };
         if !mover.is_saturated()
-            && let Some((from, to)) = spread(mover, &group).or_else(|| market.trade(mover, &group))
+            && let Some((from, to)) = spread(mover, &group).or_else(&mut trade)
         {
             mover.replace(draft, id, partition, from, to);
         } else if reorders < REORDERS_PER_STEP && mover.is_idle() && image.settings().balance_leaders {
-            reorders += usize::from(reorder(mover, draft, id, partition, &group));
+            reorders += usize::from(reorder(mover, draft, veto, id, partition, &group));
         }
     }
 }
@@ -77,6 +82,7 @@ fn spread(mover: &Mover, group: &[Seat]) -> Option<(Seat, Seat)> {
 fn reorder(
     mover: &mut Mover,
     draft: &mut Draft,
+    veto: &mut Veto,
     id: PartitionId,
     partition: &Partition,
     group: &[Seat],
@@ -84,7 +90,8 @@ fn reorder(
     let firsts = |seat: Seat| mover.layout.hosts[seat].firsts;
     let Some(&first) = group.first() else { return false };
     let idlest = group.iter().copied().min_by_key(|&seat| firsts(seat)).unwrap_or(first);
-    let is_uneven = is_worth_evening(firsts(first), firsts(idlest));
+    let is_uneven = is_worth_evening(firsts(first), firsts(idlest))
+        && veto.lets_leader_move(id, partition, first, idlest);
     if is_uneven {
         let swap = |seat| match seat {
             _ if seat == first => idlest,

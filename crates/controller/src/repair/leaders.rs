@@ -36,7 +36,7 @@ impl Homecoming {
 
         let mut moved = 0;
         for (id, partition) in image.partitions() {
-            let first = partition.replicas[0];
+            let first = *partition.preferred();
             if partition.leader == Some(first.broker) || first.standing != Standing::Trusted {
                 continue;
             }

@@ -5,6 +5,7 @@
 
 mod balance;
 mod leaders;
+mod load;
 mod mover;
 
 use std::collections::BTreeSet;
@@ -12,11 +13,14 @@ use std::mem;
 use std::time::Duration;
 
 use shoal_base::{BrokerId, Moment, Threshold, earliest, threshold};
-use shoal_metadata::{Broker, Duty, Record};
+use shoal_metadata::{Broker, Duty, Image, Record};
 
 use self::leaders::Homecoming;
+use self::load::LoadBalancer;
+pub use self::load::LoadMoves;
 use self::mover::Mover;
 use crate::draft::Draft;
+use crate::history::History;
 use crate::words;
 
 /// The pause between surveys grows with their cost, so that they take a small share of the controller's time.
@@ -43,6 +47,7 @@ pub struct Repair {
     pause: Duration,
     giving_way_since: Option<Moment>,
     homecoming: Homecoming,
+    pub load: LoadBalancer,
     /// What events have already told, so that each repair is told of once as it begins and once as it ends.
     told_lost: BTreeSet<BrokerId>,
     told_empty: BTreeSet<BrokerId>,
@@ -80,13 +85,22 @@ impl Alarm {
 
 impl Repair {
     pub fn new(now: Moment) -> Self {
-        let (homecoming, told_lost, told_empty) = Default::default();
+        let (homecoming, load, told_lost, told_empty) = Default::default();
         let due = Some(now + PAUSE);
-        Self { due, pause: PAUSE, giving_way_since: None, homecoming, told_lost, told_empty, copies_moved: 0 }
+        Self {
+            due,
+            pause: PAUSE,
+            giving_way_since: None,
+            homecoming,
+            load,
+            told_lost,
+            told_empty,
+            copies_moved: 0,
+        }
     }
 
     pub fn deadline(&self) -> Option<Moment> {
-        self.due
+        earliest([self.due, self.load.deadline()])
     }
 
     pub fn is_due(&self, now: Moment) -> bool {
@@ -99,8 +113,16 @@ impl Repair {
     }
 
     pub fn give_way(&mut self, now: Moment) {
+        // Nothing urgent follows from a review of the load, so it can wait for as long as it takes.
+        self.load.postpone_review(now + GIVE_WAY);
         if self.is_due(now) && now - *self.giving_way_since.get_or_insert(now) < LONGEST_GIVING_WAY {
             self.due = Some(now + GIVE_WAY);
+        }
+    }
+
+    pub fn review_load(&mut self, now: Moment, image: &Image, history: &History) {
+        if self.load.review(now, image, history) {
+            self.wake(now);
         }
     }
 
@@ -136,12 +158,18 @@ impl Repair {
         let mut mover = Mover::new(&image, |broker| alarm.is_steady(draft, broker));
         mover.evacuate(draft, &lost);
         mover.widen_groups_topic(draft);
-        let evacuated = mover.begun();
+        let mut veto = self.load.step(draft, &mut mover, alarm);
+        let (forced, has_newcomer) = (mover.begun(), mover.has_newcomer());
         if image.settings().balance_copies {
-            balance::step(&mut mover, draft);
+            balance::step(&mut mover, draft, &mut veto);
         }
-        if self.copies_moved == 0 && mover.begun() > evacuated {
-            draft.note("copies are uneven over brokers or racks, and are being moved".to_owned());
+        if mover.begun() > forced {
+            if has_newcomer {
+                self.load.note_growth(draft.now());
+            }
+            if self.copies_moved == 0 {
+                draft.note("copies are uneven over brokers or racks, and are being moved".to_owned());
+            }
         }
         self.copies_moved += mover.begun();
         if self.copies_moved > 0 && mover.is_idle() {

@@ -57,6 +57,13 @@ impl Mover {
         self.in_flight == 0
     }
 
+    /// Whether a steady broker has less than half as many copies as another.
+    pub fn has_newcomer(&self) -> bool {
+        let copies =
+            || self.racks.iter().flat_map(|rack| &rack.steady).map(|&seat| self.layout.hosts[seat].copies);
+        copies().min().map(|least| 2 * least) < copies().max()
+    }
+
     pub fn is_saturated(&self) -> bool {
         self.in_flight >= MOVES_IN_FLIGHT.get()
     }

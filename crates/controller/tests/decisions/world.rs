@@ -22,6 +22,8 @@ pub struct World {
     pub copies_begun: usize,
     /// The longest that `decide` has taken.
     pub slowest: Duration,
+    /// The longest that it has taken over a usage report from every broker.
+    pub reading_reports: Duration,
     incarnations: u64,
 }
 
@@ -37,9 +39,18 @@ impl World {
 
     pub fn with_racks(racks: impl IntoIterator<Item = i32>) -> Self {
         let (image, now, commits, leader_moves, copies_begun, slowest, incarnations) = Default::default();
-        let controller = Controller::new(BrokerId(0), 1, now);
-        let mut world =
-            Self { controller, image, now, commits, leader_moves, copies_begun, slowest, incarnations };
+        let (controller, reading_reports) = (Controller::new(BrokerId(0), 1, now), Duration::ZERO);
+        let mut world = Self {
+            controller,
+            image,
+            now,
+            commits,
+            leader_moves,
+            copies_begun,
+            slowest,
+            reading_reports,
+            incarnations,
+        };
         (0..).zip(racks).for_each(|(id, rack)| world.queue_start(id, format!("rack{rack}")));
         world.commit();
         world

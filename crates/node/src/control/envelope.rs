@@ -7,7 +7,7 @@ use bytes::Bytes;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use shoal_base::{ClusterId, Sender};
-use shoal_metadata::{Admin, Reply, Request};
+use shoal_metadata::{Admin, Reply, Request, UsageReport};
 
 use super::tickles::ClientList;
 
@@ -37,6 +37,8 @@ pub enum Letter {
     Detour(Sender, Request),
     /// Who was connected to a floating address, from its owner or from one that kept the list.
     Clients(ClientList),
+    /// It is neither answered nor repeated, since the next one follows soon.
+    Usage(UsageReport),
 }
 
 /// Names an admin request. The incarnation keeps a late reply from reaching a later run's client.

@@ -61,6 +61,12 @@ impl ControlPlane {
                 self.tickles.handle_clients(clients);
                 self.leave_client_list(now.at);
             }
+            ControlInput::Data(FromData::Usage(mut report)) => {
+                report.stalled |= self.stall(now.at).is_some();
+                if let Some(controller) = self.quorum.controller() {
+                    self.send(now, controller, Letter::Usage(report));
+                }
+            }
             ControlInput::Data(FromData::Recovered(disk)) => self.life.handle_disk(disk),
             ControlInput::Data(FromData::Checkup(health, load)) => {
                 self.vitals.handle_checkup(now.at, &health, *load);
@@ -93,6 +99,11 @@ impl ControlPlane {
             }
             Letter::Request(_) => {}
             Letter::Clients(list) => self.tickles.handle_list(now.at, list),
+            Letter::Usage(report) => {
+                if let Some(office) = &mut self.office {
+                    office.controller.handle_usage(now, self.quorum.image(), from, &report);
+                }
+            }
             Letter::Heard => self.detour.handle_heard(),
             Letter::Detour(origin, request) => match self.quorum.controller() {
                 Some(controller) if controller != self.me && from == origin => {

@@ -134,6 +134,7 @@ impl ControlPlane {
 
     /// Costs no more than a few clones, whatever the cluster's size.
     pub fn sample(&self, now: Moment) -> Sample {
+        let moves = self.office.as_ref().map(|office| office.controller.load_moves()).unwrap_or_default();
         Sample {
             me: self.me.id,
             registered: self.serving,
@@ -142,6 +143,8 @@ impl ControlPlane {
             waiting: self.waiting_for(),
             stall: self.stall(now),
             load: self.vitals.load.clone(),
+            leaders_moved_for_load: moves.leaders,
+            copies_moved_for_load: moves.replicas,
             data_thread_silent_for: self.vitals.silent_for(now),
             floating: self.addresses.sample(),
             clock_ahead_ms: self.clock.ahead_ms(),

@@ -18,6 +18,7 @@ use self::progress::{Durability, Feed, Progress};
 pub use self::sessions::{BATCH_OVERHEAD, Fed};
 use crate::context::{AfterSync, Asked, Context};
 use crate::notice::{Notice, Refusal, Waiter, Written};
+use crate::usage::UsageCounter;
 
 pub struct Leader {
     id: PartitionId,
@@ -45,6 +46,7 @@ pub struct Leader {
     stuck: bool,
     /// It is listed for the next review.
     watched: bool,
+    pub usage: UsageCounter,
 }
 
 struct Waiting {
@@ -78,6 +80,7 @@ impl Leader {
             expired: Cutoffs::default(),
             stuck: false,
             watched: false,
+            usage: UsageCounter::default(),
         }
     }
 
@@ -150,6 +153,7 @@ impl Leader {
     fn push(&mut self, cx: &mut Context, batch: NewBatch, waiter: Waiter) {
         let log = cx.log(self.id);
         let (base_offset, high_watermark, now) = (log.end(), log.committed(), cx.now.at);
+        self.usage.count_write(batch.len());
         let batch = batch.place(base_offset, self.epoch);
         let (end, max_timestamp) = (batch.header().end_offset(), batch.header().max_timestamp());
 

@@ -20,6 +20,7 @@ mod full_cluster;
 mod going_on;
 mod groups;
 mod heavy;
+mod load;
 mod losses;
 mod overrides;
 mod refusal;

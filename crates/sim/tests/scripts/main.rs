@@ -12,6 +12,7 @@ mod cuts;
 mod deletion;
 mod floating;
 mod going_on;
+mod load;
 mod order;
 mod refusals;
 mod replicas;

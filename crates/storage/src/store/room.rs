@@ -42,6 +42,11 @@ impl Room {
 }
 
 impl Store {
+    /// On the disk, as last measured.
+    pub fn free_bytes(&self) -> u64 {
+        self.room.free_bytes
+    }
+
     pub(super) fn is_full(&self) -> bool {
         self.journal.is_stuck() || self.background.is_stuck() || !self.has_room_for(0)
     }

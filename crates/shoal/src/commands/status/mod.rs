@@ -1,5 +1,7 @@
 //! `shoal status`: is it taking writes, what failed, and must I act?
 
+mod load;
+
 use std::collections::BTreeMap;
 use std::time::Duration;
 
@@ -26,6 +28,9 @@ pub struct Args {
     /// List every broker, however many there are
     #[arg(long)]
     brokers: bool,
+    /// Show the traffic that each broker serves, in place of the usual report
+    #[arg(long)]
+    load: bool,
     /// Wait up to this long for the cluster to be healthy
     #[arg(long, value_name = "SECONDS", default_value_t = 0)]
     wait: u32,
@@ -38,7 +43,7 @@ pub struct Args {
     connect: Connect,
 }
 
-pub fn run(Args { brokers, wait, expect, format, connect }: Args) -> Result<()> {
+pub fn run(Args { brokers, load, wait, expect, format, connect }: Args) -> Result<()> {
     connect.run_unchecked(async |client| {
         let give_up = Instant::now() + Duration::from_secs(wait.into());
         let status = loop {
@@ -48,7 +53,11 @@ pub fn run(Args { brokers, wait, expect, format, connect }: Args) -> Result<()> 
             }
             sleep(Duration::from_millis(200)).await;
         };
-        format.show(&status, |status| describe(status, brokers))?;
+        if load {
+            format.show(&load::ask(&client, &status).await, |loads| load::table(loads))?;
+        } else {
+            format.show(&status, |status| describe(status, brokers))?;
+        }
         match status.health {
             Health::Healthy => Ok(()),
             Health::Degraded => Err(Exit(3).into()),

@@ -1,0 +1,96 @@
+//! Which brokers have been pressed for long enough to do something about it.
+
+use std::collections::BTreeMap;
+use std::mem;
+use std::time::Duration;
+
+use shoal_base::{BrokerId, Moment};
+use shoal_metadata::UsageReport;
+
+use super::scales::{Pan, Scales};
+use super::weight::{Measure, Weight};
+
+/// Pressure must last for this many of the shortest periods between reports, which is 15 s.
+const PATIENCE: f32 = 7.5;
+/// Patience doubles with each episode, at most this often. It is restored by a calm of twice its length.
+const MOST_DOUBLINGS: u32 = 4;
+/// An imbalance that could not be mended is tried again after this long, even if nothing seems to have changed.
+const ACCEPTED_FOR: Duration = Duration::from_mins(30);
+
+#[derive(Default)]
+pub struct Pressure {
+    /// The brokers that every review has found pressed since that time.
+    since: BTreeMap<BrokerId, (Moment, Measure)>,
+    last_seen: Moment,
+    /// By how much brokers were still off their shares when no move helped, and when that was. Without this,
+    /// noise in the reports would now and then make some move look worthwhile.
+    accepted: BTreeMap<BrokerId, Weight>,
+    accepted_at: Moment,
+    doublings: u32,
+}
+
+impl Pressure {
+    /// Returns whether some broker is pressed now, after none was.
+    pub fn observe(&mut self, now: Moment, scales: &Scales) -> bool {
+        if now - self.accepted_at > ACCEPTED_FOR {
+            self.accepted.clear();
+        }
+        let earlier = mem::take(&mut self.since);
+        for pan in &scales.pans {
+            if let Some(measure) = pan.pressure(self.accepted.get(&pan.id).copied()) {
+                self.since.insert(pan.id, (earlier.get(&pan.id).map_or(now, |&(since, _)| since), measure));
+                self.last_seen = now;
+            }
+        }
+        if now - self.last_seen > 2 * self.patience() {
+            self.doublings = 0;
+        }
+        earlier.is_empty() && !self.since.is_empty()
+    }
+
+    pub fn patience(&self) -> Duration {
+        least_patience() * 2_u32.pow(self.doublings)
+    }
+
+    /// Of the brokers whose pressure has lasted, the most loaded, and the measure in which it is pressed.
+    pub fn worst<'a>(&self, now: Moment, scales: &'a Scales) -> Option<(&'a Pan, Measure)> {
+        let lasting = scales.pans.iter().filter_map(|pan| {
+            let &(since, measure) = self.since.get(&pan.id)?;
+            (now - since >= self.patience()).then_some((pan, measure))
+        });
+        lasting.max_by_key(|&(pan, measure)| {
+            (measure.is_of_leaders(), (100.0 * pan.load[measure] / measure.noticeable()) as u64)
+        })
+    }
+
+    /// Whether a broker has come under lasting pressure after this time, so that the load must have changed.
+    pub fn has_shifted(&self, now: Moment, after: Moment) -> bool {
+        self.since.values().any(|&(since, _)| since > after && now - since >= least_patience())
+    }
+
+    /// An episode has made its first move. If pressure is soon back, moving did not pay, and should be rarer.
+    pub fn grow_patient(&mut self) {
+        self.doublings = MOST_DOUBLINGS.min(self.doublings + 1);
+    }
+
+    /// No move helps, so the pressure that remains counts again only once it has changed.
+    pub fn accept(&mut self, now: Moment, scales: &Scales) {
+        let excess = |pan: &Pan| (pan.id, Weight::from_fn(|measure| pan.excess(measure)));
+        self.accepted = scales.pans.iter().map(excess).collect();
+        self.accepted_at = now;
+    }
+
+    /// Something has changed that may make new moves possible.
+    pub fn accept_nothing(&mut self) {
+        self.accepted.clear();
+    }
+
+    /// Pressure has to last all over again.
+    pub fn restart(&mut self) {
+        self.since.clear();
+    }
+}
+
+fn least_patience() -> Duration {
+    UsageReport::SHORTEST_PERIOD.get().mul_f32(PATIENCE)
+}

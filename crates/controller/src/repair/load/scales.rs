@@ -1,0 +1,247 @@
+//! Each broker's load against its share, and what a move would gain.
+//!
+//! Load is counted where it is meant to be: at each partition's preferred leader, and at the replicas that remain
+//! once moves are over. So the imbalance that a failure or a demotion causes is not seen here at all, and is left
+//! to the repairs that undo it.
+
+use rustc_hash::FxHashMap;
+use shoal_base::{BrokerId, Moment};
+use shoal_metadata::{Duty, Image, Topic};
+
+use super::samples::{Sample, Samples};
+use super::weight::{Measure, Weight};
+use crate::history::History;
+use crate::layout::Seat;
+
+/// A broker is pressed when it is this far above its share, and the excess is noticeable.
+const PRESSED: f32 = 0.15;
+/// The others are pressed on account of a broker that is this far below its share.
+const UNDERUSED: f32 = 0.5;
+/// Once balancing has begun, it aims to bring every broker this close to its share.
+pub const TOLERANCE: f32 = 0.08;
+/// A move must leave its giver this much above where its taker was. Less could be noise, and be undone later.
+const MARGIN: f32 = 0.05;
+/// A cluster is lightly loaded if every share is below this part of what is noticeable.
+const LIGHT: f32 = 0.1;
+/// Shares are padded by this part of what is noticeable, so that a measure with next to nothing in it has no say.
+const PADDING: f32 = 0.02;
+/// A partition is minor if it has less than this part of the weight of the partitions that carry the load.
+const MINOR: f32 = 0.25;
+/// Whatever the others weigh, one with this part of a share is not minor.
+const NEVER_MINOR: f32 = 0.1;
+
+/// One broker on the scales.
+pub struct Pan {
+    pub id: BrokerId,
+    pub rack: usize,
+    /// Whether it is in service and not being drained. Only such a broker has a share.
+    pub serves: bool,
+    /// Whether it serves, and nothing suggests that it is slow.
+    pub can_take: bool,
+    pub load: Weight,
+    pub share: Weight,
+    /// Of its heaviest partition, in each measure.
+    largest: Weight,
+    /// The most that it could store: what it does store, and its free space.
+    disk_bytes: f32,
+}
+
+impl Pan {
+    /// Whether its disk would be more than two-thirds full with so many more bytes.
+    pub fn would_be_crowded(&self, bytes: f32) -> bool {
+        self.load[Measure::StoredBytes] + bytes > self.disk_bytes * 2.0 / 3.0
+    }
+
+    /// The least that it could be left with. A partition cannot be split, so that may be more than its share.
+    fn target(&self, measure: Measure) -> f32 {
+        self.share[measure].max(self.largest[measure])
+    }
+
+    pub fn excess(&self, measure: Measure) -> f32 {
+        self.load[measure] - self.target(measure)
+    }
+
+    /// Whether this is its heaviest partition, and more than a share by itself. That would press any broker.
+    pub fn is_stuck_with(&self, weight: Weight) -> bool {
+        Measure::ALL.into_iter().any(|it| {
+            weight[it] > self.share[it].max(LIGHT * it.noticeable()) && weight[it] >= self.largest[it]
+        })
+    }
+
+    /// The first measure in which it has too much, or so little that the others have too much. If an excess
+    /// has been `accepted`, it must have changed since.
+    pub fn pressure(&self, accepted: Option<Weight>) -> Option<Measure> {
+        let is_uneven = |&measure: &Measure| {
+            let beyond =
+                |part: f32, amount: f32| amount > measure.noticeable().max(part * self.target(measure));
+            let excess = self.excess(measure);
+            let is_pressed = beyond(PRESSED, excess);
+            let is_uneven = match measure {
+                Measure::StoredBytes => is_pressed && self.would_be_crowded(0.0),
+                _ => is_pressed || self.can_take && beyond(UNDERUSED, -excess),
+            };
+            let has_changed =
+                |then: Weight| (excess - then[measure]).abs() > TOLERANCE * self.target(measure);
+            is_uneven && accepted.is_none_or(has_changed)
+        };
+        Measure::ALL.into_iter().find(is_uneven).filter(|_| self.serves)
+    }
+
+    fn carry(&mut self, weight: Weight) {
+        self.load = self.load + weight;
+        self.largest = Weight::from_fn(|measure| self.largest[measure].max(weight[measure]));
+    }
+}
+
+/// Some weight goes from the first seat to the second.
+pub type Shift = (Seat, Seat, Weight);
+
+pub struct Scales {
+    /// By seat.
+    pub pans: Vec<Pan>,
+    /// Multiplying by this turns an amount into a part of the mean share. It is zero for a measure with no say.
+    scale: Weight,
+    /// A partition that is below this in every measure is minor.
+    minor: Weight,
+}
+
+impl Scales {
+    /// Passes once over the partitions that have been reported.
+    pub fn new(
+        now: Moment,
+        image: &Image,
+        history: &History,
+        samples: &Samples,
+        weigh: impl Fn(&Sample) -> Weight,
+    ) -> Self {
+        let (mut racks, mut seats, mut pans) = (FxHashMap::default(), FxHashMap::default(), Vec::new());
+        for broker in image.brokers() {
+            let (id, unused) = (broker.id(), racks.len());
+            let serves = broker.duty == Duty::Serving && !broker.draining;
+            let room = samples.room_if_well(now, broker);
+            let can_take = serves && room.is_some() && history.shunned_until(id) <= now;
+            let rack = *racks.entry(broker.rack()).or_insert(unused);
+            let disk_bytes = room.map_or(f32::INFINITY, |room| room as f32);
+            let (load, share, largest) = Default::default();
+            seats.insert(id, pans.len());
+            pans.push(Pan { id, rack, can_take, serves, load, share, largest, disk_bytes });
+        }
+        let (mut total, mut squares) = (Weight::default(), Weight::default());
+        for topic in image.topics() {
+            for (sample, partition) in samples.of_topic(topic.id).iter().zip(&topic.partitions) {
+                let (weight, leader) = (weigh(sample), partition.preferred().broker);
+                total = total + weight;
+                squares = squares + Weight::from_fn(|measure| weight[measure].powi(2));
+                for (broker, &seat) in partition.destination().filter_map(|id| Some((id, seats.get(&id)?))) {
+                    pans[seat].carry(if broker == leader { weight } else { weight.of_replica() });
+                }
+            }
+        }
+        pans.iter_mut().for_each(|pan| pan.disk_bytes += pan.load[Measure::StoredBytes]);
+
+        let mut scale = Weight::default();
+        for measure in Measure::ALL {
+            // With no more racks than copies, every rack stores everything, however many brokers it has.
+            let by_rack = !measure.is_of_leaders() && racks.len() <= Topic::DEFAULT_COPIES;
+            for rack in 0..if by_rack { racks.len() } else { 1 } {
+                let peers = pans.iter_mut().filter(|pan| pan.serves && (!by_rack || pan.rack == rack));
+                divide(measure, peers.collect());
+            }
+            let shares = || pans.iter().filter(|pan| pan.serves).map(|pan| pan.share[measure]);
+            let mean = shares().sum::<f32>() / shares().count().max(1) as f32;
+            scale[measure] = 1.0 / (mean + PADDING * measure.noticeable());
+        }
+        if !pans.iter().any(|pan| pan.pressure(None) == Some(Measure::StoredBytes)) {
+            scale[Measure::StoredBytes] = 0.0;
+        }
+        // The mean of the partitions' weights, each counted by its weight, is that of the ones that carry the load.
+        let minor =
+            Weight::from_fn(|it| (MINOR * squares[it] / total[it].max(1.0)).min(NEVER_MINOR / scale[it]));
+        Self { pans, scale, minor }
+    }
+
+    pub fn is_light(&self) -> bool {
+        let is_light = |it: Measure| self.scale[it] == 0.0 || self.scale[it] * it.noticeable() * LIGHT > 1.0;
+        Measure::ALL.into_iter().all(is_light)
+    }
+
+    /// A weight as one number, in shares.
+    pub fn size(&self, weight: Weight) -> f32 {
+        Measure::ALL.into_iter().map(|measure| (weight[measure] * self.scale[measure]).abs()).sum()
+    }
+
+    /// The broker's greatest excess in these measures, as a part of a share.
+    pub fn excess(&self, seat: Seat, measures: &[Measure]) -> f32 {
+        self.worst(measures, |measure| self.pans[seat].excess(measure))
+    }
+
+    /// The broker's greatest shortfall in these measures, as a part of a share.
+    pub fn shortfall(&self, seat: Seat, measures: &[Measure]) -> f32 {
+        self.worst(measures, |measure| self.pans[seat].share[measure] - self.pans[seat].load[measure])
+    }
+
+    fn worst(&self, measures: &[Measure], amount: impl Fn(Measure) -> f32) -> f32 {
+        let with_a_say = measures.iter().filter(|&&measure| self.scale[measure] > 0.0);
+        with_a_say.map(|&measure| amount(measure) * self.scale[measure]).fold(f32::MIN, f32::max)
+    }
+
+    /// Whether one of the two is further from its share than the `tolerance`.
+    pub fn calls_for_move(&self, from: Seat, to: Seat, measures: &[Measure], tolerance: f32) -> bool {
+        self.excess(from, measures) > tolerance || self.shortfall(to, measures) > tolerance
+    }
+
+    /// Whether it would take many such partitions to make a difference.
+    pub fn is_minor(&self, weight: Weight) -> bool {
+        Measure::ALL
+            .into_iter()
+            .all(|measure| self.scale[measure] == 0.0 || weight[measure] <= self.minor[measure])
+    }
+
+    /// Whether both brokers would stay within the `tolerance` of their shares.
+    pub fn has_room(&self, (from, to, weight): Shift, tolerance: f32) -> bool {
+        let (giver, taker) = (&self.pans[from], &self.pans[to]);
+        let (shortfall, excess) = (giver.share - giver.load + weight, taker.load + weight - taker.share);
+        let is_within = |it: Measure| shortfall[it].max(excess[it]) * self.scale[it] <= tolerance;
+        Measure::ALL.into_iter().all(|measure| weight[measure] == 0.0 || is_within(measure))
+    }
+
+    /// By how much two shifts together would lower the sum of the squares of all loads. `None` if they move less
+    /// than `least` of a share, or gain less than the margin. That sum cannot fall for ever, so under a constant
+    /// load balancing comes to an end, and never returns to a layout that it has left.
+    pub fn gain(&self, shifts: [Shift; 2], least: f32) -> Option<f32> {
+        let [(a, b, first), (c, d, second)] = shifts;
+        let mut changes = [(a, -first), (b, first), (c, -second), (d, second)];
+        let (mut gain, mut moved) = (0.0, 0.0);
+        for index in 0..changes.len() {
+            let (seat, change) = changes[index];
+            if let Some((_, later)) = changes[index + 1..].iter_mut().find(|(other, _)| *other == seat) {
+                *later = *later + change;
+                continue;
+            }
+            for measure in Measure::ALL {
+                let load = self.pans[seat].load[measure] * self.scale[measure];
+                let change = change[measure] * self.scale[measure];
+                gain -= change * (2.0 * load + change);
+                moved += change.abs();
+            }
+        }
+        (moved > 2.0 * least && gain > MARGIN * moved).then_some(gain)
+    }
+
+    pub fn apply(&mut self, (from, to, weight): Shift) {
+        self.pans[from].load = self.pans[from].load - weight;
+        self.pans[to].carry(weight);
+    }
+}
+
+/// Gives the peers equal shares, after setting aside each partition that is more than a share, with its broker.
+fn divide(measure: Measure, mut peers: Vec<&mut Pan>) {
+    peers.sort_by(|a, b| b.largest[measure].total_cmp(&a.largest[measure]));
+    let (mut total, mut count) = (peers.iter().map(|pan| pan.load[measure]).sum::<f32>(), peers.len() as f32);
+    for pan in &peers {
+        if count > 1.0 && pan.largest[measure] > total / count {
+            (total, count) = (total - pan.largest[measure], count - 1.0);
+        }
+    }
+    peers.into_iter().for_each(|pan| pan.share[measure] = total.max(0.0) / count);
+}
