@@ -87,6 +87,30 @@ fn an_even_load_moves_nothing_however_heavy() {
     assert_still(&mut world, &mut traffic, 120);
 }
 
+/// The yardstick's `steady`, on nine brokers with twelve topics.
+fn steady(world: &World, seed: u64) -> Traffic {
+    let mut traffic = Traffic::none(seed);
+    for (number, topic) in world.image.topics().enumerate() {
+        let (rate, keys, zipf, bytes) = match number {
+            0..9 => (4_333.0, 200_000, 0.9, 320.0),
+            9..11 => (2_250.0, 20_000, 1.1, 1_880.0),
+            _ => (1_500.0, 5_000, 1.2, 680.0),
+        };
+        traffic.add_keyed(topic, rate, keys, zipf);
+        traffic.write_bytes.insert(topic.id, bytes);
+    }
+    traffic
+}
+
+#[test]
+fn the_unevenness_that_popular_keys_bring_moves_nothing() {
+    for seed in 0..10 {
+        let mut world = cluster(9, 3, 12, 100);
+        let mut traffic = steady(&world, seed);
+        assert_still(&mut world, &mut traffic, 60);
+    }
+}
+
 #[test]
 fn bursts_move_nothing() {
     let (mut world, mut traffic) = nine_skewed();
@@ -401,6 +425,25 @@ mod figures {
                 (world, traffic, even_at)
             });
         }
+    }
+
+    #[test]
+    #[ignore = "asserts nothing"]
+    fn how_often_chance_presses_a_broker() {
+        let runs = (0..1000).map(|seed| {
+            let mut world = cluster(9, 3, 12, 100);
+            let mut traffic = steady(&world, seed);
+            let busiest = traffic.led(&world).most;
+            traffic.run(&mut world, 90);
+            (busiest, episodes(&world))
+        });
+        let (mut busiest, episodes): (Vec<_>, Vec<_>) = runs.unzip();
+        busiest.sort_by(f64::total_cmp);
+        let episodes: usize = episodes.iter().sum();
+        println!(
+            "steady: busiest {:.2} ({:.2}), {episodes} episodes in 1,000 runs",
+            busiest[500], busiest[999]
+        );
     }
 
     #[test]

@@ -5,18 +5,18 @@ use std::time::Instant;
 
 use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
-use shoal_base::{BrokerId, PartitionId};
-use shoal_metadata::{Partition, Usage, UsageReport};
+use shoal_base::{BrokerId, PartitionId, TopicId};
+use shoal_metadata::{Partition, Topic, Usage, UsageReport};
 
 use crate::world::World;
-
-const RECORD_BYTES: f64 = 300.0;
 
 pub struct Traffic {
     /// Writes a second. The partitions that are not named have none.
     pub rates: BTreeMap<PartitionId, f64>,
     /// Each report of a partition is off by up to this part.
     pub noise: f64,
+    /// The size of a write. It is 300 bytes in the topics that are not named.
+    pub write_bytes: BTreeMap<TopicId, f64>,
     pub stored_bytes: BTreeMap<PartitionId, u64>,
     pub free_bytes: BTreeMap<BrokerId, u64>,
     pub stalled: BTreeSet<BrokerId>,
@@ -26,9 +26,9 @@ pub struct Traffic {
 
 impl Traffic {
     pub fn none(seed: u64) -> Self {
-        let (rates, stored_bytes, free_bytes, stalled) = Default::default();
+        let (rates, write_bytes, stored_bytes, free_bytes, stalled) = Default::default();
         let rng = SmallRng::seed_from_u64(seed);
-        Self { rates, noise: 0.1, stored_bytes, free_bytes, stalled, rng, seconds: 0 }
+        Self { rates, noise: 0.1, write_bytes, stored_bytes, free_bytes, stalled, rng, seconds: 0 }
     }
 
     /// Adds `total` writes a second to the chosen partitions, whose rates differ by up to a factor of two.
@@ -39,6 +39,16 @@ impl Traffic {
         for (id, weight) in weights {
             *self.rates.entry(id).or_default() += total * weight / sum;
         }
+    }
+
+    /// Adds writes whose keys fall on random partitions of a topic, and are popular by Zipf's law.
+    pub fn add_keyed(&mut self, topic: &Topic, total: f64, keys: u32, zipf: f64) {
+        let popularity = Vec::from_iter((1..=keys).map(|rank| f64::from(rank).powf(-zipf)));
+        let (sum, mut rates) = (popularity.iter().sum::<f64>(), vec![0.0; topic.partitions.len()]);
+        for part in popularity {
+            rates[self.rng.random_range(0..topic.partitions.len())] += total * part / sum;
+        }
+        self.rates.extend(topic.partitions().map(|(id, _)| id).zip(rates));
     }
 
     pub fn run(&mut self, world: &mut World, seconds: u64) {
@@ -71,7 +81,8 @@ impl Traffic {
         for (id, partition) in world.image.partitions() {
             let rate =
                 self.rates.get(&id).unwrap_or(&0.0) * (1.0 + self.noise * self.rng.random_range(-1.0..1.0));
-            let (writes, bytes) = (rate.round() as u32, (rate * RECORD_BYTES) as u64);
+            let (writes, bytes) =
+                (rate.round() as u32, (rate * self.write_bytes.get(&id.topic).unwrap_or(&300.0)) as u64);
             let stored_bytes = self.stored_bytes.get(&id).copied().unwrap_or(0);
             let usage =
                 Usage { writes, written_bytes: bytes, reads: writes, read_bytes: bytes, stored_bytes };
