@@ -12,10 +12,11 @@ of all loads by a margin, so under a constant load no layout comes twice.
 
 - **Not a busy CPU.** By reasoning only: a threshold on utilisation is never reached on large machines, a gathering broker
   looks busier than it is, and a broker that is slow looks the same as one that is loaded.
-- **Not a ratio alone.** Random keys leave the brokers of `steady` some 6% apart by our estimate, and much more in bytes. A nearly idle cluster
+- **Not a ratio alone.** In a model of `steady`, popular keys put the busiest broker 10% over the mean, and 27% at worst. A nearly idle cluster
   is always uneven.
 - **So both a ratio and an amount:** 15% over the share, and that excess at least 2,000 requests or 4 MB a second, which is about a
-  tenth of what a broker on one core can lead. The heavier the load, the closer it is held.
+  tenth of what a broker on one core can lead. The heavier the load, the closer it is held. That model began no
+  episode in 1,000 runs.
 - **Five measures, never added up:** requests and bytes as leader, batches and bytes as any replica, and stored bytes once a disk is
   two-thirds full. What a follower costs against a leader depends on the machine. Brokers that are even in each are even at any rate.
 - Load is counted at the *preferred* leader, so a failure or a demotion causes no imbalance here and its repair has no rival.
@@ -75,6 +76,9 @@ reports once in 15 periods.
   after 150 s. Replicas now wait for three rounds at most.
 - **Pressure that cannot be mended began one episode after another,** and noise made some move look good in each. An episode now
   notes what it leaves, and only a change from that counts.
+- **That note was first taken too readily.** In the simulator an episode ended just after a rack's return, while the busy
+  partitions were still waiting for their preferred leaders, and their imbalance was accepted for good.
+- **Two equal giants on one broker each counted as its largest,** and neither moved. The simulator found that too.
 - **A stalled broker was left out altogether.** But load is a cause of stalls. It may give, and may not take.
 - An episode that had begun for replicas alone ignored brokers that were added meanwhile. One in 660 random growths found that.
 

@@ -154,6 +154,19 @@ fn a_partition_that_is_more_than_a_share_stays_and_the_others_make_room() {
 }
 
 #[test]
+fn two_such_partitions_on_one_broker_are_parted() {
+    let mut world = cluster(9, 3, 2, 18);
+    let mut traffic = Traffic::none(1);
+    let twin = PartitionId { index: 9, ..P };
+    let are_together = |world: &World| world.image.partition(twin).unwrap().leader == world.p().leader;
+    assert!(are_together(&world));
+    (traffic.rates, traffic.noise) = ([(P, 40_000.0), (twin, 40_000.0)].into(), 0.0);
+    traffic.run(&mut world, 60);
+    assert!(!are_together(&world));
+    assert_still(&mut world, &mut traffic, 120);
+}
+
+#[test]
 fn the_replicas_that_a_person_assigned_stay_and_share_the_leading() {
     let mut world = cluster(6, 3, 0, 0);
     let lists = (0..24).map(|index| ids([0, 1 + index % 2 * 3, 2 + index / 2 % 2 * 3]));

@@ -16,7 +16,7 @@ use std::mem;
 use std::time::Duration;
 
 use shoal_base::{Moment, Sender, earliest, mark};
-use shoal_metadata::{Duty, Image, Motion, Partition, Standing, UsageReport};
+use shoal_metadata::{Broker, Duty, Image, Motion, Partition, Standing, UsageReport};
 
 use self::pressure::Pressure;
 use self::round::{Reach, Round};
@@ -229,7 +229,8 @@ impl LoadBalancer {
             mark!("controller: balancing by load comes to an end");
             draft.note(summary(&episode, scales));
         }
-        if !episode.is_outdated && !must_yield {
+        // What could not be moved only because the cluster is still settling must be tried again.
+        if !episode.is_outdated && !must_yield && !is_settling(&image, scales) {
             self.pressure.accept(now, scales);
         }
         self.pressure.restart();
@@ -251,6 +252,17 @@ fn is_restoring_copies(image: &Image) -> bool {
             Motion::Arriving => false,
         })
     })
+}
+
+/// Whether a broker has only just returned, or a leadership is about to go back to its preferred replica.
+fn is_settling(image: &Image, scales: &Scales) -> bool {
+    let is_in_service = |broker: &Broker| broker.duty == Duty::Serving && !broker.draining;
+    let is_awaited = |partition: &Partition| {
+        let preferred = partition.preferred().broker;
+        partition.leader != Some(preferred) && image.broker(preferred).is_some_and(is_in_service)
+    };
+    image.brokers().zip(&scales.pans).any(|(broker, pan)| is_in_service(broker) && !pan.serves)
+        || image.settings().balance_leaders && image.partitions().any(|(_, partition)| is_awaited(partition))
 }
 
 fn summary(episode: &Episode, scales: &Scales) -> String {

@@ -25,6 +25,8 @@ const MARGIN: f32 = 0.05;
 const LIGHT: f32 = 0.1;
 /// Shares are padded by this part of what is noticeable, so that a measure with next to nothing in it has no say.
 const PADDING: f32 = 0.02;
+/// A partition dominates a broker with this part of its load. Of two that are about equal, neither does.
+const DOMINANT: f32 = 0.6;
 /// A partition is minor if it has less than this part of the weight of the partitions that carry the load.
 const MINOR: f32 = 0.25;
 /// Whatever the others weigh, one with this part of a share is not minor.
@@ -61,10 +63,10 @@ impl Pan {
         self.load[measure] - self.target(measure)
     }
 
-    /// Whether this is its heaviest partition, and more than a share by itself. That would press any broker.
+    /// Whether this partition is most of its load, and more than a share. Moving that would only press another.
     pub fn is_stuck_with(&self, weight: Weight) -> bool {
         Measure::ALL.into_iter().any(|it| {
-            weight[it] > self.share[it].max(LIGHT * it.noticeable()) && weight[it] >= self.largest[it]
+            weight[it] > self.share[it].max(LIGHT * it.noticeable()) && weight[it] > DOMINANT * self.load[it]
         })
     }
 
