@@ -179,8 +179,8 @@ fn owners(image: &Image) -> BTreeMap<IpAddr, &Broker> {
 
 fn give(draft: &mut Draft, ip: IpAddr, holder: Option<Run>) {
     let mut address = draft.image().floating_ip(ip).cloned().unwrap_or_default();
-    address.former_holders.extend(address.holder.map(|(id, _)| id));
-    address.former_holders.retain(|&id| Some(id) != holder.map(|(id, _)| id));
+    address.former_holders.extend(address.holder);
+    address.former_holders.retain(|&(id, _)| Some(id) != holder.map(|(id, _)| id));
     address.holder = holder;
     change(draft, ip, address);
 }
@@ -189,9 +189,9 @@ fn give(draft: &mut Draft, ip: IpAddr, holder: Option<Run>) {
 /// address again in between.
 fn release(draft: &mut Draft, broker: BrokerId, ip: IpAddr, epoch: u64) {
     let address = draft.image().floating_ip(ip);
-    if let Some(address) = address.filter(|it| it.epoch == epoch && it.former_holders.contains(&broker)) {
+    if let Some(address) = address.filter(|it| it.epoch == epoch && it.former_run_of(broker).is_some()) {
         let mut address = address.clone();
-        address.former_holders.retain(|&id| id != broker);
+        address.former_holders.retain(|&(id, _)| id != broker);
         change(draft, ip, address);
     }
 }
@@ -203,7 +203,7 @@ fn tidy(draft: &mut Draft, ip: IpAddr, is_owned: bool) {
     let mut address = before.clone();
     address
         .former_holders
-        .retain(|&id| draft.image().broker(id).is_some_and(|it| it.registration.floating_ip.is_some()));
+        .retain(|&(id, _)| draft.image().broker(id).is_some_and(|it| it.registration.floating_ip.is_some()));
     if !is_owned && address.holder.is_none() && address.former_holders.is_empty() {
         draft.push(Record::FloatingIpChanged(ip, None));
     } else if address != *before {

@@ -15,11 +15,19 @@ pub struct FloatingIp {
     /// The only run that may add the address to its machine. Naming the run keeps a restarted broker from acting
     /// on the old metadata that it finds on its disk.
     pub holder: Option<(BrokerId, Incarnation)>,
-    /// Brokers that held the address, and have not reported that they removed it. This outlasts their restarts.
-    pub former_holders: Vec<BrokerId>,
+    /// Runs that held the address, one for each broker at most, until that or a later run of the broker reports
+    /// that it has removed the address.
+    pub former_holders: Vec<(BrokerId, Incarnation)>,
     /// Grows with every change. The holder adds the address again in each epoch, because a former holder's last
     /// `add` may have finished after its own.
     pub epoch: u64,
+}
+
+impl FloatingIp {
+    /// The run of this broker that may have left the address on its machine.
+    pub fn former_run_of(&self, broker: BrokerId) -> Option<Incarnation> {
+        self.former_holders.iter().find(|(id, _)| *id == broker).map(|&(_, run)| run)
+    }
 }
 
 /// Takes the place of `Register`, and of a fenced broker's `Return`, if the sender has a floating address. It first

@@ -24,7 +24,7 @@ fn one_of_each_kind() -> Vec<Record> {
     let id = PartitionId { topic, index: 0 };
     let ip = "10.0.1.1".parse().unwrap();
     let holder = Some((broker, Incarnation(3)));
-    let floating = FloatingIp { holder, former_holders: vec![BrokerId(5)], epoch: 20 };
+    let floating = FloatingIp { holder, former_holders: vec![(BrokerId(5), Incarnation(21))], epoch: 20 };
     let registration = Registration {
         id: broker,
         incarnation: Incarnation(3),
@@ -114,9 +114,9 @@ fn records_and_images_keep_their_bytes() {
         kind 20: 4b85742d
         kind 21: 938c7ff8
         kind 22: 77c6d9b9
-        kind 23: 4aa666a4
+        kind 23: f3801f89
         kind 24: fdb953d8
-        image: f80e9ea1
+        image: d42ab932
     "#]]
     .assert_eq(&checksums);
 }

@@ -175,7 +175,7 @@ impl Addresses {
 
     fn set_goals(&mut self, now: Moment, image: &Image) {
         for (ip, on_record) in image.floating_ips() {
-            if on_record.holder == Some(self.me) || on_record.former_holders.contains(&self.me.0) {
+            if on_record.holder == Some(self.me) || on_record.former_run_of(self.me.0).is_some() {
                 self.addresses.entry(ip).or_insert_with(|| Address::new(now, Goal::Remove));
             }
         }
@@ -183,7 +183,7 @@ impl Addresses {
             let on_record = image.floating_ip(ip);
             let held = on_record.filter(|it| it.holder == Some(self.me));
             address.set_goal(now, held.map_or(Goal::Remove, |it| Goal::Hold { epoch: it.epoch }));
-            !address.is_done() || on_record.is_some_and(|it| it.former_holders.contains(&self.me.0))
+            !address.is_done() || on_record.is_some_and(|it| it.former_run_of(self.me.0).is_some())
         });
     }
 
@@ -209,10 +209,11 @@ impl Addresses {
 
     /// Returns what to tell the controller now. It is repeated until the image shows that it was heard.
     pub fn reports(&mut self, now: Moment, image: &Image) -> Vec<Request> {
-        let removed = self.addresses.iter().filter(|(_, address)| address.is_removed());
-        let awaited = removed.filter_map(|(&ip, _)| {
+        let awaited = self.addresses.iter().filter_map(|(&ip, address)| {
             let on_record = image.floating_ip(ip)?;
-            on_record.former_holders.contains(&self.me.0).then_some((ip, on_record.epoch))
+            // An earlier run stays on record until its last job has ended, in case this run dies before that too.
+            let is_this_run = on_record.former_run_of(self.me.0)? == self.me.1;
+            (address.is_done() || is_this_run && address.is_removed()).then_some((ip, on_record.epoch))
         });
         let awaited: Vec<_> = awaited.collect();
         let mut reports = Vec::from_iter((!awaited.is_empty()).then_some(Request::ReleaseIps(awaited)));
@@ -229,8 +230,8 @@ impl Addresses {
         reports
     }
 
-    /// `AddedIn` means that clients reach this machine at its own address, and that no live broker is about to
-    /// draw them away again. One that is not live cannot be waited for, and rules 2 and 3 mend what it does.
+    /// `AddedIn` means that clients reach this machine at its own address, and that no live run is about to
+    /// draw them away again. One that is fenced or has died cannot be waited for, and rules 2 and 3 mend what it does.
     pub fn own_address(&self, now: Moment, image: &Image) -> OwnAddress {
         let address = self.own.and_then(|ip| self.addresses.get(&ip)).filter(|address| address.is_reached);
         match address {
@@ -247,7 +248,8 @@ impl Addresses {
     }
 
     fn live_former_holder(&self, image: &Image) -> Option<BrokerId> {
-        image.floating_ip(self.own?)?.former_holders.iter().copied().find(|&id| image.is_live(id))
+        let mut former = image.floating_ip(self.own?)?.former_holders.iter();
+        former.find(|&&(id, run)| image.is_live(id) && image.is_current(id, run)).map(|&(id, _)| id)
     }
 
     /// Why this run is not admitted, if its address is the reason.

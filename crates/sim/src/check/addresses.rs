@@ -81,12 +81,8 @@ impl World {
                 let was_away =
                     other.live_run != by || other.left_at.is_some_and(|at| self.now - at < RECENTLY);
                 let is_dead = self.process(to).map(|process| process.incarnation) != by;
-                let is_former = self
-                    .checks
-                    .order
-                    .newest
-                    .floating_ip(ip)
-                    .is_some_and(|it| it.former_holders.contains(&to));
+                let is_former =
+                    self.checks.order.newest.floating_ip(ip).is_some_and(|it| it.former_run_of(to).is_some());
                 is_dead || is_former && (was_away || waited > ADDRESS_JOB_LIMIT - secs(1))
             }
         };
@@ -111,7 +107,7 @@ impl World {
                 .is_some_and(|to| machines == [to] && runs(to) && (to == owner || !runs(owner)))
                 && on_record.is_some_and(|it| {
                     it.holder.map(|(holder, _)| holder) == route
-                        && !it.former_holders.iter().any(|&id| runs(id))
+                        && !it.former_holders.iter().any(|&(id, _)| runs(id))
                 });
             (!is_right).then(|| {
                 format!(

@@ -112,6 +112,26 @@ fn an_add_that_lands_after_the_next_runs_remove_is_removed_again() {
 }
 
 #[test]
+fn an_add_that_outlives_two_runs_is_removed_by_the_third() {
+    script(floating(5, Floating::Hook), async |sim| {
+        voters::<5>(sim).await;
+        sim.brokers().into_iter().for_each(|it| sim.set_hook_fault(it, Some(HookFault::Slow(secs(9)))));
+        let (owner, heir) = bequeath(sim).await;
+        sim.sleep(ms(100)).await;
+        sim.brokers().into_iter().for_each(|it| sim.set_hook_fault(it, None));
+        sim.start(owner);
+        for _ in 0..2 {
+            sim.crash(heir);
+            sim.start(heir);
+            sim.sleep(secs(3)).await;
+        }
+        sim.expect(secs(5), "the first run's hook takes the route", || sim.reached_at(owner) == Some(heir))
+            .await;
+        sim.expect_addresses_in_place().await;
+    });
+}
+
+#[test]
 fn an_address_follows_one_heir_after_another() {
     for how in [Floating::Hook, Floating::Leased] {
         script(floating(9, how), async |sim| {
