@@ -303,6 +303,16 @@ impl Consensus {
         // Only promises wait for the disk. A candidate asks, and a leader sends, while its own disk syncs.
         let is_promise = matches!(rpc, Rpc::Appended { .. } | Rpc::Vote { trial: false, granted: true });
         let ticket = if is_promise { self.writer.ticket() } else { Ticket::default() };
+        if let Rpc::Appended { through } = rpc {
+            // An append that was overtaken has an answer that says less than the one which is waiting already.
+            let says_more = |old: &RaftMessage| {
+                old.term == message.term
+                    && matches!(old.rpc, Rpc::Appended { through: theirs } if theirs > through)
+            };
+            if self.outbox.iter().any(|(at, id, old)| (*at, *id) == (ticket, to) && says_more(old)) {
+                return;
+            }
+        }
         if is_promise {
             // The newer of two like promises says it all, which bounds the queue behind a hung disk.
             let kind = mem::discriminant(&rpc);
