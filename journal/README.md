@@ -42,7 +42,7 @@ what was measured and what is only reasoning. Read [the design](../docs/design.m
 - [controller-decisions](controller-decisions.md): a rack's loss as one commit.
 - [stored-configs](stored-configs.md): a new setting changes no format.
 - [spreading](spreading.md): a tree that leaves the dead out.
-- [telling-clients](telling-clients.md): an attempt to hurry producers off a silent broker, which made things worse.
+- [telling-clients](telling-clients.md): how clients with stock settings are got off a silent broker: tickles, nudges, short polls and a proxy, and what failed.
 - [floating-addresses](floating-addresses.md): an heir takes a dead broker's address, and gives it back in good order.
 - [the-second-spike](the-second-spike.md): waits that rose again after a recovery, and were not the brokers'.
 

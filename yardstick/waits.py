@@ -1,5 +1,7 @@
 """The clients that `clients` runs, and what their reports say. crates/shoal/tests/clients/README.md has their language."""
 
+import csv
+import itertools
 import json
 import sys
 from collections import Counter, defaultdict
@@ -88,9 +90,9 @@ class Reports:
         }
 
 
-def table(results):
-    """The longest wait of each kind of client in any of these runs, and all that went wrong."""
-    clients = [(name, client) for result in results for name, client in result["clients"].items()]
+def table(result):
+    """The longest wait of each kind of client."""
+    clients = result["clients"].items()
     lines = ["| | " + " | ".join(KINDS) + " |", "|---|" + "--:|" * len(KINDS)]
     for library in LIBRARIES:
         cells = (max(client["longest_s"] for name, client in clients if name.startswith(f"{library}.{kind}.")) for kind in KINDS)
@@ -117,11 +119,13 @@ def faults(result, limit_s):
 
 
 if __name__ == "__main__":
-    # `python3 waits.py RESULT.json...` prints a table for each set-up, with the worst of its runs.
-    by_set_up = defaultdict(list)
-    for path in sys.argv[1:]:
-        result = json.loads(Path(path).read_text())
-        by_set_up[Path(path).stem.rsplit("-", 1)[0]].append(result)
-    for set_up, results in by_set_up.items():
-        found = [trouble[:160] for result in results for trouble in troubles(result)]
-        print(f"\n## {set_up}, worst of {len(results)}\n", table(results), *found, sep="\n")
+    # `python3 waits.py RESULT.json...` prints the rows of docs/benchmarks/clients.csv. Each run is named after its file.
+    counts, rows = ["records", "unfinished", "lost", "duplicated", "threw"], csv.writer(sys.stdout, lineterminator="\n")
+    rows.writerow(["run", "off_s", "load_average", "library", "kind", "longest_s_of_each_client", *counts])
+    for path in map(Path, sys.argv[1:]):
+        result = json.loads(path.read_text())
+        for library, kind in itertools.product(LIBRARIES, KINDS):
+            clients = [result["clients"][f"{library}.{kind}.{copy}"] for copy in range(COPIES)]
+            longest = " ".join(str(client["longest_s"]) for client in clients)
+            sums = (sum(client[count] for client in clients) for count in counts)
+            rows.writerow([path.stem, result["off_s"], result["load_average"], library, kind, longest, *sums])
