@@ -103,6 +103,10 @@ fn a_crash_is_not_vouched_for_while_the_silent_voter_may_have_decided_something(
         sim.mend(&[lonely], &[forgetful]);
         sim.sleep(secs(5)).await;
         assert!(sim.has_heard(lonely, forgetful));
+        // A pulse of the run that was rolled back may arrive 4 s late, and is believed for 3.5 s.
+        let none_is_elected =
+            || [lonely, forgetful].iter().all(|&it| sim.belief_of(it).quorum.controller != Some(it));
+        sim.expect_throughout(secs(3), "neither is elected", none_is_elected).await;
         let none_leads =
             || [lonely, forgetful].iter().all(|&it| sim.belief_of(it).quorum.controller.is_none());
         sim.expect_throughout(FOR_GOOD, "neither is elected", none_leads).await;
