@@ -43,6 +43,18 @@ tests:
           - exp_labels: { job: shoal, severity: warning }
             exp_annotations: { summary: "1 brokers are up, but too slow to be given work." }
 
+  - name: a broker that keeps lagging is named, and one that lagged once is not
+    interval: 1m
+    input_series:
+      - { series: 'shoal_lag_seconds{job="shoal",instance="a"}', values: 0.1x15 }
+      - { series: 'shoal_lag_seconds{job="shoal",instance="b"}', values: 0.1 0x14 }
+    alert_rule_test:
+      - eval_time: 11m
+        alertname: ShoalBrokerSlow
+        exp_alerts:
+          - exp_labels: { job: shoal, instance: a, severity: warning }
+            exp_annotations: { summary: "a keeps answering later than its peers." }
+
   - name: a cluster that vanishes is noticed, and other jobs are not
     interval: 1m
     input_series:

@@ -59,6 +59,13 @@ groups:
         annotations:
           summary: "{{ $value }} brokers are up, but too slow to be given work."
 
+      - alert: ShoalBrokerSlow
+        expr: max_over_time(shoal_lag_seconds[2m]) > 0
+        for: 10m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} keeps answering later than its peers."
+
       - alert: ShoalPartitionsShort
         expr: max by (job) (shoal_cluster_partitions_short and on (job, instance) shoal_has_controller == 1) > 0
         for: 15m

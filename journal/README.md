@@ -37,6 +37,7 @@ what was measured and what is only reasoning. Read [the design](../docs/design.m
 - [failure-detection](failure-detection.md): grading the evidence, where others have one time-out.
 - [one-silent-machine](one-silent-machine.md): a short wait for a machine whose kernel answers nobody, and its bound.
 - [useless-brokers](useless-brokers.md): one rule for work that hangs or crawls, and demotion instead of a fence.
+- [slow-brokers](slow-brokers.md): judging a broker against its peers, and how soon to stop waiting for it.
 - [swim-library](swim-library.md): which gossip library, and what is left to it.
 - [raft-library](raft-library.md): raft-rs, with our own time and counting.
 - [controller-decisions](controller-decisions.md): a rack's loss as one commit.

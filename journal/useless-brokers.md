@@ -20,8 +20,8 @@ These other measures were only reasoned about:
   idle or relieved broker has no writes to judge, and it misses reads.
 - **A leaky bucket of late time.** Stalls of 2 s with gaps of half a second must move nothing, so it would have to drain at least
   four times as fast as it fills. That differs little from starting afresh at each prompt job, and is harder to explain.
-- **A comparison with peers.** That is right for a broker that is tens of milliseconds slower than the rest, and can be added as a
-  second source of the same demotion. A broker that does nothing needs no comparison.
+- **A comparison with peers.** That is right for a broker that is tens of milliseconds slower than the rest, and was later added as a
+  second source of the same demotion ([slow brokers](slow-brokers.md)). A broker that does nothing needs no comparison.
 
 A relieved broker has no work and so looks well. It therefore probes whatever was late until a probe is prompt: one entry in the
 write-ahead log, a read of the next segment, one block in a scratch file, or its metadata disk's identity file.

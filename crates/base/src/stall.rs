@@ -26,13 +26,17 @@ pub enum Work {
     MetadataDisk,
     /// Getting the entries of the metadata log that peers have already applied.
     Metadata,
+    /// Confirming writes as promptly as other brokers do. Only its peers can time this.
+    Answering,
 }
 
 impl Work {
     /// How long one job may take. Each is many times what it takes a healthy broker at full load.
     pub const fn allowance(self) -> Duration {
         match self {
-            Self::Journal | Self::DataThread | Self::MetadataDisk => Duration::from_millis(500),
+            Self::Journal | Self::DataThread | Self::MetadataDisk | Self::Answering => {
+                Duration::from_millis(500)
+            }
             Self::Reads => Duration::from_secs(1),
             Self::Backlog => Duration::from_secs(2),
             Self::Metadata => Duration::from_secs(3),
@@ -60,6 +64,7 @@ impl Work {
             Self::DataThread => "running its data thread",
             Self::MetadataDisk => "syncing its metadata log",
             Self::Metadata => "receiving metadata",
+            Self::Answering => "answering its peers",
         }
     }
 }

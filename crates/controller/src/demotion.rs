@@ -19,18 +19,21 @@ pub fn demote(draft: &mut Draft, stalled: &[(Sender, Stall)]) -> Vec<BrokerId> {
     let (mut demoted, mut findings) = (Vec::new(), Vec::new());
     for &(Sender { id, incarnation, .. }, Stall { work, lasted, .. }) in stalled {
         let broker = draft.image().broker(id).filter(|broker| broker.incarnation() == incarnation);
-        if broker.is_some_and(|broker| broker.duty.can_be_demoted_for(work)) {
+        if let Some(broker) = broker.filter(|broker| broker.duty.can_be_demoted_for(work)) {
+            let evidence = broker.lagging.filter(|_| work == Work::Answering).map(|lag| format!(" ({lag})"));
             draft.push(Record::DutyChanged(id, Duty::Demoted(work)));
             mark!("controller: a broker is demoted for its journal", if work == Work::Journal);
             mark!("controller: a broker is demoted for its segments", if work == Work::Segments);
             mark!("controller: a broker is demoted for its reads", if work == Work::Reads);
             mark!("controller: a broker is demoted for its metadata disk", if work == Work::MetadataDisk);
             mark!("controller: a broker is demoted for lack of metadata", if work == Work::Metadata);
+            mark!("controller: a broker is demoted for being slower than its peers", if work == Work::Answering);
             demoted.push(id);
             findings.push(format!(
-                "broker {id} demoted: too slow at {} for {} s",
+                "broker {id} demoted: too slow at {} for {} s{}",
                 work.in_words(),
-                lasted.as_secs()
+                lasted.as_secs(),
+                evidence.unwrap_or_default()
             ));
         }
     }

@@ -86,7 +86,8 @@ impl<'a> Draft<'a> {
     fn review(&mut self, id: BrokerId) {
         let gained = self.live.remove(&id).map_or(0, |candidate| candidate.gained);
         if let Some(broker) = self.image.broker(id).filter(|broker| broker.is_live()) {
-            let (full, shunned) = (broker.duty == Duty::Full, self.now.at < self.history.shunned_until(id));
+            let full = broker.duty == Duty::Full;
+            let shunned = broker.lagging.is_some() || self.now.at < self.history.shunned_until(id);
             let (demoted, draining) = (broker.duty.is_demoted(), broker.draining);
             self.live.insert(id, Candidate { full, demoted, draining, shunned, gained });
         }

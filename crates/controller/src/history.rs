@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use rustc_hash::FxHashMap;
-use shoal_base::{BrokerId, Moment, mark};
+use shoal_base::{BrokerId, Moment, Work, mark};
 use shoal_metadata::{Duty, Image, Record};
 
 /// For how long a broker that resigned is a second choice as leader.
@@ -11,7 +11,12 @@ const SHUNNED_FOR: Duration = Duration::from_secs(30);
 /// The same for a broker that has returned from a demotion. It is four times as long after each relapse,
 /// up to 17 minutes.
 const SHUNNED_AFTER_DEMOTION: Duration = Duration::from_secs(4);
-const MOST_RELAPSES: u32 = 4;
+const LONGEST_SHUNNING: Duration = Duration::from_secs(1024);
+/// Slowness comes and goes more than a stall does, so its first wait is longer. If the broker was well soon after it
+/// was relieved, its work may be what ails it, and its recovery proves little. Then the wait is longer still.
+const SHUNNED_AFTER_SLOWNESS: Duration = Duration::from_secs(10);
+const SHUNNED_IF_CURED_BY_RELIEF: Duration = Duration::from_secs(40);
+const CURED_BY_RELIEF: Duration = Duration::from_secs(30);
 const RELAPSES_FORGOTTEN: Duration = Duration::from_secs(3600);
 /// Long enough for every broker to have either registered again or been fenced.
 const BLACKOUT_LASTS: Duration = Duration::from_secs(10);
@@ -22,8 +27,8 @@ pub struct History {
     term_began: Moment,
     duty_changed: FxHashMap<BrokerId, Moment>,
     resigned: FxHashMap<BrokerId, Moment>,
-    /// When each broker's last demotion ended, and how many came shortly before it.
-    reinstated: FxHashMap<BrokerId, (Moment, u32)>,
+    /// When each broker's last demotion ended, and for how long it is shunned from then.
+    reinstated: FxHashMap<BrokerId, (Moment, Duration)>,
     /// A controller that is elected before it has registered its restart has come out of a blackout.
     blackout_ended: Option<Moment>,
 }
@@ -44,12 +49,19 @@ impl History {
                 }
             }
             Record::DutyChanged(broker, duty) => {
-                self.duty_changed.insert(*broker, now);
-                if *duty == Duty::Serving && before.broker(*broker).is_some_and(|it| it.duty.is_demoted()) {
+                let lasted = now - self.duty_changed.insert(*broker, now).unwrap_or(self.term_began);
+                if let (Some(Duty::Demoted(work)), Duty::Serving) =
+                    (before.broker(*broker).map(|it| it.duty), duty)
+                {
                     mark!("controller: a demoted broker returns to service");
                     let recent = self.reinstated.get(broker).filter(|(at, _)| now - *at < RELAPSES_FORGOTTEN);
-                    let relapses = recent.map_or(0, |(_, relapses)| MOST_RELAPSES.min(relapses + 1));
-                    self.reinstated.insert(*broker, (now, relapses));
+                    let first_wait = match work {
+                        Work::Answering if lasted < CURED_BY_RELIEF => SHUNNED_IF_CURED_BY_RELIEF,
+                        Work::Answering => SHUNNED_AFTER_SLOWNESS,
+                        _ => SHUNNED_AFTER_DEMOTION,
+                    };
+                    let wait = recent.map_or(first_wait, |&(_, last_wait)| first_wait.max(4 * last_wait));
+                    self.reinstated.insert(*broker, (now, wait.min(LONGEST_SHUNNING)));
                 }
             }
             Record::BrokerRemoved(broker) => {
@@ -76,10 +88,7 @@ impl History {
 
     pub fn shunned_until(&self, broker: BrokerId) -> Moment {
         let resigned = self.resigned.get(&broker).map(|&at| at + SHUNNED_FOR);
-        let reinstated = self
-            .reinstated
-            .get(&broker)
-            .map(|&(at, relapses)| at + SHUNNED_AFTER_DEMOTION * 4_u32.pow(relapses));
+        let reinstated = self.reinstated.get(&broker).map(|&(at, wait)| at + wait);
         resigned.max(reinstated).unwrap_or(Moment::START)
     }
 

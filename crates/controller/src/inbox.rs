@@ -4,7 +4,9 @@ use std::collections::VecDeque;
 use std::mem;
 use std::time::Duration;
 
-use shoal_base::{BrokerId, Incarnation, Moment, Sender, Stall, Threshold, earliest, mark, threshold};
+use shoal_base::{
+    BrokerId, Incarnation, Moment, Promptness, Sender, Stall, Threshold, earliest, mark, threshold,
+};
 use shoal_metadata::{Admin, Image, Refusal, RefusalKind, Request};
 
 use crate::in_sync;
@@ -27,11 +29,19 @@ pub struct Verdict {
     pub evidence: String,
 }
 
+/// What was found about some brokers, and when.
+type Findings<T> = Option<(Moment, Vec<(Sender, T)>)>;
+
+fn take_if_fresh<T>(findings: &mut Findings<T>, now: Moment) -> Vec<(Sender, T)> {
+    findings.take().filter(|(at, _)| now - *at <= VERDICT_LIFE).map(|(_, them)| them).unwrap_or_default()
+}
+
 #[derive(Default)]
 pub struct Inbox {
     verdicts: VecDeque<Verdict>,
     /// Only the latest finding is kept, because each names every broker that is still to be demoted.
-    stalled: Option<(Moment, Vec<(Sender, Stall)>)>,
+    stalled: Findings<Stall>,
+    promptness: Findings<Promptness>,
     requests: Vec<(Sender, Request)>,
     requested: usize,
     /// This many requests, from the oldest on, are known to be routine.
@@ -58,6 +68,7 @@ impl Inbox {
         self.routine < self.requests.len()
             || self.deadline.is_some_and(|deadline| deadline <= now)
             || self.stalled.is_some()
+            || self.promptness.is_some()
             || !self.verdicts.is_empty()
             || !self.admins.is_empty() && self.postponed_until.is_none()
     }
@@ -82,11 +93,15 @@ impl Inbox {
     }
 
     pub fn take_stalled(&mut self, now: Moment) -> Vec<(Sender, Stall)> {
-        self.stalled
-            .take()
-            .filter(|(at, _)| now - *at <= VERDICT_LIFE)
-            .map(|(_, them)| them)
-            .unwrap_or_default()
+        take_if_fresh(&mut self.stalled, now)
+    }
+
+    pub fn add_promptness(&mut self, now: Moment, findings: Vec<(Sender, Promptness)>) {
+        self.promptness = Some((now, findings));
+    }
+
+    pub fn take_promptness(&mut self, now: Moment) -> Vec<(Sender, Promptness)> {
+        take_if_fresh(&mut self.promptness, now)
     }
 
     pub fn add_request(&mut self, now: Moment, from: Sender, request: Request) {

@@ -17,6 +17,7 @@ mod floors;
 mod history;
 mod in_sync;
 mod inbox;
+mod lagging;
 mod layout;
 mod leadership;
 mod losses;
@@ -29,7 +30,9 @@ mod voters;
 
 use rand::SeedableRng;
 use rand::rngs::SmallRng;
-use shoal_base::{BrokerId, Incarnation, Moment, Now, Sender, Stall, Threshold, earliest, threshold};
+use shoal_base::{
+    BrokerId, Incarnation, Moment, Now, Promptness, Sender, Stall, Threshold, earliest, threshold,
+};
 use shoal_metadata::{Admin, Image, Record, Refusal, Request, UsageReport, words};
 
 use crate::admin::{Desk, EFFORT_A_DECISION, SizeLimit};
@@ -109,6 +112,11 @@ impl Controller {
         self.inbox.add_stalled(now.at, stalled);
     }
 
+    /// The voters' findings on brokers that their peers complain of. These too must be decided on while fresh.
+    pub fn handle_promptness(&mut self, now: Now, findings: Vec<(Sender, Promptness)>) {
+        self.inbox.add_promptness(now.at, findings);
+    }
+
     /// A verdict may be moments away. A survey, which passes over every partition, must not be in its way.
     pub fn expect_verdict(&mut self, now: Now) {
         self.repair.give_way(now.at);
@@ -125,8 +133,10 @@ impl Controller {
 
         // Writers are waiting for this entry, so it carries nothing else.
         let mut condemned = brokers::fence(&mut draft, self.inbox.take_verdicts(now.at));
-        condemned.extend(demotion::demote(&mut draft, &self.inbox.take_stalled(now.at)));
-        if !condemned.is_empty() {
+        let mut stalled = self.inbox.take_stalled(now.at);
+        stalled.extend(lagging::judge(&mut draft, &self.inbox.take_promptness(now.at)));
+        condemned.extend(demotion::demote(&mut draft, &stalled));
+        if draft.len() > 0 {
             self.floating.settle(&mut draft);
             self.inbox.forget_returns(&condemned);
             self.repair.wake(now.at);

@@ -44,6 +44,8 @@ fn cluster(page: &mut Page, sample: &Sample, status: &Status) {
         let count = status.brokers.iter().filter(|broker| broker.state == state).count();
         page.value(format!("shoal_cluster_brokers{{state=\"{}\"}}", state.name()), count);
     }
+    let lag_ms = status.own_broker().and_then(|me| me.lag_ms).unwrap_or(0);
+    page.gauge("shoal_lag_seconds", "How long its peers waited for this broker, while it is on record as lagging.", lag_ms as f64 / 1000.0);
     let live_voters = status.brokers.iter().filter(|it| it.state.is_live() && status.voters.contains(&it.id));
     let partitions = status.partitions;
     page.gauge("shoal_cluster_voters", "Brokers that keep the metadata log.", status.voters.len());

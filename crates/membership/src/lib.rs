@@ -18,9 +18,12 @@
 //! the evidence in hand. Only a promise of time depends on any of this: a wrong verdict moves leaders,
 //! and loses nothing.
 //!
+//! A broker that is merely slower than the rest is judged on the `complaints` of its peers.
+//!
 //! The same datagrams let every broker compare its wall clock with the voters' (`clocks`).
 
 mod clocks;
+mod complaints;
 mod gossip;
 mod hints;
 mod jury;
@@ -35,7 +38,7 @@ mod witness;
 
 use std::net::SocketAddr;
 
-use shoal_base::{BrokerId, Incarnation, Sender, Stall};
+use shoal_base::{BrokerId, Incarnation, Promptness, Sender, Stall};
 
 pub use clocks::Comparison;
 pub use membership::Membership;
@@ -63,4 +66,6 @@ pub enum Output {
     /// Only at the controller: these brokers answer, but a majority of the witnesses has seen their stalls last.
     /// Repeated while that holds and the image does not show it.
     Stalled(Vec<(Sender, Stall)>),
+    /// Only at the controller: what the complaints of their peers show. Repeated until the image shows it too.
+    Promptness(Vec<(Sender, Promptness)>),
 }

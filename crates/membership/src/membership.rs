@@ -3,19 +3,22 @@
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use shoal_base::{BrokerId, Moment, Now, Sender, Stall, earliest};
+use shoal_base::{BrokerId, Complaint, Moment, Now, Promptness, Sender, Stall, Work, earliest};
 use shoal_metadata::{Duty, Image};
 
 use crate::clocks::{Clocks, Comparison};
+use crate::complaints::Complaints;
 use crate::gossip::Gossip;
 use crate::hints::Hints;
-use crate::message::{Body, IDS_PER_MESSAGE, Outbox};
+use crate::message::{Body, COMPLAINTS_PER_MESSAGE, IDS_PER_MESSAGE, Outbox};
 use crate::timing::ms;
 use crate::witness::Witness;
 use crate::{Knock, Message, Output};
 
 /// How soon we repeat that a peer is ahead of us.
 const NEWER_INDEX_REPEAT: Duration = ms(100);
+/// No broker is blamed for slowness this soon after any has come or gone.
+const SETTLING: Duration = ms(1000);
 /// Pongs beyond this many between two polls are dropped, as the network might have.
 const MOST_REPLIES: usize = 4096;
 
@@ -28,6 +31,11 @@ pub struct Membership {
     /// From our registration on, which gives us a name to gossip under.
     gossip: Option<Gossip>,
     witness: Option<Witness>,
+    /// Empty unless we are a voter.
+    complaints: Complaints,
+    controller: Option<BrokerId>,
+    /// When a broker last came, went or restarted.
+    roster_changed: Moment,
     hints: Hints,
     clocks: Clocks,
     /// What the next poll sends, and whom it reports lost.
@@ -48,6 +56,9 @@ impl Membership {
             stall: None,
             gossip: None,
             witness: None,
+            complaints: Complaints::default(),
+            controller: None,
+            roster_changed: now.at,
             hints: Hints::default(),
             clocks: Clocks::new(me, now),
             replies: Vec::new(),
@@ -70,11 +81,19 @@ impl Membership {
         if voters.contains(&self.me.id) {
             let witness = self.witness.get_or_insert_with(|| Witness::new(self.me, self.seed, now.at));
             witness.handle_roster(now.at, image, voters, controller);
+            self.complaints.handle_image(now.at, image);
         } else {
-            self.witness = None;
+            (self.witness, self.complaints) = Default::default();
         }
+        self.controller = controller;
         if image.shares_brokers_with(&before) {
             return;
+        }
+        let live_runs = |image: &Image| {
+            image.brokers().filter(|it| it.is_live()).map(|it| it.ordinal).collect::<Vec<_>>()
+        };
+        if live_runs(image) != live_runs(&before) {
+            self.roster_changed = now.at;
         }
         if let Some(me) = image.broker(self.me.id).filter(|it| it.incarnation() == self.me.incarnation) {
             self.gossip.get_or_insert_with(|| Gossip::new(me, self.seed)).introduce(image);
@@ -121,6 +140,9 @@ impl Membership {
             (Body::Hint(ids), Some(witness)) => {
                 ids.into_iter().for_each(|id| witness.handle_hint(now.at, id))
             }
+            (Body::Complaints(complaints), Some(_)) => {
+                self.complaints.hear(now.at, &self.image, from, &complaints)
+            }
             (Body::Fenced(ids), None) if is_ahead => {
                 self.lost.extend(ids.into_iter().filter(|&id| self.image.is_live(id)));
             }
@@ -151,6 +173,29 @@ impl Membership {
         }
     }
 
+    /// Our data thread finds these peers slower than its others.
+    pub fn complain(&mut self, now: Now, mut complaints: Vec<Complaint>) {
+        complaints.truncate(COMPLAINTS_PER_MESSAGE);
+        for voter in self.voters.iter().filter_map(|&id| self.image.broker(id)) {
+            if voter.id() == self.me.id {
+                self.complaints.hear(now.at, &self.image, self.me, &complaints);
+            } else if self.replies.len() < MOST_REPLIES {
+                self.replies.push((voter.registration.peer_address, Body::Complaints(complaints.clone())));
+            }
+        }
+    }
+
+    fn weigh_complaints(&mut self, now: Moment) -> Option<Output> {
+        let witness = self.witness.as_ref()?;
+        // A failover loads brokers unevenly for a moment, and nothing should be in the way of a rack's verdict.
+        let is_settled = now - self.roster_changed >= SETTLING && !witness.doubts_a_rack();
+        // A broker whose own work is late is demoted for that work, which tells the operator more.
+        let stall_of = |id| if id == self.me.id { self.stall } else { witness.stall_of(id) };
+        let may_blame =
+            |id, finding| is_settled && (matches!(finding, Promptness::Lagging(_)) || stall_of(id).is_none());
+        self.complaints.poll(now, &self.image, (self.me.id, self.controller), may_blame)
+    }
+
     /// The worst of this broker's own stalls. While there is one, call this a few times a second.
     pub fn set_stall(&mut self, now: Now, stall: Option<Stall>) {
         self.stall = stall;
@@ -167,6 +212,13 @@ impl Membership {
 
     /// At the controller: may this fenced or demoted broker return?
     pub fn vouches_for(&self, now: Now, id: BrokerId) -> bool {
+        if self
+            .image
+            .broker(id)
+            .is_some_and(|it| it.duty == Duty::Demoted(Work::Answering) && it.lagging.is_some())
+        {
+            return false;
+        }
         if id == self.me.id {
             // A fenced broker asks only once its data thread answers, and needs no more than that.
             return self.stall.is_none() || !self.image.is_live(id);
@@ -211,12 +263,13 @@ impl Membership {
         if let Some(witness) = &mut self.witness {
             witness.poll(now.at, outbox);
         }
+        self.weigh_complaints(now.at).into_iter().for_each(|output| outbox.push(output));
         self.clocks.poll(now.at, outbox);
     }
 
     pub fn deadline(&self) -> Option<Moment> {
         let gossip = self.gossip.as_ref().and_then(Gossip::deadline);
         let witness = self.witness.as_ref().map(Witness::deadline);
-        earliest([gossip, self.hints.deadline(), witness, self.clocks.deadline()])
+        earliest([gossip, self.hints.deadline(), witness, self.complaints.deadline(), self.clocks.deadline()])
     }
 }

@@ -3,7 +3,7 @@
 use std::net::SocketAddr;
 
 use serde::{Deserialize, Serialize};
-use shoal_base::{BrokerId, Incarnation, Moment, Stall};
+use shoal_base::{BrokerId, Complaint, Incarnation, Moment, Stall};
 
 use crate::Output;
 
@@ -11,6 +11,8 @@ use crate::Output;
 pub const PAYLOAD_BYTES: usize = 1100;
 /// An id encodes to five bytes at most.
 pub const IDS_PER_MESSAGE: usize = PAYLOAD_BYTES / 5;
+/// A complaint encodes to 64 bytes at most.
+pub const COMPLAINTS_PER_MESSAGE: usize = PAYLOAD_BYTES / 64;
 
 /// Names one run of one broker in a byte or three: see `Broker::ordinal`.
 pub type Ordinal = u32;
@@ -47,6 +49,8 @@ pub enum Body {
         echo: Reading,
         unix_ms: i64,
     },
+    /// To the voters: these peers answer later than my others.
+    Complaints(Vec<Complaint>),
 }
 
 /// A clock reading, which only the process that took it can read. Whatever echoes it is younger.

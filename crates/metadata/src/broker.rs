@@ -3,9 +3,9 @@
 use std::net::{IpAddr, SocketAddr};
 
 use serde::{Deserialize, Serialize};
-use shoal_base::{BrokerId, DiskId, Incarnation, Sender, Work};
+use shoal_base::{BrokerId, DiskId, Incarnation, Lag, Sender, Work};
 
-use crate::SetAside;
+use crate::{Image, SetAside};
 
 /// Where clients are told to connect.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -104,6 +104,8 @@ pub struct Broker {
     pub clock: ClockState,
     /// It has lately failed to add or remove a floating address.
     pub hook_fails: bool,
+    /// The evidence that it answers later than its peers, for as long as it does.
+    pub lagging: Option<Lag>,
 }
 
 impl Broker {
@@ -121,5 +123,24 @@ impl Broker {
 
     pub fn is_live(&self) -> bool {
         self.duty.is_live()
+    }
+
+    /// Whether it is live, but so slow that it belongs only in an ISR that cannot do without it.
+    pub fn is_sidelined(&self) -> bool {
+        self.duty.is_demoted() || self.is_live() && self.lagging.is_some()
+    }
+}
+
+impl Image {
+    /// How many brokers may be sidelined before no further one is for being slower than its peers: two and a
+    /// twentieth of the live brokers, but never more than a third.
+    pub fn most_sidelined(&self) -> usize {
+        let live = self.brokers().filter(|broker| broker.is_live()).count();
+        (2 + live / 20).min(live / 3)
+    }
+
+    pub fn can_sideline(&self, id: BrokerId) -> bool {
+        let others = self.brokers().filter(|broker| broker.id() != id && broker.is_sidelined());
+        self.is_live(id) && others.count() < self.most_sidelined()
     }
 }

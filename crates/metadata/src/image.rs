@@ -174,6 +174,7 @@ impl Image {
                     set_aside,
                     clock,
                     hook_fails: false,
+                    lagging: None,
                 };
                 self.brokers.insert(id, Arc::new(broker));
                 delta.brokers.push(id);
@@ -184,6 +185,10 @@ impl Image {
             }
             Record::DrainingChanged(id, draining) => {
                 self.edit_broker(id, |broker| broker.draining = draining);
+                delta.brokers.push(id);
+            }
+            Record::LagChanged(id, lag) => {
+                self.edit_broker(id, |broker| broker.lagging = lag);
                 delta.brokers.push(id);
             }
             Record::Echoed(id, echo) => self.edit_broker(id, |broker| broker.echo = echo),

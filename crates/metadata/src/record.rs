@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use shoal_auth::{Credential, Hash};
-use shoal_base::{BrokerId, PartitionId, TopicId};
+use shoal_base::{BrokerId, Lag, PartitionId, TopicId};
 use uuid::Uuid;
 
 use crate::{
@@ -57,4 +57,6 @@ pub enum Record {
     FloatingIpChanged(IpAddr, Option<Box<FloatingIp>>),
     /// Whether the broker fails to add or remove floating addresses.
     HookReported(BrokerId, bool),
+    /// `None` once the broker answers as promptly as its peers again.
+    LagChanged(BrokerId, Option<Lag>),
 }

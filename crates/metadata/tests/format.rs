@@ -77,6 +77,10 @@ fn one_of_each_kind() -> Vec<Record> {
         Record::ClockCompared(broker, ClockState::Wrong { ahead_ms: -16 }),
         Record::FloatingIpChanged(ip, Some(floating.into())),
         Record::HookReported(broker, true),
+        Record::LagChanged(
+            broker,
+            Some(shoal_base::Lag { took: Duration::from_millis(20), others_took: Duration::from_millis(2) }),
+        ),
     ]
 }
 
@@ -116,7 +120,8 @@ fn records_and_images_keep_their_bytes() {
         kind 22: 77c6d9b9
         kind 23: f3801f89
         kind 24: fdb953d8
-        image: d42ab932
+        kind 25: 6d0c5861
+        image: 14f4aa08
     "#]]
     .assert_eq(&checksums);
 }

@@ -68,6 +68,7 @@ needs! {
     a_proposal_would_land_after_it_stopped_counting: ProposalsNameTheVersion, ROLLBACK;
     a_proposal_would_admit_a_restored_disk: ProposalsNameIncarnations, ROLLBACK;
     a_copy_of_a_refused_proposal_would_land: RefusalIsFinal, ROLLBACK;
+    dropping_slow_followers_would_leave_one_disk_to_forget: DropsLeaveTwoTrusted, Replicas { set_changes: 2, ..ROLLBACK };
     a_restored_disk_would_win_alone: ElectionTakesTwoReports, ROLLBACK;
     two_empty_disks_would_outvote_the_last_copy: NewDisksAreNoEvidence, TWO_NEW_DISKS;
     two_empty_disks_would_lead_if_they_alone_were_in_sync: SomeMemberKeepsItsDisk, TWO_NEW_DISKS;

@@ -3,7 +3,7 @@
 use std::net::SocketAddr;
 
 use shoal_api::Troubles;
-use shoal_base::{BrokerId, Date, DiskId};
+use shoal_base::{BrokerId, Complaint, Date, DiskId};
 use shoal_metadata::{Admin, Delta, Image, QuorumStatus, Reply, Request, UsageReport};
 use shoal_storage::Health;
 use shoal_view::Load;
@@ -28,5 +28,6 @@ pub enum FromData {
     /// All who are connected now. Only a broker with a floating address says so, and only after a change.
     Clients(Vec<SocketAddr>),
     Usage(UsageReport),
+    Complain(Vec<Complaint>),
     Checkup(Health, Box<Load>),
 }

@@ -69,6 +69,7 @@ impl Replicas {
             mark!("replication: a round of catching up is full", if left == 0);
             if left < ROUND_BYTES.get() {
                 backlog.round_end = link.sent;
+                link.answer_times.excuse_a_round(now);
             }
             link.backlog = backlog;
         }

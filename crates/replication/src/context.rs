@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use shoal_base::{BrokerId, LeaderEpoch, Moment, Now, Offset, PartitionId, Sender};
-use shoal_metadata::Image;
+use shoal_metadata::{Broker, Image};
 use shoal_storage::{Log, Store, Ticket};
 
 use crate::link::{LinkId, Links};
@@ -43,6 +43,7 @@ pub enum AfterSync {
     FollowerHolds(BrokerId, Session, Offset),
     FollowerDeleted(BrokerId, Session, Offset),
     Credit(LinkId, usize),
+    Probed(LinkId),
 }
 
 impl Context {
@@ -52,6 +53,10 @@ impl Context {
 
     pub fn is_demoted(&self, broker: BrokerId) -> bool {
         self.image.broker(broker).is_some_and(|broker| broker.duty.is_demoted())
+    }
+
+    pub fn is_sidelined(&self, broker: BrokerId) -> bool {
+        self.image.broker(broker).is_some_and(Broker::is_sidelined)
     }
 
     /// Waits for all that has been written so far.

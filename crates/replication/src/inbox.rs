@@ -41,9 +41,12 @@ impl Replicas {
         let Some(from) = self.cx.links.owner(link).or_else(|| self.greet(link, &mut frame)) else {
             return self.cx.links.hang_up(link, &self.cx.clock);
         };
-        match self.read_messages(from, &mut frame) {
+        match self.read_messages(from, link, &mut frame) {
             Ok(0) => {}
-            Ok(batch_bytes) => self.cx.after_sync(AfterSync::Credit(link, batch_bytes)),
+            Ok(batch_bytes) => {
+                self.cx.after_sync(AfterSync::Credit(link, batch_bytes));
+                self.cx.links.answer_times(from).into_iter().for_each(|times| times.is_of_interest = true);
+            }
             Err(error) => {
                 tracing::warn!(broker = %from, %error, "closing a replication link");
                 return self.cx.links.hang_up(link, &self.cx.clock);
@@ -79,7 +82,12 @@ impl Replicas {
     }
 
     /// Returns how many bytes the sender is to be given credit for.
-    fn read_messages(&mut self, from: BrokerId, frame: &mut FrameReader) -> Result<usize, BadFrame> {
+    fn read_messages(
+        &mut self,
+        from: BrokerId,
+        link: LinkId,
+        frame: &mut FrameReader,
+    ) -> Result<usize, BadFrame> {
         let mut batch_bytes = 0;
         for number in 0.. {
             if number % LOOK_AHEAD == 0 {
@@ -127,7 +135,19 @@ impl Replicas {
                 Message::Dismissed(index) if index > cx.image.index => self.stop_leading(),
                 Message::Dismissed(_) => {}
                 Message::Ping => cx.links.send(from, &Message::Credit(0)),
-                Message::Credit(bytes) => cx.links.peer(from).into_iter().for_each(|peer| peer.credit(bytes)),
+                Message::Credit(bytes) => {
+                    cx.links.peer(from).into_iter().for_each(|peer| peer.credit(cx.now.at, bytes))
+                }
+                Message::Probe => {
+                    self.roles.keys().take(1).for_each(|&id| cx.store.touch(id));
+                    cx.after_sync(AfterSync::Probed(link));
+                }
+                Message::Probed => {
+                    cx.links.answer_times(from).into_iter().for_each(|it| it.end_probe(cx.now.at))
+                }
+                Message::Examine(accused) => {
+                    cx.links.peer(accused).into_iter().for_each(|it| _ = it.probe(cx.now.at))
+                }
                 Message::Hello(..) => return Err(BadFrame::Protocol("a second hello")),
             }
         }

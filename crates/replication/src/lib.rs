@@ -12,6 +12,7 @@
 //! This crate knows nothing of Kafka's requests, sockets or files.
 
 mod catch_up;
+mod comparison;
 mod context;
 mod damage;
 mod follower;

@@ -38,6 +38,11 @@ pub enum Message {
     },
     /// The last word on a link: at this index of the metadata you are out of service, and lead nothing.
     Dismissed(u64),
+    /// Make one small write, and say `Probed` once it is synced.
+    Probe,
+    Probed,
+    /// This broker seems slow to me. Time it too, if you are linked to it.
+    Examine(BrokerId),
 }
 
 /// One attempt by a follower to follow one leader. What is said in any other session is ignored.

@@ -2,7 +2,7 @@
 
 use std::net::SocketAddr;
 
-use shoal_base::{BrokerId, Frame, Offset, PartitionId};
+use shoal_base::{BrokerId, Complaint, Frame, Offset, PartitionId};
 use shoal_metadata::Request;
 use shoal_storage::Job;
 
@@ -56,4 +56,6 @@ pub enum Output {
     Ask(Request),
     /// The link to this broker broke or went quiet.
     Suspect(BrokerId),
+    /// For the voters: these peers answer later than our others.
+    Complain(Vec<Complaint>),
 }

@@ -9,6 +9,7 @@ use shoal_metadata::Image;
 use shoal_storage::{self as storage, Done, Health, Job, ProducerUsage, Store};
 
 use crate::catch_up::Throttle;
+use crate::comparison::Comparison;
 use crate::context::{AfterSync, Asked, Context};
 use crate::damage::Damage;
 use crate::link::{LinkId, Links};
@@ -37,6 +38,7 @@ pub struct Replicas {
     pub(crate) sounded_at: Moment,
     pub(crate) usage_reporter: UsageReporter,
     review_at: Option<Moment>,
+    comparison: Comparison,
     stride: Stride,
     /// Since the last poll.
     sync_ended: bool,
@@ -80,6 +82,7 @@ impl Replicas {
             sounded_at: Moment::START,
             usage_reporter: UsageReporter::default(),
             review_at: None,
+            comparison: Comparison::default(),
             stride: Stride::default(),
             sync_ended: false,
             credits: Vec::new(),
@@ -161,6 +164,7 @@ impl Replicas {
             self.review(outputs);
         }
         self.feed_laggards();
+        self.comparison.poll(now.at, &mut self.cx.links, outputs);
         let step = self.stride.next(now.at, pace, std::mem::take(&mut self.sync_ended));
         mark!("replication: a turn only syncs", if step == Step::Sync);
         mark!("replication: a turn only sends", if step == Step::Send);
@@ -180,7 +184,13 @@ impl Replicas {
 
     pub fn deadline(&self) -> Option<Moment> {
         let unread_notices = (!self.cx.notices.is_empty()).then_some(self.cx.now.at);
-        earliest([unread_notices, self.review_at, self.stride.deadline(), self.cx.store.deadline()])
+        earliest([
+            unread_notices,
+            self.review_at,
+            self.comparison.deadline(),
+            self.stride.deadline(),
+            self.cx.store.deadline(),
+        ])
     }
 
     pub(crate) fn set_time(&mut self, now: Now) {
@@ -207,6 +217,9 @@ impl Replicas {
                     cx.links.send(leader, &Message::ToLeader(session, FromFollower::Deleted(start)));
                 }
                 AfterSync::Credit(link, bytes) => self.credits.push((link, bytes)),
+                AfterSync::Probed(link) => {
+                    cx.links.owner(link).into_iter().for_each(|peer| cx.links.send(peer, &Message::Probed));
+                }
             }
         }
     }

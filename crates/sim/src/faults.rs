@@ -8,7 +8,7 @@ use shoal_node::ControlInput;
 use tracing::info;
 
 use crate::world::Plane;
-use crate::{Backup, Drive, HookFault, JobKind, Sim, Weather};
+use crate::{Backup, BadLink, Drive, HookFault, JobKind, Sim, Weather};
 
 impl Sim {
     /// Powers the machine and starts its broker, unless that runs already or its disk hangs.
@@ -65,6 +65,21 @@ impl Sim {
                 world.nudge(broker, plane);
             }
         }
+    }
+
+    /// Pauses and resumes the broker in turn, for as long as this is awaited. It may then be left paused.
+    pub async fn stutter(&self, broker: BrokerId, paused: Duration, running: Duration) {
+        loop {
+            self.pause(broker);
+            self.sleep(paused).await;
+            self.resume(broker);
+            self.sleep(running).await;
+        }
+    }
+
+    pub fn set_uplink(&self, broker: BrokerId, fault: BadLink) {
+        info!("* b{broker} sends through a {fault:?}");
+        self.world().machine_mut(broker).uplink.fault = fault;
     }
 
     /// Nothing that `from` sends reaches `to`. Clients still reach both.
@@ -264,7 +279,7 @@ impl Sim {
             let world = &mut *self.world();
             let now = world.now;
             let machine = world.machine_mut(broker);
-            machine.metadata_lag = Duration::ZERO;
+            (machine.metadata_lag, machine.uplink) = Default::default();
             machine.clock.set_rate(now, 100);
             if world.process(broker).is_some_and(|process| process.terminating || process.saw_failing_disk) {
                 world.kill(broker);

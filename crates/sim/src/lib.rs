@@ -46,4 +46,4 @@ pub use seeds::{Failure, run_seed, run_seed_with, run_seeds};
 pub use tally::Tally;
 pub use tasks::{Sim, Task};
 pub use trace::traced;
-pub use world::{Backup, Drive, Floating, HANG, HookFault, JobKind, Report, Setup, Weather};
+pub use world::{Backup, BadLink, Drive, Floating, HANG, HookFault, JobKind, Report, Setup, Weather};

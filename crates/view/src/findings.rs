@@ -154,6 +154,14 @@ pub fn list(from: Viewpoint<'_>, partitions: Counts, brokers: &[BrokerStatus]) -
             ),
         );
     }
+    for broker in from.image.brokers().filter(|broker| broker.is_live()) {
+        if let Some(lag) = broker.lagging {
+            found(
+                format!("broker {} lags: {lag}", broker.id()),
+                "Writes do not wait for it where two other copies are in sync, so they have one copy less to spare.",
+            );
+        }
+    }
     let come_back = format!(
         "Start what is down, and it catches up by itself. After {wait} s its copies are rebuilt wherever racks allow."
     );

@@ -77,6 +77,8 @@ pub struct BrokerStatus {
     pub address_held_by: Option<i32>,
     /// It is live, and has lately failed to add or remove a floating address.
     pub hook_fails: bool,
+    /// How long its peers waited for it when it was found to lag, for as long as it does.
+    pub lag_ms: Option<u64>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -84,6 +86,8 @@ pub struct BrokerStatus {
 pub enum BrokerState {
     Up,
     CatchingUp,
+    /// It answers later than its peers, so writes do not wait for it as a follower. It still leads.
+    Lagging,
     Full,
     /// It answers, but does not get its work done.
     Demoted,
@@ -93,8 +97,8 @@ pub enum BrokerState {
 }
 
 impl BrokerState {
-    pub const ALL: [Self; 6] =
-        [Self::Up, Self::CatchingUp, Self::Full, Self::Demoted, Self::Stopped, Self::Dead];
+    pub const ALL: [Self; 7] =
+        [Self::Up, Self::CatchingUp, Self::Lagging, Self::Full, Self::Demoted, Self::Stopped, Self::Dead];
 
     pub fn is_live(self) -> bool {
         !matches!(self, Self::Stopped | Self::Dead)
@@ -104,6 +108,7 @@ impl BrokerState {
         match self {
             Self::Up => "up",
             Self::CatchingUp => "catching_up",
+            Self::Lagging => "lagging",
             Self::Full => "full",
             Self::Demoted => "demoted",
             Self::Stopped => "stopped",
@@ -145,6 +150,7 @@ impl Status {
                     false => format!("{}:{}", endpoint.host, endpoint.port),
                 },
                 state: match broker.duty {
+                    Duty::Serving if broker.lagging.is_some() => BrokerState::Lagging,
                     Duty::Serving if held.behind > 0 => BrokerState::CatchingUp,
                     Duty::Serving => BrokerState::Up,
                     Duty::Full => BrokerState::Full,
@@ -163,6 +169,7 @@ impl Status {
                 clock_disputed: broker.clock == ClockState::Disputed && broker.is_live(),
                 address_held_by: holder.filter(|&holder| holder != broker.id()).map(|holder| holder.0),
                 hook_fails: broker.hook_fails && broker.is_live(),
+                lag_ms: broker.lagging.filter(|_| broker.is_live()).map(|lag| lag.took.as_millis() as u64),
             }
         });
         let brokers: Vec<_> = brokers.collect();

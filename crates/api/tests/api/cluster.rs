@@ -210,7 +210,9 @@ impl Cluster {
                 let Broker { replicas, disk, .. } = &mut self.brokers[me];
                 replicas.handle_disk(self.now, job.run(disk));
             }
-            replication::Output::Ask(_) | replication::Output::Suspect(_) => {}
+            replication::Output::Ask(_)
+            | replication::Output::Suspect(_)
+            | replication::Output::Complain(_) => {}
         }
     }
 

@@ -71,6 +71,7 @@ impl Alarm {
     fn is_steady(&mut self, draft: &Draft, broker: &Broker) -> bool {
         broker.duty == Duty::Serving
             && !broker.draining
+            && broker.lagging.is_none()
             && self.has_passed(draft.history.unchanged_since(broker.id()) + STEADY_AFTER.get())
     }
 
@@ -157,6 +158,7 @@ impl Repair {
 
         let mut mover = Mover::new(&image, |broker| alarm.is_steady(draft, broker));
         mover.evacuate(draft, &lost);
+        mover.relieve(draft);
         mover.widen_groups_topic(draft);
         let mut veto = self.load.step(draft, &mut mover, alarm);
         let (forced, has_newcomer) = (mover.begun(), mover.has_newcomer());

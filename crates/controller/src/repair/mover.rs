@@ -92,6 +92,31 @@ impl Mover {
         }
     }
 
+    /// A partition with several demoted replicas may have to keep one in its ISR, and then every write waits for it.
+    /// So one of them is replaced at once, unless a person placed the partition.
+    pub fn relieve(&mut self, draft: &mut Draft) {
+        let image = draft.image().clone();
+        if image.brokers().filter(|broker| broker.duty.is_demoted()).count() < 2 {
+            return;
+        }
+        for topic in image.topics() {
+            for (id, partition) in topic.partitions().filter(|(id, _)| !topic.pinned.contains(&id.index)) {
+                let demoted = self.layout.seats(partition.brokers().filter(|&it| draft.is_demoted(it)));
+                let is_held_up = demoted.len() >= 2 && partition.in_sync().any(|it| draft.is_demoted(it));
+                let is_led_well = partition.leader.is_some_and(|leader| draft.is_serving(leader));
+                if !is_held_up || !is_led_well || partition.is_moving() || self.is_saturated() {
+                    continue;
+                }
+                let group = self.layout.seats(partition.brokers());
+                if let Some((from, to)) =
+                    demoted.iter().find_map(|&from| Some((from, self.refuge(&group, from)?)))
+                {
+                    self.replace(draft, id, partition, from, to);
+                }
+            }
+        }
+    }
+
     /// Nobody chose how many copies the groups' topic has, so it gains them as a small cluster grows.
     pub fn widen_groups_topic(&mut self, draft: &mut Draft) {
         let image = draft.image().clone();

@@ -4,7 +4,7 @@
 import { brief, count, el, heading, legend, whole } from "./dom.js";
 
 const MOST_CARDS = 18;
-const STATES = { up: "up", catching_up: "catching up", full: "disk full", demoted: "too slow", stopped: "stopped", dead: "dead" };
+const STATES = { up: "up", catching_up: "catching up", lagging: "lagging", full: "disk full", demoted: "too slow", stopped: "stopped", dead: "dead" };
 
 export const isLive = broker => broker.state !== "dead" && broker.state !== "stopped";
 

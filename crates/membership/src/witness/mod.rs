@@ -185,6 +185,11 @@ impl Witness {
         self.watches.get(&id).is_some_and(|watch| watch.has_served_probation(now))
     }
 
+    /// As the broker last reported.
+    pub fn stall_of(&self, id: BrokerId) -> Option<Stall> {
+        self.watches.get(&id)?.stall()
+    }
+
     pub fn poll(&mut self, now: Moment, outbox: &mut Outbox) {
         if now < self.next_review {
             return;

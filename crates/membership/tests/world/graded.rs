@@ -183,6 +183,7 @@ impl Detector for Graded {
                     actions.push(Action::Condemn(dead.iter().map(|(id, _)| id.0 as usize).collect()));
                     actions.push(Action::Broadcast);
                 }
+                Output::Promptness(_) => unreachable!("nobody complains in this world"),
                 Output::Stalled(stalled) => {
                     assert_eq!(number, self.controller);
                     for (broker, stall) in &stalled {

@@ -32,7 +32,8 @@ impl Replicas {
             if view.damages[broker] != it.damages {
                 offer(Step::RecordDamage(broker));
             }
-            let two_remain = brokers().all(|other| other == broker || view.is_trusted(other));
+            let two_remain = brokers().all(|other| other == broker || view.is_trusted(other))
+                || !self.keeps(Rule::DropsLeaveTwoTrusted);
             if may_change_set && view.is_member(broker) && !view.is_led_by(broker) && two_remain {
                 offer(Step::Drop(broker));
             }

@@ -48,6 +48,8 @@ pub enum Rule {
     ProposalsNameIncarnations,
     /// A leader stops counting a refused proposal only if no copy of it can still be accepted.
     RefusalIsFinal,
+    /// The controller drops a follower, be it dead, demoted or only lagging, only while two trusted members remain.
+    DropsLeaveTwoTrusted,
     /// An election among suspects takes two reports...
     ElectionTakesTwoReports,
     /// ...made in the leaderless epoch...

@@ -67,6 +67,7 @@ impl ControlPlane {
                     self.send(now, controller, Letter::Usage(report));
                 }
             }
+            ControlInput::Data(FromData::Complain(complaints)) => self.membership.complain(now, complaints),
             ControlInput::Data(FromData::Recovered(disk)) => self.life.handle_disk(disk),
             ControlInput::Data(FromData::Checkup(health, load)) => {
                 self.vitals.handle_checkup(now.at, &health, *load);

@@ -169,9 +169,12 @@ impl ControlPlane {
         let stall = self.stall(now.at);
         self.membership.set_stall(now, stall);
         let is_demoted = self.image().broker(self.me.id).is_some_and(|me| me.duty.is_demoted());
-        let too_stalled = stall.is_some_and(|stall| {
-            is_demoted || stall.work.hinders_a_controller() && stall.lasted > TOO_STALLED_TO_LEAD
-        });
+        let is_slow =
+            self.image().broker(self.me.id).is_some_and(|me| me.duty == Duty::Demoted(Work::Answering));
+        let too_stalled = is_slow
+            || stall.is_some_and(|stall| {
+                is_demoted || stall.work.hinders_a_controller() && stall.lasted > TOO_STALLED_TO_LEAD
+            });
 
         // Evidence, election, verdict and commit follow each other without a turn of the driver between.
         self.stirred = true;
@@ -303,6 +306,11 @@ impl ControlPlane {
                 membership::Output::Stalled(stalled) => {
                     if let Some(office) = &mut self.office {
                         office.controller.handle_stalled(now, stalled);
+                    }
+                }
+                membership::Output::Promptness(findings) => {
+                    if let Some(office) = &mut self.office {
+                        office.controller.handle_promptness(now, findings);
                     }
                 }
             }

@@ -3,6 +3,7 @@
 //! The live voters are the top row, since Raft brings them every entry. The other live brokers fill the rows
 //! below, each row eight times as wide as the one above. A broker works out its place from the state *after*
 //! the entry that it is passing on, so the entry that fences a rack never travels through that rack.
+//! For the same reason slow brokers come last, and a slow voter passes nothing on.
 //!
 //! Each broker has a parent, which sends it the entries, and that parent's neighbour, which only tells it
 //! that they exist. If the parent has stalled, it asks the neighbour.
@@ -23,8 +24,11 @@ pub struct Branches {
 
 pub fn branches(state: &State, me: BrokerId) -> Branches {
     let voters = state.voter_ids();
-    let live = state.image.brokers().filter(|broker| broker.is_live()).map(|broker| broker.id());
-    let (mut top, rest): (Vec<_>, Vec<_>) = live.partition(|id| voters.contains(id));
+    let live = state.image.brokers().filter(|broker| broker.is_live());
+    let (slow, prompt): (Vec<_>, Vec<_>) = live.partition(|broker| broker.is_sidelined());
+    let (mut top, mut rest): (Vec<_>, Vec<_>) =
+        prompt.iter().map(|it| it.id()).partition(|id| voters.contains(id));
+    rest.extend(slow.iter().map(|it| it.id()).filter(|id| !voters.contains(id)));
     if top.is_empty() {
         top = voters;
     }

@@ -78,14 +78,16 @@ impl Leader {
         let keeping_up =
             self.followers.iter().zip(lags).filter(|&(f, &lag)| f.live && f.is_in_sync() && lag < SLOW);
         let short_handed = 1 + keeping_up.clone().count() < self.min_isr;
-        // A demoted follower is in the ISR only for as long as the others are too few.
-        let healthy = keeping_up.filter(|(f, _)| f.standing == Standing::Trusted && !cx.is_demoted(f.broker));
-        let can_spare_demoted = 1 + healthy.count() >= self.min_isr;
-        let judge =
-            |(follower, &lag): (&Progress, _)| match can_spare_demoted && cx.is_demoted(follower.broker) {
-                true => Fitness::Unfit,
-                false => self.fitness(cx, follower, lag, short_handed),
-            };
+        // A sidelined follower is in the ISR only for as long as the others are too few.
+        let healthy =
+            keeping_up.filter(|(f, _)| f.standing == Standing::Trusted && !cx.is_sidelined(f.broker));
+        let can_spare_sidelined = 1 + healthy.count() >= self.min_isr;
+        let judge = |(follower, &lag): (&Progress, _)| match can_spare_sidelined
+            && cx.is_sidelined(follower.broker)
+        {
+            true => Fitness::Unfit,
+            false => self.fitness(cx, follower, lag, short_handed),
+        };
         let fitness: SmallVec<[_; 4]> = self.followers.iter().zip(lags).map(judge).collect();
 
         for (follower, &fitness) in self.followers.iter_mut().zip(&fitness) {

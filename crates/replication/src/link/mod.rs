@@ -1,5 +1,6 @@
 //! One link to each broker that shares a partition with this one.
 
+mod answer_times;
 mod backlog;
 mod frames;
 mod peer;
@@ -11,6 +12,8 @@ use rustc_hash::FxHashMap;
 use shoal_base::{BrokerId, Incarnation, Sender};
 use shoal_metadata::Image;
 
+use answer_times::AnswerTimes;
+pub(crate) use answer_times::{Summaries, Summary};
 use frames::FrameWriter;
 pub use frames::LARGEST_FRAME;
 pub(crate) use frames::{BadFrame, FrameReader};
@@ -46,6 +49,10 @@ impl Links {
 
     pub fn peers(&mut self) -> impl Iterator<Item = &mut Peer> {
         self.peers.values_mut()
+    }
+
+    pub fn answer_times(&mut self, id: BrokerId) -> Option<&mut AnswerTimes> {
+        self.peer(id)?.answer_times()
     }
 
     /// Without a link the message is dropped: a new link starts every session afresh.

@@ -6,6 +6,7 @@ use std::time::Duration;
 use rustc_hash::FxHashMap;
 use shoal_base::{Batch, BrokerId, Moment, Offset, PartitionId, Sender, Threshold, threshold};
 
+use super::answer_times::AnswerTimes;
 use super::backlog::Backlog;
 use super::{FrameWriter, LinkId};
 use crate::Output;
@@ -46,6 +47,7 @@ pub struct Link {
     pub sent: u64,
     pub credited: u64,
     pub backlog: Backlog,
+    pub answer_times: AnswerTimes,
     /// Sessions opened by followers whose metadata is ahead of ours, kept until ours catches up.
     pub early: FxHashMap<PartitionId, (Session, FromFollower)>,
 }
@@ -82,6 +84,20 @@ impl Peer {
         self.silent_since.get_or_insert(now);
     }
 
+    /// Has it make one small write, in order to time that. Returns whether the probe was sent.
+    pub fn probe(&mut self, now: Moment) -> bool {
+        let is_sent = self.answer_times().is_some_and(|times| times.begin_probe(now));
+        if is_sent {
+            self.send(&Message::Probe);
+        }
+        is_sent
+    }
+
+    /// `None` without a link.
+    pub fn answer_times(&mut self) -> Option<&mut AnswerTimes> {
+        self.link.as_mut().map(|link| &mut link.answer_times)
+    }
+
     pub fn has_room(&self) -> bool {
         self.link.as_ref().is_some_and(|link| link.sent - link.credited < WINDOW.get())
     }
@@ -91,6 +107,7 @@ impl Peer {
         link.outbox.message(&Message::Append { session, high_watermark });
         link.outbox.batch(batch);
         link.sent += batch.len() as u64;
+        link.answer_times.note_send(now, link.sent);
         self.silent_since.get_or_insert(now);
     }
 
@@ -121,9 +138,10 @@ impl Peer {
             .is_some_and(|link| !link.backlog.is_empty() && link.credited >= link.backlog.round_end)
     }
 
-    pub fn credit(&mut self, bytes: usize) {
+    pub fn credit(&mut self, now: Moment, bytes: usize) {
         if let Some(link) = &mut self.link {
             link.credited = link.credited.saturating_add(bytes as u64).min(link.sent);
+            link.answer_times.note_credit(now, link.credited, link.sent);
         }
     }
 
@@ -154,8 +172,8 @@ impl Peer {
     }
 
     pub(super) fn connected(&mut self, id: LinkId) {
-        let (outbox, backlog, early) = Default::default();
-        self.link = Some(Link { id, outbox, sent: 0, credited: 0, backlog, early });
+        let (outbox, backlog, answer_times, early) = Default::default();
+        self.link = Some(Link { id, outbox, sent: 0, credited: 0, backlog, answer_times, early });
     }
 
     pub(super) fn disconnected(&mut self, now: Moment) {

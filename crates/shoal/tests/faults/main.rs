@@ -26,6 +26,7 @@ mod overrides;
 mod refusal;
 mod repair;
 mod rig;
+mod slow;
 mod stalls;
 mod stock_clients;
 mod syncs;

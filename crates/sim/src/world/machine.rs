@@ -13,6 +13,7 @@ use super::clock::Clock;
 use super::drives::{Device, Job};
 use super::network::{Cargo, address_of};
 use super::turns::Thread;
+use super::uplink::Uplink;
 use super::{Cue, Drive, Floating, Plane, World, floating_ip_of};
 use crate::promise::broken;
 use crate::trace::Stamp;
@@ -26,6 +27,7 @@ pub struct Machine {
     pub devices: [Device; 2],
     /// How late control messages reach it.
     pub metadata_lag: Duration,
+    pub uplink: Uplink,
     pub(super) jobs: Vec<Job>,
     pub(super) jobs_given: u64,
 }
@@ -55,6 +57,7 @@ impl Machine {
             clock: Clock::new(),
             devices: Default::default(),
             metadata_lag: Duration::ZERO,
+            uplink: Uplink::default(),
             jobs: Vec::new(),
             jobs_given: 0,
         }

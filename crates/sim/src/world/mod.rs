@@ -9,6 +9,7 @@ mod network;
 mod ports;
 mod streams;
 mod turns;
+mod uplink;
 
 use std::collections::VecDeque;
 use std::hash::{Hash, Hasher};
@@ -29,6 +30,7 @@ use self::network::{Network, Packet};
 pub(crate) use self::streams::Socket;
 use self::streams::Streams;
 pub(crate) use self::turns::Plane;
+pub use self::uplink::BadLink;
 use crate::check::Checks;
 use crate::trace::Stamp;
 use crate::{Dice, Tally, ms};

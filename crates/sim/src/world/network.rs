@@ -82,16 +82,16 @@ pub enum Cargo {
 impl World {
     pub(super) fn send_packet(&mut self, from: BrokerId, to: BrokerId, cargo: Cargo) {
         let weather = self.network.weather;
-        let mut lag = Duration::ZERO;
+        let (mut lag, loss) = self.machines[from.0 as usize].uplink.pass_packet(self.now);
         match &cargo {
             Cargo::Datagram(bytes) => self.fingerprint.write(bytes),
             Cargo::Message(_, bytes) => {
                 self.fingerprint.write(bytes);
-                lag = self.machine(to).metadata_lag;
+                lag += self.machine(to).metadata_lag;
             }
             _ => {}
         }
-        if self.dice.chance(weather.loss) {
+        if self.dice.chance(weather.loss + loss) {
             return self.tally.add("network: packets lost", 1);
         }
         let packet = Packet { from, to, cargo };

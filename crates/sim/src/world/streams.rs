@@ -138,8 +138,13 @@ impl World {
     }
 
     pub(super) fn send_segment(&mut self, from: Socket, segment: Segment) {
-        let lost = self.dice.chance(self.network.weather.loss);
-        let arrival = self.now + self.travel_time() + FIRST_RETRANSMISSION * u32::from(lost);
+        let bytes = if let Segment::Data(bytes) = &segment { bytes.len() } else { 0 };
+        let host = self.streams.end(from).and_then(|end| end.host);
+        let uplink = host.map(|host| &mut self.machines[host.0 as usize].uplink);
+        let (delay, loss) =
+            uplink.map(|it| (it.pass_bytes(self.now, from, bytes), it.fault.loss)).unwrap_or_default();
+        let lost = self.dice.chance(self.network.weather.loss + loss);
+        let arrival = self.now + delay + self.travel_time() + FIRST_RETRANSMISSION * u32::from(lost);
         let Some(far) = self.streams.end(from.other()) else { return };
         far.coming.push_back((arrival, segment));
         if far.coming.len() == 1 {

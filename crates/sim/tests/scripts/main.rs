@@ -16,5 +16,6 @@ mod load;
 mod order;
 mod refusals;
 mod replicas;
+mod slow_brokers;
 mod stalls;
 mod voters;

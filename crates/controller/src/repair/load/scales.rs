@@ -121,7 +121,8 @@ impl Scales {
             let (id, unused) = (broker.id(), racks.len());
             let serves = broker.duty == Duty::Serving && !broker.draining;
             let room = samples.room_if_well(now, broker);
-            let can_take = serves && room.is_some() && history.shunned_until(id) <= now;
+            let can_take =
+                serves && broker.lagging.is_none() && room.is_some() && history.shunned_until(id) <= now;
             let rack = *racks.entry(broker.rack()).or_insert(unused);
             let disk_bytes = room.map_or(f32::INFINITY, |room| room as f32);
             let (load, share, largest) = Default::default();

@@ -175,7 +175,9 @@ fn coloured(state: BrokerState) -> StyledObject<String> {
     match state {
         BrokerState::Up => name.green(),
         BrokerState::Dead | BrokerState::Demoted => name.red(),
-        BrokerState::CatchingUp | BrokerState::Full | BrokerState::Stopped => name.yellow(),
+        BrokerState::CatchingUp | BrokerState::Lagging | BrokerState::Full | BrokerState::Stopped => {
+            name.yellow()
+        }
     }
 }
 

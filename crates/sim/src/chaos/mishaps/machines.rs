@@ -62,6 +62,13 @@ impl Blow {
         self.sim.resume(self.victim);
     }
 
+    pub(super) async fn stutter(&mut self) {
+        let (paused, running) = (self.dice.span(ms(20), ms(300)), self.dice.span(ms(50), ms(500)));
+        self.count();
+        self.sim.timeout(self.lasts, self.sim.stutter(self.victim, paused, running)).await;
+        self.sim.resume(self.victim);
+    }
+
     pub(super) async fn freeze(&mut self) {
         self.sim.pause(self.victim);
         self.isolate().await;

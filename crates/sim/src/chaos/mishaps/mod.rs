@@ -43,6 +43,7 @@ pub const MISHAPS: &[Mishap] = mishaps![
     1 "power cut during recovery" interrupt_start,
     3 "pause" pause,
     1 "pause of the data thread" pause_data,
+    1 "stutter" stutter,
     1 "freeze of a machine" freeze,
     3 "cut, one broker" isolate,
     2 "cut, one way" cut_one_way,
@@ -52,6 +53,7 @@ pub const MISHAPS: &[Mishap] = mishaps![
     1 "cut, a leader from its followers" strand_leader,
     1 "connections reset" reset_connections,
     3 "loss, delay and duplication" bad_weather,
+    1 "slow link" slow_link,
     2 "metadata delayed" delay_metadata,
     1 "clock rate" skew_clock,
     3 "wall clock jump" jump_clock,
@@ -74,12 +76,14 @@ pub const MISHAPS: &[Mishap] = mishaps![
     1 "election of preferred leaders" elect_preferred,
 ];
 
-/// Faults that leave a broker up and useless. Nothing is done about them for some seconds, and the promise of 15 s
+/// Faults that leave a broker up and useless, or slow. Nothing is done about them for some seconds, and the promise of 15 s
 /// comes due later still, so a storm that has one begins with it and keeps it to the end.
 pub const LINGERING: &[Mishap] = mishaps![
     6 "one kind of disk work crawls or hangs, for long" delay_jobs,
     1 "every disk crawls, for long" delay_everyones_jobs,
     2 "metadata withheld, for long" withhold_metadata,
+    3 "stutter, for long" stutter,
+    2 "slow link, for long" slow_link,
 ];
 
 pub struct Blow {

@@ -5,9 +5,16 @@ use std::time::Duration;
 use shoal_base::BrokerId;
 
 use super::Blow;
-use crate::{Weather, ms, secs};
+use crate::{BadLink, Weather, ms, secs};
 
 impl Blow {
+    pub(super) async fn slow_link(&mut self) {
+        let (delay, loss) = (self.dice.span(ms(5), ms(100)), self.dice.pick(&[0.0, 0.0, 0.03]));
+        self.sim.set_uplink(self.victim, BadLink { delay, loss, bytes_per_second: None });
+        self.hold().await;
+        self.sim.set_uplink(self.victim, BadLink::default());
+    }
+
     pub(super) async fn isolate(&mut self) {
         self.part(&[self.victim], &self.sim.all_but(&[self.victim])).await;
     }

@@ -1,0 +1,52 @@
+//! What brokers say of a peer that answers later than their other peers do.
+
+use std::fmt;
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+
+use crate::{BrokerId, Incarnation};
+
+/// How long a broker took to confirm a write, beside how long others took.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Lag {
+    pub took: Duration,
+    pub others_took: Duration,
+}
+
+impl fmt::Display for Lag {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let (took, others_took) = (self.took.as_millis(), self.others_took.as_millis());
+        write!(f, "its peers waited {took} ms for it, and {others_took} ms for others")
+    }
+}
+
+/// One broker's word to the voters about one of its peers.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Complaint {
+    pub about: BrokerId,
+    pub incarnation: Incarnation,
+    pub grievance: Grievance,
+    pub lag: Lag,
+    /// How many peers the sender has timed lately. About as many are in a position to time the accused.
+    pub peers: usize,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Grievance {
+    /// A write is waiting for it right now. That may be a stall which passes.
+    Overdue,
+    /// It answered throughout the last half second, but late.
+    Slow,
+}
+
+/// What a voter concludes about a broker from the complaints of many.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Promptness {
+    /// Nobody has complained for long enough that writes may wait for it again.
+    Prompt,
+    /// Writes should not wait for it as a follower.
+    Lagging(Lag),
+    /// It has been slow for so long that it should not lead either.
+    StaysSlow { lag: Lag, lasted: Duration },
+}

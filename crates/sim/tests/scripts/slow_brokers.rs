@@ -1,0 +1,442 @@
+//! One slow broker does not set everyone's wait, and nobody is blamed for what ails all.
+
+use std::cell::{Cell, RefCell};
+use std::ops::Range;
+use std::rc::Rc;
+use std::time::Duration;
+
+use shoal_base::{BrokerId, Work};
+use shoal_metadata::{Duty, Standing};
+use shoal_sim::{BadLink, Drive, NewTopic, Setup, Sim, Task, TopicPartition, Weather, ms, script, secs};
+use shoal_storage::Limits;
+
+use crate::cast::*;
+
+/// Each partition is written to this often, however long earlier writes take.
+const WRITE_EVERY: Duration = ms(25);
+/// It has no vote in a cluster of nine.
+const BYSTANDER: BrokerId = BrokerId(7);
+
+#[derive(Clone, Copy, Debug)]
+enum Illness {
+    /// The process stops for the first time, and runs for the second.
+    Stutter(u64, u64),
+    /// Each job of its disks takes up to so many milliseconds more.
+    Disk(u64),
+    Delay(u64),
+    Loss(f64),
+    /// Bytes a second.
+    Cap(u32),
+}
+
+impl Illness {
+    /// Lasts until the task is cancelled and the cluster healed.
+    fn befall(self, sim: &Sim, victim: BrokerId) -> Task {
+        let well = BadLink::default();
+        sim.spawn(async move |sim| match self {
+            Self::Stutter(off, on) => sim.stutter(victim, ms(off), ms(on)).await,
+            Self::Disk(more) => Drive::BOTH.iter().for_each(|&drive| sim.slow_disk(victim, drive, ms(more))),
+            Self::Delay(delay) => sim.set_uplink(victim, BadLink { delay: ms(delay), ..well }),
+            Self::Loss(loss) => sim.set_uplink(victim, BadLink { loss, ..well }),
+            Self::Cap(rate) => sim.set_uplink(victim, BadLink { bytes_per_second: Some(rate), ..well }),
+        })
+    }
+}
+
+/// One write: its partition's place in [`Load::partitions`], when it was due, and how long it waited.
+type Wait = (usize, Duration, Duration);
+
+struct Load {
+    partitions: Vec<TopicPartition>,
+    waits: Rc<RefCell<Vec<Wait>>>,
+    /// How many records each write has.
+    records: Rc<Cell<u32>>,
+    writers: Vec<Task>,
+}
+
+impl Load {
+    /// Each broker leads two partitions, with a follower in each other rack.
+    async fn everywhere(sim: &Sim) -> Self {
+        let count = sim.brokers().len() as i32;
+        let replicas = |first, steps: [i32; 3]| steps.map(|step| BrokerId((first + step) % count));
+        let placements =
+            (0..count).flat_map(|first| [replicas(first, [0, 1, 2]), replicas(first, [0, 4, 8])]);
+        Self::on(sim, placements.collect()).await
+    }
+
+    async fn on(sim: &Sim, placements: Vec<[BrokerId; 3]>) -> Self {
+        let mut partitions = Vec::new();
+        for (place, replicas) in placements.into_iter().enumerate() {
+            partitions.push(sim.create_partition(&format!("t{place}"), &replicas).await);
+        }
+        Self::of(sim, partitions).await
+    }
+
+    async fn of(sim: &Sim, partitions: Vec<TopicPartition>) -> Self {
+        let mut load = Self {
+            partitions: Vec::new(),
+            waits: Rc::default(),
+            records: Rc::new(Cell::new(1)),
+            writers: Vec::new(),
+        };
+        for (place, partition) in partitions.into_iter().enumerate() {
+            let mut producer = sim.producer(&partition).await;
+            let (waits, records) = (Rc::clone(&load.waits), Rc::clone(&load.records));
+            load.partitions.push(partition);
+            load.writers.push(sim.spawn(async move |sim| {
+                let mut due = sim.now();
+                loop {
+                    sim.sleep(due.saturating_sub(sim.now())).await;
+                    let writes =
+                        1 + (sim.now().saturating_sub(due).as_micros() / WRITE_EVERY.as_micros()) as u32;
+                    producer.enqueue(writes * records.get()).await;
+                    producer.flush().await;
+                    for _ in 0..writes {
+                        waits.borrow_mut().push((place, due, sim.now().saturating_sub(due)));
+                        due += WRITE_EVERY;
+                    }
+                }
+            }));
+        }
+        sim.sleep(secs(5)).await;
+        load
+    }
+
+    /// Of the writes that were due in this time, to the partitions that are asked for, in rising order.
+    fn waits(&self, time: Range<Duration>, is_asked_for: impl Fn(&TopicPartition) -> bool) -> Vec<Duration> {
+        let asked_for: Vec<_> = self.partitions.iter().map(is_asked_for).collect();
+        let all = self.waits.borrow();
+        let waits = all.iter().filter(|(place, due, _)| asked_for[*place] && time.contains(due));
+        let mut waits: Vec<_> = waits.map(|&(.., wait)| wait).collect();
+        waits.sort_unstable();
+        waits
+    }
+
+    fn longest(&self, time: Range<Duration>, is_asked_for: impl Fn(&TopicPartition) -> bool) -> Duration {
+        *self.waits(time, is_asked_for).last().expect("there were writes")
+    }
+
+    /// The median of each second's 99th percentile.
+    fn typical_p99(&self, from: Duration, seconds: u64) -> Duration {
+        let p99 = |second| {
+            let waits = self.waits(from + secs(second)..from + secs(second + 1), |_| true);
+            waits[waits.len() * 99 / 100]
+        };
+        let mut p99s: Vec<_> = (0..seconds).map(p99).collect();
+        p99s.sort_unstable();
+        p99s[p99s.len() / 2]
+    }
+
+    fn stop(self, sim: &Sim) {
+        self.writers.into_iter().for_each(|writer| sim.cancel(writer));
+    }
+}
+
+fn nine() -> Setup {
+    Setup { storage: Limits::default(), ..Setup::of(9) }
+}
+
+fn is_demoted(sim: &Sim, broker: BrokerId) -> bool {
+    sim.image().broker(broker).unwrap().duty == Duty::Demoted(Work::Answering)
+}
+
+fn lags(sim: &Sim, broker: BrokerId) -> bool {
+    sim.image().broker(broker).unwrap().lagging.is_some()
+}
+
+/// Counts every change of every partition's leader.
+fn leaders_moved(sim: &Sim) -> i32 {
+    sim.image().partitions().map(|(_, partition)| partition.epoch.0).sum()
+}
+
+fn leads_anything(sim: &Sim, broker: BrokerId) -> bool {
+    sim.image().partitions().any(|(_, partition)| partition.leader == Some(broker))
+}
+
+/// Within `limit` the victims lead nothing, and from then on a typical second is much like one before they fell ill.
+async fn is_routed_around(sim: &Sim, illness: Illness, victims: &[BrokerId], limit: Duration) {
+    let load = Load::everywhere(sim).await;
+    let (began, before) = (sim.now(), load.typical_p99(sim.now() - secs(4), 3));
+    let faults: Vec<_> = victims.iter().map(|&victim| illness.befall(sim, victim)).collect();
+    sim.expect_throughout(secs(3), "no leader moves for what may be a stall", || leaders_moved(sim) == 0)
+        .await;
+    let are_relieved = || victims.iter().all(|&victim| !leads_anything(sim, victim));
+    sim.expect(limit - secs(3), "they lead nothing", are_relieved).await;
+    let relieved = sim.now();
+    sim.expect_throughout(secs(12), "they stay relieved", are_relieved).await;
+
+    let (after, longest) =
+        (load.typical_p99(relieved + secs(2), 8), load.longest(began..sim.now(), |_| true));
+    let took = relieved - began;
+    println!(
+        "FIGURES {illness:?} {victims:?}: relieved in {took:.1?}, p99 {before:.1?} to {after:.1?}, longest {longest:.0?}"
+    );
+    assert!(after <= before * 3 / 2, "{illness:?}: from {before:?} to {after:?}");
+    assert!(longest <= if matches!(illness, Illness::Cap(_)) { secs(8) } else { secs(1) }, "{longest:?}");
+    assert!(sim.all_but(victims).into_iter().all(|other| !is_demoted(sim, other)));
+    faults.into_iter().for_each(|fault| sim.cancel(fault));
+    load.stop(sim);
+}
+
+#[test]
+fn a_broker_that_stays_slow_in_any_way_is_routed_around() {
+    use Illness::{Cap, Delay, Disk, Loss, Stutter};
+    for illness in [
+        Stutter(100, 50),
+        Stutter(40, 400),
+        Disk(100),
+        Disk(15),
+        Delay(50),
+        Delay(8),
+        Loss(0.05),
+        Cap(12_000),
+    ] {
+        script(nine(), async move |sim| is_routed_around(sim, illness, &[BYSTANDER], secs(8)).await);
+    }
+}
+
+#[test]
+fn so_is_one_that_stutters_rarely() {
+    script(nine(), async |sim| {
+        is_routed_around(sim, Illness::Stutter(150, 1800), &[BYSTANDER], secs(25)).await
+    });
+}
+
+#[test]
+fn so_are_two_at_once() {
+    let rack_mates = [BrokerId(4), BYSTANDER];
+    script(nine(), async move |sim| {
+        is_routed_around(sim, Illness::Stutter(100, 50), &rack_mates, secs(8)).await
+    });
+}
+
+#[test]
+fn a_partition_that_has_both_of_two_slow_brokers_gets_a_new_copy() {
+    script(nine(), async |sim| {
+        let topic = NewTopic { name: "placed".to_owned(), partitions: 27, copies: 3, config: Vec::new() };
+        let load = Load::of(sim, sim.create_topic(&topic).await).await;
+        let before = load.typical_p99(sim.now() - secs(4), 3);
+        let victims: Vec<_> = sim.state_of(&load.partitions[0]).unwrap().brokers().take(2).collect();
+        let faults: Vec<_> = victims.iter().map(|&it| Illness::Stutter(100, 50).befall(sim, it)).collect();
+        let are_out =
+            || sim.image().partitions().all(|(_, it)| it.in_sync().all(|id| !victims.contains(&id)));
+        sim.expect(secs(10), "they are in no ISR", are_out).await;
+        sim.sleep(secs(6)).await;
+        assert!(load.typical_p99(sim.now() - secs(5), 4) <= before * 3 / 2);
+        faults.into_iter().for_each(|fault| sim.cancel(fault));
+        load.stop(sim);
+    });
+}
+
+#[test]
+fn so_is_a_slow_controller_which_also_loses_its_office() {
+    for (brokers, illness) in [
+        (9, Illness::Stutter(100, 50)),
+        (9, Illness::Delay(8)),
+        (9, Illness::Cap(12_000)),
+        (3, Illness::Disk(100)),
+    ] {
+        script(Setup { brokers, ..nine() }, async move |sim| {
+            let controller = sim.controller().unwrap();
+            is_routed_around(sim, illness, &[controller], secs(8)).await;
+            assert_ne!(sim.controller(), Some(controller));
+        });
+    }
+}
+
+async fn stall_for_two_seconds(sim: &Sim, load: &Load, victim: BrokerId) {
+    let began = sim.now();
+    sim.pause(victim);
+    sim.sleep(secs(2)).await;
+    sim.resume(victim);
+    sim.sleep(secs(5)).await;
+    let longest = load.longest(began - ms(100)..sim.now(), |it| sim.leader_of(it) != Some(victim));
+    println!("FIGURES stall of {victim}: {longest:.0?}");
+    assert!(longest <= ms(100), "{longest:?} for b{victim}");
+    assert_eq!(leaders_moved(sim), 0);
+    assert!(load.partitions.iter().all(|it| sim.state_of(it).unwrap().in_sync().count() == 3));
+}
+
+#[test]
+fn a_stall_moves_no_leader_and_hardly_delays_the_partitions_that_it_follows() {
+    script(nine(), async |sim| {
+        let [controller, voter, ..] = voters::<5>(sim).await;
+        let load = Load::everywhere(sim).await;
+        for victim in [BYSTANDER, voter, controller] {
+            stall_for_two_seconds(sim, &load, victim).await;
+        }
+        load.stop(sim);
+    });
+}
+
+#[test]
+fn nor_does_it_when_there_is_a_single_partition() {
+    script(Setup::of(3), async |sim| {
+        let [controller, voter, leader] = voters(sim).await;
+        let load = Load::on(sim, vec![[leader, voter, controller]]).await;
+        for victim in [voter, controller] {
+            stall_for_two_seconds(sim, &load, victim).await;
+        }
+        load.stop(sim);
+    });
+}
+
+#[test]
+fn stalls_of_two_seconds_do_not_add_up_to_slowness() {
+    script(nine(), async |sim| {
+        let load = Load::everywhere(sim).await;
+        let fault = Illness::Stutter(2000, 300).befall(sim, BYSTANDER);
+        sim.expect_throughout(secs(40), "no leader moves", || leaders_moved(sim) == 0).await;
+        sim.cancel(fault);
+        load.stop(sim);
+    });
+}
+
+#[test]
+fn a_topic_that_needs_three_copies_keeps_a_lagging_one() {
+    script(nine(), async |sim| {
+        let load = Load::everywhere(sim).await;
+        let strict = load.partitions[10].clone();
+        assert_eq!(standing(sim, &strict, BYSTANDER), Standing::Trusted);
+        sim.configure_topic(&strict.topic, &[("min.insync.replicas", "3".into())]).await;
+        sim.pause(BYSTANDER);
+        let is_kept = || standing(sim, &strict, BYSTANDER) == Standing::Trusted;
+        sim.expect_throughout(secs(1), "it stays in that ISR", is_kept).await;
+        assert!(lags(sim, BYSTANDER));
+        load.stop(sim);
+    });
+}
+
+#[test]
+fn a_slow_broker_is_taken_back_at_once_when_a_rack_is_lost() {
+    for illness in [Illness::Stutter(100, 50), Illness::Delay(150)] {
+        script(nine(), async move |sim| {
+            let load = Load::everywhere(sim).await;
+            let fault = illness.befall(sim, BYSTANDER);
+            sim.expect(secs(8), "it is demoted", || is_demoted(sim, BYSTANDER)).await;
+            sim.sleep(secs(2)).await;
+            let began = sim.now();
+            sim.rack_of(BrokerId(0)).into_iter().for_each(|broker| sim.cut_power(broker));
+            let live_isr = |it| sim.state_of(it).unwrap().in_sync().filter(|&id| sim.is_up(id)).count();
+            sim.expect(secs(2), "every ISR has two live members", || {
+                load.partitions.iter().all(|it| live_isr(it) == 2)
+            })
+            .await;
+            let took = sim.now() - began;
+            sim.sleep(secs(12)).await;
+            let longest = load.longest(began..began + secs(8), |_| true);
+            println!("FIGURES rack lost with {illness:?}: writable in {took:.0?}, longest {longest:.0?}");
+            assert!(longest <= secs(3), "{longest:?}");
+            sim.cancel(fault);
+            load.stop(sim);
+        });
+    }
+}
+
+/// Only two replicas hold the newest writes. One of them forgets, and the other loses power.
+#[test]
+fn nothing_is_lost_when_a_disk_rolls_back_while_a_slow_broker_is_out() {
+    for (forgets, loses_power) in [(A, B), (B, A)] {
+        apart(async move |sim| {
+            let load = Load::on(sim, vec![[A, B, C]]).await;
+            let partition = load.partitions[0].clone();
+            let backup = sim.copy_disks(forgets);
+            Illness::Disk(200).befall(sim, C);
+            let is_out = || lags(sim, C) && standing(sim, &partition, C) == Standing::Behind;
+            sim.expect(secs(2), "the slow one is out", is_out).await;
+            sim.sleep(secs(1)).await;
+            sim.restore(&backup, Drive::BOTH);
+            sim.cut_power(loses_power);
+            sim.start(forgets);
+            sim.sleep(secs(8)).await;
+            sim.start(loses_power);
+            let mut producer = sim.producer(&partition).await;
+            sim.within(FAILOVER, "writes resume", producer.write()).await;
+            load.stop(sim);
+        });
+    }
+}
+
+#[test]
+fn leadership_returns_once_it_is_well_and_later_after_a_relapse() {
+    script(Setup { brokers: 3, ..nine() }, async |sim| {
+        let [.., victim] = voters::<3>(sim).await;
+        let others = sim.all_but(&[victim]);
+        let load = Load::on(sim, vec![[victim, others[0], others[1]]]).await;
+        let mut waits = Vec::new();
+        for _ in 0..2 {
+            Illness::Delay(20).befall(sim, victim);
+            sim.sleep(secs(40)).await;
+            assert!(is_demoted(sim, victim));
+            sim.heal();
+            let healed = sim.now();
+            sim.expect(secs(100), "it leads again", || leads_anything(sim, victim)).await;
+            waits.push(sim.now() - healed);
+        }
+        assert!(waits[0] < secs(25) && waits[1] > 2 * waits[0], "{waits:?}");
+        load.stop(sim);
+    });
+}
+
+#[test]
+fn a_partition_that_makes_any_leader_slow_moves_once_and_no_more() {
+    script(nine(), async |sim| {
+        let load = Load::everywhere(sim).await;
+        let hot = load.partitions[2 * BYSTANDER.0 as usize].clone();
+        let (until, mut leaders) = (sim.now() + secs(40), Vec::new());
+        while sim.now() < until {
+            let leader = sim.leader_of(&hot).unwrap();
+            leaders.push(leader);
+            sim.timeout(ms(150), sim.stutter(leader, ms(60), ms(90))).await;
+            sim.resume(leader);
+        }
+        leaders.dedup();
+        assert_eq!(leaders.len(), 2, "{leaders:?}");
+        load.stop(sim);
+    });
+}
+
+#[test]
+fn no_leader_moves_when_none_is_slow_or_all_are() {
+    use Illness::{Cap, Delay, Disk, Loss, Stutter};
+    let illnesses = [
+        None,
+        None,
+        Some(Stutter(60, 200)),
+        Some(Disk(40)),
+        Some(Delay(20)),
+        Some(Loss(0.02)),
+        Some(Cap(20_000)),
+    ];
+    for (seed, illness) in illnesses.into_iter().cycle().take(14).enumerate() {
+        let (brokers, disk_delay) = ([9, 3, 6][seed % 3], ms(1 + 5 * (seed as u64 % 4)));
+        script(Setup { seed: seed as u64, brokers, disk_delay, ..nine() }, async move |sim| {
+            let load = Load::everywhere(sim).await;
+            let mut faults = Vec::new();
+            for broker in sim.brokers() {
+                faults.extend(illness.map(|illness| illness.befall(sim, broker)));
+                sim.sleep(ms(70)).await;
+            }
+            sim.set_weather(Weather { straggling: 0.001, straggle: ms(30), ..Weather::default() });
+            for burst in [1, 6, 1, 1].into_iter().cycle().take(12) {
+                load.records.set(burst);
+                sim.sleep(secs(2)).await;
+            }
+            let lapses = sim.image().numbered_events().filter(|(_, it)| it.text.contains(" lags: ")).count();
+            println!("FIGURES all of {brokers} with {illness:?}: {lapses} lapses");
+            assert_eq!(leaders_moved(sim), 0, "seed {seed}, {illness:?}");
+            faults.into_iter().for_each(|fault| sim.cancel(fault));
+            load.stop(sim);
+        });
+    }
+}
+
+#[test]
+fn nor_when_more_are_slow_than_may_be_out() {
+    script(nine(), async |sim| {
+        let load = Load::everywhere(sim).await;
+        sim.rack_of(BYSTANDER).into_iter().for_each(|broker| _ = Illness::Delay(20).befall(sim, broker));
+        sim.expect_throughout(secs(15), "no leader moves", || leaders_moved(sim) == 0).await;
+        load.stop(sim);
+    });
+}
