@@ -180,7 +180,8 @@ fn a_link_that_is_lent_keeps_its_frames_in_order_also_when_it_is_closed_meanwhil
     for number in (0..20).chain(std::iter::repeat(20)) {
         let loans = links.lend(clock::moment(), Lend::ReadersAndWriters, 1);
         assert!(!loans.is_empty() || !(1..20).contains(&number));
-        links.send(from, &frame(number).into());
+        links.send(from, &frame(2 * number).into());
+        links.send(from, &frame(2 * number + 1).into());
         if number == 19 {
             links.close(from);
         }
@@ -195,7 +196,7 @@ fn a_link_that_is_lent_keeps_its_frames_in_order_also_when_it_is_closed_meanwhil
             break;
         }
     }
-    let expected = (0..20).map(|number| Arrival::Frame(frame(number))).chain([Arrival::End]);
+    let expected = (0..40).map(|number| Arrival::Frame(frame(number))).chain([Arrival::End]);
     assert_eq!(arrivals, expected.map(|arrival| (to, arrival)).collect::<Vec<_>>());
 }
 
