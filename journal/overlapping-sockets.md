@@ -48,6 +48,17 @@ Median and p99 in ms, of one-record writes on three brokers. Each is one trial o
 | 4 | 140,000 | 69, 129 | 19, 36 |
 | 4 | 200,000 | 107, 197 | 63, 131 |
 
+With short turns and prefetching as well, on two cores of a faster but shared machine, with the data in memory, one trial each:
+
+| Rate | The crew, 02ccf13 | Now | Cores used, before and now |
+|--:|--:|--:|--:|
+| 200,000 | 22, 58 | 8, 28 | 1.24, 1.22 |
+| 260,000 | 50, 186 | 8, 19 | 1.25, 1.42 |
+| 320,000 | not run | 14, 41 | 1.58 |
+
+The data thread is still the limit. It appends every message three times, once as a leader and twice as a follower, and in no trial did
+a broker use more than 2.4 cores.
+
 A light load does not notice either change. In three alternating runs on a shared machine, with the data in memory, 15,000 a second took
 0.23 to 0.25 of a core against 0.22 to 0.25, at the same p99, and a lone producer waited 1.4 to 1.6 ms against 1.5 to 1.6.
 
