@@ -47,16 +47,30 @@ state of the code, without the rule for minor partitions below. Waiting costs 16
 nothing. It does give up on a hot spot that wanders, which a balancer without patience follows at six times the moves, if copying is free.
 Leaders alone even out the clients' requests, but the two brokers still store nearly twice their share.
 
+## On real processes
+
+One trial each of the yardstick's workloads, shortened, at 40% of their rates, with a build with little optimisation on 12 cores of a
+busy machine. They show behaviour, and are no benchmark. No write failed, and every record was checked.
+
+| | Busiest at first | Even after | Led, at the end | Stored, at the end | Leaders moved | Copies moved |
+|---|--:|--:|--:|--:|--:|--:|
+| `hot-leaders`, before the rule for minor partitions | 4.06 | 24 s | 0.90 to 1.08 | 0.94 to 1.07 | 89 | 63 |
+| `hot-assigned` | 3.97 | 26 s | 0.91 to 1.10 | 0.82 to 1.29 | 79 | 120 |
+| `growth` | 2.06 | 22 s | 0.96 to 1.02 | 0.99 to 1.01 | 146 | 279 |
+
+In `hot-assigned` the busy replicas may not move, so what the two brokers store stays uneven, although copies of the quiet topics
+make way. Most of the moves in `growth` are those that even out the counts.
+
 ## At full size
 
 Half as much load again falls on a tenth of the brokers. Single runs of a build with little optimisation, on a busy machine, so
-the times are ranges over four runs.
+the times are ranges over several runs.
 
 | | 300 brokers, 40,000 partitions | 1,000 brokers, 200,000 partitions |
 |---|--:|--:|
 | Time between reports | 3 s | 7 s |
-| Reading one from every broker, in all | 4 to 30 ms | 57 to 125 ms |
-| Slowest decision under an even load | 10 to 23 ms | 63 to 96 ms |
+| Reading one from every broker, in all | 4 to 30 ms | 38 to 125 ms |
+| Slowest decision under an even load | 9 to 23 ms | 63 to 96 ms |
 | Slowest decision while balancing | 40 to 254 ms | 88 to 243 ms |
 | Even after | 33 s | 47 s |
 | Leaders and copies moved | 922, 588 | 2,916, 1,159 |
