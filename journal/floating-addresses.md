@@ -53,8 +53,8 @@ notice before the day of the power cut.
 ## The numbers
 
 The yardstick's `rack-loss-stock` on a quiet machine of 32 cores, with a warm-up of 20 s in place of 60: nine brokers, 45,000 messages a second, stock
-Java clients, and the controller's rack dark for 45 s of the minute. These are all the runs that we made at full load. They came before the last two
-changes under "What we got wrong", and not in turn with the old version, whose p99 was 25 s in an earlier series.
+Java clients, and the controller's rack dark for 45 s of the minute. These are all the runs that we made at full load. They came before the first three
+changes under "What we got wrong", and were not in turn with the old version, whose p99 was 25 s in an earlier series.
 
 | Run | p99, ms | Longest, ms | Read p99, ms | Failed writes, violations | From the fence to the last heir's `add`, ms |
 |---|--:|--:|--:|--:|--:|
@@ -70,8 +70,10 @@ When the rack returned, the owner's `add` ended up to 80 ms after its heir's `re
   refused. The fault tests passed at first, and failed on a busy machine. The simulator could not see it, since its clients do not travel by the routes. The port now opens with the
   first `add`, and the kernel queues whoever comes early. A test with a delay of 100 ms between brokers failed on the old code at its first run.
 - **We thought that a restarted heir need only remove what it had left.** Its last run's hook may still be running, and add the address after that. The first 2,000 seeds
-  missed this, and three of the next 6,000 found it. A `remove` in the first 10 s of a run is now repeated, and the old run stays on record until then, in case the new run dies too.
+  missed this, and two of the next 6,000 found it. A `remove` in the first 10 s of a run is now repeated, and the old run stays on record until then, in case the new run dies too.
   An orphaned hook that takes longer still leaves the address on that machine, though not the route. Under systemd or in a container, a broker's hooks die with it.
+- **We struck a broker from the former holders when it was removed from the cluster.** One more of those seeds drained a killed heir, which then rejoined with the
+  address still on its machine. The record now stays, within bounds of 64 former holders an address and 256 addresses without an owner.
 - **A failure counted for 30 s, as long as the pause between repeats.** A hook that stayed broken would have looked mended twice a minute, with two events each time.
 
 ## Planted bugs

@@ -4,6 +4,7 @@
 //! address. After it, each address of a registered broker is held by its owner if that is live, by a run that is
 //! claiming it, or else by a live heir if there is any broker that can be one.
 
+use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::net::IpAddr;
 use std::time::Duration;
@@ -18,6 +19,9 @@ const CLAIM_LASTS: Duration = Duration::from_secs(2);
 /// A broker that has handed over still answers its last requests, which an heir would cut short. Its machine
 /// is up, so no client waits on it in the meantime.
 const STOPPED_OWNER_KEEPS: Duration = Duration::from_secs(1);
+/// Brokers that never come back never report, so the oldest of these are forgotten.
+const MOST_FORMER_HOLDERS: usize = 64;
+const MOST_RETIRED: usize = 256;
 
 type Run = (BrokerId, Incarnation);
 
@@ -117,8 +121,8 @@ impl Floating {
                     inherited.extend(owner.map(Broker::id).zip(heir).filter(|(owner, heir)| owner != heir));
                 }
             }
-            tidy(draft, ip, owner.is_some());
         }
+        forget_retired(draft, &owners);
         if !inherited.is_empty() {
             draft.note(describe(inherited));
         }
@@ -181,6 +185,7 @@ fn give(draft: &mut Draft, ip: IpAddr, holder: Option<Run>) {
     let mut address = draft.image().floating_ip(ip).cloned().unwrap_or_default();
     address.former_holders.extend(address.holder);
     address.former_holders.retain(|&(id, _)| Some(id) != holder.map(|(id, _)| id));
+    address.former_holders.drain(..address.former_holders.len().saturating_sub(MOST_FORMER_HOLDERS));
     address.holder = holder;
     change(draft, ip, address);
 }
@@ -196,18 +201,17 @@ fn release(draft: &mut Draft, broker: BrokerId, ip: IpAddr, epoch: u64) {
     }
 }
 
-/// Nothing is awaited from a broker that has been removed, or that no longer has the means to move addresses.
-/// An address that nobody owns or has is forgotten.
-fn tidy(draft: &mut Draft, ip: IpAddr, is_owned: bool) {
-    let before = draft.image().floating_ip(ip).expect("only this function forgets an address");
-    let mut address = before.clone();
-    address
-        .former_holders
-        .retain(|&(id, _)| draft.image().broker(id).is_some_and(|it| it.registration.floating_ip.is_some()));
-    if !is_owned && address.holder.is_none() && address.former_holders.is_empty() {
-        draft.push(Record::FloatingIpChanged(ip, None));
-    } else if address != *before {
-        change(draft, ip, address);
+/// Forgets the addresses that nobody owns or holds, once no machine may have them. A broker that was removed from
+/// the cluster may rejoin with such an address on its machine, so those that await a report go only if there are many.
+fn forget_retired(draft: &mut Draft, owners: &BTreeMap<IpAddr, &Broker>) {
+    let image = draft.image().clone();
+    let retired = image.floating_ips().filter(|(ip, it)| it.holder.is_none() && !owners.contains_key(ip));
+    let mut retired: Vec<_> = retired.collect();
+    retired.sort_by_key(|(_, address)| Reverse(address.epoch));
+    for (newer, (ip, address)) in retired.into_iter().enumerate() {
+        if address.former_holders.is_empty() || newer >= MOST_RETIRED {
+            draft.push(Record::FloatingIpChanged(ip, None));
+        }
     }
 }
 

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::net::IpAddr;
 
 use shoal_base::{BrokerId, Incarnation};
-use shoal_metadata::{Claim, Endpoint, Registration, Request};
+use shoal_metadata::{Admin, Claim, Endpoint, Registration, Request};
 
 use crate::world::World;
 
@@ -125,4 +125,20 @@ fn only_a_broker_with_an_address_of_the_same_family_is_an_heir() {
     assert_eq!(world.holder(ip(3)), None);
     assert!(world.admit(&run(6, 1, ip(6))));
     assert_eq!(world.holder(ip(3)), Some(6));
+}
+
+#[test]
+fn an_heir_that_is_removed_from_the_cluster_still_owes_the_address_if_it_rejoins() {
+    let mut world = World::with_floating_ips(4);
+    world.fence([1]);
+    let heir = BrokerId(world.holder(ip(1)).unwrap());
+    for broker in [BrokerId(1), heir] {
+        world.admin(Admin::Drain { broker, cancel: false }).unwrap();
+    }
+    world.fence([heir.0]);
+    world.wait(40_000);
+    assert!(world.image.broker(heir).is_none() && world.image.broker(BrokerId(1)).is_none());
+    world.release(world.image.floating_ip(ip(1)).unwrap().former_holders.last().unwrap().0.0, ip(1));
+    assert!(world.admit(&run(1, 2, ip(1))));
+    assert!(world.image.floating_ip(ip(1)).unwrap().former_run_of(heir).is_some());
 }
