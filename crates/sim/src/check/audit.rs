@@ -60,8 +60,8 @@ impl Sim {
             })
             .await;
         }
-        self.settle().await;
         self.expect_addresses_in_place().await;
+        self.settle().await;
         self.world().audit_alarms();
         partitions.iter().for_each(|partition| self.world().audit_epochs(partition));
         self.brokers().into_iter().for_each(|broker| self.world().audit_disk(broker, &partitions));
