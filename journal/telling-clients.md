@@ -94,8 +94,10 @@ machine, and differ in other changes too. No write failed.
 
 | | p99, ms | Longest, ms | Read p99, ms |
 |---|--:|--:|--:|
-| Before | 638 | 1,267 | 1,177 |
-| With the nudge and short polls | 721 | 1,418 | 715 |
+| Before | 638, 594, 804 | 1,267, 2,070, 1,740 | 1,177, 1,003, 1,305 |
+| With the nudge and short polls | 721, 690, 741 | 1,418, 1,356, 1,706 | 715, 707, 744 |
+
+Reads gain in every run, and the worst run of writes is no worse. The median p99 of writes is 13% higher, which three such runs cannot tell from noise.
 
 We ship nothing for producers in the protocol. The survey's figures needed closed connections, which make duplicates without idempotence, or a false leader epoch, and
 quiet producers still waited 36 to 65 s. The one harmless nudge made things worse, as told below.
