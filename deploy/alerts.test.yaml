@@ -100,6 +100,18 @@ tests:
           - exp_labels: { job: shoal, instance: a, severity: warning }
             exp_annotations: { summary: "a has more producers than it can remember, so a late retry may fail." }
 
+  - name: lasting overload is told, and a burst is not
+    interval: 1m
+    input_series:
+      - { series: 'shoal_shedding{job="shoal",instance="a"}', values: 1x15 }
+      - { series: 'shoal_shedding{job="shoal",instance="b"}', values: 0x5 1 0x9 }
+    alert_rule_test:
+      - eval_time: 10m
+        alertname: ShoalShedding
+        exp_alerts:
+          - exp_labels: { job: shoal, instance: a, severity: warning }
+            exp_annotations: { summary: "a cannot take every write, and holds its heaviest producers back." }
+
   - name: a clock that is behind is named, and one that is nearly right is not
     interval: 1m
     input_series:

@@ -101,6 +101,13 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} has more producers than it can remember, so a late retry may fail."
 
+      - alert: ShoalShedding
+        expr: avg_over_time(shoal_shedding[5m]) > 0.5
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} cannot take every write, and holds its heaviest producers back."
+
       - alert: ShoalSlowWrites
         expr: histogram_quantile(0.99, sum by (job, instance, le) (rate(shoal_write_wait_seconds_bucket[5m]))) > 0.5
         for: 10m

@@ -63,6 +63,7 @@ what was measured and what is only reasoning. Read [the design](../docs/design.m
 
 - [peer-authentication](peer-authentication.md): brokers prove that they hold the secret.
 - [security](security.md): TLS, logins and rights, kept off the data thread where they are slow.
+- [fairness](fairness.md): a flood waits in its own sockets, light producers pass it, and quotas cause no time-out.
 - [request-costs](request-costs.md): time is measured and charged to a user, and memory is counted where it is kept.
 
 ## How we know

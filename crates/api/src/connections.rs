@@ -6,14 +6,18 @@ use std::time::Duration;
 
 use rustc_hash::FxHashMap;
 use shoal_base::{Frame, Moment};
+use shoal_metadata::QuotaKey;
 use shoal_wire::{Encodable, Header, Writer};
 
 use crate::data::Gaps;
+use crate::quotas::{Limits, Throttle, Throttles};
 use crate::security::{Rights, is_for_strangers};
 use crate::{Output, Request};
 
 /// How long a client that meant another broker may stay, in order to learn where that one is.
 const MISROUTED_MAY_STAY: Duration = Duration::from_secs(1);
+/// Kafka's name for the user of a client that does not authenticate.
+const ANONYMOUS: &str = "ANONYMOUS";
 
 /// Chosen by the driver, and never used twice.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -51,8 +55,12 @@ struct Connection {
     origin: Origin,
     /// `None` while it is a stranger.
     rights: Option<Rights>,
-    has_logged_in: bool,
     is_misrouted: bool,
+    logged_in_as: Option<String>,
+    /// `None` while the cluster has no quotas.
+    limits: Option<Box<Limits>>,
+    /// Until then its writes are refused for its quota.
+    refused_until: Moment,
     gaps: Gaps,
     answered: u64,
     /// A place for each unanswered request. The first is never filled: its reply leaves at once.
@@ -69,24 +77,24 @@ pub(crate) struct Connections {
     outputs: Vec<Output>,
     /// Sent in answer to fetches, and not yet metered.
     pub fetched_bytes: u64,
+    pub throttles: Throttles,
 }
 
 impl Connections {
     pub fn open(&mut self, id: ConnectionId, origin: Origin, rights: Option<Rights>) {
         self.has_changed = true;
-        let (gaps, replies) = (Gaps::default(), VecDeque::new());
-        self.open.insert(
-            id,
-            Connection {
-                origin,
-                rights,
-                has_logged_in: false,
-                is_misrouted: false,
-                gaps,
-                answered: 0,
-                replies,
-            },
-        );
+        let connection = Connection {
+            origin,
+            rights,
+            is_misrouted: false,
+            logged_in_as: None,
+            limits: None,
+            refused_until: Moment::START,
+            gaps: Gaps::default(),
+            answered: 0,
+            replies: VecDeque::new(),
+        };
+        self.open.insert(id, connection);
     }
 
     pub fn len(&self) -> usize {
@@ -114,6 +122,8 @@ impl Connections {
                 return None;
             }
         };
+        let user = connection.logged_in_as.as_deref().or(connection.origin.certificate.as_deref());
+        self.throttles.look_up(&mut connection.limits, user.unwrap_or(ANONYMOUS), &request.client_id);
         let turn = connection.answered + connection.replies.len() as u64;
         connection.replies.push_back(None);
         Some(Responder { connection: id, header, rights, memory: request.memory(), turn })
@@ -124,7 +134,20 @@ impl Connections {
     }
 
     pub fn has_logged_in(&self, id: ConnectionId) -> bool {
-        self.open.get(&id).is_some_and(|connection| connection.has_logged_in)
+        self.open.get(&id).is_some_and(|connection| connection.logged_in_as.is_some())
+    }
+
+    /// The quota that held for the connection's last request.
+    pub fn throttle(&self, id: ConnectionId, key: QuotaKey) -> Option<Throttle> {
+        self.open.get(&id)?.limits.as_ref()?.get(key).cloned()
+    }
+
+    pub fn refused_until(&mut self, id: ConnectionId) -> Option<&mut Moment> {
+        self.open.get_mut(&id).map(|connection| &mut connection.refused_until)
+    }
+
+    pub fn mute(&mut self, id: ConnectionId, until: Moment) {
+        self.outputs.push(Output::Mute(id, until));
     }
 
     pub fn gaps(&mut self, id: ConnectionId) -> Option<&mut Gaps> {
@@ -133,7 +156,8 @@ impl Connections {
 
     pub fn welcome(&mut self, id: ConnectionId, user: String, rights: Rights) {
         let Some(connection) = self.open.get_mut(&id) else { return };
-        (connection.rights, connection.has_logged_in) = (Some(rights), true);
+        (connection.rights, connection.logged_in_as, connection.limits) =
+            (Some(rights), Some(user.clone()), None);
         self.outputs.push(Output::Welcome(id, user));
     }
 

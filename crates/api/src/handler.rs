@@ -10,6 +10,11 @@ use crate::security::Guarded;
 /// The body of a request, which knows how to get itself answered.
 pub(crate) trait Handler: Guarded + Send {
     fn handle(self: Box<Self>, api: &mut Api, call: Call<'_>);
+
+    /// Whether it is a write whose client waits for the answer.
+    fn is_awaited_write(&self) -> bool {
+        false
+    }
 }
 
 pub(crate) struct Call<'a> {

@@ -9,6 +9,7 @@
 //! - `groups`: consumer groups and their offsets, which `shoal-groups` coordinates.
 //! - `admin`: changes, which the controller decides.
 //! - `operator`: what Shoal's own tools ask.
+//! - `quotas`: limits on the bytes of users and client ids.
 //! - `security`: logging in, users and ACLs, and what each request needs.
 
 mod admin;
@@ -21,6 +22,7 @@ mod failure;
 mod groups;
 mod handler;
 mod operator;
+mod quotas;
 mod request;
 mod security;
 mod table;
@@ -45,7 +47,7 @@ use crate::handler::Call;
 use crate::security::Logins;
 
 pub use connections::{ConnectionId, Origin};
-pub use data::GAP_MESSAGE;
+pub use data::{GAP_MESSAGE, OVER_QUOTA_MESSAGE};
 pub use failure::EVICTED_MESSAGE;
 pub use request::Request;
 pub use security::{CheckedPassword, PasswordCheck, Passwords, Policy};
@@ -58,6 +60,8 @@ pub enum Output {
     Reply(ConnectionId, Frame),
     /// It has logged in as this user. This comes before the reply that tells it so.
     Welcome(ConnectionId, String),
+    /// It is over its quota, so none of its requests should be read until then.
+    Mute(ConnectionId, Moment),
     /// Nothing more is said about this connection.
     Close(ConnectionId),
     /// For the controller. Each must get one [`Api::handle_admin_reply`] in bounded time.
@@ -156,6 +160,7 @@ impl Api {
     /// To be called once `replicas` has the new image.
     pub fn handle_image(&mut self, now: Now, delta: &Delta, replicas: &Replicas) {
         self.logins.handle_image(replicas.image());
+        self.connections.throttles.handle_quotas(replicas.image().quotas());
         self.registered = true;
         self.metadata.invalidate(delta);
         self.fetches.handle_image(now, replicas.image(), delta);
@@ -178,6 +183,8 @@ impl Api {
             producer_state_bytes: producers.bytes,
             evicted_producers: producers.evictions,
             modes,
+            shedding: Default::default(),
+            throttling: self.connections.throttles.report(now.at),
         }
     }
 

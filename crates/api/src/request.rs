@@ -5,6 +5,7 @@ use std::fmt;
 use bytes::Bytes;
 use shoal_wire::messages::ApiKey;
 use shoal_wire::{Decoded, Header, Malformed, Reader};
+use smallvec::SmallVec;
 
 use crate::cluster::TooNew;
 use crate::handler::Handler;
@@ -17,6 +18,8 @@ const OVERHEAD_BYTES: usize = 1024;
 pub struct Request {
     pub(crate) header: Header,
     pub(crate) handler: Box<dyn Handler>,
+    /// Kept in place if it is of an ordinary length, since nearly every request only drops it again.
+    pub(crate) client_id: SmallVec<[u8; 32]>,
     memory: usize,
 }
 
@@ -39,17 +42,18 @@ impl Request {
     /// The same, but refuses the compressed batches that are unchecked when `is_overdue` turns true. No other
     /// part of a request can take long for its size.
     pub fn parse_until(frame: Bytes, is_overdue: &dyn Fn() -> bool) -> Result<Self, Malformed> {
-        let (header, _client, body) = Header::read(&frame)?;
+        let (header, client_id, body) = Header::read(&frame)?;
+        let client_id = SmallVec::from_slice(&client_id[..client_id.len().min(table::LONGEST_CLIENT_NAME)]);
         let Some(api) = table::find(header) else {
             if header.key != ApiKey::ApiVersions {
                 return Err(header.unsupported());
             }
             let header = Header { version: 0, ..header };
-            return Ok(Self { header, handler: Box::new(TooNew), memory: OVERHEAD_BYTES });
+            return Ok(Self { header, handler: Box::new(TooNew), client_id, memory: OVERHEAD_BYTES });
         };
         let unparsed = Unparsed { header, body, frame: &frame, longest_field: api.longest_field, is_overdue };
         let Decoded { message, memory } = (api.parse)(unparsed)?;
-        Ok(Self { header, handler: message, memory: OVERHEAD_BYTES + frame.len() + memory })
+        Ok(Self { header, handler: message, client_id, memory: OVERHEAD_BYTES + frame.len() + memory })
     }
 
     /// An estimate of the bytes that it takes until it is answered. That can be forty times its frame.
@@ -69,6 +73,12 @@ impl Request {
     /// Whether it may be handled while earlier requests of its connection wait for their answers.
     pub fn pipelines(&self) -> bool {
         self.header.key == ApiKey::Produce
+    }
+
+    /// Whether it is a produce request that wants an answer. If its client has gone, that will send it again or
+    /// has given it up, so it need not be carried out.
+    pub fn is_awaited_write(&self) -> bool {
+        self.handler.is_awaited_write()
     }
 }
 

@@ -11,7 +11,7 @@ use crate::handler::Handler;
 use crate::request::Unparsed;
 
 /// The rest of a longer one is not kept.
-const LONGEST_CLIENT_NAME: usize = 512;
+pub(crate) const LONGEST_CLIENT_NAME: usize = 512;
 /// Only Produce may be longer.
 const LONGEST_REQUEST: usize = 32 << 20;
 
@@ -69,6 +69,7 @@ static APIS: &[Entry] = &[
     entry::<ListPartitionReassignmentsRequest>(0..=0),
     entry::<OffsetDeleteRequest>(0..=0),
     entry::<DescribeClientQuotasRequest>(0..=1),
+    entry::<AlterClientQuotasRequest>(0..=1),
     entry::<DescribeUserScramCredentialsRequest>(0..=0),
     entry::<AlterUserScramCredentialsRequest>(0..=0).with_fields_up_to(LONGEST_TEXT),
     entry::<DescribeQuorumRequest>(0..=2),

@@ -251,6 +251,7 @@ impl<'a> Cluster<'a> {
                 }
                 DataOutput::Listen
                 | DataOutput::Welcome(..)
+                | DataOutput::Mute(..)
                 | DataOutput::CheckPassword(_)
                 | DataOutput::Close(_) => {}
                 DataOutput::Dial(address) => self.dial(broker, address),

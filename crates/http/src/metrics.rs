@@ -1,10 +1,10 @@
-//! Prometheus's text format. No label names a topic, a partition or another broker, so the page is the same
-//! size on every cluster. Every broker reports the `shoal_cluster_` figures as it sees them: take their `max`.
+//! Prometheus's text format. No label names a topic, a partition or another broker, and only a few name clients,
+//! so the page is small on every cluster. Every broker reports the `shoal_cluster_` figures as it sees them: take their `max`.
 
 use std::fmt::{Display, Write};
 use std::path::Path;
 
-use shoal_view::{BrokerState, Modes, Sample, Status, Waits};
+use shoal_view::{BrokerState, Debt, Modes, Sample, Shedding, Status, Throttling, Waits};
 
 use crate::machine;
 use crate::sampler::Snapshot;
@@ -18,6 +18,8 @@ pub fn render(snapshot: &Snapshot, data_dir: &Path) -> String {
     cluster(&mut page, sample, status);
     broker(&mut page, sample, status);
     modes(&mut page, &sample.load.modes);
+    shedding(&mut page, &sample.load.shedding);
+    throttling(&mut page, &sample.load.throttling);
 
     let traffic = &sample.load.traffic;
     page.counter("shoal_written_records_total", "Records acknowledged as leader.", traffic.records_in);
@@ -100,6 +102,38 @@ fn modes(page: &mut Page, modes: &Modes) {
     page.counter("shoal_socket_jobs_total", "Lots of socket work that the data thread gave to others.", modes.socket_jobs);
     page.counter("shoal_written_once_bytes_total", "Bytes of large batches that need no second write.", modes.bytes_written_once);
     page.counter("shoal_cold_reads_total", "Reads of records that had left memory.", modes.cold_reads);
+}
+
+#[rustfmt::skip]
+fn shedding(page: &mut Page, shedding: &Shedding) {
+    page.gauge("shoal_shedding", "Whether it holds its heaviest producers back, to keep the others' waits short.", u8::from(shedding.window_bytes.is_some()));
+    page.gauge("shoal_shedding_window_bytes", "How much may then be unanswered at once, or 0.", shedding.window_bytes.unwrap_or(0));
+    page.gauge("shoal_waiting_producers", "Connections that wait in line for room to write.", shedding.waiting);
+    page.family("shoal_most_held_producers", "gauge", "The same, for the ten users or addresses that have most.");
+    for (account, waiting) in &shedding.most_held {
+        page.value(format!("shoal_most_held_producers{{account={}}}", quoted(account)), waiting);
+    }
+    page.counter("shoal_held_producers_total", "Times that a connection joined that line.", shedding.held);
+    page.counter("shoal_light_requests_total", "Requests of light producers that went past it.", shedding.passed);
+    page.counter("shoal_gave_up_producers_total", "Connections that closed while in line. What they had sent was dropped.", shedding.gave_up);
+}
+
+#[rustfmt::skip]
+fn throttling(page: &mut Page, throttling: &Throttling) {
+    let [writes, fetches] = throttling.throttled;
+    page.counter("shoal_throttled_writes_total", "Produce requests that left their client over its quota.", writes);
+    page.counter("shoal_throttled_fetches_total", "Fetches that did.", fetches);
+    page.counter("shoal_over_quota_refusals_total", "Produce requests that were refused, since pauses were not enough.", throttling.refused);
+    page.family("shoal_quota_debt_seconds", "gauge", "How long the ten that are furthest over a quota must pause.");
+    for Debt { key, user, client_id, debt } in &throttling.debtors {
+        let [user, client_id] = [user, client_id].map(|name| quoted(name.as_deref().unwrap_or("*")));
+        page.value(format!("shoal_quota_debt_seconds{{quota=\"{}\",user={user},client_id={client_id}}}", key.name()), debt.as_secs_f64());
+    }
+}
+
+/// A label's value, which a client may have chosen.
+fn quoted(text: &str) -> String {
+    format!("\"{}\"", text.replace('\\', "\\\\").replace('"', "\\\"").replace('\n', "\\n"))
 }
 
 #[derive(Default)]

@@ -9,8 +9,8 @@ use shoal_base::{BrokerId, ClusterId, Incarnation, PartitionId, TopicId};
 use uuid::Uuid;
 
 use crate::{
-    Access, Broker, ClockState, Delta, Duty, Event, FloatingIp, Lineage, Losses, Partition, Record, Settings,
-    Topic,
+    Access, Broker, ClockState, Delta, Duty, Event, FloatingIp, Lineage, Losses, Partition, Quotas, Record,
+    Settings, Topic,
 };
 
 const EVENTS_KEPT: usize = 500;
@@ -39,6 +39,7 @@ pub struct Image {
     losses: Losses,
     settings: Arc<Settings>,
     access: Access,
+    quotas: Quotas,
     events: Vector<Event>,
     last_event: u64,
     registrations: u32,
@@ -135,6 +136,10 @@ impl Image {
 
     pub fn access(&self) -> &Access {
         &self.access
+    }
+
+    pub fn quotas(&self) -> &Quotas {
+        &self.quotas
     }
 
     /// The newest decisions, oldest first.
@@ -261,6 +266,7 @@ impl Image {
             }
             Record::AclAdded(acl) => self.access.add(*acl),
             Record::AclRemoved(acl) => self.access.remove(&acl),
+            Record::QuotasChanged(entity, rates) => self.quotas.set(*entity, rates),
             Record::Noted(event) => self.add_event(event),
             Record::LineageChanged(id, lineage) => {
                 self.edit_topic(id.topic, |topic| _ = topic.lineages.insert(id.index, *lineage));

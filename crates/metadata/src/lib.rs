@@ -15,6 +15,7 @@ mod image;
 mod lineage;
 mod loss;
 mod partition;
+mod quotas;
 mod record;
 mod request;
 mod topic;
@@ -32,6 +33,7 @@ pub use image::Image;
 pub use lineage::Lineage;
 pub use loss::{Losses, SetAside};
 pub use partition::{Motion, Partition, Replica, Standing};
+pub use quotas::{EntityName, QuotaEntity, QuotaKey, Quotas, Rates};
 pub use record::Record;
 pub use request::{
     Admin, InSyncProposal, LogReport, NewPartitions, QuorumStatus, Refusal, RefusalKind, Reply, Request,

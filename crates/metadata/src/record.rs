@@ -11,8 +11,8 @@ use shoal_base::{BrokerId, Lag, PartitionId, TopicId};
 use uuid::Uuid;
 
 use crate::{
-    Acl, ClockState, Duty, Event, FloatingIp, Floor, Lineage, Partition, Registration, SetAside, Settings,
-    TopicConfig,
+    Acl, ClockState, Duty, Event, FloatingIp, Floor, Lineage, Partition, QuotaEntity, Rates, Registration,
+    SetAside, Settings, TopicConfig,
 };
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -59,4 +59,5 @@ pub enum Record {
     HookReported(BrokerId, bool),
     /// `None` once the broker answers as promptly as its peers again.
     LagChanged(BrokerId, Option<Lag>),
+    QuotasChanged(Box<QuotaEntity>, Rates),
 }

@@ -6,13 +6,14 @@
 
 use std::collections::BTreeMap;
 use std::net::IpAddr;
+use std::num::NonZero;
 
 use serde::{Deserialize, Serialize};
 use shoal_auth::{Credential, Hash};
 use shoal_base::{BrokerId, Incarnation, LeaderEpoch, Offset, PartitionId, TopicId};
 use smallvec::SmallVec;
 
-use crate::{Acl, AclFilter, Claim, ClockState, Floor, Registration, SetAside};
+use crate::{Acl, AclFilter, Claim, ClockState, Floor, QuotaEntity, QuotaKey, Registration, SetAside};
 
 /// All but `Register`, `Claim` and `ReleaseIps` count only from the sender's current incarnation.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -153,6 +154,11 @@ pub enum Admin {
     DeleteAcls(AclFilter),
     /// Ends the alarms of this many losses, counted from the founding.
     AcknowledgeLosses(u64),
+    /// A rate of `None` removes that quota.
+    ChangeQuotas {
+        entity: QuotaEntity,
+        changes: BTreeMap<QuotaKey, Option<NonZero<u64>>>,
+    },
 }
 
 /// On success, the log index from which images show the outcome.

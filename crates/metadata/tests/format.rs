@@ -3,14 +3,15 @@
 //! "Upgrades" in `docs/operations.md` lists.
 
 use std::collections::BTreeMap;
+use std::num::NonZero;
 use std::time::Duration;
 
 use expect_test::expect;
 use shoal_auth::{Credential, Hash};
 use shoal_base::{BrokerId, Incarnation, LeaderEpoch, PartitionId, TopicId, crc32c, decode, encode};
 use shoal_metadata::{
-    Acl, ClockState, Delta, Duty, Endpoint, Event, FloatingIp, Floor, Image, Lineage, Operation, Partition,
-    Record, Registration, ResourceKind, Rule, SetAside, Settings, TopicConfig,
+    Acl, ClockState, Delta, Duty, Endpoint, EntityName, Event, FloatingIp, Floor, Image, Lineage, Operation,
+    Partition, QuotaEntity, Record, Registration, ResourceKind, Rule, SetAside, Settings, TopicConfig,
 };
 use uuid::Uuid;
 
@@ -81,6 +82,10 @@ fn one_of_each_kind() -> Vec<Record> {
             broker,
             Some(shoal_base::Lag { took: Duration::from_millis(20), others_took: Duration::from_millis(2) }),
         ),
+        Record::QuotasChanged(
+            QuotaEntity { user: EntityName::Named("ann".into()), client_id: EntityName::Default }.into(),
+            [NonZero::new(20), None],
+        ),
     ]
 }
 
@@ -121,7 +126,8 @@ fn records_and_images_keep_their_bytes() {
         kind 23: f3801f89
         kind 24: fdb953d8
         kind 25: 6d0c5861
-        image: 14f4aa08
+        kind 26: bd64bc72
+        image: 54e682f0
     "#]]
     .assert_eq(&checksums);
 }

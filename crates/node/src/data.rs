@@ -45,6 +45,8 @@ pub enum DataOutput {
     Reply(ConnectionId, Frame),
     /// It has logged in as this user, so its requests are no longer for [`api::Request::parse_login`].
     Welcome(ConnectionId, String),
+    /// It is over its quota, so none of its requests should be read until then.
+    Mute(ConnectionId, Moment),
     Close(ConnectionId),
     /// To be answered by `LinkUp` or, within about a second, `DialFailed`.
     Dial(SocketAddr),
@@ -63,6 +65,7 @@ pub struct DataPlane {
     has_floating_ip: bool,
     explain_at: Option<Moment>,
     congested: bool,
+    is_shedding: bool,
     /// Only the counts that no other part keeps.
     modes: Modes,
     outputs: Vec<DataOutput>,
@@ -82,6 +85,7 @@ impl DataPlane {
             has_floating_ip: config.registration.floating_ip.is_some(),
             explain_at: None,
             congested: false,
+            is_shedding: false,
             modes: Modes::default(),
             outputs: vec![DataOutput::Control(FromData::Recovered(disk))],
             from_api: Vec::new(),
@@ -147,7 +151,7 @@ impl DataPlane {
     pub fn poll(&mut self, now: Now, outputs: &mut Vec<DataOutput>) {
         self.replicas.settle(now);
         self.api.poll(now, &mut self.replicas, &mut self.from_api);
-        self.replicas.poll(now, self.api.pace(now.at), &mut self.from_replicas);
+        self.replicas.poll(now, self.pace(now.at), &mut self.from_replicas);
         // Once the disk is overwhelmed, writes are read again in order to be refused.
         let health = self.replicas.disk_health(now);
         self.congested = health.congested && !health.overwhelmed;
@@ -168,6 +172,7 @@ impl DataPlane {
             api::Output::Reply(connection, frame) => DataOutput::Reply(connection, frame),
             api::Output::Welcome(connection, user) => DataOutput::Welcome(connection, user),
             api::Output::CheckPassword(check) => DataOutput::CheckPassword(check),
+            api::Output::Mute(connection, until) => DataOutput::Mute(connection, until),
             api::Output::Close(connection) => DataOutput::Close(connection),
             api::Output::Admin { token, admin } => DataOutput::Control(FromData::Admin(token, admin)),
         }));
@@ -179,7 +184,12 @@ impl DataPlane {
 
     /// How long after one poll the driver should let inputs gather for the next, unless it is behind.
     pub fn pace(&self, now: Moment) -> Duration {
-        self.api.pace(now)
+        if self.is_shedding { Duration::ZERO } else { self.api.pace(now) }
+    }
+
+    /// While writes are shed, little is in flight, and letting it gather would leave the broker idle.
+    pub fn set_shedding(&mut self, is_shedding: bool) {
+        self.is_shedding = is_shedding;
     }
 
     /// Whether the disk is so far behind that no more writes should be read from clients for now.

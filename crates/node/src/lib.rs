@@ -6,14 +6,16 @@
 //!
 //! A driver calls `handle` for every input that is ready, then `poll` once, carries out the outputs, and
 //! sleeps until the next input or the `deadline`. The server does so with sockets and disks, and the
-//! simulator from a seed.
+//! simulator from a seed. Both ask an [`Admission`] before they pass on a produce request.
 
+mod admission;
 mod between;
 mod control;
 mod data;
 
 use std::net::SocketAddr;
 
+pub use admission::{AccountId, Admission};
 pub use between::{FromData, ToData};
 pub use control::{
     ADDRESS_JOB_LIMIT, ADDRESS_LEASE, AddressAction, AddressJob, ControlInput, ControlOutput, ControlPlane,
@@ -27,6 +29,7 @@ use shoal_metadata::Registration;
 pub use shoal_quorum::{self as quorum, StartError};
 pub use shoal_replication::{LARGEST_FRAME, LinkId};
 pub use shoal_storage as storage;
+pub use shoal_view::{Shedding, Traffic};
 
 #[derive(Clone, Debug)]
 pub struct Config {

@@ -128,6 +128,13 @@ impl Sim {
         Some(self.world().process(broker)?.data.replicas().image().clone())
     }
 
+    /// What the broker has carried since it started, as of a second or two ago.
+    pub fn traffic_of(&self, broker: BrokerId) -> shoal_node::Traffic {
+        let world = self.world();
+        let process = world.process(broker).expect("the broker runs");
+        process.control.sample(shoal_base::Moment::START).load.traffic
+    }
+
     /// In the newest metadata.
     pub fn state_of(&self, partition: &TopicPartition) -> Option<Partition> {
         let world = self.world();

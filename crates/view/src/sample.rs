@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use shoal_base::{BrokerId, Stall};
-use shoal_metadata::{Image, QuorumStatus};
+use shoal_metadata::{Image, QuorumStatus, QuotaKey};
 
 use crate::{Status, Traffic, Viewpoint};
 
@@ -45,6 +45,46 @@ pub struct Load {
     pub producer_state_bytes: u64,
     pub evicted_producers: u64,
     pub modes: Modes,
+    pub shedding: Shedding,
+    pub throttling: Throttling,
+}
+
+/// Who is held back by a quota. The counts are since the broker started.
+#[derive(Clone, Debug, Default)]
+pub struct Throttling {
+    /// Requests that left their client over its quota, in the order of [`QuotaKey::ALL`].
+    pub throttled: [u64; 2],
+    /// Produce requests that were refused, because pauses were not enough.
+    pub refused: u64,
+    /// The few that are furthest over.
+    pub debtors: Vec<Debt>,
+}
+
+/// `None` stands for all users, or all client ids.
+#[derive(Clone, Debug)]
+pub struct Debt {
+    pub key: QuotaKey,
+    pub user: Option<String>,
+    pub client_id: Option<String>,
+    /// How long they must take nothing to be within their quota.
+    pub debt: Duration,
+}
+
+/// Who is held back because the broker cannot take every write. The counts are since it started.
+#[derive(Clone, Debug, Default)]
+pub struct Shedding {
+    /// How much may be unanswered at once. `None` unless the broker is shedding.
+    pub window_bytes: Option<usize>,
+    /// The connections that wait in line now.
+    pub waiting: usize,
+    /// The few users or addresses that have most of those, and how many each has.
+    pub most_held: Vec<(String, usize)>,
+    /// How often a connection joined the line.
+    pub held: u64,
+    /// Requests of light producers that went past the line.
+    pub passed: u64,
+    /// Connections that were closed while they were in line.
+    pub gave_up: u64,
 }
 
 /// How much a broker has worked in the ways that are meant for a heavy load, since it started.

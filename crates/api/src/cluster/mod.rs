@@ -1,7 +1,6 @@
 //! Questions that any broker answers from its own image.
 
 mod api_versions;
-mod describe_client_quotas;
 mod describe_cluster;
 mod describe_configs;
 mod describe_log_dirs;

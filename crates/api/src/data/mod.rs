@@ -8,6 +8,7 @@ mod list_offsets;
 mod offset_for_leader_epoch;
 mod pace;
 mod produce;
+mod throttling;
 mod timestamps;
 
 pub(crate) use fetch::Fetches;
@@ -17,3 +18,4 @@ pub(crate) use init_producer_id::ProducerIds;
 pub(crate) use list_offsets::Lookups;
 pub(crate) use pace::Pace;
 pub(crate) use produce::{Produce, Produces};
+pub use throttling::OVER_QUOTA_MESSAGE;

@@ -4,6 +4,7 @@
 //! Every `acks` waits for the same thing, a write synced on every in-sync replica.
 
 use std::mem;
+use std::time::Duration;
 
 use shoal_base::{Frame, Moment, Now, PartitionId};
 use shoal_metadata::Operation;
@@ -14,6 +15,7 @@ use slab::Slab;
 use smallvec::SmallVec;
 
 use super::leadership::Hints;
+use super::throttling::{self, Verdict};
 use super::timestamps;
 use crate::Api;
 use crate::connections::Responder;
@@ -34,6 +36,10 @@ const ENTRY_BYTES: usize = 256;
 
 pub(crate) struct Produce {
     acks: i16,
+    timeout: Duration,
+    /// Of the whole request, which is what a quota counts.
+    bytes: usize,
+    throttled_until: Moment,
     entries: SmallVec<[Entry; 2]>,
 }
 
@@ -58,8 +64,14 @@ impl Produce {
         if header.version < 3 {
             return Err(header.unsupported());
         }
-        let (_transaction, acks, _timeout) = (body.string()?, body.i16()?, body.i32()?);
-        let mut request = Box::new(Self { acks, entries: SmallVec::new() });
+        let (_transaction, acks, timeout_ms) = (body.string()?, body.i16()?, body.i32()?);
+        let mut request = Box::new(Self {
+            acks,
+            timeout: Duration::from_millis(timeout_ms.max(0) as u64),
+            bytes: frame.len(),
+            throttled_until: Moment::START,
+            entries: SmallVec::new(),
+        });
         let mut allowance =
             Allowance { bytes: MOST_INFLATED.min(MAX_INFLATED_BYTES + INFLATION * frame.len()), is_overdue };
         for _ in 0..body.array()? {
@@ -108,6 +120,14 @@ fn check(
 impl Handler for Produce {
     fn handle(mut self: Box<Self>, api: &mut Api, Call { now, replicas, to }: Call<'_>) {
         api.pace.note_request(now.at, to.connection, replicas.image().settings().longest_gathering);
+        let timeout = self.is_awaited_write().then_some(self.timeout);
+        let Verdict { throttled_until, refusal } =
+            throttling::judge(now.at, &mut api.connections, to.connection, self.bytes, timeout);
+        self.throttled_until = throttled_until;
+        if let Some(refusal) = refusal {
+            let sound = self.entries.iter_mut().filter(|entry| matches!(entry.stage, Stage::Checked(_)));
+            sound.for_each(|entry| entry.stage = Stage::Failed(refusal.clone()));
+        }
         let vacancy = api.produces.waiting.vacant_entry();
         let mut unwritten = 0;
         for (position, entry) in self.entries.iter_mut().enumerate() {
@@ -121,6 +141,10 @@ impl Handler for Produce {
             0 => self.answer(to, now, replicas, api),
             _ => _ = vacancy.insert(Waiting { to, request: self, unwritten, since: now.at }),
         }
+    }
+
+    fn is_awaited_write(&self) -> bool {
+        self.acks != 0
     }
 }
 
@@ -212,7 +236,7 @@ impl Produce {
         api.meter.at(now.unix_ms).refused += refused as u64;
         let connections = &mut api.connections;
         if self.acks != 0 {
-            let frame = self.encode(to.header, replicas);
+            let frame = self.encode(now.at, to.header, replicas);
             connections.reply(to, frame);
         } else if refused > 0 {
             // The only way to make a producer that reads no replies ask for metadata.
@@ -222,7 +246,7 @@ impl Produce {
         }
     }
 
-    fn encode(&self, header: Header, replicas: &Replicas) -> Frame {
+    fn encode(&self, now: Moment, header: Header, replicas: &Replicas) -> Frame {
         let mut writer = Writer::responding(header, 16 + 72 * self.entries.len());
         let mut hints = Hints::new(replicas, header.version >= 10);
         let by_topic = || self.entries.chunk_by(|a, b| a.topic == b.topic);
@@ -233,7 +257,7 @@ impl Produce {
             entries.iter().for_each(|entry| entry.write(&mut writer, replicas, &mut hints));
             writer.no_tags();
         }
-        writer.i32(0); // throttle time
+        writer.i32((self.throttled_until - now).as_millis() as i32);
         hints.end_response(&mut writer);
         writer.finish()
     }

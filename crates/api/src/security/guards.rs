@@ -95,6 +95,11 @@ on_cluster!(AlterPartitionReassignmentsRequest, Alter, |request, code| {
     AlterPartitionReassignmentsResponse::default().with_error_code(code).with_responses(topics.collect())
 });
 
+on_cluster!(AlterClientQuotasRequest, AlterConfigs, |request, code| {
+    let entries = request.entries.iter().map(|entry| crate::quotas::outcome_for(entry, code));
+    AlterClientQuotasResponse::default().with_entries(entries.collect())
+});
+
 on_cluster!(CreateAclsRequest, Alter, |request, code| {
     let result = AclCreationResult::default().with_error_code(code);
     CreateAclsResponse::default().with_results(vec![result; request.creations.len()])

@@ -179,7 +179,7 @@ impl Cluster {
                     self.replies.get_mut(&connection).unwrap().push_back(frame)
                 }
                 Output::Close(connection) => self.closed.push(connection),
-                Output::Welcome(..) => {}
+                Output::Welcome(..) | Output::Mute(..) => {}
                 Output::CheckPassword(check) => self.password_checks.push_back(check),
                 Output::Admin { token, admin } => self.asked.push_back((token, admin)),
             }

@@ -49,6 +49,7 @@ fn needs(key: ApiKey) -> Vec<Right> {
         K::DescribeLogDirs | K::DescribeQuorum | K::ListPartitionReassignments => vec![(Describe, CLUSTER)],
         K::DescribeAcls | K::DescribeUserScramCredentials => vec![(Describe, CLUSTER)],
         K::DescribeClientQuotas => vec![(DescribeConfigs, CLUSTER)],
+        K::AlterClientQuotas => vec![(AlterConfigs, CLUSTER)],
         _ => vec![(Alter, CLUSTER)],
     }
 }

@@ -151,6 +151,15 @@ pub fn show(key: ApiKey, version: i16, topic: &'static str, id: Uuid, to: &mut i
         ApiKey::SaslHandshake => to.visit(SaslHandshakeRequest::default()),
         ApiKey::SaslAuthenticate => to.visit(SaslAuthenticateRequest::default()),
         ApiKey::DescribeClientQuotas => to.visit(DescribeClientQuotasRequest::default()),
+        ApiKey::AlterClientQuotas => {
+            use alter_client_quotas_request::{EntityData, EntryData, OpData};
+            let entry = EntryData::default()
+                .with_entity(vec![
+                    EntityData::default().with_entity_type("user".into()).with_entity_name(None),
+                ])
+                .with_ops(vec![OpData::default().with_key("producer_byte_rate".into()).with_value(1e9)]);
+            to.visit(AlterClientQuotasRequest::default().with_entries(vec![entry]))
+        }
         ApiKey::DescribeAcls => to.visit(of(|it: &mut DescribeAclsRequest| {
             (it.resource_type_filter, it.operation, it.permission_type) = (1, 1, 1);
         })),

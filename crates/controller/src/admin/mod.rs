@@ -5,6 +5,7 @@ mod access;
 mod configs;
 mod effort;
 mod partitions;
+mod quotas;
 mod size_limit;
 mod topics;
 
@@ -95,6 +96,10 @@ impl<'a> Desk<'a> {
             }
             Admin::AcknowledgeLosses(through) => {
                 losses::acknowledge(draft, through);
+                Ok(())
+            }
+            Admin::ChangeQuotas { entity, changes } => {
+                quotas::change(draft, entity, changes);
                 Ok(())
             }
             Admin::Rehearse(admin) => {

@@ -47,6 +47,7 @@ fn may_add_much(admin: &Admin) -> bool {
     match admin {
         Admin::CreateTopic { .. } | Admin::CreateAcl(_) => true,
         Admin::SetCredential { credential, .. } => credential.is_some(),
+        Admin::ChangeQuotas { changes, .. } => changes.values().any(Option::is_some),
         Admin::ConfigureTopic { changes, .. } => {
             changes.iter().any(|(name, value)| value.as_ref().is_some_and(|it| !is_retention(name, it)))
         }

@@ -251,6 +251,15 @@ fn access(s: &Shape) -> Built {
             let component = |kind| with!(describe_client_quotas_request::ComponentData, entity_type: kind);
             request!(s, DescribeClientQuotasRequest, components: s.names(component))
         }
+        ApiKey::AlterClientQuotas => {
+            use alter_client_quotas_request::{EntityData, EntryData, OpData};
+            let entry = |name| {
+                let user = with!(EntityData, entity_type: "user".into(), entity_name: Some(name));
+                let op = with!(OpData, key: "producer_byte_rate".into(), value: 1e6);
+                with!(EntryData, entity: vec![user], ops: vec![op])
+            };
+            request!(s, AlterClientQuotasRequest, entries: s.names(entry))
+        }
         ApiKey::DescribeUserScramCredentials => {
             let user = |name| with!(describe_user_scram_credentials_request::UserName, name: name);
             request!(s, DescribeUserScramCredentialsRequest, users: Some(s.names(user)))

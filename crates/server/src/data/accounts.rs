@@ -9,12 +9,16 @@
 //!   so such requests get at most half of the thread. A user could get round that with fresh connections, so
 //!   while its rests reach far ahead, all its connections wait. That is not done to an address, which may be
 //!   shared by clients that have nothing to do with each other.
+//!
+//! Room for writes is shared among the same accounts, by [`shoal_node::Admission`].
 
+use std::fmt;
 use std::net::IpAddr;
 use std::time::Duration;
 
 use rustc_hash::FxHashMap;
 use shoal_base::Moment;
+use shoal_node::AccountId;
 use slab::Slab;
 
 use crate::clock;
@@ -36,8 +40,15 @@ pub enum Holder {
     Address(IpAddr),
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
-pub struct AccountId(usize);
+impl fmt::Display for Holder {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Strangers => f.write_str("strangers"),
+            Self::User(name) => write!(f, "User:{name}"),
+            Self::Address(address) => address.fmt(f),
+        }
+    }
+}
 
 struct Account {
     holder: Holder,
@@ -86,6 +97,10 @@ impl Accounts {
         }
     }
 
+    pub fn holder(&self, AccountId(key): AccountId) -> Option<&Holder> {
+        self.accounts.get(key).map(|account| &account.holder)
+    }
+
     /// Who must give up a connection for the newcomer, now that all `places` are taken. It is whoever has the
     /// most, unless the newcomer would then have more. Strangers take an eighth of the places from users at
     /// most, and then push out each other.
@@ -112,6 +127,11 @@ impl Accounts {
         let account = &self.accounts[key];
         let spent = if account.turn == self.turn { account.spent } else { Duration::ZERO };
         SLICE.saturating_sub(spent).min(WHOLE_TURN.saturating_sub(self.spent))
+    }
+
+    /// Leaves all accounts together at most this much more of the present turn.
+    pub fn shorten_turn(&mut self, left: Duration) {
+        self.spent = self.spent.max(WHOLE_TURN.saturating_sub(left));
     }
 
     pub fn spend(&mut self, AccountId(key): AccountId, time: Duration) {

@@ -11,7 +11,7 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use shoal_base::{Frame, Moment};
-use shoal_node::Request;
+use shoal_node::{AccountId, Admission, ConnectionId, Request};
 
 use super::connection::Connection;
 use crate::clock;
@@ -28,8 +28,15 @@ pub enum Pause {
     Event,
     /// Until the next turn: it has had its one read, or its time.
     Turn,
-    /// Until the broker has room for more produce requests.
+    /// Until it is called from the line of producers.
     Room,
+}
+
+/// The broker's [`Admission`], as one client meets it.
+pub struct Gate<'a> {
+    pub admission: &'a mut Admission,
+    pub id: ConnectionId,
+    pub account: AccountId,
 }
 
 pub struct Client {
@@ -43,6 +50,8 @@ pub struct Client {
     /// The memory of each of its unanswered produce requests, oldest first.
     producing: VecDeque<usize>,
     producing_bytes: usize,
+    /// Its last request was a write that wanted an answer, so what is unread probably is too.
+    awaits_writes: bool,
     /// The memory of the unanswered request that went in alone.
     alone: Option<usize>,
     /// When bytes last moved either way.
@@ -59,6 +68,7 @@ impl Client {
             stranger,
             producing: VecDeque::new(),
             producing_bytes: 0,
+            awaits_writes: false,
             alone: None,
             moved_at: now,
         }
@@ -99,23 +109,24 @@ impl Client {
         self.connection.get_mut().map_or(Duration::ZERO, |connection| mem::take(&mut connection.time_ahead))
     }
 
-    /// Reads at most once and hands over what may go in, starting no produce request once those of
-    /// this call have used up `room`, and no request after `until`. After an error the connection must be closed.
+    /// Reads at most once and hands over what may go in, starting no request after `until`. After an error the
+    /// connection must be closed.
     pub fn serve(
         &mut self,
         now: Moment,
         scratch: &mut Scratch,
-        room: usize,
+        Gate { admission, id, account }: Gate<'_>,
         until: Moment,
         mut take: impl FnMut(Request),
     ) -> io::Result<Pause> {
         let Some(connection) = self.connection.get_mut() else { return Ok(Pause::Event) };
-        let (full_at, mut has_read) = (self.producing_bytes + room, mem::take(&mut connection.has_read));
+        let mut has_read = mem::take(&mut connection.has_read);
         loop {
             let connection = self.connection.get_mut().expect("it is not lent");
             let stream = &connection.framed.stream;
             // Nobody is left to hear the answer. Produce requests, though, may want none.
-            if stream.is_broken() || stream.has_hung_up() && self.alone.is_some() {
+            let has_hung_up = stream.has_hung_up();
+            if stream.is_broken() || has_hung_up && (self.alone.is_some() || self.awaits_writes) {
                 return Err(ErrorKind::UnexpectedEof.into());
             }
             // What may follow depends on the answer.
@@ -127,13 +138,25 @@ impl Client {
                     return Ok(Pause::Event);
                 } else if has_read {
                     return Ok(Pause::Turn);
+                } else if admission.holds_unread(id) {
+                    return Ok(Pause::Room);
                 }
                 connection.fill(scratch)?;
                 (self.moved_at, has_read) = (now, true);
                 continue;
             };
             let has_more = connection.has_request();
-            if let Some(pause) = self.holds_back(&request, full_at) {
+            self.awaits_writes = request.is_awaited_write();
+            if has_hung_up && self.awaits_writes {
+                return Err(ErrorKind::UnexpectedEof.into());
+            }
+            let pause = if self.holds_back(&request) {
+                Some(Pause::Event)
+            } else {
+                let must_wait = request.pipelines() && !admission.offer(now, id, account, request.memory());
+                must_wait.then_some(Pause::Room)
+            };
+            if let Some(pause) = pause {
                 self.connection.get_mut().expect("it is not lent").put_back(request);
                 return Ok(pause);
             }
@@ -178,14 +201,10 @@ impl Client {
         let Some(connection) = self.connection.get() else { return false };
         match connection.peek() {
             _ if connection.framed.stream.is_broken() => true,
-            Some(request) => self.holds_back(request, usize::MAX).is_none(),
+            Some(request) => !self.holds_back(request),
             None if self.stranger && self.alone.is_some() => false,
             None => connection.has_request() || connection.framed.stream.is_readable(),
         }
-    }
-
-    pub fn producing_bytes(&self) -> usize {
-        self.producing_bytes
     }
 
     /// The memory that only the client can set free, by sending, reading or ceasing to wait.
@@ -198,14 +217,10 @@ impl Client {
         self.connection.get().map_or(self.lent_unwritten_bytes, |here| here.framed.unwritten_bytes())
     }
 
-    fn holds_back(&self, request: &Request, full_at: usize) -> Option<Pause> {
+    fn holds_back(&self, request: &Request) -> bool {
         let own_limit = if request.pipelines() { MAX_PRODUCING_BYTES } else { 0 };
-        if self.alone.is_some()
+        self.alone.is_some()
             || self.producing_bytes > own_limit
             || self.unwritten_bytes() > MAX_UNWRITTEN_BYTES
-        {
-            return Some(Pause::Event);
-        }
-        (request.pipelines() && self.producing_bytes >= full_at).then_some(Pause::Room)
     }
 }

@@ -1,7 +1,7 @@
 //! All the clients: whose turn it is, and what they may cost together. A turn touches only those
 //! with something to do.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::BTreeSet;
 use std::io::{self, ErrorKind};
 use std::mem;
 use std::net::SocketAddr;
@@ -9,11 +9,11 @@ use std::time::Duration;
 
 use mio::Registry;
 use rustc_hash::FxHashMap;
-use shoal_base::{Frame, Moment};
-use shoal_node::{ConnectionId, DataInput, Origin};
+use shoal_base::{Frame, Moment, earliest};
+use shoal_node::{AccountId, Admission, ConnectionId, DataInput, Origin, Shedding};
 
-use super::accounts::{AccountId, Accounts, Holder};
-use super::client::{Client, Pause};
+use super::accounts::{Accounts, Holder};
+use super::client::{Client, Gate, Pause};
 use super::connection::Connection;
 use crate::clock;
 use crate::complaint::Complaint;
@@ -25,6 +25,11 @@ const GIVE_UP_AFTER: Duration = Duration::from_secs(120);
 /// When a turn cannot serve everyone, a client stands as far back in line as if it had come this many times
 /// later than it took to serve. So cheap requests overtake costly ones, but not for ever.
 const COST_IN_LINE: u32 = 200;
+/// What a turn gives to the clients that are not in the line of producers, while writes are shed. Thousands that have
+/// timed out may connect again at once, and each must be read before it is known to be a producer.
+const TURN_WHILE_SHEDDING: Duration = Duration::from_millis(1);
+/// How many of the accounts that are held back are named in the metrics.
+const ACCOUNTS_NAMED: usize = 10;
 
 #[derive(Clone, Copy)]
 pub struct Limits {
@@ -55,8 +60,10 @@ struct Seat {
     account: AccountId,
     /// Whether it is in each of the lists of these names.
     active: bool,
-    wanting_room: bool,
     resting: bool,
+    rests_until: Moment,
+    /// It waits in the line of producers.
+    wanting_room: bool,
     /// Its account had no time left for it, so it stays active.
     passed_over: bool,
     place_in_line: Moment,
@@ -71,7 +78,6 @@ impl Seat {
 
 #[derive(Default)]
 struct Totals {
-    producing_bytes: usize,
     held_bytes: usize,
 }
 
@@ -85,12 +91,10 @@ impl Totals {
     }
 
     fn add(&mut self, client: &Client) {
-        self.producing_bytes += client.producing_bytes();
         self.held_bytes += client.held_bytes();
     }
 
     fn subtract(&mut self, client: &Client) {
-        self.producing_bytes -= client.producing_bytes();
         self.held_bytes -= client.held_bytes();
     }
 }
@@ -103,16 +107,14 @@ pub struct Clients {
     last_id: u64,
     /// Those that may have something to read or write.
     active: Vec<u64>,
-    /// First come, first served.
-    wanting_room: VecDeque<u64>,
-    /// Those that took too long, each with the end of its rest. Nothing is read from them until then.
+    admission: Admission,
+    /// Those that took too long or are over their quota, each with the end of its rest. Nothing is read from them until then.
     resting: BTreeSet<(Moment, u64)>,
     /// Whether anyone was passed over in the last turn.
     has_line: bool,
     newest_first: bool,
     accounts: Accounts,
     totals: Totals,
-    congested: bool,
     crowding: Complaint,
     nonsense: Complaint,
     slowness: Complaint,
@@ -126,13 +128,12 @@ impl Clients {
             parting: FxHashMap::default(),
             last_id: 0,
             active: Vec::new(),
-            wanting_room: VecDeque::new(),
+            admission: Admission::new(limits.producing_bytes),
             resting: BTreeSet::new(),
             has_line: false,
             newest_first: false,
             accounts: Accounts::default(),
             totals: Totals::default(),
-            congested: false,
             crowding: Complaint::default(),
             nonsense: Complaint::default(),
             slowness: Complaint::default(),
@@ -171,6 +172,7 @@ impl Clients {
             active: false,
             wanting_room: false,
             resting: false,
+            rests_until: now,
             passed_over: false,
             place_in_line: now,
         };
@@ -187,6 +189,13 @@ impl Clients {
         self.activate(id);
     }
 
+    /// Reads nothing more from it until then. Its replies still go out.
+    pub fn mute(&mut self, ConnectionId(id): ConnectionId, until: Moment) {
+        if self.seats.contains_key(&id) {
+            self.rest(id, until);
+        }
+    }
+
     /// Returns whether the client is still here.
     pub fn note(&mut self, id: u64, readiness: Readiness) -> bool {
         self.activate(id).map(|(client, _)| client.note(readiness)).is_some()
@@ -194,7 +203,22 @@ impl Clients {
 
     /// While true, produce requests wait. Others still go in.
     pub fn set_congested(&mut self, congested: bool) {
-        self.congested = congested;
+        self.admission.set_congested(congested);
+    }
+
+    /// How long clients now wait before they get here, which counts towards the wait of their writes.
+    pub fn set_wait_outside(&mut self, wait: Duration) {
+        self.admission.set_wait_outside(wait);
+    }
+
+    pub fn is_shedding(&self) -> bool {
+        self.admission.is_shedding()
+    }
+
+    pub fn shedding(&self) -> Shedding {
+        let named = |(account, held)| Some((self.accounts.holder(account)?.to_string(), held));
+        let most_held = self.admission.most_held(ACCOUNTS_NAMED).into_iter().filter_map(named).collect();
+        Shedding { most_held, ..self.admission.report() }
     }
 
     /// Hands out the socket work that is due, if it comes to `least_calls`. `read` and `flush` do the rest.
@@ -203,7 +227,7 @@ impl Clients {
             // One that was away when it was called from the line would lose its place.
             let seat = self.seats.get(&id).filter(|seat| !seat.wanting_room)?;
             let is_barred = self.accounts.barred_until(now, seat.account).is_some();
-            seat.client.task(id, lend, seat.may_read() && !is_barred)
+            seat.client.task(id, lend, seat.may_read() && !is_barred && !self.is_shedding())
         };
         let tasks: Vec<_> = self.active.iter().filter_map(task).collect();
         Loan::divide(now, &tasks, least_calls, |id| {
@@ -237,18 +261,18 @@ impl Clients {
         if mem::take(&mut self.has_line) {
             self.line_up(now);
         }
-        for _ in 0..self.wanting_room.len() {
-            if self.room() == 0 {
-                break;
-            }
-            let id = self.wanting_room.pop_front().expect("counted");
-            if let Some(seat) = self.seats.get_mut(&id) {
-                seat.wanting_room = false;
-                self.activate(id);
-                self.serve(now, id, scratch, handle);
-            }
+        self.admission.begin_turn(now);
+        self.call_producers(now, scratch, handle);
+        let mut light = 0;
+        if self.is_shedding() {
+            // Light producers go first, and do not share the short turn.
+            self.active.sort_by_cached_key(|&id| !self.admission.is_light(ConnectionId(id)));
+            light = self.active.partition_point(|&id| self.admission.is_light(ConnectionId(id)));
         }
         for at in 0..self.active.len() {
+            if at == light && self.is_shedding() {
+                self.accounts.shorten_turn(TURN_WHILE_SHEDDING);
+            }
             self.serve(now, self.active[at], scratch, handle);
         }
         self.accounts.end_turn(now);
@@ -258,7 +282,8 @@ impl Clients {
     }
 
     /// Only queues the reply. One for a client that has gone is dropped.
-    pub fn reply(&mut self, ConnectionId(id): ConnectionId, frame: Frame) {
+    pub fn reply(&mut self, now: Moment, ConnectionId(id): ConnectionId, frame: Frame) {
+        self.admission.handle_reply(now, ConnectionId(id));
         if let Some((client, totals)) = self.activate(id) {
             totals.track(client, |client| client.reply(frame));
         }
@@ -275,7 +300,8 @@ impl Clients {
 
     pub fn close(&mut self, ConnectionId(id): ConnectionId) {
         if let Some(seat) = self.seats.remove(&id) {
-            let Seat { mut client, account, wanting_room, .. } = *seat;
+            let Seat { mut client, account, rests_until, .. } = *seat;
+            self.resting.remove(&(rests_until, id));
             self.accounts.leave(account);
             self.totals.subtract(&client);
             if client.is_lent() {
@@ -283,9 +309,7 @@ impl Clients {
             } else {
                 client.flush(clock::moment());
             }
-            if wanting_room {
-                self.wanting_room.retain(|&other| other != id);
-            }
+            self.admission.handle_gone(ConnectionId(id));
         }
     }
 
@@ -294,23 +318,28 @@ impl Clients {
     }
 
     pub fn deadline(&self) -> Option<Moment> {
-        let can_go_on = !self.active.is_empty() || !self.wanting_room.is_empty() && self.room() > 0;
-        if can_go_on || self.totals.held_bytes > self.limits.held_bytes {
+        if !self.active.is_empty() || self.totals.held_bytes > self.limits.held_bytes {
             return Some(Moment::START);
         }
-        self.resting.first().map(|&(until, _)| until)
+        earliest([self.resting.first().map(|&(until, _)| until), self.admission.deadline()])
     }
 
-    fn room(&self) -> usize {
-        if self.congested {
-            0
-        } else {
-            self.limits.producing_bytes.saturating_sub(self.totals.producing_bytes)
+    /// Serves the line of producers while there is room.
+    fn call_producers(&mut self, now: Moment, scratch: &mut Scratch, handle: &mut impl FnMut(DataInput)) {
+        while let Some(ConnectionId(id)) = self.admission.call_next() {
+            self.seats.get_mut(&id).expect("a client leaves the line when it goes").wanting_room = false;
+            self.activate(id);
+            self.serve(now, id, scratch, handle);
+            // Part of a large request takes no room, so going on would read a part from everybody.
+            let is_unfinished = |seat: &Seat| !seat.wanting_room && !seat.resting && seat.client.wants_turn();
+            if self.seats.get(&id).is_some_and(|seat| is_unfinished(seat)) {
+                break;
+            }
         }
+        self.admission.end_calls();
     }
 
     fn serve(&mut self, now: Moment, id: u64, scratch: &mut Scratch, handle: &mut impl FnMut(DataInput)) {
-        let room = self.room();
         let Some(seat) = self.seats.get_mut(&id).filter(|seat| !seat.resting) else { return };
         if seat.client.is_lent() {
             // Its return makes it active again.
@@ -328,9 +357,10 @@ impl Clients {
         }
         let began = clock::moment();
         let take = |request| handle(DataInput::ClientRequest(ConnectionId(id), request));
+        let gate = Gate { admission: &mut self.admission, id: ConnectionId(id), account: seat.account };
         let served = self
             .totals
-            .track(&mut seat.client, |client| client.serve(now, scratch, room, began + time_left, take));
+            .track(&mut seat.client, |client| client.serve(now, scratch, gate, began + time_left, take));
         let ended = clock::moment();
 
         self.accounts.spend(seat.account, ended - began);
@@ -338,8 +368,7 @@ impl Clients {
         seat.place_in_line = ended + took * COST_IN_LINE;
         let rests_until = self.accounts.rest(ended, seat.account, took);
         match served {
-            Ok(Pause::Room) if !mem::replace(&mut seat.wanting_room, true) => self.wanting_room.push_back(id),
-            Ok(_) => {}
+            Ok(pause) => seat.wanting_room |= pause == Pause::Room,
             Err(error) => return self.disconnect(id, &error, handle),
         }
         if let Some(until) = rests_until {
@@ -371,7 +400,9 @@ impl Clients {
         let seat = self.seats.get_mut(&id).expect("only a connected client rests");
         seat.resting = true;
         seat.passed_over = false;
-        self.resting.insert((until, id));
+        self.resting.remove(&(seat.rests_until, id));
+        seat.rests_until = seat.rests_until.max(until);
+        self.resting.insert((seat.rests_until, id));
     }
 
     /// Closes the quietest connection of whoever must make room. Returns whether anyone had to.

@@ -20,7 +20,7 @@ use std::thread;
 
 use shoal_base::{Moment, Now, earliest};
 use shoal_disk::Disk;
-use shoal_node::{ControlInput, DataInput, DataOutput, DataPlane, LinkId};
+use shoal_node::{ControlInput, DataInput, DataOutput, DataPlane, FromData, LinkId};
 
 use self::clients::Clients;
 pub use self::clients::Limits;
@@ -99,17 +99,18 @@ impl DataLoop {
             self.note_events();
             mail.drain(..).for_each(|mail| self.open(mail, &mut inputs));
             let began = clock::moment();
-            self.attend_to_clients();
+            self.attend_to_clients(began);
             self.lend(began, Lend::Readers);
             self.read_links(&mut inputs);
 
             let now = clock::now();
             inputs.drain(..).for_each(|input| self.plane.handle(now, input));
             self.serve_clients(now);
+            self.plane.set_shedding(self.clients.is_shedding());
             self.plane.poll(now, &mut outputs);
             self.clients.set_congested(self.plane.is_congested());
 
-            outputs.drain(..).try_for_each(|output| self.carry_out(output))?;
+            outputs.drain(..).try_for_each(|output| self.carry_out(now.at, output))?;
             self.lend(clock::moment(), Lend::ReadersAndWriters);
             self.flush(now.at);
             if let Some(until) = self.stop_by {
@@ -120,7 +121,7 @@ impl DataLoop {
             let waiting = (!self.ready.is_empty()).then_some(Moment::START);
             let unread = earliest([self.links.deadline(), self.clients.deadline(), waiting]);
             deadline = earliest([self.plane.deadline(), unread, accepting]);
-            if unread.is_none() {
+            if unread.is_none_or(|due| due > now.at) {
                 self.rest_until(began + self.plane.pace(now.at));
             }
         }
@@ -133,9 +134,10 @@ impl DataLoop {
     }
 
     fn note_events(&mut self) {
+        let now = clock::moment();
         for (source, id, event) in self.reactor.events() {
             match source {
-                Source::Client => self.ready.note(id, event.into()),
+                Source::Client => self.ready.note(now, id, event.into()),
                 Source::Channel => self.links.note(id, event),
                 Source::Listener => self.listeners.iter_mut().for_each(Listener::note),
                 _ => {}
@@ -160,8 +162,12 @@ impl DataLoop {
     }
 
     /// While the socket threads are behind, more reads would only delay the replies. So this thread helps them.
-    fn attend_to_clients(&mut self) {
-        if self.socket_threads.are_behind() {
+    fn attend_to_clients(&mut self, now: Moment) {
+        self.clients.set_wait_outside(self.ready.longest_wait(now));
+        if self.clients.is_shedding() {
+            // In this queue a light producer would stand behind the whole flood.
+            self.ready.pass_on(usize::MAX, |id, readiness| self.clients.note(id, readiness));
+        } else if self.socket_threads.are_behind() {
             self.socket_threads.run_one_here();
         } else {
             self.ready.pass_on(CLIENTS_A_TURN, |id, readiness| self.clients.note(id, readiness));
@@ -200,12 +206,13 @@ impl DataLoop {
         }
     }
 
-    fn carry_out(&mut self, output: DataOutput) -> Result<(), Error> {
+    fn carry_out(&mut self, now: Moment, output: DataOutput) -> Result<(), Error> {
         match output {
             DataOutput::Listen => self.listen()?,
             DataOutput::Serve => self.serve()?,
-            DataOutput::Reply(client, frame) => self.clients.reply(client, frame),
+            DataOutput::Reply(client, frame) => self.clients.reply(now, client, frame),
             DataOutput::Welcome(client, user) => self.clients.welcome(client, user),
+            DataOutput::Mute(client, until) => self.clients.mute(client, until),
             DataOutput::Close(client) => self.clients.close(client),
             DataOutput::Dial(to) => self.control.send(ControlMail::Dial(to)),
             DataOutput::LinkSend(LinkId(id), frame) => self.links.send(id, &frame),
@@ -216,7 +223,12 @@ impl DataLoop {
                 self.passwords
                     .run(move || done.send(DataMail::Input(DataInput::CheckedPassword(check.run()))));
             }
-            DataOutput::Control(word) => self.control.send(ControlMail::Input(ControlInput::Data(word))),
+            DataOutput::Control(mut word) => {
+                if let FromData::Checkup(_, load) = &mut word {
+                    load.shedding = self.clients.shedding();
+                }
+                self.control.send(ControlMail::Input(ControlInput::Data(word)));
+            }
         }
         Ok(())
     }

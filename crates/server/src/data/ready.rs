@@ -6,8 +6,10 @@
 
 use std::collections::VecDeque;
 use std::collections::hash_map::Entry;
+use std::time::Duration;
 
 use rustc_hash::FxHashMap;
+use shoal_base::Moment;
 
 use crate::net::Readiness;
 
@@ -17,17 +19,17 @@ pub const CLIENTS_A_TURN: usize = 64;
 /// It holds each client at most once.
 #[derive(Default)]
 pub struct ReadyClients {
-    order: VecDeque<u64>,
+    order: VecDeque<(Moment, u64)>,
     news: FxHashMap<u64, Readiness>,
 }
 
 impl ReadyClients {
-    pub fn note(&mut self, id: u64, readiness: Readiness) {
+    pub fn note(&mut self, now: Moment, id: u64, readiness: Readiness) {
         match self.news.entry(id) {
             Entry::Occupied(mut earlier) => earlier.get_mut().add(readiness),
             Entry::Vacant(vacancy) => {
                 vacancy.insert(readiness);
-                self.order.push_back(id);
+                self.order.push_back((now, id));
             }
         }
     }
@@ -36,11 +38,15 @@ impl ReadyClients {
         self.order.is_empty()
     }
 
+    pub fn longest_wait(&self, now: Moment) -> Duration {
+        self.order.front().map_or(Duration::ZERO, |&(since, _)| now - since)
+    }
+
     /// Passes on the news of the `count` that have waited longest. Those of which `tell` says that they have gone
     /// do not count.
     pub fn pass_on(&mut self, mut count: usize, mut tell: impl FnMut(u64, Readiness) -> bool) {
         while count > 0
-            && let Some(id) = self.order.pop_front()
+            && let Some((_, id)) = self.order.pop_front()
         {
             let readiness = self.news.remove(&id).expect("whoever waits has news");
             count -= usize::from(tell(id, readiness));
@@ -55,7 +61,7 @@ mod tests {
     #[test]
     fn a_client_keeps_its_place_however_much_it_sends() {
         let (mut ready, mut told) = (ReadyClients::default(), Vec::new());
-        [1, 2, 1, 3, 4, 2].into_iter().for_each(|id| ready.note(id, Readiness::default()));
+        [1, 2, 1, 3, 4, 2].into_iter().for_each(|id| ready.note(Moment::START, id, Readiness::default()));
         let mut turn = |ready: &mut ReadyClients| {
             ready.pass_on(2, |id, _| {
                 told.push(id);
@@ -64,7 +70,7 @@ mod tests {
             told.push(0);
         };
         turn(&mut ready);
-        ready.note(1, Readiness::default());
+        ready.note(Moment::START, 1, Readiness::default());
         turn(&mut ready);
         assert!(ready.is_empty());
         assert_eq!(told, [1, 2, 3, 0, 4, 1, 0]);

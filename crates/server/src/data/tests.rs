@@ -23,6 +23,9 @@ use crate::net::{Lend, Listener, Loan, Port, Scratch, length_prefix};
 const ASK: &[u8] = &[0, 0, 0, 10, 0, 18, 0, 0, 0, 0, 0, 1, 0, 0];
 const PRODUCE: &[u8] =
     &[0, 0, 0, 22, 0, 0, 0, 3, 0, 0, 0, 1, 0, 0, 255, 255, 255, 255, 0, 0, 0, 9, 0, 0, 0, 0];
+/// The same with acks=0.
+const PRODUCE_UNANSWERED: &[u8] =
+    &[0, 0, 0, 22, 0, 0, 0, 3, 0, 0, 0, 1, 0, 0, 255, 255, 0, 0, 0, 0, 0, 9, 0, 0, 0, 0];
 
 thread_local! {
     /// Whether the brokers that this test makes lend all the socket work that they can.
@@ -151,7 +154,7 @@ impl Broker {
     }
 
     fn reply(&mut self, id: ConnectionId, reply: impl Into<Bytes>) {
-        self.clients.reply(id, reply.into().into());
+        self.clients.reply(clock::moment(), id, reply.into().into());
     }
 }
 
@@ -162,7 +165,7 @@ fn produce_requests_overlap_and_any_other_goes_in_alone() {
     broker.expect(&[Seen::Produce(id), Seen::Produce(id)]);
     broker.reply(id, "a");
     broker.expect(&[]);
-    broker.clients.reply(id, Frame::default());
+    broker.reply(id, "");
     broker.expect(&[Seen::Ask(id)]);
     broker.reply(id, "b");
     broker.expect(&[Seen::Ask(id)]);
@@ -198,7 +201,7 @@ fn a_client_that_does_not_read_gets_nothing_more_until_it_does() {
     let mut reply = Frame::default();
     (0..6000).for_each(|piece| reply.push(vec![piece as u8; [61, 20_000][piece % 2]].into()));
     let expected = [&length_prefix(reply.len())[..], &reply.to_bytes()].concat();
-    broker.clients.reply(id, reply);
+    broker.clients.reply(clock::moment(), id, reply);
     broker.expect(&[]);
 
     let reader = thread::spawn(move || {
@@ -224,10 +227,38 @@ fn a_hang_up_during_a_long_poll_is_noticed() {
 }
 
 #[test]
-fn what_was_produced_before_a_hang_up_still_goes_in() {
+fn writes_whose_answers_nobody_will_hear_are_dropped() {
     let mut broker = Broker::new();
     broker.clients.set_congested(true);
     let (socket, id) = broker.connect(&[PRODUCE, PRODUCE]);
+    broker.expect(&[]);
+    drop(socket);
+    broker.expect(&[Seen::Gone(id)]);
+    broker.clients.set_congested(false);
+    broker.expect(&[]);
+    assert_eq!(broker.clients.shedding().gave_up, 1);
+}
+
+#[test]
+fn a_muted_client_is_answered_but_not_read() {
+    let mut broker = Broker::new();
+    let (mut socket, id) = broker.connect(&[PRODUCE]);
+    broker.expect(&[Seen::Produce(id)]);
+    let until = clock::moment() + 4 * SLICE;
+    broker.clients.mute(id, until);
+    broker.reply(id, "a");
+    socket.write_all(PRODUCE).unwrap();
+    broker.turn();
+    socket.read_exact(&mut [0; 5]).unwrap();
+    broker.until(|broker| broker.seen == [Seen::Produce(id)]);
+    assert!(clock::moment() >= until);
+}
+
+#[test]
+fn what_was_produced_without_acks_before_a_hang_up_still_goes_in() {
+    let mut broker = Broker::new();
+    broker.clients.set_congested(true);
+    let (socket, id) = broker.connect(&[PRODUCE_UNANSWERED, PRODUCE_UNANSWERED]);
     drop(socket);
     broker.expect(&[]);
     broker.clients.set_congested(false);
@@ -260,7 +291,7 @@ fn one_producer_cannot_have_unboundedly_many_requests_unanswered() {
         assert!(broker.seen.len() <= 16 << 10);
         for seen in std::mem::take(&mut broker.seen) {
             assert_eq!(seen, Seen::Produce(id));
-            broker.clients.reply(id, Frame::default());
+            broker.reply(id, "");
             answered += 1;
         }
     }

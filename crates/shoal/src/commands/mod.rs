@@ -11,6 +11,7 @@ mod force_leader;
 mod group;
 mod losses;
 mod produce;
+mod quota;
 mod settings;
 mod status;
 mod topic;
@@ -47,6 +48,9 @@ pub enum Command {
     /// Show and change what each user may do
     #[command(after_help = acl::EXAMPLES)]
     Acl(acl::Args),
+    /// Limit how fast a user or a client id may write and read
+    #[command(after_help = quota::EXAMPLES)]
+    Quota(quota::Args),
     /// Show and change the cluster's settings
     Settings(settings::Args),
     /// Move everything off a broker, so that it can be stopped for good
@@ -86,6 +90,7 @@ impl Command {
             Self::Group(args) => group::run(args),
             Self::User(args) => user::run(args),
             Self::Acl(args) => acl::run(args),
+            Self::Quota(args) => quota::run(args),
             Self::Settings(args) => settings::run(args),
             Self::Drain(args) => drain::run(args),
             Self::ForceLeader(args) => force_leader::run(args),

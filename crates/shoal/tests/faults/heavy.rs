@@ -66,6 +66,37 @@ fn a_crowd_of_producers_on_slow_disks_loses_nothing_with_the_power() {
 }
 
 #[test]
+fn writes_that_wait_in_line_are_not_lost_with_the_power() {
+    under_load(Setup::of(3), |cluster| {
+        let everyone = cluster.everyone();
+        let light =
+            Load::of(cluster, Stream { rate: 600.0, ..crowd() }, Duration::from_secs(300), REQUEST_TIMEOUT);
+        let greedy = Stream {
+            name: "greedy".into(),
+            producers: 12,
+            rate: 600.0,
+            value_bytes: 8_000..=12_000,
+            ..crowd()
+        };
+        let greedy = Load::of(cluster, greedy, Duration::from_secs(25), REQUEST_TIMEOUT);
+        // A producer counts as light once it has been so for a while.
+        sleep(Duration::from_secs(2));
+        for &id in &everyone {
+            cluster.delay_disk(id, Some("journal"), DiskCalls::Writes, Duration::from_millis(250));
+        }
+        cluster.await_count(&everyone, "shoal_held_producers_total");
+        cluster.await_count(&everyone, "shoal_light_requests_total");
+
+        cluster.cut_power(&everyone);
+        everyone.iter().for_each(|&id| cluster.lift_disk_delay(id));
+        cluster.start(&everyone);
+        cluster.await_whole();
+        greedy.finish();
+        light.finish();
+    });
+}
+
+#[test]
 fn large_batches_that_outrun_the_disks_are_not_lost_with_the_power() {
     under_load(Setup::of(3), |cluster| {
         let everyone = cluster.everyone();

@@ -23,6 +23,7 @@ mod kcat;
 mod liveness;
 mod logins;
 mod missing_metadata;
+mod quotas;
 mod retention;
 mod settings;
 mod sockets;

@@ -91,6 +91,9 @@ impl Load {
             if !settings.is_empty() {
                 sim.configure_cluster(&settings).await;
             }
+            if sim.roll(|dice| dice.chance(0.1)) {
+                crowd.producers.borrow_mut().push(sim.spawn(async |sim| impose_a_quota(&sim).await));
+            }
         }));
     }
 
@@ -123,6 +126,14 @@ impl Load {
         }
         crowd.disperse(&sim);
     }
+}
+
+/// For a few seconds, and low enough to matter.
+async fn impose_a_quota(sim: &Sim) {
+    let key = sim.roll(|dice| dice.pick(&["producer_byte_rate", "consumer_byte_rate"]));
+    sim.set_quota(key, Some(sim.roll(|dice| dice.scale(300, 10_000)))).await;
+    sim.sleep(sim.roll(|dice| dice.span(secs(1), secs(5)))).await;
+    sim.set_quota(key, None).await;
 }
 
 pub fn draw_topic(dice: &mut Dice, name: String, copies: i16) -> NewTopic {

@@ -2,6 +2,7 @@
 
 use bytes::Bytes;
 use kafka_protocol::ResponseError;
+use kafka_protocol::messages::alter_client_quotas_request::{EntityData, EntryData, OpData};
 use kafka_protocol::messages::alter_partition_reassignments_request::{
     ReassignablePartition, ReassignableTopic,
 };
@@ -12,9 +13,9 @@ use kafka_protocol::messages::delete_records_request::{DeleteRecordsPartition, D
 use kafka_protocol::messages::incremental_alter_configs_request::{AlterConfigsResource, AlterableConfig};
 use kafka_protocol::messages::produce_request::{PartitionProduceData, TopicProduceData};
 use kafka_protocol::messages::{
-    AlterPartitionReassignmentsRequest, CreateTopicsRequest, DeleteRecordsRequest, DeleteTopicsRequest,
-    ElectLeadersRequest, EnvelopeRequest, IncrementalAlterConfigsRequest, ProduceRequest,
-    UnregisterBrokerRequest,
+    AlterClientQuotasRequest, AlterPartitionReassignmentsRequest, CreateTopicsRequest, DeleteRecordsRequest,
+    DeleteTopicsRequest, ElectLeadersRequest, EnvelopeRequest, IncrementalAlterConfigsRequest,
+    ProduceRequest, UnregisterBrokerRequest,
 };
 use kafka_protocol::protocol::Request;
 use shoal_base::{BrokerId, Offset};
@@ -228,6 +229,19 @@ impl Sim {
 
     pub async fn configure_cluster(&self, settings: &[(&str, String)]) {
         self.configure(BROKER_RESOURCE, "", settings).await;
+    }
+
+    /// One quota for all clients together, at each broker. `None` removes it.
+    pub async fn set_quota(&self, key: &str, bytes_a_second: Option<u64>) {
+        info!("* {key} is set to {bytes_a_second:?}");
+        let everyone = EntityData::default().with_entity_type(text("user")).with_entity_name(None);
+        let op = OpData::default()
+            .with_key(text(key))
+            .with_value(bytes_a_second.unwrap_or(0) as f64)
+            .with_remove(bytes_a_second.is_none());
+        let entry = EntryData::default().with_entity(vec![everyone]).with_ops(vec![op]);
+        let request = AlterClientQuotasRequest::default().with_entries(vec![entry]);
+        self.insist(&request, 1, |answer| answer.entries[0].error_code == 0).await;
     }
 
     /// Not for retention or compaction, which the checks learn of only when a topic is created.

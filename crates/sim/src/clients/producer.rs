@@ -273,7 +273,7 @@ impl Producer {
             .with_partition_data(vec![data]);
         let request = ProduceRequest::default()
             .with_acks(self.acks)
-            .with_timeout_ms(30_000)
+            .with_timeout_ms(self.request_timeout.as_millis() as i32)
             .with_topic_data(vec![topic]);
         self.sim.world().give_cue(Cue::WriteSent);
         (request, Sent { at: self.sim.now(), in_turn: at == 0 && self.left_behind.is_none() })

@@ -1,11 +1,11 @@
 //! A machine, and the life of the broker's process on it.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use shoal_base::{BrokerId, Incarnation};
+use shoal_base::{BrokerId, Incarnation, Moment};
 use shoal_metadata::{Endpoint, Registration};
-use shoal_node::{Config, ControlInput, ControlPlane, DataInput, DataPlane};
+use shoal_node::{Admission, Config, ConnectionId, ControlInput, ControlPlane, DataInput, DataPlane};
 use shoal_storage::Identity;
 use tracing::info;
 
@@ -44,7 +44,9 @@ pub struct Process {
     pub saw_failing_disk: bool,
     pub(super) control_inbox: Vec<ControlInput>,
     pub(super) data_inbox: Vec<DataInput>,
-    pub(super) congested: bool,
+    pub admission: Admission,
+    /// The clients that are over their quota, by the end of their pause.
+    pub(super) muted: BTreeSet<(Moment, ConnectionId)>,
     /// Those that keep a connection to it for control messages, and so hear when it dies.
     pub callers: BTreeMap<BrokerId, Incarnation>,
 }
@@ -108,7 +110,8 @@ impl World {
                     saw_failing_disk,
                     control_inbox: Vec::new(),
                     data_inbox: Vec::new(),
-                    congested: false,
+                    admission: Admission::new(usize::MAX),
+                    muted: BTreeSet::new(),
                     callers: BTreeMap::new(),
                 }));
                 self.checks.handle_start(broker);

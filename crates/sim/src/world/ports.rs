@@ -5,8 +5,8 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use bytes::Bytes;
-use shoal_base::{BrokerId, Frame};
-use shoal_node::{ConnectionId, DataInput, LinkId, Request};
+use shoal_base::{BrokerId, Frame, Moment, earliest};
+use shoal_node::{AccountId, ConnectionId, DataInput, LinkId, Request};
 
 use super::network::address_of;
 use super::streams::Segment;
@@ -14,6 +14,8 @@ use super::{Event, Socket, TaskId, World};
 use crate::secs;
 
 const DIAL_TIMEOUT: Duration = secs(1);
+/// Clients are spread over this many accounts.
+const ACCOUNTS: usize = 2;
 
 pub enum Owner {
     NotYet,
@@ -138,8 +140,9 @@ impl World {
         self.tell_data(host, input);
     }
 
-    pub(super) fn reply(&mut self, ConnectionId(number): ConnectionId, frame: Frame) {
-        let socket = Socket::numbered(number);
+    pub(super) fn reply(&mut self, host: BrokerId, id: ConnectionId, frame: Frame) {
+        let (socket, now) = (Socket::numbered(id.0), self.machine(host).clock.read(self.now).at);
+        self.process_mut(host).into_iter().for_each(|process| process.admission.handle_reply(now, id));
         let Some(Owner::Server(served)) = self.streams.end(socket).map(|end| &mut end.owner) else { return };
         served.unanswered.pop_front().expect("a reply answers a request");
         if !frame.is_empty() {
@@ -148,19 +151,52 @@ impl World {
         self.pass_requests(socket);
     }
 
-    pub(super) fn pass_requests(&mut self, socket: Socket) {
+    pub(super) fn mute(&mut self, host: BrokerId, id: ConnectionId, until: Moment) {
+        self.process_mut(host).into_iter().for_each(|process| _ = process.muted.insert((until, id)));
+    }
+
+    pub(super) fn dismiss(&mut self, host: BrokerId, id: ConnectionId) {
+        self.process_mut(host).into_iter().for_each(|process| process.admission.handle_gone(id));
+        self.close(Socket::numbered(id.0));
+    }
+
+    /// Ends the pauses that are over, and calls producers from the line. Returns when to do so again.
+    pub(super) fn serve_those_who_wait(&mut self, host: BrokerId, now: Moment) -> Option<Moment> {
+        self.process_mut(host)?.admission.begin_turn(now);
+        while let Some(&(until, id)) = self.process(host)?.muted.first()
+            && until <= now
+        {
+            self.process_mut(host)?.muted.pop_first();
+            self.pass_requests(Socket::numbered(id.0));
+        }
+        while let Some(id) = self.process_mut(host)?.admission.call_next() {
+            self.pass_requests(Socket::numbered(id.0));
+        }
+        let process = self.process(host)?;
+        earliest([process.muted.first().map(|&(until, _)| until), process.admission.deadline()])
+    }
+
+    fn pass_requests(&mut self, socket: Socket) {
+        let id = ConnectionId(socket.number());
         while let Some(end) = self.streams.end(socket)
             && let (Some(host), Owner::Server(served)) = (end.host, &mut end.owner)
+            && let machine = &mut self.machines[host.0 as usize]
+            && let Some(process) = &mut machine.process
+            && process.muted.iter().all(|&(_, muted)| muted != id)
         {
-            let congested = self.machines[host.0 as usize].process.as_ref().is_some_and(|it| it.congested);
+            let now = machine.clock.read(self.now).at;
             let last_was_write = served.unanswered.back().map(|&(_, is_write)| is_write);
+            let account = AccountId(socket.stream as usize % ACCOUNTS);
             let may_pass = |request: &mut Request| match request.pipelines() {
-                true => !congested && last_was_write != Some(false),
+                true => {
+                    last_was_write != Some(false)
+                        && process.admission.offer(now, id, account, request.memory())
+                }
                 false => last_was_write.is_none(),
             };
             let Some(request) = served.unread.pop_front_if(may_pass) else { return };
             served.unanswered.push_back((self.now, request.pipelines()));
-            self.tell_data(host, DataInput::ClientRequest(ConnectionId(socket.number()), request));
+            self.tell_data(host, DataInput::ClientRequest(id, request));
         }
     }
 }

@@ -3,7 +3,7 @@
 
 use std::time::Duration;
 
-use shoal_base::{BrokerId, Moment};
+use shoal_base::{BrokerId, Moment, earliest};
 use shoal_node::{ControlInput, ControlOutput, DataInput, DataOutput};
 
 use super::agenda::Alarm;
@@ -135,25 +135,27 @@ impl World {
         let now = self.machine(broker).clock.read(self.now);
         let Some(process) = self.process_mut(broker) else { return };
         let (had_input, mut outputs) = (!process.data_inbox.is_empty(), Vec::new());
-        process.data_inbox.drain(..).for_each(|input| process.data.handle(now, input));
+        for input in process.data_inbox.drain(..) {
+            if let DataInput::ClientGone(connection) = input {
+                process.admission.handle_gone(connection);
+            }
+            process.data.handle(now, input);
+        }
+        process.data.set_shedding(process.admission.is_shedding());
         process.data.poll(now, &mut outputs);
         let (deadline, pace) = (process.data.deadline(), process.data.pace(now.at));
-        let was_congested = std::mem::replace(&mut process.congested, process.data.is_congested());
-        let is_relieved = was_congested && !process.congested;
+        process.admission.set_congested(process.data.is_congested());
         self.let_work_gather(broker, now.at, pace);
-        if is_relieved {
-            let sockets: Vec<_> = self.streams.sockets_of(broker).map(|(socket, _)| socket).collect();
-            sockets.into_iter().for_each(|socket| self.pass_requests(socket));
-        }
 
         for output in outputs {
             match output {
                 DataOutput::Listen | DataOutput::Serve => {
                     self.process_mut(broker).into_iter().for_each(|it| it.serving = true)
                 }
-                DataOutput::Reply(connection, frame) => self.reply(connection, frame),
+                DataOutput::Reply(connection, frame) => self.reply(broker, connection, frame),
+                DataOutput::Mute(connection, until) => self.mute(broker, connection, until),
                 DataOutput::Welcome(..) | DataOutput::CheckPassword(_) => unreachable!("nobody logs in here"),
-                DataOutput::Close(connection) => self.close(Socket::numbered(connection.0)),
+                DataOutput::Close(connection) => self.dismiss(broker, connection),
                 DataOutput::Dial(to) => self.dial(broker, broker_at(to)),
                 DataOutput::LinkSend(link, frame) => self.write(Socket::numbered(link.0), frame.to_bytes()),
                 DataOutput::Hangup(link) => self.close(Socket::numbered(link.0)),
@@ -161,6 +163,7 @@ impl World {
                 DataOutput::Control(word) => self.tell_control(broker, ControlInput::Data(word)),
             }
         }
+        let deadline = earliest([deadline, self.serve_those_who_wait(broker, now.at)]);
         self.sleep_until(broker, Plane::Data, deadline, had_input);
     }
 

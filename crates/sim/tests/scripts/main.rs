@@ -14,6 +14,7 @@ mod floating;
 mod going_on;
 mod load;
 mod order;
+mod quotas;
 mod refusals;
 mod replicas;
 mod slow_brokers;

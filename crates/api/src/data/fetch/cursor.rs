@@ -73,6 +73,8 @@ pub(super) struct Quota {
     pub min_bytes: usize,
     pub max_bytes: usize,
     pub bytes: usize,
+    /// The client is over its `consumer_byte_rate`, and gets no records at all.
+    pub is_throttled: bool,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -227,7 +229,7 @@ impl Cursor {
                 return Ok(Progress::Waiting);
             }
             let left = quota.max_bytes.saturating_sub(quota.bytes);
-            if left == 0 && quota.bytes > 0 {
+            if left == 0 && quota.bytes > 0 || quota.is_throttled {
                 return Ok(Progress::Crowded);
             }
             let room = left.min(self.max_bytes.saturating_sub(part.bytes));

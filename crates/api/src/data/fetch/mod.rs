@@ -17,7 +17,7 @@ use std::time::Duration;
 
 use rustc_hash::FxHashMap;
 use shoal_base::{Moment, Now, PartitionId, Threshold, earliest, mark, threshold};
-use shoal_metadata::{Delta, Image};
+use shoal_metadata::{Delta, Image, QuotaKey};
 use shoal_replication::{Refusal, Replicas, Waiter};
 use shoal_wire::ErrorCode;
 use shoal_wire::messages::{FetchRequest, FetchResponse};
@@ -82,7 +82,11 @@ impl Handler for FetchRequest {
                 let due = now.at + Duration::from_millis(wait as u64);
                 let max_bytes = MAX_BYTES.get().min(self.max_bytes.max(0) as usize);
                 let incremental = self.session_epoch > 0;
-                let poll = Poll::new(to, incremental, due, self.min_bytes.max(1) as usize, max_bytes);
+                let mut poll = Poll::new(to, incremental, due, self.min_bytes.max(1) as usize, max_bytes);
+                if let Some(throttle) = api.connections.throttle(connection, QuotaKey::ConsumerByteRate) {
+                    let debt = api.connections.throttles.debt(now.at, &throttle);
+                    poll.throttle(now.at, debt, throttle.bytes_a_second());
+                }
                 session.begin(poll, api.pace.between_trickles(now.at));
                 fetches.attempt(now, connection, replicas, &mut api.connections);
             }
@@ -221,7 +225,12 @@ impl Fetches {
         let gathered_before = session.gathered_bytes();
         self.gathered_bytes -= gathered_before;
         let may_hold = MAX_GATHERED_BYTES.saturating_sub(self.gathered_bytes);
-        let Some((to, frame)) = session.attempt(now, may_hold, replicas, &mut self.watch, &mut self.alarms)
+        let charge = |bytes| match connections.throttle(connection, QuotaKey::ConsumerByteRate) {
+            Some(throttle) => connections.throttles.charge(now.at, &throttle, bytes),
+            None => Duration::ZERO,
+        };
+        let Some((to, frame)) =
+            session.attempt(now, may_hold, replicas, &mut self.watch, &mut self.alarms, charge)
         else {
             self.gathered_bytes += session.gathered_bytes();
             return marked_bytes + session.gathered_bytes().saturating_sub(gathered_before);

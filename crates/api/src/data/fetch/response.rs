@@ -1,5 +1,7 @@
 //! A fetch's response, written by hand so that large batches reach the socket without a copy.
 
+use std::time::Duration;
+
 use shoal_base::Frame;
 use shoal_replication::Replicas;
 use shoal_wire::{Header, Writer};
@@ -11,6 +13,7 @@ use crate::data::leadership::Hints;
 /// `parts` has each topic's together.
 pub(super) fn encode(
     header: Header,
+    throttle_time: Duration,
     session: i32,
     parts: &[Part],
     cursors: &Slab<Cursor>,
@@ -20,7 +23,7 @@ pub(super) fn encode(
     let copied: usize = batches.map(|batch| batch.len()).filter(|&size| size < Writer::SHARE_FROM).sum();
     let mut writer = Writer::responding(header, 48 + 64 * parts.len() + copied);
     let mut hints = Hints::new(replicas, header.version >= 16);
-    writer.i32(0); // throttle time
+    writer.i32(throttle_time.as_millis() as i32);
     if header.version >= 7 {
         writer.error(None);
         writer.i32(session);

@@ -24,6 +24,11 @@ const GRACE: Duration = Duration::from_secs(1);
 /// A response smaller than this costs both sides far more as a request than as bytes.
 const TRICKLE_BYTES: usize = 16 << 10;
 
+/// A response holds no more than a client's quota allows in this time, so that its pauses stay short.
+const QUOTA_A_RESPONSE: Duration = Duration::from_millis(250);
+/// A client that is over its quota and asks not to wait is still kept from spinning.
+const SHORTEST_THROTTLE: Duration = Duration::from_millis(100);
+
 /// What a cursor takes in memory, with its entries in the indexes. Its topic's name is counted for each cursor,
 /// since a request can give each a copy of its own.
 pub(super) fn cursor_bytes(name_bytes: usize) -> usize {
@@ -65,8 +70,17 @@ pub(super) struct Poll {
 
 impl Poll {
     pub fn new(to: Responder, incremental: bool, due: Moment, min_bytes: usize, max_bytes: usize) -> Self {
-        let quota = Quota { min_bytes, max_bytes, bytes: 0 };
+        let quota = Quota { min_bytes, max_bytes, bytes: 0, is_throttled: false };
         Self { to, incremental, rests_until: Moment::START, due, alarm: None, quota, urgent: false }
+    }
+
+    /// Makes the fetch wait out its client's debt. One that may not wait so long is answered without records.
+    pub fn throttle(&mut self, now: Moment, debt: Duration, bytes_a_second: u64) {
+        let most = (bytes_a_second as f64 * QUOTA_A_RESPONSE.as_secs_f64()) as usize;
+        self.quota.max_bytes = self.quota.max_bytes.min(most);
+        self.rests_until = (now + debt).min(self.due.max(now + SHORTEST_THROTTLE));
+        self.quota.is_throttled = self.rests_until < now + debt;
+        mark!("api: a fetch waits for its quota", if !debt.is_zero());
     }
 
     fn set_alarm(&mut self, alarm: Option<Moment>, alarms: &mut Alarms) {
@@ -155,7 +169,7 @@ impl Session {
     /// Trickles are sent at least `spacing` apart.
     pub fn begin(&mut self, poll: Poll, spacing: Duration) {
         let rests_until = self.trickled_at.map_or(Moment::START, |at| poll.due.min(at + spacing));
-        self.poll = Some(Poll { rests_until, ..poll });
+        self.poll = Some(Poll { rests_until: rests_until.max(poll.rests_until), ..poll });
     }
 
     /// Whether this is the first news for a waiting fetch since it last looked.
@@ -173,7 +187,7 @@ impl Session {
     }
 
     /// Gathers from the marked cursors, and then either gives the response or sets an alarm. It does not go on
-    /// waiting with more than `may_hold` bytes of records.
+    /// waiting with more than `may_hold` bytes of records. `charge` gives the throttle time for a response's records.
     pub fn attempt(
         &mut self,
         now: Now,
@@ -181,6 +195,7 @@ impl Session {
         replicas: &mut Replicas,
         watch: &mut Watch,
         alarms: &mut Alarms,
+        charge: impl FnOnce(usize) -> Duration,
     ) -> Option<(Responder, Frame)> {
         let poll = self.poll.as_mut()?;
         if now.at < poll.rests_until {
@@ -218,7 +233,7 @@ impl Session {
         poll.set_alarm(alarm, alarms);
         let poll = self.poll.take_if(|poll| poll.alarm.is_none())?;
         self.trickled_at = (!poll.urgent && (1..TRICKLE_BYTES).contains(&poll.quota.bytes)).then_some(now.at);
-        let frame = self.respond(&poll, replicas);
+        let frame = self.respond(&poll, charge(poll.quota.bytes), replicas);
         Some((poll.to, frame))
     }
 
@@ -252,7 +267,7 @@ impl Session {
         }
     }
 
-    fn respond(&mut self, poll: &Poll, replicas: &Replicas) -> Frame {
+    fn respond(&mut self, poll: &Poll, throttle_time: Duration, replicas: &Replicas) -> Frame {
         let mut parts = mem::take(&mut self.parts);
         parts.retain(|part| {
             let cursor = &mut self.cursors[part.cursor];
@@ -267,7 +282,7 @@ impl Session {
         });
         // Some clients keep only the last mention of a topic.
         parts.sort_by_key(|part| &self.cursors[part.cursor].topic);
-        let frame = response::encode(poll.to.header, self.id, &parts, &self.cursors, replicas);
+        let frame = response::encode(poll.to.header, throttle_time, self.id, &parts, &self.cursors, replicas);
         parts.clear();
         parts.shrink_to(16);
         self.parts = parts;

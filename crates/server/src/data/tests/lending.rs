@@ -19,7 +19,8 @@ fn the_rules_for_clients_hold_while_their_connections_are_lent() {
     produce_requests_overlap_and_any_other_goes_in_alone();
     a_client_that_does_not_read_gets_nothing_more_until_it_does();
     a_hang_up_during_a_long_poll_is_noticed();
-    what_was_produced_before_a_hang_up_still_goes_in();
+    what_was_produced_without_acks_before_a_hang_up_still_goes_in();
+    writes_whose_answers_nobody_will_hear_are_dropped();
     producers_take_turns_when_room_is_short_and_others_do_not_wait();
     one_producer_cannot_have_unboundedly_many_requests_unanswered();
     nonsense_closes_the_connection();

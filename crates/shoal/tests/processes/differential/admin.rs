@@ -107,7 +107,6 @@ fn descriptions(probe: &mut Probe) {
             (asked.topic, asked.partitions) = (named("a.b"), vec![0, 9]);
         }),
     );
-    probe.ask("all", DescribeClientQuotasRequest::default());
     probe.ask("an unknown broker", UnregisterBrokerRequest::default().with_broker_id(7.into()));
 }
 

@@ -7,6 +7,7 @@ mod answer;
 mod groups;
 mod kafka;
 mod probe;
+mod quotas;
 mod records;
 #[path = "../../../../api/tests/api/samples.rs"]
 mod samples;
@@ -24,7 +25,7 @@ const DOCUMENT: &str = include_str!("../../../../../docs/compatibility.md");
 
 fn interview(address: String) -> Vec<(String, Answer)> {
     let mut probe = Probe::new(address);
-    for script in [records::script, groups::script, access::script, admin::script] {
+    for script in [records::script, groups::script, access::script, admin::script, quotas::script] {
         script(&mut probe);
     }
     probe.answers

@@ -1,0 +1,134 @@
+//! What those who have a quota owe. Bytes are paid for in time, and the debt stays with the user or the client id,
+//! so connecting again does not cancel it.
+
+use std::num::NonZero;
+use std::sync::Arc;
+use std::time::Duration;
+
+use rustc_hash::FxHashMap;
+use shoal_base::Moment;
+use shoal_metadata::{EntityName, QuotaKey, Quotas};
+use shoal_view::{Debt, Throttling};
+
+/// A client that has been quiet may take this much of its quota at once.
+const BURST: Duration = Duration::from_secs(1);
+/// One huge request under a tiny quota does not shut a client out for longer than this.
+const LONGEST_DEBT: Duration = Duration::from_secs(600);
+/// How many debtors are named in the metrics.
+const DEBTORS_NAMED: usize = 10;
+
+/// The clients that share one quota. `None` stands for all users, or all client ids.
+#[derive(PartialEq, Eq, Hash)]
+struct Sharers {
+    key: QuotaKey,
+    user: Option<String>,
+    client_id: Option<String>,
+    /// Part of the identity, so that a changed quota starts without the debts of the old one.
+    rate: NonZero<u64>,
+}
+
+/// A quota that holds for a client.
+#[derive(Clone)]
+pub(crate) struct Throttle(Arc<Sharers>);
+
+impl Throttle {
+    pub fn bytes_a_second(&self) -> u64 {
+        self.0.rate.get()
+    }
+}
+
+/// What was last looked up for one connection.
+#[derive(Default)]
+pub(crate) struct Limits {
+    version: u64,
+    client_id: Box<[u8]>,
+    throttles: [Option<Throttle>; 2],
+}
+
+impl Limits {
+    pub fn get(&self, key: QuotaKey) -> Option<&Throttle> {
+        self.throttles[key as usize].as_ref()
+    }
+}
+
+#[derive(Default)]
+pub(crate) struct Throttles {
+    quotas: Quotas,
+    /// Grows whenever the quotas may have changed.
+    version: u64,
+    /// The time at which each will have paid for all its bytes, counted from [`Moment::START`] and finer than it.
+    paid_by: FxHashMap<Arc<Sharers>, Duration>,
+    /// When `paid_by` is this long, those who have paid are forgotten.
+    sweep_at: usize,
+    pub counts: Throttling,
+}
+
+impl Throttles {
+    pub fn handle_quotas(&mut self, quotas: &Quotas) {
+        if !self.quotas.is_same_as(quotas) {
+            self.quotas = quotas.clone();
+            self.version += 1;
+        }
+    }
+
+    /// Brings a connection's limits up to date. Without quotas there are none, and this costs one branch.
+    pub fn look_up(&self, limits: &mut Option<Box<Limits>>, user: &str, client_id: &[u8]) {
+        if self.quotas.is_empty() {
+            *limits = None;
+            return;
+        }
+        if limits
+            .as_ref()
+            .is_some_and(|known| known.version == self.version && *known.client_id == *client_id)
+        {
+            return;
+        }
+        let name = String::from_utf8_lossy(client_id);
+        let throttles = QuotaKey::ALL.map(|key| {
+            let (entity, rate) = self.quotas.find(key, user, &name)?;
+            let user = (entity.user != EntityName::Absent).then(|| user.to_owned());
+            let client_id = (entity.client_id != EntityName::Absent).then(|| name.to_string());
+            Some(Throttle(Arc::new(Sharers { key, user, client_id, rate })))
+        });
+        *limits = Some(Box::new(Limits { version: self.version, client_id: client_id.into(), throttles }));
+    }
+
+    /// How long its clients must take nothing more to be within their quota.
+    pub fn debt(&self, now: Moment, Throttle(sharers): &Throttle) -> Duration {
+        self.paid_by.get(sharers).map_or(Duration::ZERO, |&paid_by| debt_at(now, paid_by))
+    }
+
+    /// Returns the debt after these bytes.
+    pub fn charge(&mut self, now: Moment, Throttle(sharers): &Throttle, bytes: usize) -> Duration {
+        let elapsed = now - Moment::START;
+        if self.paid_by.len() >= self.sweep_at {
+            self.paid_by.retain(|_, paid_by| *paid_by > elapsed);
+            self.sweep_at = 2 * self.paid_by.len() + 64;
+        }
+        let price = Duration::from_secs_f64(bytes as f64 / sharers.rate.get() as f64);
+        let paid_by = self.paid_by.entry(sharers.clone()).or_default();
+        *paid_by = (elapsed.max(*paid_by) + price).min(elapsed + LONGEST_DEBT);
+        let debt = debt_at(now, *paid_by);
+        self.counts.throttled[sharers.key as usize] += u64::from(!debt.is_zero());
+        debt
+    }
+
+    pub fn report(&self, now: Moment) -> Throttling {
+        let debts = self.paid_by.iter().map(|(sharers, &paid_by)| (debt_at(now, paid_by), sharers));
+        let mut debts = Vec::from_iter(debts.filter(|(debt, _)| !debt.is_zero()));
+        debts.sort_unstable_by_key(|&(debt, _)| std::cmp::Reverse(debt));
+        let mut debtors = Vec::<Debt>::new();
+        for (debt, sharers) in debts.into_iter().take(DEBTORS_NAMED) {
+            let Sharers { key, user, client_id, .. } = &**sharers;
+            // The debt under an earlier quota may linger beside the present one.
+            if !debtors.iter().any(|it| (&it.key, &it.user, &it.client_id) == (key, user, client_id)) {
+                debtors.push(Debt { key: *key, user: user.clone(), client_id: client_id.clone(), debt });
+            }
+        }
+        Throttling { debtors, ..self.counts.clone() }
+    }
+}
+
+fn debt_at(now: Moment, paid_by: Duration) -> Duration {
+    paid_by.saturating_sub(now - Moment::START + BURST)
+}
