@@ -4,6 +4,7 @@ import json
 import os
 import resource
 import shutil
+import signal
 import socket
 import struct
 import subprocess
@@ -107,9 +108,14 @@ class Rig:
         any(line.startswith("measuring") for line in lines)
         began = self.usage(load)
 
-        def report():
+        def report(before_checking=None):
             any(line.startswith("draining") for line in lines)
             ended = self.usage(load)
+            if before_checking:
+                any(line.startswith("checking") for line in lines)
+                load.send_signal(signal.SIGSTOP)
+                before_checking()
+                load.send_signal(signal.SIGCONT)
             said.extend(load.stderr)
             load.wait()
             if not file.read_text():
