@@ -74,6 +74,10 @@ Time until the broker led nothing, and the longest write, in the scripts. The ty
 A stalled controller cost the partitions that it follows 47 to 64 ms. With a stuttering broker out, every ISR had two live members 280 ms after
 another rack lost power, and 730 ms after if the slow broker's packets were 150 ms late.
 
+Nine real brokers ran two of the yardstick's faults once each, unoptimised, at three tenths of the load, on a busy machine whose p99 was 11 to
+86 ms before the fault. The stuttering broker was found to lag after a wait of 30 ms, had lost its leaders after 3.9 s, and the longest write took 0.42 s.
+For the narrow link those were 30 ms, 3.8 s and 4.6 s. Neither run failed a write or blamed another broker. They say nothing of the settled p99.
+
 ## What went wrong
 
 - **Chance picked culprits.** With 2% loss on every link, some broker is the worst for a few seconds, and one was demoted. Raising the bar by what
