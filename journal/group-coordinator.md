@@ -51,3 +51,9 @@ sweep for expired offsets, each visit all of a partition's groups in one poll; t
 
 Three bugs were planted to see the tests fail: answering a read at once (2 tests failed), serving before the whole log is committed
 (6), and forgetting across a move who holds a partition (2).
+
+## Commits during a load
+
+A coordinator that is still reading its log refused everything, as Kafka's does. In a rack's loss on a busy machine, a librdkafka
+consumer with stock settings was refused so, and its synchronous commit threw. A commit now waits up to a second for the load.
+Other requests are still refused, since we have seen no client mind that.

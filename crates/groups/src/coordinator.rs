@@ -11,6 +11,7 @@ use shoal_metadata::{Delta, Image};
 use shoal_replication::{Replicas, Waiter};
 
 use crate::context::World;
+use crate::early_commits::{EarlyCommit, EarlyCommits};
 use crate::held::Held;
 use crate::limits::{BROKER_BYTES, LONGEST_ID};
 use crate::shard::Shard;
@@ -33,6 +34,7 @@ struct Seat {
     stage: Stage,
     shard: Shard,
     held: Held,
+    early_commits: EarlyCommits,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -76,17 +78,23 @@ impl Coordinator {
         group: &str,
         question: Question,
     ) -> usize {
-        let room = BROKER_BYTES.saturating_sub(self.seats.values().map(|seat| seat.shard.bytes()).sum());
+        let room = self.room();
         let image = replicas.image();
         let seat = home_of(image, group).and_then(|id| self.seats.get_mut(&id.index));
+        self.busy = true;
         let shard = match seat {
             _ if group.len() > LONGEST_ID => Err(Refusal::InvalidGroupId),
+            Some(seat) if seat.is_loading(replicas) => {
+                if !seat.early_commits.keep(now.at, ticket, group, question) {
+                    self.answers.push_back((ticket, Err(Refusal::Loading)));
+                }
+                return 0;
+            }
             Some(seat) => seat.serving(replicas),
             None => Err(Refusal::NotCoordinator),
         };
         let time = replicas.timekeeper().time(now);
         let world = &mut World { now, time, image, topics_version: self.topics_version, rng: &mut self.rng };
-        self.busy = true;
         match shard {
             Ok(shard) => shard.handle(world, room, ticket, group, question),
             Err(refusal) => {
@@ -94,6 +102,10 @@ impl Coordinator {
                 0
             }
         }
+    }
+
+    fn room(&self) -> usize {
+        BROKER_BYTES.saturating_sub(self.seats.values().map(|seat| seat.shard.bytes()).sum())
     }
 
     /// Roughly what the group takes in memory here.
@@ -126,7 +138,8 @@ impl Coordinator {
     pub fn handle_elected(&mut self, image: &Image, id: PartitionId) {
         if image.topic(id.topic).is_some_and(|topic| topic.name == TOPIC) {
             let (stage, shard, held) = (Stage::Loading { next: 0 }, Shard::default(), Held::default());
-            self.seats.insert(id.index, Seat { id, stage, shard, held });
+            self.seats
+                .insert(id.index, Seat { id, stage, shard, held, early_commits: EarlyCommits::default() });
             self.busy = true;
         }
     }
@@ -161,11 +174,19 @@ impl Coordinator {
             return;
         }
         let (image, mut allowance) = (&replicas.image().clone(), LOAD_BYTES.get());
+        let room = self.room();
         let time = replicas.timekeeper().time(now);
         let world = &mut World { now, time, image, topics_version: self.topics_version, rng: &mut self.rng };
         for seat in self.seats.values_mut() {
             seat.load(world, replicas, &mut allowance);
+            while let Some(ticket) = seat.early_commits.take_overdue(now.at) {
+                self.answers.push_back((ticket, Err(Refusal::Loading)));
+            }
             if seat.stage == Stage::Serving {
+                for EarlyCommit { ticket, group, question, .. } in seat.early_commits.take_all() {
+                    mark!("groups: a commit has waited for its coordinator to load");
+                    seat.shard.handle(world, room, ticket, &group, question);
+                }
                 seat.shard.run_timers(world);
                 if seat.write(now, replicas, &mut self.serial).is_err() {
                     seat.start_over(now, replicas, &mut self.answers);
@@ -189,6 +210,11 @@ impl Seat {
     fn serving(&mut self, replicas: &Replicas) -> Result<&mut Shard, Refusal> {
         replicas.leading(self.id).map_err(|_| Refusal::NotCoordinator)?;
         if self.stage == Stage::Serving { Ok(&mut self.shard) } else { Err(Refusal::Loading) }
+    }
+
+    fn is_loading(&self, replicas: &Replicas) -> bool {
+        matches!(self.stage, Stage::Loading { .. } | Stage::Resting { .. })
+            && replicas.leading(self.id).is_ok()
     }
 
     /// Reads on, for as long as the allowance lasts and the log is in memory.
@@ -254,15 +280,17 @@ impl Seat {
     }
 
     fn clear(&mut self, answers: &mut VecDeque<(Ticket, Outcome)>) {
-        let tickets = self.held.tickets().chain(self.shard.unanswered());
+        let early = self.early_commits.take_all().into_iter().map(|commit| commit.ticket);
+        let tickets = self.held.tickets().chain(self.shard.unanswered()).chain(early);
         answers.extend(tickets.map(|ticket| (ticket, Err(Refusal::NotCoordinator))));
         (self.shard, self.held) = Default::default();
     }
 
     fn deadline(&self) -> Option<Moment> {
-        match self.stage {
+        let of_stage = match self.stage {
             Stage::Resting { until } => Some(until),
             _ => self.shard.deadline(),
-        }
+        };
+        earliest([of_stage, self.early_commits.deadline()])
     }
 }

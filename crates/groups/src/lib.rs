@@ -15,6 +15,7 @@ mod classic;
 mod consumer;
 mod context;
 mod coordinator;
+mod early_commits;
 mod group;
 mod held;
 mod limits;

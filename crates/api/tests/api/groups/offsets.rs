@@ -113,6 +113,24 @@ fn a_new_coordinator_shows_nothing_until_its_whole_log_is_committed() {
 }
 
 #[test]
+fn a_commit_waits_a_moment_for_a_new_coordinator_to_load() {
+    for (loading_ms, code, offset) in [(300, 0, 6), (1500, ErrorCode::CoordinatorLoadInProgress.code(), 5)] {
+        let mut cluster = cluster(1);
+        cluster.ask(0, 9, &commit(&[(0, 5)]));
+        cluster.silent = true;
+        move_coordinator(&mut cluster, 1);
+        let writer = cluster.connect(1);
+        cluster.send(writer, 9, &commit(&[(0, 6)]));
+        cluster.wait(loading_ms);
+        cluster.silent = false;
+        cluster.wait(100);
+        let answer = cluster.receive::<OffsetCommitRequest>(writer, 9).unwrap();
+        assert_eq!(answer.topics[0].partitions[0].error_code, code);
+        assert_eq!(committed(&mut cluster, 1), Ok(vec![offset]));
+    }
+}
+
+#[test]
 fn after_a_commit_of_unknown_outcome_every_coordinator_gives_the_same_answer() {
     let mut cluster = cluster(1);
     cluster.ask(0, 9, &commit(&[(0, 5)]));
