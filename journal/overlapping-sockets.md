@@ -56,8 +56,28 @@ With short turns and prefetching as well, on two cores of a faster but shared ma
 | 260,000 | 50, 186 | 8, 19 | 1.25, 1.42 |
 | 320,000 | not run | 14, 41 | 1.58 |
 
+All of it (ee2e366) on another quiet machine, which was faster than the first. Each figure is the p99 in ms of one trial of 4 s, and neither
+side's limit was bracketed on four cores:
+
+| Cores | The crew, 02ccf13 | Now |
+|--:|---|---|
+| 1 | 20 at 60,000 | 29 at 70,000, 48 at 80,000, 89 at 95,000 |
+| 4 | 17 at 120,000 | 15 at 210,000 (31 at 200,000 under a profiler), 24 at 260,000 |
+| 6 | not run | 16 at 210,000, 29 at 260,000 |
+
+In the same sitting, one run each of 12 s, old and then new:
+
+| | p50, ms | p99, ms | CPU a message, µs | Largest broker, MB |
+|---|---|---|---|---|
+| `steady` | 10.6, 10.6 | 15.8, 15.6 | 101, 96 | 85, **101** |
+| `firehose` | 12.2, **18.5** | 25.8, **33.8** | 1.54, **1.96** | 115, **161** |
+
+The host took cores away during the new `firehose` run, but probably does not explain it all: in the first sitting, full batches at 750,000 a second
+also took 0.88 of a core with lending and 0.75 without, at medians of 15.9 and 13.4 ms. Such a load is near the 0.8 of a core at which lending begins, though
+its data thread is half idle. Going by that thread's own time is the likely cure, and has not been tried.
+
 The data thread is still the limit. It appends every message three times, once as a leader and twice as a follower, and in no trial did
-a broker use more than 2.4 cores.
+a broker use more than 2.6 cores.
 
 A light load does not notice either change. In three alternating runs on a shared machine, with the data in memory, 15,000 a second took
 0.23 to 0.25 of a core against 0.22 to 0.25, at the same p99, and a lone producer waited 1.4 to 1.6 ms against 1.5 to 1.6.
