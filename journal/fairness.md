@@ -64,6 +64,15 @@ flood, which is more than 1% of a minute. We chose that over the risk to loads t
 **The fifth row** was worse than no shedding. Light producers shared the short turn with 2,000 that kept connecting again, and we believe that
 they stood behind them. They now go first.
 
+**The code as built** has had only two short trials, of a development build on a busy machine, with two cores a broker:
+
+| Flood | Their p99 alone | Beside it | Without its first 4 s | Normal after |
+|---|--:|--:|--:|--:|
+| One record, 1,000 producers, 200,000 a second | 12.2 ms | 71 ms | 26 ms | 2 s |
+| Full batches, 2,000 producers, 1,000,000 a second | 11.1 ms | 440 ms | 463 ms | 2 s |
+
+So the second kind of flood is not solved. Its producers were also refused 2,500 times for too few replicas, and we have not found why.
+
 ## Quotas
 
 Kafka answers at once, says how long to pause, and stops reading the connection for that long. Java's client pauses, but librdkafka
