@@ -6,8 +6,8 @@
 
 use std::io::{self, BufRead, ErrorKind, Read};
 
-/// Small enough that the worst piece takes some tens of milliseconds.
-const PIECE_BYTES: usize = 16 << 10;
+/// Small enough that the worst piece, which is all empty deflate blocks, takes a few milliseconds.
+const PIECE_BYTES: usize = 1 << 10;
 
 /// The batches of a request share one, so that many small bombs cost no more than a large one.
 #[derive(Clone, Copy)]
@@ -46,8 +46,8 @@ impl BufRead for Timed<'_> {
 
 impl Read for Timed<'_> {
     fn read(&mut self, out: &mut [u8]) -> io::Result<usize> {
-        let count = self.fill_buf()?.read(out)?;
-        self.consume(count);
-        Ok(count)
+        // Who reads like this wants one header or one block, and needs no smaller pieces.
+        self.fill_buf()?;
+        self.rest.read(out)
     }
 }

@@ -12,6 +12,8 @@ use crate::{Allowance, Codec, RecordError, varint};
 pub const MAX_INFLATED_BYTES: usize = 64 << 20;
 
 const READ_AHEAD: usize = 16 << 10;
+/// A few compressed bytes can yield megabytes, so the time is also looked at whenever this many have come out.
+const LONGEST_STEP: usize = 256 << 10;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Record<'a> {
@@ -48,11 +50,20 @@ impl<'a> Records<'a> {
         let left = u32::try_from(header.record_count()).map_err(|_| BatchError::Offsets)?;
         let source = match Codec::of(header)? {
             Codec::None => Source::Plain(body),
+            _ if (allowance.is_overdue)() => return Err(RecordError::TooSlow),
             codec => {
                 let limit = allowance.bytes.min(MAX_INFLATED_BYTES);
                 let packed = Timed { rest: body, is_overdue: allowance.is_overdue };
                 let stream = codec.inflate(packed).map_err(|_| RecordError::Compression)?;
-                Source::Packed(Window { stream, bytes: Vec::new(), consumed: 0, inflated: 0, limit })
+                let is_overdue = allowance.is_overdue;
+                Source::Packed(Window {
+                    stream,
+                    is_overdue,
+                    bytes: Vec::new(),
+                    consumed: 0,
+                    inflated: 0,
+                    limit,
+                })
             }
         };
         Ok(Self { header, left, source })
@@ -104,6 +115,7 @@ fn decode<'a>(header: BatchHeader<'_>, encoded: &'a [u8]) -> Result<Record<'a>, 
 
 struct Window<'a> {
     stream: Box<dyn Read + 'a>,
+    is_overdue: &'a dyn Fn() -> bool,
     bytes: Vec<u8>,
     /// Of `bytes`, by records already returned.
     consumed: usize,
@@ -128,16 +140,23 @@ impl Window<'_> {
     /// The unread bytes: at least `wanted`, unless the stream has ended. Memory grows with what the
     /// stream gives, never with what a length claims.
     fn fill(&mut self, wanted: usize) -> Result<&[u8], RecordError> {
-        if self.bytes.len() - self.consumed < wanted {
+        while self.bytes.len() - self.consumed < wanted {
+            if (self.is_overdue)() {
+                return Err(RecordError::TooSlow);
+            }
             self.bytes.drain(..self.consumed);
             self.consumed = 0;
-            let step = wanted.max(READ_AHEAD).min(self.limit.saturating_sub(self.inflated) + 1);
+            let step =
+                wanted.clamp(READ_AHEAD, LONGEST_STEP).min(self.limit.saturating_sub(self.inflated) + 1);
             let before = self.bytes.len();
             let outcome = self.stream.by_ref().take(step as u64).read_to_end(&mut self.bytes);
             self.inflated += self.bytes.len() - before;
-            outcome.map_err(|_| RecordError::Compression)?;
+            let has_ended = outcome.map_err(|_| RecordError::Compression)? < step;
             if self.inflated > self.limit {
                 return Err(RecordError::TooLarge);
+            }
+            if has_ended {
+                break;
             }
         }
         Ok(&self.bytes[self.consumed..])

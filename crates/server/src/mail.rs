@@ -7,7 +7,7 @@ use shoal_node::{ControlInput, DataInput};
 use shoal_view::Sample;
 
 use crate::Error;
-use crate::data::Connection;
+use crate::data::{Connection, Parsed};
 use crate::net::{Loan, Stream};
 use crate::peer::Channel;
 
@@ -26,6 +26,8 @@ pub type Delivery = Box<dyn FnOnce(Sample) + Send>;
 
 pub enum DataMail {
     Input(DataInput),
+    /// From the pool that parses costly requests.
+    Parsed(Box<Parsed>),
     /// With the address that was dialled, unless it was accepted.
     Link(Box<Channel>, Option<SocketAddr>),
     /// From the lobby.

@@ -26,6 +26,8 @@ use crate::clock;
 pub const SLICE: Duration = Duration::from_millis(50);
 /// What all accounts together get of a turn. Replication and the control thread's checkups wait meanwhile.
 const WHOLE_TURN: Duration = Duration::from_millis(200);
+/// Once all have had this much of a turn, requests that are at all costly to parse go to other threads.
+const LONG_TURN: Duration = Duration::from_millis(10);
 /// How far ahead a user's rests may reach before all its connections wait.
 const CREDIT: Duration = Duration::from_secs(1);
 /// How old the last reading of the CPU clock may be when a turn begins.
@@ -132,6 +134,10 @@ impl Accounts {
     /// Leaves all accounts together at most this much more of the present turn.
     pub fn shorten_turn(&mut self, left: Duration) {
         self.spent = self.spent.max(WHOLE_TURN.saturating_sub(left));
+    }
+
+    pub fn is_turn_long(&self) -> bool {
+        self.spent > LONG_TURN
     }
 
     pub fn spend(&mut self, AccountId(key): AccountId, time: Duration) {

@@ -14,6 +14,7 @@ use shoal_base::{Frame, Moment};
 use shoal_node::{AccountId, Admission, ConnectionId, Request};
 
 use super::connection::Connection;
+use super::parser::Parser;
 use crate::clock;
 use crate::net::{Lend, Readiness, Scratch, Slot, Stream, Task};
 
@@ -24,7 +25,7 @@ const MAX_PRODUCING_BYTES: usize = 16 << 20;
 /// Why a client has no further request for now.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Pause {
-    /// Until its socket has news, it is sent a reply, or it is back from a socket thread.
+    /// Until its socket has news, it is sent a reply, or another thread is done with it or its request.
     Event,
     /// Until the next turn: it has had its one read, or its time.
     Turn,
@@ -44,6 +45,7 @@ pub struct Client {
     /// What the connection held, and had yet to write, when it was last lent.
     lent_bytes: usize,
     lent_unwritten_bytes: usize,
+    pub parser: Parser,
     pub address: SocketAddr,
     /// It has yet to log in, and may ask nothing else.
     pub stranger: bool,
@@ -64,6 +66,7 @@ impl Client {
             connection: Slot::new(Connection::new(stream)),
             lent_bytes: 0,
             lent_unwritten_bytes: 0,
+            parser: Parser::default(),
             address,
             stranger,
             producing: VecDeque::new(),
@@ -82,7 +85,8 @@ impl Client {
     /// one depends on its answer.
     pub fn task(&self, id: u64, lend: Lend, may_read: bool) -> Option<Task> {
         let connection = self.connection.get()?;
-        let to_read = connection.bytes_to_read().filter(|_| may_read && !self.stranger);
+        let to_read =
+            connection.bytes_to_read().filter(|_| may_read && !self.stranger && self.parser.is_at_ease());
         lend.task(id, to_read, connection.framed.bytes_to_write())
     }
 
@@ -133,8 +137,8 @@ impl Client {
             if self.stranger && self.alone.is_some() {
                 return Ok(Pause::Event);
             }
-            let Some(request) = connection.next_request(self.stranger)? else {
-                if !connection.framed.stream.is_readable() {
+            let Some(request) = connection.next_request(self.stranger, &mut self.parser)? else {
+                if !connection.framed.stream.is_readable() || self.parser.is_waiting() {
                     return Ok(Pause::Event);
                 } else if has_read {
                     return Ok(Pause::Turn);
@@ -203,14 +207,19 @@ impl Client {
             _ if connection.framed.stream.is_broken() => true,
             Some(request) => !self.holds_back(request),
             None if self.stranger && self.alone.is_some() => false,
-            None => connection.has_request() || connection.framed.stream.is_readable(),
+            None if self.parser.is_waiting() => false,
+            None => {
+                self.parser.has_request()
+                    || connection.has_request()
+                    || connection.framed.stream.is_readable()
+            }
         }
     }
 
     /// The memory that only the client can set free, by sending, reading or ceasing to wait.
     pub fn held_bytes(&self) -> usize {
         let in_connection = self.connection.get().map_or(self.lent_bytes, Connection::held_bytes);
-        in_connection + self.connection.unsent_bytes() + self.alone.unwrap_or(0)
+        in_connection + self.connection.unsent_bytes() + self.alone.unwrap_or(0) + self.parser.held_bytes()
     }
 
     fn unwritten_bytes(&self) -> usize {

@@ -15,6 +15,7 @@ use shoal_node::{AccountId, Admission, ConnectionId, DataInput, Origin, Shedding
 use super::accounts::{Accounts, Holder};
 use super::client::{Client, Gate, Pause};
 use super::connection::Connection;
+use super::parse_pool::{Job, ParseLine, Parsed};
 use crate::clock;
 use crate::complaint::Complaint;
 use crate::events::Source;
@@ -113,6 +114,7 @@ pub struct Clients {
     /// Whether anyone was passed over in the last turn.
     has_line: bool,
     newest_first: bool,
+    parse_line: ParseLine,
     accounts: Accounts,
     totals: Totals,
     crowding: Complaint,
@@ -132,6 +134,7 @@ impl Clients {
             resting: BTreeSet::new(),
             has_line: false,
             newest_first: false,
+            parse_line: ParseLine::default(),
             accounts: Accounts::default(),
             totals: Totals::default(),
             crowding: Complaint::default(),
@@ -289,6 +292,18 @@ impl Clients {
         }
     }
 
+    /// A request that was too costly to parse here, for a thread that is free.
+    pub fn next_to_parse(&mut self) -> Option<Job> {
+        self.parse_line.next()
+    }
+
+    pub fn handle_parsed(&mut self, now: Moment, parsed: Parsed) {
+        self.parse_line.charge(now, &parsed);
+        if let Some((client, totals)) = self.activate(parsed.client) {
+            totals.track(client, |client| client.parser.take_back(parsed.request, parsed.took));
+        }
+    }
+
     pub fn flush(&mut self, now: Moment) {
         self.active.retain(|id| {
             let Some(seat) = self.seats.get_mut(id) else { return false };
@@ -299,6 +314,7 @@ impl Clients {
     }
 
     pub fn close(&mut self, ConnectionId(id): ConnectionId) {
+        self.parse_line.leave(id);
         if let Some(seat) = self.seats.remove(&id) {
             let Seat { mut client, account, rests_until, .. } = *seat;
             self.resting.remove(&(rests_until, id));
@@ -355,6 +371,7 @@ impl Clients {
             self.has_line = true;
             return;
         }
+        seat.client.parser.is_hurried = self.accounts.is_turn_long();
         let began = clock::moment();
         let take = |request| handle(DataInput::ClientRequest(ConnectionId(id), request));
         let gate = Gate { admission: &mut self.admission, id: ConnectionId(id), account: seat.account };
@@ -362,6 +379,9 @@ impl Clients {
             .totals
             .track(&mut seat.client, |client| client.serve(now, scratch, gate, began + time_left, take));
         let ended = clock::moment();
+        if let Some(frame) = seat.client.parser.hand_over() {
+            self.parse_line.join(id, self.accounts.holder(seat.account).expect("it has an account"), frame);
+        }
 
         self.accounts.spend(seat.account, ended - began);
         let took = (ended - began) + seat.client.take_time_ahead();

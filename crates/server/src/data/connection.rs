@@ -1,8 +1,7 @@
 //! The part of a client that a socket thread can work on: its socket, its buffers, and the parsing of its requests.
 
-use std::cell::Cell;
 use std::collections::VecDeque;
-use std::io::{self, ErrorKind};
+use std::io;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -10,6 +9,7 @@ use shoal_base::{Frame, Moment};
 use shoal_node::Request;
 
 use super::accounts::SLICE;
+use super::parser::{ALLOWANCE, Parser, malformed, try_for};
 use crate::clock;
 use crate::net::{Framed, Lendable, Readiness, Scratch, Stream};
 
@@ -17,19 +17,15 @@ use crate::net::{Framed, Lendable, Readiness, Scratch, Stream};
 const MAX_REQUEST_BYTES: usize = 100 << 20;
 /// Ample for a name and a password.
 const MAX_STRANGERS_REQUEST_BYTES: usize = 8 << 10;
-/// The CPU time in which one request's batches must decompress. Honest ones reach their limit in bytes first.
-const TIME_TO_DECOMPRESS: Duration = Duration::from_millis(500);
 /// More than a producer keeps in flight.
 const MAX_REQUESTS_AHEAD: usize = 16;
-/// Decoding cannot be interrupted, so a longer frame is left for the data thread, which charges for it.
-const MAX_BYTES_AHEAD: usize = 2 << 20;
 
 pub struct Connection {
     pub framed: Framed,
     /// Requests that are parsed and have not gone in, oldest first. Nothing follows an error.
     parsed: VecDeque<io::Result<Request>>,
     parsed_memory: usize,
-    /// A frame that was too costly to parse ahead. It comes after `parsed`.
+    /// A frame that was too costly to parse ahead, and is bound for the pool. It comes after `parsed`.
     left_over: Option<Bytes>,
     /// How much the last read brought, which is the best guess for the next.
     last_read: usize,
@@ -67,19 +63,25 @@ impl Connection {
         self.parsed.front()?.as_ref().ok()
     }
 
-    pub fn next_request(&mut self, is_stranger: bool) -> io::Result<Option<Request>> {
+    pub fn next_request(&mut self, is_stranger: bool, parser: &mut Parser) -> io::Result<Option<Request>> {
         if let Some(request) = self.parsed.pop_front().transpose()? {
             self.parsed_memory -= request.memory();
             return Ok(Some(request));
         }
+        if parser.is_waiting() || parser.has_request() {
+            return parser.take_request();
+        }
+        if let Some(frame) = self.left_over.take() {
+            parser.give_up(frame);
+            return Ok(None);
+        }
         let max_bytes = if is_stranger { MAX_STRANGERS_REQUEST_BYTES } else { MAX_REQUEST_BYTES };
-        let Some(frame) = self.next_frame(max_bytes)? else { return Ok(None) };
-        let request = if is_stranger {
-            Request::parse_login(frame)
+        let Some(frame) = self.framed.next_frame(max_bytes)? else { return Ok(None) };
+        if is_stranger {
+            Request::parse_login(frame).map(Some).map_err(malformed)
         } else {
-            Request::parse_until(frame, &clock::cpu_limit(TIME_TO_DECOMPRESS))
-        };
-        request.map(Some).map_err(malformed)
+            parser.parse(frame)
+        }
     }
 
     /// Undoes `next_request`.
@@ -98,37 +100,20 @@ impl Connection {
         self.parsed_memory + unparsed + self.framed.unwritten_bytes()
     }
 
-    fn next_frame(&mut self, max_bytes: usize) -> io::Result<Option<Bytes>> {
-        match self.left_over.take() {
-            Some(frame) => Ok(Some(frame)),
-            None => self.framed.next_frame(max_bytes),
-        }
-    }
-
-    /// Parses no further than `until`, and leaves the rest, so that it refuses nothing for lack of time.
+    /// Begins on no request after `until`, and stops at one that is too costly.
     fn parse_ahead(&mut self, until: Moment) -> io::Result<()> {
-        let was_overdue = Cell::new(false);
-        let is_overdue = || {
-            was_overdue.set(clock::moment() >= until);
-            was_overdue.get()
-        };
         let mut at = clock::moment();
         while self.parsed.len() < MAX_REQUESTS_AHEAD
             && at < until
-            && let Some(frame) = self.next_frame(MAX_REQUEST_BYTES)?
+            && let Some(frame) = self.framed.next_frame(MAX_REQUEST_BYTES)?
         {
-            if frame.len() > MAX_BYTES_AHEAD {
-                self.left_over = Some(frame);
-                break;
-            }
-            let request = Request::parse_until(frame.clone(), &is_overdue);
+            let request = try_for(ALLOWANCE, &frame);
             let began = std::mem::replace(&mut at, clock::moment());
             self.time_ahead += at - began;
-            if was_overdue.get() {
+            let Some(request) = request.transpose().map_err(malformed)? else {
                 self.left_over = Some(frame);
                 break;
-            }
-            let request = request.map_err(malformed)?;
+            };
             self.parsed_memory += request.memory();
             self.parsed.push_back(Ok(request));
         }
@@ -159,8 +144,4 @@ impl Lendable for Connection {
             self.parsed.push_back(Err(error));
         }
     }
-}
-
-fn malformed(why: shoal_node::Malformed) -> io::Error {
-    io::Error::new(ErrorKind::InvalidData, why)
 }

@@ -10,6 +10,8 @@ mod client;
 mod clients;
 mod connection;
 mod disk;
+mod parse_pool;
+mod parser;
 mod ready;
 mod socket_threads;
 #[cfg(test)]
@@ -26,6 +28,8 @@ use self::clients::Clients;
 pub use self::clients::Limits;
 pub use self::connection::Connection;
 use self::disk::DiskLanes;
+use self::parse_pool::ParseThreads;
+pub use self::parse_pool::Parsed;
 use self::ready::{CLIENTS_A_TURN, ReadyClients};
 use self::socket_threads::SocketThreads;
 use crate::certificates::Certificates;
@@ -41,6 +45,7 @@ pub struct DataLoop {
     plane: DataPlane,
     reactor: Reactor<DataMail>,
     control: Mailbox<ControlMail>,
+    parsers: ParseThreads,
     disk: DiskLanes,
     passwords: Workers,
     /// The client port is one of these two: it refuses connections until the broker can answer them.
@@ -70,6 +75,7 @@ impl DataLoop {
     ) -> Self {
         Self {
             plane,
+            parsers: ParseThreads::new(reactor.mailbox()),
             disk: DiskLanes::new(disk, reactor.mailbox()),
             passwords: Workers::new("passwords", 1),
             socket_threads: SocketThreads::new(reactor.mailbox()),
@@ -148,6 +154,10 @@ impl DataLoop {
     fn open(&mut self, mail: DataMail, inputs: &mut Vec<DataInput>) {
         match mail {
             DataMail::Input(input) => inputs.push(input),
+            DataMail::Parsed(parsed) => {
+                self.parsers.note_done();
+                self.clients.handle_parsed(clock::moment(), *parsed);
+            }
             DataMail::Link(channel, dialed) => match self.links.add(self.reactor.registry(), *channel) {
                 Ok(id) => inputs.push(DataInput::LinkUp { link: LinkId(id), dialed }),
                 Err(_) => inputs.extend(dialed.map(DataInput::DialFailed)),
@@ -198,6 +208,7 @@ impl DataLoop {
     fn serve_clients(&mut self, now: Now) {
         let mut handle = |input| self.plane.handle(now, input);
         self.clients.read(now.at, &mut self.scratch, &mut handle);
+        self.parsers.start(|| self.clients.next_to_parse());
         for (stream, from) in self.listeners.iter_mut().flat_map(|listener| listener.accept(now.at)) {
             self.clients
                 .admit(now.at, self.reactor.registry(), stream, from)

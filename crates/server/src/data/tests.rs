@@ -100,6 +100,9 @@ impl Broker {
             }
             inputs.push(input);
         });
+        while let Some(job) = self.clients.next_to_parse() {
+            self.clients.handle_parsed(now, job.run());
+        }
         for (stream, from) in self.listener.accept(now) {
             inputs.extend(self.clients.admit(now, self.reactor.registry(), stream, from));
         }
@@ -296,6 +299,19 @@ fn one_producer_cannot_have_unboundedly_many_requests_unanswered() {
         }
     }
     writer.join().unwrap().unwrap();
+}
+
+#[test]
+fn a_request_that_goes_to_the_pool_keeps_its_place() {
+    let padding = vec![0; 3 << 20];
+    let costly = [&length_prefix(PRODUCE.len() - 4 + padding.len())[..], &PRODUCE[4..], &padding].concat();
+    let mut broker = Broker::new();
+    let (mut socket, id) = broker.connect(&[]);
+    let sender = thread::spawn(move || socket.write_all(&[PRODUCE, &costly, ASK].concat()).map(|()| socket));
+    broker.expect(&[Seen::Produce(id); 2]);
+    let _socket = sender.join().unwrap().unwrap();
+    (0..2).for_each(|_| broker.reply(id, ""));
+    broker.expect(&[Seen::Ask(id)]);
 }
 
 #[test]

@@ -4,7 +4,7 @@
 //! on how busy the machine is.
 
 use std::io::{self, Read, Write};
-use std::net::TcpStream;
+use std::net::{SocketAddr, TcpStream};
 use std::time::Duration;
 
 use bytes::{Bytes, BytesMut};
@@ -14,6 +14,7 @@ use kafka_protocol::messages::metadata_request::MetadataRequestTopic;
 use kafka_protocol::messages::produce_request::{PartitionProduceData, TopicProduceData};
 use kafka_protocol::messages::*;
 use kafka_protocol::protocol::{Encodable, Request};
+use rustix::net::{AddressFamily, SocketType};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use shoal_base::crc32c;
 use shoal_records::Codec;
@@ -98,6 +99,36 @@ fn writer_overtakes_bombs(connections: usize, bombs_each: usize) {
     assert!(answered < connections * bombs_each / 2, "{answered} bombs came first");
 }
 
+/// Each address has an account of its own, so limits on accounts alone would let them fill every turn together.
+#[test]
+fn bombs_from_many_addresses_do_not_hold_up_a_cluster() {
+    const BOMBS_EACH: usize = 20;
+    let mut cluster = Cluster::of(3);
+    cluster.create_topic("trips", 1);
+    write_a_record(&cluster);
+    let bombs = produce_frame(bomb(), "none").repeat(BOMBS_EACH);
+    let pairs = (0..3).flat_map(|broker| (1..=12).map(move |host| (broker, [127, 0, 13, host])));
+    let connect = |(broker, source)| connect_from(source, cluster.layout().address(broker));
+    let mut attackers = Vec::from_iter(pairs.map(connect));
+
+    let data_thread_before = data_thread_cpu(&cluster);
+    let all_threads = cpu_of(&cluster, || {
+        attackers.iter_mut().for_each(|socket| socket.write_all(&bombs).unwrap());
+        let answer_bytes = read_answer(&mut attackers[0]).unwrap();
+        // The large batch needs the same threads as the bombs.
+        assert_eq!(produce(&cluster, batch(Codec::Zstd, 2000, 10_000)), None);
+        (0..10).for_each(|_| write_a_record(&cluster));
+        let unread_bytes =
+            attackers.iter().map(|socket| rustix::io::ioctl_fionread(socket).unwrap() as usize);
+        let answered = 1 + unread_bytes.sum::<usize>() / answer_bytes;
+        assert!(answered < attackers.len() * BOMBS_EACH / 2, "{answered} bombs came first");
+        // No attacker is starved either.
+        attackers.iter_mut().for_each(|socket| _ = read_answer(socket).unwrap());
+    });
+    let data_thread = data_thread_cpu(&cluster) - data_thread_before;
+    assert!(data_thread < all_threads / 4, "the data thread took {data_thread:?} of {all_threads:?}");
+}
+
 #[test]
 fn a_batch_that_takes_long_to_yield_nothing_is_given_up_on() {
     let cluster = lone_broker();
@@ -156,14 +187,33 @@ fn write_a_record(cluster: &Cluster) {
 
 /// The CPU time that the first broker uses meanwhile.
 fn cpu_of(cluster: &Cluster, work: impl FnOnce()) -> Duration {
-    let ticks = || {
-        let stat = std::fs::read_to_string(format!("/proc/{}/stat", cluster.process(0).id())).unwrap();
-        let user_and_system = stat.rsplit_once(") ").unwrap().1.split(' ').skip(11).take(2);
-        user_and_system.map(|ticks| ticks.parse::<u64>().unwrap()).sum::<u64>()
-    };
-    let before = ticks();
+    let used =
+        || cpu_in(&std::fs::read_to_string(format!("/proc/{}/stat", cluster.process(0).id())).unwrap());
+    let before = used();
     work();
-    Duration::from_millis(10 * (ticks() - before))
+    used() - before
+}
+
+/// The CPU time that the first broker's data thread has used so far.
+fn data_thread_cpu(cluster: &Cluster) -> Duration {
+    let threads = std::fs::read_dir(format!("/proc/{}/task", cluster.process(0).id())).unwrap();
+    let mut stats =
+        threads.filter_map(|thread| std::fs::read_to_string(thread.ok()?.path().join("stat")).ok());
+    cpu_in(&stats.find(|stat| stat.contains("(data)")).unwrap())
+}
+
+fn cpu_in(stat: &str) -> Duration {
+    let user_and_system = stat.rsplit_once(") ").unwrap().1.split(' ').skip(11).take(2);
+    Duration::from_millis(10 * user_and_system.map(|ticks| ticks.parse::<u64>().unwrap()).sum::<u64>())
+}
+
+fn connect_from(source: [u8; 4], broker: SocketAddr) -> TcpStream {
+    let socket = rustix::net::socket(AddressFamily::INET, SocketType::STREAM, None).unwrap();
+    rustix::net::bind(&socket, &SocketAddr::from((source, 0))).unwrap();
+    rustix::net::connect(&socket, &broker).unwrap();
+    let socket = TcpStream::from(socket);
+    socket.set_read_timeout(Some(PATIENCE)).unwrap();
+    socket
 }
 
 fn frame<R: Request>(request: &R, version: i16) -> Vec<u8> {

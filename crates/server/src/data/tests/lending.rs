@@ -23,6 +23,7 @@ fn the_rules_for_clients_hold_while_their_connections_are_lent() {
     writes_whose_answers_nobody_will_hear_are_dropped();
     producers_take_turns_when_room_is_short_and_others_do_not_wait();
     one_producer_cannot_have_unboundedly_many_requests_unanswered();
+    a_request_that_goes_to_the_pool_keeps_its_place();
     nonsense_closes_the_connection();
     when_memory_runs_short_the_hoarder_goes();
     when_memory_runs_short_a_user_cannot_hide_behind_many_connections();
