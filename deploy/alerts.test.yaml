@@ -111,6 +111,18 @@ tests:
         exp_alerts:
           - exp_labels: { job: shoal, instance: a, severity: warning }
             exp_annotations: { summary: "a cannot take every write, and holds its heaviest producers back." }
+  - name: a single refusal after an eviction is told, and then forgotten
+    interval: 1m
+    input_series:
+      - { series: 'shoal_refused_after_eviction_total{job="shoal",instance="a"}', values: 0x3 1x10 }
+    alert_rule_test:
+      - { eval_time: 3m, alertname: ShoalProducersRefused }
+      - eval_time: 5m
+        alertname: ShoalProducersRefused
+        exp_alerts:
+          - exp_labels: { job: shoal, instance: a, severity: warning }
+            exp_annotations: { summary: "a has refused writes after evicting producers, whose senders cannot know whether they were stored." }
+      - { eval_time: 12m, alertname: ShoalProducersRefused }
 
   - name: a clock that is behind is named, and one that is nearly right is not
     interval: 1m

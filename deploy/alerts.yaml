@@ -107,6 +107,11 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: "{{ $labels.instance }} cannot take every write, and holds its heaviest producers back."
+      - alert: ShoalProducersRefused
+        expr: increase(shoal_refused_after_eviction_total[5m]) > 0
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} has refused writes after evicting producers, whose senders cannot know whether they were stored."
 
       - alert: ShoalSlowWrites
         expr: histogram_quantile(0.99, sum by (job, instance, le) (rate(shoal_write_wait_seconds_bucket[5m]))) > 0.5

@@ -182,6 +182,7 @@ impl Api {
             connections: self.connections.len(),
             producer_state_bytes: producers.bytes,
             evicted_producers: producers.evictions,
+            refused_after_eviction: self.produces.refused_after_eviction,
             modes,
             shedding: Default::default(),
             throttling: self.connections.throttles.report(now.at),

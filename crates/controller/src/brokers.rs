@@ -94,6 +94,17 @@ pub fn echo(draft: &mut Draft, broker: BrokerId, number: u64) {
     }
 }
 
+pub fn note_refusals(draft: &mut Draft, broker: BrokerId, is_refusing: bool) {
+    if draft.image().broker(broker).is_some_and(|it| it.refuses_evicted != is_refusing) {
+        draft.push(Record::RefusalsReported(broker, is_refusing));
+        if is_refusing {
+            draft.note_trouble(format!("broker {broker} refuses some writes after evicting producers"));
+        } else {
+            draft.note(format!("broker {broker} no longer refuses writes after evicting producers"));
+        }
+    }
+}
+
 fn judge(image: &Image, from: Sender, request: &Request) -> Option<(Change, Record)> {
     if let Request::Register { registration, replaces } = request {
         return (registration.id == from.id).then(|| register(image, registration, *replaces))?;

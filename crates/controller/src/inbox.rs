@@ -60,7 +60,7 @@ impl Inbox {
     pub fn is_ripe(&mut self, now: Moment, image: &Image) -> bool {
         let is_routine = |(_, request): &&(Sender, Request)| match request {
             Request::ChangeInSync(proposals) => proposals.iter().all(|it| in_sync::is_routine(image, it)),
-            Request::ReportClock(_) => true,
+            Request::ReportClock(_) | Request::ReportRefusals { .. } => true,
             _ => false,
         };
         self.routine += self.requests[self.routine..].iter().take_while(is_routine).count();
@@ -118,6 +118,7 @@ impl Inbox {
             Request::Register { .. }
             | Request::Claim(_)
             | Request::ReportHook { .. }
+            | Request::ReportRefusals { .. }
             | Request::Return
             | Request::DiskFull
             | Request::HandOver

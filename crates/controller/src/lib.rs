@@ -158,6 +158,9 @@ impl Controller {
                 Request::ReportDamage(damaged) => in_sync::distrust(&mut draft, from.id, &damaged),
                 Request::Echo(number) => brokers::echo(&mut draft, from.id, number),
                 Request::ReportSetAside(files) => losses::hear_set_aside(&mut draft, from.id, files),
+                Request::ReportRefusals { is_refusing } => {
+                    brokers::note_refusals(&mut draft, from.id, is_refusing)
+                }
                 Request::ReportClock(_)
                 | Request::Register { .. }
                 | Request::Claim(_)

@@ -93,6 +93,7 @@ fn broker(page: &mut Page, sample: &Sample, status: &Status) {
     page.gauge("shoal_client_connections", "Open connections from clients.", sample.load.connections);
     page.gauge("shoal_producer_state_bytes", "Its memory for recognising producers' retries.", sample.load.producer_state_bytes);
     page.counter("shoal_evicted_producers_total", "Producers that a partition forgot early, for lack of that memory.", sample.load.evicted_producers);
+    page.counter("shoal_refused_after_eviction_total", "Batches refused because they may have been retries of those.", sample.load.refused_after_eviction);
 }
 
 #[rustfmt::skip]

@@ -106,6 +106,8 @@ pub struct Broker {
     pub hook_fails: bool,
     /// The evidence that it answers later than its peers, for as long as it does.
     pub lagging: Option<Lag>,
+    /// It has lately refused a batch that may have been the retry of a producer that it had evicted.
+    pub refuses_evicted: bool,
 }
 
 impl Broker {

@@ -180,6 +180,7 @@ impl Image {
                     clock,
                     hook_fails: false,
                     lagging: None,
+                    refuses_evicted: false,
                 };
                 self.brokers.insert(id, Arc::new(broker));
                 delta.brokers.push(id);
@@ -199,6 +200,7 @@ impl Image {
             Record::Echoed(id, echo) => self.edit_broker(id, |broker| broker.echo = echo),
             Record::ClockCompared(id, clock) => self.edit_broker(id, |broker| broker.clock = clock),
             Record::HookReported(id, fails) => self.edit_broker(id, |broker| broker.hook_fails = fails),
+            Record::RefusalsReported(id, refuses) => self.edit_broker(id, |it| it.refuses_evicted = refuses),
             Record::FloatingIpChanged(ip, Some(address)) => _ = self.floating_ips.insert(ip, *address),
             Record::FloatingIpChanged(ip, None) => _ = self.floating_ips.remove(&ip),
             Record::BrokerRemoved(id) => {

@@ -60,4 +60,6 @@ pub enum Record {
     /// `None` once the broker answers as promptly as its peers again.
     LagChanged(BrokerId, Option<Lag>),
     QuotasChanged(Box<QuotaEntity>, Rates),
+    /// Whether the broker refuses batches because it has evicted producers.
+    RefusalsReported(BrokerId, bool),
 }

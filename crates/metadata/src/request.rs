@@ -46,6 +46,10 @@ pub enum Request {
     ReportHook {
         is_failing: bool,
     },
+    /// Whether the sender has lately refused a batch because it had evicted producers.
+    ReportRefusals {
+        is_refusing: bool,
+    },
 }
 
 impl Request {

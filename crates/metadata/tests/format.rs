@@ -86,6 +86,7 @@ fn one_of_each_kind() -> Vec<Record> {
             QuotaEntity { user: EntityName::Named("ann".into()), client_id: EntityName::Default }.into(),
             [NonZero::new(20), None],
         ),
+        Record::RefusalsReported(broker, true),
     ]
 }
 

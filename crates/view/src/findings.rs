@@ -211,6 +211,13 @@ pub fn list(from: Viewpoint<'_>, partitions: Counts, brokers: &[BrokerStatus]) -
             "The broker's log has the reason. Meanwhile others are preferred as heirs, and a restart may keep it out of service.",
         );
     }
+    let refuses = |id| from.image.broker(BrokerId(id)).is_some_and(|it| it.refuses_evicted && it.is_live());
+    if let Some(who) = subject(brokers, |broker| refuses(broker.id)) {
+        found(
+            format!("{who} refusing some writes after evicting producers"),
+            "Their senders cannot know whether they were stored. Look for a client that makes many producers, or raise producer.state.max.bytes.",
+        );
+    }
     if let Some(what) = wrong_clocks(brokers) {
         found(what, "Set it right. Meanwhile retention and timestamps go by the other brokers' clocks.");
     }

@@ -44,6 +44,8 @@ pub struct Load {
     pub connections: usize,
     pub producer_state_bytes: u64,
     pub evicted_producers: u64,
+    /// Batches that were refused because they may have been an evicted producer's retries.
+    pub refused_after_eviction: u64,
     pub modes: Modes,
     pub shedding: Shedding,
     pub throttling: Throttling,

@@ -186,6 +186,7 @@ impl Entry {
 pub(crate) struct Produces {
     /// A waiter is a key of this and a position in that request's entries.
     waiting: Slab<Waiting>,
+    pub refused_after_eviction: u64,
 }
 
 struct Waiting {
@@ -204,6 +205,7 @@ impl Api {
         replicas: &Replicas,
     ) {
         let (key, position) = (waiter as usize / MAX_ENTRIES, waiter as usize % MAX_ENTRIES);
+        self.produces.refused_after_eviction += u64::from(matches!(outcome, Err(Refusal::EvictedProducer)));
         let waiting = &mut self.produces.waiting[key];
         let stage = &mut waiting.request.entries[position].stage;
         let Stage::Appended { broker_time, records, bytes } = *stage else {

@@ -10,6 +10,7 @@ mod errands;
 mod inputs;
 mod life;
 mod office;
+mod refusals;
 mod tickles;
 mod vitals;
 
@@ -75,6 +76,7 @@ pub struct ControlPlane {
     addresses: Addresses,
     tickles: Tickles,
     vitals: Vitals,
+    refusals: refusals::Refusals,
     errands: Errands,
     detour: Detour,
     clock: Clock,
@@ -105,6 +107,7 @@ impl ControlPlane {
             addresses: Addresses::new(&registration, config.leases_addresses),
             tickles: Tickles::new(me, config.client_port),
             life: Life::new(registration),
+            refusals: refusals::Refusals::default(),
             vitals: Vitals::default(),
             errands: Errands::default(),
             detour: Detour::default(),
@@ -164,6 +167,7 @@ impl ControlPlane {
         }
         if is_checkup_due {
             self.begin_checkup(now.at);
+            self.report_refusals(now);
             self.leave_client_list(now.at);
         }
         let stall = self.stall(now.at);
