@@ -86,7 +86,11 @@ We read every stored structure and every message between brokers for the same fa
 
 Seeds flood a cluster whose budget holds a few producers, so that steady ones are evicted too, in the middle of other faults.
 `evicted-producer-is-taken-for-new` failed the sixth seed. A script catches `eviction-takes-steady-producers-first`, and a test of the
-store `compaction-drops-evicted-batches`. A rebuild with more state than a frame may hold takes minutes and gigabytes, so that was run only by hand.
+store `compaction-drops-evicted-batches`. A rebuild with more state than a real frame may hold takes minutes and gigabytes, so that was run only by hand.
+A script does it with frames of 2 KB, and catches `a-turn-is-one-frame`.
+
+A refusal is counted, and the broker puts on record in the metadata that it has made one in the last five minutes, so that any broker's status
+names it. It does not end Healthy, because any writer can provoke one, and could then hold up every rolling restart.
 
 ## Limits
 

@@ -38,6 +38,7 @@ fn draw_setup(seed: u64) -> Setup {
         _ => dice.between(7, 12) as usize,
     };
     Setup {
+        largest_frame: shoal_node::LARGEST_FRAME,
         seed: dice.seed(),
         brokers,
         racks: dice.pick(&[1, 2, 3, 3, 3, 3, 3, 4]),

@@ -53,6 +53,8 @@ pub struct Setup {
     pub lowered: Lowered,
     /// Whether the brokers have floating addresses, and how they move them.
     pub floating: Option<Floating>,
+    /// A link that is given a longer frame is closed, as a real broker's would be by the receiver.
+    pub largest_frame: usize,
 }
 
 impl Setup {
@@ -67,6 +69,7 @@ impl Setup {
             storage: Limits::tiny(),
             lowered: Lowered::new(),
             floating: None,
+            largest_frame: shoal_node::LARGEST_FRAME,
         }
     }
 }

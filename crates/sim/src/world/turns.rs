@@ -157,6 +157,10 @@ impl World {
                 DataOutput::Welcome(..) | DataOutput::CheckPassword(_) => unreachable!("nobody logs in here"),
                 DataOutput::Close(connection) => self.dismiss(broker, connection),
                 DataOutput::Dial(to) => self.dial(broker, broker_at(to)),
+                DataOutput::LinkSend(link, frame) if frame.len() > self.setup.largest_frame => {
+                    self.close(Socket::numbered(link.0));
+                    self.tell_data(broker, DataInput::LinkDown(link));
+                }
                 DataOutput::LinkSend(link, frame) => self.write(Socket::numbered(link.0), frame.to_bytes()),
                 DataOutput::Hangup(link) => self.close(Socket::numbered(link.0)),
                 DataOutput::Disk(job) => self.submit_job(broker, Work::Logs(job)),

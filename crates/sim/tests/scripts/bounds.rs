@@ -28,6 +28,31 @@ fn the_retry_of_an_evicted_producer_is_refused_and_that_of_a_steady_one_recognis
         }
         assert_eq!(steady.try_write_at(A).await, Ok(21));
         assert_eq!(brief.try_write_at(A).await, Err(Trouble::Refused(ResponseError::UnknownServerError)));
+
+        let is_on_record = || sim.image().broker(A).unwrap().refuses_evicted;
+        sim.expect(FAILOVER, "the refusal is on record", is_on_record).await;
+        sim.expect(secs(310), "it is forgotten", || !is_on_record()).await;
+    });
+}
+
+#[test]
+fn a_broker_is_rebuilt_although_the_state_of_its_producers_is_more_than_a_frame_holds() {
+    let lowered = [("replication: bytes of a full frame", 1)].into();
+    apart_on(Setup { lowered, largest_frame: 2048, ..Setup::of(8) }, async |sim| {
+        // Each log's state fits in a frame, and that of all takes several.
+        let mut partitions = Vec::new();
+        for number in 0..20 {
+            let (partition, _) = written(sim, &format!("t{number}"), &[A, B]).await;
+            for _ in 0..20 {
+                sim.producer(&partition).await.write().await;
+            }
+            sim.delete_records(A, &partition, 21).await.unwrap();
+            partitions.push(partition);
+        }
+        sim.wipe(B, Drive::BOTH);
+        sim.start(B);
+        sim.settle().await;
+        assert!(partitions.iter().all(|partition| sim.log_of(B, partition).is_some_and(|log| log.end == 21)));
     });
 }
 
