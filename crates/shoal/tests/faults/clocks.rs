@@ -58,6 +58,8 @@ fn a_leader_and_controller_whose_clock_is_wrong_keeps_stamps_and_takes_records_a
                 topic.write(cluster, HUNDRED);
             }
             await_status(cluster, witness, &["Degraded", &format!("The clock of broker {victim} is {said}")]);
+            // It still serves, so a load balancer must keep it.
+            cluster.await_ready();
             sleep(SEVERAL_SWEEPS / 2);
             for topic in [&topic, &stamped] {
                 topic.write(cluster, HUNDRED);
@@ -95,6 +97,9 @@ fn a_broker_that_is_on_its_own_deletes_nothing_by_its_clock() {
             cluster.kill(&others);
             sleep(SEVERAL_SWEEPS);
 
+            if !others.is_empty() {
+                cluster.await_unready(victim, "waiting for");
+            }
             cluster.kill(&[victim]);
             cluster.shift_clock(victim, 16 * DAY_S);
             cluster.start(&cluster.everyone());
@@ -157,5 +162,6 @@ fn two_brokers_that_disagree_say_so() {
         let is_told = || cluster.metric(0, "shoal_cluster_clocks_disputed") > Some(0.0);
         wait_for("the metrics say so too", || is_told().then_some(()));
         assert_eq!(cluster.metric(0, "shoal_date_agreed"), Some(0.0));
+        cluster.await_ready();
     });
 }

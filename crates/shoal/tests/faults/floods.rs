@@ -39,6 +39,11 @@ fn a_flood_of_producer_ids_stays_within_the_budget_and_no_retry_is_stored_twice(
             assert_within_budget(cluster, broker);
         }
         assert_retries_are_safe(cluster, &probe, &steady, &brief);
+        cluster.await_status(0, &["refusing some writes after evicting producers"]);
+        wait_for("it is counted", || {
+            cluster.metric(LEADER, "shoal_refused_after_eviction_total").filter(|&it| it > 0.0)
+        });
+        cluster.await_ready();
 
         // A replica that is built after the batches were deleted learns of them only from its leader.
         let end = probe.await_acknowledgement(cluster);
@@ -47,6 +52,7 @@ fn a_flood_of_producer_ids_stays_within_the_budget_and_no_retry_is_stored_twice(
         cluster.disk(LEADER).wipe();
         cluster.start(&[LEADER]);
         cluster.await_healthy();
+        cluster.await_ready();
         let mut probe = assert_retries_are_safe(cluster, &probe, &steady, &brief);
 
         // An evicted producer that has nothing to retry notices nothing.

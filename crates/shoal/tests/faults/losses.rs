@@ -14,6 +14,8 @@ fn acknowledge(cluster: &Cluster, broker: Broker, words: &str) {
     cluster.await_status(broker, &["Degraded.", "acknowledged records may be lost"]);
     wait_for("the alarm is listed", || cluster.run(broker, "losses").contains(words).then_some(()));
     assert!(cluster.run(broker, "events").contains(words));
+    // The brokers serve, so an open alarm must not take them out of a load balancer or stop a rolling restart.
+    cluster.await_ready();
     cluster.run(broker, "losses acknowledge");
     cluster.run(broker, "status --wait 60");
 }
@@ -119,6 +121,7 @@ fn a_copy_that_was_rebuilt_elsewhere_is_set_aside_if_the_others_have_been_lost_s
         others.iter().for_each(|&broker| cluster.disk(broker).unmount("logs"));
         cluster.start(&cluster.everyone());
         cluster.await_status(0, &["Failing.", "waiting for a disk to be mounted again"]);
+        cluster.await_unready(0, "copies are behind");
         assert!(cluster.run(0, "force-leader --yes").contains("every acknowledged write"));
 
         cluster.await_status(0, &["set aside on broker 4"]);

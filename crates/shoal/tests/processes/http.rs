@@ -85,6 +85,7 @@ fn promtool_accepts_the_metrics_and_all_that_uses_them() {
             "there is no metric {name}"
         );
     }
+    assert_labels_are_served(&alerts, &page);
     for alert in alerts.lines().filter_map(|line| line.trim().strip_prefix("- alert: ")) {
         assert!(read("docs/operations.md").contains(&format!("| `{alert}` |")), "{alert} is not explained");
     }
@@ -102,6 +103,37 @@ fn promtool_accepts_the_metrics_and_all_that_uses_them() {
         "promtool check metrics < metrics && promtool check rules queries.yaml '{deploy}/alerts.yaml' &&
          promtool test rules '{deploy}/alerts.test.yaml'"
     ));
+}
+
+/// A rule that names a label or a value which no broker serves is valid, and never fires.
+fn assert_labels_are_served(alerts: &str, page: &str) {
+    let is_served =
+        |metric: &str, label: &str| page.lines().any(|line| line.starts_with(metric) && line.contains(label));
+    let is_name = |c: char| c.is_alphanumeric() || c == '_';
+    let mut checked = 0;
+    for rule in alerts.split("- alert: ").skip(1) {
+        let expression = rule.lines().find_map(|line| line.trim().strip_prefix("expr: ")).unwrap();
+        for (brace, _) in expression.match_indices('{') {
+            let metric = expression[..brace].rsplit(|c| !is_name(c)).next().unwrap();
+            for matcher in expression[brace + 1..].split('}').next().unwrap().split(',') {
+                let (label, values) = matcher.split_once('"').unwrap();
+                for value in values.trim_end_matches('"').split('|') {
+                    let label = format!("{}=\"{value}\"", label.trim_matches(|c| !is_name(c)));
+                    assert!(is_served(&format!("{metric}{{"), &label), "{metric} has no {label}");
+                    checked += 1;
+                }
+            }
+        }
+        let lists = ["by (", "on (", "$labels."].into_iter().flat_map(|start| rule.split(start).skip(1));
+        for label in lists.flat_map(|list| list.split([')', '}']).next().unwrap().split(',')).map(str::trim) {
+            let mut metrics = expression.split(|c| !is_name(c)).filter(|word| word.starts_with("shoal_"));
+            let is_from_prometheus = ["job", "instance"].contains(&label);
+            let is_known =
+                is_from_prometheus || metrics.any(|metric| is_served(metric, &format!("{label}=\"")));
+            assert!(is_known, "nothing in {expression} has the label {label}");
+        }
+    }
+    assert!(checked > 0, "no selector was found");
 }
 
 #[test]

@@ -25,6 +25,19 @@ impl Cluster {
         wait_for("every broker says Healthy", || self.running().iter().all(is_healthy).then_some(()));
     }
 
+    /// Waits until `/readyz` says 200 on every broker that runs.
+    pub fn await_ready(&self) {
+        let is_ready = |&id: &Broker| self.http(id, "/readyz").is_some_and(|(code, _)| code == 200);
+        wait_for("every broker is ready", || self.running().iter().all(is_ready).then_some(()));
+    }
+
+    /// Waits until `/readyz` says 503 with these words.
+    pub fn await_unready(&self, broker: Broker, words: &str) {
+        wait_for(&format!("broker {broker} is not ready, and says {words:?}"), || {
+            self.http(broker, "/readyz").filter(|(code, why)| *code == 503 && why.contains(words))
+        });
+    }
+
     /// Of the topic's first partition.
     pub fn leader_of(&self, topic: &str) -> Option<Broker> {
         let client = self.client_of(self.running()[0]);
