@@ -65,6 +65,7 @@ what was measured and what is only reasoning. Read [the design](../docs/design.m
 - [security](security.md): TLS, logins and rights, kept off the data thread where they are slow.
 - [fairness](fairness.md): a flood waits in its own sockets, light producers pass it, and quotas cause no time-out.
 - [request-costs](request-costs.md): time is measured and charged to a user, and memory is counted where it is kept.
+- [parse-pool](parse-pool.md): a request that needs more than a moment to parse leaves the data thread.
 
 ## How we know
 

@@ -45,7 +45,7 @@ for all of it. A pattern could take milliseconds for each topic. Strangers could
 |---|---|
 | A limit in each handler | The bug that began this was in a handler whose author had thought about costs. |
 | Count work, as the decoder counts fields | It is deterministic, and we use it where the work is ours. It cannot see into a decompressor: an empty deflate block is ten bits, yields nothing, and makes the decoder build its tables again. |
-| Parse on other threads | It covers only parsing, needs a limit on time anyway, and adds a hand-over to every large write. Not built. |
+| Parse on other threads | It covers only parsing, needs a limit on time anyway, and adds a hand-over to every large write. [Added later](parse-pool.md). |
 | Measure, and charge the user | Chosen. It covers what nobody thought of. |
 
 The data thread now handles a client's requests as it reads them, and looks at the clock before and after
@@ -102,8 +102,8 @@ once, it is the seeds that we rely on.
 
 The rests are for each account, so several accounts fill each other's. Twelve addresses sent bombs of a megabyte to each of three
 debug brokers on a busy machine. The longest time without an acknowledgement was 12 s in one run and the whole 30 s in another, and 4 s
-with bombs of 75 KB. One chain of rests for all accounts would only move the wait to an honest user's next large request. We think
-that the cure is to decompress on other threads.
+with bombs of 75 KB. One chain of rests for all accounts would only move the wait to an honest user's next large request. So costly
+requests are now [parsed on other threads](parse-pool.md).
 
 Work that a request leaves for the poll, such as encoding a group's answer, is bounded but charged to nobody. We have not
 looked for the worst case of the uniform assignor. The fuzzers run without authentication, and see neither sockets nor
