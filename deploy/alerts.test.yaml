@@ -111,6 +111,7 @@ tests:
         exp_alerts:
           - exp_labels: { job: shoal, instance: a, severity: warning }
             exp_annotations: { summary: "a cannot take every write, and holds its heaviest producers back." }
+
   - name: a single refusal after an eviction is told, and then forgotten
     interval: 1m
     input_series:

@@ -107,6 +107,7 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: "{{ $labels.instance }} cannot take every write, and holds its heaviest producers back."
+
       - alert: ShoalProducersRefused
         expr: increase(shoal_refused_after_eviction_total[5m]) > 0
         labels: { severity: warning }

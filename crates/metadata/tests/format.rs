@@ -128,7 +128,8 @@ fn records_and_images_keep_their_bytes() {
         kind 24: fdb953d8
         kind 25: 6d0c5861
         kind 26: bd64bc72
-        image: 54e682f0
+        kind 27: 179793ab
+        image: 498fe79b
     "#]]
     .assert_eq(&checksums);
 }

@@ -10,7 +10,7 @@ use shoal_disk::{Disk, FolderDisk};
 use crate::Error;
 
 /// Raised when any file in the folder changes in a way that older brokers would take for damage.
-const FORMAT: u32 = 4;
+const FORMAT: u32 = 5;
 const FORMAT_PREFIX: &str = "Shoal data folder, format ";
 /// Kept open. Each log that is being written needs two.
 const MOST_LOG_FILES: usize = 2048;
