@@ -1,19 +1,33 @@
 //! Clients' connections. Requests finish in any order, and their replies leave in the order asked.
 
 use std::collections::VecDeque;
-use std::net::SocketAddr;
+use std::net::{IpAddr, SocketAddr};
 
 use rustc_hash::FxHashMap;
-use shoal_base::Frame;
+use shoal_base::{Frame, Shard};
 use shoal_wire::{Encodable, Header, Writer};
 
 use crate::data::Gaps;
 use crate::security::{Rights, is_for_strangers};
+use crate::shards::Outbox;
 use crate::{Output, Request};
 
 /// Chosen by the driver, and never used twice.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct ConnectionId(pub u64);
+
+impl ConnectionId {
+    const SHARD_SHIFT: u32 = 48;
+
+    /// A shard's driver counts up from here, so that an id tells where its connection lives.
+    pub fn first_on(shard: Shard) -> Self {
+        Self(u64::from(shard.index) << Self::SHARD_SHIFT)
+    }
+
+    pub(crate) fn home(self) -> u8 {
+        (self.0 >> Self::SHARD_SHIFT) as u8
+    }
+}
 
 /// What the transport knows of a client.
 #[derive(Clone, Debug)]
@@ -36,6 +50,7 @@ pub(crate) struct Responder {
     pub connection: ConnectionId,
     pub header: Header,
     pub rights: Rights,
+    pub host: IpAddr,
     /// The request's [`Request::memory`].
     pub memory: usize,
     /// How many requests came before it on its connection.
@@ -54,8 +69,9 @@ struct Connection {
     replies: VecDeque<Option<Frame>>,
 }
 
-#[derive(Default)]
 pub(crate) struct Connections {
+    pub shard: Shard,
+    pub outbox: Outbox,
     open: FxHashMap<ConnectionId, Connection>,
     outputs: Vec<Output>,
     /// Sent in answer to fetches, and not yet metered.
@@ -63,6 +79,11 @@ pub(crate) struct Connections {
 }
 
 impl Connections {
+    pub fn new(shard: Shard) -> Self {
+        let (outbox, open, outputs) = Default::default();
+        Self { shard, outbox, open, outputs, fetched_bytes: 0 }
+    }
+
     pub fn open(&mut self, id: ConnectionId, origin: Origin, rights: Option<Rights>) {
         let (gaps, replies) = (Gaps::default(), VecDeque::new());
         self.open.insert(id, Connection { origin, rights, has_logged_in: false, gaps, answered: 0, replies });
@@ -90,7 +111,8 @@ impl Connections {
         };
         let turn = connection.answered + connection.replies.len() as u64;
         connection.replies.push_back(None);
-        Some(Responder { connection: id, header, rights, memory: request.memory(), turn })
+        let host = connection.origin.address.ip();
+        Some(Responder { connection: id, header, rights, host, memory: request.memory(), turn })
     }
 
     pub fn origin(&self, id: ConnectionId) -> Option<&Origin> {
@@ -112,6 +134,9 @@ impl Connections {
     }
 
     pub fn reply(&mut self, to: Responder, frame: Frame) {
+        if to.connection.home() != self.shard.index {
+            return self.outbox.send_reply(to, frame);
+        }
         let Some(connection) = self.open.get_mut(&to.connection) else { return };
         connection.replies[(to.turn - connection.answered) as usize] = Some(frame);
         while let Some(frame) = connection.replies.front_mut().and_then(Option::take) {
@@ -142,7 +167,10 @@ impl Connections {
     }
 
     pub fn hang_up(&mut self, id: ConnectionId, why: &str) {
-        if let Some(connection) = self.open.remove(&id) {
+        if id.home() != self.shard.index {
+            let why = why.to_owned();
+            self.outbox.run_on(id.home(), move |api, _, _| api.connections.hang_up(id, &why));
+        } else if let Some(connection) = self.open.remove(&id) {
             tracing::debug!(client = %connection.origin.address, "closing a connection: {why}");
             self.outputs.push(Output::Close(id));
         }

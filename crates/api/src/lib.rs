@@ -23,12 +23,13 @@ mod handler;
 mod operator;
 mod request;
 mod security;
+mod shards;
 mod table;
 mod topics;
 
 use std::time::Duration;
 
-use shoal_base::{BrokerId, Frame, Moment, Now, PartitionId, earliest};
+use shoal_base::{BrokerId, Frame, Moment, Now, PartitionId, Shard, earliest};
 use shoal_groups::Coordinator;
 use shoal_metadata::{Admin, Delta, QuorumStatus, Reply};
 use shoal_replication::{Notice, Replicas};
@@ -48,6 +49,7 @@ pub use data::GAP_MESSAGE;
 pub use failure::EVICTED_MESSAGE;
 pub use request::Request;
 pub use security::{CheckedPassword, PasswordCheck, Passwords, Policy};
+pub use shards::ShardMail;
 pub use shoal_wire::Malformed;
 pub use table::supported_versions;
 
@@ -63,10 +65,12 @@ pub enum Output {
     Admin { token: u64, admin: Admin },
     /// Slow work for another thread, one at a time. Each must get one [`Api::handle_checked_password`].
     CheckPassword(PasswordCheck),
+    /// For [`Api::handle_shard_mail`] on the shard with this index, in order.
+    ToShard(u8, ShardMail),
 }
 
 /// What the control thread knows to be wrong with this broker.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct Troubles {
     /// What keeps it from a controller, in words for an operator.
     pub waiting: Option<String>,
@@ -92,26 +96,29 @@ pub struct Api {
     metadata: MetadataCache,
     errands: Errands,
     groups: Inquiries,
+    /// A bit for each.
+    congested_shards: u16,
 }
 
 impl Api {
-    pub fn new(me: BrokerId, seed: u64, policy: Policy) -> Self {
+    pub fn new(me: BrokerId, shard: Shard, seed: u64, policy: Policy) -> Self {
         Self {
             me,
             registered: false,
             quorum: QuorumStatus::default(),
             troubles: Troubles::default(),
             meter: Meter::default(),
-            connections: Connections::default(),
+            connections: Connections::new(shard),
             logins: Logins::new(policy),
             produces: Produces::default(),
-            pace: Pace::default(),
+            pace: Pace::new(shard.count),
             producer_ids: ProducerIds::default(),
             fetches: Fetches::new(seed),
             lookups: Lookups::default(),
             metadata: MetadataCache::default(),
             errands: Errands::default(),
             groups: Inquiries::new(seed),
+            congested_shards: 0,
         }
     }
 
@@ -144,7 +151,12 @@ impl Api {
         }
         match request.handler.refusal(&to.rights, replicas.image(), to.header.version) {
             Some(refuse) => refuse(to, &mut self.connections),
-            None => request.handler.handle(self, Call { now, replicas, to }),
+            None if self.connections.shard.is_first() || shards::starts_at_home(to.header.key) => {
+                request.handler.handle(self, Call { now, replicas, to });
+            }
+            None => self.connections.outbox.run_on(Shard::FIRST, move |api, now, replicas| {
+                request.handler.handle(api, Call { now, replicas, to });
+            }),
         }
     }
 
@@ -205,6 +217,8 @@ impl Api {
             }
             outputs.push(output);
         }
+        self.fetches.send_messages(&mut self.connections.outbox);
+        self.connections.outbox.flush(self.connections.shard, outputs);
     }
 
     pub fn deadline(&self) -> Option<Moment> {
@@ -235,8 +249,11 @@ impl Api {
                 Notice::Confirmed(waiter, outcome) if Coordinator::owns(waiter) => {
                     coordinator.handle_replicated(now, replicas, waiter, outcome.is_ok());
                 }
+                Notice::Written(waiter, outcome) if Produces::is_for_another_shard(waiter) => {
+                    self.report_written(waiter, outcome, replicas);
+                }
                 Notice::Written(waiter, outcome) => {
-                    self.handle_written(now, waiter, outcome, replicas);
+                    self.handle_written(now, waiter, outcome, None, replicas);
                 }
                 Notice::Confirmed(waiter, outcome) if Lookups::awaits(waiter) => {
                     self.lookups.handle_confirmed(waiter, outcome)

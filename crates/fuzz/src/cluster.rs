@@ -246,6 +246,7 @@ impl<'a> Cluster<'a> {
                 DataOutput::Listen
                 | DataOutput::Welcome(..)
                 | DataOutput::CheckPassword(_)
+                | DataOutput::ToShard(..)
                 | DataOutput::Close(_) => {}
                 DataOutput::Dial(address) => self.dial(broker, address),
                 DataOutput::LinkSend(LinkId(end), frame) => {

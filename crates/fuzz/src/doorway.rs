@@ -19,7 +19,13 @@ pub fn run(input: &[u8]) {
 
 fn shake_hands(secret: &Secret, edits: &Edits) {
     let (mut say, mut changed) = (Vec::new(), false);
-    let dialler = Handshake::dial(secret.clone(), Incarnation(1), Encryption::Unable, Lane::Data, &mut say);
+    let dialler = Handshake::dial(
+        secret.clone(),
+        Incarnation(1),
+        Encryption::Unable,
+        Lane::Data(shoal_base::Shard::ONLY),
+        &mut say,
+    );
     let mut sides = [Handshake::accept(secret.clone(), Incarnation(2), Encryption::Unable), dialler];
     for number in 0..HANDSHAKE_MESSAGES {
         let (sent, hearer) = (std::mem::take(&mut say), &mut sides[number % 2]);

@@ -6,6 +6,7 @@ use shoal_metadata::{Admin, Delta, Image, QuorumStatus, Reply, Request};
 use shoal_storage::Health;
 use shoal_view::Load;
 
+#[derive(Clone)]
 pub enum ToData {
     /// The first comes once this run is registered.
     Image(Box<Image>, Delta),
@@ -15,6 +16,13 @@ pub enum ToData {
     Date(Date),
     /// Asks whether the data thread and its disk still work, and tells it what the control thread knows.
     Checkup(Troubles),
+}
+
+impl ToData {
+    /// Only the first shard passes requests to the controller.
+    pub fn is_for_every_shard(&self) -> bool {
+        !matches!(self, Self::AdminReply(..))
+    }
 }
 
 pub enum FromData {

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use shoal_api::{self as api, Api, ConnectionId};
-use shoal_base::{Frame, Moment, Now, earliest, mark};
+use shoal_base::{Frame, Moment, Now, Shard, earliest, mark};
 use shoal_disk::Disk;
 use shoal_replication::{self as replication, LinkId, Replicas};
 use shoal_storage::{Done, Identity, Job, Limits, Store};
@@ -34,6 +34,7 @@ pub enum DataInput {
     Disk(Done),
     CheckedPassword(api::CheckedPassword),
     Control(ToData),
+    FromShard(api::ShardMail),
 }
 
 pub enum DataOutput {
@@ -54,6 +55,8 @@ pub enum DataOutput {
     /// Slow: for another thread.
     CheckPassword(api::PasswordCheck),
     Control(FromData),
+    /// For the shard with this index, in order.
+    ToShard(u8, api::ShardMail),
 }
 
 pub struct DataPlane {
@@ -72,11 +75,16 @@ pub struct DataPlane {
 impl DataPlane {
     /// Blocks while it reads the journal.
     pub fn recover(config: &Config, disk: &dyn Disk, limits: Limits) -> io::Result<Self> {
-        let store = Store::recover_with(disk, limits)?;
+        Self::recover_shard(config, Shard::ONLY, disk, limits)
+    }
+
+    /// The same for one of several shards, each with a folder of its own. `limits` are for all of them together.
+    pub fn recover_shard(config: &Config, shard: Shard, disk: &dyn Disk, limits: Limits) -> io::Result<Self> {
+        let store = Store::recover_with(disk, limits.divided_by(shard.count.into()))?;
         let disk = Identity::claim(disk, config.registration.id, config.registration.incarnation.0)?;
         Ok(Self {
-            api: Api::new(config.registration.id, config.seed, config.policy.clone()),
-            replicas: Replicas::new(config.registration.sender(), store),
+            api: Api::new(config.registration.id, shard, config.seed, config.policy.clone()),
+            replicas: Replicas::new(config.registration.sender(), shard, store),
             serving: false,
             explain_at: None,
             congested: false,
@@ -96,6 +104,7 @@ impl DataPlane {
             }
             DataInput::ClientGone(connection) => api.handle_gone(connection),
             DataInput::CheckedPassword(checked) => api.handle_checked_password(now, checked),
+            DataInput::FromShard(mail) => api.handle_shard_mail(now, mail, replicas),
             DataInput::LinkUp { link, dialed } => replicas.handle_link_up(now, link, dialed),
             DataInput::LinkFrame(link, frame) => replicas.handle_frame(now, link, frame),
             DataInput::LinkDown(link) => replicas.handle_link_down(now, link),
@@ -127,8 +136,9 @@ impl DataPlane {
                 let checkup =
                     FromData::Checkup(replicas.disk_health(now), Box::new(api.load(now, replicas, modes)));
                 self.outputs.push(DataOutput::Control(checkup));
-                self.outputs
-                    .extend(replicas.unreported_set_aside().map(FromData::Ask).map(DataOutput::Control));
+                // The metadata has one such report for a broker, which shards would keep overwriting.
+                let set_aside = replicas.unreported_set_aside().filter(|_| replicas.shard().is_first());
+                self.outputs.extend(set_aside.map(FromData::Ask).map(DataOutput::Control));
                 if !self.serving && *self.explain_at.get_or_insert(now.at + SLOW_START) <= now.at {
                     self.outputs.push(DataOutput::Listen);
                 }
@@ -143,7 +153,8 @@ impl DataPlane {
         self.replicas.poll(now, self.api.pace(now.at), &mut self.from_replicas);
         // Once the disk is overwhelmed, writes are read again in order to be refused.
         let health = self.replicas.disk_health(now);
-        self.congested = health.congested && !health.overwhelmed;
+        self.congested =
+            self.api.share_congestion(health.congested && !health.overwhelmed, &mut self.from_api);
         self.modes.congested_turns += u64::from(self.congested);
 
         mark!("node: producers are held back for the disk", if self.congested);
@@ -160,6 +171,7 @@ impl DataPlane {
             api::Output::Reply(connection, frame) => DataOutput::Reply(connection, frame),
             api::Output::Welcome(connection, user) => DataOutput::Welcome(connection, user),
             api::Output::CheckPassword(check) => DataOutput::CheckPassword(check),
+            api::Output::ToShard(shard, mail) => DataOutput::ToShard(shard, mail),
             api::Output::Close(connection) => DataOutput::Close(connection),
             api::Output::Admin { token, admin } => DataOutput::Control(FromData::Admin(token, admin)),
         }));

@@ -11,12 +11,14 @@
 mod between;
 mod control;
 mod data;
+mod shards;
 
 use std::net::SocketAddr;
 
 pub use between::{FromData, ToData};
 pub use control::{ControlInput, ControlOutput, ControlPlane};
 pub use data::{DataInput, DataOutput, DataPlane};
+pub use shards::ShardReports;
 pub use shoal_api::{ConnectionId, Malformed, Origin, PasswordCheck, Passwords, Policy, Request};
 use shoal_base::ClusterId;
 pub use shoal_membership::Knock;

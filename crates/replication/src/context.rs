@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use shoal_base::{BrokerId, LeaderEpoch, Moment, Now, Offset, PartitionId, Sender};
+use shoal_base::{BrokerId, LeaderEpoch, Moment, Now, Offset, PartitionId, Sender, Shard};
 use shoal_metadata::Image;
 use shoal_storage::{Log, Store, Ticket};
 
@@ -14,6 +14,7 @@ use crate::patience::{ASK_AGAIN, Stopwatch};
 
 pub struct Context {
     pub me: Sender,
+    pub shard: Shard,
     pub image: Image,
     pub store: Store,
     pub links: Links,
@@ -48,6 +49,23 @@ pub enum AfterSync {
 impl Context {
     pub fn log(&self, id: PartitionId) -> &Log {
         self.store.log(id).expect("a log is open while it has a role")
+    }
+
+    /// The shard that holds this broker's replica of a partition, if it has one. Internal topics stay with the
+    /// group coordinator. Any shard can refuse a partition that does not exist, so that one is ours.
+    pub fn owner_of(&self, id: PartitionId) -> u8 {
+        if self.shard.count == 1 {
+            return Shard::FIRST;
+        }
+        match self.image.topic(id.topic) {
+            Some(topic) if topic.name.starts_with("__") => Shard::FIRST,
+            Some(_) => self.shard.spread(id),
+            None => self.shard.index,
+        }
+    }
+
+    pub fn owns(&self, id: PartitionId) -> bool {
+        self.owner_of(id) == self.shard.index
     }
 
     pub fn is_demoted(&self, broker: BrokerId) -> bool {

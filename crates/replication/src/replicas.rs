@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use rustc_hash::FxHashMap;
-use shoal_base::{BrokerId, Date, Moment, Now, PartitionId, Sender, Timekeeper, earliest, mark};
+use shoal_base::{BrokerId, Date, Moment, Now, PartitionId, Sender, Shard, Timekeeper, earliest, mark};
 use shoal_metadata::Image;
 use shoal_storage::{self as storage, Done, Health, Job, ProducerUsage, Store};
 
@@ -45,9 +45,10 @@ pub struct Replicas {
 
 impl Replicas {
     /// It neither leads nor follows until [`Self::handle_image`].
-    pub fn new(me: Sender, store: Store) -> Self {
+    pub fn new(me: Sender, shard: Shard, store: Store) -> Self {
         let cx = Context {
             me,
+            shard,
             image: Image::default(),
             store,
             links: Links::default(),

@@ -64,7 +64,9 @@ impl Replicas {
             self.cx.store.dedicate_to(image.cluster);
         }
         self.cx.image = image.clone();
-        self.cx.store.set_producer_budget(image.settings().producer_state_bytes);
+        self.cx
+            .store
+            .set_producer_budget(image.settings().producer_state_bytes / u64::from(self.cx.shard.count));
 
         let mut touched = Vec::new();
         let mut examine = |(id, partition): (PartitionId, &Partition)| {
@@ -98,8 +100,10 @@ impl Replicas {
 
     pub(crate) fn assume_role(&mut self, image: &Image, id: PartitionId) {
         let cx = &mut self.cx;
-        let ours =
-            image.topic(id.topic).zip(image.partition(id)).filter(|(_, p)| p.replica(cx.me.id).is_some());
+        let ours = image
+            .topic(id.topic)
+            .zip(image.partition(id))
+            .filter(|(_, p)| p.replica(cx.me.id).is_some() && cx.owns(id));
         let is_leftover =
             cx.store.log(id).is_some_and(|log| ours.is_none() || is_of_another_topic(image, id, log));
         let outlasts =

@@ -1,6 +1,6 @@
 //! What clients can ask of the partitions that this broker leads.
 
-use shoal_base::{Batch, BrokerId, LeaderEpoch, NewBatch, Now, Offset, PartitionId};
+use shoal_base::{Batch, BrokerId, LeaderEpoch, NewBatch, Now, Offset, PartitionId, Shard};
 use shoal_metadata::{Broker, Image};
 use shoal_storage::{Log, Lookup};
 
@@ -27,6 +27,15 @@ impl Leading<'_> {
 impl Replicas {
     pub fn image(&self) -> &Image {
         &self.cx.image
+    }
+
+    pub fn shard(&self) -> Shard {
+        self.cx.shard
+    }
+
+    /// The shard to ask about a partition, unless it is this one.
+    pub fn other_owner(&self, id: PartitionId) -> Option<u8> {
+        Some(self.cx.owner_of(id)).filter(|&owner| owner != self.cx.shard.index)
     }
 
     /// `None` until this run is registered, and once another has taken its id.
@@ -97,7 +106,8 @@ impl Replicas {
                 .partition(id)
                 .and_then(|partition| Some((partition.leader?, partition.epoch)))?,
         };
-        (leader != self.cx.me.id || self.leading(id).is_ok()).then_some((leader, epoch))
+        let would_serve = || if self.cx.owns(id) { self.leading(id).is_ok() } else { !self.cut_off };
+        (leader != self.cx.me.id || would_serve()).then_some((leader, epoch))
     }
 
     pub fn log(&self, id: PartitionId) -> Option<&Log> {

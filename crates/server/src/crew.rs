@@ -24,6 +24,11 @@ pub struct Crew {
 }
 
 impl Crew {
+    /// For a loop whose broker has other uses for its cores.
+    pub fn nobody() -> Self {
+        Self { pool: OnceCell::from(None) }
+    }
+
     /// Does both jobs side by side if there is enough to do, and otherwise neither. Returns whether it did them.
     pub fn help(
         &self,

@@ -28,6 +28,10 @@ pub enum Error {
         "{path} was written by an older Shoal (format {found}; this one knows only {known}); run that version"
     )]
     FolderTooOld { path: PathBuf, found: u32, known: u32 },
+    #[error(
+        "{path} is divided into {found} shards, not {given}; give --shards {found}, or an empty --data-dir"
+    )]
+    OtherShardCount { path: PathBuf, found: u8, given: u8 },
     #[error("cannot use {path} ({why}); give --data-dir a folder with room, which this user can write to")]
     Folder { path: PathBuf, why: io::Error },
     #[error(

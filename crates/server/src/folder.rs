@@ -17,11 +17,12 @@ const MOST_LOG_FILES: usize = 2048;
 
 pub struct Folder {
     pub metadata: Arc<dyn Disk>,
-    pub logs: Arc<dyn Disk>,
+    /// One for each shard: `logs/`, `logs-1/` and so on. Each may be a disk of its own.
+    pub logs: Vec<Arc<dyn Disk>>,
 }
 
 impl Folder {
-    pub fn open(path: &Path, open_files: usize) -> Result<Self, Error> {
+    pub fn open(path: &Path, shards: u8, open_files: usize) -> Result<Self, Error> {
         let noted = fs::read_to_string(path.join("format")).unwrap_or_default();
         let format = noted.trim_end().strip_prefix(FORMAT_PREFIX).and_then(|number| number.parse().ok());
         if let Some(found) = format.filter(|&found| found > FORMAT) {
@@ -31,10 +32,18 @@ impl Folder {
             return Err(Error::FolderTooOld { path: path.into(), found, known: FORMAT });
         }
         let unusable = |why| Error::Folder { path: path.into(), why };
-        let disk = |name| FolderDisk::new(path.join(name)).map_err(unusable);
-        let (metadata, logs) =
-            (disk("metadata")?, disk("logs")?.keeping_open(MOST_LOG_FILES.min(open_files / 8)));
-        let folder = Self { metadata: Arc::new(metadata), logs: Arc::new(logs) };
+        let logs_name = |shard| if shard == 0 { "logs".into() } else { format!("logs-{shard}") };
+        // A folder that was used and has no note of shards has one.
+        let note = fs::read_to_string(path.join("shards")).ok().and_then(|count| count.trim().parse().ok());
+        if let Some(found) = note.or(format.map(|_| 1)).filter(|&found| found != shards) {
+            return Err(Error::OtherShardCount { path: path.into(), found, given: shards });
+        }
+        let disk = |name: String| FolderDisk::new(path.join(name)).map_err(unusable);
+        let kept_open = MOST_LOG_FILES.min(open_files / 8) / usize::from(shards);
+        let logs =
+            (0..shards).map(|shard| Ok(Arc::new(disk(logs_name(shard))?.keeping_open(kept_open)) as _));
+        let folder =
+            Self { metadata: Arc::new(disk("metadata".into())?), logs: logs.collect::<Result<_, Error>>()? };
 
         let lock = File::options().create(true).append(true).open(path.join("lock")).map_err(unusable)?;
         lock.try_lock().map_err(|error| match error {
@@ -43,6 +52,9 @@ impl Folder {
         })?;
         // Never released, since a worker may be writing until the very end.
         std::mem::forget(lock);
+        if shards > 1 && note.is_none() {
+            fs::write(path.join("shards"), format!("{shards}\n")).map_err(unusable)?;
+        }
         if format != Some(FORMAT) {
             // No note means this format, so a full disk need not keep the broker from starting.
             _ = fs::write(path.join("format"), format!("{FORMAT_PREFIX}{FORMAT}\n"));

@@ -27,6 +27,7 @@ mod net;
 #[doc(hidden)]
 pub mod peer;
 mod process;
+mod shards;
 mod start;
 mod workers;
 

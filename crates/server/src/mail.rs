@@ -2,7 +2,7 @@
 
 use std::net::SocketAddr;
 
-use shoal_base::Moment;
+use shoal_base::{Moment, Shard};
 use shoal_node::{ControlInput, DataInput};
 use shoal_view::Sample;
 
@@ -12,7 +12,7 @@ use crate::peer::Channel;
 
 pub enum ControlMail {
     Input(ControlInput),
-    Dial(SocketAddr),
+    Dial(SocketAddr, Shard),
     /// From a [`Probe`](crate::Probe).
     Sample(Delivery),
     /// Clients are being served.
@@ -27,7 +27,7 @@ pub enum DataMail {
     Input(DataInput),
     /// With the address that was dialled, unless it was accepted.
     Link(Box<Channel>, Option<SocketAddr>),
-    /// From the lobby.
+    /// From whoever takes connections on the client port.
     Client(Stream, SocketAddr),
     /// Send what is queued, and end.
     Stop {

@@ -8,10 +8,10 @@ use std::thread;
 
 use mio::Interest;
 use shoal_auth::Password;
-use shoal_base::{BrokerId, ClusterId, Incarnation};
+use shoal_base::{BrokerId, ClusterId, Incarnation, Shard};
 use shoal_metadata::{Endpoint, Registration};
 use shoal_node::storage::Identity;
-use shoal_node::{ControlPlane, DataPlane, Passwords, Policy};
+use shoal_node::{ControlPlane, DataPlane, Passwords, Policy, ShardReports};
 use signal_hook::consts::{SIGINT, SIGTERM};
 use signal_hook_mio::v1_0::Signals;
 
@@ -22,6 +22,7 @@ use crate::events::{Reactor, Source};
 use crate::folder::Folder;
 use crate::mail::ControlMail;
 use crate::net::Port;
+use crate::shards::Shards;
 use crate::{Error, Secret, TlsFiles, clock, names, process};
 
 #[derive(Debug)]
@@ -29,6 +30,8 @@ pub struct Config {
     pub id: BrokerId,
     pub rack: String,
     pub data_dir: PathBuf,
+    /// The same on every broker of a cluster, and for the life of a data folder.
+    pub shards: u8,
     pub listen: Endpoint,
     /// Where clients are told to connect, if not to `listen`.
     pub advertise: Option<Endpoint>,
@@ -51,14 +54,14 @@ pub struct Config {
 pub fn run(config: Config, observe: impl FnOnce(Probe) -> io::Result<()>) -> Result<(), Error> {
     process::die_on_panic();
     let open_files = process::raise_open_file_limit();
-    let Folder { metadata, logs } = Folder::open(&config.data_dir, open_files)?;
+    let Folder { metadata, logs } = Folder::open(&config.data_dir, config.shards, open_files)?;
     let certificates = config.tls.clone().map(|files| Certificates::watch(files, config.sasl)).transpose()?;
     let (policy, limits) = (config.policy(), Limits { sasl: config.sasl, ..Limits::new(open_files) });
     let (client_port, client_endpoint) = config.bind_for_clients()?;
     let (peer_port, peer_address) = config.bind_for_peers()?;
     let peer_trouble = Error::port("--peer-listen", peer_port.tcp.address);
 
-    let of_logs = Identity::read(&*logs).map_err(Error::Logs)?;
+    let of_logs = Identity::read(&*logs[0]).map_err(Error::Logs)?;
     let (id, incarnation) = (config.id, Incarnation(clock::random()));
     let registration =
         Registration { id, incarnation, rack: config.rack, client_endpoint, peer_address, disk: None };
@@ -77,8 +80,9 @@ pub fn run(config: Config, observe: impl FnOnce(Probe) -> io::Result<()>) -> Res
     });
 
     let reactor = Reactor::new().map_err(Error::System)?;
-    let data_reactor = Reactor::new().map_err(Error::System)?;
-    let (control, data) = (reactor.mailbox(), data_reactor.mailbox());
+    let data_reactors: Vec<_> =
+        logs.iter().map(|_| Reactor::new()).collect::<Result<_, _>>().map_err(Error::System)?;
+    let data = Shards::new(data_reactors.iter().map(Reactor::mailbox));
     let probe = Probe { control: reactor.mailbox(), policy: node.policy.clone() };
     let me = node.registration.sender();
     let secret = config.secret.unwrap_or_else(|| Secret::new(b""));
@@ -100,21 +104,27 @@ pub fn run(config: Config, observe: impl FnOnce(Probe) -> io::Result<()>) -> Res
     if let Some(found) = of_logs.broker.filter(|&owner| owner != id) {
         return Err(Error::OtherBrokersLogs { found, given: id });
     }
-    let data_thread = move || {
-        let result =
-            DataPlane::recover(&node, &*logs, Default::default()).map_err(Error::Logs).and_then(|plane| {
-                DataLoop::new(plane, data_reactor, control.clone(), logs, client_port, certificates, limits)
-                    .run()
+    let mut entrance = Some((client_port, certificates));
+    for ((shard, data_reactor), logs) in Shard::all(config.shards).zip(data_reactors).zip(logs) {
+        let (node, control, shards, entrance) =
+            (node.clone(), reactor.mailbox(), data.clone(), entrance.take());
+        let data_thread = move || {
+            let plane =
+                DataPlane::recover_shard(&node, shard, &*logs, Default::default()).map_err(Error::Logs);
+            let result = plane.and_then(|plane| {
+                DataLoop::new(plane, data_reactor, control.clone(), shards, logs, entrance, limits).run()
             });
-        control.send(ControlMail::DataEnded(result));
-    };
-    thread::Builder::new().name("data".into()).spawn(data_thread).map_err(Error::System)?;
+            control.send(ControlMail::DataEnded(result));
+        };
+        thread::Builder::new().name("data".into()).spawn(data_thread).map_err(Error::System)?;
+    }
 
     let mut signals = Signals::new([SIGTERM, SIGINT]).map_err(Error::System)?;
     let token = Source::Signals.token(0);
     reactor.registry().register(&mut signals, token, Interest::READABLE).map_err(Error::System)?;
     observe(probe).map_err(Error::System)?;
-    ControlLoop { plane, reactor, peers, signals, disk: metadata, data }.run()
+    let reports = ShardReports::new(config.shards.into());
+    ControlLoop { plane, reactor, peers, signals, disk: metadata, data, reports }.run()
 }
 
 impl Config {

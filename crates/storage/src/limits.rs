@@ -77,6 +77,15 @@ impl Default for Limits {
 }
 
 impl Limits {
+    /// For one of several stores, which together are to take no more memory or time to recover than one would.
+    pub fn divided_by(mut self, stores: u64) -> Self {
+        let Self { unflushed, cached, loaded, backlog, long_journal, carried, .. } = &mut self;
+        [unflushed, cached, loaded, backlog, long_journal, carried]
+            .into_iter()
+            .for_each(|size| *size /= stores);
+        self
+    }
+
     /// So small that a few dozen records meet segments, indexes, checkpoints and cold reads. For tests.
     pub fn tiny() -> Self {
         Self {

@@ -47,6 +47,20 @@ pub struct Modes {
     pub cold_reads: u64,
 }
 
+impl Load {
+    pub fn add(&mut self, other: &Self) {
+        self.traffic.add(&other.traffic);
+        self.connections += other.connections;
+        self.producer_state_bytes += other.producer_state_bytes;
+        self.evicted_producers += other.evicted_producers;
+        self.modes.paired_turns += other.modes.paired_turns;
+        self.modes.congested_turns += other.modes.congested_turns;
+        self.modes.crew_jobs += other.modes.crew_jobs;
+        self.modes.bytes_written_once += other.modes.bytes_written_once;
+        self.modes.cold_reads += other.modes.cold_reads;
+    }
+}
+
 impl Sample {
     pub fn status(&self) -> Status {
         let Self { me, registered, ref image, ref quorum, stall, .. } = *self;

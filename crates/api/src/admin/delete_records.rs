@@ -12,38 +12,55 @@ use shoal_wire::messages::{DeleteRecordsRequest, DeleteRecordsResponse};
 use crate::failure::{Failure, Outcome};
 use crate::handler::{Call, Handler};
 use crate::security::Rights;
+use crate::shards::answers_for;
 use crate::{Api, topics};
 
 const HIGH_WATERMARK: Offset = -1;
 
+/// The request, and a plan for each partition that it names.
+type Progress = (DeleteRecordsRequest, Vec<Result<(Admin, Offset), Failure>>);
+
 impl Handler for DeleteRecordsRequest {
     fn handle(self: Box<Self>, api: &mut Api, call: Call<'_>) {
-        let (mut steps, mut results) = (Vec::new(), Vec::new());
-        for topic in self.topics {
-            let partitions = topic.partitions.iter().map(|asked| {
-                let planned = plan(call.replicas, &call.to.rights, &topic.name, asked);
-                let start = planned.as_ref().map_or(-1, |&(_, start)| start);
-                steps.push(planned.map(|(admin, _)| admin));
-                DeleteRecordsPartitionResult::default()
-                    .with_partition_index(asked.partition_index)
-                    .with_low_watermark(start)
-            });
-            results.push(
-                DeleteRecordsTopicResult::default()
-                    .with_partitions(partitions.collect())
-                    .with_name(topic.name),
-            );
-        }
-        api.errands.run(call.now, call.to, steps, move |_, mut outcomes| {
-            for result in results.iter_mut().flat_map(|topic| &mut topic.partitions) {
-                result.error_code = outcomes.take().code();
-                if result.error_code != 0 {
-                    result.low_watermark = -1;
-                }
-            }
-            DeleteRecordsResponse::default().with_topics(results)
-        });
+        let named = self.topics.iter().flat_map(|topic| &topic.partitions);
+        let plans = named.map(|_| Err(ErrorCode::NotLeaderOrFollower.into())).collect();
+        api.tour(call, (*self, plans), visit, ask_controller);
     }
+}
+
+fn visit((request, plans): &mut Progress, call: &Call<'_>) {
+    let named = request.topics.iter().flat_map(|topic| topic.partitions.iter().map(|it| (&topic.name, it)));
+    for ((topic, asked), planned) in named.zip(plans) {
+        if answers_for(call, topic, asked.partition_index) {
+            *planned = plan(call.replicas, &call.to.rights, topic, asked);
+        }
+    }
+}
+
+fn ask_controller((request, plans): Progress, api: &mut Api, call: Call<'_>) {
+    let mut plans = plans.into_iter();
+    let (mut steps, mut results) = (Vec::new(), Vec::new());
+    for topic in request.topics {
+        let partitions = topic.partitions.iter().zip(&mut plans).map(|(asked, planned)| {
+            let start = planned.as_ref().map_or(-1, |&(_, start)| start);
+            steps.push(planned.map(|(admin, _)| admin));
+            DeleteRecordsPartitionResult::default()
+                .with_partition_index(asked.partition_index)
+                .with_low_watermark(start)
+        });
+        results.push(
+            DeleteRecordsTopicResult::default().with_partitions(partitions.collect()).with_name(topic.name),
+        );
+    }
+    api.errands.run(call.now, call.to, steps, move |_, mut outcomes| {
+        for result in results.iter_mut().flat_map(|topic| &mut topic.partitions) {
+            result.error_code = outcomes.take().code();
+            if result.error_code != 0 {
+                result.low_watermark = -1;
+            }
+        }
+        DeleteRecordsResponse::default().with_topics(results)
+    });
 }
 
 /// What to ask of the controller, and where the log will then start.

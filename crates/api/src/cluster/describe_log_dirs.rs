@@ -20,9 +20,24 @@ impl Handler for DescribeLogDirsRequest {
         let asked: Option<BTreeSet<PartitionId>> = self.topics.map(|asked| {
             topics::find_all(image, asked.iter().map(|topic| (&topic.topic, &topic.partitions)))
         });
+        api.tour(call, Sizes { asked, found: BTreeMap::new() }, Sizes::visit, Sizes::respond);
+    }
+}
+
+struct Sizes {
+    asked: Option<BTreeSet<PartitionId>>,
+    found: BTreeMap<PartitionId, u64>,
+}
+
+impl Sizes {
+    fn visit(&mut self, call: &Call<'_>) {
         let logs =
-            call.replicas.logs().filter(|(id, _)| asked.as_ref().is_none_or(|asked| asked.contains(id)));
-        let sizes = Vec::from_iter(logs.map(|(id, log)| (id, log.bytes())).collect::<BTreeMap<_, _>>());
+            call.replicas.logs().filter(|(id, _)| self.asked.as_ref().is_none_or(|asked| asked.contains(id)));
+        self.found.extend(logs.map(|(id, log)| (id, log.bytes())));
+    }
+
+    fn respond(self, api: &mut Api, call: Call<'_>) {
+        let (image, sizes) = (call.replicas.image(), Vec::from_iter(self.found));
         let topics = sizes.chunk_by(|(a, _), (b, _)| a.topic == b.topic).filter_map(|sizes| {
             let partitions = sizes.iter().map(|&(id, bytes)| {
                 DescribeLogDirsPartition::default()

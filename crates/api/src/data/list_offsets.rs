@@ -6,6 +6,8 @@
 //! A look-up by time may need the disk. A request works through its partitions in order and parks at the
 //! first that must wait, so it never has more than one read in flight. It also parks when searching has
 //! had its share of a poll, since every partition may have a large batch to decompress.
+//!
+//! The partitions are sorted by shard, and the request moves to each of those shards in turn.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::mem;
@@ -45,6 +47,7 @@ const COMPRESSED_BYTE: usize = 256;
 
 impl Handler for ListOffsetsRequest {
     fn handle(self: Box<Self>, api: &mut Api, Call { now, replicas, to }: Call<'_>) {
+        let home = api.connections.shard.index;
         let named = self
             .topics
             .iter()
@@ -68,20 +71,25 @@ impl Handler for ListOffsetsRequest {
                 let (index, epoch, time) =
                     (asked.partition_index, asked.current_leader_epoch, asked.timestamp);
                 let topic = topic.name.clone();
-                let mut question =
-                    Question { topic, index, id, epoch, time, unconfirmed: None, search: None };
-                if let (Ok(id), false) = (id, matches!(time, EARLIEST | EARLIEST_LOCAL)) {
-                    match api.lookups.confirm(now, replicas, id, epoch, (to.connection, questions.len())) {
-                        Ok(waiter) => question.unconfirmed = Some(waiter),
-                        Err(error) => question.id = Err(error),
-                    }
-                }
-                questions.push(question);
+                let shard = id.ok().and_then(|id| replicas.other_owner(id)).unwrap_or(home);
+                let position = questions.len();
+                questions.push(Question {
+                    topic,
+                    index,
+                    position,
+                    shard,
+                    id,
+                    epoch,
+                    time,
+                    unconfirmed: None,
+                    search: None,
+                });
             }
         }
+        questions.sort_by_key(|question| (question.shard != home, question.shard));
         let lookup =
             Lookup { to, questions, answers: Vec::new(), expires: now.at + PATIENCE, is_postponed: false };
-        api.lookups.advance(now, lookup, replicas, &mut api.connections);
+        api.lookups.begin(now, lookup, replicas, &mut api.connections);
     }
 }
 
@@ -113,6 +121,26 @@ impl Lookups {
     pub fn wake(&mut self, id: PartitionId) {
         let watchers = self.watchers.range((id, ConnectionId(0))..=(id, ConnectionId(u64::MAX)));
         self.woken.extend(watchers.map(|&(_, connection)| connection));
+    }
+
+    /// Starts on the questions that are for this shard.
+    fn begin(
+        &mut self,
+        now: Now,
+        mut lookup: Lookup,
+        replicas: &mut Replicas,
+        connections: &mut Connections,
+    ) {
+        let questions = lookup.questions.iter_mut().enumerate();
+        for (at, question) in questions.filter(|(_, question)| question.shard == connections.shard.index) {
+            if let (Ok(id), false) = (question.id, matches!(question.time, EARLIEST | EARLIEST_LOCAL)) {
+                match self.confirm(now, replicas, id, question.epoch, (lookup.to.connection, at)) {
+                    Ok(waiter) => question.unconfirmed = Some(waiter),
+                    Err(error) => question.id = Err(error),
+                }
+            }
+        }
+        self.advance(now, lookup, replicas, connections);
     }
 
     fn confirm(
@@ -186,6 +214,11 @@ impl Lookups {
         connections: &mut Connections,
     ) {
         while let Some(question) = lookup.questions.get_mut(lookup.answers.len()) {
+            if question.shard != connections.shard.index {
+                return connections.outbox.run_on(question.shard, move |api, now, replicas| {
+                    api.lookups.begin(now, lookup, replicas, &mut api.connections);
+                });
+            }
             match (question.answer(replicas, &mut self.searched_bytes).transpose(), question.id) {
                 (Some(answer), _) => lookup.answers.push(answer),
                 (None, Ok(id)) if now.at < lookup.expires => {
@@ -212,9 +245,10 @@ impl Lookups {
 impl Lookup {
     fn response(&self) -> ListOffsetsResponse {
         let version = self.to.header.version;
-        let mut answers = self.answers.iter();
-        let topics = self.questions.chunk_by(|a, b| a.topic == b.topic).map(|questions| {
-            let partitions = questions.iter().zip(&mut answers).map(|(question, answer)| {
+        let mut answered: Vec<_> = self.questions.iter().zip(&self.answers).collect();
+        answered.sort_by_key(|(question, _)| question.position);
+        let topics = answered.chunk_by(|(a, _), (b, _)| a.topic == b.topic).map(|answered| {
+            let partitions = answered.iter().map(|&(question, answer)| {
                 let partition = ListOffsetsPartitionResponse::default().with_partition_index(question.index);
                 match *answer {
                     Ok(Found { offset, time, epoch }) => partition
@@ -227,7 +261,7 @@ impl Lookup {
                     Err(error) => partition.with_error_code(error.code()),
                 }
             });
-            let name = questions[0].topic.clone();
+            let name = answered[0].0.topic.clone();
             ListOffsetsTopicResponse::default().with_name(name).with_partitions(partitions.collect())
         });
         ListOffsetsResponse::default().with_topics(topics.collect())
@@ -237,6 +271,9 @@ impl Lookup {
 struct Question {
     topic: TopicName,
     index: i32,
+    /// In the request.
+    position: usize,
+    shard: u8,
     id: Result<PartitionId, ErrorCode>,
     epoch: i32,
     /// A time, or one of the negative constants.

@@ -10,7 +10,7 @@ mod pace;
 mod produce;
 mod timestamps;
 
-pub(crate) use fetch::Fetches;
+pub(crate) use fetch::{FetchMessage, Fetches};
 pub use gaps::GAP_MESSAGE;
 pub(crate) use gaps::Gaps;
 pub(crate) use init_producer_id::ProducerIds;

@@ -12,24 +12,41 @@ use super::leadership::leading_in;
 use crate::Api;
 use crate::handler::{Call, Handler};
 use crate::security::Rights;
+use crate::shards::answers_for;
+
+/// The request, and an answer for each partition that it names.
+type Progress = (OffsetForLeaderEpochRequest, Vec<Result<(i32, i64), ErrorCode>>);
 
 impl Handler for OffsetForLeaderEpochRequest {
     fn handle(self: Box<Self>, api: &mut Api, call: Call<'_>) {
-        let topics = self.topics.into_iter().map(|topic| {
-            let partitions = topic.partitions.iter().map(|asked| {
-                let answer = EpochEndOffset::default().with_partition(asked.partition);
-                match look_up(call.replicas, &call.to.rights, &topic.topic, asked) {
-                    Ok((epoch, end)) => answer.with_leader_epoch(epoch).with_end_offset(end),
-                    Err(error) => answer.with_error_code(error.code()),
-                }
-            });
-            OffsetForLeaderTopicResult::default()
-                .with_partitions(partitions.collect())
-                .with_topic(topic.topic)
-        });
-        let response = OffsetForLeaderEpochResponse::default().with_topics(topics.collect());
-        api.connections.respond(call.to, &response);
+        let named = self.topics.iter().map(|topic| topic.partitions.len()).sum();
+        api.tour(call, (*self, vec![Err(ErrorCode::NotLeaderOrFollower); named]), visit, respond);
     }
+}
+
+fn visit((request, answers): &mut Progress, call: &Call<'_>) {
+    let named = request.topics.iter().flat_map(|topic| topic.partitions.iter().map(|it| (&topic.topic, it)));
+    for ((topic, asked), answer) in named.zip(answers) {
+        if answers_for(call, topic, asked.partition) {
+            *answer = look_up(call.replicas, &call.to.rights, topic, asked);
+        }
+    }
+}
+
+fn respond((request, answers): Progress, api: &mut Api, call: Call<'_>) {
+    let mut answers = answers.into_iter();
+    let topics = request.topics.into_iter().map(|topic| {
+        let partitions = topic.partitions.iter().zip(&mut answers).map(|(asked, found)| {
+            let answer = EpochEndOffset::default().with_partition(asked.partition);
+            match found {
+                Ok((epoch, end)) => answer.with_leader_epoch(epoch).with_end_offset(end),
+                Err(error) => answer.with_error_code(error.code()),
+            }
+        });
+        OffsetForLeaderTopicResult::default().with_partitions(partitions.collect()).with_topic(topic.topic)
+    });
+    let response = OffsetForLeaderEpochResponse::default().with_topics(topics.collect());
+    api.connections.respond(call.to, &response);
 }
 
 fn look_up(

@@ -23,6 +23,8 @@ const MOST_BETWEEN_TRICKLES: Duration = Duration::from_millis(30);
 
 #[derive(Default)]
 pub(crate) struct Pace {
+    /// Connections are dealt evenly, so each shard takes its own for a sample of the broker's.
+    shards: u32,
     window_start: Moment,
     requests: u32,
     turns: u32,
@@ -32,10 +34,15 @@ pub(crate) struct Pace {
 }
 
 impl Pace {
+    pub fn new(shards: u8) -> Self {
+        Self { shards: shards.into(), ..Self::default() }
+    }
+
     pub fn note_request(&mut self, now: Moment, from: ConnectionId, longest: Duration) {
         let elapsed = now - self.window_start;
         if elapsed >= WINDOW {
-            self.wait = wait_for(self.requests, self.producers.len() as u32, elapsed, longest);
+            let producers = self.producers.len() as u32 * self.shards;
+            self.wait = wait_for(self.requests * self.shards, producers, elapsed, longest);
             self.between_turns = elapsed / self.turns.max(1);
             (self.window_start, self.requests, self.turns) = (now, 0, 0);
             self.producers.clear();

@@ -5,7 +5,7 @@
 
 use std::mem;
 
-use shoal_base::{Frame, Moment, Now, PartitionId};
+use shoal_base::{Frame, Moment, NewBatch, Now, Offset, PartitionId};
 use shoal_metadata::Operation;
 use shoal_records::{Allowance, Codec, MAX_INFLATED_BYTES, Validated, validate};
 use shoal_replication::{Refusal, Replicas, Waiter, Written};
@@ -21,6 +21,7 @@ use crate::failure::Failure;
 use crate::handler::{Call, Handler};
 use crate::request::Unparsed;
 use crate::security::Rights;
+use crate::shards::{Message, Outbox};
 use crate::topics::{self, TopicKey};
 
 /// In one request. This bounds the memory taken by entries that hold no records.
@@ -31,6 +32,8 @@ const INFLATION: usize = 16;
 const MOST_INFLATED: usize = 2 * MAX_INFLATED_BYTES;
 /// What an entry takes in memory, with the words of a refusal and its part of the response.
 const ENTRY_BYTES: usize = 256;
+/// Marks the waiters of appends that we make for other shards.
+const FOR_ANOTHER_SHARD: u64 = 1 << 60;
 
 pub(crate) struct Produce {
     acks: i16,
@@ -43,6 +46,8 @@ struct Entry {
     index: i32,
     id: Option<PartitionId>,
     stage: Stage,
+    /// Of a log that another shard owns.
+    log_start: Option<Offset>,
 }
 
 enum Stage {
@@ -80,7 +85,7 @@ impl Produce {
                 body.skip_tags()?;
                 let stage = check(records, acks, header.version, &mut allowance);
                 let stage = stage.map_or_else(Stage::Failed, Stage::Checked);
-                request.entries.push(Entry { topic: topic.clone(), index, id: None, stage });
+                request.entries.push(Entry { topic: topic.clone(), index, id: None, stage, log_start: None });
             }
             body.skip_tags()?;
         }
@@ -112,7 +117,7 @@ impl Handler for Produce {
         let mut unwritten = 0;
         for (position, entry) in self.entries.iter_mut().enumerate() {
             let waiter = Waiter((vacancy.key() * MAX_ENTRIES + position) as u64);
-            match entry.append(now, replicas, &to.rights, waiter) {
+            match entry.append(now, replicas, &mut api.connections.outbox, &to.rights, waiter) {
                 Ok(()) => unwritten += 1,
                 Err(failure) => entry.stage = Stage::Failed(failure),
             }
@@ -129,6 +134,7 @@ impl Entry {
         &mut self,
         now: Now,
         replicas: &mut Replicas,
+        outbox: &mut Outbox,
         rights: &Rights,
         waiter: Waiter,
     ) -> Result<(), Failure> {
@@ -153,7 +159,11 @@ impl Entry {
         timestamps::settle(&mut batch, timestamps, &topic.config, replicas.timekeeper(), now)?;
         let (records, bytes) = (batch.header().record_count() as u32, batch.len() as u32);
         self.stage = Stage::Appended { broker_time, records, bytes };
-        Ok(replicas.append(now, id, batch, waiter)?)
+        match replicas.other_owner(id) {
+            Some(owner) => outbox.send(owner, Message::Append { id, batch, waiter }),
+            None => replicas.append(now, id, batch, waiter)?,
+        }
+        Ok(())
     }
 }
 
@@ -162,6 +172,14 @@ impl Entry {
 pub(crate) struct Produces {
     /// A waiter is a key of this and a position in that request's entries.
     waiting: Slab<Waiting>,
+    /// The appends that we make for other shards: who asked, under which waiter, and where.
+    for_others: Slab<(u8, Waiter, PartitionId)>,
+}
+
+impl Produces {
+    pub fn is_for_another_shard(waiter: Waiter) -> bool {
+        waiter.0 & FOR_ANOTHER_SHARD != 0
+    }
 }
 
 struct Waiting {
@@ -172,15 +190,43 @@ struct Waiting {
 }
 
 impl Api {
+    pub(crate) fn append_for(
+        &mut self,
+        now: Now,
+        replicas: &mut Replicas,
+        shard: u8,
+        id: PartitionId,
+        batch: NewBatch,
+        theirs: Waiter,
+    ) {
+        let ours = Waiter(FOR_ANOTHER_SHARD | self.produces.for_others.insert((shard, theirs, id)) as u64);
+        if let Err(refusal) = replicas.append(now, id, batch, ours) {
+            self.report_written(ours, Err(refusal), replicas);
+        }
+    }
+
+    pub(crate) fn report_written(
+        &mut self,
+        ours: Waiter,
+        outcome: Result<Written, Refusal>,
+        replicas: &Replicas,
+    ) {
+        let (shard, waiter, id) = self.produces.for_others.remove((ours.0 & !FOR_ANOTHER_SHARD) as usize);
+        let log_start = replicas.leading(id).ok().map(|leading| leading.log.start());
+        self.connections.outbox.send(shard, Message::Written { waiter, outcome, log_start });
+    }
+
     pub(crate) fn handle_written(
         &mut self,
         now: Now,
         Waiter(waiter): Waiter,
         outcome: Result<Written, Refusal>,
+        log_start: Option<Offset>,
         replicas: &Replicas,
     ) {
         let (key, position) = (waiter as usize / MAX_ENTRIES, waiter as usize % MAX_ENTRIES);
         let waiting = &mut self.produces.waiting[key];
+        waiting.request.entries[position].log_start = log_start;
         let stage = &mut waiting.request.entries[position].stage;
         let Stage::Appended { broker_time, records, bytes } = *stage else {
             unreachable!("an append has one outcome")
@@ -252,8 +298,8 @@ impl Entry {
         writer.i64(base_offset);
         writer.i64(broker_time.unwrap_or(-1));
         if writer.version() >= 5 {
-            let leading = self.id.and_then(|id| replicas.leading(id).ok());
-            writer.i64(leading.map_or(-1, |leading| leading.log.start()));
+            let own_start = || Some(replicas.leading(self.id?).ok()?.log.start());
+            writer.i64(self.log_start.or_else(own_start).unwrap_or(-1));
         }
         if writer.version() >= 8 {
             writer.length(0); // errors of single records

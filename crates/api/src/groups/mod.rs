@@ -36,8 +36,7 @@ pub(crate) struct Signed<R> {
 
 impl Api {
     fn client(&self, call: &Call<'_>, name: String) -> Client {
-        let host = self.connections.origin(call.to.connection).map(|from| format!("/{}", from.address.ip()));
-        Client { name, host: host.unwrap_or_default() }
+        Client { name, host: format!("/{}", call.to.host) }
     }
 }
 

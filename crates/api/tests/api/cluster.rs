@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use bytes::{Bytes, BytesMut};
 use shoal_api::{Api, ConnectionId, Origin, Output, PasswordCheck, Policy, Request};
-use shoal_base::{BrokerId, Date, Frame, Incarnation, Now, PartitionId, TopicId};
+use shoal_base::{BrokerId, Date, Frame, Incarnation, Now, PartitionId, Shard, TopicId};
 use shoal_disk::MemoryDisk;
 use shoal_metadata::{Admin, Delta, Endpoint, Image, Partition, Record, Registration, TopicConfig};
 use shoal_replication::{self as replication, LinkId, Replicas};
@@ -76,9 +76,9 @@ impl Cluster {
     pub fn with_limits(partitions: usize, limits: fn() -> Limits) -> Self {
         let brokers = (0..3).map(|id| {
             let (me, disk) = (registration(id).sender(), MemoryDisk::new());
-            let mut replicas = Replicas::new(me, Store::recover_with(&disk, limits()).unwrap());
+            let mut replicas = Replicas::new(me, Shard::ONLY, Store::recover_with(&disk, limits()).unwrap());
             replicas.handle_controller(Now::default(), Some(BrokerId(2)));
-            Broker { api: Api::new(me.id, 1, Policy::default()), replicas, disk }
+            Broker { api: Api::new(me.id, Shard::ONLY, 1, Policy::default()), replicas, disk }
         });
         let (image, asked, password_checks, closed, in_flight, links, replies) = Default::default();
         let (now, brokers) = (Now { unix_ms: 5000, ..Now::default() }, brokers.collect());
@@ -179,6 +179,7 @@ impl Cluster {
                 }
                 Output::Close(connection) => self.closed.push(connection),
                 Output::Welcome(..) => {}
+                Output::ToShard(..) => unreachable!("these brokers have one shard"),
                 Output::CheckPassword(check) => self.password_checks.push_back(check),
                 Output::Admin { token, admin } => self.asked.push_back((token, admin)),
             }

@@ -23,7 +23,7 @@ impl Cluster {
         let passwords = Some(Passwords::new(Entropy([1; 32]), Some(&Password::new(ADMIN_PASSWORD))));
         let policy = Policy { passwords, certificates: true, super_users: ["User:admin".into()].into() };
         let mut cluster = Self::new(partitions);
-        cluster.brokers[0].api = Api::new(BrokerId(0), 1, policy);
+        cluster.brokers[0].api = Api::new(BrokerId(0), shoal_base::Shard::ONLY, 1, policy);
         cluster.show_image(0, &Delta::everything());
         cluster
     }

@@ -84,7 +84,9 @@ impl Leader {
     pub(super) fn finish_confirmations(&mut self, cx: &mut Context) {
         let counted = self.followers.iter().filter(|follower| follower.counts());
         let round = counted.map(|follower| follower.checked).min().unwrap_or(u64::MAX);
-        let round = round.max(cx.image.broker(cx.me.id).map_or(0, |me| me.echo));
+        // The metadata has one echo for a broker, and each shard numbers its own rounds. Another shard's echo proves nothing.
+        let echo = cx.image.broker(cx.me.id).filter(|_| cx.shard.count == 1).map_or(0, |me| me.echo);
+        let round = round.max(echo);
         while let Some(question) = self.confirmations.open.pop_front_if(|oldest| oldest.round <= round) {
             cx.notices.push_back(question.answer(Ok(())));
         }

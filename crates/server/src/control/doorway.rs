@@ -34,7 +34,7 @@ const FILES_FOR_EACH_STRANGER: usize = 32;
 fn give_up_after(lane: Lane) -> Duration {
     match lane {
         Lane::Control => Duration::from_millis(1500),
-        Lane::Data => Duration::from_secs(3),
+        Lane::Data(_) => Duration::from_secs(3),
     }
 }
 
@@ -76,7 +76,7 @@ impl Visit {
     fn expires(&self) -> Moment {
         match self.dialled {
             _ if !self.connected => self.started + CONNECT_WITHIN,
-            Some(Lane::Data) => self.started + LINK_WITHIN,
+            Some(Lane::Data(_)) => self.started + LINK_WITHIN,
             _ => self.started + PROVE_WITHIN,
         }
     }

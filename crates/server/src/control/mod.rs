@@ -15,13 +15,14 @@ use std::time::Duration;
 
 use shoal_base::{Moment, earliest};
 use shoal_disk::Disk;
-use shoal_node::{ControlInput, ControlOutput, ControlPlane, DataInput, Policy};
+use shoal_node::{ControlInput, ControlOutput, ControlPlane, Policy, ShardReports};
 use signal_hook_mio::v1_0::Signals;
 
 pub use self::peers::{PeerPort, Peers};
 pub use self::reception::Reception;
 use crate::events::{Mailbox, Reactor, Source};
 use crate::mail::{ControlMail, DataMail, Delivery};
+use crate::shards::Shards;
 use crate::workers::Workers;
 use crate::{Error, clock};
 
@@ -48,7 +49,8 @@ pub struct ControlLoop {
     pub peers: Peers,
     pub signals: Signals,
     pub disk: Arc<dyn Disk>,
-    pub data: Mailbox<DataMail>,
+    pub data: Shards,
+    pub reports: ShardReports,
 }
 
 impl ControlLoop {
@@ -69,7 +71,7 @@ impl ControlLoop {
                     ControlOutput::Datagram(to, payload) => self.peers.send_datagram(now.at, to, payload),
                     ControlOutput::Message(to, message) => self.peers.send_message(now.at, to, message),
                     ControlOutput::Knock(address) => self.peers.knock(now.at, address),
-                    ControlOutput::Data(word) => self.data.send(DataMail::Input(DataInput::Control(word))),
+                    ControlOutput::Data(word) => self.data.tell(word),
                     ControlOutput::Disk(job) => {
                         let (disk, mailbox) = (Arc::clone(&self.disk), self.reactor.mailbox());
                         disk_worker.run(move || {
@@ -89,9 +91,9 @@ impl ControlLoop {
         }
     }
 
-    /// Waits for something to happen, and takes in all that has. Says whether the data thread ended.
-    fn gather(&mut self, deadline: Option<Moment>, inputs: &mut Vec<ControlInput>) -> Result<bool, Error> {
-        let (mut mail, mut data_ended) = (Vec::new(), false);
+    /// Waits for something to happen, and takes in all that has. Says how many data threads ended.
+    fn gather(&mut self, deadline: Option<Moment>, inputs: &mut Vec<ControlInput>) -> Result<u8, Error> {
+        let (mut mail, mut data_ended) = (Vec::new(), 0);
         self.reactor.wait(deadline, &mut mail);
         for (source, id, event) in self.reactor.events() {
             match source {
@@ -102,25 +104,28 @@ impl ControlLoop {
         let now = clock::moment();
         for mail in mail {
             match mail {
+                ControlMail::Input(ControlInput::Data(word)) => {
+                    inputs.extend(self.reports.merge(word).map(ControlInput::Data))
+                }
                 ControlMail::Input(input) => inputs.push(input),
-                ControlMail::Dial(to) => self.peers.dial_link(now, to),
+                ControlMail::Dial(to, shard) => self.peers.dial_link(now, to, shard),
                 ControlMail::Sample(deliver) => deliver(self.plane.sample(now)),
                 ControlMail::Serving => self.peers.reception.handle_belonging(),
-                ControlMail::DataEnded(result) => data_ended = result.map(|()| true)?,
+                ControlMail::DataEnded(result) => data_ended += result.map(|()| 1)?,
             }
         }
         self.peers.read(now, inputs);
         Ok(data_ended)
     }
 
-    /// Lets both threads send what they have queued, without waiting long for anyone.
+    /// Lets every thread send what they have queued, without waiting long for anyone.
     fn wind_down(&mut self) {
         let until = clock::moment() + FLUSH_WITHIN;
-        self.data.send(DataMail::Stop { until });
-        let mut data_ended = false;
-        while !(data_ended && self.peers.is_flushed()) && clock::moment() < until {
+        let mut running = self.data.count();
+        (0..running).for_each(|shard| self.data.send(shard, DataMail::Stop { until }));
+        while !(running == 0 && self.peers.is_flushed()) && clock::moment() < until {
             let deadline = earliest([Some(until), self.peers.deadline()]);
-            data_ended |= self.gather(deadline, &mut Vec::new()).unwrap_or(true);
+            running = running.saturating_sub(self.gather(deadline, &mut Vec::new()).unwrap_or(1));
             self.peers.flush(clock::moment());
         }
     }

@@ -8,7 +8,7 @@ use bytes::Bytes;
 use mio::Registry;
 use mio::event::Event;
 use mio::net::UdpSocket;
-use shoal_base::{Moment, Sender, earliest};
+use shoal_base::{Moment, Sender, Shard, earliest};
 use shoal_node::{ControlInput, DataInput};
 
 use super::datagrams::Datagrams;
@@ -18,10 +18,11 @@ use super::messenger::Messenger;
 use super::reception::Reception;
 use crate::certificates::Certificates;
 use crate::complaint::Complaint;
-use crate::events::{Mailbox, Source};
+use crate::events::Source;
 use crate::mail::DataMail;
 use crate::net::{Listener, Port, Scratch};
 use crate::peer::{Failure, Lane, Postmarks, Secret};
+use crate::shards::Shards;
 
 /// Both sides of the peer port.
 pub struct PeerPort {
@@ -44,7 +45,7 @@ pub struct Peers {
     messenger: Messenger,
     datagrams: Datagrams,
     knocks: Knocks,
-    data: Mailbox<DataMail>,
+    data: Shards,
     scratch: Scratch,
     inputs: Vec<ControlInput>,
     rejected_us: Complaint,
@@ -60,7 +61,7 @@ impl Peers {
         secret: Secret,
         certificates: Option<Certificates>,
         reception: Reception,
-        data: Mailbox<DataMail>,
+        data: Shards,
     ) -> io::Result<Self> {
         Ok(Self {
             reception,
@@ -118,8 +119,8 @@ impl Peers {
         self.knocks.knock(now, &self.registry, address, &mut self.inputs);
     }
 
-    pub fn dial_link(&mut self, now: Moment, to: SocketAddr) {
-        self.doorway.dial(now, &self.registry, to, Lane::Data);
+    pub fn dial_link(&mut self, now: Moment, to: SocketAddr, shard: Shard) {
+        self.doorway.dial(now, &self.registry, to, Lane::Data(shard));
     }
 
     pub fn flush(&mut self, now: Moment) {
@@ -178,8 +179,12 @@ impl Peers {
         }
         match (lane, result.map(|proven| proven.channel)) {
             (Lane::Control, result) => self.messenger.handle_dialled(now, &self.registry, to, result, inputs),
-            (Lane::Data, Ok(channel)) => self.data.send(DataMail::Link(Box::new(channel), Some(to))),
-            (Lane::Data, Err(_)) => self.data.send(DataMail::Input(DataInput::DialFailed(to))),
+            (Lane::Data(shard), Ok(channel)) => {
+                self.data.send(shard.index, DataMail::Link(Box::new(channel), Some(to)))
+            }
+            (Lane::Data(shard), Err(_)) => {
+                self.data.send(shard.index, DataMail::Input(DataInput::DialFailed(to)))
+            }
         }
     }
 
@@ -191,7 +196,16 @@ impl Peers {
                 }
                 match lane {
                     Lane::Control => self.messenger.handle_accepted(&self.registry, channel),
-                    Lane::Data => self.data.send(DataMail::Link(Box::new(channel), None)),
+                    Lane::Data(shard) if shard.count == self.data.count() => {
+                        self.data.send(shard.index, DataMail::Link(Box::new(channel), None));
+                    }
+                    Lane::Data(Shard { count, .. }) if self.rejected_them.is_due() => {
+                        tracing::warn!(
+                            "peer {} has {count} shards; give every broker the same --shards",
+                            from.ip()
+                        );
+                    }
+                    Lane::Data(_) => {}
                 }
             }
             Err(Trouble::Handshake(failure)) if self.rejected_them.is_due() => {

@@ -40,8 +40,16 @@ impl Broker {
         let (reactor, data) = (Reactor::new().unwrap(), Reactor::new().unwrap());
         let (secret, reception) =
             (Secret::new(secret.as_bytes()), Reception::new(Moment::START, address, join));
-        let peers =
-            Peers::listen(reactor.registry(), port, me, secret, None, reception, data.mailbox()).unwrap();
+        let peers = Peers::listen(
+            reactor.registry(),
+            port,
+            me,
+            secret,
+            None,
+            reception,
+            crate::shards::Shards::new([data.mailbox()]),
+        )
+        .unwrap();
         Self { address, reactor, peers, heard: Vec::new(), data, for_data: Vec::new() }
     }
 

@@ -10,7 +10,7 @@ use std::time::Duration;
 use mio::Registry;
 use mio::event::Event;
 use rustc_hash::FxHashMap;
-use shoal_base::{Frame, Moment};
+use shoal_base::{Frame, Moment, Shard};
 use shoal_node::{ConnectionId, DataInput, Origin};
 
 use super::accounts::{AccountId, Accounts, Holder};
@@ -47,6 +47,13 @@ impl Limits {
             held_bytes: 512 << 20,
             sasl: false,
         }
+    }
+
+    fn divided_by(self, shards: usize) -> Self {
+        // One request of the greatest size must still fit.
+        let held_bytes = (self.held_bytes / shards).max(self.held_bytes / 2);
+        let (connections, producing_bytes) = (self.connections / shards, self.producing_bytes / shards);
+        Self { connections, producing_bytes, held_bytes, ..self }
     }
 }
 
@@ -127,6 +134,11 @@ impl Clients {
             nonsense: Complaint::default(),
             slowness: Complaint::default(),
         }
+    }
+
+    /// With this shard's part of the broker's limits.
+    pub fn of_shard(shard: Shard, limits: Limits) -> Self {
+        Self { last_id: ConnectionId::first_on(shard).0, ..Self::new(limits.divided_by(shard.count.into())) }
     }
 
     /// Returns the news for the data plane: of this client unless it was turned away, and of any that made room.

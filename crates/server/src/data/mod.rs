@@ -29,6 +29,7 @@ use crate::lobby::Lobby;
 use crate::mail::{ControlMail, DataMail};
 use crate::net::{Listener, Port, Scratch};
 use crate::peer::{Arrival, Channels};
+use crate::shards::Shards;
 use crate::workers::Workers;
 use crate::{Error, clock};
 
@@ -36,9 +37,10 @@ pub struct DataLoop {
     plane: DataPlane,
     reactor: Reactor<DataMail>,
     control: Mailbox<ControlMail>,
+    shards: Shards,
     disk: DiskLanes,
     passwords: Workers,
-    /// The client port is one of these two: it refuses connections until the broker can answer them.
+    /// Only the first shard has it. The client port is one of these two: it refuses connections until the broker can answer them.
     port: Option<Port>,
     listener: Option<Listener>,
     /// With these, the port goes to a lobby instead.
@@ -57,24 +59,27 @@ impl DataLoop {
         plane: DataPlane,
         reactor: Reactor<DataMail>,
         control: Mailbox<ControlMail>,
+        shards: Shards,
         disk: Arc<dyn Disk>,
-        port: Port,
-        certificates: Option<Certificates>,
+        entrance: Option<(Port, Option<Certificates>)>,
         limits: Limits,
     ) -> Self {
+        let shard = plane.replicas().shard();
+        let (port, certificates) = entrance.unzip();
         Self {
             plane,
             disk: DiskLanes::new(disk, reactor.mailbox()),
             passwords: Workers::new("passwords", 1),
             reactor,
             control,
-            port: Some(port),
+            shards,
+            port,
             listener: None,
-            certificates,
-            clients: Clients::new(limits),
+            certificates: certificates.flatten(),
+            clients: Clients::of_shard(shard, limits),
             links: Channels::new(shoal_node::LARGEST_FRAME),
             scratch: Scratch::default(),
-            crew: Crew::default(),
+            crew: if shard.count == 1 { Crew::default() } else { Crew::nobody() },
             link_bytes: 0,
             stop_by: None,
         }
@@ -151,13 +156,9 @@ impl DataLoop {
     }
 
     fn serve_clients(&mut self, now: Now) {
-        let mut handle = |input| self.plane.handle(now, input);
-        self.clients.read(now.at, &mut self.scratch, &mut handle);
+        self.clients.read(now.at, &mut self.scratch, &mut |input| self.plane.handle(now, input));
         for (stream, from) in self.listener.iter_mut().flat_map(|listener| listener.accept(now.at)) {
-            self.clients
-                .admit(now.at, self.reactor.registry(), stream, from)
-                .into_iter()
-                .for_each(&mut handle);
+            self.shards.deal(stream, from);
         }
     }
 
@@ -168,7 +169,10 @@ impl DataLoop {
             DataOutput::Reply(client, frame) => self.clients.reply(client, frame),
             DataOutput::Welcome(client, user) => self.clients.welcome(client, user),
             DataOutput::Close(client) => self.clients.close(client),
-            DataOutput::Dial(to) => self.control.send(ControlMail::Dial(to)),
+            DataOutput::Dial(to) => self.control.send(ControlMail::Dial(to, self.plane.replicas().shard())),
+            DataOutput::ToShard(shard, mail) => {
+                self.shards.send(shard, DataMail::Input(DataInput::FromShard(mail)))
+            }
             DataOutput::LinkSend(LinkId(id), frame) => {
                 self.link_bytes += frame.len();
                 self.links.send(id, &frame);
@@ -190,9 +194,8 @@ impl DataLoop {
         let address = port.address;
         let trouble = Error::port("--listen", address);
         if let Some(certificates) = self.certificates.take() {
-            let (lobby, inside) =
-                (Lobby::listen(port, certificates).map_err(trouble)?, self.reactor.mailbox());
-            let run = move || lobby.run(|stream, from| inside.send(DataMail::Client(stream, from)));
+            let (lobby, inside) = (Lobby::listen(port, certificates).map_err(trouble)?, self.shards.clone());
+            let run = move || lobby.run(|stream, from| inside.deal(stream, from));
             std::thread::Builder::new().name("lobby".into()).spawn(run).map_err(Error::System)?;
         } else {
             self.listener = Some(port.listen(self.reactor.registry()).map_err(trouble)?);

@@ -13,7 +13,7 @@
 //! of that session too. So no stranger can ask for a signature, and nobody can sit in the middle.
 
 use bytes::{Buf, BufMut};
-use shoal_base::Incarnation;
+use shoal_base::{Incarnation, Shard};
 
 use super::Secret;
 use super::seal::Seal;
@@ -29,7 +29,25 @@ const REJECTION: Tag = [0; TAG_BYTES];
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Lane {
     Control,
-    Data,
+    Data(Shard),
+}
+
+impl Lane {
+    fn to_byte(self) -> u8 {
+        match self {
+            Self::Control => 0,
+            Self::Data(Shard { index, count }) => (count - 1) << 4 | (index + 1),
+        }
+    }
+
+    fn from_byte(byte: u8) -> Option<Self> {
+        match (byte & 0xF, (byte >> 4) + 1) {
+            (0, 1) => Some(Self::Control),
+            (number, count) => {
+                (1..=count).contains(&number).then(|| Self::Data(Shard { index: number - 1, count }))
+            }
+        }
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -149,7 +167,7 @@ impl Handshake {
     fn greet(&mut self, say: &mut Vec<u8>) {
         let start = say.len();
         say.put_slice(MAGIC);
-        say.put_slice(&[VERSION, self.lane as u8, u8::from(self.encryption != Encryption::Unable)]);
+        say.put_slice(&[VERSION, self.lane.to_byte(), u8::from(self.encryption != Encryption::Unable)]);
         [self.me.0, clock::random(), clock::random()].into_iter().for_each(|word| say.put_u64(word));
         self.greetings.put_slice(&say[start..]);
     }
@@ -168,10 +186,7 @@ impl Handshake {
         }
         match self.side {
             Side::Dialler => self.prove_first(say),
-            Side::Acceptor => {
-                let known = [Lane::Control, Lane::Data].into_iter().find(|&known| known as u8 == lane);
-                self.lane = known.ok_or(Failure::Stranger)?;
-            }
+            Side::Acceptor => self.lane = Lane::from_byte(lane).ok_or(Failure::Stranger)?,
         }
         Ok(Step::More)
     }
@@ -218,7 +233,7 @@ mod tests {
             Secret::new(words.as_bytes()),
             Incarnation(1),
             Encryption::Willing,
-            Lane::Data,
+            Lane::Data(Shard::ONLY),
             &mut say,
         );
         let (mut sides, mut steps, mut said) = ([dialler, acceptor()], [Step::More, Step::More], Vec::new());
@@ -238,7 +253,7 @@ mod tests {
         let ([Step::Agreed(dialler), Step::Agreed(acceptor)], _) = shake("secret", |_, _| {}) else {
             panic!("no agreement");
         };
-        assert_eq!((acceptor.lane, acceptor.with_itself), (Lane::Data, false));
+        assert_eq!((acceptor.lane, acceptor.with_itself), (Lane::Data(Shard::ONLY), false));
         let (mut dialler, mut acceptor) = (dialler.seals.unwrap(), acceptor.seals.unwrap());
         let sealed = dialler.sending.close(&Bytes::from("hello").into());
         assert_eq!(dialler.receiving.open(sealed.clone()), None, "a reflected frame");
@@ -271,8 +286,13 @@ mod tests {
     fn whoever_sits_between_two_tls_sessions_is_found_out() {
         for (acceptors_key, agrees) in [("same", true), ("other", false)] {
             let (secret, mut say) = (Secret::new(b"secret"), Vec::new());
-            let dialler =
-                Handshake::dial(secret.clone(), Incarnation(1), Encryption::Willing, Lane::Data, &mut say);
+            let dialler = Handshake::dial(
+                secret.clone(),
+                Incarnation(1),
+                Encryption::Willing,
+                Lane::Data(Shard::ONLY),
+                &mut say,
+            );
             let mut sides = [dialler, Handshake::accept(secret, Incarnation(2), Encryption::Willing)];
             let pass = |hearer: &mut Handshake, say: &mut Vec<u8>| hearer.hear(&std::mem::take(say), say);
             let steps = [1, 0, 1, 0].map(|hearer| pass(&mut sides[hearer], &mut say));

@@ -8,7 +8,7 @@ use std::path::PathBuf;
 use anyhow::anyhow;
 use clap::builder::NonEmptyStringValueParser;
 use shoal_auth::Password;
-use shoal_base::{BrokerId, ClusterId};
+use shoal_base::{BrokerId, ClusterId, Shard};
 use shoal_metadata::Endpoint;
 use shoal_server::{Config, Probe, Secret, TlsFiles};
 use tracing::level_filters::LevelFilter;
@@ -32,6 +32,10 @@ pub struct Args {
     /// Where it keeps its data. Created if missing.
     #[arg(long, env = "SHOAL_DATA_DIR", value_name = "DIR")]
     data_dir: PathBuf,
+    /// How many threads share its partitions. The same on every broker, and for the life of --data-dir.
+    #[arg(long, env = "SHOAL_SHARDS", value_name = "COUNT", default_value_t = 1)]
+    #[arg(value_parser = clap::value_parser!(u8).range(1..=i64::from(Shard::MAX_COUNT)))]
+    shards: u8,
     /// Where it takes Kafka clients.
     #[arg(long, env = "SHOAL_LISTEN", value_name = "HOST:PORT", default_value = "127.0.0.1:9092", value_parser = endpoint)]
     listen: Endpoint,
@@ -121,6 +125,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         id: BrokerId(args.id),
         rack: args.rack,
         data_dir: args.data_dir,
+        shards: args.shards,
         listen: args.listen,
         advertise: args.advertise,
         peer_listen: args.peer_listen,

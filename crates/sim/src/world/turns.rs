@@ -148,6 +148,7 @@ impl World {
                 }
                 DataOutput::Reply(connection, frame) => self.reply(connection, frame),
                 DataOutput::Welcome(..) | DataOutput::CheckPassword(_) => unreachable!("nobody logs in here"),
+                DataOutput::ToShard(..) => unreachable!("these brokers have one shard"),
                 DataOutput::Close(connection) => self.close(Socket::numbered(connection.0)),
                 DataOutput::Dial(to) => self.dial(broker, broker_at(to)),
                 DataOutput::LinkSend(link, frame) => self.write(Socket::numbered(link.0), frame.to_bytes()),

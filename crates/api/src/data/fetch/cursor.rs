@@ -8,6 +8,7 @@ use shoal_replication::{Refusal, Replicas, Waiter};
 use shoal_wire::ErrorCode;
 use shoal_wire::messages::fetch_request::FetchPartition;
 
+use super::remote::{Answer, FetchMessage, Read, Sent, Word};
 use super::{Place, Watch};
 use crate::data::leadership::leading_in;
 use crate::failure::code_of;
@@ -24,6 +25,9 @@ pub(super) struct Cursor {
     epoch: i32,
     max_bytes: usize,
     doubt: Doubt,
+    /// The shard that has the partition, if that is another, and our read there.
+    owner: Option<u8>,
+    sent: Option<Sent>,
     /// As of the last response.
     pub told: Bounds,
     /// Whether it is in its session's list of marked cursors.
@@ -60,11 +64,21 @@ pub(super) struct Part {
     pub bytes: usize,
     /// A read from disk or a confirmation is under way.
     pub expecting: bool,
+    /// Another shard has not yet given its first answer to a read.
+    pub awaits_shard: bool,
 }
 
 impl Part {
     pub fn new(cursor: usize) -> Self {
-        Self { cursor, error: None, bounds: Bounds::UNKNOWN, batches: Vec::new(), bytes: 0, expecting: false }
+        Self {
+            cursor,
+            error: None,
+            bounds: Bounds::UNKNOWN,
+            batches: Vec::new(),
+            bytes: 0,
+            expecting: false,
+            awaits_shard: false,
+        }
     }
 }
 
@@ -72,7 +86,15 @@ impl Part {
 pub(super) struct Quota {
     pub min_bytes: usize,
     pub max_bytes: usize,
+    /// The most that one cursor may add at a time, unless that is a single batch.
+    pub share: usize,
     pub bytes: usize,
+}
+
+impl Quota {
+    pub fn new(min_bytes: usize, max_bytes: usize) -> Self {
+        Self { min_bytes, max_bytes, share: max_bytes, bytes: 0 }
+    }
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -96,24 +118,49 @@ impl Cursor {
             epoch: -1,
             max_bytes: 0,
             doubt,
+            owner: None,
+            sent: None,
             told,
             marked: false,
             part: None,
         }
     }
 
+    /// For a partition that another shard has already found.
+    pub fn on(place: Place, topic: TopicKey, id: PartitionId, watch: &mut Watch) -> Self {
+        watch.partitions.insert((id, place));
+        Self { id: Some(id), ..Self::new(place, topic, id.index as i32) }
+    }
+
     pub fn seek(&mut self, asked: &FetchPartition) {
-        if mem::replace(&mut self.offset, asked.fetch_offset) != asked.fetch_offset {
+        self.move_to(
+            asked.fetch_offset,
+            asked.current_leader_epoch,
+            asked.partition_max_bytes.max(0) as usize,
+        );
+    }
+
+    pub fn move_to(&mut self, offset: Offset, epoch: i32, max_bytes: usize) {
+        if mem::replace(&mut self.offset, offset) != offset {
             self.doubt = Doubt::None;
         }
-        self.epoch = asked.current_leader_epoch;
-        self.max_bytes = asked.partition_max_bytes.max(0) as usize;
+        (self.epoch, self.max_bytes) = (epoch, max_bytes);
     }
 
     pub fn unwatch(&mut self, watch: &mut Watch) {
-        if let Some(id) = self.id.take() {
-            watch.partitions.remove(&(id, self.place));
+        self.sent = None;
+        match (self.id.take(), self.owner.take()) {
+            (_, Some(owner)) => watch.unsent.push((owner, FetchMessage(self.place, Word::Forget))),
+            (Some(id), None) => _ = watch.partitions.remove(&(id, self.place)),
+            (None, None) => {}
         }
+    }
+
+    /// Whether it answers the read that the cursor last sent.
+    pub fn take_answer(&mut self, serial: u64, answer: Answer) -> bool {
+        let Some(sent) = self.sent.as_mut().filter(|sent| sent.serial == serial) else { return false };
+        sent.answer = Some(answer);
+        true
     }
 
     /// Whether this was the confirmation that it waited for.
@@ -134,7 +181,7 @@ impl Cursor {
         part: &mut Part,
         quota: &mut Quota,
     ) -> Progress {
-        (part.error, part.expecting) = (None, false);
+        (part.error, part.expecting, part.awaits_shard) = (None, false, false);
         // Asked each time, since a session outlives any change to the ACLs.
         let allowed = rights.on_topic_key(replicas.image(), Operation::Read, &self.topic);
         allowed.and_then(|()| self.try_gather(now, replicas, watch, part, quota)).unwrap_or_else(|error| {
@@ -158,6 +205,9 @@ impl Cursor {
         quota: &mut Quota,
     ) -> Result<Progress, ErrorCode> {
         let id = self.locate(replicas, watch)?;
+        if let Some(owner) = self.owner {
+            return self.gather_from(owner, id, watch, part, quota);
+        }
         let leading = leading_in(replicas, id, self.epoch)?;
         let (start, high_watermark, end) = (leading.log.start(), leading.high_watermark, leading.log.end());
         if self.offset < start {
@@ -174,6 +224,59 @@ impl Cursor {
         self.read(id, high_watermark, replicas, part, quota)
     }
 
+    /// Takes what the partition's shard has answered, and asks it for more if the response wants more.
+    fn gather_from(
+        &mut self,
+        owner: u8,
+        id: PartitionId,
+        watch: &mut Watch,
+        part: &mut Part,
+        quota: &mut Quota,
+    ) -> Result<Progress, ErrorCode> {
+        if part.batches.is_empty() {
+            part.bounds = self.told;
+        }
+        loop {
+            let offset = part.batches.last().map_or(self.offset, |last| last.header().end_offset());
+            let epoch = self.epoch;
+            let Some(sent) = self.sent.as_mut().filter(|sent| (sent.offset, sent.epoch) == (offset, epoch))
+            else {
+                if quota.bytes < quota.min_bytes || part.batches.is_empty() {
+                    watch.last_serial += 1;
+                    let (serial, topic) = (watch.last_serial, self.topic.clone());
+                    let max_bytes = quota.share.min(self.max_bytes.saturating_sub(part.bytes));
+                    let read = Read { serial, topic, id, offset, epoch, max_bytes };
+                    watch.unsent.push((owner, FetchMessage(self.place, Word::Read(read))));
+                    self.sent = Some(Sent { serial, offset, epoch, answer: None });
+                    part.awaits_shard = true;
+                }
+                return Ok(Progress::Waiting);
+            };
+            let Some(Answer { status, batches }) = &mut sent.answer else {
+                part.awaits_shard = true;
+                return Ok(Progress::Waiting);
+            };
+            if let Some(error) = status.error {
+                // Only this error leaves the read standing.
+                self.sent.take_if(|_| error != ErrorCode::UnknownLeaderEpoch);
+                return Err(error);
+            }
+            (part.bounds, part.expecting) = (status.bounds, status.expecting);
+            if batches.is_empty() {
+                return Ok(Progress::Waiting);
+            }
+            let bytes = batches.iter().map(|batch| batch.len()).sum::<usize>();
+            let is_over_own_limit = !part.batches.is_empty() && part.bytes + bytes > self.max_bytes;
+            if quota.bytes > 0 && (quota.bytes + bytes > quota.max_bytes || is_over_own_limit) {
+                return Ok(Progress::Crowded);
+            }
+            quota.bytes += bytes;
+            part.bytes += bytes;
+            part.batches.append(batches);
+            self.sent = None;
+        }
+    }
+
     /// Topics may be deleted, and their names used again, while a session lasts.
     fn locate(&mut self, replicas: &Replicas, watch: &mut Watch) -> Result<PartitionId, ErrorCode> {
         if let Some(id) = self.id.filter(|id| replicas.image().topic(id.topic).is_some()) {
@@ -185,7 +288,10 @@ impl Cursor {
             return Err(self.topic.unknown());
         }
         let id = topics::partition_of(self.topic.find(replicas.image())?, self.index)?;
-        watch.partitions.insert((id, self.place));
+        self.owner = replicas.other_owner(id);
+        if self.owner.is_none() {
+            watch.partitions.insert((id, self.place));
+        }
         Ok(*self.id.insert(id))
     }
 
@@ -230,7 +336,7 @@ impl Cursor {
             if left == 0 && quota.bytes > 0 {
                 return Ok(Progress::Crowded);
             }
-            let room = left.min(self.max_bytes.saturating_sub(part.bytes));
+            let room = left.min(quota.share).min(self.max_bytes.saturating_sub(part.bytes));
             let read = replicas.read(id, from, room).map_err(code_of)?;
             part.expecting = read.is_none();
             let Some(batches) = read.filter(|batches| !batches.is_empty()) else {

@@ -7,6 +7,7 @@
 //! one that lasts until it is answered.
 
 mod cursor;
+mod remote;
 mod response;
 mod session;
 
@@ -20,10 +21,13 @@ use shoal_wire::ErrorCode;
 use shoal_wire::messages::{FetchRequest, FetchResponse};
 use slab::Slab;
 
+pub(crate) use self::remote::FetchMessage;
+use self::remote::{Proxies, Word};
 use self::session::{Poll, Session, cursor_bytes};
 use crate::alarms::Alarms;
 use crate::connections::Connections;
 use crate::handler::{Call, Handler};
+use crate::shards::{Message, Outbox};
 use crate::{Api, ConnectionId};
 
 /// The memory of all sessions together, which is enough for about 250,000 partitions. Beyond this, consumers
@@ -50,6 +54,10 @@ struct Watch {
     partitions: BTreeSet<(PartitionId, Place)>,
     /// By waiter.
     confirmations: Slab<Place>,
+    /// For other shards.
+    unsent: Vec<(u8, FetchMessage)>,
+    /// Numbers the reads among those.
+    last_serial: u64,
 }
 
 pub(crate) struct Fetches {
@@ -60,6 +68,7 @@ pub(crate) struct Fetches {
     gathered_bytes: usize,
     last_session: i32,
     watch: Watch,
+    proxies: Proxies,
     woken: VecDeque<ConnectionId>,
     /// The time of the last poll, if that left some of the woken.
     behind_since: Option<Moment>,
@@ -76,6 +85,7 @@ impl Handler for FetchRequest {
                 let max_bytes = MAX_BYTES.get().min(self.max_bytes.max(0) as usize);
                 let incremental = self.session_epoch > 0;
                 let poll = Poll::new(to, incremental, due, self.min_bytes.max(1) as usize, max_bytes);
+                let poll = poll.shared_out(api.connections.shard.count > 1);
                 session.begin(poll, api.pace.between_trickles(now.at));
                 fetches.attempt(now, connection, replicas, &mut api.connections);
             }
@@ -94,6 +104,7 @@ impl Fetches {
             gathered_bytes: 0,
             last_session: seed as i32 & i32::MAX,
             watch: Watch::default(),
+            proxies: Proxies::default(),
             woken: VecDeque::new(),
             behind_since: None,
             alarms: Alarms::default(),
@@ -103,9 +114,9 @@ impl Fetches {
     pub fn wake(&mut self, id: PartitionId) {
         let watchers = self.watch.partitions.range((id, (ConnectionId(0), 0))..);
         for &(_, (connection, key)) in watchers.take_while(|&&(watched, _)| watched == id) {
-            let session = self.sessions.get_mut(&connection).expect("cursors stop watching when they go");
-            if session.mark(key) {
-                self.woken.push_back(connection);
+            match self.sessions.get_mut(&connection) {
+                Some(session) => self.woken.extend(session.mark(key).then_some(connection)),
+                None => self.proxies.mark((connection, key)),
             }
         }
     }
@@ -115,6 +126,25 @@ impl Fetches {
         if self.sessions.get_mut(&connection).is_some_and(|session| session.confirm(key, waiter, outcome)) {
             self.woken.push_back(connection);
         }
+        self.proxies.confirm((connection, key), waiter, outcome);
+    }
+
+    pub fn handle_message(&mut self, FetchMessage(place, word): FetchMessage) {
+        let (connection, key) = place;
+        match word {
+            Word::Read(read) => self.proxies.handle_read(place, read, &mut self.watch),
+            Word::Forget => self.proxies.forget(place, &mut self.watch),
+            Word::Answer(serial, answer) => {
+                let Some(session) = self.sessions.get_mut(&connection) else { return };
+                if session.take_answer(key, serial, answer) && self.woken.back() != Some(&connection) {
+                    self.woken.push_back(connection);
+                }
+            }
+        }
+    }
+
+    pub fn send_messages(&mut self, outbox: &mut Outbox) {
+        self.watch.unsent.drain(..).for_each(|(shard, message)| outbox.send(shard, Message::Fetch(message)));
     }
 
     pub fn forget(&mut self, connection: ConnectionId) {
@@ -126,6 +156,7 @@ impl Fetches {
     }
 
     pub fn poll(&mut self, now: Now, replicas: &mut Replicas, connections: &mut Connections) {
+        self.proxies.poll(now, replicas, &mut self.watch);
         self.woken.extend(std::iter::from_fn(|| self.alarms.take_due(now.at)));
         let mut handled_bytes = 0;
         while handled_bytes < BYTES_A_POLL.get()

@@ -12,6 +12,7 @@ use slab::Slab;
 use uuid::Uuid;
 
 use super::cursor::{Cursor, Part, Progress, Quota};
+use super::remote::Answer;
 use super::{NO_SESSION, Watch, response, successor};
 use crate::ConnectionId;
 use crate::alarms::Alarms;
@@ -61,12 +62,28 @@ pub(super) struct Poll {
     quota: Quota,
     /// Set once there is a reason not to wait for more.
     urgent: bool,
+    /// Whether each cursor gets only its share of the response.
+    shared_out: bool,
 }
 
 impl Poll {
     pub fn new(to: Responder, incremental: bool, due: Moment, min_bytes: usize, max_bytes: usize) -> Self {
-        let quota = Quota { min_bytes, max_bytes, bytes: 0 };
-        Self { to, incremental, rests_until: Moment::START, due, alarm: None, quota, urgent: false }
+        let quota = Quota::new(min_bytes, max_bytes);
+        Self {
+            to,
+            incremental,
+            rests_until: Moment::START,
+            due,
+            alarm: None,
+            quota,
+            urgent: false,
+            shared_out: false,
+        }
+    }
+
+    /// Shards read at the same time, so none can be told how much room the others have left.
+    pub fn shared_out(self, shared_out: bool) -> Self {
+        Self { shared_out, ..self }
     }
 
     fn set_alarm(&mut self, alarm: Option<Moment>, alarms: &mut Alarms) {
@@ -172,6 +189,15 @@ impl Session {
         self.cursors.get_mut(key).is_some_and(|cursor| cursor.confirm(waiter, outcome)) && self.mark(key)
     }
 
+    /// Whether a fetch is waiting, which should look at the answer.
+    pub fn take_answer(&mut self, key: usize, serial: u64, answer: Answer) -> bool {
+        let is_current = self.cursors.get_mut(key).is_some_and(|cursor| cursor.take_answer(serial, answer));
+        if is_current {
+            self.mark(key);
+        }
+        is_current && self.poll.is_some()
+    }
+
     /// Gathers from the marked cursors, and then either gives the response or sets an alarm. It does not go on
     /// waiting with more than `may_hold` bytes of records.
     pub fn attempt(
@@ -187,6 +213,9 @@ impl Session {
             mark!("api: a trickle of records rests");
             poll.set_alarm(Some(poll.rests_until), alarms);
             return None;
+        }
+        if poll.shared_out {
+            poll.quota.share = poll.quota.max_bytes / self.marked.len().max(1);
         }
         self.marked.retain(|&key| {
             let cursor = &mut self.cursors[key];
@@ -215,7 +244,10 @@ impl Session {
         }
         let alarm =
             (!poll.urgent && poll.quota.bytes < poll.quota.min_bytes && now.at < until).then_some(until);
-        poll.set_alarm(alarm, alarms);
+        // Other shards answer within a turn or two. Without this wait, a response would favour our own partitions.
+        let last_moment = poll.due + GRACE;
+        let awaits_shards = || now.at < last_moment && self.parts.iter().any(|part| part.awaits_shard);
+        poll.set_alarm(alarm.or_else(|| awaits_shards().then_some(last_moment)), alarms);
         let poll = self.poll.take_if(|poll| poll.alarm.is_none())?;
         self.trickled_at = (!poll.urgent && (1..TRICKLE_BYTES).contains(&poll.quota.bytes)).then_some(now.at);
         let frame = self.respond(&poll, replicas);
