@@ -170,12 +170,12 @@ fn strangers_are_thrown_out_whether_they_babble_or_keep_silent() {
 fn a_dial_for_data_ends_in_a_link_at_both_data_threads_or_in_a_failure() {
     let (mut a, mut b, stalled) = (Broker::new(), Broker::new(), Broker::new());
     for to in [vacant(3), stalled.address] {
-        a.peers.dial_link(clock::moment(), to);
+        a.peers.dial_link(clock::moment(), to, shoal_base::Shard::ONLY);
         run([&mut a], |[a]| !a.for_data.is_empty());
         assert!(matches!(a.for_data.pop(), Some(DataMail::Input(DataInput::DialFailed(at))) if at == to));
     }
 
-    a.peers.dial_link(clock::moment(), b.address);
+    a.peers.dial_link(clock::moment(), b.address, shoal_base::Shard::ONLY);
     run([&mut a, &mut b], |[a, b]| a.for_data.len() + b.for_data.len() == 2);
     let (mut reactor, mut links) = (Reactor::<()>::new().unwrap(), Channels::new(100));
     let [from, to] =
