@@ -23,6 +23,7 @@ mod job;
 mod journal;
 mod limits;
 mod log;
+mod prefetch;
 mod probe;
 mod reads;
 mod segment;

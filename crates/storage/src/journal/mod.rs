@@ -35,6 +35,8 @@ const MEASURE_EVERY: Duration = Duration::from_secs(1);
 /// for that, and leave a larger backlog still. Much smaller ones spend the disk's time on syncs.
 const FRAME_WEIGHT: Threshold<u64> = threshold!("storage: weight of a frame", 8 << 20, 256);
 const LARGEST_KEPT_BUFFER: usize = 10 << 20;
+/// A frame starts with room for as many entries as the last had, up to this.
+const MOST_RESERVED_ENTRIES: usize = 1024;
 
 /// A place in the order of changes.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -256,7 +258,9 @@ impl Journal {
         if self.gathering.is_empty() {
             return;
         }
-        let (entries, weight) = (mem::take(&mut self.gathering), mem::take(&mut self.gathered_weight));
+        let next = Vec::with_capacity(self.gathering.len().next_power_of_two().min(MOST_RESERVED_ENTRIES));
+        let (entries, weight) =
+            (mem::replace(&mut self.gathering, next), mem::take(&mut self.gathered_weight));
         let payload = serialized_size(&entries).expect("our own types always encode");
         // If the very first frame were kept, a store that has lost its checkpoint would look like a young one.
         let is_shared = self.next.number > 1 && shared::is_worth_sharing(&entries, payload, &self.limits);

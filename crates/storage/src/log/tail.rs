@@ -10,6 +10,7 @@ use bytes::BytesMut;
 use shoal_base::{Batch, Offset, Threshold, threshold};
 
 use crate::journal::Spot;
+use crate::prefetch::prefetch;
 
 /// What a batch costs in memory beyond its bytes: its slot here, and room that is not used yet.
 const OVERHEAD: u64 = 128;
@@ -42,7 +43,10 @@ impl Tail {
     pub fn push(&mut self, batch: &Batch) {
         let kept = if batch.len() < PACKED_BELOW.get() { self.pack(batch) } else { batch.clone() };
         self.unflushed_bytes += batch.len() as u64;
-        self.batches.push_back((batch.header().end_offset(), kept, None));
+        let newest = self.batches.push_back_mut((batch.header().end_offset(), kept, None));
+        // The log's next batch will go to memory that nothing has touched for seconds.
+        prefetch(std::ptr::from_mut(newest).wrapping_add(1).cast(), size_of_val(newest));
+        prefetch(self.room.as_ptr(), self.room.capacity().min(batch.len()));
     }
 
     /// Packs grow with the tail, so that a quiet log holds little room.

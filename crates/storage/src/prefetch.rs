@@ -1,0 +1,17 @@
+//! A hint to the processor that some memory will soon be written.
+
+/// Starts to bring these addresses into the cache, and does not wait for them. They need not be valid.
+pub(crate) fn prefetch(from: *const u8, bytes: usize) {
+    const CACHE_LINE: usize = 64;
+    (0..bytes + CACHE_LINE).step_by(CACHE_LINE).for_each(|at| prefetch_line(from.wrapping_add(at)));
+}
+
+#[cfg(target_arch = "x86_64")]
+fn prefetch_line(address: *const u8) {
+    use std::arch::x86_64::{_MM_HINT_T1, _mm_prefetch};
+    // SAFETY: every x86-64 processor has SSE, and a prefetch neither faults nor changes memory.
+    unsafe { _mm_prefetch::<_MM_HINT_T1>(address.cast()) }
+}
+
+#[cfg(not(target_arch = "x86_64"))]
+fn prefetch_line(_: *const u8) {}
