@@ -4,12 +4,16 @@ use std::net::SocketAddr;
 
 use bytes::Bytes;
 use shoal_base::{BrokerId, LeaderEpoch, Now, PartitionId};
+use smallvec::SmallVec;
 
 use crate::Replicas;
 use crate::context::AfterSync;
 use crate::link::{BadFrame, FrameReader, LinkId};
 use crate::message::{FromFollower, Message, Session};
 use crate::role::Role;
+
+/// How many messages of a frame are looked at together, before they are handled.
+const LOOK_AHEAD: usize = 32;
 
 impl Replicas {
     pub fn handle_link_up(&mut self, now: Now, link: LinkId, dialed: Option<SocketAddr>) {
@@ -77,7 +81,11 @@ impl Replicas {
     /// Returns how many bytes the sender is to be given credit for.
     fn read_messages(&mut self, from: BrokerId, frame: &mut FrameReader) -> Result<usize, BadFrame> {
         let mut batch_bytes = 0;
-        while let Some(message) = frame.message()? {
+        for number in 0.. {
+            if number % LOOK_AHEAD == 0 {
+                self.expect_producers(frame);
+            }
+            let Some(message) = frame.message()? else { break };
             let cx = &mut self.cx;
             match message {
                 Message::Append { session, high_watermark } => {
@@ -124,6 +132,15 @@ impl Replicas {
             }
         }
         Ok(batch_bytes)
+    }
+
+    /// Looking up a producer misses the cache three times, which is most of what a small batch costs a follower.
+    /// In a tight loop the processor overlaps those misses.
+    fn expect_producers(&self, frame: &FrameReader) {
+        let with_log = |(id, producer)| Some((self.cx.store.log(id)?, producer));
+        let ahead: SmallVec<[_; LOOK_AHEAD]> =
+            frame.producers_ahead(LOOK_AHEAD).filter_map(with_log).collect();
+        ahead.into_iter().for_each(|(log, producer)| log.expect_producer(producer));
     }
 
     /// A fence ends the epoch of every partition that the broker led.

@@ -2,7 +2,7 @@
 //! followed by its batch. A turn that says very much makes several.
 
 use bytes::{Buf, Bytes};
-use shoal_base::{Batch, BatchError, BatchHeader, Frame, Threshold, mark, threshold};
+use shoal_base::{Batch, BatchError, BatchHeader, Frame, PartitionId, Threshold, mark, threshold};
 
 use crate::message::Message;
 
@@ -74,6 +74,20 @@ impl FrameReader {
         let (message, rest) = postcard::take_from_bytes(&self.0)?;
         self.0.advance(self.0.len() - rest.len());
         Ok(Some(message))
+    }
+
+    /// The partition and the idempotent producer of each batch among the next `count` messages. Nothing is checked.
+    pub fn producers_ahead(&self, count: usize) -> impl Iterator<Item = (PartitionId, i64)> {
+        let mut rest = &self.0[..];
+        let next = move || {
+            let (message, after) = postcard::take_from_bytes(rest).ok()?;
+            rest = after;
+            let Message::Append { session, .. } = message else { return Some(None) };
+            let header = BatchHeader::read(rest).ok()?;
+            rest = rest.get(header.size()..)?;
+            Some(header.sequence().map(|sequence| (session.partition, sequence.producer)))
+        };
+        std::iter::from_fn(next).take(count).flatten()
     }
 
     pub fn batch(&mut self) -> Result<Batch, BadFrame> {

@@ -167,6 +167,12 @@ impl Log {
         self.state.producers.check(sequence)
     }
 
+    /// A hint that this producer's batch will soon be appended. Hints that are given together wait for memory
+    /// together, where the appends would wait one after another.
+    pub fn expect_producer(&self, producer: i64) {
+        self.state.producers.prefetch(producer);
+    }
+
     pub(crate) fn producer_bytes(&self) -> TierBytes {
         self.state.producers.bytes()
     }

@@ -11,6 +11,7 @@ use shoal_base::{BatchHeader, LeaderEpoch, Moment, Offset, Sequence, mark};
 use super::evicted::{Bounds, Evicted};
 use super::producer_ids::ProducerIds;
 use super::tiers::{Tier, TierBytes};
+use crate::prefetch::prefetch;
 
 /// As many batches as a Kafka producer may have in flight to one broker.
 const REMEMBERED: usize = 5;
@@ -234,6 +235,13 @@ impl Producers {
             end_offset: original.end_offset(),
             max_timestamp: original.max_timestamp,
         })
+    }
+
+    /// Starts to bring the producer's state into the cache.
+    pub fn prefetch(&self, producer: i64) {
+        if let Some(Producer { sent, .. }) = self.known.get(&producer) {
+            prefetch(sent.as_ptr().cast(), size_of_val(sent.as_slice()));
+        }
     }
 
     pub fn note(&mut self, header: BatchHeader<'_>, committed: Offset) {
