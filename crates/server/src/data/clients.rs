@@ -8,7 +8,6 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use mio::Registry;
-use mio::event::Event;
 use rustc_hash::FxHashMap;
 use shoal_base::{Frame, Moment, Shard};
 use shoal_node::{ConnectionId, DataInput, Origin};
@@ -17,7 +16,7 @@ use super::accounts::{AccountId, Accounts, Holder};
 use super::client::{Client, Pause};
 use crate::complaint::Complaint;
 use crate::events::Source;
-use crate::net::{Scratch, Stream};
+use crate::net::{Readiness, Scratch, Stream};
 use crate::{clock, crew};
 
 /// For a client whose machine has vanished, or that has stopped reading altogether.
@@ -189,10 +188,9 @@ impl Clients {
         self.activate(id);
     }
 
-    pub fn note(&mut self, id: u64, event: &Event) {
-        if let Some((client, _)) = self.activate(id) {
-            client.framed.stream.note(event);
-        }
+    /// Returns whether the client is still here.
+    pub fn note(&mut self, id: u64, readiness: Readiness) -> bool {
+        self.activate(id).map(|(client, _)| client.framed.stream.note(readiness)).is_some()
     }
 
     /// While true, produce requests wait. Others still go in.

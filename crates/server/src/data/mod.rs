@@ -1,6 +1,6 @@
 //! The data thread: clients, replication links and the log store.
 //!
-//! A turn reads every socket that has something, polls the data plane once, and writes each socket
+//! A turn reads the links and some of the clients, polls the data plane once, and writes each socket
 //! once. The busier the broker, the more a turn gathers, and the less each message costs. The
 //! sockets of a large turn are shared out among a [`Crew`].
 
@@ -8,6 +8,7 @@ mod accounts;
 mod client;
 mod clients;
 mod disk;
+mod ready;
 #[cfg(test)]
 mod tests;
 
@@ -22,6 +23,7 @@ use shoal_node::{ControlInput, DataInput, DataOutput, DataPlane, LinkId};
 use self::clients::Clients;
 pub use self::clients::Limits;
 use self::disk::DiskLanes;
+use self::ready::{CLIENTS_A_TURN, ReadyClients};
 use crate::certificates::Certificates;
 use crate::crew::Crew;
 use crate::events::{Mailbox, Reactor, Source};
@@ -46,6 +48,7 @@ pub struct DataLoop {
     /// With these, the port goes to a lobby instead.
     certificates: Option<Certificates>,
     clients: Clients,
+    ready: ReadyClients,
     links: Channels,
     scratch: Scratch,
     crew: Crew,
@@ -77,6 +80,7 @@ impl DataLoop {
             listener: None,
             certificates: certificates.flatten(),
             clients: Clients::of_shard(shard, limits),
+            ready: ReadyClients::default(),
             links: Channels::new(shoal_node::LARGEST_FRAME),
             scratch: Scratch::default(),
             crew: if shard.count == 1 { Crew::default() } else { Crew::nobody() },
@@ -93,6 +97,7 @@ impl DataLoop {
             self.note_events();
             mail.drain(..).for_each(|mail| self.open(mail, &mut inputs));
             let began = clock::moment();
+            self.attend_to_clients(CLIENTS_A_TURN);
             self.read(began, &mut inputs);
 
             let now = clock::now();
@@ -108,7 +113,8 @@ impl DataLoop {
                 return Ok(());
             }
             let accepting = self.listener.as_ref().and_then(Listener::deadline);
-            let unread = earliest([self.links.deadline(), self.clients.deadline()]);
+            let waiting = (!self.ready.is_empty()).then_some(Moment::START);
+            let unread = earliest([self.links.deadline(), self.clients.deadline(), waiting]);
             deadline = earliest([self.plane.deadline(), unread, accepting]);
             if unread.is_none() {
                 // Asleep rather than waiting for events, so that nobody pays for waking us.
@@ -120,12 +126,16 @@ impl DataLoop {
     fn note_events(&mut self) {
         for (source, id, event) in self.reactor.events() {
             match source {
-                Source::Client => self.clients.note(id, event),
+                Source::Client => self.ready.note(id, event.into()),
                 Source::Channel => self.links.note(id, event),
                 Source::Listener => self.listener.iter_mut().for_each(Listener::note),
                 _ => {}
             }
         }
+    }
+
+    fn attend_to_clients(&mut self, count: usize) {
+        self.ready.pass_on(count, |id, readiness| self.clients.note(id, readiness));
     }
 
     fn open(&mut self, mail: DataMail, inputs: &mut Vec<DataInput>) {
@@ -222,9 +232,12 @@ impl DataLoop {
 
     fn wind_down(&mut self, until: Moment) {
         self.listener = None;
+        self.attend_to_clients(usize::MAX);
+        self.flush(clock::moment());
         while !(self.links.is_flushed() && self.clients.is_flushed()) && clock::moment() < until {
             self.reactor.wait(Some(until), &mut Vec::new());
             self.note_events();
+            self.attend_to_clients(usize::MAX);
             self.flush(clock::moment());
         }
     }

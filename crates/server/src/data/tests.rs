@@ -71,7 +71,7 @@ impl Broker {
         self.reactor.wait(deadline, &mut Vec::new());
         for (source, id, event) in self.reactor.events() {
             match source {
-                Source::Client => self.clients.note(id, event),
+                Source::Client => _ = self.clients.note(id, event.into()),
                 _ => self.listener.note(),
             }
         }

@@ -9,7 +9,7 @@ mod tls;
 
 pub use framed::{Framed, Scratch};
 pub use listener::{Listener, Port};
-pub use stream::Stream;
+pub use stream::{Readiness, Stream};
 
 /// Kafka's four big-endian bytes, used between brokers too.
 pub const LENGTH_BYTES: usize = 4;

@@ -28,6 +28,29 @@ struct Socket {
     broken: bool,
 }
 
+/// What one or more events said of a socket.
+#[derive(Clone, Copy, Default)]
+pub struct Readiness {
+    readable: bool,
+    writable: bool,
+    hung_up: bool,
+}
+
+impl Readiness {
+    pub fn add(&mut self, later: Self) {
+        self.readable |= later.readable;
+        self.writable |= later.writable;
+        self.hung_up |= later.hung_up;
+    }
+}
+
+impl From<&Event> for Readiness {
+    fn from(event: &Event) -> Self {
+        let hung_up = event.is_read_closed() || event.is_error();
+        Self { readable: event.is_readable(), writable: event.is_writable(), hung_up }
+    }
+}
+
 impl Stream {
     pub(super) fn accepted(tcp: TcpStream) -> Self {
         Self {
@@ -79,10 +102,11 @@ impl Stream {
         registry.deregister(&mut self.socket.tcp)
     }
 
-    pub fn note(&mut self, event: &Event) {
-        self.socket.hung_up |= event.is_read_closed() || event.is_error();
-        self.socket.readable |= event.is_readable() || self.socket.hung_up;
-        self.socket.writable |= event.is_writable();
+    pub fn note(&mut self, readiness: impl Into<Readiness>) {
+        let Readiness { readable, writable, hung_up } = readiness.into();
+        self.socket.hung_up |= hung_up;
+        self.socket.readable |= readable || hung_up;
+        self.socket.writable |= writable;
     }
 
     pub fn is_readable(&self) -> bool {
