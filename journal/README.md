@@ -28,6 +28,7 @@ what was measured and what is only reasoning. Read [the design](../docs/design.m
 - [paired-turns](paired-turns.md): half the syncs and packets, for less than a millisecond.
 - [allocator](allocator.md): mimalloc after all, and where the memory really went.
 - [many-cores](many-cores.md): how far one broker goes with more cores.
+- [sharding](sharding.md): partitions sharded over cores, against socket threads beside one deciding thread.
 - [scale](scale.md): each bottleneck on the way to 300 and 1,000 brokers.
 - [io-uring](io-uring.md): tried, and removed.
 
