@@ -104,7 +104,8 @@ come with one link to each peer and one write-ahead log to each disk, so that a 
 
 With four shards, 40 of the tests on real processes pass, among them those with Java, librdkafka, franz-go, sarama, kafkajs, Kafka
 Streams, Kafka's tools, TLS and SASL. So do six of the fault tests: a killed broker, racks and everything losing power, a leader that is
-cut off, and two with groups. Those ran before turns were made short. The others were not run, and no test sets `--shards` by itself.
+cut off, and two with groups. Those six and four of the 40 were run again once turns were short. The others were not run, and no test sets
+`--shards` by itself. The gaps below were found by reading.
 
 - **The simulator and the fuzzers run one shard.** Nothing in the design prevents more: a machine would have N data planes and disks, and
   their messages would be events. But the checks look into one store for each broker.
@@ -117,4 +118,4 @@ cut off, and two with groups. Those ran before turns were made short. The others
 - **Bounds.** Records that an owner has sent to a session are not counted against the memory for fetches, nor are proxies. Work done for
   another shard is on nobody's account. Each shard has the whole limit on sessions, and half of that on half-sent requests.
 - **Balance within a broker.** One busy connection or one busy partition still has one core, and the first shard has all groups.
-- Metrics for each shard, the documents, and the snapshots that tests compare.
+- Metrics for each shard, and the documents.
