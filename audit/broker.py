@@ -10,7 +10,7 @@ import threading
 from contextlib import contextmanager, suppress
 from pathlib import Path
 
-from record import CLIENT_PORT, PEER_PORT, RACKS
+from record import CLIENT_PORT, HTTP_PORT, PEER_PORT, RACKS
 
 EXT4_SHUTDOWN, WITHOUT_FLUSH = 0x8004587D, struct.pack("I", 2)
 
@@ -38,7 +38,7 @@ class Broker:
     def start(self):
         run, host = self.run, self.run.hosts[self.run.id]
         command = [run.shoal, "broker", "--id", str(run.id), "--rack", f"rack{run.id % RACKS}", "--data-dir", self.data,
-                   "--listen", f"{host}:{CLIENT_PORT}", "--peer-listen", f"{host}:{PEER_PORT}",
+                   "--listen", f"{host}:{CLIENT_PORT}", "--peer-listen", f"{host}:{PEER_PORT}", "--http", f"{host}:{HTTP_PORT}",
                    "--join", ",".join(f"{seed}:{PEER_PORT}" for seed in run.hosts[:3])]
         settings = {"SHOAL_CLUSTER_SECRET": "nothing in an audit is secret", "LD_PRELOAD": run.scratch / "clock.so", "AUDIT_CLOCK": self.clock}
         self.recorder.note("start", broker=run.id, folder=self.data.exists())

@@ -7,13 +7,14 @@ from pathlib import Path
 from statistics import median
 
 from history import History
-from promises import compaction, flood, leaders, records, timing
+from promises import compaction, flood, health, leaders, records, retention, timing
 
 CHECKS = [
     ("1", records.acknowledged_writes_stay),
     ("1", records.one_copy_acknowledges_nothing),
     ("1", flood.the_flood_stays_where_acknowledged),
     ("1", compaction.compaction_keeps_each_keys_last_record),
+    ("1", retention.only_the_retention_in_force_deletes),
     ("2", flood.the_flood_reads_the_same_twice),
     ("2", flood.the_flood_is_dense_once_and_in_order),
     ("2", records.offsets_are_dense),
@@ -28,12 +29,18 @@ CHECKS = [
     ("4", timing.dead_leaders_are_replaced_within_15_s),
     ("4", timing.a_lone_replica_serves_reads),
     ("4", timing.refusals_are_prompt_and_retriable),
+    ("4", health.full_disks_serve_reads),
+    ("4", health.full_disks_serve_reads_after_restarts),
+    ("4", health.full_disks_obey_a_shorter_retention),
     ("5", leaders.views_never_go_back),
     ("5", leaders.restarts_catch_up_before_answering),
     ("job", records.once_and_in_order),
     ("job", records.no_idempotent_write_fails),
     ("job", flood.the_flood_meets_no_error),
     ("job", timing.stalls_of_2_s_move_no_leader),
+    ("job", health.a_well_cluster_does_nothing),
+    ("docs", health.slowness_fails_no_readiness),
+    ("docs", timing.overdue_writes_time_out),
     ("docs", records.no_fetch_is_out_of_range),
     ("docs", records.committed_offsets_stay),
     ("docs", timing.brokers_do_not_die_by_themselves),
@@ -55,7 +62,7 @@ def describe(history):
     print(f"{history.seen.total()} records read during the faults, {sum(map(len, history.final))} at the end")
     rates, busy = [note["records"] for note in history.notes["flood rate"]], [n for n in history.notes["busiest"] if n["share"] >= 0.9]
     print(f"the flood: {sum(rates)} records, a second {median(rates):.0f} in the median and {max(rates)} at most; "
-          f"writers' batches averaged {sorted(round(note['bytes']) for note in history.notes['batches'])} bytes")
+          f"writers' batches averaged {sorted(round(note['bytes'], 0) for note in history.notes['batches'])} bytes")
     print(f"seconds in which a broker's thread had work for 90% of the time: {tally(note['thread'] for note in busy) or 'none'}")
     print(f"compaction left {sum(len(note['reads']) for note in history.notes['keyed reads'])} records "
           f"of {sum(len(note['writes']) for note in history.notes['keyed writes'])}")

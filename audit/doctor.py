@@ -34,6 +34,42 @@ def compaction_keeps_each_keys_last_record(history):
     history.notes["keyed reads"][0]["reads"].pop()
 
 
+def only_the_retention_in_force_deletes(history):
+    start = history.answered("log start")[-1]
+    start["offset"] += 1_000_000
+
+
+def full_disks_serve_reads(history):
+    history.faults[:] = [fault(history, 0, "full")]
+    history.notes["fetch"] = [fetch for fetch in history.notes["fetch"] if fetch["partition"]]
+
+
+def full_disks_serve_reads_after_restarts(history):
+    history.faults[:] = [fault(history, broker, "full") for broker in range(history.run["brokers"])]
+    history.faults.append({**fault(history, 0, "crash"), "at": history.run["start"] + 1})
+    history.notes["latest"] = [latest for latest in history.notes["latest"] if latest["partition"]]
+
+
+def full_disks_obey_a_shorter_retention(history):
+    history.faults[:] = [fault(history, broker, "full") for broker in range(history.run["brokers"])]
+    for start in history.notes["log start"]:
+        start["offset"] = 0
+
+
+def overdue_writes_time_out(history):
+    probe = history.answered("probe")[0]
+    history.notes["probe"].append({**probe, "at": probe["sent"] + 2.8, "error": 19})
+
+
+def a_well_cluster_does_nothing(history):
+    history.faults[:] = [{**fault(history, 0, "crash"), "began": history.run["end"]}]
+
+
+def slowness_fails_no_readiness(history):
+    history.faults[:] = [fault(history, 0, "slow")]
+    history.notes["ready"] = [{**history.notes["ready"][-10], "error": "503 planted"}]
+
+
 def the_flood_reads_the_same_twice(history):
     history.streaks["tail", "bulk/0"][5][4] += 1
 

@@ -77,6 +77,8 @@ class Host:
             case "delay":
                 hold(network.delaying(others, seconds := dice.choice([0.03, 0.2, 0.7, 1.5])))
                 return seconds
+            case "slow":
+                hold(network.delaying(others, 0.1))
 
     def suffer(self, fault, victims):
         if fault.kind == "old" and (fault.seed % 2 or not self.broker.copy.exists()):
@@ -115,7 +117,7 @@ class Host:
 
     def follow_schedule(self):
         with ThreadPoolExecutor(8) as pool:
-            for aimed_at, faults in schedule.rounds(self.run.seed, self.run.start, self.run.seconds):
+            for aimed_at, faults in schedule.rounds(self.run.seed, self.run.start, self.run.seconds, self.run.lone_every):
                 sleep_until(aimed_at)
                 views, work = self.views(), []
                 view = next(filter(None, views), {"controller": -1, "partitions": {}})
@@ -143,6 +145,7 @@ def main():
     parser.add_argument("--scratch", type=Path, required=True, help="a new folder for the disk")
     parser.add_argument("--wipe-all", action="store_true", help="wipe every disk at once, to see the check fail")
     parser.add_argument("--rot", action="store_true", help="flip bits on broker 0's disk, in place of old and empty disks")
+    parser.add_argument("--lone-every", type=int, default=5, help="one round in so many is a long fault by itself")
     host = Host(options.parse(parser))
     stopped = threading.Event()
     signal.signal(signal.SIGTERM, lambda *_: stopped.set())

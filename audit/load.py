@@ -12,7 +12,7 @@ import keyed
 import options
 import wire
 from probes import Probes
-from record import FLOODED, KEYED, KEYED_PARTITIONS, PARTITIONS, TOPIC, Recorder, sleep_until
+from record import AGING, AGING_PARTITIONS, FLOODED, KEYED, KEYED_PARTITIONS, PARTITIONS, TOPIC, Recorder, sleep_until
 
 
 def create_topic(run, topic, partitions, settings=None):
@@ -55,6 +55,8 @@ def main():
     create_topic(run, KEYED, KEYED_PARTITIONS, {"cleanup.policy": "compact", "segment.bytes": 1 << 20})
     for topic, (partitions, retained) in FLOODED.items():
         create_topic(run, topic, partitions, {"retention.bytes": retained, "segment.bytes": max(retained // 4, 1 << 20)})
+    for topic in AGING:
+        create_topic(run, topic, AGING_PARTITIONS)
     jobs = [Process(target=clients.write, args=(run, writer)) for writer in clients.WRITERS]
     jobs += [Process(target=clients.outliving_deadlocks, args=(run, read)) for read in (clients.tail, clients.member, clients.reread)]
     jobs += [Process(target=work, args=(run,)) for work in (keyed.write, flood)]

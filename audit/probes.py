@@ -6,6 +6,7 @@ import threading
 import time
 from contextlib import suppress
 
+import aging
 import wire
 from record import PARTITIONS, TOPIC, Recorder, name_of, sleep_until
 
@@ -44,6 +45,10 @@ class Probes:
                 elif sent > noted + 1:
                     noted = sent
                     self.recorder.note("same view", broker=broker, sent=sent)
+
+    def watch_readiness(self, broker):
+        for _ in self.until_the_end(0.5):
+            self.ask("ready", broker, wire.ready)
 
     def worth_asking(self, broker, partition):
         """Always if it says that it leads, and now and then if not."""
@@ -89,8 +94,9 @@ class Probes:
 
     def all(self):
         brokers = range(len(self.run.hosts))
-        jobs = [(self.watch, broker) for broker in brokers] + [(self.create, 1), (self.create, 2)]
+        jobs = [*itertools.product([self.watch, self.watch_readiness], brokers), (self.create, 1), (self.create, 2)]
         jobs += itertools.product([self.write, self.measure], brokers, range(PARTITIONS))
         jobs += itertools.product([self.commit, self.read_commits], [f"group{number}" for number in range(6)])
         for work, *arguments in jobs:
             threading.Thread(target=work, args=arguments).start()
+        aging.start(self)

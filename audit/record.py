@@ -8,7 +8,9 @@ import zlib
 TOPIC, PARTITIONS, RACKS = "audit", 12, 3
 KEYED, KEYED_PARTITIONS = "keyed", 3
 FLOODED = {"bulk": (6, 64 << 20), "drip": (288, 2 << 20)}  # the heavy load's topics: partitions, and bytes that each keeps
-CLIENT_PORT, PEER_PORT = 9092, 9093
+AGING, AGING_PARTITIONS = [f"aging{number}" for number in range(8)], 6  # the topics whose retention keeps changing
+SHORT_RETENTION, TURN = 10, 5  # seconds: what each of them keeps during its turn, and how long that lasts
+CLIENT_PORT, PEER_PORT, HTTP_PORT = 9092, 9093, 9094
 
 
 class Recorder:

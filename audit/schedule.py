@@ -1,25 +1,32 @@
 """The faults of a run, drawn from its seed: rounds of one to three that overlap, with a rest after each round."""
 
+import itertools
 import random
 from dataclasses import dataclass
 
-from record import PARTITIONS, RACKS
+from record import AGING, AGING_PARTITIONS, PARTITIONS, RACKS, TURN
 
 NETWORK = ["isolate", "deafen", "mute", "cut", "delay", "unplug"]
 ANY = [*NETWORK, "crash", "crash", "stop", "pause", "pause", "power", "power", "clock", "full", "full", "starve", "starve"]
 FORGETFUL = ["empty", "old"]
+CUT_OFF, FULL, SLOW = ("isolate", "replicas", 0, 25), ("full", "all", 0, 25), ("slow", "leader", 0, 25)  # kind, aim, delay and seconds
+LONG_FULL = ("full", "all", 0, 37)
+LONE = [[CUT_OFF], [LONG_FULL, ("crash", "controller's rack", 8, 6)], [SLOW],  # in turn, each after a long rest
+        [LONG_FULL, ("power", "all", 10, 2)], [CUT_OFF], [FULL]]
 
 
 @dataclass
 class Fault:
     kind: str
-    aim: str  # at "leader", "controller", "broker", "rack", "controller's rack" or "all"
-    number: int  # which partition's leader, which broker or which rack
+    aim: str  # at "leader", "controller", "broker", "rack", "controller's rack", "replicas" or "all"
+    number: int  # which partition's leader, which broker or rack, or which aging topic's replicas
     at: float
     lasts: float
     seed: int
 
     def victims(self, brokers, view):
+        if self.aim == "replicas":
+            return view["partitions"].get(f"{AGING[self.number % len(AGING)]}/{self.seed % AGING_PARTITIONS}", [0, 0, []])[2]
         leader = view["partitions"].get(f"audit/{self.number % PARTITIONS}", [-1])[0]
         one = {"leader": leader, "controller": view["controller"], "controller's rack": view["controller"]}.get(self.aim, -1)
         one = one if one >= 0 else self.number % brokers
@@ -61,11 +68,19 @@ def draw_round(dice, at):
     return faults
 
 
-def rounds(seed, start, seconds):
-    """Yields when each round is aimed, and its faults."""
-    dice, at = random.Random(seed), start + 5
-    while at < start + seconds - 5:
-        faults = draw_round(dice, at + 1.5)
+def rounds(seed, start, seconds, lone_every):
+    """Yields when each round is aimed, and its faults. The first twelfth of a run has none."""
+    dice, at, lone = random.Random(seed), start + max(5, seconds / 12), itertools.cycle(LONE)
+    for number in itertools.count(1):
+        alone = number % lone_every == 0
+        at += 17 if alone else 0
+        if at >= start + seconds - 5:
+            return
+        turn = int(at + 1 - start) // TURN  # of the topic that has just been given the short retention
+        if alone:
+            faults = [Fault(kind, aim, turn, at + 1.5 + delay, lasts, dice.getrandbits(32)) for kind, aim, delay, lasts in next(lone)]
+        else:
+            faults = draw_round(dice, at + 1.5)
         for fault in faults:
             fault.at = min(fault.at, start + seconds - 1)
             fault.lasts = min(fault.lasts, start + seconds - fault.at)

@@ -1,11 +1,12 @@
 """A few Kafka requests by hand. A client library picks the broker and hides its retries; these do neither."""
 
+import http.client
 import socket
 import struct
 import time
 from contextlib import closing
 
-from record import CLIENT_PORT
+from record import CLIENT_PORT, HTTP_PORT
 
 PATIENCE = 10  # seconds: twice what a refusal may take
 
@@ -92,10 +93,10 @@ def view(data):
         return {f"{name}/{index}": state for index, state in answer.array(partition)}
 
     answer.take("i")
-    answer.array(lambda: (answer.take("i"), answer.string(), answer.take("i"), answer.string()))
+    brokers = answer.array(lambda: (answer.take("i"), answer.string(), answer.take("i"), answer.string())[0])
     cluster, controller = answer.string(), answer.take("i")
     partitions = {name: state for each in answer.array(topic) for name, state in each.items()}
-    return {"cluster": cluster, "controller": controller, "partitions": partitions}
+    return {"cluster": cluster, "controller": controller, "brokers": brokers, "partitions": partitions}
 
 
 def produce(host, topic, partition, acks, value):
@@ -108,10 +109,18 @@ def produce(host, topic, partition, acks, value):
     return call(host, 0, 3, body).only_partition().take("hq")
 
 
-def latest_offset(host, topic, partition):
-    body = pack("i", -1) + one_partition(topic, partition) + pack("q", -1)
+def list_offset(host, topic, partition, which):
+    body = pack("i", -1) + one_partition(topic, partition) + pack("q", which)
     error, _, offset = call(host, 2, 1, body).only_partition().take("hqq")
     return error, offset
+
+
+def latest_offset(host, topic, partition):
+    return list_offset(host, topic, partition, -1)
+
+
+def earliest_offset(host, topic, partition):
+    return list_offset(host, topic, partition, -2)
 
 
 def fetch(host, topic, partition, offset):
@@ -130,6 +139,24 @@ def create_topic(host, topic, partitions, settings=None):
     answer = call(host, 19, 2, body)
     answer.take("ii"), answer.string()
     return answer.take("h"), None
+
+
+def set_retention(host, topic, milliseconds):
+    """By AlterConfigs, which replaces all of a topic's settings."""
+    body = pack("ib", 1, 2) + string(topic) + pack("i", 1) + string("retention.ms") + string(str(milliseconds)) + pack("?", False)
+    _, _, error = call(host, 33, 0, body, patience=2).take("iih")
+    return error, milliseconds
+
+
+def ready(host):
+    """No error, or what /readyz says is wrong."""
+    with closing(http.client.HTTPConnection(host, HTTP_PORT, timeout=PATIENCE)) as connection:
+        try:
+            connection.request("GET", "/readyz")
+            answer = connection.getresponse()
+            return 0 if answer.status == 200 else f"{answer.status} {answer.read().decode().strip()}", None
+        except http.client.HTTPException as error:
+            raise ConnectionResetError from error
 
 
 def coordinator(host, group):

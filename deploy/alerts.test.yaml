@@ -55,6 +55,19 @@ tests:
           - exp_labels: { job: shoal, instance: a, severity: warning }
             exp_annotations: { summary: "a keeps answering later than its peers." }
 
+  - name: a spent budget is told of at once
+    interval: 1m
+    input_series:
+      - { series: 'shoal_has_controller{job="shoal",instance="a"}', values: 1x4 }
+      - { series: 'shoal_cluster_reactions_paused{job="shoal",instance="a"}', values: 0 0 1 1 1 }
+    alert_rule_test:
+      - { eval_time: 1m, alertname: ShoalReactionsPaused }
+      - eval_time: 3m
+        alertname: ShoalReactionsPaused
+        exp_alerts:
+          - exp_labels: { job: shoal, severity: warning }
+            exp_annotations: { summary: "The budget for reactions to slowness and uneven load is spent." }
+
   - name: a cluster that vanishes is noticed, and other jobs are not
     interval: 1m
     input_series:
@@ -80,6 +93,19 @@ tests:
           - exp_labels: { job: shoal, severity: critical }
             exp_annotations: { summary: "Acknowledged records are gone or may be. `shoal losses` lists the 2 open alarms." }
       - { eval_time: 8m, alertname: ShoalRecordsLost }
+
+  - name: a lasting lack of room to lose a broker is told
+    interval: 1m
+    input_series:
+      - { series: 'shoal_has_controller{job="shoal",instance="a"}', values: 1x20 }
+      - { series: 'shoal_cluster_brokers_irreplaceable{job="shoal",instance="a"}', values: 0+0x4 4x15 }
+    alert_rule_test:
+      - { eval_time: 12m, alertname: ShoalNoRoomToRebuild }
+      - eval_time: 16m
+        alertname: ShoalNoRoomToRebuild
+        exp_alerts:
+          - exp_labels: { job: shoal, severity: warning }
+            exp_annotations: { summary: "The copies of 4 brokers could not be rebuilt, since the other disks have no room for them." }
 
   - name: full disks and a lasting flood of producers are told
     interval: 1m

@@ -66,6 +66,12 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} keeps answering later than its peers."
 
+      - alert: ShoalReactionsPaused
+        expr: max by (job) (shoal_cluster_reactions_paused and on (job, instance) shoal_has_controller == 1) > 0
+        labels: { severity: warning }
+        annotations:
+          summary: "The budget for reactions to slowness and uneven load is spent."
+
       - alert: ShoalPartitionsShort
         expr: max by (job) (shoal_cluster_partitions_short and on (job, instance) shoal_has_controller == 1) > 0
         for: 15m
@@ -79,6 +85,13 @@ groups:
         labels: { severity: critical }
         annotations:
           summary: "{{ $value }} brokers have run out of disk space."
+
+      - alert: ShoalNoRoomToRebuild
+        expr: max by (job) (shoal_cluster_brokers_irreplaceable and on (job, instance) shoal_has_controller == 1) > 0
+        for: 10m
+        labels: { severity: warning }
+        annotations:
+          summary: "The copies of {{ $value }} brokers could not be rebuilt, since the other disks have no room for them."
 
       - alert: ShoalDiskFilling
         expr: shoal_disk_available_bytes / shoal_disk_size_bytes < 0.15

@@ -19,6 +19,7 @@ what was measured and what is only reasoning. Read [the design](../docs/design.m
 - [full-disks](full-disks.md): keeping the room that it takes to make room.
 - [compaction](compaction.md): in slices, beside the old segments.
 - [deletion](deletion.md): the leader decides what goes, by a date that most clocks agree on.
+- [settings-in-force](settings-in-force.md): nothing goes by a setting, a history or a folder whose time is over.
 - [group-coordinator](group-coordinator.md): deciding at once, and answering when it is durable.
 
 ## Speed
@@ -26,10 +27,13 @@ what was measured and what is only reasoning. Read [the design](../docs/design.m
 - [event-loops](event-loops.md): two plain loops, and no async runtime.
 - [gathering](gathering.md): why a busy broker sleeps between turns.
 - [paired-turns](paired-turns.md): half the syncs and packets, for less than a millisecond.
+- [gathering-under-congestion](gathering-under-congestion.md): a longer wait that makes writes quicker, while the network is full.
 - [allocator](allocator.md): mimalloc after all, and where the memory really went.
 - [many-cores](many-cores.md): how far one broker goes with more cores.
 - [overlapping-sockets](overlapping-sockets.md): socket threads that nobody waits for, and why turns are short.
+- [sharding](sharding.md): a data plane for each core, which was built, measured and left out.
 - [scale](scale.md): each bottleneck on the way to 300 and 1,000 brokers.
+- [starved-voters](starved-voters.md): why a thousand brokers went without a controller, and elections that get on without CPU.
 - [io-uring](io-uring.md): tried, and removed.
 
 ## The path of a failure
@@ -37,14 +41,15 @@ what was measured and what is only reasoning. Read [the design](../docs/design.m
 - [failure-detection](failure-detection.md): grading the evidence, where others have one time-out.
 - [one-silent-machine](one-silent-machine.md): a short wait for a machine whose kernel answers nobody, and its bound.
 - [useless-brokers](useless-brokers.md): one rule for work that hangs or crawls, and demotion instead of a fence.
-- [slow-brokers](slow-brokers.md): judging a broker against its peers, and how soon to stop waiting for it.
+- [slow-brokers](slow-brokers.md): the first design, which judged a broker only against its peers.
+- [calm](calm.md): what that cost, one record of health, harm against the operator's limit, and a budget.
 - [swim-library](swim-library.md): which gossip library, and what is left to it.
 - [raft-library](raft-library.md): raft-rs, with our own time and counting.
 - [controller-decisions](controller-decisions.md): a rack's loss as one commit.
 - [stored-configs](stored-configs.md): a new setting changes no format.
 - [spreading](spreading.md): a tree that leaves the dead out.
 - [telling-clients](telling-clients.md): how clients with stock settings are got off a silent broker: tickles, nudges, short polls and a proxy, and what failed.
-- [floating-addresses](floating-addresses.md): an heir takes a dead broker's address, and gives it back in good order.
+- [floating-addresses](floating-addresses.md): an heir takes a dead broker's address, and gives it back in good order; and what guards against a mistaken or lost address.
 - [the-second-spike](the-second-spike.md): waits that rose again after a recovery, and were not the brokers'.
 
 ## A cluster that runs itself
@@ -55,6 +60,7 @@ what was measured and what is only reasoning. Read [the design](../docs/design.m
 - [blank-disks](blank-disks.md): an empty disk is no evidence, and the last copy is set aside instead of cut.
 - [needless-stops](needless-stops.md): restarting while a voter is dead, and going on below a topic's minimum.
 - [placement](placement.md): a copy in each rack, and few peers for each broker.
+- [room](room.md): moves that fit, and what stays readable on disks that filled by being used.
 - [self-repair](self-repair.md): rebuilding and balancing without a stored plan.
 - [balancing](balancing.md): moving load only when a broker is pressed, and then leaving it be.
 - [watching](watching.md): status, metrics and a dashboard that do not slow the broker.
@@ -63,6 +69,7 @@ what was measured and what is only reasoning. Read [the design](../docs/design.m
 
 - [peer-authentication](peer-authentication.md): brokers prove that they hold the secret.
 - [security](security.md): TLS, logins and rights, kept off the data thread where they are slow.
+- [scheduler](scheduler.md): one part without I/O decides whose request is next, and the simulator floods it.
 - [fairness](fairness.md): a flood waits in its own sockets, light producers pass it, and quotas cause no time-out.
 - [request-costs](request-costs.md): time is measured and charged to a user, and memory is counted where it is kept.
 - [parse-pool](parse-pool.md): a request that needs more than a moment to parse leaves the data thread.
@@ -70,11 +77,13 @@ what was measured and what is only reasoning. Read [the design](../docs/design.m
 ## How we know
 
 - [simulator](simulator.md): the real code from a seed, and the bugs that it found.
+- [fresh-seeds](fresh-seeds.md): what seeds beyond those of CI found, in the system and in the checks.
 - [scripted-failures](scripted-failures.md): the long, exact stories that seeds do not reach.
 - [planted-bugs](planted-bugs.md): whether the checks can fail.
 - [heavy-modes](heavy-modes.md): reaching the modes of a heavy load with a light one, and what coverage found.
 - [replaced-tests](replaced-tests.md): every test that was changed or replaced, and whether it is as strict.
 - [fault-tests](fault-tests.md): real processes, sockets and disks, harmed under load.
+- [endurance](endurance.md): hours on real processes, months in the simulator, and counters that start near their limits.
 - [fuzzing](fuzzing.md): getting bad bytes past the checksums.
 - [load-generator](load-generator.md): thousands of producers, with every record checked.
 - [independent-check](independent-check.md): real clients under random faults, the duplicates that only they showed, and a deadlock in librdkafka.

@@ -61,6 +61,10 @@ busy machine. They show behaviour, and are no benchmark. No write failed, and ev
 In `hot-assigned` the busy replicas may not move, so what the two brokers store stays uneven, although copies of the quiet topics
 make way. Most of the moves in `growth` are those that even out the counts.
 
+A later trial at the same rates missed the goal of 60 s. The machine had over three times as many busy threads as cores, the p99 was about 2 s, and the controller
+changed two and four times. `hot-leaders` was even after 71 s, and `hot-assigned` ended at 1.30. No write failed. Each new controller begins its 15 s anew,
+and no copy moves for its load while one is catching up, so a cluster that is overloaded throughout is balanced slowly.
+
 ## At full size
 
 Half as much load again falls on a tenth of the brokers. Single runs of a build with little optimisation, on a busy machine, so
@@ -93,6 +97,11 @@ reports once in 15 periods.
 - **That note was first taken too readily.** In the simulator an episode ended just after a rack's return, while the busy
   partitions were still waiting for their preferred leaders, and their imbalance was accepted for good.
 - **Two equal giants on one broker each counted as its largest,** and neither moved. The simulator found that too.
+- **Moving a group's coordinator kept a dead member alive.** A new coordinator gives every member a whole session, as Kafka's does, because
+  heartbeats are not on record. In seed 7012000 of a6a1108 two episodes moved one coordinator, 27 and 50 s after a member had died, and that
+  member still held its partitions after 90 s. Such a move also makes the group load again, so it is not the free move that a leader's is. The groups'
+  partitions are now weighed, but never moved for their load. Putting a member's silence on record would cover failovers too, and was not
+  built: it costs writes and a format, and each failover already costs one session at most. So a broker that is pressed by commits alone stays pressed.
 - **A stalled broker was left out altogether.** But load is a cause of stalls. It may give, and may not take.
 - An episode that had begun for replicas alone ignored brokers that were added meanwhile. One in 660 random growths found that.
 

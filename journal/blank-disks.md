@@ -96,6 +96,11 @@ soon as other changes had shifted their traces. An election in which every repli
 had reported from an empty disk. When that broker's own disk came back, its tail was cut without being set aside. We had taken
 a blank copy for evidence once more, in the very code that was meant to stop that.
 
+A fault test on an overloaded machine found one more. After a blackout the controller drops nobody from an ISR for 10 s, since the others only look
+live. That time began when its own registration committed. Here a verdict on the third replica came 190 ms before, the ISR shrank to the two that
+then came back blank, and the partition waited for their disks although the third had every record. The time now begins with the term, and its
+registration no longer begins it again: the others have as long to register or be fenced, whenever that comes.
+
 ## Blank voters
 
 At first voters counted a blank disk as they do an old one. We only closed the likeliest way for empty disks alone to take the

@@ -57,7 +57,7 @@ keys for as long as it stays on record, and a restored disk would defeat it anyw
 and a follower that ends before that is copied anew. A purge does wait for a follower that is being fed. Otherwise a rebuild that
 takes longer than the time between two purges would start over for ever. Transaction markers can use the same cutoff.
 
-A DeleteRecords now names the leader epoch in which it was made, and covers no record of a later one.
+A DeleteRecords now names a leader epoch, and covers no record of a later one, nor [of another history](settings-in-force.md#two-forced-elections).
 
 ## What it costs
 

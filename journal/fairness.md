@@ -1,5 +1,7 @@
 # Who waits when there is too much
 
+The queues and limits that are described here have since been replaced by [one scheduler](scheduler.md).
+
 **Problem.** A flood of twice the capacity raised other producers' p99 from 10 to 561 ms. The only limit was 64 MB of unanswered
 writes, which is half a second of work, and everybody stood in that queue. Writes whose clients had timed out and gone were still
 carried out. Kafka's quotas could not be set.
@@ -17,7 +19,7 @@ These were reasoned about, and only the last was built.
 | One window for the broker, sized by how long answers take | Chosen. |
 
 Every queue on a write's way lies between its admission and its answer, so one limit on what is unanswered keeps them all short,
-and no broker has to tell another anything. The code is in `node/src/admission`. The server and the simulator both ask it.
+and no broker has to tell another anything.
 
 **Who gets the room.** A fair queue, by bytes and a fixed cost for each request: first among the accounts that
 [time is charged to](request-costs.md), then among each account's connections. So one address or one client id hides nobody. It

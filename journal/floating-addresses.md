@@ -76,6 +76,28 @@ When the rack returned, the owner's `add` ended up to 80 ms after its heir's `re
   address still on its machine. The record now stays, within bounds of 64 former holders an address and 256 addresses without an owner.
 - **A failure counted for 30 s, as long as the pause between repeats.** A hook that stayed broken would have looked mended twice a minute, with two events each time.
 
+## An operator's mistakes
+
+An independent check gave a broker the router's address. It took it, which cut the clients off from every broker, and when it was stopped an heir went on
+holding it. The check also deleted a broker's interface and made it again. The broker had kept the interface's index, never got its address back, and kept
+its leaders. We had tested hooks that fail, but never a person who does.
+
+| Question | Options | Choice |
+|---|---|---|
+| When to probe? | Before every `add`, as RFC 5227 has it. Or only for an address that the broker does not own yet. | The second. A probe takes 450 ms, which would triple a failover, and a returning owner would find its own heir. The broker decides once an image names its run as the holder, because an older image could hide a retirement. |
+| How? | Packets of our own, for ARP and for neighbour discovery. Or a TCP connect, and then a look at the kernel's neighbour table. | The second is one piece of code for both IP versions, and its first half works with a hook too. |
+| Whose is a dead broker's address? | Anyone's, as it was. Or its owner's, until an operator retires it. | The second. Under the first, a broker with a copied flag waited quietly, and took the address at the owner's next restart. |
+| What of a broker that has lost its address? | Demote it, or fence it. | Fence it. A demoted broker is still advertised and has no heir, so its clients would wait out their time-outs. The price is that it leaves its ISRs, although it could still copy. |
+| What counts as lost? | A failed `add`. Or a look at the machine, at each checkup. | The look, which is one socket that is bound and closed. A cloud's interface can fail for every hook at once, and must not get every broker fenced. |
+
+The simulator now makes these mistakes. Its check of the 15 s had been off for every broker while any hook was unwell. With only the broker concerned excused, seed 1047 showed a
+fault that had been there from the start: a broker that restarted, could not add its address, and was elected controller kept the leaders of its last run for ever, because no witness
+watches itself. A controller that has not registered now fences its own last run.
+
+At first a lost address was judged like any other stall, by a majority of the witnesses. That never fenced the controller, and seed 8525 showed that it fenced no voter while a second of three was
+away. A jury guards against a witness's own trouble, and a broker that says its address is gone is not guessing. So the controller now takes its word. Seed 6246 found a claimant that took an address whose
+rightful machine had registered after the claim, and had then lost power between two probes.
+
 ## Planted bugs
 
 Each was tried with the scripts and the first 400 seeds, or with its fault test.
@@ -87,9 +109,10 @@ Each was tried with the scripts and the first 400 seeds, or with its fault test.
 | `release-keeps-the-epoch` | one seed |
 | `holder-is-an-id` | at first nothing; now seeds, since the simulator checks every `add` against the broker's own image |
 | `dead-heir-keeps-the-address` | at first nothing, since each story healed before it was checked; now a script |
-| `real-address-is-not-announced`, `real-address-has-no-lease`, `real-hook-is-never-killed` | fault tests |
+| `new-address-is-not-probed`, `lost-address-is-no-stall`, `controller-spares-its-last-run` | scripts and seeds |
+| `real-tickles-wait-for-the-dead`, `real-address-is-not-announced`, `real-address-has-no-lease`, `real-hook-is-never-killed` | fault tests |
 
 ## Not tried
 
-A real switch, a routing daemon, or a cloud's interface for moving addresses. The segment and the router of the tests are programs, though the hosts' kernels are real.
+A real switch, or a cloud's interface for moving addresses. A routing daemon was tried once, by an independent check. The segment and the router of the tests are programs, though the hosts' kernels are real.
 A rack of 100 brokers has died only in a test of the controller, one of 20 in the simulator, and one of 3 among real processes.

@@ -13,7 +13,7 @@ partition took writes, because a full broker that cannot be spared stays in the 
    the broker.
 2. **Stop early.** The disk counts as full when free space falls below 8 MB plus whatever the reserve lacks. It is measured
    whenever a file grows, and otherwise with one journal write a second. An idle leader writes every 4 s.
-3. **A full broker is live, but is given nothing.** It refuses writes, leaves its followers' sessions, and gives up each leadership
+3. **A full broker is live, but is given nothing.** It refuses writes, [takes no new records](room.md#reading-from-full-disks) as a follower, and gives up each leadership
    that another can take. It still votes, serves reads and deletes. Compaction waits, and a pass stops before it would fill the disk.
 4. **Keep the room to make room.** `metadata/` and `logs/` each hold a file named `reserve`. A write that finds no room shortens it
    by a block, then two, then four, and tries again. What the write did not need is taken back at once, or with the next round of

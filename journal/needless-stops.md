@@ -106,7 +106,7 @@ the others restart, and after each restart it demands all the progress that is s
   restart among five voters.
 - **A change of voters lifted the anchors that a stopping voter had just left behind,** and could not finish without it: 1 seed in 10,000.
   A later seed showed the root, which was older than anchors: a change counted on a voter that had handed over but still answered, removed
-  a live one, and left two of four. The voters now do not change while one is leaving.
+  a live one, and left two of four. No change of voters now begins while one is leaving, and [one that has begun is finished](fresh-seeds.md).
 - **A stopping voter left early beside a silent one that was not fenced yet,** in 1 seed of 12,000. It now also waits while the anchors are
   changing, and as the leader it goes by who answers.
 - **A stored batch's retry was refused for good,** in 2 of those seeds. A producer left some batches with a dead leader, sent five more

@@ -56,7 +56,20 @@ The percentages are the trials in which a living machine was fenced. A client wi
 that comes much before that time-out, and loses a second round if the fence comes after it. In a large cluster the witnesses first
 need a hint, which takes 150 ms more. So 400 ms is about the longest wait that costs such a client nothing.
 
-## Not yet measured
+## On real machines
 
-The default is on, by the reasoning above. How often real virtual machines under load are silent for that long has not been
-measured yet, and may change it.
+An independent check ran 300 brokers on 60 virtual machines, at 1.5 million messages a second, with the short wait on (commit `a6a1108`). There were two
+runs of about three minutes. The hosts took up to a third of some machines' CPU, and in one run the network was saturated, with a round trip of 400 ms at the 99th
+percentile. Thirty brokers also stalled in each. The short wait fenced no living machine, so the default stays on.
+
+That is about six hours of machine time, which cannot show how often a host freezes a guest to migrate it. Nor did one machine alone lose power in those runs.
+
+In [later runs](../docs/scale.md) one machine among 100 did lose power, and was fenced after 0.6 to 0.7 s. No living machine was fenced in some 12 minutes there, or in 12 on 30 machines.
+Nor was one in [another 13 minutes](../docs/scale.md#150-brokers-for-ten-minutes) on 30 machines of one core, of which one had 50 ms of delay and one lost 5% of its packets.
+
+## Beside the long wait
+
+In three runs of `machine-loss` in turn on a quiet machine, new leaders took 0.43 to 0.47 s at `60c482f`, and 3.0 s at `02ccf13`. The longest waits were 1.13, 1.55 and 1.63 s,
+against 4.5, 3.7 and 4.4 s. The last misses the goal of 1.6 s, on a host that was short of CPU. In the same runs `rack-loss-stock` had a p99 of 37, 51 and 54 ms, a longest wait of
+0.69, 0.65 and 0.72 s, and a read p99 of at most 68 ms. Kafka did not take turns with them.
+In [a later series](../docs/benchmarks.md#losses-of-power-on-a-later-build) it did, and the longest waits of `machine-loss` were 1.17, 1.32 and 1.30 s.

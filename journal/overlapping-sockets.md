@@ -1,5 +1,7 @@
 # Socket threads that the data thread does not wait for, and short turns
 
+The queues and limits that are described here have since been replaced by [one scheduler](scheduler.md).
+
 ## The problem
 
 [The crew](many-cores.md) and the data thread took turns, so a broker used 1.8 cores however many it had. And near its limit a
@@ -14,7 +16,7 @@ wait of 175 ms, and held the p99 only below 60,000.
 | The data thread lends connections, and gets them back by mail | Chosen. It keeps the one epoll and every decision about clients. Lending nothing is the same code as lending everything. |
 
 A loan is some connections, to be written and perhaps read and parsed (`server/src/net/lending.rs`). Events and frames that come
-for one meanwhile are kept for its return. Links' loans go ahead of clients'. A broker lends while it uses more than 0.8 of a core, or
+for one meanwhile are kept for its return. Links' loans go ahead of clients'. A broker lends while its data thread's work takes more than 0.8 of a core, or
 while clients queue, and then only eight or more socket calls at a time. Otherwise the threads do not exist. When they fall behind,
 the data thread takes loans itself, which is how two cores get used evenly.
 
@@ -27,7 +29,7 @@ Lending alone helped less than we had expected (the second column below). At 200
 A turn read every client that was ready, so turns grew until several requests shared each read. But a write needs about five turns,
 between its leader and its followers, and each of them was now that long. Lending added three more.
 
-Now clients' events wait in one queue, and a turn takes 64 of them (`server/src/data/ready.rs`). Links and the disk are attended to in
+Now clients' events wait in one queue, and a turn takes 64 of them. Links and the disk are attended to in
 every turn. A write waits for the other clients once, and that one wait is what lets requests share reads and replies.
 
 ## Waiting for memory
@@ -74,7 +76,11 @@ In the same sitting, one run each of 12 s, old and then new:
 
 The host took cores away during the new `firehose` run, but probably does not explain it all: in the first sitting, full batches at 750,000 a second
 also took 0.88 of a core with lending and 0.75 without, at medians of 15.9 and 13.4 ms. Such a load is near the 0.8 of a core at which lending begins, though
-its data thread is half idle. Going by that thread's own time is the likely cure, and has not been tried.
+its data thread is half idle. Lending now goes by the data thread's own time and that of its loans, and needs only one threshold. In three runs in turn on a
+quiet machine, `firehose` then took 1.62 to 1.63 µs a message where it had taken 1.77 to 1.88, and its median fell from 16 to 18 ms to 12. 02ccf13 took 1.51 to 1.62 µs on
+another such machine. One-record batches on four cores were unchanged at 150,000 a second (p99 18 to 21 ms against 18 to 20), and perhaps worse near the limit: 48, 48 and 72 ms
+at 260,000, against 38, 45 and 55. Stalls of seconds struck `firehose` in four of twelve runs on those two machines, always in the build that ran first of its pair, and
+in the two where we timed the disk its syncs were then four times slower. So they seem to be the disk's, but the order was never swapped.
 
 The data thread is still the limit. It appends every message three times, once as a leader and twice as a follower, and in no trial did
 a broker use more than 2.6 cores.

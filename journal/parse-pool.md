@@ -1,5 +1,7 @@
 # Costly requests are parsed elsewhere
 
+The queues and limits that are described here have since been replaced by [one scheduler](scheduler.md).
+
 **Problem.** [Accounts](request-costs.md) limit what each user takes of the data thread, but they cannot stop a request that has begun,
 and decompressing one could take half a second. Twelve addresses filled each other's rests. In an independent check they kept a writer out of
 three brokers for 12 to 30 s, and the controller changed again and again.

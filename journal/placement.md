@@ -31,6 +31,17 @@ one peer gets, over 60 brokers killed in turn; 7 is the floor with 20 peers.
 - Choosing each leader together with its followers left gaps of three copies on 24 brokers, enough to set off rebalancing.
   Now a topic's leaders are dealt first. A property test holds that fresh topics on even racks cause no move at all.
 
+## Where a topic begins
+
+Dealing evens out counts, but it fell into step with the topics. With 400 topics of 100 partitions on 300 brokers, every third topic had the
+same leaders in the same order, so partition 7 of all topics was led by three brokers. Topics that share their keys, such as a truck's
+number, are busiest in the same partition. At full size one broker then served 19,104 requests a second where its share was 5,367, and
+balancing moved 2,591 leaders in a minute with nothing wrong.
+
+A new topic's leaders are now dealt as before and then rotated, so that partition 0 goes to the one of them that begins the fewest topics. The
+order is kept, so every other partition's number is spread as evenly. Kafka draws the start at random, which would leave the busiest broker
+with several times the mean of such partitions where topics are about as many as brokers. A test holds the spread. It has not been run at full size.
+
 ## Cost and limits
 
 One topic of 40,000 is placed in 55 ms. A topic of 1,000 takes up to 9 ms, mostly to count the 40,000 that exist, and 79 ms

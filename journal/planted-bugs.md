@@ -5,9 +5,11 @@ sentence that says what it does.
 
     cargo xtask plant                     # all of them: about half a minute each on 8 cores
     cargo xtask plant one-report-elects   # or those named
+    cargo xtask plant --share 2/4         # every fourth, from the second on, so that four runs can go side by side
 
 It copies the sources to `target/plant`, and first sees the simulator pass there. Then it applies one patch at a time,
-runs seeds 0 to 1999 until one fails, and runs the scripts. It fails if any bug gets through. A patch may name a test or a
+runs seeds 0 to 1999 until one fails, and runs the scripts. It goes on past a bug that gets through, no longer applies or does not build, and
+fails at the end with their names. Each share has a copy and a build of its own, in `target/plant-2` and so on. A patch may name a test or a
 fuzz target that must catch it, for code that the simulator does not run.
 
 Feature flags would keep the bugs compiling as the code changes, but would put a switch in the broker's source. A patch
@@ -79,6 +81,46 @@ Measured with the present load:
 | `anchors-are-not-required` | none of 2,000 |  | 1 |
 | `clean-stop-does-not-await-anchors` | At first none, now 608 | Progress | At first none, now one with slow disks |
 | `new-leader-remembers-five-batches` |  |  | A unit test of the store |
+
+## Planted by an independent check
+
+These got through every test at `a6a1108`.
+
+| Bug | Why it was missed | What catches it now |
+|---|---|---|
+| `anchors-suffice-at-once` | Only the model had the rule. The real code breaks only if a follower stores the entry and never learns that it committed. | A script of the quorum cuts the follower off at each of 30 moments, lets one anchor decide with the outsider, rolls its disk back, and lets both anchors decide. Term 3 gets two leaders. |
+| `anchors-are-lifted-at-once` | The same. | The same script, while they are lifted. Two brokers apply different entries at one index. |
+| `three-clocks-speak-for-five-voters` | The unit tests made their own panel of clocks, no run had two clocks wrong alike, and the simulator would have excused any two that agreed. | A script sets each pair of five voters' clocks 20 days ahead. The simulator now excuses only a majority of the voters, and finds the early deletion. Seeds still draw each clock's error apart. |
+
+## An operator's accidents
+
+[settings-in-force](settings-in-force.md) has the faults. The first three were planted with the task, and the others by hand against the tests named.
+
+| Bug | Caught by |
+|---|---|
+| `retention-goes-by-an-old-setting` | Seed 806, two scripts, and a test on real processes |
+| `start-outlives-a-forced-election` | Seed 9, a script, and a test on real processes |
+| `files-are-opened-by-path` | A test on real processes |
+| `compaction-goes-by-an-old-policy`, `offsets-expire-by-an-old-setting`, `read-awaits-no-heartbeat`, `gap-is-taken-for-a-loss` | One script each |
+| `purge-is-taken-for-a-loss` | A test on real processes |
+| `compaction-keeps-old-records-young` | A test of the store, and one on real processes |
+
+Seven of the new tests passed at first with their bug planted. In one, a broker that was to miss the news found it in its inbox. In another, a
+write came in the same millisecond as the change of policy, and so had the old one as an excuse.
+Those of [room on disks](room.md) were tried one at a time, with seeds from 0:
+
+| Bug | Caught by |
+|---|---|
+| `moves-ignore-the-room` | Seed 28, since a move fills a disk. On real processes, the missing warning. |
+| `full-follower-leaves-its-session` | Seed 28, since records are hidden. On real processes, the latest offset. |
+| `move-for-load-drops-its-replica-early` | Seed 135, by the rule that a copy goes only once its successor is in sync. |
+| `retention-waits-for-the-whole-segment` | No seed in two minutes. The third script that we wrote for it. |
+| `segment-comes-before-the-first-frame`, `coordinators-are-moved-for-load` | Their regressions. |
+
+## Planted again
+
+After the rig and the simulator had changed, four bugs were planted again, near `419010f`, and each was caught: `a-pipeline-freezes-the-broker` by seed 19, `a-request-without-room-is-overtaken` by seed 6,
+`send-turn-acknowledges-unsynced-writes` by seed 2 and on real processes, and `real-folder-sync-does-nothing` on real processes. The others still apply, but the whole set has not been run on this code.
 
 ## What the misses taught
 

@@ -44,6 +44,11 @@ the logs that hold most of it, and there the longest silent first. Each tier kee
 would shut newcomers out for two days. So steady producers are safe while they take up to two-thirds of the budget, unless the flood's ids
 write sixteen batches each.
 
+Within a tier and a log, the half whose batches are dated latest is spared. At first it was not. An independent check wrote with 160,000 producers
+of one batch each, one of which had a clock 30 minutes ahead. Its eviction put the bound on timestamps into the future, and a quiet Java producer with a
+right clock was then refused. Now the bound is never later than the tier's median, and a producer with a fast clock is remembered until the time
+has caught up with it. That needs no clock of ours and no new state. Bounds for each range of ids would also have done, but grow with a flood.
+
 Equal shares for each log would have been simpler. But with 6,000 replicas a share is 44 KB, and one partition with 4,000 steady producers needs 1.1 MB.
 
 ## Sending it
@@ -98,7 +103,7 @@ names it. It does not end Healthy, because any writer can provoke one, and could
 - A client that gives a retry new timestamps defeats the third bound. Java and librdkafka did not.
 - An evicted producer, or an old one that is new to the partition, gets the error needlessly if it dates its records before the latest evicted
   one. A higher epoch or a new id ends that.
-- Whoever may write to a partition can make up the highest id, epoch and timestamp, and have them evicted. Producers that are new to that partition
+- Whoever may write to a partition can make up the highest id, epoch and timestamp, and have them evicted, by a flood that is dated ahead. Producers that are new to that partition
   are then refused until their timestamps pass the forged one, the bounds expire, or the topic is made anew. A batch's base timestamp
   could be any number, whatever its records said, so one burst did that for two days. It must now obey `message.timestamp.after.max.ms`,
   which makes it an hour. A topic with LogAppendTime has no such limit.

@@ -4,8 +4,14 @@ The house rule is that a failing fault test is answered by fixing the system. A 
 strict, and that change is checked apart from the work that needed it. This is the running list of such changes. Add a row whenever
 you change what a test does or demands.
 
-The later tables were made from the diff between `02ccf13` and `df3c900`, and not from anybody's list. It leaves out changes that only
-follow a new field or signature. "Restored" means that the check found the test weaker, made it strict again, and saw it pass.
+An independent check made the tables from the diffs, and not from anybody's list: first between `02ccf13` and `df3c900`, and then, from
+"A calm cluster" on, between `a6a1108` and `ca3eda9`. The verdicts there are that check's. The list leaves out changes that only follow a new
+field or signature. "Restored" means that the check found the test weaker, made it strict again, and saw it pass.
+
+From "The overhang, and the smallest rounds" on, the authors listed their changes, and an independent check, by reading only, compared that list with the diff
+between `77ebcb7` and `419010f` and gave the verdicts. It ran nothing, so there "restored" means only that the code makes the old demand again.
+Another independent check, by reading only, did the same between `419010f` and `b05e99b`. It gave the verdicts from "Four races of the fault tests" on, and
+revised the three rows that `2976d51` answers. It repeated no failure, so the causes are the authors' accounts.
 
 ## Before `02ccf13`
 
@@ -55,7 +61,7 @@ These rows repeat what the older entries say. We read those entries, and did not
 | `a_cluster_that_only_one_founder_had_stored_is_adopted_by_the_others` | A hung write could still reach the disk as the power failed, against the story's premise. Those two disks are now wiped. | As strict: no assertion changed. |
 | `a_leader_does_not_resign_in_favour_of_a_demoted_follower` | The whole disk hangs, where only the write-ahead log did. | As strict. We ran the old form: a checkpoint stores the write after 2 s, so the refusal that the story needs rightly never comes. |
 | `a_slow_rebuild_ends_although_tombstones_expire_all_the_while` | It only demanded that a throttled rebuild end within 120 s. The rebuild now outlasts several purges, and must never start over. | Stricter in what matters, though it has only the 600 s of any script. |
-| `evidence_elects_a_successor_in_one_term_and_a_few_round_trips` | A seed failed when the random numbers shifted. The election was mended, and the test went from 1,000 seeds to 5,000. | Stricter. Not yet checked apart from that work. |
+| `evidence_elects_a_successor_in_one_term_and_a_few_round_trips` | A seed failed when the random numbers shifted. The election was mended, and the test went from 1,000 seeds to 5,000. | Stricter. An independent check, by reading only, found that the first 1,000 seeds, the 100 ms and the one term all stayed, and that the fix is in the election. |
 | `made_up_producer_ids_take_bounded_room` | It moved to the store, and went from 150,000 givers of ids to 10,000 under a small budget. | Weaker: nothing reached the limit of 16,384 givers any more. **Restored** as a unit test beside that limit. |
 | `a_disk_with_no_room_at_all_can_start_and_be_freed_by_deleting`, `shared_files_go_with_their_last_user_even_from_a_full_disk` | Their text did not change, but the reserve now gave them room. | Weaker without a sign. **Restored:** both take the reserve away. |
 | `a_full_disk_promises_nothing_until_there_is_room_again` | It takes the reserve away. | As strict |
@@ -78,7 +84,7 @@ All but the first were new, and were changed after they had first been committed
 | Test | Change, and why | Verdict |
 |---|---|---|
 | `a_full_disk_refuses_hands_over_still_starts_and_recovers` | The disk is filled after the test has seen that the broker leads, and no longer before, when it could have handed over already. | Stricter: the 15 s now include the filling. |
-| `a_topic_that_four_of_five_voters_have_forgotten_is_set_aside` | Two old and two empty voters now wait for the fifth, which a new test demands. This one has three old and one empty, and the same assertions. | As strict. Not yet checked apart from that work. |
+| `a_topic_that_four_of_five_voters_have_forgotten_is_set_aside` | Two old and two empty voters now wait for the fifth, which a new test demands. This one has three old and one empty, and the same assertions. | As strict, says an independent check, by reading only. The old story needed an election that is now rightly refused. Four voters still forget the topic, no assertion changed, and `two_old_and_two_empty_voters_wait_for_the_fifth` demands that the old layout keeps its topic. |
 | `two_missing_logs_folders_wait_for_the_third_copy_under_load`, `two_disks_that_are_mounted_again_over_newer_folders_wait_for_the_third_copy` | On a starved machine the third copy was out of the ISR at the blackout, and the cluster rightly waited for the other two. `min.insync.replicas=3` now keeps it in. | The test was wrong. Its demands are the same, elections ignore that setting, and `two_empty_disks_wait_for_the_third_copy` has the default. |
 | `full_cluster` | A restart freed real room, so the disks were not full. They are filled again at every look. | The test was wrong. It is now harsher. |
 | `groups` | A member now leaves only after the group has found its returned coordinator, since librdkafka says only once that it leaves. | The timing changed, for the client's sake. A member that leaves as the coordinator moves is left to the simulator. |
@@ -93,7 +99,291 @@ All but the first were new, and were changed after they had first been committed
 | `the_rack_shortcut_needs_the_setting_several_machines_and_two_other_racks` | Its rack of one machine runs with `machine.shortcut.enable` off, since that machine now gets the short wait. | As strict about the rack's rule. A new test has the same layout with the default. |
 | `anything_less_certain_is_fenced_after_the_long_wait` | It runs with that setting off. New tests demand the long wait of a stalled process or disk, and the short one after a power cut. | Weaker: cuts, one rack and 300 brokers no longer ran with the default. **Restored** for the upper limit, and for condemning nobody else. The lower limit is given up on purpose: a machine that is frozen or cut off for 2 s can now lose its leaderships. |
 
+## Shedding load, and freeing clients
+
+These two are older than `a6a1108`. An independent check found them missing from this list.
+
+| Test | Change, and why | Verdict |
+|---|---|---|
+| `what_was_produced_before_a_hang_up_still_goes_in` (`e360cd6`) | It demanded that two writes which want answers go in after their client has hung up. A broker now drops those, since under a flood they are sent again anyway. `writes_whose_answers_nobody_will_hear_are_dropped` demands that, and the old steps and assertions are kept for `acks=0`. | **A behaviour was given up,** and the test was turned round to match. No promise covered it, since such a write was never acknowledged, and [the guarantees](../docs/guarantees.md) state it. For `acks=0` it is as strict. |
+| `a_client_that_reached_the_wrong_broker_is_told_to_start_over` (`3a67152`) | It demanded REBOOTSTRAP_REQUIRED for a client that meant another broker, which [made Java consumers throw](telling-clients.md). It now demands that such a client is served for 990 ms and hung up on by 1,000, and that one of another cluster gets the error. | As strict about a different behaviour, in which we depart from Kafka, as [compatibility](../docs/compatibility.md) says. It did not show that a client of the right broker is left alone. **Restored:** that one stays connected. |
+
+## A calm cluster
+
+A reaction within tens of milliseconds is no longer asked for, since it [cost more than it gained](calm.md). These are in the simulator's `slow_brokers` unless another place is named.
+
+| Test | Change, and why | Verdict |
+|---|---|---|
+| `a_broker_that_stays_slow_in_any_way_is_routed_around` | A stop of 40 ms in every 440, a disk 15 ms slower and a delay of 8 ms moved to a new test, which demands that nothing happens. | The requirement is reversed. |
+| The two tests of a 2 s stall | A partition that the stalled broker follows may wait 600 ms, where it was 100 ms. If that broker is the controller, it must be out of those ISRs in 1.1 s, and the wait had no limit at all. | Weaker, as the new requirement allows, but the wait needed a limit. **Restored:** 1.6 s for the controller. It takes 1.03 s among nine brokers, and 1.51 s among three, where the producer times out and then asks the stalled broker who leads. |
+| `stalls::when_every_disk_crawls_nobody_is_demoted_or_fenced` | It asked that every duty be `Serving`, which a lagging broker's then was. It now asks that every broker may lead. | As strict. |
+| `a_broker_with_a_slow_disk_is_named_and_relieved_until_it_recovers` (faults) | `/readyz` must now say 200 while the broker is slow, so the recovery is seen in `shoal status`. | The requirement is reversed. |
+| `a_flapping_broker_is_vouched_for_ever_later` (membership) | Its world now writes the lapses into the record, where the witness counted them. | The same demands. |
+| The planted bug `lagging-controller-stays` | Removed, with the rule that it broke. | Justified. The limits of the stall now hold the slower rule. |
+| `calm::but_one_whose_every_answer_is_late_is_not`, and the planted bug `steady-delay-is-missed` | They demanded that a broker with 50 ms of delay be demoted among peers that take 25 ms. Both came with a rule, and were removed with it, since it demoted healthy hosts near saturation. | **Weaker, and not restored.** We ran the old script, and it fails: that broker is not demoted within its 8 s. Among prompt peers 50 ms is still found. |
+| The planted bugs `common-slowness-is-blamed`, `hot-partition-is-passed-round` and `lagging-follower-leaves-one-copy` | They follow their rules into other files. The first is now caught by `nor_when_they_are_in_different_racks`, since a slow rack has a rule of its own. | The same bugs, and each is caught. |
+| The slow controller, the return of leadership, the hot partition, the slow rack | Delays of 8 and 20 ms became 50 and 60 ms, and stops of 60 ms became 110 ms. | The same demands, of a fault that writers feel. The new requirement justifies it. |
+
+## Fresh seeds, and bugs that were missed
+
+[fresh-seeds](fresh-seeds.md) has the reasons.
+
+| Test | Change, and why | Verdict |
+|---|---|---|
+| `settle` | It also waits until every voter is trusted, and fails if one never is. | Stricter. An outage no longer begins while a voter is suspect, when the promises allow a wait. |
+| `check_admission` | The admitted run must have added its address, and the route must lead to its machine. It was that run's `add` which had to be the last. | As strict about where clients are sent. Stricter after a `remove`, and an unwell hook no longer excuses it. |
+| The check for a spinning thread | A turn in which a coordinator loads a piece of its log counts as work. | Weaker: a coordinator could load for ever. **Restored:** loading counts for no more turns in a row than the broker has records. |
+| Early deletion, and INVALID_TIMESTAMP | Two wrong clocks excused them. It now takes a majority of the fewest voters that any broker has known of. | Stricter |
+| The controller's `check_change` | A forced election raises the epoch by 10,000, and every other still by one. | As strict |
+
+## Mistakes with floating addresses
+
+| Test | Change, and why | Verdict |
+|---|---|---|
+| The simulator's check of the 15 s | When floating addresses came, it was turned off for every broker while any hook had a fault, and for 30 s after. That was not listed here. Now a broker is excused as a successor, and never as a voter, only while it does not serve at its address and the reason is its own hook, a former holder's running job, or an address that is in use. A leader without its address counts as gone. | Stricter than at `a6a1108`, and it [found a bug](floating-addresses.md#an-operators-mistakes) in its first 1,500 seeds. It is still weaker than before floating addresses, by that excuse. |
+| The simulator's check that one image follows from another | A registration could not change within a run. Now it may lose its floating address, if the broker is not live. | As strict, but for what `shoal retire-address` does. |
+| The simulator's check that addresses are in place | A retired address must be on no machine, where it had to be with an heir. A broker that exits because its address was retired is started again. | The same for every other address. |
+| `a_live_brokers_address_is_given_to_no_other_but_a_dead_ones_is` | It is now `an_address_is_given_to_another_broker_only_once_it_has_been_retired`. | The second half is reversed, on purpose. |
+| `a_proxy_frees_every_client_of_a_dead_rack_…` | It is now `a_reloaded_proxy_frees_…`, and reloads HAProxy before the loss. | Stricter: without `hard-stop-after`, clients waited up to 60 s. |
+| `polls_are_short_for_five_seconds_…` | A consumer that names topics by name is answered every 10 ms, and not every 50. One that uses ids now stands for the 50. | As strict. |
+| `a_dead_racks_clients_are_reset_…` | The reset may now be reported by the write, and not only by the read after it. One run failed at a load average of 100, just after the heirs had added the addresses. Its message was not kept, so this race with the tickle is the cause that we inferred. | Slightly weaker, and changed on a guess: a reset that leaked from the dying machine would have passed too. **Restored:** a write may report the reset only if an heir has the address. |
+| The fault tests' hook | It failed if it saw the cluster's secret, and now if it sees any of the broker's variables. | Stricter. |
+
+## An operator in the simulator
+
+[settings-in-force](settings-in-force.md) has the reasons.
+
+| Test | Change, and why | Verdict |
+|---|---|---|
+| The excuses for a missing record | They went by a topic's configs at its creation. They now go by any one set that was in force, with the ages and sizes of its time. | Stricter in that `min.compaction.lag.ms` counts, and every replica's start is judged ten times a second. But weaker in that the configs were now the metadata's word, so one that was lost or made up excused itself. **Restored:** each must be a value that the operator sent. |
+| The excuse of `retention.bytes` | It reckoned 85 bytes on top of a record's padding, and a batch of one short record in LZ4 is larger. A limit of 97 bytes showed that. A batch now counts for its true size if that is more. | **Weaker** by a codec's framing, which the broker rightly counts. The check was wrong. |
+| `audit_retention` | Its time begins anew if a late request changes the retention. | The same where nothing is changed |
+| The check of commits | An offset may be gone if its group was deleted, or if it had outlived an `offsets.retention.minutes` in force. | **Weaker** for those two, as the new commands require. A deleted group must stay deleted. The excuse of expiry does not ask whether the group still had members, which it should. |
+| `come_to_rest` | It ignores partitions that were added after the group was made. | The same for all others |
+| `Survivors` | It leaves out records that an operator had asked to delete, or that retention had rightly taken. | The same in a disaster, which deletes none |
+| The end of a storm | An operator lowers any `min.insync.replicas` that exceeds a partition's copies, since the storm may now raise it so far. | Weaker: it would also have hidden copies that the brokers dropped. **Restored:** only a minimum that the operator has changed is lowered. |
+| The mix of faults | Nine new kinds share the draw, and one seed in 25 is about crowded disks alone. CI still runs 2,000. | More kinds, each older one about a fifth less often |
+| The rigs of the store's and the API's tests | One passes on the word to compact, and the other answers echoes. | No assertion changed. |
+| `records_and_images_keep_their_bytes` | `Record::Echoed` is gone, and the format is raised. | As strict |
+
+## Room on disks
+
+| Test | Change, and why | Verdict |
+|---|---|---|
+| The store's `age_deletes_only_what_is_old_and_committed` | With a high watermark of 30 inside an expired segment, it expects a log start of 30, where it was 24. That is how [a full follower gets room](room.md#reading-from-full-disks). | As strict: nothing young or uncommitted may go. |
+| The simulator's check of the 15 s | A broker that has used up a disk with a size is not well, just as one whose disk a fault has filled. No disk had a size before. | Too wide: it took the broker's word, and excused it as a voter too, whose disk is another. **Restored:** it is excused only as a successor, and only once it has used half of its room. Without any excuse at least five seeds of 8,000 fail. In the one that we traced, a full broker did not take over from a leader whose reads hung. |
+| The controller's make-believe cluster | Its brokers report their disks, since no move begins without that. | No assertion changed. |
+| A power cut of a disk that has a size | Files that were removed stay removed, since they could otherwise outgrow the disk. | **Milder** in the fifth of seeds that have such disks. The others still bring files back. |
+| `expect_readable`, and the end of a crowded run | They demand no latest offset and no room from retention, if a restarted follower cannot store its leader's last batch. | New checks, with an excuse for **a known fault** that [the guarantees](../docs/guarantees.md) state. It goes by the store's own word about room. |
+| The scripts in `full_disks` | Their story changed twice while they were written, from three replicas to two, and to batches that share no file. | The same demands, of a narrower story. The seeds of crowded disks have three replicas. |
+
+## One scheduler
+
+[scheduler](scheduler.md) has the reasons.
+
+| Test | Change, and why | Verdict |
+|---|---|---|
+| `a_user_gets_one_slice_of_a_turn_however_many_connections_it_has`, `a_connection_that_takes_a_whole_slice_rests_and_then_goes_on`, `a_user_does_not_escape_its_rests_by_connecting_again` | Slices and rests are gone. The scheduler's tests of time ask the same on a clock that they move: equal shares, a turn that ends with one long visit, a quarter of the thread for long visits, and a debt that outlasts a connection. | Stricter, but no longer over real sockets, lent or not. The tests in `hostile` attack real processes. |
+| `a_newcomer_gets_past_a_costly_crowd_from_its_own_address` | It demanded that a new connection pass half of 20 costly ones of its own address. It may now wait for one visit to each. | **Weaker, and not restored.** It waits for all 20. The old rule served the newest first in every other turn, which a queue in order of arrival cannot do. Only another tenant, or a connection that is known to be light, passes them, as [security](../docs/security.md) says. |
+| `a_client_keeps_its_place_however_much_it_sends`, and the two tests of the parse pool's line | They moved to the fair queue and the scheduler. | As strict |
+| The model of shedding | It drives the whole scheduler, with the setting on. `shedding_ends_with_the_flood` no longer counts those who gave up, since its sockets cannot hang up; `writes_whose_answers_nobody_will_hear_are_dropped` does. | The limits are unchanged. |
+| `a_replica_built_after_a_deletion_recognises_the_retry_of_a_deleted_batch`, `the_retry_of_an_evicted_producer_is_refused_and_that_of_a_steady_one_recognised` | Their producers hung up before the broker had read the write, which a real broker drops. They now hang up while a follower syncs. | As strict |
+| `producers_take_turns_when_room_is_short_and_others_do_not_wait` | The modest producer had to be second, and may now be first, since it is light once it has been connected for a moment. | As strict about its wait |
+| `writes_that_wait_in_line_are_not_lost_with_the_power` | It turns shedding on, and its greedy load begins just as the disks slow down, from 60 producers instead of 12 so that they keep their rate. It used to rely on slow disks being taken for a flood, which they no longer are. | The same demands: writes wait and light ones pass when the power goes. The change is justified. With shedding on, we ran the old load seven times, and five times nobody was held, so the fault never came. |
+| `a_crowd_of_producers_on_slow_disks_loses_nothing_with_the_power` | It needs over 64 sockets to be ready after a pause, and did nothing to make sure that so many producers had come back since the blackout. A hundred more connections now send a request during the pause. | Weaker: requests that write nothing could now make the socket threads count, and the failure's cause was only inferred. **Restored:** those connections are gone, and the test waits until the broker has 150, of a crowd of 200. |
+| `librdkafka_is_held_to_its_quotas` | It counted bytes for a fixed 12 s, in which one batch of up to 500 kB is 21% of the quota. It now measures from the end of one pause to the end of another, with the same limit of 10%. | As strict, and no longer a matter of chance |
+| The 15 s check | A leader that stuttered in step with the inspections was paused at each, and passed for gone although it ran 45% of the time. One that has run for over half of the 100 ms between two inspections now counts as it would have if the inspection had fallen then. | As strict about a leader that is stopped. A run of 51 to 99 ms now always starts the 15 s anew, where it did so by chance. |
+| Four planted bugs of the old queues | `a-called-producer-stays-in-line`, `each-connection-gets-a-slice`, `light-producers-wait-in-line` and `the-line-counts-requests` became `a-called-producer-waits-again`, `time-hardly-counts-against-a-tenant`, `light-connections-wait-like-the-rest` and `room-is-shared-by-requests`. | The same bugs, and each is caught. |
+| The planted bug `a-slow-follower-is-shed-for-ever` | The rule that it broke is gone. It now makes the window smaller than what was carried before. | Another bug with the same harm, and it is caught. |
+| `a_broker_stays_busy_until_its_use_of_the_cpu_has_clearly_fallen` | The second, lower limit for lending sockets is gone, and the test now demands that only the last window counts. | A behaviour was given up, which nothing promised. No test shows that lending does not flap. |
+
+## Starved voters, and counters that wrap
+
+[starved-voters](starved-voters.md) and [endurance](endurance.md) have the reasons.
+
+| Test | Change, and why | Verdict |
+|---|---|---|
+| `elections_do_not_put_off_a_rebuild` | It provoked five elections by pausing each new controller for 1.5 s, which a successor now outlasts. The controller is also cut off for the first 180 ms of each pause. | As strict: the same times and assertions, which include the five elections. |
+| `check_succession` | A partition's version must grow, now counted round the wrap that some seeds cross. | As strict |
+| `Ownership::join` | A group's generation must not go back. Those above 2³⁰ now come before those below, since some seeds start there and wrap. | As strict |
+| `script` | Its limit of 600 s leaves out time that the script skips. | The same for every script that skips none |
+| The 15 s check, and starvation | A broker whose control thread is starved is not well, however mild that is. | The same for every earlier fault. Only the scripts in `starvation` hold starved voters to the 15 s. |
+
+## Three tests that need a real rate
+
+`a_crowd_of_producers…`, `work_gathers_for_longer…` and `a_broker_that_leads_all_the_traffic…` failed in two runs of the whole suite on a busy machine, at
+load averages of 150 and 280. Each time a broker never entered the mode that the story is about, and no promise was broken. Making the crowd's 200 producers alone took 15 s.
+They passed at once when run apart. No other fault test now runs beside them. Their limits, loads and assertions are the same, but they no longer meet a starved processor by chance.
+
+An independent check read `60c482f`, but ran nothing and did not see the logs of those failures. It confirms that each test only gained a lock. The first two were wrong
+to take a rate for granted, since they wait for a mode before they do their harm. In the third the relief is itself what is tested, so only the account above says that
+the load was too low and the balancer was not at fault. The demands are as strict, but **the conditions are weaker, and not restored:** no test now aims at these modes on a
+starved processor, and the other tests have lost three heavy neighbours. That the three passed when run apart does not show why they failed.
+
+## Sweeps after the merge
+
+[fresh-seeds](fresh-seeds.md#after-seven-changes-were-merged) has the reasons. The verdicts are those of an independent check, which read `e119c07` to `0f9a7c1` and ran nothing.
+
+| Test | Change, and why | Verdict |
+|---|---|---|
+| The threshold "bytes of a round" | Its lowest value is 32 KB, and was 2 KB, at which a follower could not keep up with a few producers. | **Weaker,** until [it was put back](#the-overhang-and-the-smallest-rounds). A workload was eased after a seed had failed. It was wrong to demand progress in 90 s at a size that no broker uses, and the limits are the same. But lowered rounds were 2 to 16 KB and are now 32 to 256 KB, so the checks of safety also lost the rounds that end after every small batch. The cause is not fully shown: no writes came in the 90 s that failed, while the new script has producers that go on writing. |
+| `a_slow_rebuild_ends_although_tombstones_expire_all_the_while` | It relied on one batch a round. Its rebuild is now slowed by the throttle and by larger records, and must last over 20 s. | As strict. The old story lost its slowness with the threshold. The rebuild must still never start over, and that it outlasts many purges is now asserted. Its author saw it fail when a purge does not wait for the follower, which the check did not repeat. |
+| `expect_addresses_in_place` | An address is not in place while a faulty job of its owner still runs. | The check was wrong, since the audit is for a healed cluster and a fault was still at work. It is as strict: the 60 s are the same, and the wait goes by the fault that the run made, not by a broker's word. What follows it begins later, and so no longer meets a hanging hook by chance. No script retells seed 888. |
+| The storm | It has two new faults. A lingering fault comes in 20% of the seeds instead of 15%, withheld metadata is likelier and aims at a leader that is not the controller, and a disaster forgets a whole topic more often. The check found one more change: that disaster creates a second topic, whose records are waived, in 80% of its runs instead of 50%. | No seed is excused anything new, and the storm is wider on the whole, but **it is weaker in two places.** While another broker leads something, metadata is no longer withheld for long from the controller, or from a broker that leads nothing. Old metadata that already knows the topic comes in 30% of those disasters instead of 60%. The other faults are only a little rarer. The same seed now tells another story, so a pass of the seeds that failed proves nothing. |
+
+The check found no other change to a test in those commits. Four tests are new, and a helper function in `sharing.rs` gained a parameter and kept its old value.
+`e119c07` also narrows [the guarantees](../docs/guarantees.md), which now leave out a disk from a time when its broker was the only voter. No check gained an excuse for that.
+
+Later, `963e34f` made `settle` also wait until no anchors are left, within the same 90 s. An independent check, by reading only, found that the old check was wrong.
+It could begin an outage, and demand a controller, in the two commits for which [the guarantees](../docs/guarantees.md#restarting-a-voter-while-others-are-down) already
+allowed a wait. The new `settle` is stricter about how a run ends, since anchors that are never lifted now fail it, and a new script kills a former anchor as soon as the cluster has settled.
+But **it is weaker in two places.** An outage is skipped without a sign if the cluster has not settled in 20 s, and the brokers' own word about anchors can now cause that.
+So anchors that are lifted far too late, but before the audit's 90 s are over, now cancel the outage that could have exposed them. Also, no fault that directly follows `settle`
+falls in those two commits any more, so the checks of safety no longer meet that moment there. The storm's faults can still fall in it. The check did not replay seed 9105430.
+Both weaknesses [have since been mended](#the-lone-voter-and-checks-that-were-made-strict-again), as have those of the storm above.
+
+## A fourth test that needs a real rate
+
+`a_cluster_that_fills_its_own_disks…` failed in three of five runs of the whole suite, all beside other work. It writes one batch at a time until the disks are full, which takes 39
+rounds and 3 s when it runs alone. In the suite a round took 1.7 s, so after its 60 s it had made 36, and status rightly said that no disk was full. It now has the machine to itself too,
+with the same limits, load and assertions. We did not find out whether the shared disk or the cores made those writes so slow, nor whether they were as slow at `a6a1108`.
+
+An independent check, by reading only, looked at `3b6ff17` and at the output of two of the failures. It confirms that the test only gained a lock. Both runs made 36 rounds and kept
+going until the limit. That is at most 81 MiB of values for 128 MiB of room, and no broker's log speaks of a full disk. The check did not see the 39 rounds of a run alone.
+The test was wrong to count the filling against the 60 s in which status must speak, since that takes a rate for granted and so it failed before its fault had come.
+The demands are as strict, but **the conditions are weaker, and not restored:** brokers no longer fill their own disks and recover beside the other fault tests, and those have lost a heavy neighbour.
+The lock also leaves the flaw in place, since other work on the machine can still use up the 60 s. Bounding the filling by acknowledged bytes, and timing status from the first refusal, would mend it
+without a lock. The test also ignores the errors of its writes, and nothing explains why they were over twenty times slower, so **a fault of the brokers under contention is not ruled out.**
+This test and the three before it [now run beside the others again](#the-four-lone-tests-back-beside-the-others).
+
+## The overhang, and the smallest rounds
+
+[room](room.md#the-overhang) and [fresh-seeds](fresh-seeds.md#after-seven-changes-were-merged) have the reasons.
+
+| Test | Change, and why | Verdict |
+|---|---|---|
+| The threshold "bytes of a round" | Its lowest value is 2 KB again. Rounds that do not empty the backlog grow, after 16 of each size, so a long catching up does not keep to single batches as it once did. The two scripts that ask for the lowest value now get 2 KB. | The workload is restored, and the system was changed to bear it. The checks of safety meet rounds of one batch again, though only for the first 16 rounds of a backlog. |
+| The runs on disks that fill | They ended early where a restarted replica had no room for its leader's last records. They now demand there too that a shorter retention brings writes back. The latest offset is still excused in that case. | It is stricter, since an early end has become a demand. |
+| The scripts of `full_disks` | Their setting up is split into functions that the new scripts share. The steps are the same. | They are as strict. |
+| The tests of `storage` that call `past_producers` | It is now `producers_before`, and is given the log's start. | They are as strict. |
+| The planted bugs `retention-waits-for-the-whole-segment` and `floor-covers-later-epochs` | They follow their lines. The first now also keeps a follower from skipping, which would otherwise free the segment. | Each still plants its old fault. The first now plants two at once, so catching it no longer shows that the scripts would catch either alone. |
+
+## The lone voter, and checks that were made strict again
+
+| Test | Change, and why | Verdict |
+|---|---|---|
+| Metadata that is withheld for long | It is two faults. One strikes any victim as it first did, the controller too, and the other aims at a leader that is not the controller. A lingering fault comes in 23% of the seeds instead of 20%, so that none of the others is rarer. | The lost cases are restored, and the newer one is kept. |
+| The disaster | It comes in 25% of the seeds instead of 20%. A fifth of them forget the topic. The rest are drawn as they first were: 60% of the old metadata knows the topic, and half make a second one. A late mount is as likely as before. | It is restored. The first mix comes in 20% of the seeds again, and the forgotten topic comes on top of it. |
+| `settle` | Anchors must be gone 2 s after all else is well, where they had 90 s. The planted bug `anchors-are-lifted-late` is for that. | It is stricter. The 2 s start again only while something else is amiss, and the 90 s still bound the whole. |
+| The outage | Anchors no longer count towards the 20 s after which it is skipped. Each skip is counted in the tally, with its reason, and the outage itself is a mark. | It is restored, since anchors can no longer cancel it. A cluster that is slow to settle for another reason still skips it, but that now shows. |
+| The storm | A new fault cuts the power of an anchor within 20 ms of another voter's return, which is the moment that `settle` now waits out. Another brings back the disk of a lone voter. | It is stricter, and meets the moment that had been lost. |
+| The check of commits | An offset may have expired only if no member was seen in its group for as long. The planted bug `offsets-expire-despite-members` is for that. | It is stricter. The excuse is narrower, and goes by what the run's own members saw. |
+| `a_voter_whose_old_disk_says_that_it_is_alone_does_not_stand_against_a_controller` | It gets its lone voter by drains, since slow founders no longer leave one. Its demand is the same. The roll call now stops that voter too, so `a_lone_voter_that_knows_of_nobody_listens_while_it_hears_of_a_controller` was added for the listening alone. | The old way to a lone voter is gone on purpose, so the story had to change. Together the two tests are as strict, though the listening alone is now tried only in the quorum's own world. |
+| The controller's test world | When it restarts broker 0 it tells the controller, as a broker does. The controller no longer infers that from its own registration. | It is as strict. The world follows what a broker does, and no assertion changed. |
+
+These excuses of the simulator are as they were: a majority that lacks its anchors, an evicted producer after a flood, and a broker without its floating address.
+
+## Floods of every request, and the rest of the operator
+
+| Test | Change, and why | Verdict |
+|---|---|---|
+| The mix of faults | Two new kinds share the draw. The weight of a flood of requests rose from 3 to 5, and that of a forced leader from 1 to 2. Four floods in ten use only the four old kinds of request, and 40% of seeds have logins. | It is wider, and a little thinner. Floods of only the four old kinds have a weight of 2 where they had 3, and every other fault is slightly rarer. The same seed now tells another story, so a pass of an old seed proves nothing. |
+| The fault "leader forced" | It waived its own topic, and all false alarms, before it asked. Now it also strikes the load's partitions, and waives one partition and the false alarms only once the override has taken effect. The audit leaves that partition out. | It is stricter in that asking excuses nothing, but **it is weaker in two places.** A partition of the load, which used to be checked to the end, can now be given up. And the waiver goes by the controller's own alarm and a new epoch, without a look at whether the partition had a leader. So an override that wrongly deposed a leader would excuse itself. |
+| The simulator's producer and subscriber | On a partition of which nothing is promised, the producer gives up after a refusal for good, where it used to retry, and the subscriber need not reach the end. | The old demands were wrong for a partition that has lost records on purpose. But **the new ones are weaker than they need be:** they hold for every waived topic, and nothing demands that a new producer and subscriber get on after a forced election in the storm. |
+| The operator's take-over, which is new | It failed in about one try in eight when late messages made the broker decline, as it should. It is now repeated in that case alone. | The first version was wrong, since a broker that has just heard of a controller must decline. But **the second is weaker.** The excuse is the broker's own belief in a controller or a later term, and not a late message that the run delivered. Only the 360 s of the whole story bound the repeats, where the one try had 15 s. The wait for the survivors to miss the controller also grew from 15 to 90 s, which was not listed. A broker that never takes over, or does so without an alarm, still fails. |
+| The operator's chores | They no longer make a user, which is now a fault of its own. | They are as strict, and the new fault checks more. |
+| The load's quota | One that is still in force when the storm ends is lifted then, like those of the storm. It used to run out its 1 to 5 s. | It is slightly easier, by at most 5 s of a quota within a limit of 90 s. No check of safety changed. |
+
+## A flood that was no flood
+
+`writes_that_wait_in_line_are_not_lost_with_the_power` failed once on a quiet machine, since no broker held a producer back. It delayed each journal write by 250 ms, just after its greedy
+producers began. A delay bounds no throughput, so nothing queued, and a broker is meant to hold nobody back for it. The test passed because
+[the window mismeasured bursts](scheduler.md#a-second-round), and because the load usually began too shortly before the delay to be taken for the usual one. It now limits each journal to 3 MB a second before the
+greedy producers offer 6. The loads, limits and checks are the same, and it also demands that a producer is in line just before the power is cut. Its journals no longer have the fixed delay.
+
+An independent check, by reading only, agrees that the old test was wrong. It needed brokers to hold producers back for a mere delay, which they are meant not to do, and a new test of
+the scheduler's model now forbids that once the load is the usual one. The new test is as strict: its fault makes a real queue, and it demands one more thing. It does not see whether a producer still waits at the very moment of the cut.
+The check did not repeat the failure, so its cause is the author's account.
+
+Two checks in `api/tests/api/produce.rs` expect REQUEST_TIMED_OUT for a young gap in a sequence, where they expected NOT_ENOUGH_REPLICAS, since that answer was changed on purpose.
+They are as strict, since each still demands one exact code.
+
+## The rules of a calm cluster that had no proof
+
+| Test | Change, and why | Verdict |
+|---|---|---|
+| `a_hot_spot_that_keeps_moving_is_soon_chased_only_rarely` | It also demands that the budget is never spent. Without that it passed with the balancer's growing patience switched off. | It is stricter. |
+
+## The four lone tests, back beside the others
+
+[fault-tests](fault-tests.md#a-process-for-each-test) has the cause and the runs.
+
+| Test | Change, and why | Verdict |
+|---|---|---|
+| Every fault test | It runs in a process of its own, since one test's forks stopped the routers and loads of all. Looking at a machine's addresses takes no fork. Limits, loads and assertions are the same. | It is as strict. The parent demands both success and "1 passed", so a name that matches no test fails. A test can pass without its story in one new way: if the parent gets its namespaces and the child does not, the child's notice of a skip goes into captured output. With `CI=true`, which `.ci/run` now sets, that fails. |
+| `a_crowd_of_producers…`, `work_gathers_for_longer…` | They run beside the others again, and are otherwise unchanged. They still need a real rate. | Their conditions are restored. They are not shown to be dependable: the whole suite failed five to eight tests in each of its last three runs, all on an overloaded machine. |
+| `a_cluster_that_fills_its_own_disks…` | It runs beside the others again. The filling is bounded by acknowledged bytes, which must not pass the disks' room. Status has its 60 s from the last round in which every write was acknowledged, and no longer from the first write. Every refusal must now be retriable. | The old test was wrong to time the filling, and the new one is as strict. The 60 s start again only after nine acknowledged writes, and the disks' room allows at most 57 such rounds. The bound on bytes and the check of refusals are new demands. |
+| `a_broker_that_leads_all_the_traffic…` | It runs beside the others again. Its load lasts as long as the story, on larger disks, where it used to end after 45 s. It then failed once, at a load average of 350, while two of its brokers lagged in turn. The 60 s for relief now start again whenever clients see a copy out of sync, or under three quarters of the load committed in 2 s. It fails after 280 s in any case. Since `2976d51` those 60 s only pause for such a sample, and do not start again. | Its limit was changed after it failed, and the first form let one slow sample forgive all the time before it. The pause mends that, since only the slow sample itself is forgiven. It is fair that relief is not owed while the other brokers lag. But **it is still weaker than the original.** The clock also pauses if the pressed broker or the balancer causes the lag, or if a request for an offset fails, and nothing confines the pause to a busy machine. A cluster that is slow in four samples of five passes with relief after 270 s, where the limit was 60 s. |
+| `old_records_are_deleted_and_offsets_go_on` | It had not failed, but demanded records of a read that could end after their 5 s of retention. Now every read that ends within those 5 s must find them all, and the end offset is checked. On a machine where no read is that quick, it sees only the offsets and the expiry. Since `2976d51` it first reads the records under a long retention, and only then shortens that to 5 s. | The old test had a race, and its first replacement could pass without ever reading a record. **It is restored:** both rounds must now read exactly their records, however slow the machine is, and it is stricter about offsets and the second expiry. Deletion that comes too early under the short retention is seen only by a read that ends within 5 s of the write, which no form of this test could better. |
+
+## Changes that were not listed
+
+An independent check, by reading only, found these between `77ebcb7` and `419010f`.
+
+| Test | Change, and why | Verdict |
+|---|---|---|
+| `strangers_at_thousands_of_addresses_do_not_hold_up_a_login` | It came in `2f97554`, and demanded logins within 1 s on real processes beside a flood from 2,000 addresses. The longest logins of three runs took [1.4, 4.0 and 1.6 s](scheduler.md#logins). It was removed in `3855b00`, whose message does not say so. It came back in `2976d51`, marked `#[ignore]` as a measure of speed for a release build on a quiet machine. | The removal broke the rule, and **the test is only partly restored.** Its body and its limit are the same as before, but neither the suite nor CI runs it, so it can fail nothing. Nothing shows that it was wrong. The scheduler was changed to meet it, but no run on real processes is recorded since, so its last known result is a failure. The two tests in the scheduler's model have no sockets, parsing or passwords, and the newer one lets the flood run for 20 s before it logs in, where this one waits 1 s. The missed goal is among the known faults, though that entry now names only floods that connect anew, which no run has justified. |
+| The excuse for lost decisions | After a take-over that lacked the last decisions, the check of one order of metadata begins anew, and every topic is waived. | It is needed, and goes by what the run destroyed. Topics are also waived in 30% of the take-overs that lack no decision, since the lost voters' disks are wiped there too. The check of survivors still applies. |
+| Three tests in `deletion.rs`, and one each in `floating.rs`, `room.rs`, `costs.rs` and `liveness.rs` | They also check alerts, status or readiness. | They are stricter. |
+| The scheduler's model | It can answer in bursts, and gather work for a sync. | The old tests use neither, and are as strict. |
+
+## Four races of the fault tests
+
+[fault-tests](fault-tests.md#failures-that-were-traced-afterwards) has the causes.
+
+| Test | Change, and why | Verdict |
+|---|---|---|
+| Every read of the probe | It uses version 12 of Fetch, which is never nudged, so that it still need excuse no error. The load alone now reads by topic id. | The old test was wrong, since it forbade an error that the broker gives on purpose, and only to fetches by id. The new one is as strict about errors, gaps and promptness. It is narrower in that no probe now shows what a fetch by id gets from a last replica, a damaged segment or a full disk. Reading by id and allowing one nudge for each connection would keep that. |
+| The five tests that damage segments | They wait for a checkpoint that has left a segment of every partition, and not just for the first. | The old tests were wrong, since they could demand that damage be found in a partition that had no file to damage. The new ones are stricter, since every partition is now damaged, and no limit or assertion changed. |
+| `all_that_was_acknowledged_is_read_from_disks…` | A leader that cannot be reached is tried again within the same minute, as one that refused the read already was. | The old test was wrong, since a broker that has just been started may be named before it listens. The new one demands the same records within the same minute. It now also forgives a refused connection before the restart, where the cause does not apply, but a leader that stays unreachable still fails it. |
+| `thousands_of_dead_clients…` | Its 2 s begin once the broker has accepted every connection. The 10 s for the resets are the same. | **It is not shown that the old test was wrong.** Its timing was changed after a failure whose cause was inferred and not reproduced, and a late heir would explain that failure too. The new wait fits the test's story, which is about clients that are on the list, and all 100 resets are still due in 10 s, so a late heir still fails it. It is weaker in that a broker now has a minute to accept 3,100 connections, where it had about 2 s. |
+| The documented differences from Kafka | Three answers to a gap in a sequence are REQUEST_TIMED_OUT, and not NOT_ENOUGH_REPLICAS, since that was changed on purpose. | They are as strict, since each still names one exact code. |
+
+## The audit's check of overdue writes
+
+| Test | Change, and why | Verdict |
+|---|---|---|
+| `overdue_writes_time_out` ([audit](independent-check.md#the-pass-after-the-work-on-full-disks-and-lone-voters)) | On its first run it counted a killed and fenced replica as in sync. It now leaves out one that the run harmed and that Metadata no longer lists among the brokers. | The old check was wrong, since a leader whose only other in-sync replica is fenced does have too few. The new one is as strict as it can fairly be, since the excuse needs both a fault of the run and the broker's absence from Metadata. It is a little wide, since any kind of fault counts, and so does an absence up to 2 s after the answer. **The one recorded run does not test it.** That record has no lists of brokers, so every harmed replica was excused, and only five of 14 cases remained. |
+| The audit's schedule | An independent check found this change, which was not listed here. Two long faults with restarts on full disks join the cycle, which now has six turns and not four. | It is wider, and thinner. Cut-off replicas come in a third of the turns and not half, and a slow leader in a sixth and not a quarter. The long spell of full disks without a restart, which `full_disks_serve_reads` needs, moved from the second turn to the sixth, so a short run may not reach it. The new check of restarts covers much of that, but can demand less after a blackout. An old seed now draws another schedule. |
+
+## Admissions after lost decisions
+
+[fresh-seeds](fresh-seeds.md#after-seven-more) has the seeds.
+
+| Check | Change, and why | Verdict |
+|---|---|---|
+| The simulator's check of admissions | After decisions were lost, it took a run whose fence was forgotten for newly admitted. It now passes over a run that it has checked before, in the images of the abandoned history and the first of the new one. A take-over without the lost disks must now end with every address in place. | The old check was wrong, since it demanded something of an admission that no entry had made. The new one is as strict but for one image: a real second admission of the same run is passed over if it comes in the first image of the new history. The excuse applies only after the run itself has lost decisions, and never to a new run. The demand that the addresses end in place is new, and stricter. |
+
+## Other changes after `419010f`
+
+An independent check, by reading only, found these in the diff.
+
+| Test | Change, and why | Verdict |
+|---|---|---|
+| The simulator's settings | Four seeds in five turn on `starved.controller.replacement.enable`, which is off by default. | No check was eased, but **only one seed in five now runs the default,** in which the fault of seed 20021210 remains. So a sweep finds that fault a fifth as often, and its rate of failures flatters the default. The new draw also shifts those after it, so an old seed may tell another story, and its pass proves nothing. |
+| The planted bug `moves-ignore-the-room` | It follows the line that changed. | It plants the same bug. |
+
+## A copy that the run took away
+
+An independent check, by reading only, found that in seeds 21001178 and 21007003 the system kept its promises. The run took away the only copy's disk 12.7 s and 11.6 s after a move,
+which is past the 10 s for which a removed replica is kept, and the loss was reported. So [the check was wrong](fresh-seeds.md#after-seven-more). But it found the first replacement (`1b3fd97`)
+weaker in three ways: it overlooked copies on other replicas, could drop the demand for an alarm, and excused a deletion before the 10 s. The second replacement is only for a partition of one copy
+and always demands the alarm. **In that one case it still excuses an early deletion.**
+
 ## What we learnt
 
 Four of the nine tests that were restored had not been touched. A new mechanism, the reserve, had quietly taken their fault away. So when the
 system learns to survive something, look at every test that relies on that thing going wrong.
+
+The second check found another pattern. A new fault or command needs a new excuse, and the first one written is wider than the fault. Tie
+each excuse to what the run did, and not to what a broker says.

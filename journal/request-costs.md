@@ -1,5 +1,7 @@
 # What a request may cost
 
+The queues and limits that are described here have since been replaced by [one scheduler](scheduler.md).
+
 **Problem.** One Fetch of 6 MB, from a user with no rights, froze a broker for over a minute. It named 60,000
 partitions of a topic whose name was 4 MB long, and the name was compared for each of them. Idle connections held
 gigabytes in fetch sessions, which were limited in partitions and not in bytes. Idle connections to the HTTP port failed
@@ -48,8 +50,8 @@ for all of it. A pattern could take milliseconds for each topic. Strangers could
 | Parse on other threads | It covers only parsing, needs a limit on time anyway, and adds a hand-over to every large write. [Added later](parse-pool.md). |
 | Measure, and charge the user | Chosen. It covers what nobody thought of. |
 
-The data thread now handles a client's requests as it reads them, and looks at the clock before and after
-(`server/src/data/accounts.rs`). A measurement cannot stop a request that has begun, so single requests are bounded too:
+The data thread now handles a client's requests as it reads them, and looks at the clock before and after.
+A measurement cannot stop a request that has begun, so single requests are bounded too:
 the decoder limits the length of every field, and decompression asks whether its time is up for every 16 KiB.
 
 Wall time decides only who waits for the next turn. A refusal or a rest needs CPU time, or a paused broker would blame

@@ -46,7 +46,7 @@ that no write waits for is now repeated after 2 s.
 
 With the first and third of these, 1,000 brokers passed: new leaders in 7.8 s. With the quicker decoding, 4.5 s (one run each). With the machine to itself
 the return takes 14 s and 550 core-seconds, and the controller can still change during it. One such run failed, with brokers long without word of a
-controller; we do not know why.
+controller; [starved-voters](starved-voters.md) has what we found later.
 
 ## The machines' network
 
@@ -97,3 +97,54 @@ is designed not to have.
 But a rack's verdict comes with notice: the controller's own witness finds the rack quiet some 150 ms before. No survey begins while that is so, for
 2 s at most, since a rack may be silent to the controller alone. One that began before the notice, or a single broker's verdict, can still meet it. A test
 holds the rule; the gain was not measured.
+
+## The kernel's share was fresh memory
+
+In a failover at 1,000 brokers, two thirds of all CPU was the kernel's. A profile of the whole machine (`perf record -a -g`) showed what it did in the 4.6 s after the fence:
+
+| Core-seconds after the fence | At 77ebcb7, in 4.6 s | Afterwards, in 2 s |
+|---|--:|--:|
+| Control threads: page faults | 62 | 25 |
+| Control threads: our own code | 31 | 14 |
+| Control threads: the rest of the kernel, mostly the network | 13 | 7 |
+| Data threads | 28 | 14 |
+
+The steady load alone takes about six cores of the data threads. Disks, threads, connections and gossip were small.
+
+Two thirds of a fault went on the first write to the new page. By our count that is some 10 µs a page, far more than clearing it takes, so we believe that the virtual machine's host had to find
+the page too. **On other machines these faults may cost much less.** But the pages were our doing:
+
+- The data thread still reads the old image, so a broker copied all of it, at 72 bytes a partition. A topic of ten partitions took a block with room for 64.
+- A relay copied the entry, of 3.3 MB, twice for each of its eight children: once into an envelope, and once to seal it.
+- The log kept 2 MB, and the newest entry. So the next small entry dropped the rack's while it was still on its way, and whoever lacked it was sent a snapshot.
+
+Children now share one envelope, a long frame is sealed where it lies, and the log keeps 24 bytes for each partition if that is more. We measured the first two only together with what follows.
+Our first limit, 16 bytes, was just under the entry's size, and the profile above is of that build. A test holds the third; no run has shown its gain.
+
+**Partitions stay encoded until they are read.** A page holds 32 as the log encodes them, in about 22 bytes each. A broker applies a change by copying its bytes into a new page, and looks only at whether
+it holds a replica. It decodes a page when it is first asked for one of its partitions. No byte on a disk or the network has changed.
+
+These are CPU milliseconds and page faults for a rack's loss, before and after. Each is the best of seven fresh processes on a busy machine, from a throwaway program. Applying includes unpacking the entry, and reading one broker's partitions.
+
+| Brokers; topics × partitions | A broker applies | Its page faults | The controller decides and packs | and then applies |
+|---|--:|--:|--:|--:|
+| 300; 4,000 × 10 | 20.7, 5.1 | 5,599, 932 | 31.5, 24.1 | 12.4, 3.3 |
+| 300; 400 × 100 | 8.4, 3.9 | 1,246, 637 | **17.8, 22.0** | 6.2, 2.8 |
+| 1,000; 5 × 40,000 | 35.6, 15.3 | 4,466, 2,611 | **79.3, 99.7** | 26.9, 13.3 |
+
+**The price** is that a new controller must decode every page before it decides, and that a snapshot is decoded and encoded again at both ends. There is also a second reader of a partition's encoding, written by hand
+(`metadata/src/packed.rs`). Tests hold it to serde's, for random records and for every altered byte of one entry.
+
+**Tried, and taken back:** waits before a pull that grow with the cluster, to 250 ms for a push and 1 s for an answer at 200,000 partitions. In one run the median broker had received the entry twice.
+With the longer waits, control threads used 68 and 71 core-seconds, against 82 and 68 without. That shows no gain, and a stalled relay would have cost five times as long.
+
+Not built, and so only reasoned:
+
+- *A record that says only what differs,* at about a byte a partition. It would save most of what is left. But an older broker exits on a record that it does not know, so a rack's loss during
+  an upgrade would end every broker that had yet to restart. Brokers would first have to tell the controller their versions.
+- *A broker that keeps only its own partitions.* Any broker must answer Metadata for any topic, hand out a snapshot, and be fit to become a voter.
+- *Editing the image in place.* The two threads would have to share a lock.
+- *Unpacking the entry a piece at a time.* It would save 9 of the 25 core-seconds of faults, and needs an LZ4 decoder of our own.
+- *Pages that point into the unpacked entry.* One page that never changes again would keep megabytes alive.
+
+The total still grows with the square, and at 1,000 the machine is still full for two seconds after the fence, in the best run. Ten runs of ten will need the smaller record, or more cores.

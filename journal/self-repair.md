@@ -15,6 +15,8 @@ controller starts every wait afresh. A stored plan was not built: it would have 
 | Copies are evened out | A gap of 3 plus 6% | The same |
 | A voter is replaced | 10 s down, or a drain | No rack gets more than its quota |
 
+No copy goes to a disk [without room](room.md), and a move that cannot or need not end is called off.
+
 One rule keeps racks respected: a copy may only go to a rack that is as good as any the cluster has, *counting brokers that are
 down*. So a lost rack of three is waited for, a lost rack of four is rebuilt, and draining a lost rack says that it is gone
 for good. Voter quotas count the same way. Partitions that a person placed are pinned, since balancing would otherwise undo

@@ -1,5 +1,8 @@
 # Partitions sharded over cores, built and measured
 
+**This is not in the tree.** There is no `--shards` flag, and the source files named below do not exist. [Socket threads](overlapping-sockets.md)
+were chosen instead, for the reasons under [Verdict](#verdict). The code is kept in the history, at `d9ff65d`, and this entry describes it as it was there.
+
 ## The problem
 
 A broker used 1.8 cores however many it had. [Earlier](many-cores.md) we had measured sharding only by a stand-in, one broker on

@@ -18,12 +18,13 @@
 - **The 15 s are judged from the faults,** not from what brokers believe. The clock runs while a leader is down, paused,
   on a hung disk or cut from all its followers. It binds if, all that time, enough voters and a successor were well and
   reached each other, with at most 5% loss and 50 ms of added delay. "Prompt" is read as 5 s.
+- **Some disks have sizes.** In 15% of the storms the load can fill them. Another 4% of the seeds are [about nothing else](room.md#in-the-simulator).
 - **The checker also looks inside.** With clients' histories alone, 5 of 18 planted bugs got through 600 seeds: a bad
   replica shows only if it is elected next. We added the rule that every trusted replica holds all that clients know
   of, and blackouts in which one disk rolls back. Three of those five were then caught.
 - **A missing record needs an excuse, judged from what clients sent:** its deletion was asked for, it may have been old
   enough by some broker's clock, enough bytes came after it, or its key has a later value. About half of all topics
-  compact or have a limit.
+  compact or have a limit. [An operator](settings-in-force.md) changes those limits, and the excuse must fit the ones in force.
 - **Every offset commit carries a new offset,** so a read names the attempt that it saw. It may fall only to an attempt
   that got no answer, which like any request can arrive late. 15% of seeds have groups, whose topic makes a run slower.
 - **Half the producers move on to a new leader** while the old one still owes them answers, as Java's does.
@@ -85,7 +86,7 @@ A later run of over 70,000 seeds, with producers that move on, found two more, a
 
 ## Not covered
 
-- Seeded producers write to one partition a request, and send no tombstones. No seed compacts the groups' topic.
+- Seeded producers write to one partition a request. No seed compacts the groups' topic.
 - [heavy-modes](heavy-modes.md) lists the paths that no test takes.
 - Nothing reads a follower's old segments, so damage there can stay unfound. The simulator then lets no other disk
   forget, and leaves that disk out of the audit. A real cluster has no such protection.

@@ -1,5 +1,7 @@
 # One slow broker
 
+This is the first design. It cost more than it gained, and [a calm cluster](calm.md) tells what replaced it.
+
 ## The problem
 
 A write waits for the slowest of three brokers. Nothing was done about a follower under 250 ms behind, or about any slow leader whose

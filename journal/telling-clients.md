@@ -111,14 +111,68 @@ or more slowly if that would add over 5,000 requests a second. In the next two r
 We first did this only on brokers that lost a partition. When the rack returned, the same waits showed up at the brokers that gained them: 4.2 s and 4.9 s.
 What is left of Sarama's wait is mostly its own pause of two seconds.
 
+That was too broad. Deleting a topic set it off, and so did one leader's move for every consumer of two brokers, whatever they read. A consumer that pauses between its fetches
+then gets an empty answer, and sleeps through the record that it would have been waiting for. On 60 virtual machines, with readers that pause for 200 ms and over a thousand moves a
+minute, the read p99 was 501 ms, against 378 ms for a version with neither short polls nor those moves. We did not separate the two causes. Now a deletion shortens nothing, and a move shortens only the polls that name its topic. Other polls are held to
+the usual 500 ms, for the sake of a franz-go consumer of several topics. After a fence, or moves in more than 16 topics, all are short as before.
+
 Short polls cost CPU just when it is scarce: in this rig some 500 idle connections fetch ten times as often. Five runs on saturated cores gave Sarama's consumers 12 to 20 s, and we have not
 measured whether short polls helped or hurt there.
+
+### Sarama's last second
+
+Sarama's consumers waited up to 3.5 s, of which their own pause is two. Its source shows where the rest goes: a fetch holds its connection's lock, and to choose a broker to ask for metadata
+it takes every connection's lock in turn, and again after each dead broker that it tries. Its wait is therefore a multiple of the short poll. Fetches that name topics by name, as Sarama's do, now get 10 ms
+and not 50, within the same bound of 5,000 requests a second. Each pair ran side by side behind NAT, with debug builds, at a load average of about 160.
+
+| The longest wait of Sarama's consumers, in seconds | 50 ms | 10 ms |
+|---|--:|--:|
+| Sarama's clients alone | 3.2, 3.4, 3.4 | 2.8, 2.8, 2.7 |
+| With all four libraries, which saturated the cores | 20, 10 | 15, 7.2 |
+
+## The youngest connections, and the dead ones
+
+The list of clients was renewed twice a second. On saturated cores a quiet Java producer then waited 30.7 s, for a write that it had sent about half a second before the
+power failed. We take it that this was its first to that broker: a quiet producer connects just when it has something to send, so its young connections are the very ones with a request in flight.
+A broker now sends the keepers of its list each new client at once, in at most a hundred messages a second.
+
+An independent check had 3,000 clients die with the rack, and tickles reached 17 of the 100 that lived. A packet for a neighbour that does not answer ARP is held for 3 s, and is charged to its
+socket meanwhile. The heir waited for room, and gave each round up after 2 s, always at the same place in the list. A larger buffer needs another capability and only moves the limit.
+The heir now never waits: it opens another socket when one is full, and each round begins elsewhere in the list.
 
 ## The proxy's checks
 
 In the survey HAProxy probed each broker itself. That is a second failure detector, with no witnesses, and it cut off healthy brokers in 2 of 8 runs. Now each check goes to a port
 of the proxy, which asks the brokers in turn what the cluster has on record. Only the answer "fenced" counts as down. No healthy broker was cut off in 6 runs, each with a
 broker that stalls for two seconds. HAProxy's agent checks would be safer still, since one that fails changes nothing, but they do not speak HTTP, and we did not want another port.
+
+### A reload
+
+After a reload, HAProxy's old worker keeps its connections but runs no checks. With a reload before the loss, producers waited until the rack was back, and consumers up to 60 s. TCP keepalives
+towards the brokers would free them without touching healthy connections, but that is a second detector again, and a packet a second on each of a million connections. We chose `hard-stop-after 1s`, so a reload costs every client its connections once.
+The four libraries of the tables rode through that without an error. kafka-go's consumers each reported a failed commit.
+
+### A fenced broker's port
+
+The proxy used to accept a connection there and close it, and clients backed off and tried again. It now passes the connection to any live broker, whose answers send the client on, and closes it when
+the broker is back. An heir cannot do the same, since its certificate does not name the address. Each pair ran side by side, with a debug build, at a load average of about 140.
+
+| The longest wait, in seconds | Closed | Passed on |
+|---|--:|--:|
+| franz-go's producers | 2.5, 4.3 | 1.1, 1.3 |
+| franz-go's consumers | 3.3, 7.2 | 3.2, 3.3 |
+| KafkaJS's consumers of one partition | 42, 39 | 6.8, 7.7 |
+| KafkaJS's consumers of many, some of which crashed in every run | 25, 26 | 25, 22 |
+
+Earlier pairs, with more clients on a still busier machine, showed no difference that we could tell from the noise.
+
+## KafkaJS and kafka-go
+
+Both are slow for reasons that we found no way to reach from a broker. We read the causes from their sources and their errors.
+
+- A KafkaJS consumer looks for a new coordinator only when a broker tells it to. If it cannot connect, it uses up its retries, reports a crash, and starts again as a new member. It then waits for
+  the session of its old self, which the coordinator cannot tell from another consumer on the same machine. In each of our first two runs just the third of the consumers whose coordinator had died crashed.
+- kafka-go's producer asks for metadata on a timer, every 6 s at most, and its consumer reports each commit that meets a closed connection.
 
 ## A reused address
 

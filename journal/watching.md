@@ -60,3 +60,10 @@ a controller has taken office does the same.
 - **The journal and the segments had no version**, and a newer one would have been reported as damage, with advice to
   empty the folder. The folder now has one, which is read before anything is touched.
 - **With 300 brokers**, struck-out numbers on dead tiles could not be read, and an idle chart counted in fractions of a record.
+
+## Whether the alerts fire
+
+The alert rules were tested only on made-up series, and the fault tests only looked at single metrics. Nothing showed that a real fault sets off its alert.
+Now the fault tests scrape every running broker during the fault, hold those values for 20 minutes, and have `promtool` run the shipped rules on them
+(`crates/shoal/tests/faults/rig/alerts.rs`). That is done for ten rules: those for offline, read-only and full partitions, a loss, no controller, a demoted or a stalled
+broker, refused producers, and a wrong or a disputed clock. All ten fired. It does not show that a metric stays put for as long as its rule demands.

@@ -10,9 +10,10 @@ from time import monotonic
 import meters
 import probe
 from cluster import Broker, Cluster, each, on_host, run
+from diagnosis import Diagnosis
 from systems import CLIENT_PORT
 
-PARTITIONS_A_BROKER, TOPICS, WRITES_PER_BROKER_S = 200, 5, 2
+TOPICS, WRITES_PER_BROKER_S = 5, 2
 LOAD_S, DARK_AT_S, DARK_FOR_S, IDLE_S = 20, 2, 8, 10
 # A whole cluster whose metadata has not changed for this long has moved its leaders back.
 SETTLED_S = 5
@@ -21,17 +22,24 @@ WHOLE_WITHIN_S, TARGET_BROKERS = 20, 300
 
 
 class Story:
-    def __init__(self, shoal, size, folder, logs):
-        self.shoal, self.logs, self.partitions = shoal, logs, size * PARTITIONS_A_BROKER
-        self.cluster = Cluster(shoal, {"brokers": size, "racks": 3, "broker_cores": 1 << 20}, folder, logs)
-        # The load is light, and takes turns with the brokers.
-        cores = self.cluster.load_cores + self.cluster.broker_cores
-        self.cluster.load_cores = self.cluster.broker_cores = cores
+    def __init__(self, shoal, size, partitions, folder, logs):
+        self.shoal, self.logs, self.partitions = shoal, logs, partitions
+        self.cluster = Cluster(shoal, {"brokers": size, "racks": 3}, folder, logs)
+        self.cluster.share_cores()
         self.brokers = self.cluster.brokers
+        self.diagnosis = Diagnosis(self.brokers, logs)
 
     def run(self):
         self.cluster.build()
         meters.install()
+        try:
+            result = self.tell()
+        except SystemExit as failure:
+            result = {"failure": str(failure)}
+        return result | {"diagnosis": self.diagnosis.end()}
+
+    def tell(self):
+        self.diagnosis.begin("start")
         result = {"brokers": len(self.brokers), "partitions": self.partitions, "form_s": self.form()}
         load = self.start_load()
         result["create_s"] = self.await_topics()
@@ -43,6 +51,7 @@ class Story:
         if load.wait() or any(broker.process.poll() is not None for broker in self.brokers):
             raise SystemExit(f"a write failed, a check did, or a broker exited; see {self.logs}")
         result["longest_write_ms"] = json.loads((self.logs / "load.json").read_text())["write"]["max_ms"]
+        self.diagnosis.begin("idle")
         return result | self.idle()
 
     def answers(self, broker, what, seconds=120):
@@ -57,6 +66,12 @@ class Story:
                 pass
             time.sleep(max(0.02, monotonic() - asked))
         raise SystemExit(f"{what} within {seconds} s; see {self.logs}")
+
+    def controller(self, broker):
+        try:
+            return probe.controller(broker.host)
+        except OSError as error:
+            raise SystemExit(f"broker {broker.node} named no controller ({error}); see {self.logs}")
 
     def form(self):
         """Until the last broker to start lists them all."""
@@ -85,13 +100,14 @@ class Story:
                 return round(when - began, 1)
 
     def lose_rack(self):
-        rack = self.brokers[probe.controller(self.brokers[0].host)].rack
+        rack = self.brokers[self.controller(self.brokers[0])].rack
         victims = [broker for broker in self.brokers if broker.rack == rack]
         survivors = [broker for broker in self.brokers if broker.rack != rack]
         watched = survivors[-1]  # a leaf of the tree that spreads the metadata
 
         whole = next(self.answers(watched, "no answer"))[1]
         before = meters.read(self.brokers)
+        self.diagnosis.begin("dark")
         run("nft", "-f", "-", text=f"add element ip router dark {{ {', '.join(b.host for b in victims)} }}")
         dark, seen = monotonic(), []
         for when, answer, is_new in self.answers(watched, "no answer"):
@@ -100,14 +116,16 @@ class Story:
                 break
         after = meters.read(self.brokers)
         each(Broker.end, victims)
-        controller = probe.controller(watched.host)
+        controller = self.controller(watched)
 
+        self.diagnosis.begin("return")
         run("nft", "flush", "set", "ip", "router", "dark")
         back = monotonic()
         each(Broker.start, victims)
         seen_back = self.until_settled(watched, len(whole))
         failover, homecoming = meters.between(before, after), meters.between(after, meters.read(self.brokers))
 
+        self.diagnosis.begin("check")
         alive = {broker.node for broker in survivors}
         whole_again_s = self.first(seen_back, back, lambda it: len(it.isr) == 3, "lacks a copy")
         if len(self.brokers) <= TARGET_BROKERS and whole_again_s > WHOLE_WITHIN_S:

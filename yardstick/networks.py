@@ -2,6 +2,7 @@
 
 import os
 import re
+import signal
 import subprocess
 import time
 from contextlib import contextmanager
@@ -99,12 +100,16 @@ class Proxied(Plain):
         brokers = [f"{broker.node}={broker.host}" for broker in self.brokers]
         config.write_bytes(subprocess.check_output([script, *brokers], env={**os.environ, "CA": str(self.certificate or "")}))
         with open(self.logs / "haproxy.log", "w") as log:
-            subprocess.Popen(on_host("proxy", self.load_cores, ["haproxy", "-db", "-f", config]), stdout=log, stderr=log)
+            self.proxy = subprocess.Popen(on_host("proxy", self.load_cores, ["haproxy", "-W", "-db", "-f", config]), stdout=log, stderr=log)
 
     def bootstrap_servers(self):
         return f"{PROXY}:{systems.CLIENT_PORT}"
 
     def tempt(self):
+        """Reloads the proxy, as `systemctl reload` does after a broker has been added, and then stalls a broker."""
+        self.proxy.send_signal(signal.SIGUSR2)
+        while (self.logs / "haproxy.log").read_text().count("Loading success") < 2:
+            time.sleep(0.1)
         with self.pause(self.brokers[-1:]):
             time.sleep(2)
 

@@ -33,6 +33,17 @@ def request(key, version, body):
     return struct.pack(">i", len(frame)) + frame
 
 
+def p99(seconds):
+    """Of several seconds of a report together, in milliseconds."""
+    buckets = sorted(bucket for second in seconds for bucket in second["histogram"])
+    left = sum(count for _, count in buckets) * 0.01
+    for micros, count in reversed(buckets):
+        left -= count
+        if left < 0:
+            return micros / 1000
+    return float("nan")
+
+
 class Rig:
     """With `sharded`, a machine runs one broker on each of its cores instead of one on all of them."""
 

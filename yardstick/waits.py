@@ -10,7 +10,7 @@ from pathlib import Path
 LIBRARIES = ["Java", "librdkafka", "franz-go", "Sarama"]
 # Each library runs this many clients of each kind, so that some have their coordinator or their only leader in the lost rack.
 COPIES = 6
-# A role, a topic, and for a producer the milliseconds between its records. Each consumer is a group of its own.
+# A role, a topic, and for a producer the milliseconds between its records.
 KINDS = {
     "busy-producer": "write:writes:50",
     "quiet-producer": "write:writes:2000",
@@ -26,8 +26,10 @@ FEEDS = {"busy": 50, "quiet": 250, **{f"narrow{copy}": 200 for copy in range(COP
 PARTITIONS = {topic: 1 if topic.startswith("narrow") else 18 for topic in ["writes", *FEEDS]}
 
 
-def clients_of(library):
-    return [f"{library}.{kind}.{copy}:{role.format(copy=copy)}" for kind, role in KINDS.items() for copy in range(COPIES)]
+def clients_of(library, kinds, members):
+    """Consumers of one name are one group, and report as one client."""
+    clients = [f"{library}.{kind}.{copy}:{KINDS[kind].format(copy=copy)}" for kind in kinds for copy in range(COPIES)]
+    return [client for client in clients for _ in range(members if ":read" in client else 1)]
 
 
 def feeders():
@@ -90,26 +92,33 @@ class Reports:
         }
 
 
+def longest(result, prefix):
+    return max(client["longest_s"] for name, client in result["clients"].items() if name.startswith(prefix))
+
+
 def table(result):
     """The longest wait of each kind of client."""
-    clients = result["clients"].items()
-    lines = ["| | " + " | ".join(KINDS) + " |", "|---|" + "--:|" * len(KINDS)]
-    for library in LIBRARIES:
-        cells = (max(client["longest_s"] for name, client in clients if name.startswith(f"{library}.{kind}.")) for kind in KINDS)
+    kinds = result["kinds"]
+    lines = ["| | " + " | ".join(kinds) + " |", "|---|" + "--:|" * len(kinds)]
+    for library in result["libraries"]:
+        cells = (longest(result, f"{library}.{kind}.") for kind in kinds)
         lines.append(f"| {library} | " + " | ".join(f"{cell:.1f}" for cell in cells) + " |")
-    feeders_s = max(client["longest_s"] for name, client in clients if name.startswith("feed"))
-    return "\n".join([*lines, "", f"The feeders waited at most {feeders_s:.1f} s."])
+    return "\n".join([*lines, "", f"The feeders waited at most {longest(result, 'feed'):.1f} s."])
+
+
+def never_allowed(name):
+    """Only Java and franz-go are idempotent with stock settings. The retries of the others may be duplicates."""
+    return ["unfinished", "lost", "threw", *(["duplicated"] if name.startswith(("Java", "franz-go", "feed")) else [])]
 
 
 def troubles(result):
-    """All that went wrong, but for the waits. Stock librdkafka and Sarama are not idempotent, so their retries may be duplicates."""
+    """All that went wrong, but for the waits."""
     if result["healthy_brokers_cut_off"]:
         yield f"healthy brokers were cut off: {result['healthy_brokers_cut_off']}"
     if not result["narrow_topics_lost"]:
         yield "no consumer lost its only leader"
     for name, client in result["clients"].items():
-        counted = ["unfinished", "lost", "threw", *([] if name.startswith(("librdkafka", "Sarama")) else ["duplicated"])]
-        if found := [f"{what} {client[what]}" for what in counted if client[what]]:
+        if found := [f"{what} {client[what]}" for what in never_allowed(name) if client[what]]:
             yield f"{name}: {', '.join(found)} {client['first_error'] or ''}"
 
 

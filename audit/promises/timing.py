@@ -8,7 +8,8 @@ from promises.leaders import progress
 from promises.records import WITHOUT_PROCESS
 from record import PARTITIONS, RACKS, TOPIC
 
-PROMISED, PROMPT = 15, 5
+PROMISED, PROMPT, OVERDUE = 15, 5, 2.7
+TIMED_OUT, TOO_FEW_REPLICAS = 7, (19, 20)
 DEAD = (*WITHOUT_PROCESS, "pause", "unplug", "isolate")
 RETRIABLE = {3, 5, 6, 7, 14, 15, 16, 19, 20, 56, 78}  # of the codes that Kafka's protocol guide calls so
 
@@ -68,7 +69,7 @@ def dead_leaders_are_replaced_within_15_s(history):
 
 def a_lone_replica_serves_reads(history):
     """Where two of a partition's three are dead. The first record was committed long before."""
-    replicas = [set(history.views[-1]["partitions"][f"{TOPIC}/{partition}"][2]) for partition in range(PARTITIONS)]
+    replicas = [set(history.views[-1]["partitions"].get(f"{TOPIC}/{partition}", [0, 0, []])[2]) for partition in range(PARTITIONS)]
     for start, end, in_force, harmed in spells(history):
         if history.run["brokers"] >= 5 and len(harmed) == 2 and all(fault["kind"] in DEAD for fault in in_force):
             dead = {fault["broker"] for fault in in_force}
@@ -101,6 +102,23 @@ def refusals_are_prompt_and_retriable(history):
                 yield f"{history.when(call['sent'])}: {call} took {call['at'] - call['sent']:.1f} s"
         if call["error"] not in ("silent", "closed", *RETRIABLE):
             yield f"{history.when(call['sent'])}: {call} cannot be retried"
+
+
+def overdue_writes_time_out(history):
+    """A write that has waited is not told of too few replicas by a broker that lists enough in sync, on disks with room.
+
+    A fenced replica can stay in the set. So one does not count if the run harmed it and the broker has left it out of Metadata."""
+    sightings = list(history.sightings())
+    for probe in history.notes["probe"]:
+        if probe["error"] in (TIMED_OUT, *TOO_FEW_REPLICAS) and probe["at"] - probe["sent"] > OVERDUE:
+            harmed = {fault["broker"] for fault in history.faults_during(probe["sent"] - PROMISED, probe["at"])}
+            in_sync = [(sent, set(view["partitions"][f"{TOPIC}/{probe['partition']}"][3]) - (harmed - set(view.get("brokers", []))))
+                       for sent, at, broker, view in sightings if broker == probe["broker"] and probe["sent"] - 2 < at < probe["at"] + 2]
+            enough = any(sent > probe["at"] for sent, _ in in_sync) and all(len(replicas) >= 2 for _, replicas in in_sync)
+            if enough and not any(fault["kind"] == "full" for fault in history.faults_during(probe["sent"] - 3, probe["at"])):
+                history.counted(overdue_writes_time_out, [probe])
+                if probe["error"] != TIMED_OUT:
+                    yield f"{history.when(probe['sent'])}: {probe} while {in_sync[-1][1]} were in sync"
 
 
 def brokers_do_not_die_by_themselves(history):

@@ -16,12 +16,14 @@ name a task:
   cargo xtask fetch            only fetch it
   cargo xtask fuzz [SECONDS]   fuzz every port and file format, or the targets named after the seconds
   cargo xtask plant [BUGS]     plant each bug of xtask/bugs in a scratch copy, and see it caught
+                               (with `--share K/N` first, N runs divide the bugs among them)
   cargo xtask yardstick ARGS   measure Shoal beside Apache Kafka (see yardstick/README.md)
   cargo xtask compare run      repeat the published series (see docs/benchmarks.md)
   cargo xtask capacity SYSTEM  find the highest rate that three brokers hold (see docs/capacity.md)
   cargo xtask neighbours       measure what bad neighbours and overload do to other writers
   cargo xtask retention DIR    measure a broker that keeps 30 GB (see docs/retention.md)
-  cargo xtask scale N...       measure coordination among N brokers on this machine (see docs/scale.md)";
+  cargo xtask scale N...       measure coordination among N brokers on this machine (see docs/scale.md)
+  cargo xtask endure MINUTES   see whether anything grows in a cluster that runs for long (see docs/endurance.md)";
 
 /// The simulator's, in every run of the tests.
 const SEEDS: &str = "0..2000";
@@ -47,6 +49,7 @@ fn perform(arguments: &[String]) -> Result<ExitCode> {
         Some((task, rest)) if task == "capacity" => measure("yardstick/capacity", rest),
         Some((task, rest)) if task == "neighbours" => measure("yardstick/neighbours", rest),
         Some((task, rest)) if task == "scale" => measure("scale/scale", rest),
+        Some((task, rest)) if task == "endure" => endure(rest),
         Some((task, rest)) if task == "retention" => retention(rest).map(|()| ExitCode::SUCCESS),
         _ => bail!(USAGE),
     }
@@ -72,6 +75,11 @@ fn measure(script: &str, arguments: &[String]) -> Result<ExitCode> {
     run(&mut cargo("build --release --locked --package shoal"))?;
     let status = Command::new(root().join(script)).args(arguments).status()?;
     Ok(status.code().map_or(ExitCode::FAILURE, |code| ExitCode::from(code as u8)))
+}
+
+fn endure(arguments: &[String]) -> Result<ExitCode> {
+    tools::fetch_python_client()?;
+    measure("scale/endure", arguments)
 }
 
 fn compare(arguments: &[String]) -> Result<ExitCode> {

@@ -15,6 +15,7 @@ const JDK: Tool = ("javac", "default-jdk-headless");
 const MAVEN: Tool = ("mvn", "maven");
 const IP: Tool = ("ip", "iproute2");
 const PYTHON: Tool = ("python3", "python3");
+const PIP: Tool = ("pip3", "python3-pip");
 const NFT: Tool = ("nft", "nftables");
 const MKFS: Tool = ("mkfs.ext4", "e2fsprogs");
 pub const FOR_TESTS: &[Tool] = &[
@@ -23,6 +24,7 @@ pub const FOR_TESTS: &[Tool] = &[
     IP,
     MKFS,
     PYTHON,
+    PIP,
     NFT,
     ("haproxy", "haproxy"),
     ("c++", "g++"),
@@ -31,7 +33,6 @@ pub const FOR_TESTS: &[Tool] = &[
     ("promtool", "prometheus"),
     ("curl", "curl"),
     ("openssl", "openssl"),
-    ("pip3", "python3-pip"),
     ("npm", "npm"),
     ("go", "golang-go"),
 ];
@@ -57,10 +58,9 @@ pub fn install(tools: &[Tool]) -> Result<()> {
 /// Puts each Kafka client and tool that the tests run in a folder of `target`.
 pub fn fetch_clients() -> Result<()> {
     type Fetch = fn(&Path, &Path) -> Command;
-    let wanted: [(&str, &str, Fetch); 4] = [
+    let wanted: [(&str, &str, Fetch); 3] = [
         ("java/pom.xml", "java-client", maven),
         ("java/tools/pom.xml", "java-tools", maven),
-        ("clients/python/requirements.txt", "python-client", pip),
         ("clients/node/package.json", "node-client", npm),
     ];
     let (tests, target) = (root().join("crates/shoal/tests"), root().join("target"));
@@ -73,8 +73,15 @@ pub fn fetch_clients() -> Result<()> {
         for (list, folder, fetch) in wanted {
             fetch_unless_there(&tests.join(list), &target.join(folder), fetch)?;
         }
+        fetch_python_client()?;
         built.join().expect("running a command does not panic")
     })
+}
+
+pub fn fetch_python_client() -> Result<()> {
+    install(&[PIP])?;
+    let list = root().join("crates/shoal/tests/clients/python/requirements.txt");
+    fetch_unless_there(&list, &root().join("target/python-client"), pip)
 }
 
 /// A copy of the list marks a folder that holds all that it names.

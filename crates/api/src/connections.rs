@@ -67,6 +67,13 @@ struct Connection {
     replies: VecDeque<Option<Frame>>,
 }
 
+impl Connection {
+    fn look_up_quotas(&mut self, throttles: &Throttles, request: &Request) {
+        let user = self.logged_in_as.as_deref().or(self.origin.certificate.as_deref());
+        throttles.look_up(&mut self.limits, user.unwrap_or(ANONYMOUS), &request.client_id);
+    }
+}
+
 #[derive(Default)]
 pub(crate) struct Connections {
     open: FxHashMap<ConnectionId, Connection>,
@@ -122,8 +129,7 @@ impl Connections {
                 return None;
             }
         };
-        let user = connection.logged_in_as.as_deref().or(connection.origin.certificate.as_deref());
-        self.throttles.look_up(&mut connection.limits, user.unwrap_or(ANONYMOUS), &request.client_id);
+        connection.look_up_quotas(&self.throttles, request);
         let turn = connection.answered + connection.replies.len() as u64;
         connection.replies.push_back(None);
         Some(Responder { connection: id, header, rights, memory: request.memory(), turn })
@@ -140,6 +146,13 @@ impl Connections {
     /// The quota that held for the connection's last request.
     pub fn throttle(&self, id: ConnectionId, key: QuotaKey) -> Option<Throttle> {
         self.open.get(&id)?.limits.as_ref()?.get(key).cloned()
+    }
+
+    /// What is owed under the quota that would hold for this write.
+    pub fn producer_debt(&mut self, now: Moment, id: ConnectionId, request: &Request) -> Duration {
+        self.open.get_mut(&id).into_iter().for_each(|it| it.look_up_quotas(&self.throttles, request));
+        let throttle = self.throttle(id, QuotaKey::ProducerByteRate);
+        throttle.map_or(Duration::ZERO, |throttle| self.throttles.debt(now, &throttle))
     }
 
     pub fn refused_until(&mut self, id: ConnectionId) -> Option<&mut Moment> {

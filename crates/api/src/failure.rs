@@ -23,6 +23,12 @@ impl Failure {
     pub fn new(code: ErrorCode, message: impl Into<Cow<'static, str>>) -> Self {
         Self { code, message: Some(message.into()) }
     }
+
+    /// Nothing was stored, and the client should try again. For a quota, THROTTLING_QUOTA_EXCEEDED would say
+    /// that better, but librdkafka gives up for good on a write that gets it. Every client retries this one.
+    pub fn overloaded(message: &'static str) -> Self {
+        Self::new(ErrorCode::RequestTimedOut, message)
+    }
 }
 
 /// The two fields in which most responses tell an outcome.
@@ -53,6 +59,7 @@ pub(crate) fn code_of(refusal: Refusal) -> ErrorCode {
         Refusal::NotLeader => ErrorCode::NotLeaderOrFollower,
         Refusal::TooFewReplicas => ErrorCode::NotEnoughReplicas,
         Refusal::TooFewReplicasAfterAppend => ErrorCode::NotEnoughReplicasAfterAppend,
+        Refusal::Overdue => ErrorCode::RequestTimedOut,
         Refusal::DiskTrouble => ErrorCode::KafkaStorageError,
         Refusal::OutOfOrderSequence => ErrorCode::OutOfOrderSequenceNumber,
         Refusal::StaleProducerEpoch => ErrorCode::InvalidProducerEpoch,
@@ -64,8 +71,14 @@ pub(crate) fn code_of(refusal: Refusal) -> ErrorCode {
 
 impl From<Refusal> for Failure {
     fn from(refusal: Refusal) -> Self {
-        let message = (refusal == Refusal::EvictedProducer).then_some(EVICTED_MESSAGE.into());
-        Self { code: code_of(refusal), message }
+        let message = match refusal {
+            Refusal::EvictedProducer => Some(EVICTED_MESSAGE),
+            Refusal::Overdue => {
+                Some("The replicas are overloaded or cut off, and do not confirm writes in time.")
+            }
+            _ => None,
+        };
+        Self { code: code_of(refusal), message: message.map(Cow::Borrowed) }
     }
 }
 

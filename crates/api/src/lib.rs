@@ -47,12 +47,16 @@ use crate::handler::Call;
 use crate::security::Logins;
 
 pub use connections::{ConnectionId, Origin};
-pub use data::{GAP_MESSAGE, OVER_QUOTA_MESSAGE};
+pub use data::GAP_MESSAGE;
 pub use failure::EVICTED_MESSAGE;
 pub use request::Request;
 pub use security::{CheckedPassword, PasswordCheck, Passwords, Policy};
 pub use shoal_wire::Malformed;
 pub use table::supported_versions;
+
+/// In [`Request::memory`], which makes about 4,000 partitions. A handler cannot be interrupted, and merely refusing each
+/// part of the largest request takes a tenth of a second.
+const LARGEST_WITHOUT_RIGHTS: usize = 4 << 20;
 
 #[derive(Debug)]
 pub enum Output {
@@ -78,6 +82,7 @@ pub struct Troubles {
     pub stall: Option<shoal_base::Stall>,
     /// Its peers have long had metadata that does not reach it.
     pub lacks_metadata: bool,
+    pub busiest: Option<shoal_view::Busiest>,
 }
 
 pub struct Api {
@@ -147,9 +152,23 @@ impl Api {
         {
             return self.connections.close(to, "this broker has not registered");
         }
+        if request.memory() > LARGEST_WITHOUT_RIGHTS && to.rights.are_none(replicas.image()) {
+            return self
+                .connections
+                .close(to, "its user has no rights, and its request is too large to refuse part by part");
+        }
         match request.handler.refusal(&to.rights, replicas.image(), to.header.version) {
             Some(refuse) => refuse(to, &mut self.connections),
             None => request.handler.handle(self, Call { now, replicas, to }),
+        }
+    }
+
+    /// For how long a write that wants no answer must be held back for its quota. It is zero for any other request.
+    pub fn quota_debt(&mut self, now: Moment, connection: ConnectionId, request: &Request) -> Duration {
+        if request.pipelines() && !request.is_awaited_write() {
+            self.connections.producer_debt(now, connection, request)
+        } else {
+            Duration::ZERO
         }
     }
 
@@ -183,8 +202,10 @@ impl Api {
             producer_state_bytes: producers.bytes,
             evicted_producers: producers.evictions,
             refused_after_eviction: self.produces.refused_after_eviction,
-            modes,
+            modes: Modes { stretched_gatherings: self.pace.stretched_gatherings(), ..modes },
             shedding: Default::default(),
+            busiest: None,
+            kept_busy: None,
             throttling: self.connections.throttles.report(now.at),
         }
     }
@@ -264,13 +285,13 @@ impl Api {
                     coordinator.handle_elected(replicas.image(), id);
                     // A partition's first leader has taken nobody's consumers.
                     if replicas.image().partition(id).is_some_and(|partition| partition.epoch.0 > 0) {
-                        self.fetches.handle_leader_moved(now);
+                        self.fetches.handle_leader_moved(now, replicas.image(), id);
                     }
                     self.wake(id);
                 }
                 Notice::Deposed(id) => {
                     coordinator.handle_deposed(id);
-                    self.fetches.handle_leader_moved(now);
+                    self.fetches.handle_leader_moved(now, replicas.image(), id);
                     self.wake(id);
                 }
             }

@@ -17,13 +17,7 @@ use crate::{Api, topics};
 impl Handler for EnvelopeRequest {
     fn handle(self: Box<Self>, api: &mut Api, call: Call<'_>) {
         let image = call.replicas.image();
-        let question = read(&self.request_data).and_then(|question| {
-            if question.changes() {
-                call.to.rights.on_cluster(image, Operation::Alter)?;
-            }
-            Ok(question)
-        });
-        let response = match question {
+        let response = match read(&self.request_data) {
             Ok(Question::Status) => answer(&Status::of(Viewpoint {
                 me: api.me,
                 registered: api.registered,
@@ -38,10 +32,16 @@ impl Handler for EnvelopeRequest {
             )),
             Ok(Question::Events { after }) => answer(&Happening::after(image, after)),
             Ok(Question::Traffic { since }) => answer(&api.meter.seconds(call.now.unix_ms, since)),
+            Ok(Question::Greedy) => {
+                let busiest = api.troubles.busiest.iter().map(ToString::to_string);
+                let debtors = api.connections.throttles.report(call.now.at).debtors;
+                answer(&Vec::from_iter(busiest.chain(debtors.iter().map(ToString::to_string))))
+            }
             Ok(Question::Leaderless) => answer(&Leaderless::all(image)),
             Ok(Question::Drain { broker, cancel }) => {
                 return change(api, call, vec![Admin::Drain { broker: BrokerId(broker), cancel }]);
             }
+            Ok(Question::RetireAddress { ip }) => return change(api, call, vec![Admin::RetireAddress(ip)]),
             Ok(Question::AcknowledgeLosses { through }) => {
                 return change(api, call, vec![Admin::AcknowledgeLosses(through)]);
             }
@@ -70,8 +70,12 @@ fn read(bytes: &[u8]) -> Result<Question, Failure> {
     ))
 }
 
-/// Answers with the first refusal, if there is any.
+/// Every question that changes the cluster comes through here, and needs the right to alter it. The answer is
+/// the first refusal, if there is any.
 fn change(api: &mut Api, call: Call<'_>, steps: Vec<Admin>) {
+    if let Err(code) = call.to.rights.on_cluster(call.replicas.image(), Operation::Alter) {
+        return api.connections.respond(call.to, &refuse(code.into()));
+    }
     let count = steps.len();
     api.errands.run(call.now, call.to, steps.into_iter().map(Ok).collect(), move |_, mut outcomes| {
         (0..count).try_for_each(|_| outcomes.take()).map_or_else(refuse, |()| answer(&()))

@@ -61,6 +61,13 @@ impl Request {
         self.memory
     }
 
+    /// Whether [`Self::parse_until`] is quick with this frame, apart from decompressing, which can be interrupted.
+    /// Records are only checked and copied, while every few bytes of another request become a field.
+    pub fn is_quick_to_parse(frame: &[u8]) -> bool {
+        let is_produce = frame.starts_with(&(ApiKey::Produce as i16).to_be_bytes());
+        frame.len() <= if is_produce { 2 << 20 } else { 256 << 10 }
+    }
+
     /// For a stranger, who must not be able to have records unpacked and checked.
     pub fn parse_login(frame: Bytes) -> Result<Self, Malformed> {
         if is_for_strangers(Header::read(&frame)?.0.key) {

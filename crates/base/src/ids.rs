@@ -42,8 +42,11 @@ id! {
 }
 
 impl LeaderEpoch {
+    /// Nobody leads in it, since nobody could succeed that leader.
+    pub const LAST: Self = Self(i32::MAX);
+
     pub fn next(self) -> Self {
-        Self(self.0 + 1)
+        Self(self.0.saturating_add(1))
     }
 }
 

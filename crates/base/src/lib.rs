@@ -4,6 +4,7 @@ mod batch;
 mod cluster_time;
 mod encoding;
 mod frame;
+mod hold_down;
 mod ids;
 pub mod marks;
 mod retention;
@@ -11,17 +12,22 @@ mod slowness;
 mod stall;
 pub mod thresholds;
 mod time;
+mod token_bucket;
+mod verdict;
 
 pub use batch::{Batch, BatchError, BatchHeader, NewBatch, Sequence};
 pub use cluster_time::{ClusterTime, Date, Timekeeper};
-pub use encoding::{Undecodable, decode, decode_next, encode};
+pub use encoding::{Undecodable, decode, decode_next, encode, encode_onto};
 pub use frame::Frame;
+pub use hold_down::HoldDown;
 pub use ids::{BrokerId, ClusterId, DiskId, Incarnation, LeaderEpoch, Offset, PartitionId, Sender, TopicId};
 pub use retention::Retention;
-pub use slowness::{Complaint, Grievance, Lag, Promptness};
+pub use slowness::{Complaint, Grievance, Lag};
 pub use stall::{JobTimer, Stall, Work};
 pub use thresholds::Threshold;
 pub use time::{Moment, Now, earliest};
+pub use token_bucket::TokenBucket;
+pub use verdict::Verdict;
 
 /// The checksum of Kafka's record batches, and of everything that Shoal stores.
 pub fn crc32c(bytes: &[u8]) -> u32 {

@@ -51,6 +51,11 @@ pub fn all() -> impl Iterator<Item = &'static str> {
     inventory::iter::<Mark>.into_iter().map(|mark| mark.0)
 }
 
+/// How often this thread has reached one mark since the last [`take_reached`].
+pub fn times_reached(name: &str) -> u64 {
+    REACHED.with_borrow(|reached| reached.get(name).copied().unwrap_or(0))
+}
+
 /// How often this thread has reached each mark since the last call.
 pub fn take_reached() -> BTreeMap<&'static str, u64> {
     REACHED.take()

@@ -36,17 +36,6 @@ pub struct Complaint {
 pub enum Grievance {
     /// A write is waiting for it right now. That may be a stall which passes.
     Overdue,
-    /// It answered throughout the last half second, but late.
+    /// It answers, but so often late that writers feel it.
     Slow,
-}
-
-/// What a voter concludes about a broker from the complaints of many.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Promptness {
-    /// Nobody has complained for long enough that writes may wait for it again.
-    Prompt,
-    /// Writes should not wait for it as a follower.
-    Lagging(Lag),
-    /// It has been slow for so long that it should not lead either.
-    StaysSlow { lag: Lag, lasted: Duration },
 }

@@ -26,18 +26,16 @@ pub enum Work {
     MetadataDisk,
     /// Getting the entries of the metadata log that peers have already applied.
     Metadata,
-    /// Confirming writes as promptly as other brokers do. Only its peers can time this.
-    Answering,
+    /// Putting its floating address back, after that has gone from its machine.
+    Address,
 }
 
 impl Work {
     /// How long one job may take. Each is many times what it takes a healthy broker at full load.
     pub const fn allowance(self) -> Duration {
         match self {
-            Self::Journal | Self::DataThread | Self::MetadataDisk | Self::Answering => {
-                Duration::from_millis(500)
-            }
-            Self::Reads => Duration::from_secs(1),
+            Self::Journal | Self::DataThread | Self::MetadataDisk => Duration::from_millis(500),
+            Self::Reads | Self::Address => Duration::from_secs(1),
             Self::Backlog => Duration::from_secs(2),
             Self::Metadata => Duration::from_secs(3),
             Self::Segments => Duration::from_secs(8),
@@ -64,7 +62,7 @@ impl Work {
             Self::DataThread => "running its data thread",
             Self::MetadataDisk => "syncing its metadata log",
             Self::Metadata => "receiving metadata",
-            Self::Answering => "answering its peers",
+            Self::Address => "getting its floating address back",
         }
     }
 }
@@ -100,9 +98,9 @@ impl Stall {
         self.oldest_job >= Self::HANGS_AFTER || self.lasted >= Self::CRAWLS_AFTER
     }
 
-    /// Whether the broker answers neither clients nor replicas, so that it is as good as dead to them.
+    /// Whether the broker answers no client, so that it is as good as dead to them.
     pub fn is_total(self) -> bool {
-        self.work == Work::DataThread && self.oldest_job >= Self::HANGS_AFTER
+        matches!(self.work, Work::DataThread | Work::Address) && self.oldest_job >= Self::HANGS_AFTER
     }
 }
 
@@ -134,6 +132,11 @@ impl JobTimer {
         self.running.remove(place);
         let was_late = now - began >= self.work.allowance();
         self.late_since = was_late.then(|| self.late_since.unwrap_or(began));
+    }
+
+    /// Takes a time that was not their fault off the jobs in flight.
+    pub fn excuse(&mut self, time: Duration) {
+        self.running.iter_mut().for_each(|began| *began = *began + time);
     }
 
     /// When the oldest job in flight began.

@@ -1,6 +1,8 @@
 //! Thresholds that only a heavy load or a long wait would cross, and that the simulator may therefore lower.
 //!
 //! A broker always uses the usual value, and in a release build a threshold is a plain constant.
+//!
+//! A counter that would take years to reach its limit starts that far below it, and the distance is a threshold too.
 
 use std::cell::RefCell;
 use std::collections::BTreeMap;

@@ -7,6 +7,7 @@ use anyhow::{Context, Result, ensure};
 use kafka_protocol::ResponseError;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use shoal_client::{Client, Config, Error, NewTopic, Topic};
+use tokio::task::JoinSet;
 
 use crate::Plan;
 use crate::context::Subject;
@@ -72,12 +73,12 @@ pub async fn prepare(plan: &Plan, client: &Client, nonce: u64) -> Result<Vec<Pre
         create(&admin, name(&stream.name, topic), stream.partitions, plan.copies).await?;
     }
 
-    let mut prepared = Vec::new();
+    let (mut prepared, mut leaders) = (Vec::new(), JoinSet::new());
     for (stream, topic) in plan.topics() {
         let name = name(&stream.name, topic);
         let routes = client.topic(&name).await.with_context(|| format!("cannot find topic {name}"))?;
         let subject = Arc::new(Subject::new(stream.clone(), routes, stream.producers_of(topic)));
-        await_leaders(client, &subject).await?;
+        leaders.spawn(await_leaders(client.clone(), subject.clone()));
         let mut producers = Vec::new();
         for _ in 0..subject.producers {
             let client = client.sibling();
@@ -87,11 +88,12 @@ pub async fn prepare(plan: &Plan, client: &Client, nonce: u64) -> Result<Vec<Pre
         }
         prepared.push(Prepared { subject, producers });
     }
+    leaders.join_all().await.into_iter().collect::<Result<()>>()?;
     Ok(prepared)
 }
 
 /// Waits until each partition has a leader that will tell.
-async fn await_leaders(client: &Client, subject: &Subject) -> Result<()> {
+async fn await_leaders(client: Client, subject: Arc<Subject>) -> Result<()> {
     let ends = client.end_offsets(&subject.topic).await.map(drop);
     ends.with_context(|| format!("a partition of {} has no working leader", subject.topic.name.as_str()))
 }

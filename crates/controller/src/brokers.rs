@@ -2,28 +2,28 @@
 //! of them: so no dead broker is elected, and a thousand registrations cost one pass.
 
 use rustc_hash::{FxHashMap, FxHashSet};
-use shoal_base::{BrokerId, DiskId, Incarnation, Sender};
+use shoal_base::{BrokerId, DiskId, Incarnation, Sender, Verdict, mark};
 use shoal_metadata::{Broker, Duty, Image, Record, Registration, Replica, Request, Standing};
 
-use crate::demotion;
 use crate::draft::Draft;
-use crate::inbox::Verdict;
+use crate::health;
 use crate::leadership::{self, Tally};
 use crate::words;
 
 /// Returns those that were fenced.
-pub fn fence(draft: &mut Draft, verdicts: impl Iterator<Item = Verdict>) -> Vec<BrokerId> {
+pub fn fence(draft: &mut Draft, verdicts: &[Verdict]) -> Vec<BrokerId> {
     let (mut fenced, mut findings) = (Vec::new(), Vec::new());
     for verdict in verdicts {
+        let Verdict::Dead { brokers, evidence } = verdict else { continue };
         let earlier = fenced.len();
-        for (id, incarnation) in verdict.dead {
+        for &(id, incarnation) in brokers {
             if draft.image().is_current(id, incarnation) && draft.image().is_live(id) {
-                draft.push(Record::DutyChanged(id, Duty::Fenced));
+                draft.set_duty(id, Duty::Fenced, evidence.clone());
                 fenced.push(id);
             }
         }
         if fenced.len() > earlier {
-            findings.push(format!("{} fenced: {}", words::brokers(&fenced[earlier..]), verdict.evidence));
+            findings.push(format!("{} fenced: {evidence}", words::brokers(&fenced[earlier..])));
         }
     }
     if !fenced.is_empty() {
@@ -60,13 +60,22 @@ impl Change {
 pub fn change_duties(draft: &mut Draft, requests: &[(Sender, Request)]) {
     let (mut changes, mut restarted) = (Vec::new(), FxHashMap::default());
     for (from, request) in requests {
-        if let Some((change, record)) = judge(draft.image(), *from, request) {
+        if let Some(change) = judge(draft.image(), *from, request) {
             if let (Change::Restarted | Change::ChangedDisk, Some(before)) =
                 (change, draft.image().broker(from.id))
             {
                 restarted.entry(from.id).or_insert(before.registration.disk);
             }
-            draft.push(record);
+            if let Request::Register { registration, .. } = request {
+                draft.push(Record::BrokerRegistered(Box::new(registration.clone())));
+            }
+            mark!("controller: a demoted broker returns to service", if change == Change::Returned && draft.is_demoted(from.id));
+            let (duty, cause) = match change {
+                Change::Filled => (Duty::Full, "its disk is full"),
+                Change::Stopped => (Duty::Stopped, "it was told to stop"),
+                _ => (Duty::Serving, ""),
+            };
+            draft.set_duty(from.id, duty, cause.to_owned());
             changes.push((change, from.id));
         }
     }
@@ -88,12 +97,6 @@ pub fn change_duties(draft: &mut Draft, requests: &[(Sender, Request)]) {
     }
 }
 
-pub fn echo(draft: &mut Draft, broker: BrokerId, number: u64) {
-    if draft.image().broker(broker).is_some_and(|it| it.echo < number) {
-        draft.push(Record::Echoed(broker, number));
-    }
-}
-
 pub fn note_refusals(draft: &mut Draft, broker: BrokerId, is_refusing: bool) {
     if draft.image().broker(broker).is_some_and(|it| it.refuses_evicted != is_refusing) {
         draft.push(Record::RefusalsReported(broker, is_refusing));
@@ -105,29 +108,27 @@ pub fn note_refusals(draft: &mut Draft, broker: BrokerId, is_refusing: bool) {
     }
 }
 
-fn judge(image: &Image, from: Sender, request: &Request) -> Option<(Change, Record)> {
+fn judge(image: &Image, from: Sender, request: &Request) -> Option<Change> {
     if let Request::Register { registration, replaces } = request {
         return (registration.id == from.id).then(|| register(image, registration, *replaces))?;
     }
     let broker = image.broker(from.id).filter(|broker| broker.incarnation() == from.incarnation)?;
-    let (change, duty) = match (request, broker.duty) {
-        (Request::Return, Duty::Fenced | Duty::Full | Duty::Demoted(_)) => (Change::Returned, Duty::Serving),
-        (Request::DiskFull, duty) if duty.can_become_full() => (Change::Filled, Duty::Full),
-        (Request::HandOver, duty) if duty != Duty::Stopped => (Change::Stopped, Duty::Stopped),
-        _ => return None,
-    };
-    Some((change, Record::DutyChanged(from.id, duty)))
+    match (request, broker.health.duty) {
+        (Request::Return, Duty::Fenced | Duty::Full | Duty::Demoted(_)) => Some(Change::Returned),
+        (Request::DiskFull, duty) if duty.can_become_full() => Some(Change::Filled),
+        (Request::HandOver, duty) if duty != Duty::Stopped => Some(Change::Stopped),
+        _ => None,
+    }
 }
 
-fn register(image: &Image, new: &Registration, replaces: Option<Incarnation>) -> Option<(Change, Record)> {
+fn register(image: &Image, new: &Registration, replaces: Option<Incarnation>) -> Option<Change> {
     let registered = image.broker(new.id).map(Broker::incarnation);
     let change = match image.broker(new.id) {
         Some(before) if before.registration.disk != new.disk => Change::ChangedDisk,
         Some(_) => Change::Restarted,
         None => Change::Joined,
     };
-    (registered == replaces && registered != Some(new.incarnation))
-        .then(|| (change, Record::BrokerRegistered(Box::new(new.clone()))))
+    (registered == replaces && registered != Some(new.incarnation)).then_some(change)
 }
 
 /// Settles every partition that has a `changed` broker in sync. The `restarted` are among those, each with
@@ -156,7 +157,7 @@ pub fn sweep(
             }
         }
         leadership::settle(draft, &mut after);
-        demotion::make_way_for_restarted(draft, &mut after);
+        health::make_way_for_restarted(draft, &mut after);
         if after != *before {
             tally.add(draft.change(id, before, after));
         }

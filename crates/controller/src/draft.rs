@@ -1,8 +1,12 @@
 //! The image as it will be if the records decided so far commit.
 
+use std::time::Duration;
+
 use rustc_hash::FxHashMap;
-use shoal_base::{BrokerId, Moment, Now, PartitionId};
-use shoal_metadata::{Delta, Duty, Event, Image, Lineage, Partition, Record, Replica, Standing};
+use shoal_base::{BrokerId, LeaderEpoch, Moment, Now, PartitionId, mark};
+use shoal_metadata::{
+    BrokerHealth, Delta, Duty, Event, Fitness, Image, Lineage, Partition, Record, Replica, Standing, Task,
+};
 
 use crate::history::History;
 
@@ -13,16 +17,13 @@ pub struct Draft<'a> {
     delta: Delta,
     /// A rack's loss asks about brokers half a million times, which the image's tree is too slow for.
     live: FxHashMap<BrokerId, Candidate>,
-    pub history: &'a mut History,
+    pub history: &'a History,
 }
 
 /// What an election wants to know of a live broker.
 #[derive(Clone, Copy)]
 pub struct Candidate {
-    pub full: bool,
-    pub demoted: bool,
-    pub draining: bool,
-    pub shunned: bool,
+    pub fitness: Fitness,
     /// Leaderships that this draft has given it.
     pub gained: u32,
 }
@@ -36,7 +37,7 @@ pub enum Lead {
 }
 
 impl<'a> Draft<'a> {
-    pub fn new(now: Now, image: &Image, history: &'a mut History) -> Self {
+    pub fn new(now: Now, image: &Image, history: &'a History) -> Self {
         let (records, delta, live) = Default::default();
         let mut draft = Self { now, image: image.clone(), records, delta, live, history };
         image.brokers().for_each(|broker| draft.review(broker.id()));
@@ -45,6 +46,11 @@ impl<'a> Draft<'a> {
 
     pub fn now(&self) -> Moment {
         self.now.at
+    }
+
+    /// The present, by the clock that waits on record go by.
+    pub fn age(&self) -> Duration {
+        self.history.clock.age(self.now.at)
     }
 
     pub fn image(&self) -> &Image {
@@ -60,12 +66,16 @@ impl<'a> Draft<'a> {
         self.live.get(&broker).copied()
     }
 
+    pub fn fitness(&self, broker: BrokerId) -> Fitness {
+        self.candidate(broker).map_or(Fitness::Down, |candidate| candidate.fitness)
+    }
+
     pub fn is_serving(&self, broker: BrokerId) -> bool {
-        self.candidate(broker).is_some_and(|candidate| !candidate.full && !candidate.demoted)
+        self.fitness(broker).may(Task::Lead)
     }
 
     pub fn is_demoted(&self, broker: BrokerId) -> bool {
-        self.candidate(broker).is_some_and(|candidate| candidate.demoted)
+        matches!(self.fitness(broker), Fitness::Stalled | Fitness::Slow)
     }
 
     pub fn can_lead(&self, replica: &Replica) -> bool {
@@ -73,7 +83,6 @@ impl<'a> Draft<'a> {
     }
 
     pub fn push(&mut self, record: Record) {
-        self.history.observe(self.now.at, &self.image, &record);
         self.image.apply(record.clone(), &mut self.delta);
         self.records.push(record);
         self.delta.partitions.clear();
@@ -86,16 +95,41 @@ impl<'a> Draft<'a> {
     fn review(&mut self, id: BrokerId) {
         let gained = self.live.remove(&id).map_or(0, |candidate| candidate.gained);
         if let Some(broker) = self.image.broker(id).filter(|broker| broker.is_live()) {
-            let full = broker.duty == Duty::Full;
-            let shunned = broker.lagging.is_some() || self.now.at < self.history.shunned_until(id);
-            let (demoted, draining) = (broker.duty.is_demoted(), broker.draining);
-            self.live.insert(id, Candidate { full, demoted, draining, shunned, gained });
+            self.live.insert(id, Candidate { fitness: broker.fitness(), gained });
         }
+    }
+
+    /// An empty `cause` keeps the one on record, which may still be why the broker is held down.
+    pub fn set_duty(&mut self, id: BrokerId, duty: Duty, cause: String) {
+        let before = &self.image.broker(id).expect("only a registered broker has a duty").health;
+        let mut health = before.changed_to(duty, self.age());
+        if !cause.is_empty() {
+            health.cause = cause;
+        }
+        self.set_health(id, health);
+    }
+
+    /// The one way to change a broker's health. All of its waits begin anew.
+    pub fn set_health(&mut self, id: BrokerId, mut health: BrokerHealth) {
+        (health.since, health.since_unix_ms) = (self.age(), self.now.unix_ms);
+        if health.duty == Duty::Serving && health.hold_down.is_zero() {
+            health.cause.clear();
+        }
+        self.push(Record::HealthChanged(id, Box::new(health)));
     }
 
     /// The one way to change a partition, so every change raises its version and every new leader its epoch.
     pub fn change(&mut self, id: PartitionId, before: &Partition, mut after: Partition) -> Lead {
         after.version = before.version.wrapping_add(1);
+        // A replica that was removed and is added again must not be vouched for on its old progress.
+        let removed: Vec<_> = before.brokers().filter(|&broker| after.replica(broker).is_none()).collect();
+        if after.leader != before.leader || !removed.is_empty() {
+            after.epoch = after.epoch.max(before.epoch.next());
+        }
+        if after.epoch == LeaderEpoch::LAST {
+            after.leader = None;
+        }
+        mark!("controller: the version of a partition wraps", if after.version == 0);
         let lead = match after.leader {
             leader if leader == before.leader => Lead::Kept,
             Some(leader) => {
@@ -104,11 +138,6 @@ impl<'a> Draft<'a> {
             }
             None => Lead::Lost,
         };
-        // A replica that was removed and is added again must not be vouched for on its old progress.
-        let removed: Vec<_> = before.brokers().filter(|&broker| after.replica(broker).is_none()).collect();
-        if lead != Lead::Kept || !removed.is_empty() {
-            after.epoch = after.epoch.max(before.epoch.next());
-        }
         for broker in removed {
             self.edit_lineage(id, |lineage| lineage.add_removal(broker, after.epoch));
         }
@@ -140,7 +169,7 @@ impl<'a> Draft<'a> {
 
     /// Runs `decide` on a copy that is then thrown away.
     pub fn rehearse<T>(&self, decide: impl FnOnce(&mut Draft) -> T) -> T {
-        decide(&mut Draft::new(self.now, &self.image, &mut self.history.clone()))
+        decide(&mut Draft::new(self.now, &self.image, self.history))
     }
 
     pub fn into_records(self) -> Vec<Record> {

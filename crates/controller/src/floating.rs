@@ -42,7 +42,8 @@ impl Floating {
     }
 
     /// Decides on the requests about addresses. A claim that is complete turns into the request that it stood for.
-    pub fn hear(&mut self, draft: &mut Draft, requests: &mut [(Sender, Request)]) {
+    pub fn hear(&mut self, draft: &mut Draft, requests: &mut Vec<(Sender, Request)>) {
+        requests.retain(|(from, request)| !skips_its_claim(draft.image(), from.id, request));
         for (from, request) in requests {
             match request {
                 Request::Claim(claim) => {
@@ -62,9 +63,11 @@ impl Floating {
     fn hear_claim(&mut self, draft: &mut Draft, from: Sender, claim: &Claim) -> Option<Request> {
         let (ip, claimant) = (claim.registration.floating_ip?, (from.id, from.incarnation));
         let on_record = draft.image().broker(from.id);
+        let may_return =
+            |it: &Broker| it.health.duty == Duty::Fenced && it.registration.floating_ip == Some(ip);
         if claim.registration.sender() != from
             || on_record.map(Broker::incarnation) != claim.replaces
-            || claim.is_return() && on_record.is_some_and(|broker| broker.duty != Duty::Fenced)
+            || claim.is_return() && !on_record.is_some_and(may_return)
             || draft.image().rival_for(ip, from.id).is_some()
         {
             return None;
@@ -131,8 +134,9 @@ impl Floating {
     /// For how long an address stays with a holder that is not live.
     fn kept_until(&self, draft: &Draft, ip: IpAddr, owner: Option<&Broker>) -> Option<Moment> {
         let holder = draft.image().floating_ip(ip)?.holder;
-        let stopping = owner.filter(|owner| owner.duty == Duty::Stopped && holder == Some(run_of(owner)));
-        let stopping = stopping.map(|owner| draft.history.unchanged_since(owner.id()) + STOPPED_OWNER_KEEPS);
+        let stopping =
+            owner.filter(|owner| owner.health.duty == Duty::Stopped && holder == Some(run_of(owner)));
+        let stopping = stopping.map(|owner| draft.history.unchanged_for(owner, STOPPED_OWNER_KEEPS));
         self.claimed_until(ip).or(stopping)
     }
 }
@@ -159,7 +163,7 @@ impl<'a> Heirs<'a> {
         let candidates = self.0.values_mut().filter(|(broker, _)| has_same_family(broker));
         let (heir, held) = candidates.min_by_key(|(broker, held)| {
             let is_new = Some(run_of(broker)) != sitting;
-            (broker.hook_fails, broker.duty.is_demoted(), is_new, broker.rack() == owner.rack(), *held)
+            (broker.hook_fails, broker.health.duty.is_demoted(), is_new, broker.rack() == owner.rack(), *held)
         })?;
         if Some(run_of(heir)) != sitting {
             *held += 1;
@@ -170,15 +174,18 @@ impl<'a> Heirs<'a> {
     }
 }
 
+/// A request to return that was sent before a fence can arrive after it, when an heir has the address.
+fn skips_its_claim(image: &Image, from: BrokerId, request: &Request) -> bool {
+    matches!(request, Request::Return)
+        && image.broker(from).is_some_and(|it| !it.is_live() && it.registration.floating_ip.is_some())
+}
+
 fn run_of(broker: &Broker) -> Run {
     (broker.id(), broker.incarnation())
 }
 
-/// If a dead broker's address was given to a new one, the latter owns it.
 fn owners(image: &Image) -> BTreeMap<IpAddr, &Broker> {
-    let mut brokers: Vec<_> = image.brokers().collect();
-    brokers.sort_by_key(|broker| (broker.is_live(), broker.ordinal));
-    brokers.into_iter().filter_map(|broker| Some((broker.registration.floating_ip?, broker))).collect()
+    image.brokers().filter_map(|broker| Some((broker.registration.floating_ip?, broker))).collect()
 }
 
 fn give(draft: &mut Draft, ip: IpAddr, holder: Option<Run>) {

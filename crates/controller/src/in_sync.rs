@@ -1,54 +1,44 @@
 //! Changes to single in-sync sets: a leader vouches for its followers, or a replica doubts itself.
 
-use shoal_base::{BrokerId, PartitionId};
+use shoal_base::{BrokerId, PartitionId, Sender};
 use shoal_metadata::{Image, InSyncProposal, Partition, Standing};
 
 use crate::draft::Draft;
 use crate::leadership::{self, Tally};
 use crate::words;
 
-pub fn change(draft: &mut Draft, leader: BrokerId, proposals: &[InSyncProposal]) {
-    for proposal in proposals {
-        let Some(before) = draft.image().partition(proposal.partition).cloned() else { continue };
-        if before.leader != Some(leader) || before.version != proposal.version {
-            continue;
+pub fn change(draft: &mut Draft, leader: Sender, proposal: &InSyncProposal) {
+    let Some(before) = subject(draft.image(), leader, proposal).cloned() else { return };
+    let mut after = before.clone();
+    if is_sound(draft.image(), &before, leader.id, proposal) {
+        for replica in &mut after.replicas {
+            let vouched = proposal.names(replica.broker);
+            replica.standing = if vouched { Standing::Trusted } else { Standing::Behind };
         }
-        let mut after = before.clone();
-        if is_sound(draft.image(), &before, leader, proposal) {
-            for replica in &mut after.replicas {
-                let vouched = names(proposal, replica.broker);
-                replica.standing = if vouched { Standing::Trusted } else { Standing::Behind };
-            }
-            // A leader that is full or demoted may just have vouched for its successor.
-            if after.is_moving() || !draft.is_serving(leader) {
-                leadership::settle(draft, &mut after);
-            }
+        // A leader that is full or demoted may just have vouched for its successor.
+        if after.is_moving() || !draft.is_serving(leader.id) {
+            leadership::settle(draft, &mut after);
         }
-        // Also when refused: the new version tells the leader that this proposal can never take effect.
-        draft.change(proposal.partition, &before, after);
     }
+    // Also when refused: the new version tells the leader that this proposal can never take effect.
+    draft.change(proposal.partition, &before, after);
 }
 
-/// Whether no write waits for the proposal: it only adds to a set that is large enough already.
-pub fn is_routine(image: &Image, proposal: &InSyncProposal) -> bool {
-    let id = proposal.partition;
-    let (Some(topic), Some(partition)) = (image.topic(id.topic), image.partition(id)) else { return true };
-    let trusted = partition.replicas.iter().filter(|replica| replica.standing == Standing::Trusted);
-    partition.in_sync().all(|member| names(proposal, member))
-        && trusted.count() >= partition.least_in_sync().max(topic.config.min_in_sync)
+/// The partition, unless the proposal is out of date.
+pub fn subject<'a>(image: &'a Image, leader: Sender, proposal: &InSyncProposal) -> Option<&'a Partition> {
+    let partition = image.partition(proposal.partition)?;
+    let is_its_leader =
+        partition.leader == Some(leader.id) && image.is_current(leader.id, leader.incarnation);
+    (is_its_leader && partition.version == proposal.version).then_some(partition)
 }
 
 /// The members are enough, live, and about to be trusted, so any other replica can be spared.
 fn is_sound(image: &Image, partition: &Partition, leader: BrokerId, proposal: &InSyncProposal) -> bool {
-    let distinct = partition.brokers().filter(|&broker| names(proposal, broker)).count();
+    let distinct = partition.brokers().filter(|&broker| proposal.names(broker)).count();
     distinct == proposal.members.len()
         && distinct >= partition.least_in_sync()
-        && names(proposal, leader)
+        && proposal.names(leader)
         && proposal.members.iter().all(|&(id, run)| image.is_live(id) && image.is_current(id, run))
-}
-
-fn names(proposal: &InSyncProposal, broker: BrokerId) -> bool {
-    proposal.members.iter().any(|&(member, _)| member == broker)
 }
 
 pub fn distrust(draft: &mut Draft, broker: BrokerId, damaged: &[PartitionId]) {

@@ -4,17 +4,14 @@ use std::collections::VecDeque;
 use std::mem;
 use std::time::Duration;
 
-use shoal_base::{
-    BrokerId, Incarnation, Moment, Promptness, Sender, Stall, Threshold, earliest, mark, threshold,
-};
+use shoal_base::{BrokerId, Moment, Sender, Threshold, Verdict, earliest, mark, threshold};
 use shoal_metadata::{Admin, Image, Refusal, RefusalKind, Request};
 
 use crate::in_sync;
+use crate::routine::{ROUTINE_WAIT, RoutineProposals};
 
 /// A controller that could not act on a verdict for longer may itself have been the one cut off.
 const VERDICT_LIFE: Duration = Duration::from_millis(500);
-/// Every commit costs every broker something, so a returning rack should make few.
-const ROUTINE_WAIT: Duration = Duration::from_millis(20);
 const MOST_VERDICTS: usize = 1024;
 /// Counted in partitions named. Beyond it requests are dropped, and their senders repeat them.
 const MOST_REQUESTED: Threshold<usize> =
@@ -23,31 +20,16 @@ const MOST_ADMINS: usize = 250_000;
 /// A backlog of costly admin requests is turned away after this long, when their senders have given up.
 const LONGEST_BACKLOG: Duration = Duration::from_secs(8);
 
-pub struct Verdict {
-    pub at: Moment,
-    pub dead: Vec<(BrokerId, Incarnation)>,
-    pub evidence: String,
-}
-
-/// What was found about some brokers, and when.
-type Findings<T> = Option<(Moment, Vec<(Sender, T)>)>;
-
-fn take_if_fresh<T>(findings: &mut Findings<T>, now: Moment) -> Vec<(Sender, T)> {
-    findings.take().filter(|(at, _)| now - *at <= VERDICT_LIFE).map(|(_, them)| them).unwrap_or_default()
-}
-
 #[derive(Default)]
 pub struct Inbox {
-    verdicts: VecDeque<Verdict>,
-    /// Only the latest finding is kept, because each names every broker that is still to be demoted.
-    stalled: Findings<Stall>,
-    promptness: Findings<Promptness>,
+    verdicts: VecDeque<(Moment, Verdict)>,
     requests: Vec<(Sender, Request)>,
     requested: usize,
     /// This many requests, from the oldest on, are known to be routine.
     routine: usize,
     /// When the oldest request has waited long enough.
     deadline: Option<Moment>,
+    pub proposals: RoutineProposals,
     admins: VecDeque<(u64, Admin)>,
     /// When the admin requests were first postponed, if some have waited ever since.
     backlog_since: Option<Moment>,
@@ -58,50 +40,46 @@ pub struct Inbox {
 impl Inbox {
     /// Whether there is something to decide now. Routine requests first wait a little for company.
     pub fn is_ripe(&mut self, now: Moment, image: &Image) -> bool {
-        let is_routine = |(_, request): &&(Sender, Request)| match request {
-            Request::ChangeInSync(proposals) => proposals.iter().all(|it| in_sync::is_routine(image, it)),
-            Request::ReportClock(_) | Request::ReportRefusals { .. } => true,
-            _ => false,
-        };
-        self.routine += self.requests[self.routine..].iter().take_while(is_routine).count();
+        self.sort_requests(now, image);
         self.postponed_until.take_if(|until| *until <= now);
         self.routine < self.requests.len()
-            || self.deadline.is_some_and(|deadline| deadline <= now)
-            || self.stalled.is_some()
-            || self.promptness.is_some()
+            || self.deadline().is_some_and(|deadline| deadline <= now)
             || !self.verdicts.is_empty()
             || !self.admins.is_empty() && self.postponed_until.is_none()
     }
 
-    pub fn deadline(&self) -> Option<Moment> {
-        earliest([self.deadline, self.postponed_until])
+    /// Moves the in-sync proposals that can wait out of the way, and drops those that are out of date.
+    fn sort_requests(&mut self, now: Moment, image: &Image) {
+        for (from, mut request) in self.requests.split_off(self.routine) {
+            if let Request::ChangeInSync(proposals) = &mut request {
+                proposals.retain(|proposal| in_sync::subject(image, from, proposal).is_some());
+                let routine = proposals.extract_if(.., |proposal| proposal.is_routine(image));
+                routine.for_each(|proposal| self.proposals.add(now, from, proposal));
+                if proposals.is_empty() {
+                    continue;
+                }
+            }
+            self.routine += usize::from(self.routine == self.requests.len() && request.is_routine(image));
+            self.requests.push((from, request));
+        }
+        if self.requests.is_empty() {
+            (self.requested, self.deadline) = (0, None);
+        }
     }
 
-    pub fn add_verdict(&mut self, verdict: Verdict) {
+    pub fn deadline(&self) -> Option<Moment> {
+        earliest([self.deadline, self.proposals.deadline(), self.postponed_until])
+    }
+
+    pub fn add_verdict(&mut self, now: Moment, verdict: Verdict) {
         if self.verdicts.len() == MOST_VERDICTS {
             self.verdicts.pop_front();
         }
-        self.verdicts.push_back(verdict);
+        self.verdicts.push_back((now, verdict));
     }
 
-    pub fn take_verdicts(&mut self, now: Moment) -> impl Iterator<Item = Verdict> {
-        self.verdicts.drain(..).filter(move |verdict| now - verdict.at <= VERDICT_LIFE)
-    }
-
-    pub fn add_stalled(&mut self, now: Moment, stalled: Vec<(Sender, Stall)>) {
-        self.stalled = Some((now, stalled));
-    }
-
-    pub fn take_stalled(&mut self, now: Moment) -> Vec<(Sender, Stall)> {
-        take_if_fresh(&mut self.stalled, now)
-    }
-
-    pub fn add_promptness(&mut self, now: Moment, findings: Vec<(Sender, Promptness)>) {
-        self.promptness = Some((now, findings));
-    }
-
-    pub fn take_promptness(&mut self, now: Moment) -> Vec<(Sender, Promptness)> {
-        take_if_fresh(&mut self.promptness, now)
+    pub fn take_verdicts(&mut self, now: Moment) -> Vec<Verdict> {
+        self.verdicts.drain(..).filter(|&(at, _)| now - at <= VERDICT_LIFE).map(|(_, it)| it).collect()
     }
 
     pub fn add_request(&mut self, now: Moment, from: Sender, request: Request) {
@@ -111,7 +89,7 @@ impl Inbox {
         }
         self.requested += 1 + match &request {
             Request::ChangeInSync(proposals) => proposals.len(),
-            Request::Resign(led) => led.len(),
+            Request::Resign(led) | Request::RenewEpochs(led) => led.len(),
             Request::ReportLogs(reports) => reports.len(),
             Request::ReportDamage(damaged) => damaged.len(),
             Request::ReleaseIps(removed) => removed.len(),

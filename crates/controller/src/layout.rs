@@ -2,7 +2,7 @@
 
 use rustc_hash::FxHashMap;
 use shoal_base::BrokerId;
-use shoal_metadata::{Duty, Image};
+use shoal_metadata::{Fitness, Image};
 use smallvec::SmallVec;
 
 /// An index into [`Layout::hosts`].
@@ -13,12 +13,14 @@ pub type Seats = SmallVec<[Seat; 4]>;
 pub struct Host {
     pub id: BrokerId,
     pub rack: usize,
-    pub serving: bool,
+    pub fitness: Fitness,
     pub draining: bool,
     /// Moves under way count as done.
     pub copies: u32,
     /// The partitions that prefer it as their leader.
     pub firsts: u32,
+    /// Those of them that are partition 0 of their topic.
+    pub topics_begun: u32,
     pub peers: Vec<Seat>,
 }
 
@@ -44,9 +46,9 @@ impl Layout {
             let unused = names.len();
             let (rack, open) = names.entry(broker.rack()).or_insert((unused, false));
             *open |= !broker.draining;
-            let (serving, draining) = (broker.duty == Duty::Serving, broker.draining);
-            let (copies, firsts, peers) = Default::default();
-            hosts.push(Host { id: broker.id(), rack: *rack, serving, draining, copies, firsts, peers });
+            let (fitness, draining) = (broker.fitness(), broker.draining);
+            let (id, rack, (copies, firsts, topics_begun, peers)) = (broker.id(), *rack, Default::default());
+            hosts.push(Host { id, rack, fitness, draining, copies, firsts, topics_begun, peers });
         }
         let mut layout = Self {
             racks: names.values().filter(|(_, open)| *open).count(),
@@ -56,8 +58,12 @@ impl Layout {
             led: vec![0; hosts.len() * hosts.len()],
             hosts,
         };
-        for (_, partition) in image.partitions() {
-            layout.add(&layout.seats(partition.destination()));
+        for (id, partition) in image.partitions() {
+            let seats = layout.seats(partition.destination());
+            layout.add(&seats);
+            if let (0, Some(&leader)) = (id.index, seats.first()) {
+                layout.hosts[leader].topics_begun += 1;
+            }
         }
         layout
     }

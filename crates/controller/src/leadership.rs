@@ -1,9 +1,10 @@
 //! What follows for a partition from the state of its brokers: who leads, and who leaves the in-sync set.
 
+use std::cmp::Reverse;
 use std::fmt;
 
-use shoal_base::BrokerId;
-use shoal_metadata::{Motion, Partition, Standing};
+use shoal_base::{BrokerId, LeaderEpoch, PartitionId};
+use shoal_metadata::{Fitness, Motion, Partition, Standing, Task};
 
 use crate::draft::{Candidate, Draft, Lead};
 use crate::words;
@@ -27,12 +28,22 @@ pub fn successor(
 ) -> Option<BrokerId> {
     let able = partition.replicas.iter().filter(|replica| draft.can_lead(replica) && allowed(replica.broker));
     let ranked = able.filter_map(|replica| {
-        let Candidate { full, demoted, draining, shunned, gained } = draft.candidate(replica.broker)?;
-        let is_leaving = draining || replica.motion == Motion::Leaving;
+        let Candidate { fitness, gained } = draft.candidate(replica.broker)?;
+        let is_leaving = replica.motion == Motion::Leaving;
         let is_second_choice = partition.load_leader != Some(replica.broker);
-        Some(((demoted, full, shunned, is_leaving, is_second_choice, gained), replica.broker))
+        Some(((Reverse(fitness), is_leaving, is_second_choice, gained), replica.broker))
     });
     ranked.min_by_key(|(rank, _)| *rank).map(|(_, broker)| broker)
+}
+
+/// The leader stays, and nothing else changes.
+pub fn renew_epochs(draft: &mut Draft, leader: BrokerId, led: &[(PartitionId, LeaderEpoch)]) {
+    for &(id, epoch) in led {
+        let current = draft.image().partition(id).filter(|it| it.leader == Some(leader) && it.epoch == epoch);
+        if let Some(before) = current.cloned() {
+            draft.change(id, &before, Partition { epoch: epoch.next(), ..before.clone() });
+        }
+    }
 }
 
 /// Ends a move whose arrivals are trusted and whose destination can take writes. The leader may have left.
@@ -55,20 +66,24 @@ fn elect(draft: &Draft, partition: &mut Partition) {
     let sitting = sitting.filter(|replica| draft.can_lead(replica)).map(|replica| replica.broker);
     partition.leader = match sitting {
         Some(leader) if draft.is_serving(leader) => sitting,
-        Some(_) => successor(draft, partition, |broker| draft.is_serving(broker)).or(sitting),
+        Some(leader) => {
+            let is_better =
+                |fitness| fitness > draft.fitness(leader) && Fitness::may(fitness, Task::StoreWrites);
+            successor(draft, partition, |broker| is_better(draft.fitness(broker))).or(sitting)
+        }
         None => successor(draft, partition, |_| true),
     };
 }
 
-/// Drops the members that writes would wait for in vain, while enough live and trusted ones remain. A
-/// suspect that serves is its leader's to vouch for or to drop.
+/// Drops the members that writes would wait for in vain, while enough live and trusted ones remain. A member
+/// that is only slow, or a suspect that serves, is left to its leader, who sees how the others are doing.
 fn shrink(draft: &Draft, partition: &mut Partition) {
     let able = partition.replicas.iter().filter(|replica| draft.can_lead(replica)).count();
     let Some(mut spare) = able.checked_sub(partition.least_in_sync()) else { return };
     for replica in &mut partition.replicas {
         if !replica.is_in_sync()
             || partition.leader == Some(replica.broker)
-            || draft.is_serving(replica.broker)
+            || draft.fitness(replica.broker).may(Task::StoreWrites)
         {
             continue;
         }

@@ -4,20 +4,20 @@
 //! commit is in flight, and [`Controller::decide`] turns the pile into the records of the next one. Each
 //! decision is a small function over a draft of the image, so it sees the decisions before it.
 //!
-//! All that safety rests on is in the image. What the controller remembers besides only paces it, and a
-//! successor that starts from nothing is merely more patient.
+//! All that safety rests on is in the image, and so are each broker's health and the waits that count from it. What
+//! the controller remembers besides only paces it, and a successor that starts from nothing is merely more patient.
 
 mod admin;
 mod brokers;
+mod budget;
 mod clocks;
-mod demotion;
 mod draft;
 mod floating;
 mod floors;
+mod health;
 mod history;
 mod in_sync;
 mod inbox;
-mod lagging;
 mod layout;
 mod leadership;
 mod losses;
@@ -26,26 +26,25 @@ mod reassignment;
 mod recovery;
 mod repair;
 mod resignation;
+mod routine;
 mod voters;
 
 use rand::SeedableRng;
 use rand::rngs::SmallRng;
-use shoal_base::{
-    BrokerId, Incarnation, Moment, Now, Promptness, Sender, Stall, Threshold, earliest, threshold,
-};
-use shoal_metadata::{Admin, Image, Record, Refusal, Request, UsageReport, words};
+use shoal_base::{BrokerId, Moment, Now, Sender, Threshold, Verdict, earliest, threshold};
+use shoal_metadata::{Admin, AgeClock, Image, Record, Refusal, Request, UsageReport, words};
 
 use crate::admin::{Desk, EFFORT_A_DECISION, SizeLimit};
 use crate::draft::Draft;
 use crate::floating::Floating;
 use crate::history::History;
-use crate::inbox::{Inbox, Verdict};
+use crate::inbox::Inbox;
 use crate::recovery::Reports;
 pub use crate::repair::LoadMoves;
 use crate::repair::Repair;
 use crate::resignation::Resignations;
 
-/// Admin requests wait for the next entry once one has this many records, so none holds up a verdict long.
+/// What can wait goes into the next entry once one has this many records, so that nothing holds up a verdict long.
 const RECORDS_WORTH_A_COMMIT: Threshold<usize> = threshold!("controller: records of an entry", 10_000, 8);
 
 #[derive(Debug, Default)]
@@ -64,6 +63,7 @@ pub struct Controller {
     repair: Repair,
     floating: Floating,
     size_limit: SizeLimit,
+    refill_at: Option<Moment>,
     /// The last answer of [`Self::choose_voters`] that called for a change, and the event that tells of it.
     wanted_voters: Vec<BrokerId>,
     voters_note: Option<String>,
@@ -71,19 +71,26 @@ pub struct Controller {
 }
 
 impl Controller {
-    pub fn new(me: BrokerId, seed: u64, now: Now) -> Self {
+    pub fn new(me: BrokerId, seed: u64, now: Now, clock: AgeClock) -> Self {
         Self {
             inbox: Inbox::default(),
-            history: History::new(me, now.at),
+            history: History::new(me, now.at, clock),
             reports: Reports::default(),
             resignations: Resignations::default(),
             repair: Repair::new(now.at),
             floating: Floating::default(),
             size_limit: SizeLimit::default(),
+            refill_at: None,
             wanted_voters: Vec::new(),
             voters_note: None,
             rng: SmallRng::seed_from_u64(seed),
         }
+    }
+
+    /// Our broker has restarted, and has yet to register. A verdict may come first, and must not make us shrink an ISR to
+    /// members that only look live.
+    pub fn handle_own_restart(&mut self, now: Now) {
+        self.history.note_own_restart(now.at);
     }
 
     pub fn handle_request(&mut self, now: Now, from: Sender, request: Request) {
@@ -91,7 +98,7 @@ impl Controller {
     }
 
     pub fn handle_usage(&mut self, now: Now, image: &Image, from: Sender, report: &UsageReport) {
-        self.repair.load.handle_report(now.at, image, from, report);
+        self.repair.handle_usage(now.at, image, from, report);
     }
 
     pub fn load_moves(&self) -> LoadMoves {
@@ -103,18 +110,8 @@ impl Controller {
     }
 
     /// The verdict is dropped unless it is decided on while fresh.
-    pub fn handle_verdict(&mut self, now: Now, dead: Vec<(BrokerId, Incarnation)>, evidence: String) {
-        self.inbox.add_verdict(Verdict { at: now.at, dead, evidence });
-    }
-
-    /// The witnesses have found that these brokers do not get their work done. It too must be decided on while fresh.
-    pub fn handle_stalled(&mut self, now: Now, stalled: Vec<(Sender, Stall)>) {
-        self.inbox.add_stalled(now.at, stalled);
-    }
-
-    /// The voters' findings on brokers that their peers complain of. These too must be decided on while fresh.
-    pub fn handle_promptness(&mut self, now: Now, findings: Vec<(Sender, Promptness)>) {
-        self.inbox.add_promptness(now.at, findings);
+    pub fn handle_verdict(&mut self, now: Now, verdict: Verdict) {
+        self.inbox.add_verdict(now.at, verdict);
     }
 
     /// A verdict may be moments away. A survey, which passes over every partition, must not be in its way.
@@ -124,18 +121,21 @@ impl Controller {
 
     /// To be called whenever a proposal is possible, with an image that holds every earlier decision.
     pub fn decide(&mut self, now: Now, image: &Image) -> Decision {
-        if !self.inbox.is_ripe(now.at, image) && !self.repair.is_due(now.at) && !self.floating.is_due(now.at)
-        {
-            self.repair.review_load(now.at, image, &self.history);
+        let is_due = self.repair.is_due(now.at)
+            || self.floating.is_due(now.at)
+            || self.refill_at.is_some_and(|at| at <= now.at);
+        if !self.inbox.is_ripe(now.at, image) && !is_due {
+            self.repair.review_load(now.at, image);
             return Decision::default();
         }
-        let mut draft = Draft::new(now, image, &mut self.history);
+        self.history.catch_up(now.at, image);
+        let mut draft = Draft::new(now, image, &self.history);
 
         // Writers are waiting for this entry, so it carries nothing else.
-        let mut condemned = brokers::fence(&mut draft, self.inbox.take_verdicts(now.at));
-        let mut stalled = self.inbox.take_stalled(now.at);
-        stalled.extend(lagging::judge(&mut draft, &self.inbox.take_promptness(now.at)));
-        condemned.extend(demotion::demote(&mut draft, &stalled));
+        let verdicts = self.inbox.take_verdicts(now.at);
+        let mut condemned = brokers::fence(&mut draft, &verdicts);
+        let is_swamped = |draft: &Draft, id| self.repair.is_swamped(now.at, draft.image(), id);
+        condemned.extend(health::judge(&mut draft, &verdicts, is_swamped));
         if draft.len() > 0 {
             self.floating.settle(&mut draft);
             self.inbox.forget_returns(&condemned);
@@ -152,11 +152,13 @@ impl Controller {
                 continue;
             }
             match request {
-                Request::ChangeInSync(proposals) => in_sync::change(&mut draft, from.id, &proposals),
+                Request::ChangeInSync(proposals) => {
+                    proposals.iter().for_each(|proposal| in_sync::change(&mut draft, from, proposal))
+                }
                 Request::Resign(led) => self.resignations.hear(&mut draft, from.id, &led),
+                Request::RenewEpochs(led) => leadership::renew_epochs(&mut draft, from.id, &led),
                 Request::ReportLogs(reports) => self.reports.hear(&draft, from, &reports),
                 Request::ReportDamage(damaged) => in_sync::distrust(&mut draft, from.id, &damaged),
-                Request::Echo(number) => brokers::echo(&mut draft, from.id, number),
                 Request::ReportSetAside(files) => losses::hear_set_aside(&mut draft, from.id, files),
                 Request::ReportRefusals { is_refusing } => {
                     brokers::note_refusals(&mut draft, from.id, is_refusing)
@@ -166,6 +168,7 @@ impl Controller {
                 | Request::Claim(_)
                 | Request::ReleaseIps(_)
                 | Request::ReportHook { .. }
+                | Request::Echo(_)
                 | Request::Return
                 | Request::DiskFull
                 | Request::HandOver => {}
@@ -174,7 +177,7 @@ impl Controller {
         self.reports.hold_elections(&mut draft);
 
         let mut replies = Vec::new();
-        let mut desk = Desk::new(&self.reports, &mut self.rng);
+        let mut desk = Desk::new(&self.reports, &self.repair.samples, &mut self.rng);
         while draft.len() < RECORDS_WORTH_A_COMMIT.get()
             && desk.effort < EFFORT_A_DECISION
             && let Some((token, admin)) = self.inbox.next_admin(now.at)
@@ -188,6 +191,10 @@ impl Controller {
         replies.extend(self.inbox.take_turned_away());
         desk.close(&mut draft);
 
+        for (from, proposal) in self.inbox.proposals.take(now.at, image) {
+            in_sync::change(&mut draft, from, &proposal);
+        }
+
         if self.repair.is_due(now.at) {
             if let Some(note) = self.voters_note.take() {
                 draft.note(note);
@@ -196,15 +203,17 @@ impl Controller {
             self.repair.survey(&mut draft);
         }
         self.floating.settle(&mut draft);
-        self.repair.review_load(now.at, draft.image(), draft.history);
+        self.repair.review_load(now.at, draft.image());
         if draft.len() > 0 {
             self.repair.wake(now.at);
         }
+        self.refill_at = budget::refill(&mut draft);
         Decision { records: draft.into_records(), replies }
     }
 
     /// The voters that the metadata quorum should move to, in order of id.
     pub fn choose_voters(&mut self, now: Now, image: &Image, current: &[BrokerId]) -> Vec<BrokerId> {
+        self.history.catch_up(now.at, image);
         let wanted = voters::choose(now.at, image, &self.history, current);
         if wanted != self.wanted_voters
             && let Some(note) = voters::describe(image, current, &wanted)
@@ -217,6 +226,6 @@ impl Controller {
 
     /// When [`Self::decide`] next has work without being asked. It matters only while a proposal is possible.
     pub fn deadline(&self) -> Option<Moment> {
-        earliest([self.inbox.deadline(), self.repair.deadline(), self.floating.deadline()])
+        earliest([self.inbox.deadline(), self.repair.deadline(), self.floating.deadline(), self.refill_at])
     }
 }

@@ -1,14 +1,14 @@
 //! Choosing brokers for new partitions.
 //!
 //! Leaders are dealt round like cards. Each follower is then the best by a list of wishes, in order: a rack
-//! that the partition does not use yet, a broker that serves, no peers beyond the scatter width, and the
+//! that the partition does not use yet, the fittest broker, no peers beyond the scatter width, and the
 //! least load. Copysets are not planned but grow out of the third wish, so they adapt as brokers come and go.
 
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;
 
 use shoal_base::BrokerId;
-use shoal_metadata::Topic;
+use shoal_metadata::{Task, Topic};
 use smallvec::smallvec;
 
 use crate::layout::{Layout, Seat, Seats};
@@ -20,16 +20,19 @@ struct Share {
     firsts: u32,
 }
 
-/// Needs `copies` hosts that are not draining, and one of them serving. `growing` is the topic, if it exists.
+/// Needs `copies` hosts that are not draining. `growing` is the topic, if it exists.
 pub fn place(layout: &mut Layout, growing: Option<&Topic>, count: u32, copies: usize) -> Vec<Vec<BrokerId>> {
     let mut shares = vec![Share::default(); layout.hosts.len()];
-    for partition in growing.iter().flat_map(|topic| &topic.partitions) {
+    for partition in growing.iter().flat_map(|topic| topic.partitions.iter()) {
         for (position, seat) in layout.seats(partition.destination()).into_iter().enumerate() {
             shares[seat].copies += 1;
             shares[seat].firsts += u32::from(position == 0);
         }
     }
-    let leaders = deal_leaders(layout, &mut shares, count);
+    let mut leaders = deal_leaders(layout, &mut shares, count);
+    if growing.is_none() {
+        begin_elsewhere(layout, &mut leaders);
+    }
     // The leaders count from the start, so that followers fill exactly the gaps that they leave.
     leaders.iter().for_each(|&leader| layout.add(&[leader]));
     let place_one = |leader| {
@@ -47,18 +50,29 @@ pub fn place(layout: &mut Layout, growing: Option<&Topic>, count: u32, copies: u
 }
 
 fn deal_leaders(layout: &Layout, shares: &mut [Share], count: u32) -> Vec<Seat> {
+    let fittest = layout.hosts.iter().filter(|host| !host.draining).map(|host| host.fitness).max();
     let hosts = layout.hosts.iter().zip(turns(layout)).enumerate();
     let mut queue: BinaryHeap<_> = hosts
-        .filter(|(_, (host, _))| host.serving && !host.draining)
+        .filter(|(_, (host, _))| Some(host.fitness) == fittest && !host.draining)
         .map(|(seat, (host, turn))| Reverse((shares[seat].firsts, host.firsts, turn, seat)))
         .collect();
     let deal_one = |_| {
-        let Reverse((in_topic, firsts, turn, seat)) = queue.pop().expect("a host serves");
+        let Reverse((in_topic, firsts, turn, seat)) = queue.pop().expect("a host is not draining");
         queue.push(Reverse((in_topic + 1, firsts + 1, turn, seat)));
         shares[seat].copies += 1;
         seat
     };
     (0..count).map(deal_one).collect()
+}
+
+/// Topics that share their keys are busiest in the same partition. If their size and the cluster's have a common factor,
+/// dealing alone would give that partition of every topic to the same few brokers.
+fn begin_elsewhere(layout: &mut Layout, leaders: &mut [Seat]) {
+    let Some(start) = (0..leaders.len()).min_by_key(|&at| layout.hosts[leaders[at]].topics_begun) else {
+        return;
+    };
+    leaders.rotate_left(start);
+    layout.hosts[leaders[0]].topics_begun += 1;
 }
 
 /// Each host's number within its rack. Dealing by it spreads even a small topic's leaders over the racks.
@@ -77,14 +91,14 @@ fn follower(layout: &Layout, shares: &[Share], group: &[Seat]) -> Seat {
         let host = &layout.hosts[seat];
         // The last term evens out a leader's followers, who inherit its partitions when it dies.
         let load = shares[seat].copies + host.copies + layout.follows(seat, group[0]);
-        let fit = (layout.rack_mates(seat, group), !host.serving, layout.needless_pairs(seat, group));
+        let fit = (layout.rack_mates(seat, group), Reverse(host.fitness), layout.needless_pairs(seat, group));
         (fit, load)
     };
     // Looking only among the leader's peers keeps the cost of a partition apart from the cluster's size.
     let leader = group[0];
     if layout.has_enough_peers(leader)
         && let Some(peer) = layout.hosts[leader].peers.iter().copied().filter(is_free).min_by_key(rank)
-        && layout.hosts[peer].serving
+        && layout.hosts[peer].fitness.may(Task::TakeOnWork)
         && layout.rack_mates(peer, group) <= group.len() / layout.racks
     {
         return peer;

@@ -6,6 +6,8 @@
 //!
 //! A blank copy is no evidence, however many there are. With fewer than two others, the election waits until
 //! every member has reported. If all are blank it waits for a disk to return, or for an operator.
+//!
+//! A demoted broker may be unable to feed the others, so it wins only if they cannot do without it.
 
 use std::cmp::Reverse;
 use std::mem;
@@ -21,7 +23,6 @@ use crate::{floors, leadership, words};
 
 /// How long two reports wait for that of a third member that is up. If both came from old disks, it saves a loss.
 const WAIT_FOR_ALL: Duration = Duration::from_secs(1);
-/// Metadata that was rolled back would give out epochs that logs already hold. This leaps past any of them.
 const EPOCH_LEAP: i32 = 10_000;
 
 #[derive(Default)]
@@ -59,7 +60,8 @@ impl Reports {
     pub fn hold_elections(&mut self, draft: &mut Draft) {
         let (mut recovered, mut lost) = (Vec::new(), Vec::new());
         for id in mem::take(&mut self.stirred) {
-            let Some(before) = draft.image().partition(id).cloned() else { continue };
+            let before = draft.image().partition(id).filter(|it| it.epoch < LeaderEpoch::LAST);
+            let Some(before) = before.cloned() else { continue };
             let Some((winner, report)) = self.winner(draft, id, &before) else { continue };
             let (decided, doubtful_from) = match before.is_all_blank() {
                 true => (&mut lost, Some(0)),
@@ -106,11 +108,10 @@ impl Reports {
             replica.standing = Standing::Trusted;
         }
         after.leader = Some(winner);
-        after.epoch = match self.current(draft.image(), id).filter_map(|heard| heard.report.stamp).max() {
-            Some(stamp) if stamp >= before.epoch => LeaderEpoch(stamp.0.saturating_add(EPOCH_LEAP)),
-            _ => before.epoch.next(),
-        };
-        mark!("controller: logs are ahead of the metadata", if after.epoch > before.epoch.next());
+        let newest = self.current(draft.image(), id).filter_map(|heard| heard.report.stamp).max();
+        let ahead = newest.filter(|&stamp| stamp >= before.epoch);
+        mark!("controller: logs are ahead of the metadata", if ahead.is_some());
+        after.epoch = after.epoch.max(ahead.map_or(before.epoch.next(), leap_past));
         if let Some(offset) = doubtful_from {
             draft.edit_lineage(id, |lineage| lineage.add_recovery(after.epoch, offset));
         }
@@ -142,13 +143,30 @@ impl Reports {
         self.heard.get(&id).into_iter().flatten().filter(|heard| counts(image, heard.from, &heard.report))
     }
 
-    /// The furthest log among the live members, if the reports show that it holds every acknowledged write.
-    /// A single copy has nobody to wait for, so it wins even when blank.
     fn winner(&self, draft: &Draft, id: PartitionId, partition: &Partition) -> Option<(BrokerId, LogReport)> {
+        let (best, report) = self.furthest(draft, id, partition, |_| true)?;
+        if !draft.is_demoted(best) {
+            return Some((best, report));
+        }
+        let mut serving = partition.in_sync().filter(|&broker| draft.is_serving(broker));
+        let have_reported = serving.all(|broker| self.of(draft.image(), id, broker).is_some());
+        self.furthest(draft, id, partition, |broker| !draft.is_demoted(broker))
+            .or(have_reported.then_some((best, report)))
+    }
+
+    /// The furthest log among the live members that are `allowed`, if the reports show that it holds every
+    /// acknowledged write. A single copy has nobody to wait for, so it wins even when blank.
+    fn furthest(
+        &self,
+        draft: &Draft,
+        id: PartitionId,
+        partition: &Partition,
+        allowed: impl Fn(BrokerId) -> bool,
+    ) -> Option<(BrokerId, LogReport)> {
         let image = draft.image();
         let members = || partition.replicas.iter().filter(|replica| replica.is_in_sync());
         let report = |member: &Replica| self.of(image, id, member.broker);
-        let live = || members().filter(|member| image.is_live(member.broker));
+        let live = || members().filter(|member| image.is_live(member.broker) && allowed(member.broker));
         let candidates = live().filter_map(|member| Some((member.broker, report(member)?)));
         let (winner, furthest) = candidates.min_by_key(|(_, report)| Reverse(reach(report)))?;
 
@@ -164,6 +182,11 @@ impl Reports {
         mark!("controller: an election waits because copies are blank", if !wins && partition.blank().count() > 1);
         wins.then_some((winner, furthest))
     }
+}
+
+/// Metadata that was rolled back would give out epochs that logs already hold. This is later than any of them.
+pub fn leap_past(epoch: LeaderEpoch) -> LeaderEpoch {
+    LeaderEpoch(epoch.0.saturating_add(EPOCH_LEAP))
 }
 
 /// What ranks logs.

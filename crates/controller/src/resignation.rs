@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use rustc_hash::FxHashMap;
 use shoal_base::{BrokerId, LeaderEpoch, Moment, PartitionId};
-use shoal_metadata::Partition;
+use shoal_metadata::{Partition, Task};
 
 use crate::draft::Draft;
 use crate::{leadership, words};
@@ -19,6 +19,8 @@ const SECOND_THOUGHTS: Duration = Duration::from_millis(500);
 const SPELL_ENDS_AFTER: Duration = Duration::from_millis(1500);
 /// No stall lasts this long, and a successor with troubles elsewhere is better than none.
 const DESPERATE_AFTER: Duration = Duration::from_secs(5);
+/// A broker that has resigned gets no leadership back for this long.
+const HOLD_DOWN: Duration = Duration::from_secs(30);
 const NOT_BACK_WITHIN: Duration = Duration::from_secs(10);
 
 /// A run of resignations by one broker.
@@ -41,7 +43,7 @@ impl Resignations {
         let mut moved = Vec::new();
         for &(id, epoch) in led {
             let Some(before) = draft.image().partition(id).cloned() else { continue };
-            let is_eligible = |broker| broker != leader && !draft.is_demoted(broker);
+            let is_eligible = |broker| broker != leader && draft.fitness(broker).may(Task::StoreWrites);
             let is_replaceable = leadership::successor(draft, &before, is_eligible).is_some();
             if before.leader != Some(leader) || before.epoch != epoch || !is_replaceable {
                 continue;
@@ -65,7 +67,10 @@ impl Resignations {
         if !moved.is_empty() {
             self.given_up.retain(|_, at| now - *at < NOT_BACK_WITHIN);
             self.given_up.extend(moved.iter().map(|&id| ((id, leader), now)));
-            draft.history.observe_resignation(now, leader);
+            let mut health = draft.image().broker(leader).expect("a leader is registered").health.clone();
+            health.hold_down = health.hold_down.max(HOLD_DOWN);
+            health.cause = "it resigned, as it reached no second replica".to_owned();
+            draft.set_health(leader, health);
             let moved = words::count(moved.len(), "leader");
             draft.note_trouble(format!(
                 "broker {leader} resigned, as it reached no second replica; {moved} moved"

@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use shoal_base::{BrokerId, Moment, Threshold, threshold};
-use shoal_metadata::{Broker, Duty, Image};
+use shoal_metadata::{Broker, Fitness, Image, Task};
 
 use crate::history::History;
 use crate::words;
@@ -29,14 +29,15 @@ enum Claim {
     Placeholder,
 }
 
-pub fn choose(now: Moment, image: &Image, history: &History, current: &[BrokerId]) -> Vec<BrokerId> {
-    let is_recent = |id| now - history.unchanged_since(id) < REPLACE_AFTER.get();
-    let claim = |broker: &Broker| match current.contains(&broker.id()) {
-        false => (broker.duty == Duty::Serving && !broker.draining).then_some(Claim::Newcomer),
+pub fn choose<'a>(now: Moment, image: &'a Image, history: &History, current: &[BrokerId]) -> Vec<BrokerId> {
+    let is_recent = |broker| now < history.unchanged_for(broker, REPLACE_AFTER.get());
+    let claim = |broker: &'a Broker| match current.contains(&broker.id()) {
+        false => broker.may(Task::FillGap).then_some(Claim::Newcomer),
         true if broker.draining => Some(Claim::Placeholder),
         true if broker.id() == history.me => Some(Claim::Controller),
-        true if broker.is_live() && !broker.duty.is_demoted() => Some(Claim::Voter),
-        true if is_recent(broker.id()) => Some(Claim::BrieflyDown),
+        // A majority does not wait for a voter that is merely slow, so replacing that one would gain nothing.
+        true if broker.fitness() > Fitness::Stalled => Some(Claim::Voter),
+        true if is_recent(broker) => Some(Claim::BrieflyDown),
         true => Some(Claim::Placeholder),
     };
     let claims: Vec<_> = image.brokers().filter_map(|broker| Some((claim(broker)?, broker))).collect();
@@ -52,10 +53,14 @@ pub fn choose(now: Moment, image: &Image, history: &History, current: &[BrokerId
     let mut possible = plans.into_iter().filter(|&(seats, quota)| fits(seats, quota));
     let chosen = possible.find_map(|(seats, quota)| fill(&claims, seats, quota));
 
-    let founders_are_registering = current.iter().any(|&id| image.broker(id).is_none() && is_recent(id));
-    let can_commit =
-        |voters: &Vec<_>| 2 * voters.iter().filter(|&&id| image.is_live(id)).count() > voters.len();
-    let chosen = chosen.filter(|voters| can_commit(voters) && !founders_are_registering);
+    // One founder waits for a second however long that takes, so that no disk says that it was the only voter.
+    let may_wait = now - history.term_began < REPLACE_AFTER.get() || image.brokers().count() < 2;
+    let founders_are_registering = may_wait && current.iter().any(|&id| image.broker(id).is_none());
+    let can_commit = |voters: &[_]| 2 * voters.iter().filter(|&&id| image.is_live(id)).count() > voters.len();
+    // A voter that is stopping still helps to finish a change, and can leave anchors behind only after that.
+    let is_no_worse =
+        |voters: &[_]| can_commit(voters) || matches!(current.len(), 4 | 6) && !can_commit(current);
+    let chosen = chosen.filter(|voters| is_no_worse(voters) && !founders_are_registering);
     let mut voters = chosen.unwrap_or_else(|| current.to_vec());
     voters.sort_unstable();
     voters
@@ -65,7 +70,7 @@ pub fn choose(now: Moment, image: &Image, history: &History, current: &[BrokerId
 pub fn describe(image: &Image, current: &[BrokerId], wanted: &[BrokerId]) -> Option<String> {
     let why = |id: &BrokerId| match image.broker(*id) {
         Some(broker) if broker.draining => format!("; broker {id} is draining"),
-        Some(broker) if broker.duty.is_demoted() => format!("; broker {id} is demoted"),
+        Some(broker) if broker.fitness() == Fitness::Stalled => format!("; broker {id} is demoted"),
         Some(broker) if broker.is_live() => format!("; broker {id} makes way, to spread them over racks"),
         _ => format!("; broker {id} has been down for over {} s", REPLACE_AFTER.get().as_secs()),
     };

@@ -1,14 +1,18 @@
 //! A real folder, with its most recently used files kept open.
+//!
+//! The path is looked up once, and every later call names a file within the folder that was found then. If a disk
+//! is mounted on that path afterwards, its files are none of ours, whatever they are called.
 
 use std::collections::HashMap;
-use std::fs::{self, OpenOptions};
+use std::fs;
 use std::io;
-use std::mem::MaybeUninit;
 use std::ops::Range;
 use std::os::fd::AsRawFd;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex, MutexGuard, OnceLock};
+
+use rustix::fs::{AtFlags, Dir, FileType, Mode, OFlags, fstatvfs, openat, renameat, statat, unlinkat};
 
 use crate::{Blocks, Disk, File};
 
@@ -16,7 +20,6 @@ use crate::{Blocks, Disk, File};
 const MOST_OPEN: usize = 256;
 
 pub struct FolderDisk {
-    path: PathBuf,
     folder: fs::File,
     most_open: usize,
     open: Mutex<OpenFiles>,
@@ -37,7 +40,7 @@ impl FolderDisk {
     pub fn new(path: impl Into<PathBuf>) -> io::Result<Self> {
         let path = std::path::absolute(path.into())?;
         create_folder(&path)?;
-        Ok(Self { folder: fs::File::open(&path)?, path, most_open: MOST_OPEN, open: Mutex::default() })
+        Ok(Self { folder: fs::File::open(&path)?, most_open: MOST_OPEN, open: Mutex::default() })
     }
 
     pub fn keeping_open(self, most_open: usize) -> Self {
@@ -58,7 +61,8 @@ impl FolderDisk {
         }
         drop(open);
 
-        let file = OpenOptions::new().read(true).write(true).create(create).open(self.path.join(name))?;
+        let flags = OFlags::RDWR | OFlags::CLOEXEC | if create { OFlags::CREATE } else { OFlags::empty() };
+        let file = openat(&self.folder, name, flags, Mode::from_raw_mode(0o666))?.into();
         let file = Arc::new(FolderFile { file, direct: OnceLock::new() });
         let _evicted = self.open_files().keep(name, file.clone(), name_changes, self.most_open);
         Ok(file)
@@ -110,10 +114,18 @@ impl Disk for FolderDisk {
 
     fn list(&self) -> io::Result<Vec<String>> {
         let mut names = Vec::new();
-        for entry in fs::read_dir(&self.path)? {
+        for entry in Dir::read_from(&self.folder)? {
             let entry = entry?;
-            if !entry.file_type()?.is_dir() {
-                names.extend(entry.file_name().into_string());
+            let kind = match entry.file_type() {
+                // Not every file system puts it in the listing.
+                FileType::Unknown => {
+                    let found = statat(&self.folder, entry.file_name(), AtFlags::SYMLINK_NOFOLLOW)?;
+                    FileType::from_raw_mode(found.st_mode)
+                }
+                kind => kind,
+            };
+            if kind != FileType::Directory {
+                names.extend(entry.file_name().to_str().map(str::to_owned));
             }
         }
         names.sort();
@@ -121,32 +133,25 @@ impl Disk for FolderDisk {
     }
 
     fn rename(&self, from: &str, to: &str) -> io::Result<()> {
-        let renamed = fs::rename(self.path.join(from), self.path.join(to));
+        let renamed = renameat(&self.folder, from, &self.folder, to);
         self.forget(from);
         self.forget(to);
-        renamed
+        Ok(renamed?)
     }
 
     fn remove(&self, name: &str) -> io::Result<()> {
-        let removed = fs::remove_file(self.path.join(name));
+        let removed = unlinkat(&self.folder, name, AtFlags::empty());
         self.forget(name);
-        removed
+        Ok(removed?)
     }
 
     fn sync_names(&self) -> io::Result<()> {
         self.folder.sync_all()
     }
 
-    #[allow(clippy::useless_conversion, reason = "the fields' widths differ between platforms")]
     fn free_bytes(&self) -> io::Result<u64> {
-        let mut stats = MaybeUninit::<libc::statvfs>::uninit();
-        // SAFETY: the descriptor is open, and `stats` has room for the answer.
-        if unsafe { libc::fstatvfs(self.folder.as_raw_fd(), stats.as_mut_ptr()) } != 0 {
-            return Err(io::Error::last_os_error());
-        }
-        // SAFETY: the call succeeded, so it filled `stats`.
-        let stats = unsafe { stats.assume_init() };
-        Ok(u64::from(stats.f_bavail).saturating_mul(stats.f_frsize))
+        let stats = fstatvfs(&self.folder)?;
+        Ok(stats.f_bavail.saturating_mul(stats.f_frsize))
     }
 }
 
@@ -160,7 +165,7 @@ struct FolderFile {
 fn reopen_direct(file: &fs::File) -> Option<fs::File> {
     use std::os::unix::fs::OpenOptionsExt;
     let same_file = format!("/proc/self/fd/{}", file.as_raw_fd());
-    OpenOptions::new().write(true).custom_flags(libc::O_DIRECT | libc::O_DSYNC).open(same_file).ok()
+    fs::File::options().write(true).custom_flags(libc::O_DIRECT | libc::O_DSYNC).open(same_file).ok()
 }
 
 #[cfg(not(target_os = "linux"))]

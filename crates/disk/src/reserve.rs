@@ -21,6 +21,11 @@ pub struct Reserve {
 impl Reserve {
     pub const FILE: &str = "reserve";
 
+    /// Zero if there is none, or it cannot be seen.
+    pub fn size_on(disk: &dyn Disk) -> u64 {
+        disk.open_existing(Self::FILE).and_then(|file| file.size()).unwrap_or(0)
+    }
+
     /// Grows the reserve towards `wanted` as far as the disk allows, and returns its size. It never shrinks
     /// it. Failing to grow is no error: whatever is wrong with the disk, a write that matters will find it.
     ///

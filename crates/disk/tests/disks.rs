@@ -99,3 +99,20 @@ fn damage_outlasts_a_power_cut_and_spares_copies() {
     disk.cut_power(0);
     assert_eq!((contents(&disk, "a"), contents(&copy, "a")), (b"Ab".to_vec(), b"abcd".to_vec()));
 }
+
+#[test]
+fn a_folder_that_takes_our_folders_path_is_left_alone() {
+    let parent = tempfile::tempdir().unwrap();
+    let path = parent.path().join("logs");
+    let ours = FolderDisk::new(&path).unwrap();
+    std::fs::rename(&path, parent.path().join("hidden")).unwrap();
+    let theirs = FolderDisk::new(&path).unwrap();
+    ["a", "b", "c"].iter().for_each(|name| theirs.open(name).unwrap().write_at(0, b"theirs").unwrap());
+
+    assert!(ours.list().unwrap().is_empty() && ours.open_existing("a").is_err());
+    ours.open("a").unwrap().write_at(0, b"ours").unwrap();
+    ours.rename("a", "b").unwrap();
+    assert!(ours.remove("c").is_err());
+    assert_eq!(ours.list().unwrap(), ["b"]);
+    assert!(["a", "b", "c"].iter().all(|name| contents(&theirs, name) == b"theirs"));
+}

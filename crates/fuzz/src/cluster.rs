@@ -231,7 +231,9 @@ impl<'a> Cluster<'a> {
                     continue;
                 }
                 ControlOutput::Exit(_) => return self.kill(broker),
-                ControlOutput::Address(_) | ControlOutput::Tickle { .. } => {
+                ControlOutput::Address(_)
+                | ControlOutput::LookForAddress(_)
+                | ControlOutput::Tickle { .. } => {
                     unreachable!("these brokers have no floating addresses")
                 }
             };

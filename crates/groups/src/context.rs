@@ -5,6 +5,7 @@ use rand::rngs::SmallRng;
 use serde::Serialize;
 use shoal_base::{ClusterTime, Moment, Now, earliest, encode};
 use shoal_metadata::Image;
+use shoal_replication::Replicas;
 
 use crate::record::{Key, Unwritten};
 use crate::{Outcome, Ticket};
@@ -13,10 +14,27 @@ use crate::{Outcome, Ticket};
 pub struct World<'a> {
     pub now: Now,
     pub time: ClusterTime,
+    /// See [`Replicas::confirmed_time`].
+    pub confirmed_time: Option<ClusterTime>,
+    /// Set by a group that has something which has expired since then.
+    pub wants_time_confirmed: bool,
     pub image: &'a Image,
     /// Grows when a topic is created, grown or deleted.
     pub topics_version: u64,
     pub rng: &'a mut SmallRng,
+}
+
+impl<'a> World<'a> {
+    pub fn new(
+        now: Now,
+        replicas: &Replicas,
+        image: &'a Image,
+        topics_version: u64,
+        rng: &'a mut SmallRng,
+    ) -> Self {
+        let (time, confirmed_time) = (replicas.timekeeper().time(now), replicas.confirmed_time());
+        Self { now, time, confirmed_time, wants_time_confirmed: false, image, topics_version, rng }
+    }
 }
 
 /// What the groups of one partition have decided since the last poll.

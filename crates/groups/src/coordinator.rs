@@ -93,8 +93,7 @@ impl Coordinator {
             Some(seat) => seat.serving(replicas),
             None => Err(Refusal::NotCoordinator),
         };
-        let time = replicas.timekeeper().time(now);
-        let world = &mut World { now, time, image, topics_version: self.topics_version, rng: &mut self.rng };
+        let world = &mut World::new(now, replicas, image, self.topics_version, &mut self.rng);
         match shard {
             Ok(shard) => shard.handle(world, room, ticket, group, question),
             Err(refusal) => {
@@ -175,8 +174,7 @@ impl Coordinator {
         }
         let (image, mut allowance) = (&replicas.image().clone(), LOAD_BYTES.get());
         let room = self.room();
-        let time = replicas.timekeeper().time(now);
-        let world = &mut World { now, time, image, topics_version: self.topics_version, rng: &mut self.rng };
+        let world = &mut World::new(now, replicas, image, self.topics_version, &mut self.rng);
         for seat in self.seats.values_mut() {
             seat.load(world, replicas, &mut allowance);
             while let Some(ticket) = seat.early_commits.take_overdue(now.at) {
@@ -192,6 +190,9 @@ impl Coordinator {
                     seat.start_over(now, replicas, &mut self.answers);
                 }
             }
+        }
+        if world.wants_time_confirmed {
+            replicas.confirm_time(now);
         }
         self.busy = self.seats.values().any(|seat| matches!(seat.stage, Stage::Loading { .. }));
         mark!("groups: loading takes several polls", if allowance == 0);

@@ -8,9 +8,9 @@ use shoal_base::{Moment, TopicId, Undecodable, decode};
 
 use crate::classic::Classic;
 use crate::consumer::Consumer;
-use crate::context::Context;
+use crate::context::{Context, World};
 use crate::limits::{LONGEST_ID, MOST_MEMBERS};
-use crate::offsets::Offsets;
+use crate::offsets::{Entry, Offsets};
 use crate::record::Key;
 use crate::since::Since;
 use crate::{Answer, Caller, Description, Kind, Outcome, Partitions, Question, Refusal, Summary, Ticket};
@@ -100,15 +100,23 @@ impl Group {
         self.consumer.tick(cx);
     }
 
-    /// Forgets the offsets of deleted topics, and what nobody has used for a long time.
+    /// Forgets the offsets of deleted topics, and what nobody has used for a long time. The setting that says
+    /// how long may have been raised behind our back, so that takes two sweeps, with the controller's word between.
     pub fn sweep(&mut self, cx: &mut Context) {
-        let (image, time) = (cx.world.image, cx.world.time);
-        let is_old = |since: &mut Since| since.has_lasted(image.settings().offsets_retention, time);
-        let abandoned =
-            self.standing.as_mut().is_none_or(|standing| standing.empty.as_mut().is_some_and(is_old));
-        self.offsets.delete_if(cx, |id, entry| {
-            image.topic(id.topic).is_none() || is_old(&mut entry.committed) && abandoned
+        let World { image, time, confirmed_time, .. } = *cx.world;
+        let mut has_expired = |committed: &mut Since, time| {
+            let is_old = |since: &mut Since| since.has_lasted(image.settings().offsets_retention, time);
+            let is_abandoned = self.standing.as_mut().is_none_or(|it| it.empty.as_mut().is_some_and(is_old));
+            is_old(committed) && is_abandoned
+        };
+        let mut is_any_spared = false;
+        self.offsets.delete_if(cx, |id, Entry { committed, .. }| {
+            let seems_expired = has_expired(committed, time);
+            let is_expired = seems_expired && confirmed_time.is_some_and(|time| has_expired(committed, time));
+            is_any_spared |= seems_expired && !is_expired;
+            is_expired || image.topic(id.topic).is_none()
         });
+        cx.world.wants_time_confirmed |= is_any_spared;
         if self.offsets.is_empty() && !self.has_members() && !self.classic.expects_newcomers() {
             self.delete(cx);
         }

@@ -16,6 +16,7 @@ mod consumer;
 mod context;
 mod coordinator;
 mod early_commits;
+mod epoch;
 mod group;
 mod held;
 mod limits;

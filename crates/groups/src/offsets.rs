@@ -54,7 +54,7 @@ impl Offsets {
         }
     }
 
-    pub fn delete_if(&mut self, cx: &mut Context, doomed: impl Fn(PartitionId, &mut Entry) -> bool) {
+    pub fn delete_if(&mut self, cx: &mut Context, mut doomed: impl FnMut(PartitionId, &mut Entry) -> bool) {
         for (id, entry) in self.entries.extract_if(.., |&id, entry| doomed(id, entry)) {
             self.bytes -= weight(&entry.position);
             cx.erase(Key::Offset(id));

@@ -13,6 +13,8 @@ use crate::limits::{GROUP_BYTES, SHARD_BYTES};
 use crate::record::read_key;
 use crate::{Answer, Question, Ticket};
 
+/// Time enough for the controller to confirm our settings.
+const SWEEP_AGAIN_AFTER: Duration = Duration::from_secs(1);
 const SWEEP_EVERY: Threshold<Duration> =
     threshold!("groups: time between sweeps", Duration::from_secs(600), Duration::from_secs(1));
 
@@ -22,6 +24,8 @@ pub struct Shard {
     alarms: BTreeSet<(Moment, Arc<str>)>,
     /// `None` while there is no group.
     next_sweep: Option<Moment>,
+    /// The next sweep is the second of a pair, and removes what the first found.
+    sweeps_again: bool,
     bytes: usize,
     pub turn: Turn,
 }
@@ -88,6 +92,10 @@ impl Shard {
         }
         if self.next_sweep.take_if(|at| *at <= now).is_some() {
             self.visit_all(world, Group::sweep);
+            self.sweeps_again = world.wants_time_confirmed && !self.sweeps_again;
+            if self.sweeps_again {
+                self.next_sweep = earliest([self.next_sweep, Some(now + SWEEP_AGAIN_AFTER)]);
+            }
         }
     }
 

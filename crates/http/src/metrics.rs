@@ -4,7 +4,7 @@
 use std::fmt::{Display, Write};
 use std::path::Path;
 
-use shoal_view::{BrokerState, Debt, Modes, Sample, Shedding, Status, Throttling, Waits};
+use shoal_view::{BrokerState, Modes, Sample, Shedding, Status, Throttling, Waits};
 
 use crate::machine;
 use crate::sampler::Snapshot;
@@ -19,6 +19,8 @@ pub fn render(snapshot: &Snapshot, data_dir: &Path) -> String {
     broker(&mut page, sample, status);
     modes(&mut page, &sample.load.modes);
     shedding(&mut page, &sample.load.shedding);
+    let busiest = sample.load.busiest.as_ref().map_or(0, |busiest| busiest.percent);
+    page.gauge("shoal_busiest_tenant_percent", "What one user or address takes of the data thread, if that is much.", busiest);
     throttling(&mut page, &sample.load.throttling);
 
     let traffic = &sample.load.traffic;
@@ -48,6 +50,16 @@ fn cluster(page: &mut Page, sample: &Sample, status: &Status) {
     }
     let lag_ms = status.own_broker().and_then(|me| me.lag_ms).unwrap_or(0);
     page.gauge("shoal_lag_seconds", "How long its peers waited for this broker, while it is on record as lagging.", lag_ms as f64 / 1000.0);
+    if let Some(me) = status.own_broker() {
+        page.family("shoal_state", "gauge", "1 for the state that this broker is in.");
+        for state in BrokerState::ALL {
+            page.value(format!("shoal_state{{state=\"{}\"}}", state.name()), u8::from(me.state == state));
+        }
+        page.gauge("shoal_lapses", "How often this broker has been fenced or demoted lately.", me.lapses);
+        page.gauge("shoal_hold_down_seconds", "How long this broker must serve before it gets new work, or 0.", me.hold_down_s);
+    }
+    page.gauge("shoal_cluster_budget_spent_ratio", "Of the budget for reactions that are only for speed.", f64::from(status.budget_spent_percent) / 100.0);
+    page.gauge("shoal_cluster_reactions_paused", "1 while those reactions pause, because that budget ran out.", u8::from(status.reactions_paused));
     let live_voters = status.brokers.iter().filter(|it| it.state.is_live() && status.voters.contains(&it.id));
     let partitions = status.partitions;
     page.gauge("shoal_cluster_voters", "Brokers that keep the metadata log.", status.voters.len());
@@ -56,6 +68,8 @@ fn cluster(page: &mut Page, sample: &Sample, status: &Status) {
     page.gauge("shoal_cluster_clocks_disputed", "Brokers that find no majority of the voters' clocks in agreement.", disputing.count());
     let inherited = status.brokers.iter().filter(|broker| broker.address_held_by.is_some());
     page.gauge("shoal_cluster_floating_ips_inherited", "Floating addresses that an heir holds for their owner.", inherited.count());
+    let irreplaceable = status.brokers.iter().filter(|broker| broker.irreplaceable);
+    page.gauge("shoal_cluster_brokers_irreplaceable", "Brokers for whose copies the others have no room.", irreplaceable.count());
     page.gauge("shoal_cluster_term", "Grows with every election of a controller.", sample.quorum.term);
     page.gauge("shoal_cluster_topics", "Topics.", status.topics.len());
     page.gauge("shoal_cluster_partitions", "Partitions.", partitions.total);
@@ -99,6 +113,7 @@ fn broker(page: &mut Page, sample: &Sample, status: &Status) {
 #[rustfmt::skip]
 fn modes(page: &mut Page, modes: &Modes) {
     page.counter("shoal_paired_turns_total", "Turns that only synced or only sent, as work was gathered.", modes.paired_turns);
+    page.counter("shoal_stretched_gatherings_total", "Tenths of a second in which writes queued, so work could gather longer.", modes.stretched_gatherings);
     page.counter("shoal_congested_turns_total", "Turns that held producers back for the disk.", modes.congested_turns);
     page.counter("shoal_socket_jobs_total", "Lots of socket work that the data thread gave to others.", modes.socket_jobs);
     page.counter("shoal_written_once_bytes_total", "Bytes of large batches that need no second write.", modes.bytes_written_once);
@@ -110,10 +125,6 @@ fn shedding(page: &mut Page, shedding: &Shedding) {
     page.gauge("shoal_shedding", "Whether it holds its heaviest producers back, to keep the others' waits short.", u8::from(shedding.window_bytes.is_some()));
     page.gauge("shoal_shedding_window_bytes", "How much may then be unanswered at once, or 0.", shedding.window_bytes.unwrap_or(0));
     page.gauge("shoal_waiting_producers", "Connections that wait in line for room to write.", shedding.waiting);
-    page.family("shoal_most_held_producers", "gauge", "The same, for the ten users or addresses that have most.");
-    for (account, waiting) in &shedding.most_held {
-        page.value(format!("shoal_most_held_producers{{account={}}}", quoted(account)), waiting);
-    }
     page.counter("shoal_held_producers_total", "Times that a connection joined that line.", shedding.held);
     page.counter("shoal_light_requests_total", "Requests of light producers that went past it.", shedding.passed);
     page.counter("shoal_gave_up_producers_total", "Connections that closed while in line. What they had sent was dropped.", shedding.gave_up);
@@ -125,16 +136,8 @@ fn throttling(page: &mut Page, throttling: &Throttling) {
     page.counter("shoal_throttled_writes_total", "Produce requests that left their client over its quota.", writes);
     page.counter("shoal_throttled_fetches_total", "Fetches that did.", fetches);
     page.counter("shoal_over_quota_refusals_total", "Produce requests that were refused, since pauses were not enough.", throttling.refused);
-    page.family("shoal_quota_debt_seconds", "gauge", "How long the ten that are furthest over a quota must pause.");
-    for Debt { key, user, client_id, debt } in &throttling.debtors {
-        let [user, client_id] = [user, client_id].map(|name| quoted(name.as_deref().unwrap_or("*")));
-        page.value(format!("shoal_quota_debt_seconds{{quota=\"{}\",user={user},client_id={client_id}}}", key.name()), debt.as_secs_f64());
-    }
-}
-
-/// A label's value, which a client may have chosen.
-fn quoted(text: &str) -> String {
-    format!("\"{}\"", text.replace('\\', "\\\\").replace('"', "\\\"").replace('\n', "\\n"))
+    let debt = throttling.debtors.first().map_or(0.0, |furthest| furthest.debt.as_secs_f64());
+    page.gauge("shoal_quota_debt_seconds", "How long the client that is furthest over a quota must pause.", debt);
 }
 
 #[derive(Default)]

@@ -159,7 +159,8 @@ fn unready(status: &Status, stall: Option<Stall>) -> Option<String> {
     let Some(me) = status.own_broker().filter(|_| status.controller.is_some()) else {
         return Some(status.findings.first().map_or(&status.headline, |finding| &finding.what).clone());
     };
-    (me.state != BrokerState::Up)
+    // A broker that is only slower than its peers may stay so for good, and must not hold up every upgrade.
+    (me.state != BrokerState::Up && me.lag_ms.is_none())
         .then(|| format!("{}; {} of {} copies are behind", me.state.name(), me.copies_behind, me.copies))
 }
 

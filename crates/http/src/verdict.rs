@@ -24,7 +24,7 @@ pub fn answer(sample: &Sample, subject: BrokerId) -> (StatusCode, &'static str) 
     if !sample.registered || sample.quorum.controller.is_none() || lacks_metadata {
         return (StatusCode::SERVICE_UNAVAILABLE, "this broker's metadata may be out of date; ask another");
     }
-    match sample.image.broker(subject).map(|broker| broker.duty) {
+    match sample.image.broker(subject).map(|broker| broker.health.duty) {
         Some(Duty::Fenced) => (StatusCode::GONE, "fenced"),
         Some(_) => (StatusCode::OK, "not fenced"),
         None => (StatusCode::NOT_FOUND, "the cluster has no such broker"),

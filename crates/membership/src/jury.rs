@@ -35,20 +35,25 @@ impl Testimony {
         self.latest.retain(|witness, _| voters.contains(witness));
     }
 
-    pub fn fresh(&self, now: Moment) -> impl Iterator<Item = (BrokerId, &Report)> {
-        self.latest.iter().filter(move |(_, it)| now < it.fresh_until).map(|(&id, it)| (id, &it.report))
+    pub fn fresh(&self, now: Moment) -> impl Iterator<Item = (BrokerId, Incarnation, &Report)> {
+        let fresh = self.latest.iter().filter(move |(_, it)| now < it.fresh_until);
+        fresh.map(|(&id, it)| (id, it.run, &it.report))
     }
 }
 
 /// The fresh reports, our own among them, each with its witness's rack.
 pub struct Jury<'a> {
     pub reports: Vec<(&'a str, &'a Report)>,
+    /// The runs in whose place another process has reported. No witness watches itself, but that is word against
+    /// its last run, and of two voters there is no other second.
+    pub disowned: Vec<Ordinal>,
     pub majority: usize,
 }
 
 impl Jury<'_> {
     pub fn witnesses_against(&self, ordinal: Ordinal) -> usize {
-        self.reports.iter().filter(|(_, report)| report.grade(ordinal).is_some_and(Grade::condemns)).count()
+        let against = self.reports.iter().filter(|(_, it)| it.grade(ordinal).is_some_and(Grade::condemns));
+        against.count() + usize::from(self.disowned.contains(&ordinal))
     }
 
     pub fn witnesses_against_rack(&self, members: &[BrokerId]) -> usize {
@@ -58,9 +63,8 @@ impl Jury<'_> {
     }
 
     pub fn condemns_broker(&self, ordinal: Ordinal) -> bool {
-        let grades = || self.reports.iter().filter_map(|(_, report)| report.grade(ordinal));
-        grades().filter(|grade| grade.condemns()).count() >= self.majority
-            && grades().all(|grade| grade != Grade::Well)
+        self.witnesses_against(ordinal) >= self.majority
+            && self.reports.iter().all(|(_, report)| report.grade(ordinal) != Some(Grade::Well))
     }
 
     pub fn condemns_rack(&self, name: &str, members: &[BrokerId]) -> bool {

@@ -38,7 +38,7 @@ mod witness;
 
 use std::net::SocketAddr;
 
-use shoal_base::{BrokerId, Incarnation, Promptness, Sender, Stall};
+use shoal_base::{BrokerId, Sender, Verdict};
 
 pub use clocks::Comparison;
 pub use membership::Membership;
@@ -61,11 +61,6 @@ pub enum Output {
     Lost(BrokerId),
     /// This peer has applied more of the metadata log than we have.
     NewerIndex { index: u64, at: Sender },
-    /// Only at the controller. Repeated while it holds and the image shows them live.
-    Verdict { dead: Vec<(BrokerId, Incarnation)>, evidence: String },
-    /// Only at the controller: these brokers answer, but a majority of the witnesses has seen their stalls last.
-    /// Repeated while that holds and the image does not show it.
-    Stalled(Vec<(Sender, Stall)>),
-    /// Only at the controller: what the complaints of their peers show. Repeated until the image shows it too.
-    Promptness(Vec<(Sender, Promptness)>),
+    /// Only at the controller.
+    Verdict(Verdict),
 }

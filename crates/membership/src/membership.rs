@@ -3,7 +3,7 @@
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use shoal_base::{BrokerId, Complaint, Moment, Now, Promptness, Sender, Stall, Work, earliest};
+use shoal_base::{BrokerId, Complaint, Moment, Now, Sender, Stall, Work, earliest};
 use shoal_metadata::{Duty, Image};
 
 use crate::clocks::{Clocks, Comparison};
@@ -17,8 +17,8 @@ use crate::{Knock, Message, Output};
 
 /// How soon we repeat that a peer is ahead of us.
 const NEWER_INDEX_REPEAT: Duration = ms(100);
-/// No broker is blamed for slowness this soon after any has come or gone.
-const SETTLING: Duration = ms(1000);
+/// A broker whose metadata disk or data thread has been late for this long should not be the controller.
+const TOO_STALLED_TO_LEAD: Duration = ms(1000);
 /// Pongs beyond this many between two polls are dropped, as the network might have.
 const MOST_REPLIES: usize = 4096;
 
@@ -34,8 +34,6 @@ pub struct Membership {
     /// Empty unless we are a voter.
     complaints: Complaints,
     controller: Option<BrokerId>,
-    /// When a broker last came, went or restarted.
-    roster_changed: Moment,
     hints: Hints,
     clocks: Clocks,
     /// What the next poll sends, and whom it reports lost.
@@ -58,7 +56,6 @@ impl Membership {
             witness: None,
             complaints: Complaints::default(),
             controller: None,
-            roster_changed: now.at,
             hints: Hints::default(),
             clocks: Clocks::new(me, now),
             replies: Vec::new(),
@@ -89,12 +86,6 @@ impl Membership {
         if image.shares_brokers_with(&before) {
             return;
         }
-        let live_runs = |image: &Image| {
-            image.brokers().filter(|it| it.is_live()).map(|it| it.ordinal).collect::<Vec<_>>()
-        };
-        if live_runs(image) != live_runs(&before) {
-            self.roster_changed = now.at;
-        }
         if let Some(me) = image.broker(self.me.id).filter(|it| it.incarnation() == self.me.incarnation) {
             self.gossip.get_or_insert_with(|| Gossip::new(me, self.seed)).introduce(image);
         }
@@ -107,7 +98,7 @@ impl Membership {
         let image = &self.image;
         let heralds: Vec<_> = self.voters.iter().filter(|&&id| image.is_live(id)).collect();
         let Some(place) = heralds.iter().position(|&&id| id == self.me.id) else { return };
-        let fenced = image.brokers().filter(|it| it.duty == Duty::Fenced && before.is_live(it.id()));
+        let fenced = image.brokers().filter(|it| it.health.duty == Duty::Fenced && before.is_live(it.id()));
         let fenced: Vec<_> = fenced.map(|broker| broker.id()).collect();
         let audience = image.brokers().filter(|it| it.is_live() && !self.voters.contains(&it.id()));
         for broker in audience.skip(place).step_by(heralds.len()) {
@@ -143,6 +134,7 @@ impl Membership {
             (Body::Complaints(complaints), Some(_)) => {
                 self.complaints.hear(now.at, &self.image, from, &complaints)
             }
+            (Body::KeptBusy(time), Some(_)) => self.complaints.hear_plea(now.at, &self.image, from, time),
             (Body::Fenced(ids), None) if is_ahead => {
                 self.lost.extend(ids.into_iter().filter(|&id| self.image.is_live(id)));
             }
@@ -176,54 +168,58 @@ impl Membership {
     /// Our data thread finds these peers slower than its others.
     pub fn complain(&mut self, now: Now, mut complaints: Vec<Complaint>) {
         complaints.truncate(COMPLAINTS_PER_MESSAGE);
-        for voter in self.voters.iter().filter_map(|&id| self.image.broker(id)) {
-            if voter.id() == self.me.id {
-                self.complaints.hear(now.at, &self.image, self.me, &complaints);
-            } else if self.replies.len() < MOST_REPLIES {
-                self.replies.push((voter.registration.peer_address, Body::Complaints(complaints.clone())));
-            }
+        if self.voters.contains(&self.me.id) {
+            self.complaints.hear(now.at, &self.image, self.me, &complaints);
         }
+        self.tell_other_voters(&Body::Complaints(complaints));
     }
 
-    fn weigh_complaints(&mut self, now: Moment) -> Option<Output> {
-        let witness = self.witness.as_ref()?;
-        // A failover loads brokers unevenly for a moment, and nothing should be in the way of a rack's verdict.
-        let is_settled = now - self.roster_changed >= SETTLING && !witness.doubts_a_rack();
-        // A broker whose own work is late is demoted for that work, which tells the operator more.
-        let stall_of = |id| if id == self.me.id { self.stall } else { witness.stall_of(id) };
-        let may_blame =
-            |id, finding| is_settled && (matches!(finding, Promptness::Lagging(_)) || stall_of(id).is_none());
-        self.complaints.poll(now, &self.image, (self.me.id, self.controller), may_blame)
+    /// Clients have kept this broker's data thread for so much of a second, so waits of that order are no sign of illness.
+    pub fn plead_busy(&mut self, now: Now, time: Duration) {
+        self.complaints.hear_plea(now.at, &self.image, self.me, time);
+        self.tell_other_voters(&Body::KeptBusy(time));
+    }
+
+    fn tell_other_voters(&mut self, body: &Body) {
+        let others =
+            self.voters.iter().filter(|&&id| id != self.me.id).filter_map(|&id| self.image.broker(id));
+        let room = MOST_REPLIES.saturating_sub(self.replies.len());
+        self.replies.extend(others.take(room).map(|voter| (voter.registration.peer_address, body.clone())));
     }
 
     /// The worst of this broker's own stalls. While there is one, call this a few times a second.
     pub fn set_stall(&mut self, now: Now, stall: Option<Stall>) {
         self.stall = stall;
         // The witnesses already watch a demoted broker, and have found its stall to be its own.
-        let is_news =
-            stall.is_some() && !self.image.broker(self.me.id).is_some_and(|me| me.duty.is_demoted());
+        let is_news = stall.is_some() && !matches!(self.image.duty(self.me.id), Some(Duty::Demoted(_)));
         if let Some(witness) = &mut self.witness {
-            witness.is_stalled = is_news;
+            // A lost address is no sign of an overload that others may share.
+            let may_be_common = is_news && stall.is_some_and(|stall| stall.work != Work::Address);
+            (witness.is_stalled, witness.own_stall) = (may_be_common, stall);
         }
         if is_news {
             self.handle_hint(now, self.me.id);
         }
     }
 
-    /// At the controller: may this fenced or demoted broker return?
+    /// At the controller: has this broker served its probation, if it has one, so that it may return?
     pub fn vouches_for(&self, now: Now, id: BrokerId) -> bool {
-        if self
-            .image
-            .broker(id)
-            .is_some_and(|it| it.duty == Duty::Demoted(Work::Answering) && it.lagging.is_some())
-        {
-            return false;
-        }
-        if id == self.me.id {
+        let probation = self.image.broker(id).map_or(Duration::ZERO, |broker| broker.health.probation());
+        if id == self.me.id && !probation.is_zero() {
             // A fenced broker asks only once its data thread answers, and needs no more than that.
             return self.stall.is_none() || !self.image.is_live(id);
         }
-        self.witness.as_ref().is_some_and(|witness| witness.vouches_for(now.at, id))
+        probation.is_zero() || self.witness.as_ref().is_some_and(|it| it.has_seen_well(now.at, id, probation))
+    }
+
+    /// Whether this broker should leave the controller's office to another, if there is one.
+    pub fn is_unfit_to_control(&self) -> bool {
+        let hinders = |stall: Stall| stall.work.hinders_a_controller() && stall.lasted > TOO_STALLED_TO_LEAD;
+        match self.image.duty(self.me.id) {
+            Some(Duty::Slow(_)) => true,
+            Some(Duty::Demoted(_)) => self.stall.is_some(),
+            _ => self.stall.is_some_and(hinders),
+        }
     }
 
     /// At a voter: has a whole rack stopped answering, so that a verdict may follow shortly?
@@ -263,7 +259,10 @@ impl Membership {
         if let Some(witness) = &mut self.witness {
             witness.poll(now.at, outbox);
         }
-        self.weigh_complaints(now.at).into_iter().for_each(|output| outbox.push(output));
+        let verdicts = self.complaints.poll(now.at, &self.image);
+        if self.controller == Some(self.me.id) {
+            verdicts.into_iter().for_each(|verdict| outbox.push(Output::Verdict(verdict)));
+        }
         self.clocks.poll(now.at, outbox);
     }
 

@@ -1,6 +1,7 @@
 //! What brokers tell each other about life and death, one datagram at a time.
 
 use std::net::SocketAddr;
+use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use shoal_base::{BrokerId, Complaint, Incarnation, Moment, Stall};
@@ -51,6 +52,8 @@ pub enum Body {
     },
     /// To the voters: these peers answer later than my others.
     Complaints(Vec<Complaint>),
+    /// To the voters: clients have kept my data thread for so much of a second.
+    KeptBusy(Duration),
 }
 
 /// A clock reading, which only the process that took it can read. Whatever echoes it is younger.
@@ -112,7 +115,7 @@ pub enum Grade {
     Dark,
     /// It has not answered for the long wait.
     Silent,
-    /// It has said for the long wait that its data thread is stuck.
+    /// It has said for the long wait that it answers no client: its data thread is stuck, or its address is gone.
     Hung,
     /// It has said for the long wait that other work of its is late.
     Stalled,

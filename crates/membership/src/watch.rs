@@ -17,14 +17,6 @@ use crate::timing::{BEAT, LONG_WAIT, STALL_OF_NOTE, TIME_TO_REGISTER, is_due, ms
 const NOTABLE_SILENCE: Duration = ms(100);
 /// How often a broker is pinged that answers, but is stalled, demoted, fenced or doubted by others.
 const FOLLOW_UP: Duration = ms(100);
-/// How long a fenced broker must be well before it returns. It doubles with each relapse.
-const PROBATION: Duration = ms(500);
-const MOST_DOUBLINGS: u32 = 6;
-/// The same for a demoted broker. It stays well under 15 s, because the broker may be a partition's only healthy
-/// replica by then. The controller waits far longer before it gives leadership back.
-const PROBATION_IF_DEMOTED: Duration = ms(2000);
-const MOST_DOUBLINGS_IF_DEMOTED: u32 = 2;
-const RELAPSES_FORGOTTEN: Duration = Duration::from_secs(300);
 
 pub struct Watch {
     pub broker: Sender,
@@ -36,9 +28,6 @@ pub struct Watch {
     doubt: Option<Doubt>,
     /// When other witnesses began to doubt it, and when they last said so.
     rumour: Option<(Moment, Moment)>,
-    relapses: u32,
-    /// When it was last fenced or demoted.
-    condemned: Option<Moment>,
 }
 
 /// The last pong, and what the pongs before it add up to.
@@ -89,14 +78,12 @@ impl Watch {
         Self {
             broker: broker.registration.sender(),
             ordinal: broker.ordinal,
-            duty: broker.duty,
+            duty: broker.health.duty,
             is_voter: false,
             pinged: None,
             answer: None,
             doubt: None,
             rumour: None,
-            relapses: 0,
-            condemned: None,
         }
     }
 
@@ -108,15 +95,9 @@ impl Watch {
         self.duty.is_live()
     }
 
-    pub fn set_duty(&mut self, now: Moment, duty: Duty) {
-        match (std::mem::replace(&mut self.duty, duty), duty) {
-            (Duty::Fenced, Duty::Fenced) | (Duty::Demoted(_), Duty::Demoted(_)) => {}
-            (Duty::Fenced, _) => self.doubt = None,
-            (_, Duty::Fenced | Duty::Demoted(_)) => {
-                let is_relapse = !is_due(self.condemned.replace(now), RELAPSES_FORGOTTEN, now);
-                self.relapses = if is_relapse { self.relapses + 1 } else { 0 };
-            }
-            _ => {}
+    pub fn set_duty(&mut self, duty: Duty) {
+        if std::mem::replace(&mut self.duty, duty) == Duty::Fenced && duty != Duty::Fenced {
+            self.doubt = None;
         }
     }
 
@@ -315,11 +296,7 @@ impl Watch {
         }
     }
 
-    pub fn has_served_probation(&self, now: Moment) -> bool {
-        let probation = match self.duty {
-            Duty::Demoted(_) => PROBATION_IF_DEMOTED * (1 << self.relapses.min(MOST_DOUBLINGS_IF_DEMOTED)),
-            _ => PROBATION * (1 << self.relapses.min(MOST_DOUBLINGS)),
-        };
-        self.silence(now) < STALL_OF_NOTE && self.answer.is_some_and(|it| it.at - it.well_since >= probation)
+    pub fn has_been_well(&self, now: Moment, time: Duration) -> bool {
+        self.silence(now) < STALL_OF_NOTE && self.answer.is_some_and(|it| it.at - it.well_since >= time)
     }
 }

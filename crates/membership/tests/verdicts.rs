@@ -7,7 +7,7 @@ use std::time::Duration;
 use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
 use shoal_base::Moment;
-use shoal_metadata::{Duty, Record, Settings};
+use shoal_metadata::{Duty, Settings};
 use world::graded::{Graded, id};
 use world::{Layout, Weather, World, ms};
 
@@ -348,7 +348,7 @@ fn a_flapping_broker_is_vouched_for_ever_later() {
             assert!(world.now - healed < ms(60_000));
         }
         probations.push(world.now - healed);
-        world.detector.commit(Record::DutyChanged(id(8), Duty::Serving));
+        world.detector.set_duty(id(8), Duty::Serving);
         world.verdicts.clear();
         expect_calm(&mut world, ms(2000));
     }

@@ -2,8 +2,6 @@
 
 use shoal_base::{BrokerId, PartitionId, TopicId};
 
-use crate::Partition;
-
 /// The lists may name something twice, or something that has since gone.
 #[derive(Clone, Debug, Default)]
 pub struct Delta {
@@ -29,8 +27,8 @@ impl Delta {
         Self { holder: Some(holder), ..Self::default() }
     }
 
-    pub(crate) fn note_change(&mut self, id: PartitionId, before: &Partition, after: &Partition) {
-        if self.holder.is_none_or(|holder| after.replica(holder).or(before.replica(holder)).is_some()) {
+    pub(crate) fn note_change(&mut self, id: PartitionId, is_or_was_held: bool) {
+        if is_or_was_held || self.holder.is_none() {
             self.partitions.push(id);
         }
         if self.stirred_topics.last() != Some(&id.topic) {

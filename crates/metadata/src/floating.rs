@@ -1,14 +1,15 @@
 //! Floating addresses: which machine answers for each of them.
 //!
-//! An address belongs to the broker that registered with it, which is its owner. While the owner is down another
-//! broker, its heir, holds the address and refuses connections there, so that clients stop waiting for the owner.
+//! An address belongs to the broker that registered with it, which is its owner, until that broker registers with another,
+//! is removed, or has the address retired by an operator. While the owner is down another broker, its heir, holds the
+//! address and refuses connections there, so that clients stop waiting for the owner.
 
 use std::net::IpAddr;
 
 use serde::{Deserialize, Serialize};
 use shoal_base::{BrokerId, Incarnation};
 
-use crate::Registration;
+use crate::{Broker, Registration};
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct FloatingIp {
@@ -48,9 +49,14 @@ impl Claim {
 }
 
 impl crate::Image {
-    /// A live broker other than `claimant` that has this address, which is a mistake in their flags.
-    pub fn rival_for(&self, ip: IpAddr, claimant: BrokerId) -> Option<BrokerId> {
-        let mut others = self.brokers().filter(|broker| broker.id() != claimant && broker.is_live());
-        others.find(|broker| broker.registration.floating_ip == Some(ip)).map(|broker| broker.id())
+    pub fn owner_of(&self, ip: IpAddr) -> Option<&Broker> {
+        self.brokers().find(|broker| broker.registration.floating_ip == Some(ip))
+    }
+
+    /// Another broker than `claimant` that has this address, as its floating or its fixed one. It counts even while it is
+    /// down, or a mistaken flag would take effect at that broker's next restart.
+    pub fn rival_for(&self, ip: IpAddr, claimant: BrokerId) -> Option<&Broker> {
+        let has_it = |it: &Registration| it.floating_ip == Some(ip) || it.peer_address.ip() == ip;
+        self.brokers().find(|broker| broker.id() != claimant && has_it(&broker.registration))
     }
 }

@@ -2,18 +2,23 @@
 
 use std::net::IpAddr;
 use std::sync::Arc;
+use std::time::Duration;
 
-use imbl::{OrdMap, Vector};
+use imbl::OrdMap;
 use serde::{Deserialize, Serialize};
-use shoal_base::{BrokerId, ClusterId, Incarnation, PartitionId, TopicId};
+use shoal_base::{
+    BrokerId, ClusterId, Incarnation, LeaderEpoch, PartitionId, TopicId, Undecodable, decode_next,
+};
 use uuid::Uuid;
 
+use crate::event::Events;
+use crate::packed::Packed;
+use crate::partitions::PAGE;
 use crate::{
-    Access, Broker, ClockState, Delta, Duty, Event, FloatingIp, Lineage, Losses, Partition, Quotas, Record,
-    Settings, Topic,
+    Access, Broker, BrokerHealth, Budget, ClockState, Delta, Event, FloatingIp, Lineage, Losses, Partition,
+    Quotas, Record, Settings, Topic,
 };
 
-const EVENTS_KEPT: usize = 500;
 const DELETED_TOPICS_KEPT: usize = 1000;
 
 /// A clone costs a few pointers and shares all that does not change afterwards, so threads pass images
@@ -40,8 +45,9 @@ pub struct Image {
     settings: Arc<Settings>,
     access: Access,
     quotas: Quotas,
-    events: Vector<Event>,
-    last_event: u64,
+    events: Events,
+    age: Duration,
+    budget: Budget,
     registrations: u32,
     next_topic: TopicId,
     partition_count: usize,
@@ -142,22 +148,43 @@ impl Image {
         &self.quotas
     }
 
+    /// The latest reading of the [`AgeClock`](crate::AgeClock) that is on record.
+    pub fn age(&self) -> Duration {
+        self.age
+    }
+
+    pub fn budget(&self) -> Budget {
+        self.budget
+    }
+
     /// The newest decisions, oldest first.
     pub fn events(&self) -> impl DoubleEndedIterator<Item = &Event> {
-        self.events.iter()
+        self.events.iter().map(|(_, event)| event)
     }
 
     /// Events are numbered from 1, in the order of the log.
     pub fn last_event(&self) -> u64 {
-        self.last_event
+        self.events.last
     }
 
+    /// Older numbers may be missing, since each kind of event is forgotten at its own pace.
     pub fn numbered_events(&self) -> impl Iterator<Item = (u64, &Event)> {
-        (self.first_event()..).zip(&self.events)
+        self.events.iter()
     }
 
-    fn first_event(&self) -> u64 {
-        (self.last_event + 1).saturating_sub(self.events.len() as u64)
+    /// For when later decisions have been lost. Brokers, logs and producers may remember the leader epochs and the
+    /// registrations that those gave out, so each count moves on by more than they can have used.
+    pub fn leap_past_lost_decisions(&mut self) {
+        /// Ten times the leap of a forced election, which may be among them.
+        const LEAP: u32 = 100_000;
+        self.registrations += LEAP;
+        let leap = |(id, partition): (PartitionId, &Partition)| {
+            let epoch = LeaderEpoch(partition.epoch.0.saturating_add_unsigned(LEAP));
+            let version = partition.version.wrapping_add(LEAP);
+            Record::PartitionChanged(id, Partition { epoch, version, ..partition.clone() })
+        };
+        let records = Vec::from_iter(self.partitions().map(leap));
+        records.into_iter().for_each(|record| self.apply(record, &mut Delta::default()));
     }
 
     /// A record about something that does not exist changes nothing, on every broker alike.
@@ -169,40 +196,40 @@ impl Image {
                 let set_aside = self.broker(id).map(|before| before.set_aside.clone()).unwrap_or_default();
                 self.registrations += 1;
                 let ordinal = self.registrations;
-                let (registration, duty, clock) = (*registration, Duty::Serving, ClockState::Right);
                 let broker = Broker {
-                    registration,
+                    registration: *registration,
                     ordinal,
-                    duty,
+                    health: BrokerHealth { since: self.age, ..BrokerHealth::default() },
                     draining,
-                    echo: 0,
                     set_aside,
-                    clock,
+                    clock: ClockState::Right,
                     hook_fails: false,
-                    lagging: None,
                     refuses_evicted: false,
+                    is_irreplaceable: self.broker(id).is_some_and(|before| before.is_irreplaceable),
                 };
                 self.brokers.insert(id, Arc::new(broker));
                 delta.brokers.push(id);
             }
-            Record::DutyChanged(id, duty) => {
-                self.edit_broker(id, |broker| broker.duty = duty);
+            Record::HealthChanged(id, health) => {
+                self.age = self.age.max(health.since);
+                self.edit_broker(id, |broker| broker.health = *health);
                 delta.brokers.push(id);
             }
             Record::DrainingChanged(id, draining) => {
                 self.edit_broker(id, |broker| broker.draining = draining);
                 delta.brokers.push(id);
             }
-            Record::LagChanged(id, lag) => {
-                self.edit_broker(id, |broker| broker.lagging = lag);
-                delta.brokers.push(id);
+            Record::BudgetChanged(budget) => {
+                self.age = self.age.max(budget.refilled);
+                self.budget = budget;
             }
-            Record::Echoed(id, echo) => self.edit_broker(id, |broker| broker.echo = echo),
             Record::ClockCompared(id, clock) => self.edit_broker(id, |broker| broker.clock = clock),
             Record::HookReported(id, fails) => self.edit_broker(id, |broker| broker.hook_fails = fails),
             Record::RefusalsReported(id, refuses) => self.edit_broker(id, |it| it.refuses_evicted = refuses),
+            Record::RoomForecast(id, lacks) => self.edit_broker(id, |it| it.is_irreplaceable = lacks),
             Record::FloatingIpChanged(ip, Some(address)) => _ = self.floating_ips.insert(ip, *address),
             Record::FloatingIpChanged(ip, None) => _ = self.floating_ips.remove(&ip),
+            Record::AddressRetired(id) => self.edit_broker(id, |it| it.registration.floating_ip = None),
             Record::BrokerRemoved(id) => {
                 self.brokers.remove(&id);
                 delta.brokers.push(id);
@@ -239,7 +266,8 @@ impl Image {
             Record::PartitionChanged(id, changed) => {
                 self.edit_topic(id.topic, |topic| {
                     if let Some(partition) = topic.partitions.get_mut(id.index as usize) {
-                        delta.note_change(id, partition, &changed);
+                        let is_holder = |it| changed.replica(it).or(partition.replica(it)).is_some();
+                        delta.note_change(id, delta.holder.is_some_and(is_holder));
                         *partition = changed;
                     }
                 });
@@ -257,64 +285,55 @@ impl Image {
                 }
                 self.settings = settings.into();
             }
-            Record::EventTimed(number, took) => {
-                let position = number.checked_sub(self.first_event());
-                if let Some(event) = position.and_then(|position| self.events.get_mut(position as usize)) {
-                    event.took = Some(took);
-                }
-            }
+            Record::EventTimed(number, took) => self.events.set_time_taken(number, took),
             Record::CredentialChanged { user, hash, credential } => {
                 self.access.set_credential(user, hash, credential.map(|new| *new))
             }
             Record::AclAdded(acl) => self.access.add(*acl),
             Record::AclRemoved(acl) => self.access.remove(&acl),
             Record::QuotasChanged(entity, rates) => self.quotas.set(*entity, rates),
-            Record::Noted(event) => self.add_event(event),
+            Record::Noted(event) => self.events.add(event),
             Record::LineageChanged(id, lineage) => {
                 self.edit_topic(id.topic, |topic| _ = topic.lineages.insert(id.index, *lineage));
             }
             Record::SetAsideChanged(id, files) => self.edit_broker(id, |broker| broker.set_aside = *files),
             Record::LossRaised(event) => {
                 self.losses.raise(event.text.clone());
-                self.add_event(event);
+                self.events.add(event);
             }
             Record::LossesAcknowledged(through) => self.losses.acknowledge(through),
         }
     }
 
-    /// The same as [`Self::apply`] of each, but finds a topic once for a whole stretch of its partitions.
-    pub fn apply_all(&mut self, mut records: impl Iterator<Item = Record>, delta: &mut Delta) {
-        let mut next = records.next();
-        while let Some(record) = next {
-            let stretch = if let Record::PartitionChanged(id, _) = &record {
-                self.topics.get_mut(&id.topic)
-            } else {
-                None
-            };
-            let Some(topic) = stretch.map(Arc::make_mut) else {
-                self.apply(record, delta);
-                next = records.next();
+    /// The same as [`Self::apply`] of each in an encoded list of records, but decodes no partition that changes.
+    /// After an error the image is of no use.
+    pub fn apply_encoded(&mut self, mut records: &[u8], delta: &mut Delta) -> Result<(), Undecodable> {
+        let count: usize = decode_next(&mut records)?;
+        // A stretch of changes to one page.
+        let (mut topic, mut stretch) = (TopicId::default(), Vec::new());
+        for _ in 0..count {
+            let Some((id, changed)) = Packed::take_change(&mut records, delta.holder) else {
+                self.change_page(topic, &mut stretch, delta);
+                self.apply(decode_next(&mut records)?, delta);
                 continue;
             };
-            let mut partitions = topic.partitions.focus_mut();
-            next = Some(record);
-            while let Some(Record::PartitionChanged(id, changed)) =
-                next.take_if(|it| matches!(it, Record::PartitionChanged(id, _) if id.topic == topic.id))
-            {
-                if let Some(partition) = partitions.get_mut(id.index as usize) {
-                    delta.note_change(id, partition, &changed);
-                    *partition = changed;
-                }
-                next = records.next();
+            let is_apart = |&(index, _): &(u32, _)| index as usize / PAGE != id.index as usize / PAGE;
+            if id.topic != topic || stretch.last().is_some_and(is_apart) {
+                self.change_page(topic, &mut stretch, delta);
+                topic = id.topic;
             }
+            stretch.push((id.index, changed));
         }
+        self.change_page(topic, &mut stretch, delta);
+        Ok(())
     }
 
-    fn add_event(&mut self, event: Event) {
-        self.last_event += 1;
-        self.events.push_back(event);
-        if self.events.len() > EVENTS_KEPT {
-            self.events.pop_front();
+    fn change_page(&mut self, topic: TopicId, stretch: &mut Vec<(u32, Packed)>, delta: &mut Delta) {
+        if !stretch.is_empty() {
+            let holder = delta.holder;
+            let note = |index, is_held| delta.note_change(PartitionId { topic, index }, is_held);
+            self.edit_topic(topic, |it| it.partitions.change_page(stretch, holder, note));
+            stretch.clear();
         }
     }
 

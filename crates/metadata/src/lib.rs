@@ -5,16 +5,20 @@
 //! new roles from the [`Delta`]. Nothing else ever changes an image.
 
 mod access;
+mod age;
 mod broker;
 mod careful;
 mod config;
 mod delta;
 mod event;
 mod floating;
+mod health;
 mod image;
 mod lineage;
 mod loss;
+mod packed;
 mod partition;
+mod partitions;
 mod quotas;
 mod record;
 mod request;
@@ -24,15 +28,18 @@ mod waiting;
 pub mod words;
 
 pub use access::{Access, Acl, AclFilter, NameFilter, Operation, ResourceKind, Rule};
-pub use broker::{Broker, ClockState, Duty, Endpoint, Registration};
+pub use age::AgeClock;
+pub use broker::{Broker, ClockState, Endpoint, Registration};
 pub use config::{ConfigKey, ConfigKind, Settings, TopicConfig};
 pub use delta::Delta;
-pub use event::Event;
+pub use event::{Event, EventKind};
 pub use floating::{Claim, FloatingIp};
+pub use health::{BrokerHealth, Budget, Duty, Fitness, Task};
 pub use image::Image;
 pub use lineage::Lineage;
 pub use loss::{Losses, SetAside};
 pub use partition::{Motion, Partition, Replica, Standing};
+pub use partitions::Partitions;
 pub use quotas::{EntityName, QuotaEntity, QuotaKey, Quotas, Rates};
 pub use record::Record;
 pub use request::{
@@ -40,4 +47,4 @@ pub use request::{
     VoterStatus,
 };
 pub use topic::{Floor, Topic};
-pub use usage::{Usage, UsageReport};
+pub use usage::{DiskUsage, Usage, UsageReport};

@@ -42,6 +42,17 @@ impl Lineage {
         self.recoveries.iter().filter(|&&(began, _)| Some(began) > epoch).map(|&(_, end)| end).min()
     }
 
+    /// The offset from which the leader of `later` may have had other records than a log that last agreed with the
+    /// leader of `earlier`. `None` if each leader in between was vouched for by the one before.
+    pub fn parted_from(&self, earlier: LeaderEpoch, later: LeaderEpoch) -> Option<Offset> {
+        // The oldest may stand for any number of earlier ones.
+        let may_be_merged = |place| place == 0 && self.recoveries.len() == RECOVERIES_KEPT && earlier < later;
+        let between = (0..)
+            .zip(&self.recoveries)
+            .filter(|&(place, &(began, _))| began > earlier && (began <= later || may_be_merged(place)));
+        between.map(|(_, &(_, end))| end).min()
+    }
+
     /// Whether the broker's replica was removed after `epoch`, or may have been before all removals on record.
     pub fn has_removed(&self, broker: BrokerId, epoch: Option<LeaderEpoch>) -> bool {
         let is_later = |&(_, without): &(BrokerId, LeaderEpoch)| Some(without) > epoch;

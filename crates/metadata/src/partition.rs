@@ -41,7 +41,8 @@ impl Replica {
     }
 }
 
-/// Every broker keeps one of these for every partition of the cluster, so it is small and flat.
+/// The controller keeps one of these for every partition of the cluster, so it is small and flat. `packed.rs` knows
+/// its encoding.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Partition {
     /// The preferred leader comes first, unless there is a `load_leader`.

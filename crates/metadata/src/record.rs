@@ -7,19 +7,19 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use shoal_auth::{Credential, Hash};
-use shoal_base::{BrokerId, Lag, PartitionId, TopicId};
+use shoal_base::{BrokerId, PartitionId, TopicId};
 use uuid::Uuid;
 
 use crate::{
-    Acl, ClockState, Duty, Event, FloatingIp, Floor, Lineage, Partition, QuotaEntity, Rates, Registration,
-    SetAside, Settings, TopicConfig,
+    Acl, BrokerHealth, Budget, ClockState, Event, FloatingIp, Floor, Lineage, Partition, QuotaEntity, Rates,
+    Registration, SetAside, Settings, TopicConfig,
 };
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Record {
     /// It serves from now on.
     BrokerRegistered(Box<Registration>),
-    DutyChanged(BrokerId, Duty),
+    HealthChanged(BrokerId, Box<BrokerHealth>),
     DrainingChanged(BrokerId, bool),
     BrokerRemoved(BrokerId),
     TopicCreated {
@@ -35,7 +35,6 @@ pub enum Record {
     SettingsChanged(Box<Settings>),
     Noted(Event),
     PartitionsPinned(TopicId, Range<u32>),
-    Echoed(BrokerId, u64),
     /// The event of this number took so long to commit.
     EventTimed(u64, Duration),
     /// `None` removes the user's credential of that hash, and with its last the user.
@@ -57,9 +56,12 @@ pub enum Record {
     FloatingIpChanged(IpAddr, Option<Box<FloatingIp>>),
     /// Whether the broker fails to add or remove floating addresses.
     HookReported(BrokerId, bool),
-    /// `None` once the broker answers as promptly as its peers again.
-    LagChanged(BrokerId, Option<Lag>),
+    BudgetChanged(Budget),
     QuotasChanged(Box<QuotaEntity>, Rates),
     /// Whether the broker refuses batches because it has evicted producers.
     RefusalsReported(BrokerId, bool),
+    /// Whether the other brokers have no room for this one's replicas.
+    RoomForecast(BrokerId, bool),
+    /// The broker, which is down, no longer owns a floating address.
+    AddressRetired(BrokerId),
 }

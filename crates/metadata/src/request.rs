@@ -2,7 +2,7 @@
 //!
 //! A broker's own requests get no reply: it repeats them until its image shows the outcome, so a lost
 //! message or a new controller needs no special case. Only [`Admin`] requests, which a client waits for,
-//! are answered.
+//! are answered, and [`Request::Echo`], which changes nothing.
 
 use std::collections::BTreeMap;
 use std::net::IpAddr;
@@ -13,9 +13,11 @@ use shoal_auth::{Credential, Hash};
 use shoal_base::{BrokerId, Incarnation, LeaderEpoch, Offset, PartitionId, TopicId};
 use smallvec::SmallVec;
 
-use crate::{Acl, AclFilter, Claim, ClockState, Floor, QuotaEntity, QuotaKey, Registration, SetAside};
+use crate::{
+    Acl, AclFilter, Claim, ClockState, Floor, Image, QuotaEntity, QuotaKey, Registration, SetAside, Standing,
+};
 
-/// All but `Register`, `Claim` and `ReleaseIps` count only from the sender's current incarnation.
+/// All but `Register`, `Claim`, `Echo` and `ReleaseIps` count only from the sender's current incarnation.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Request {
     /// `replaces` keeps a delayed request of a dead process from unseating its successor.
@@ -34,7 +36,7 @@ pub enum Request {
     ReportLogs(Vec<LogReport>),
     /// The sender's synced copy of these can no longer be read whole.
     ReportDamage(Vec<PartitionId>),
-    /// Commit this number. An image that shows it has every decision from before the sender chose it.
+    /// Send this number back, with an index that has every decision from before the sender chose it.
     Echo(u64),
     ReportSetAside(SetAside),
     /// The sender's wall clock is no longer what the image says of it.
@@ -50,6 +52,8 @@ pub enum Request {
     ReportRefusals {
         is_refusing: bool,
     },
+    /// The sender leads these in these epochs, and needs new ones in order to cut records that were never committed.
+    RenewEpochs(Vec<(PartitionId, LeaderEpoch)>),
 }
 
 impl Request {
@@ -58,6 +62,15 @@ impl Request {
         match self {
             Self::Claim(claim) => claim.is_return(),
             request => *request == Self::Return,
+        }
+    }
+
+    /// Whether no write waits for it.
+    pub fn is_routine(&self, image: &Image) -> bool {
+        match self {
+            Self::ChangeInSync(proposals) => proposals.iter().all(|proposal| proposal.is_routine(image)),
+            Self::ReportClock(_) | Self::ReportRefusals { .. } => true,
+            _ => false,
         }
     }
 }
@@ -72,6 +85,23 @@ pub struct InSyncProposal {
     pub version: u32,
     /// The leader is among them.
     pub members: SmallVec<[(BrokerId, Incarnation); 3]>,
+}
+
+impl InSyncProposal {
+    pub fn names(&self, broker: BrokerId) -> bool {
+        self.members.iter().any(|&(member, _)| member == broker)
+    }
+
+    /// Whether no write waits for it: it only adds to a set that is large enough already.
+    pub fn is_routine(&self, image: &Image) -> bool {
+        let id = self.partition;
+        let (Some(topic), Some(partition)) = (image.topic(id.topic), image.partition(id)) else {
+            return true;
+        };
+        let trusted = partition.replicas.iter().filter(|replica| replica.standing == Standing::Trusted);
+        partition.in_sync().all(|member| self.names(member))
+            && trusted.count() >= partition.least_in_sync().max(topic.config.min_in_sync)
+    }
 }
 
 /// How far a replica's synced log reaches, told during a leaderless epoch.
@@ -163,6 +193,8 @@ pub enum Admin {
         entity: QuotaEntity,
         changes: BTreeMap<QuotaKey, Option<NonZero<u64>>>,
     },
+    /// Takes a floating address from its owner, which must be down, and so from its heir.
+    RetireAddress(IpAddr),
 }
 
 /// On success, the log index from which images show the outcome.

@@ -1,11 +1,11 @@
 //! A topic and its partitions.
 
-use imbl::{OrdMap, OrdSet, Vector};
+use imbl::{OrdMap, OrdSet};
 use serde::{Deserialize, Serialize};
 use shoal_base::{LeaderEpoch, Offset, PartitionId, TopicId};
 use uuid::Uuid;
 
-use crate::{Lineage, Partition, TopicConfig};
+use crate::{Lineage, Partition, Partitions, TopicConfig};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Topic {
@@ -14,7 +14,7 @@ pub struct Topic {
     pub uuid: Uuid,
     pub name: String,
     pub config: TopicConfig,
-    pub partitions: Vector<Partition>,
+    pub partitions: Partitions,
     /// By partition index, what was deleted on request. None of a partition's floors covers another, so there is
     /// more than one only after a loss of records, or if requests to two leaders crossed.
     #[serde(deserialize_with = "crate::careful::map")]
@@ -29,18 +29,25 @@ pub struct Topic {
 /// The outcome of a DeleteRecords request.
 ///
 /// It names an epoch because offsets are used again once a partition has lost records, as when a single copy
-/// loses its disk. What is written there later belongs to a later epoch, and is not covered.
+/// loses its disk. What is written there later belongs to a later epoch, and is not covered. Nor is what was lost
+/// there earlier, which a forced election may bring back.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Floor {
-    /// Records before this offset are deleted, if they are of `epoch` or an earlier one.
+    /// Records before this offset are deleted, if they are of `epoch`, or led up to it.
     pub offset: Offset,
-    /// Of the leader that took the request.
+    /// Of the last record that is deleted, or of a leader that had it.
     pub epoch: LeaderEpoch,
 }
 
 impl Floor {
-    pub fn covers(self, other: Self) -> bool {
-        self.offset >= other.offset && self.epoch >= other.epoch
+    /// How far it deletes in a log that has this epoch, and none after it up to the floor's own.
+    pub fn reach(self, epoch: LeaderEpoch, lineage: Option<&Lineage>) -> Offset {
+        let parted_from = lineage.and_then(|lineage| lineage.parted_from(epoch, self.epoch));
+        parted_from.map_or(self.offset, |parted| parted.min(self.offset))
+    }
+
+    pub fn covers(self, other: Self, lineage: Option<&Lineage>) -> bool {
+        self.epoch >= other.epoch && self.reach(other.epoch, lineage) >= other.offset
     }
 }
 
@@ -63,11 +70,11 @@ impl Topic {
 
     pub(crate) fn raise_floor(&mut self, index: u32, floor: Floor) {
         let floors = self.floors.entry(index).or_default();
-        floors.retain(|&earlier| !floor.covers(earlier));
+        floors.retain(|&earlier| !floor.covers(earlier, self.lineages.get(&index)));
         floors.push(floor);
     }
 
     pub fn partitions(&self) -> impl Iterator<Item = (PartitionId, &Partition)> {
-        (0..).map(|index| PartitionId { topic: self.id, index }).zip(&self.partitions)
+        (0..).map(|index| PartitionId { topic: self.id, index }).zip(self.partitions.iter())
     }
 }

@@ -1,4 +1,5 @@
-//! What a leader tells the controller about its partitions' traffic. Reports never enter the metadata log.
+//! What a broker tells the controller about its disk, and about the partitions that it leads. Reports never enter the
+//! metadata log.
 
 use std::time::Duration;
 
@@ -23,11 +24,34 @@ pub struct Usage {
     pub stored_bytes: u64,
 }
 
+/// The disk that holds a broker's logs.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct DiskUsage {
+    /// The sizes of all its logs.
+    pub stored_bytes: u64,
+    /// What it can take before it counts as full.
+    pub free_bytes: u64,
+}
+
+impl DiskUsage {
+    /// The room for logs. What other files take is no part of it.
+    pub fn capacity(self) -> u64 {
+        self.stored_bytes.saturating_add(self.free_bytes)
+    }
+
+    /// Whether the two differ by no more than a hundredth of the capacity.
+    pub fn is_near(self, other: Self) -> bool {
+        let (stored, free) =
+            (self.stored_bytes.abs_diff(other.stored_bytes), self.free_bytes.abs_diff(other.free_bytes));
+        stored.max(free) <= self.capacity() / 100
+    }
+}
+
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct UsageReport {
     /// The partitions that the sender has led since its last report.
     pub partitions: Vec<(PartitionId, Usage)>,
-    pub free_bytes: u64,
+    pub disk: DiskUsage,
     /// Some of the sender's work is late. It may carry little only because it is slow.
     pub stalled: bool,
 }
@@ -38,7 +62,7 @@ impl UsageReport {
         Duration::from_secs(2),
         Duration::from_millis(100)
     );
-    /// A broker without traffic reports only once in this many periods, and to each new controller.
+    /// A broker without traffic or other news reports only once in this many periods, and to each new controller.
     pub const IDLE_PERIODS: u32 = 15;
 
     /// The time between the reports of a broker that has traffic.

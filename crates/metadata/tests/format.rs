@@ -8,10 +8,11 @@ use std::time::Duration;
 
 use expect_test::expect;
 use shoal_auth::{Credential, Hash};
-use shoal_base::{BrokerId, Incarnation, LeaderEpoch, PartitionId, TopicId, crc32c, decode, encode};
+use shoal_base::{BrokerId, Incarnation, Lag, LeaderEpoch, PartitionId, TopicId, crc32c, decode, encode};
 use shoal_metadata::{
-    Acl, ClockState, Delta, Duty, Endpoint, EntityName, Event, FloatingIp, Floor, Image, Lineage, Operation,
-    Partition, QuotaEntity, Record, Registration, ResourceKind, Rule, SetAside, Settings, TopicConfig,
+    Acl, BrokerHealth, Budget, ClockState, Delta, Duty, Endpoint, EntityName, Event, FloatingIp, Floor,
+    Image, Lineage, Operation, Partition, QuotaEntity, Record, Registration, ResourceKind, Rule, SetAside,
+    Settings, TopicConfig,
 };
 use uuid::Uuid;
 
@@ -48,9 +49,17 @@ fn one_of_each_kind() -> Vec<Record> {
     lineage.add_removal(broker, LeaderEpoch(17));
     let set_aside =
         SetAside { committed_files: 1, unconfirmed_files: 18, newest_committed: Some("file".into()) };
+    let health = BrokerHealth {
+        duty: Duty::Slow(Lag { took: Duration::from_millis(20), others_took: Duration::from_millis(2) }),
+        cause: "cause".into(),
+        since: Duration::from_secs(22),
+        since_unix_ms: 23,
+        lapses: 24,
+        hold_down: Duration::from_secs(25),
+    };
     vec![
         Record::BrokerRegistered(registration.into()),
-        Record::DutyChanged(broker, Duty::Stopped),
+        Record::HealthChanged(broker, health.into()),
         Record::DrainingChanged(broker, true),
         Record::BrokerRemoved(BrokerId(5)),
         Record::TopicCreated { id: topic, uuid: Uuid::from_u128(6), name: "trips".into() },
@@ -62,7 +71,6 @@ fn one_of_each_kind() -> Vec<Record> {
         Record::SettingsChanged(Settings::parse(given("num.partitions", "11")).unwrap().into()),
         Record::Noted(Event::new(12, "news".into())),
         Record::PartitionsPinned(topic, 0..1),
-        Record::Echoed(broker, 13),
         Record::EventTimed(1, Duration::from_millis(14)),
         Record::CredentialChanged {
             user: "ann".into(),
@@ -78,15 +86,14 @@ fn one_of_each_kind() -> Vec<Record> {
         Record::ClockCompared(broker, ClockState::Wrong { ahead_ms: -16 }),
         Record::FloatingIpChanged(ip, Some(floating.into())),
         Record::HookReported(broker, true),
-        Record::LagChanged(
-            broker,
-            Some(shoal_base::Lag { took: Duration::from_millis(20), others_took: Duration::from_millis(2) }),
-        ),
+        Record::BudgetChanged(Budget { spent: 26, refilled: Duration::from_secs(27), is_paused: true }),
         Record::QuotasChanged(
             QuotaEntity { user: EntityName::Named("ann".into()), client_id: EntityName::Default }.into(),
             [NonZero::new(20), None],
         ),
         Record::RefusalsReported(broker, true),
+        Record::RoomForecast(broker, true),
+        Record::AddressRetired(BrokerId(5)),
     ]
 }
 
@@ -102,7 +109,7 @@ fn records_and_images_keep_their_bytes() {
     checksums += &format!("image: {:08x}\n", crc32c(&encode(&image)));
     expect![[r#"
         kind 0: e2b5f2cc
-        kind 1: f130f21e
+        kind 1: ad5236f2
         kind 2: fa25429a
         kind 3: ae64f773
         kind 4: b7369c23
@@ -114,22 +121,23 @@ fn records_and_images_keep_their_bytes() {
         kind 10: 2e0a14a9
         kind 11: 3ffc1625
         kind 12: 7805c8dc
-        kind 13: fbc7d7e6
-        kind 14: 1f7a798e
-        kind 15: b996358c
-        kind 16: 76535e00
-        kind 17: d2f91339
-        kind 18: 10b2f3d2
-        kind 19: d53983c4
-        kind 20: 4b85742d
-        kind 21: 938c7ff8
-        kind 22: 77c6d9b9
-        kind 23: f3801f89
-        kind 24: fdb953d8
-        kind 25: 6d0c5861
-        kind 26: bd64bc72
+        kind 13: a77f0cd6
+        kind 14: 17ed6828
+        kind 15: dfa27fca
+        kind 16: 8eecfd8d
+        kind 17: 091dfffb
+        kind 18: 1e6ff861
+        kind 19: 8ce5ba37
+        kind 20: 802ee78f
+        kind 21: 15e45080
+        kind 22: a7874acf
+        kind 23: b1180974
+        kind 24: ffc6ed12
+        kind 25: e572466c
+        kind 26: b2d601d5
         kind 27: 179793ab
-        image: 498fe79b
+        kind 28: 76d80c0f
+        image: 2251cdad
     "#]]
     .assert_eq(&checksums);
 }

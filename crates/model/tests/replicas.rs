@@ -7,6 +7,7 @@ use table::{holds, needs};
 
 const ROLLBACK: Replicas = Replicas {
     live: 3,
+    third_begins_out: false,
     writes: 1,
     elections: 1,
     set_changes: 1,
@@ -18,6 +19,9 @@ const ROLLBACK: Replicas = Replicas {
 };
 const DAMAGE: Replicas = Replicas { rollbacks: 0, damages: 1, ..ROLLBACK };
 const CRASH_AND_ROLLBACK: Replicas = Replicas { set_changes: 0, crashes: 1, ..ROLLBACK };
+/// While a slow broker is out, one of the others loses power with its rack, one disk is rolled back, and the slow
+/// one may be taken back at any moment.
+const SLOW_BROKER_OUT: Replicas = Replicas { third_begins_out: true, crashes: 1, ..ROLLBACK };
 const TWO_ROLLBACKS: Replicas = Replicas { rollbacks: 2, ..ROLLBACK };
 const TWO_ELECTIONS: Replicas = Replicas { elections: 2, rollbacks: 0, ..ROLLBACK };
 const PAIR: Replicas = Replicas { live: 2, writes: 2, elections: 3, set_changes: 0, ..ROLLBACK };
@@ -29,6 +33,7 @@ holds! {
     writes_survive_a_rollback: ROLLBACK;
     writes_survive_damage: DAMAGE;
     writes_survive_a_crash_and_a_rollback: CRASH_AND_ROLLBACK;
+    writes_survive_a_lost_rack_and_a_rollback_while_a_slow_broker_is_out: SLOW_BROKER_OUT;
     writes_survive_two_rollbacks_in_turn: TWO_ROLLBACKS;
     writes_survive_two_elections_and_a_new_member: TWO_ELECTIONS;
     writes_survive_two_new_disks_at_once: TWO_NEW_DISKS;
@@ -69,6 +74,8 @@ needs! {
     a_proposal_would_admit_a_restored_disk: ProposalsNameIncarnations, ROLLBACK;
     a_copy_of_a_refused_proposal_would_land: RefusalIsFinal, ROLLBACK;
     dropping_slow_followers_would_leave_one_disk_to_forget: DropsLeaveTwoTrusted, Replicas { set_changes: 2, ..ROLLBACK };
+    a_slow_broker_would_be_taken_back_without_the_write: JoiningNeedsTheWatermark, SLOW_BROKER_OUT;
+    a_restored_disk_would_win_while_the_other_rack_is_down: ElectionTakesTwoReports, SLOW_BROKER_OUT;
     a_restored_disk_would_win_alone: ElectionTakesTwoReports, ROLLBACK;
     two_empty_disks_would_outvote_the_last_copy: NewDisksAreNoEvidence, TWO_NEW_DISKS;
     two_empty_disks_would_lead_if_they_alone_were_in_sync: SomeMemberKeepsItsDisk, TWO_NEW_DISKS;

@@ -13,6 +13,11 @@ pub enum ToData {
     Image(Box<Image>, Delta),
     Quorum(QuorumStatus),
     AdminReply(u64, Reply),
+    /// Answers [`Request::Echo`].
+    Echo {
+        number: u64,
+        index: u64,
+    },
     /// Comes before the first image, and at least with every checkup.
     Date(Date),
     /// Asks whether the data thread and its disk still work, and tells it what the control thread knows.
@@ -27,6 +32,8 @@ pub enum FromData {
     Suspect(BrokerId),
     /// All who are connected now. Only a broker with a floating address says so, and only after a change.
     Clients(Vec<SocketAddr>),
+    /// Those who have just connected, and cannot wait for the next such list.
+    NewClients(Vec<SocketAddr>),
     Usage(UsageReport),
     Complain(Vec<Complaint>),
     Checkup(Health, Box<Load>),

@@ -12,10 +12,13 @@ use shoal_replication::{self as replication, LinkId, Replicas};
 use shoal_storage::{Done, Identity, Job, Limits, Store};
 use shoal_view::Modes;
 
-use crate::{Config, FromData, ToData};
+use crate::{Config, FromData, Pressure, ToData};
 
 /// Until then the client port refuses connections, which sends clients elsewhere soonest.
 const SLOW_START: Duration = Duration::from_secs(2);
+
+/// So that a storm of connections costs the control plane at most a hundred messages a second for each keeper of its list.
+const BETWEEN_NEW_CLIENTS: Duration = Duration::from_millis(10);
 
 /// A link is an authenticated, ordered, two-way stream of frames between two brokers.
 pub enum DataInput {
@@ -63,6 +66,8 @@ pub struct DataPlane {
     replicas: Replicas,
     serving: bool,
     has_floating_ip: bool,
+    /// The clients that the control plane has not been told of, and the earliest time to tell it.
+    new_clients: (Vec<SocketAddr>, Moment),
     explain_at: Option<Moment>,
     congested: bool,
     is_shedding: bool,
@@ -83,6 +88,7 @@ impl DataPlane {
             replicas: Replicas::new(config.registration.sender(), store),
             serving: false,
             has_floating_ip: config.registration.floating_ip.is_some(),
+            new_clients: (Vec::new(), Moment::START),
             explain_at: None,
             congested: false,
             is_shedding: false,
@@ -96,7 +102,10 @@ impl DataPlane {
     pub fn handle(&mut self, now: Now, input: DataInput) {
         let Self { api, replicas, .. } = self;
         match input {
-            DataInput::ClientConnected(connection, from) => api.handle_connected(now, connection, from),
+            DataInput::ClientConnected(connection, from) => {
+                self.new_clients.0.extend(self.has_floating_ip.then_some(from.address));
+                api.handle_connected(now, connection, from)
+            }
             DataInput::ClientRequest(connection, request) => {
                 api.handle_request(now, connection, request, replicas)
             }
@@ -119,6 +128,7 @@ impl DataPlane {
                 api.handle_quorum(status);
             }
             DataInput::Control(ToData::AdminReply(token, reply)) => api.handle_admin_reply(token, reply),
+            DataInput::Control(ToData::Echo { number, index }) => replicas.handle_echo(now, number, index),
             DataInput::Control(ToData::Date(date)) => replicas.handle_date(date),
             DataInput::Control(ToData::Checkup(troubles)) => {
                 replicas.sound(now);
@@ -158,6 +168,11 @@ impl DataPlane {
         self.modes.congested_turns += u64::from(self.congested);
 
         mark!("node: producers are held back for the disk", if self.congested);
+        if self.new_clients_due().is_some_and(|at| at <= now.at) {
+            let (clients, _) =
+                std::mem::replace(&mut self.new_clients, (Vec::new(), now.at + BETWEEN_NEW_CLIENTS));
+            self.outputs.push(DataOutput::Control(FromData::NewClients(clients)));
+        }
         outputs.append(&mut self.outputs);
         outputs.extend(self.from_replicas.drain(..).map(|output| match output {
             replication::Output::Dial(address) => DataOutput::Dial(address),
@@ -179,7 +194,12 @@ impl DataPlane {
     }
 
     pub fn deadline(&self) -> Option<Moment> {
-        earliest([self.api.deadline(), self.replicas.deadline()])
+        earliest([self.api.deadline(), self.replicas.deadline(), self.new_clients_due()])
+    }
+
+    fn new_clients_due(&self) -> Option<Moment> {
+        let (clients, at) = &self.new_clients;
+        (!clients.is_empty()).then_some(*at)
     }
 
     /// How long after one poll the driver should let inputs gather for the next, unless it is behind.
@@ -192,9 +212,15 @@ impl DataPlane {
         self.is_shedding = is_shedding;
     }
 
-    /// Whether the disk is so far behind that no more writes should be read from clients for now.
-    pub fn is_congested(&self) -> bool {
-        self.congested
+    /// For the scheduler, after each poll.
+    pub fn pressure(&self) -> Pressure {
+        Pressure { is_congested: self.congested, may_shed: self.replicas.image().settings().shed_load }
+    }
+
+    /// For how long the request must be held back. That is done only to a write that wants no answer, which can
+    /// be neither asked to pause nor refused.
+    pub fn quota_debt(&mut self, now: Moment, connection: ConnectionId, request: &api::Request) -> Duration {
+        self.api.quota_debt(now, connection, request)
     }
 
     /// The driver has given socket work to another thread. This is only counted.

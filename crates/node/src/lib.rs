@@ -6,22 +6,24 @@
 //!
 //! A driver calls `handle` for every input that is ready, then `poll` once, carries out the outputs, and
 //! sleeps until the next input or the `deadline`. The server does so with sockets and disks, and the
-//! simulator from a seed. Both ask an [`Admission`] before they pass on a produce request.
+//! simulator from a seed. Both leave it to a [`Scheduler`] whose request goes in next.
 
-mod admission;
 mod between;
 mod control;
 mod data;
+mod scheduler;
 
 use std::net::SocketAddr;
 
-pub use admission::{AccountId, Admission};
 pub use between::{FromData, ToData};
 pub use control::{
     ADDRESS_JOB_LIMIT, ADDRESS_LEASE, AddressAction, AddressJob, ControlInput, ControlOutput, ControlPlane,
     MOST_ADDRESS_JOBS,
 };
 pub use data::{DataInput, DataOutput, DataPlane};
+pub use scheduler::{
+    ClientLimits, Driver, Incoming, Lap, ParseJob, Parsed, Pressure, Scheduler, Socket, Tenant, line_of,
+};
 pub use shoal_api::{ConnectionId, Malformed, Origin, PasswordCheck, Passwords, Policy, Request};
 use shoal_base::ClusterId;
 pub use shoal_membership::Knock;
@@ -29,7 +31,7 @@ use shoal_metadata::Registration;
 pub use shoal_quorum::{self as quorum, StartError};
 pub use shoal_replication::{LARGEST_FRAME, LinkId};
 pub use shoal_storage as storage;
-pub use shoal_view::{Shedding, Traffic};
+pub use shoal_view::{Load, Traffic};
 
 #[derive(Clone, Debug)]
 pub struct Config {

@@ -24,7 +24,7 @@ use std::net::SocketAddr;
 use shoal_base::{ClusterId, Sender};
 
 pub use message::Message;
-pub use quorum::Quorum;
+pub use quorum::{Quorum, Read};
 pub use store::{Done, Job, StartError};
 
 #[derive(Clone, Debug)]

@@ -10,6 +10,9 @@ use shoal_base::{Threshold, mark, threshold};
 /// Applied entries are dropped beyond either limit. Whoever needs an older one gets a snapshot.
 const KEPT_ENTRIES: Threshold<usize> = threshold!("quorum: entries in memory", 1024, 2);
 const KEPT_BYTES: usize = 2 << 20;
+/// In a large cluster the limit must still exceed an entry that changes every partition, at about 16 bytes each.
+/// Otherwise the next entry drops that one on its way down the tree, and all who lack it are sent snapshots.
+const KEPT_BYTES_PER_PARTITION: usize = 24;
 
 /// Ordered as Raft compares the ends of logs.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -18,14 +21,14 @@ pub struct Position {
     pub index: u64,
 }
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Entry {
     pub term: u64,
     pub data: Bytes,
 }
 
 /// Consecutive entries, and the place where they belong.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Run {
     pub after: Position,
     pub entries: Vec<Entry>,
@@ -108,8 +111,9 @@ impl Log {
     }
 
     /// The newest applied entry stays whatever its size, because peers are about to ask for it.
-    pub fn trim(&mut self, applied: u64) {
-        while (self.entries.len() > KEPT_ENTRIES.get() || self.bytes > KEPT_BYTES)
+    pub fn trim(&mut self, applied: u64, partitions: usize) {
+        let kept_bytes = KEPT_BYTES.max(partitions.saturating_mul(KEPT_BYTES_PER_PARTITION));
+        while (self.entries.len() > KEPT_ENTRIES.get() || self.bytes > kept_bytes)
             && self.base.index + 1 < applied
         {
             mark!("quorum: an old entry leaves memory");
@@ -155,5 +159,21 @@ impl raft::Storage for Log {
     fn snapshot(&self, _: u64, _: u64) -> raft::Result<eraftpb::Snapshot> {
         mark!("quorum: a voter is too far behind for appends");
         Err(StorageError::SnapshotTemporarilyUnavailable.into())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_entry_that_fences_a_rack_of_a_large_cluster_outlasts_the_next_few() {
+        let entries = [3_300_000, 100, 100].map(|bytes| Entry { term: 1, data: vec![0; bytes].into() });
+        let mut log = Log::default();
+        log.splice(Run { after: Position::default(), entries: entries.into() });
+        log.trim(3, 200_000);
+        assert!(log.entry(1).is_some());
+        log.trim(3, 40_000);
+        assert!(log.entry(1).is_none());
     }
 }

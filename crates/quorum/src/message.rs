@@ -12,24 +12,26 @@ use crate::log::{Position, Run};
 /// No honest term or index comes near this, and below it arithmetic cannot overflow.
 pub const LARGEST_COUNT: u64 = 1 << 62;
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Message {
     pub(crate) news: News,
     pub(crate) body: Body,
 }
 
 /// Rides on every message, so that whoever talks to anybody finds out what it has missed.
-#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct News {
     /// At least the term in which entry `applied` was committed.
     pub term: u64,
     pub applied: u64,
+    /// Whether the sender would answer the pull of a broker that has no state at all.
+    pub seeds: bool,
     /// The newest that the sender has seen, and how much longer it is good for.
     pub pulse: Option<(Pulse, Duration)>,
 }
 
 /// A controller's word that a majority still follows it.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Pulse {
     pub controller: Sender,
     pub term: u64,
@@ -37,7 +39,7 @@ pub struct Pulse {
 }
 
 /// `dialed` is echoed in answers, because an address on a join list need not be the advertised one.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Body {
     /// Only the news.
     Beacon,
@@ -57,7 +59,11 @@ pub enum Body {
     /// Asks for what follows the sender's `applied`.
     Pull,
     Committed(Run),
-    Snapshot(Bytes),
+    /// The index lets a broker that has come as far by another way leave it packed.
+    Snapshot {
+        index: u64,
+        packed: Bytes,
+    },
     Raft(RaftMessage),
     /// From the leader to a run that it wants as a voter.
     Invite {
@@ -67,10 +73,20 @@ pub enum Body {
     Ready,
     /// From the neighbour of the receiver's parent, which is passing an entry on to its own children.
     Nudge,
+    /// From a run that is the only voter by its disk, and does not stand until it has an answer.
+    RollCall {
+        dialed: SocketAddr,
+        by: Incarnation,
+    },
+    /// Answers a roll call, by its news.
+    Present {
+        dialed: SocketAddr,
+        to: Incarnation,
+    },
 }
 
 /// A Raft message, with what it takes to count voters that may have forgotten.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct RaftMessage {
     /// The run that this is meant for. What was true of one run's log need not be true of the next's.
     pub to: Option<Incarnation>,
@@ -84,13 +100,13 @@ pub struct RaftMessage {
     pub rpc: Rpc,
 }
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Rpc {
     Append { run: Run, commit: u64 },
     Appended { through: u64 },
     AppendRefused { after: u64, hint: Position },
-    Heartbeat { commit: u64 },
-    HeartbeatHeard,
+    Heartbeat { commit: u64, round: u64 },
+    HeartbeatHeard { round: u64 },
     AskVote { trial: bool, log_end: Position },
     Vote { trial: bool, granted: bool },
     StandNow,

@@ -34,6 +34,10 @@ enum Stage {
     Failed(Box<Image>),
 }
 
+/// The round of heartbeats that a read waits for.
+#[derive(Clone, Copy)]
+pub struct Read(u64);
+
 impl Quorum {
     pub fn recover(config: Config, disk: &dyn Disk, now: Now) -> Result<Self, StartError> {
         let outside =
@@ -202,6 +206,20 @@ impl Quorum {
         if let Stage::Storing(member) | Stage::Member(member) = &mut self.stage {
             self.has_input |= member.consensus.step_aside(aside) != aside;
         }
+    }
+
+    /// Begins a read of the metadata at the leader, as Raft's ReadIndex does. It costs no entry and no message.
+    pub fn begin_read(&self) -> Read {
+        Read(self.member().map_or(u64::MAX, |member| member.consensus.next_round()))
+    }
+
+    /// Whether [`Self::image`] holds all that had been committed when the read began, in this same term. It does not
+    /// wait for an entry in flight, which may itself be waiting for the room that a deletion will make.
+    pub fn has_read(&self, read: Read) -> bool {
+        self.member().is_some_and(|Member { state, consensus, .. }| {
+            let has_all = Some(state.term) == consensus.leading() && state.index() == consensus.committed();
+            has_all && consensus.confirmed_round() >= read.0
+        })
     }
 
     /// The age of the disk job in flight.

@@ -5,7 +5,7 @@ use std::net::SocketAddr;
 use bytes::Bytes;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
-use shoal_base::{BrokerId, ClusterId, decode_next};
+use shoal_base::{BrokerId, ClusterId, Threshold, threshold};
 use shoal_metadata::{Delta, Image, Record};
 
 /// No LZ4 block expands by more than this, so a larger claim is refused before anything is allocated.
@@ -13,6 +13,9 @@ const GREATEST_EXPANSION: usize = 255;
 const LARGEST_UNPACKED: usize = 1 << 30;
 /// The first byte of a [`Change::Records`].
 const RECORDS: u8 = 0;
+const ENTRIES_IN_32_BITS: Threshold<u64> =
+    threshold!("quorum: entries whose index fits 32 bits", (1 << 32) - 1, 8);
+const TERMS_IN_31_BITS: Threshold<u64> = threshold!("quorum: terms that fit Kafka's field", (1 << 31) - 1, 1);
 
 /// A voter, and where to find it until it registers.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -83,8 +86,14 @@ impl State {
     /// A cluster's first state. No entry leads to it, so every other broker starts from a snapshot.
     pub fn founded(cluster: ClusterId, voters: Vec<Seat>) -> Self {
         let mut image = Image::new(cluster);
-        image.index = 1;
-        Self { image, term: 1, voters, on_probation: None, anchors: Anchors::None }
+        image.index = (1 << 32) - ENTRIES_IN_32_BITS.get();
+        Self {
+            image,
+            term: (1 << 31) - TERMS_IN_31_BITS.get(),
+            voters,
+            on_probation: None,
+            anchors: Anchors::None,
+        }
     }
 
     pub fn index(&self) -> u64 {
@@ -104,12 +113,14 @@ impl State {
         registered.or_else(|| Some(self.voters.iter().find(|seat| seat.id == id)?.address))
     }
 
-    /// Applies the next entry. A new Raft leader's first entry is empty.
+    /// Applies the next entry. A new Raft leader's first entry is empty. After an error the state is of no use.
     pub fn apply(&mut self, term: u64, data: &[u8], delta: &mut Delta) -> Result<(), Unreadable> {
         if !data.is_empty() {
             let plain = expand(data)?;
             match plain.split_first() {
-                Some((&RECORDS, records)) => self.image = applied(self.image.clone(), records, delta)?,
+                Some((&RECORDS, records)) => {
+                    self.image.apply_encoded(records, delta).map_err(|_| Unreadable)?
+                }
                 _ => match shoal_base::decode(&plain) {
                     Ok(Change::Voters(voters)) if !voters.is_empty() => self.seat(voters),
                     Ok(Change::Anchors(anchors)) => self.anchors = anchors,
@@ -128,14 +139,6 @@ impl State {
         self.on_probation = newcomer.filter(|_| (before.len(), voters.len()) == (2, 3));
         self.voters = voters;
     }
-}
-
-/// Decodes as it goes: a list of a rack's records would be larger than the image.
-fn applied(mut image: Image, mut records: &[u8], delta: &mut Delta) -> Result<Image, Unreadable> {
-    let mut left: usize = decode_next(&mut records).map_err(|_| Unreadable)?;
-    let decoded = (0..left).map_while(|_| decode_next(&mut records).ok());
-    image.apply_all(decoded.inspect(|_| left -= 1), delta);
-    if left == 0 { Ok(image) } else { Err(Unreadable) }
 }
 
 /// An entry is packed once, by its proposer, and stored and relayed as it is.
@@ -166,22 +169,36 @@ mod tests {
 
     use super::*;
 
+    const PARTITIONS: u32 = 200_000;
+
     #[test]
     #[ignore = "a measurement"]
-    fn applying_an_entry_that_changes_every_partition() {
+    fn applying_entries_that_change_every_partition() {
         let partition =
             |n: u32| Partition::new([n * 7, n * 11 + 1, n * 13 + 2].map(|n| BrokerId(n as i32 % 1000)));
         let (id, mut before) = (TopicId(0), State::blank(ClusterId::default()));
         let created = Record::TopicCreated { id, uuid: Default::default(), name: "all".into() };
-        let added = Record::PartitionsAdded(id, (0..200_000).map(partition).collect());
+        let added = Record::PartitionsAdded(id, (0..PARTITIONS).map(partition).collect());
         before.apply(1, &pack(&Change::Records(vec![created, added])), &mut Delta::default()).unwrap();
         let change = |index| Record::PartitionChanged(PartitionId { topic: id, index }, partition(index + 1));
-        let entry = pack(&Change::Records((0..200_000).map(change).collect()));
-        let time = |_| {
-            let (mut state, began) = (before.clone(), Instant::now());
-            state.apply(1, &entry, &mut Delta::for_holder(BrokerId(7))).unwrap();
-            began.elapsed()
-        };
-        println!("{:?}", (0..8).map(time).collect::<Vec<_>>());
+
+        let in_order = Vec::from_iter(0..PARTITIONS);
+        let mut by_leader = in_order.clone();
+        by_leader.sort_by_key(|&index| partition(index).leader);
+        for (order, indexes) in [("in order", in_order), ("by leader", by_leader)] {
+            for count in [1, 20, 200] {
+                let entry = |some: &[u32]| pack(&Change::Records(some.iter().copied().map(change).collect()));
+                let entries = Vec::from_iter(indexes.chunks(indexes.len() / count).map(entry));
+                let time = |_| {
+                    let (mut state, began) = (before.clone(), Instant::now());
+                    for entry in &entries {
+                        let _held_by_the_data_thread = state.image.clone();
+                        state.apply(1, entry, &mut Delta::for_holder(BrokerId(7))).unwrap();
+                    }
+                    began.elapsed()
+                };
+                println!("{count} entries {order}: {:.0?}", (0..8).map(time).min().unwrap());
+            }
+        }
     }
 }

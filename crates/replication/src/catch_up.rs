@@ -11,7 +11,11 @@ use crate::Replicas;
 use crate::leader::{BATCH_OVERHEAD, Fed};
 use crate::role::Role;
 
-const ROUND_BYTES: Threshold<usize> = threshold!("replication: bytes of a round", 1 << 20, 2 << 10);
+const LARGEST_ROUND: usize = 1 << 20;
+/// At its lowest a round holds one batch, and then no follower would catch up with a few producers or a long log. So
+/// rounds that are smaller than the largest grow by this much whenever [`ROUNDS_OF_A_SIZE`] have not emptied the backlog.
+const ROUND_BYTES: Threshold<usize> = threshold!("replication: bytes of a round", LARGEST_ROUND, 2 << 10);
+const ROUNDS_OF_A_SIZE: usize = 16;
 const READS_IN_FLIGHT: Threshold<usize> = threshold!("replication: reads for one follower", 4, 1);
 
 /// Spaces out what is sent to replicas that are being rebuilt or moved.
@@ -45,7 +49,8 @@ impl Replicas {
     fn feed_round(&mut self, to: BrokerId) {
         let Some(link) = self.cx.links.peer(to).and_then(|peer| peer.link.as_mut()) else { return };
         let mut backlog = std::mem::take(&mut link.backlog);
-        let (now, mut left) = (self.cx.now.at, ROUND_BYTES.get());
+        let size = ROUND_BYTES.get().saturating_mul(1 + backlog.rounds / ROUNDS_OF_A_SIZE).min(LARGEST_ROUND);
+        let (now, mut left) = (self.cx.now.at, size);
 
         for _ in 0..backlog.queue.len() {
             let has_room = left > 0 && backlog.loading.len() < READS_IN_FLIGHT.get();
@@ -67,7 +72,9 @@ impl Replicas {
 
         if let Some(link) = self.cx.links.peer(to).and_then(|peer| peer.link.as_mut()) {
             mark!("replication: a round of catching up is full", if left == 0);
-            if left < ROUND_BYTES.get() {
+            if left < size {
+                let is_emptied = backlog.is_empty() && backlog.loading.is_empty();
+                backlog.rounds = if is_emptied { 0 } else { backlog.rounds + 1 };
                 backlog.round_end = link.sent;
                 link.answer_times.excuse_a_round(now);
             }

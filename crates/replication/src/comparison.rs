@@ -1,34 +1,35 @@
-//! Comparing peers with each other, and complaining to the voters of one that answers much later than the rest.
+//! Measuring the harm that each peer does to our writers, and complaining to the voters of one that does much.
 //!
-//! No peer is held to a fixed time alone. Whatever slows them all, such as overload, a slow network or our own
-//! illness, raises the bar for all. A complaint changes nothing here: the controller acts once several brokers agree.
+//! Harm is the time for which a peer keeps writes waiting beyond the wait that the operator tolerates. It adds up in a
+//! leaky bucket for each peer, so great harm brings a complaint within a second, small harm only if it goes on, and
+//! ordinary hiccups never. The other peers only say who is to blame, so whatever slows them all, such as overload, a slow
+//! network or our own illness, accuses nobody. A complaint changes nothing here: the controller acts once several agree.
 
 use std::time::Duration;
 
 use shoal_base::{BrokerId, Complaint, Grievance, Lag, Moment, mark};
 use smallvec::SmallVec;
 
-use crate::link::{Links, Peer, Summaries, Summary};
+use crate::link::{Links, Peer};
 use crate::message::Message;
 use crate::notice::Output;
 use crate::patience::REVIEW;
 
-/// An answer is overdue after this long, and after so many times the longest wait for the median peer.
-const OVERDUE_AFTER: Duration = Duration::from_millis(30);
-const OVERDUE_FACTOR: u32 = 3;
-/// Between looks at an answer that may soon be overdue, and between complaints of one that is.
-const LOOK_AGAIN: Duration = Duration::from_millis(5);
+/// A peer is to blame for a late answer that took this many times the longest recent wait for the median peer. A host
+/// that is merely busier than the rest takes two to five times as long, and doing without it gains writers nothing.
+const TIMES_THE_MEDIAN: u32 = 6;
+/// Where waits are short but for a few spikes, those set too high a bar. It is then this many times the median peer's
+/// typical wait, though never under twice its longest, or chance would pick a culprit among peers that all have spikes.
+const TIMES_THE_TYPICAL: u32 = 15;
+/// One answer that is owed for this long is reason enough to complain. An ordinary machine's hiccups are shorter.
+const OVERDUE: Duration = Duration::from_millis(500);
+/// So much harm is reason to complain.
+const BUCKET: Duration = Duration::from_millis(500);
+/// The bucket leaks this share of the time that passes.
+const LEAK: f64 = 0.025;
+/// One late answer adds at most this much, so that it takes several hiccups to fill the bucket, however long they are.
+const MOST_AT_ONCE: Duration = Duration::from_millis(120);
 const COMPLAIN_AGAIN: Duration = Duration::from_millis(100);
-
-/// A peer was slow in a period if its mean or its longest answer took twice the median peer's, and this much more.
-/// It must also have done clearly worse than the median peer has at any time lately, or chance would pick a culprit
-/// on a network that loses everyone's packets.
-const PERIOD: Duration = Duration::from_millis(500);
-const MARGIN_OF_MEAN: Duration = Duration::from_millis(3);
-const MARGIN_OF_LONGEST: Duration = Duration::from_millis(15);
-/// If the median peer takes this long on average, the cluster is overloaded. Queues then differ by chance, and
-/// moving a leader would only add to the work.
-const OVERLOADED: Duration = Duration::from_millis(50);
 
 /// How often a peer of interest is probed if we have nothing to send it.
 const PROBE_EVERY: Duration = Duration::from_millis(100);
@@ -42,7 +43,35 @@ pub struct Comparison {
     /// `None` while no records flow, so an idle broker pays nothing.
     look_at: Option<Moment>,
     probed_at: Moment,
-    period_began: Moment,
+}
+
+/// How long one peer has lately taken.
+struct Waits {
+    peer: BrokerId,
+    longest: Duration,
+    typical: Duration,
+}
+
+/// What we hold against one peer.
+#[derive(Default)]
+pub struct Harm {
+    level: Duration,
+    /// A moving average of its answers.
+    typical: Duration,
+    /// When the peer's answers were last weighed.
+    as_of: Moment,
+    complained: Option<(Moment, Grievance)>,
+}
+
+impl Harm {
+    /// Weighs the longest answer since the last call, which was `late_by` so much. Returns whether the bucket overflows.
+    fn add(&mut self, now: Moment, late_by: Duration) -> bool {
+        let passed = now - std::mem::replace(&mut self.as_of, now);
+        // Writes that wait at the same time count once.
+        let level = self.level.saturating_sub(passed.mul_f64(LEAK)) + late_by.min(passed).min(MOST_AT_ONCE);
+        self.level = level.min(BUCKET);
+        level > BUCKET
+    }
 }
 
 impl Comparison {
@@ -50,27 +79,27 @@ impl Comparison {
         self.look_at
     }
 
-    pub fn poll(&mut self, now: Moment, links: &mut Links, outputs: &mut Vec<Output>) {
+    pub fn poll(&mut self, now: Moment, tolerated: Duration, links: &mut Links, outputs: &mut Vec<Output>) {
         match self.look_at {
             Some(at) if now < at => return,
-            Some(_) => self.look(now, links, outputs),
-            None => self.period_began = now,
+            Some(_) => self.look(now, tolerated, links, outputs),
+            None => {}
         }
-        let next_look = |peer: &mut Peer| {
-            let times = peer.answer_times().filter(|times| !times.is_idle())?;
-            let may_be_overdue_at = times.oldest().filter(|_| times.complained_at.is_none());
-            Some(may_be_overdue_at.map_or(now + REVIEW, |since| since + OVERDUE_AFTER))
-        };
-        self.look_at =
-            links.peers().filter_map(next_look).min().map(|at| at.clamp(now + LOOK_AGAIN, now + REVIEW));
+        let is_busy = |peer: &mut Peer| peer.answer_times().is_some_and(|times| !times.is_idle());
+        self.look_at = links.peers().any(is_busy).then_some(now + REVIEW);
     }
 
-    fn look(&mut self, now: Moment, links: &mut Links, outputs: &mut Vec<Output>) {
-        let mut complaints = find_overdue(now, links);
-        if now - self.period_began >= PERIOD {
-            self.period_began = now;
-            complaints.extend(find_slow(links));
-        }
+    fn look(&mut self, now: Moment, tolerated: Duration, links: &mut Links, outputs: &mut Vec<Output>) {
+        let timed = |peer: &mut Peer| {
+            Some(Waits {
+                peer: peer.who.id,
+                longest: peer.answer_times()?.longest_lately(now)?,
+                typical: peer.harm.typical,
+            })
+        };
+        let waits: SmallVec<[_; 32]> = links.peers().filter_map(timed).collect();
+        let complaints: Vec<_> =
+            links.peers().filter_map(|peer| judge(now, tolerated, peer, &waits)).collect();
         if now - self.probed_at >= PROBE_EVERY {
             probe(now, std::mem::replace(&mut self.probed_at, now), links);
         }
@@ -86,57 +115,36 @@ impl Comparison {
     }
 }
 
-fn find_overdue(now: Moment, links: &mut Links) -> Vec<Complaint> {
-    let timed = |peer: &mut Peer| Some((peer.who.id, peer.answer_times()?.longest_lately(now)?));
-    let waits: SmallVec<[_; 32]> = links.peers().filter_map(timed).collect();
-    let judge = |peer: &mut Peer| {
-        let (who, times) = (peer.who, peer.answer_times()?);
-        let complained_at = times.complained_at.take();
-        let took = times.oldest().map(|since| now - since).filter(|&took| took >= OVERDUE_AFTER)?;
-        let others_took = median_of_others(who.id, waits.iter().copied())?;
-        if took < OVERDUE_FACTOR * others_took {
-            return None;
-        }
-        times.complained_at = complained_at.filter(|&at| now - at < COMPLAIN_AGAIN);
-        if times.complained_at.is_some() {
-            return None;
-        }
-        times.complained_at = Some(now);
-        mark!("replication: a peer's answer is overdue");
-        Some(complaint(peer, Grievance::Overdue, Lag { took, others_took }, waits.len()))
+/// `waits` has every peer that has been timed lately.
+fn judge(now: Moment, tolerated: Duration, peer: &mut Peer, waits: &[Waits]) -> Option<Complaint> {
+    let (who, times) = (peer.who, peer.answer_times()?);
+    let (answered, owed) = (times.take_longest(), times.oldest().map_or(Duration::ZERO, |since| now - since));
+    let is_of_note = answered > Some(tolerated) || owed >= OVERDUE;
+    let median = |measure| {
+        is_of_note.then(|| median_of_others(who.id, waits, measure)).flatten().unwrap_or(Duration::MAX)
     };
-    links.peers().filter_map(judge).collect()
-}
+    let (longest, typical) = (median(|it| it.longest), median(|it| it.typical));
+    let bar = typical
+        .saturating_mul(TIMES_THE_TYPICAL)
+        .clamp(longest.saturating_mul(2), longest.saturating_mul(TIMES_THE_MEDIAN));
+    let is_to_blame = |took| took > tolerated && took > bar;
+    let late_by = |took| if is_to_blame(took) { took - tolerated } else { Duration::ZERO };
 
-fn find_slow(links: &mut Links) -> Vec<Complaint> {
-    let end_period = |peer: &mut Peer| Some((peer.who.id, peer.answer_times()?.end_period()?));
-    let timed: Vec<_> = links.peers().filter_map(end_period).collect();
-    let judge = |&(id, its): &(BrokerId, Summaries)| {
-        let usual = |measure: fn(Summaries) -> Summary| {
-            let last = median_of_others(id, timed.iter().map(|&(id, it)| (id, measure(it).last)))?;
-            let worst_lately =
-                median_of_others(id, timed.iter().map(|&(id, it)| (id, measure(it).worst_lately)))?;
-            Some(Summary { last, worst_lately })
-        };
-        let (mean, longest) = (usual(|it| it.mean)?, usual(|it| it.longest)?);
-        // A worse mean matters only if it makes the slowest writes slower too.
-        if mean.last >= OVERLOADED || its.longest.last < longest.last * 5 / 4 {
-            return None;
-        }
-        let lag = excess(its.longest.last, longest, MARGIN_OF_LONGEST).or(excess(
-            its.mean.last,
-            mean,
-            MARGIN_OF_MEAN,
-        ))?;
-        mark!("replication: a peer was slow for a period");
-        Some(complaint(links.peer(id)?, Grievance::Slow, lag, timed.len()))
+    let harm = &mut peer.harm;
+    harm.typical = answered.map_or(harm.typical, |took| (harm.typical * 15 + took) / 16);
+    let (grievance, took) = match answered {
+        Some(took) if harm.add(now, late_by(took)) => (Grievance::Slow, took),
+        _ if owed >= OVERDUE && is_to_blame(owed) => (Grievance::Overdue, owed),
+        _ => return None,
     };
-    timed.iter().filter_map(judge).collect()
-}
-
-fn excess(took: Duration, usual: Summary, margin: Duration) -> Option<Lag> {
-    let is_slow = took > 2 * usual.last + margin && took > usual.worst_lately * 3 / 2;
-    is_slow.then_some(Lag { took, others_took: usual.last })
+    if harm.complained.is_some_and(|(at, of)| of == grievance && now - at < COMPLAIN_AGAIN) {
+        return None;
+    }
+    harm.complained = Some((now, grievance));
+    mark!("replication: a peer's answer is overdue", if grievance == Grievance::Overdue);
+    mark!("replication: a peer keeps writers waiting", if grievance == Grievance::Slow);
+    let lag = Lag { took, others_took: longest };
+    Some(Complaint { about: who.id, incarnation: who.incarnation, grievance, lag, peers: waits.len() })
 }
 
 /// Probes the peers of interest that have not been timed since the last call, and then enough others to compare with.
@@ -156,12 +164,8 @@ fn probe(now: Moment, last_call: Moment, links: &mut Links) {
 }
 
 /// Of an even number it is the higher, so half of the peers are never slow by the standard of the other half.
-fn median_of_others(but: BrokerId, times: impl Iterator<Item = (BrokerId, Duration)>) -> Option<Duration> {
-    let mut times: SmallVec<[_; 32]> = times.filter(|&(id, _)| id != but).map(|(_, time)| time).collect();
+fn median_of_others(but: BrokerId, waits: &[Waits], measure: fn(&Waits) -> Duration) -> Option<Duration> {
+    let mut times: SmallVec<[_; 32]> = waits.iter().filter(|it| it.peer != but).map(measure).collect();
     let middle = times.len() / 2;
     (!times.is_empty()).then(|| *times.select_nth_unstable(middle).1)
-}
-
-fn complaint(peer: &Peer, grievance: Grievance, lag: Lag, peers: usize) -> Complaint {
-    Complaint { about: peer.who.id, incarnation: peer.who.incarnation, grievance, lag, peers }
 }

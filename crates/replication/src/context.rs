@@ -4,9 +4,10 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use shoal_base::{BrokerId, LeaderEpoch, Moment, Now, Offset, PartitionId, Sender};
-use shoal_metadata::{Broker, Image};
+use shoal_metadata::{Duty, Image, Task};
 use shoal_storage::{Log, Store, Ticket};
 
+use crate::expiry::Expiries;
 use crate::link::{LinkId, Links};
 use crate::message::Session;
 use crate::notice::Notice;
@@ -24,17 +25,35 @@ pub struct Context {
     pub disk_full: bool,
     /// The disk is so far behind that writes are refused.
     pub overwhelmed: bool,
-    /// Followers take no batches, because the disk has no room or the memory in front of it has none.
-    pub stopped_copying: bool,
+    pub copying: Copying,
+    /// The free bytes that no arriving replica may take.
+    pub room_for_writes: u64,
     pub notices: VecDeque<Notice>,
     /// In the order of their tickets.
     pub unsynced: VecDeque<(Ticket, AfterSync)>,
     /// Partitions with something outstanding: the only ones that are reviewed.
     pub watched: Vec<PartitionId>,
+    /// Those that wait only for the controller, and are reviewed far less often. When a rack returns that is all of
+    /// them, and reviewing them would take the CPU that the answer needs.
+    pub parked: Vec<PartitionId>,
     /// Numbers this broker's sessions.
     pub attempts: u32,
-    /// Numbers its leaders' confirmations.
+    /// Numbers the moments at which we came to need word that our metadata is not out of date.
     pub rounds: u64,
+    /// The last of those for which the controller has given it.
+    pub echoed: u64,
+    pub expiries: Expiries,
+}
+
+/// Which batches this broker's followers take.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Copying {
+    All,
+    /// The disk is full. A new leader's high watermark rises only once its ISR holds the log that it began with, and
+    /// until then acknowledged records are hidden and cannot expire. So in-sync followers still take that much.
+    UpToEpochStart,
+    /// The memory in front of the disk is full.
+    Nothing,
 }
 
 /// Something that may be said only once the disk has confirmed it. The session may have ended by then.
@@ -52,11 +71,20 @@ impl Context {
     }
 
     pub fn is_demoted(&self, broker: BrokerId) -> bool {
-        self.image.broker(broker).is_some_and(|broker| broker.duty.is_demoted())
+        self.image.duty(broker).is_some_and(Duty::is_demoted)
     }
 
     pub fn is_sidelined(&self, broker: BrokerId) -> bool {
-        self.image.broker(broker).is_some_and(Broker::is_sidelined)
+        self.image.duty(broker).is_some_and(Duty::is_sidelined)
+    }
+
+    pub fn may(&self, broker: BrokerId, task: Task) -> bool {
+        self.image.broker(broker).is_some_and(|broker| broker.may(task))
+    }
+
+    pub fn next_round(&mut self) -> u64 {
+        self.rounds += 1;
+        self.rounds
     }
 
     /// Waits for all that has been written so far.

@@ -1,9 +1,10 @@
 //! A replica that copies its leader's log.
 
 use shoal_base::{Batch, BrokerId, LeaderEpoch, Offset, PartitionId, mark};
+use shoal_metadata::Motion;
 use shoal_storage::{Cutoffs, PastProducers};
 
-use crate::context::{AfterSync, Context};
+use crate::context::{AfterSync, Context, Copying};
 use crate::link::BadFrame;
 use crate::message::{FromFollower, FromLeader, Message, Position, Session};
 use crate::safekeeping::{delete_before, may_cut, may_discard, note_match};
@@ -15,12 +16,15 @@ pub struct Follower {
     epoch_start: Option<Offset>,
     /// The leader wants records dropped, and the session rests until they have been set aside.
     is_setting_aside: bool,
+    /// It has left its session, because a batch of this size did not fit.
+    unfit_bytes: Option<usize>,
 }
 
 impl Follower {
     pub fn new(cx: &mut Context, partition: PartitionId, epoch: LeaderEpoch, leader: BrokerId) -> Self {
         let session = Session { partition, epoch, attempt: 0 };
-        let mut follower = Self { leader, session, epoch_start: None, is_setting_aside: false };
+        let mut follower =
+            Self { leader, session, epoch_start: None, is_setting_aside: false, unfit_bytes: None };
         follower.open_session(cx);
         follower
     }
@@ -35,9 +39,7 @@ impl Follower {
 
     /// Ends any earlier session, and tells the leader where we stand.
     pub fn open_session(&mut self, cx: &mut Context) {
-        cx.attempts = cx.attempts.wrapping_add(1);
-        self.session.attempt = cx.attempts;
-        (self.epoch_start, self.is_setting_aside) = (None, false);
+        self.end_session(cx);
         if cx.log(self.session.partition).is_damaged() {
             cx.links.send(self.leader, &Message::ToLeader(self.session, FromFollower::Damaged));
         } else {
@@ -45,15 +47,28 @@ impl Follower {
         }
     }
 
+    fn end_session(&mut self, cx: &mut Context) {
+        cx.attempts = cx.attempts.wrapping_add(1);
+        self.session.attempt = cx.attempts;
+        (self.epoch_start, self.is_setting_aside, self.unfit_bytes) = (None, false, None);
+    }
+
     fn ask_for_batches(&self, cx: &mut Context) {
-        let log = cx.log(self.session.partition);
-        let opening = if cx.stopped_copying {
-            FromFollower::Leave
+        let (id, position) = (self.session.partition, self.position(cx));
+        let is_in_sync = || cx.image.partition(id).is_some_and(|it| it.in_sync().any(|it| it == cx.me.id));
+        let opening = if cx.copying == Copying::Nothing || position.is_full && !is_in_sync() {
+            FromFollower::Leave(position)
         } else {
-            let (start, end, purged) = (log.start(), log.end(), log.purged());
-            FromFollower::Follow(Position { last_epoch: log.last_epoch(), start, end, purged })
+            FromFollower::Follow(position)
         };
         cx.links.send(self.leader, &Message::ToLeader(self.session, opening));
+    }
+
+    fn position(&self, cx: &Context) -> Position {
+        let log = cx.log(self.session.partition);
+        let is_full = cx.copying == Copying::UpToEpochStart || self.unfit_bytes.is_some();
+        let (start, end, committed, purged) = (log.start(), log.end(), log.committed(), log.purged());
+        Position { last_epoch: log.last_epoch(), start, end, committed, purged, is_full }
     }
 
     pub fn handle(&mut self, cx: &mut Context, message: FromLeader) {
@@ -68,9 +83,21 @@ impl Follower {
             FromLeader::Committed(high_watermark) => return self.commit(cx, high_watermark),
             FromLeader::CarryOn => return self.ask_for_batches(cx),
             FromLeader::Delete(cutoffs) => return self.delete(cx, cutoffs),
-            FromLeader::Diverged(theirs) => self.cut_back(cx, theirs),
+            FromLeader::Diverged { epoch_end, comparable_from } => {
+                self.cut_back(cx, epoch_end, comparable_from)
+            }
             FromLeader::Restart { start: ..0, .. } => true,
-            FromLeader::Restart { start, past } => restart(cx, id, start, past),
+            FromLeader::Restart { start, epoch, past, comparable_from } => {
+                // What lies below `start` is deleted or has expired. The leader has other records above it.
+                let may_restart = may_discard(cx, id, 0) && may_cut(cx, id, start, comparable_from);
+                if may_restart {
+                    // Skipping an overhang stands for copying and deleting it, which would have left the stamp.
+                    let stamp = cx.log(id).stamp().filter(|_| self.unfit_bytes.is_some());
+                    cx.store.restart_at(id, start, epoch, past);
+                    stamp.into_iter().for_each(|stamp| cx.store.stamp(id, stamp));
+                }
+                may_restart
+            }
             FromLeader::Discard => discard_damage(cx, id),
         };
         match is_done {
@@ -81,22 +108,24 @@ impl Follower {
 
     /// Logs agree no further than the end that both give to an epoch that both have. If we lack the leader's
     /// epoch, the next round tries an earlier one. Returns `false` if records must first be set aside.
-    fn cut_back(&self, cx: &mut Context, theirs: Option<(LeaderEpoch, Offset)>) -> bool {
+    fn cut_back(
+        &self,
+        cx: &mut Context,
+        theirs: Option<(LeaderEpoch, Offset)>,
+        comparable_from: Offset,
+    ) -> bool {
         let id = self.session.partition;
         let shared = theirs.and_then(|(epoch, end)| Some(cx.log(id).end_of_epoch(epoch)?.1.min(end)));
-        if !may_cut(cx, id, shared.unwrap_or(0)) {
+        if !may_cut(cx, id, shared.unwrap_or(0), comparable_from) {
             return false;
         }
-        let log = cx.log(id);
-        let start = log.start();
+        let start = cx.log(id).start();
         mark!("replication: a follower cuts back its log");
         match shared {
             Some(shared) if shared >= start => cx.store.truncate(id, shared),
             _ if start == 0 => cx.store.truncate(id, 0),
-            // A deletion has covered records that only we had, so what we recall of their producers is false.
-            _ if log.epoch_at(start - 1).is_some() => cx.store.restart_at(id, 0, PastProducers::default()),
-            // A leader started us here, and told us of all that came before.
-            _ => cx.store.restart_at(id, start, log.past_producers()),
+            // The logs may part before our start, so neither it nor what we recall of earlier producers holds.
+            _ => cx.store.restart_at(id, 0, None, PastProducers::default()),
         }
         true
     }
@@ -111,10 +140,40 @@ impl Follower {
         if header.base_offset() < log.end() && log.start() < log.end() {
             return Err(BadFrame::Protocol("a batch that overlaps the log"));
         }
+        mark!("replication: a full follower is sent a batch from before its leader's epoch", if cx.copying != Copying::All);
+        if !self.has_room_for(cx, batch.len()) {
+            self.end_session(cx);
+            self.unfit_bytes = Some(batch.len());
+            let leave = FromFollower::Leave(self.position(cx));
+            cx.links.send(self.leader, &Message::ToLeader(self.session, leave));
+            return Ok(());
+        }
         cx.store.append(cx.now, id, batch);
         self.commit(cx, high_watermark);
         self.confirm_when_synced(cx);
         Ok(())
+    }
+
+    /// An arriving replica leaves the last room to new writes. The controller begins only moves that fit, but it
+    /// hears of the disk seconds late, or may be gone.
+    fn has_room_for(&self, cx: &Context, bytes: usize) -> bool {
+        // The journal, a segment and the reserve may each grow by the batch, which must not come out of that room.
+        let must_yield =
+            cx.store.usable_bytes() < cx.room_for_writes + 3 * bytes as u64 && self.is_arriving(cx);
+        mark!("replication: an arriving replica leaves the last room to new writes", if must_yield);
+        !must_yield && cx.store.can_store(bytes)
+    }
+
+    fn is_arriving(&self, cx: &Context) -> bool {
+        let ours = cx.image.partition(self.session.partition).and_then(|it| it.replica(cx.me.id));
+        ours.is_some_and(|replica| replica.motion == Motion::Arriving && !replica.is_in_sync())
+    }
+
+    /// Goes on, if it had left its session for lack of room and there is some now.
+    pub fn review_room(&mut self, cx: &mut Context) {
+        if self.unfit_bytes.is_some_and(|bytes| self.has_room_for(cx, bytes)) {
+            self.open_session(cx);
+        }
     }
 
     /// A follower whose disk is full takes no batches, and needs to delete more than any other.
@@ -149,16 +208,6 @@ impl Follower {
         }
         cx.after_sync(AfterSync::FollowerHolds(self.leader, self.session, end));
     }
-}
-
-/// The leader has deleted what lies below `start`, and has other records above it. Returns `false` if ours must
-/// first be set aside.
-fn restart(cx: &mut Context, id: PartitionId, start: Offset, past: PastProducers) -> bool {
-    let may_restart = may_discard(cx, id, 0) && may_cut(cx, id, start);
-    if may_restart {
-        cx.store.restart_at(id, start, past);
-    }
-    may_restart
 }
 
 /// Returns `false` if the sound records behind the damage must first be set aside.

@@ -15,6 +15,8 @@ mod catch_up;
 mod comparison;
 mod context;
 mod damage;
+mod echo;
+mod expiry;
 mod follower;
 mod inbox;
 mod isolation;

@@ -62,7 +62,7 @@ pub enum FromFollower {
     /// The log is synced this far, and so is its stamp of this epoch.
     Synced(Offset),
     /// Send no more.
-    Leave,
+    Leave(Position),
     /// Answers `Delete`: the log holds nothing before this start, and that is synced.
     Deleted(Offset),
 }
@@ -73,8 +73,12 @@ pub struct Position {
     pub last_epoch: Option<LeaderEpoch>,
     pub start: Offset,
     pub end: Offset,
+    /// The high watermark, as far as it knows.
+    pub committed: Offset,
     /// See [`Log::purged`](shoal_storage::Log::purged).
     pub purged: Offset,
+    /// Its disk is full, so it takes at most the records that the leader's epoch began with.
+    pub is_full: bool,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -82,9 +86,10 @@ pub enum FromLeader {
     /// Your log is a prefix of mine. Batches follow, from a log that is cut off and purged this far.
     Begin { epoch_start: Offset, cutoffs: Cutoffs, purged: Offset },
     /// It is not. This is my newest epoch that is not after your last, and where it ends.
-    Diverged(Option<(LeaderEpoch, Offset)>),
-    /// I no longer hold what you would need: start afresh here.
-    Restart { start: Offset, past: PastProducers },
+    /// See [`Log::comparable_from`](shoal_storage::Log::comparable_from) for the other field.
+    Diverged { epoch_end: Option<(LeaderEpoch, Offset)>, comparable_from: Offset },
+    /// What you would need is gone, or has expired: start afresh here, after a record of this epoch.
+    Restart { start: Offset, epoch: Option<LeaderEpoch>, past: PastProducers, comparable_from: Offset },
     /// Nothing rests on your copy: cut the damage away.
     Discard,
     /// The high watermark, when no batch is there to carry it.

@@ -28,6 +28,8 @@ pub enum Refusal {
     TooFewReplicas,
     #[error("too few replicas confirmed the write, which may yet take effect")]
     TooFewReplicasAfterAppend,
+    #[error("enough replicas are in sync, but they do not confirm writes in time")]
+    Overdue,
     #[error("this broker's disk is full, damaged or too slow")]
     DiskTrouble,
     #[error("the batch does not follow its producer's last")]

@@ -10,7 +10,8 @@ pub const REVIEW: Duration = Duration::from_millis(25);
 pub const PROMPT: Duration = Duration::from_millis(100);
 /// A link this quiet is worth a look by the failure detector.
 pub const QUIET: Duration = Duration::from_millis(150);
-/// A follower this far behind is dropped. That moves no leader, so it can be quick.
+/// A follower this far behind does not keep up. It is dropped if it is joining, has restarted or has no session.
+/// Any other gets `follower.lag.max.ms`.
 pub const SLOW: Duration = Duration::from_millis(250);
 /// Before a request to the controller is repeated.
 pub const ASK_AGAIN: Duration = Duration::from_millis(300);

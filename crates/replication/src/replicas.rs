@@ -10,8 +10,10 @@ use shoal_storage::{self as storage, Done, Health, Job, ProducerUsage, Store};
 
 use crate::catch_up::Throttle;
 use crate::comparison::Comparison;
-use crate::context::{AfterSync, Asked, Context};
+use crate::context::{AfterSync, Context, Copying};
 use crate::damage::Damage;
+use crate::echo::Echoes;
+use crate::expiry::Expiries;
 use crate::link::{LinkId, Links};
 use crate::message::{FromFollower, Message};
 use crate::notice::{Notice, Output};
@@ -28,13 +30,14 @@ pub struct Replicas {
     pub(crate) damaged: BTreeMap<PartitionId, Damage>,
     /// Logs that are still kept though their replica was removed, and when we learnt of that.
     pub(crate) removed_at: BTreeMap<PartitionId, Moment>,
-    pub(crate) echo_asked: Asked,
+    pub(crate) echoes: Echoes,
     pub(crate) throttle: Throttle,
     /// Neither a controller nor any peer has been heard for seconds.
     pub(crate) cut_off: bool,
     /// All of them, which may be the start of being cut off.
     pub(crate) peers_just_fell_silent: bool,
     pub(crate) pinged_at: Moment,
+    pub(crate) unparked_at: Moment,
     pub(crate) sounded_at: Moment,
     pub(crate) usage_reporter: UsageReporter,
     review_at: Option<Moment>,
@@ -61,12 +64,16 @@ impl Replicas {
             controller_since: Moment::START,
             disk_full: false,
             overwhelmed: false,
-            stopped_copying: false,
+            copying: Copying::All,
+            room_for_writes: 0,
             notices: VecDeque::new(),
             unsynced: VecDeque::new(),
             watched: Vec::new(),
+            parked: Vec::new(),
             attempts: 0,
             rounds: 0,
+            echoed: 0,
+            expiries: Expiries::default(),
         };
         Self {
             roles: FxHashMap::default(),
@@ -74,11 +81,12 @@ impl Replicas {
             partners: Vec::new(),
             damaged: BTreeMap::new(),
             removed_at: BTreeMap::new(),
-            echo_asked: Asked::default(),
+            echoes: Echoes::default(),
             throttle: Throttle::default(),
             cut_off: false,
             peers_just_fell_silent: false,
             pinged_at: Moment::START,
+            unparked_at: Moment::START,
             sounded_at: Moment::START,
             usage_reporter: UsageReporter::default(),
             review_at: None,
@@ -147,8 +155,12 @@ impl Replicas {
         }
         (self.cx.disk_full, self.cx.overwhelmed) = (health.full, health.overwhelmed);
         // Each new link has a new window, so withholding credit does not bound what a disk that hangs for hours is sent.
-        let must_stop = health.full || health.overwhelmed && self.cx.is_demoted(self.cx.me.id);
-        if std::mem::replace(&mut self.cx.stopped_copying, must_stop) != must_stop {
+        let copying = match health {
+            Health { overwhelmed: true, .. } if self.cx.is_demoted(self.cx.me.id) => Copying::Nothing,
+            Health { full: true, .. } => Copying::UpToEpochStart,
+            _ => Copying::All,
+        };
+        if std::mem::replace(&mut self.cx.copying, copying) != copying {
             for role in self.roles.values_mut() {
                 if let Role::Follower(follower) = role {
                     follower.open_session(&mut self.cx);
@@ -164,7 +176,7 @@ impl Replicas {
             self.review(outputs);
         }
         self.feed_laggards();
-        self.comparison.poll(now.at, &mut self.cx.links, outputs);
+        self.comparison.poll(now.at, self.cx.image.settings().tolerated_wait, &mut self.cx.links, outputs);
         let step = self.stride.next(now.at, pace, std::mem::take(&mut self.sync_ended));
         mark!("replication: a turn only syncs", if step == Step::Sync);
         mark!("replication: a turn only sends", if step == Step::Send);
@@ -228,10 +240,8 @@ impl Replicas {
         while let Some(notice) = self.cx.store.next_notice() {
             let id = match notice {
                 storage::Notice::Loaded(id) => id,
-                storage::Notice::Expired(id, cutoffs) => {
-                    if let Some(Role::Leader(leader)) = self.roles.get_mut(&id) {
-                        leader.handle_expired(&mut self.cx, cutoffs);
-                    }
+                storage::Notice::Expired(id, expiry) => {
+                    self.handle_expired(id, expiry);
                     continue;
                 }
                 storage::Notice::SetAside(id) => {

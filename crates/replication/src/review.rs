@@ -6,12 +6,14 @@ use shoal_metadata::{InSyncProposal, LogReport, Request};
 
 use crate::Replicas;
 use crate::notice::Output;
+use crate::patience::ASK_AGAIN;
 use crate::role::Role;
 
 #[derive(Default)]
 pub struct Asks {
     pub proposals: Vec<InSyncProposal>,
     pub resignations: Vec<(PartitionId, LeaderEpoch)>,
+    pub renewals: Vec<(PartitionId, LeaderEpoch)>,
     pub needs_echo: bool,
     reports: Vec<LogReport>,
     damage: Vec<PartitionId>,
@@ -25,6 +27,7 @@ impl Asks {
         let requests = [
             any(self.proposals, Request::ChangeInSync),
             any(self.resignations, Request::Resign),
+            any(self.renewals, Request::RenewEpochs),
             any(self.reports, Request::ReportLogs),
             any(self.damage, Request::ReportDamage),
         ];
@@ -36,8 +39,10 @@ impl Replicas {
     pub(crate) fn needs_review(&self) -> bool {
         let cx = &self.cx;
         !cx.watched.is_empty()
+            || !cx.parked.is_empty()
             || !self.damaged.is_empty()
             || (cx.controller.is_none() && !self.partners.is_empty())
+            || cx.expiries.await_echo()
             || self.cut_off
             || self.peers_just_fell_silent
             || cx.links.need_review()
@@ -49,15 +54,17 @@ impl Replicas {
 
         let mut asks = Asks::default();
         let mut watched = std::mem::take(&mut self.cx.watched);
+        if self.cx.now.at - self.unparked_at >= ASK_AGAIN {
+            self.unparked_at = self.cx.now.at;
+            watched.append(&mut self.cx.parked);
+        }
         // A partition that changed roles may be listed for each of them.
         watched.sort_unstable();
         watched.dedup();
         watched.retain(|&id| self.review_partition(id, &mut asks));
         self.cx.watched.append(&mut watched);
         self.review_damage(&mut asks.damage);
-        if asks.needs_echo && self.echo_asked.again(&self.cx) {
-            outputs.push(Output::Ask(Request::Echo(self.cx.rounds)));
-        }
+        self.ask_for_echo(asks.needs_echo, outputs);
         outputs.extend(asks.into_requests().map(Output::Ask));
     }
 

@@ -1,7 +1,7 @@
 //! What this broker is to each of its partitions, as the metadata dictates.
 
 use shoal_base::{BrokerId, LeaderEpoch, Now, PartitionId, Retention};
-use shoal_metadata::{Delta, Image, Partition, Topic};
+use shoal_metadata::{Delta, Image, Partition};
 use shoal_storage::{Label, Ticket};
 
 use crate::Replicas;
@@ -66,18 +66,17 @@ impl Replicas {
         self.cx.image = image.clone();
         self.cx.store.set_producer_budget(image.settings().producer_state_bytes);
 
+        let me = self.cx.me.id;
         let mut touched = Vec::new();
-        let mut examine = |(id, partition): (PartitionId, &Partition)| {
-            if partition.replica(self.cx.me.id).is_some() || self.roles.contains_key(&id) {
-                touched.push(id);
-            }
-        };
-        if delta.everything {
-            image.partitions().for_each(&mut examine);
+        let all_topics = image.topics().filter(|_| delta.everything);
+        for topic in all_topics.chain(delta.topics.iter().filter_map(|&id| image.topic(id))) {
+            let held = topic.partitions.held_by(me).into_iter();
+            touched.extend(held.map(|index| PartitionId { topic: topic.id, index }));
         }
-        let topics = delta.topics.iter().filter_map(|&id| image.topic(id));
-        topics.flat_map(Topic::partitions).for_each(&mut examine);
-        delta.partitions.iter().filter_map(|&id| Some((id, image.partition(id)?))).for_each(&mut examine);
+        touched.extend(delta.partitions.iter().filter(|&id| {
+            image.partition(*id).is_some_and(|it| it.replica(me).is_some() || self.roles.contains_key(id))
+        }));
+        // Every partition that we have a role in is in the store.
         if delta.everything
             || !delta.topics.is_empty()
             || delta.brokers.iter().any(|id| self.partners.contains(id))
@@ -94,6 +93,7 @@ impl Replicas {
             self.find_partners(&image);
         }
         self.retry_early_follows();
+        self.accept_echo();
     }
 
     pub(crate) fn assume_role(&mut self, image: &Image, id: PartitionId) {
@@ -116,13 +116,17 @@ impl Replicas {
         self.removed_at.remove(&id);
 
         let cx = &mut self.cx;
-        cx.store.open(id, Retention { grace: image.settings().retention_grace, ..topic.config.retention });
+        let retention = Retention { grace: image.settings().retention_grace, ..topic.config.retention };
+        if cx.store.log(id).is_none_or(|log| log.retention != Some(retention)) {
+            cx.expiries.call_off(id);
+            cx.store.open(id, retention);
+        }
         if cx.log(id).label().is_none() {
             cx.store.label(id, Label { uuid: topic.uuid, name: topic.name.clone() });
         }
         for floor in topic.floors_of(id.index) {
-            if let Some((_, epoch_end)) = cx.log(id).end_of_epoch(floor.epoch) {
-                delete_before(cx, id, floor.offset.min(epoch_end));
+            if let Some((epoch, epoch_end)) = cx.log(id).end_of_epoch(floor.epoch) {
+                delete_before(cx, id, floor.reach(epoch, image.lineage(id)).min(epoch_end));
             }
         }
         if cx.log(id).is_damaged() {

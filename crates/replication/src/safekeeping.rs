@@ -20,15 +20,13 @@ use crate::role::Role;
 /// After a blackout the other replicas only look alive, until they have registered again or been fenced.
 const KEEP_REMOVED: Duration = Duration::from_secs(10);
 
-/// For records from `from` on, where the leader has others or none.
-pub fn may_cut(cx: &mut Context, id: PartitionId, from: Offset) -> bool {
+/// For records from `from` on, where the leader has others or none. Before `comparable_from` it may only seem so.
+pub fn may_cut(cx: &mut Context, id: PartitionId, from: Offset, comparable_from: Offset) -> bool {
     let log = cx.log(id);
     let doubtful_from = doubtful_from(&cx.image, id, log);
-    // Logs seem to part early where the leader was sent a compacted log, though it lacks nothing that counts.
-    let is_compacted = cx.image.topic(id.topic).is_some_and(|topic| topic.config.retention.compact);
-    let lacking_from = if is_compacted { doubtful_from.map(|it| it.max(from)) } else { Some(from) };
-    match (lacking_from.map(|from| certainty(log, from)), doubtful_from) {
-        (Some(Certainty::Committed), _) => {
+    let lacking_from = doubtful_from.map_or(comparable_from, |it| it.min(comparable_from)).max(from);
+    match (certainty(log, lacking_from), doubtful_from) {
+        (Certainty::Committed, _) => {
             mark!("replication: a leader lacks records that its follower knows to be committed");
             cx.store.set_aside(id, from, Certainty::Committed)
         }

@@ -43,7 +43,7 @@ impl Replicas {
         waiter: Waiter,
     ) -> Result<(), Refusal> {
         let (leader, cx) = self.leader(now, id)?;
-        if cx.disk_full || cx.overwhelmed {
+        if cx.disk_full || cx.overwhelmed || !cx.store.can_store(batch.len()) {
             return Err(Refusal::DiskTrouble);
         }
         if cx.controller.is_none() && cx.image.settings().writes_need_controller {

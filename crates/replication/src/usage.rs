@@ -1,10 +1,11 @@
-//! Counting each led partition's traffic, so that the controller can balance brokers by their load.
+//! Counting each led partition's traffic and size, so that the controller can balance brokers by their load, and
+//! moves replicas only to disks with room.
 
 use std::mem;
 use std::time::Duration;
 
-use shoal_base::{BrokerId, Moment, Now};
-use shoal_metadata::{Usage, UsageReport};
+use shoal_base::{Moment, Now};
+use shoal_metadata::{DiskUsage, Usage, UsageReport};
 
 use crate::Replicas;
 use crate::role::Role;
@@ -46,13 +47,22 @@ impl UsageCounter {
 #[derive(Default)]
 pub struct UsageReporter {
     period_began: Moment,
-    /// If the last report showed no traffic: the controller that it went to, and the periods skipped since.
-    idle: Option<(Option<BrokerId>, u32)>,
+    /// The last report, if it showed no traffic and left out no partition.
+    idle: Option<Idle>,
+}
+
+struct Idle {
+    sent: Moment,
+    disk: DiskUsage,
+    periods_skipped: u32,
 }
 
 impl Replicas {
     /// To be called at least twice a second. Returns a report for the controller when one is due.
     pub fn report_usage(&mut self, now: Now) -> Option<UsageReport> {
+        let store = &self.cx.store;
+        let disk = DiskUsage { stored_bytes: store.stored_bytes(), free_bytes: store.usable_bytes() };
+        self.review_room(now, disk);
         let (cx, reporter) = (&self.cx, &mut self.usage_reporter);
         let elapsed = now.at - reporter.period_began;
         if cx.image.index == 0 || elapsed < UsageReport::period(&cx.image) {
@@ -63,22 +73,33 @@ impl Replicas {
             Role::Leader(leader) => Some((id, leader.usage.take_rates(elapsed, cx.log(id).bytes())?)),
             _ => None,
         });
-        let report = UsageReport {
-            partitions: led.collect(),
-            free_bytes: cx.store.free_bytes(),
-            stalled: cx.store.health(now).stall.is_some(),
-        };
+        let report =
+            UsageReport { partitions: led.collect(), disk, stalled: cx.store.health(now).stall.is_some() };
 
-        let is_idle = !report.has_traffic() && !report.stalled;
-        if let Some((told, skipped)) = &mut reporter.idle
+        let leaders = self.roles.values().filter(|role| matches!(role, Role::Leader(_))).count();
+        let is_idle = !report.has_traffic() && !report.stalled && report.partitions.len() == leaders;
+        if let Some(last) = &mut reporter.idle
             && is_idle
-            && *told == cx.controller
-            && *skipped + 1 < UsageReport::IDLE_PERIODS
+            && last.sent > cx.controller_since
+            && last.disk.is_near(report.disk)
+            && last.periods_skipped + 1 < UsageReport::IDLE_PERIODS
         {
-            *skipped += 1;
+            last.periods_skipped += 1;
             return None;
         }
-        reporter.idle = is_idle.then_some((cx.controller, 0));
-        cx.image.settings().balance_load.then_some(report)
+        reporter.idle = is_idle.then_some(Idle { sent: now.at, disk: report.disk, periods_skipped: 0 });
+        Some(report)
+    }
+
+    /// A replica stops arriving when only a third is left of the room that moves are to leave. The controller calls
+    /// its move off at half, so it does not wait for ever.
+    fn review_room(&mut self, now: Now, disk: DiskUsage) {
+        self.set_time(now);
+        self.cx.room_for_writes = disk.capacity() / 300 * (100 - self.cx.image.settings().move_disk_percent);
+        for role in self.roles.values_mut() {
+            if let Role::Follower(follower) = role {
+                follower.review_room(&mut self.cx);
+            }
+        }
     }
 }

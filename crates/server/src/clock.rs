@@ -1,6 +1,7 @@
 //! The one place where a broker reads the time, or draws on the system's randomness.
 
 use std::cell::Cell;
+use std::mem;
 use std::sync::LazyLock;
 use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
 
@@ -20,14 +21,10 @@ pub fn now() -> Now {
     Now { at: moment(), unix_ms: since_1970.as_millis() as i64 }
 }
 
-/// The CPU time of all threads so far. Unlike the other clocks, it stands still while the process is kept
+/// The CPU time of this thread so far. Unlike the other clocks, it stands still while the thread is kept
 /// waiting, and reading it takes a system call.
-pub fn process_cpu() -> Duration {
-    cpu(ClockId::ProcessCPUTime)
-}
-
-fn cpu(clock: ClockId) -> Duration {
-    clock_gettime(clock).try_into().expect("CPU time is not negative")
+pub fn thread_cpu() -> Duration {
+    clock_gettime(ClockId::ThreadCPUTime).try_into().expect("CPU time is not negative")
 }
 
 /// Makes a function that says whether this thread has used about `limit` of CPU time since it was first called.
@@ -40,12 +37,46 @@ pub fn cpu_limit(limit: Duration) -> impl Fn() -> bool {
         let elapsed = now - began.get().unwrap_or(now);
         began.set(began.get().or(Some(now)));
         match cpu_before.get() {
-            Some(before) => elapsed > limit && cpu(ClockId::ThreadCPUTime) - before > limit,
+            Some(before) => elapsed > limit && thread_cpu() - before > limit,
             None => {
-                cpu_before.set((elapsed > SHORT).then(|| cpu(ClockId::ThreadCPUTime)));
+                cpu_before.set((elapsed > SHORT).then(thread_cpu));
                 false
             }
         }
+    }
+}
+
+/// Times pieces of work on one thread, less the time in which the thread did not run. A client is not to blame for a
+/// process that was paused or had no processor. Short work pays for no system call.
+#[derive(Default)]
+pub struct Stopwatch {
+    lap_began: Moment,
+    cpu_reading: Duration,
+    cpu_read_at: Moment,
+}
+
+impl Stopwatch {
+    const SHORT: Duration = Duration::from_micros(500);
+    /// A sleep since the last reading is taken off the next long lap, so that reading must be recent.
+    const READING_LASTS: Duration = Duration::from_millis(10);
+
+    pub fn restart(&mut self, now: Moment) {
+        self.lap_began = now;
+        if now - self.cpu_read_at > Self::READING_LASTS {
+            self.take_time_stopped(now);
+        }
+    }
+
+    pub fn lap(&mut self) -> Duration {
+        let now = moment();
+        let took = now - mem::replace(&mut self.lap_began, now);
+        if took < Self::SHORT { took } else { took.saturating_sub(self.take_time_stopped(now)) }
+    }
+
+    fn take_time_stopped(&mut self, now: Moment) -> Duration {
+        let reading = thread_cpu();
+        let ran = reading.saturating_sub(mem::replace(&mut self.cpu_reading, reading));
+        (now - mem::replace(&mut self.cpu_read_at, now)).saturating_sub(ran)
     }
 }
 

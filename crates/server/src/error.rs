@@ -28,6 +28,10 @@ pub enum Error {
         "{path} was written by an older Shoal (format {found}; this one knows only {known}); run that version"
     )]
     FolderTooOld { path: PathBuf, found: u32, known: u32 },
+    #[error(
+        "{0} holds files of an older Shoal or of another program; run that version, or give another --data-dir"
+    )]
+    FolderUnmarked(PathBuf),
     #[error("cannot use {path} ({why}); give --data-dir a folder with room, which this user can write to")]
     Folder { path: PathBuf, why: io::Error },
     #[error(

@@ -1,7 +1,12 @@
 //! A broker's data folder: `metadata/` for Raft, `logs/` for partitions, a note of their format, and a
 //! lock that the kernel holds for as long as the process lives.
+//!
+//! The two inner folders can be mounted, copied and lost apart from the note, so each names its format as well. It
+//! does so in the name of an empty file, which cannot be torn and needs no room on a full disk.
 
+use std::cmp::Ordering;
 use std::fs::{self, File, TryLockError};
+use std::io;
 use std::path::Path;
 use std::sync::Arc;
 
@@ -9,9 +14,10 @@ use shoal_disk::{Disk, FolderDisk};
 
 use crate::Error;
 
-/// Raised when any file in the folder changes in a way that older brokers would take for damage.
-const FORMAT: u32 = 5;
+/// Raised when anything that brokers store or send to each other changes in a way that older ones would misread.
+pub const FORMAT: u8 = 6;
 const FORMAT_PREFIX: &str = "Shoal data folder, format ";
+const MARK_PREFIX: &str = "format.";
 /// Kept open. Each log that is being written needs two.
 const MOST_LOG_FILES: usize = 2048;
 
@@ -24,17 +30,13 @@ impl Folder {
     pub fn open(path: &Path, open_files: usize) -> Result<Self, Error> {
         let noted = fs::read_to_string(path.join("format")).unwrap_or_default();
         let format = noted.trim_end().strip_prefix(FORMAT_PREFIX).and_then(|number| number.parse().ok());
-        if let Some(found) = format.filter(|&found| found > FORMAT) {
-            return Err(Error::FolderTooNew { path: path.into(), found, known: FORMAT });
-        }
-        if let Some(found) = format.filter(|&found| found < FORMAT) {
-            return Err(Error::FolderTooOld { path: path.into(), found, known: FORMAT });
-        }
+        format.map_or(Ok(()), |found| check_format(path, found))?;
         let unusable = |why| Error::Folder { path: path.into(), why };
         let disk = |name| FolderDisk::new(path.join(name)).map_err(unusable);
         let (metadata, logs) =
             (disk("metadata")?, disk("logs")?.keeping_open(MOST_LOG_FILES.min(open_files / 8)));
-        let folder = Self { metadata: Arc::new(metadata), logs: Arc::new(logs) };
+        check_mark(&path.join("metadata"), &metadata)?;
+        check_mark(&path.join("logs"), &logs)?;
 
         let lock = File::options().create(true).append(true).open(path.join("lock")).map_err(unusable)?;
         lock.try_lock().map_err(|error| match error {
@@ -43,10 +45,36 @@ impl Folder {
         })?;
         // Never released, since a worker may be writing until the very end.
         std::mem::forget(lock);
-        if format != Some(FORMAT) {
-            // No note means this format, so a full disk need not keep the broker from starting.
+        if format.is_none() {
+            // The marks say the same, so a full disk need not keep the broker from starting.
             _ = fs::write(path.join("format"), format!("{FORMAT_PREFIX}{FORMAT}\n"));
         }
-        Ok(folder)
+        Ok(Self { metadata: Arc::new(metadata), logs: Arc::new(logs) })
+    }
+}
+
+/// To be called before anything is written to an empty folder, and not by a broker that refuses to start. An operator
+/// may be about to put the right folder in its place.
+pub fn mark(disk: &dyn Disk) -> io::Result<()> {
+    disk.open(&format!("{MARK_PREFIX}{FORMAT}"))?;
+    disk.sync_names()
+}
+
+fn check_format(path: &Path, found: u32) -> Result<(), Error> {
+    let (path, known) = (path.into(), FORMAT.into());
+    match found.cmp(&known) {
+        Ordering::Less => Err(Error::FolderTooOld { path, found, known }),
+        Ordering::Equal => Ok(()),
+        Ordering::Greater => Err(Error::FolderTooNew { path, found, known }),
+    }
+}
+
+/// The mark is the first file that a broker makes, so files without one are not ours to recover.
+fn check_mark(path: &Path, disk: &FolderDisk) -> Result<(), Error> {
+    let names = disk.list().map_err(|why| Error::Folder { path: path.into(), why })?;
+    match names.iter().find_map(|name| name.strip_prefix(MARK_PREFIX)?.parse().ok()) {
+        Some(found) => check_format(path, found),
+        None if names.iter().all(|name| name.starts_with('.')) => Ok(()),
+        None => Err(Error::FolderUnmarked(path.into())),
     }
 }

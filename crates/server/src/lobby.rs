@@ -1,12 +1,18 @@
 //! With TLS, clients shake hands here, on a thread of their own. A handshake costs a signature, and
 //! anyone may ask for one; neither a stranger nor a crowd that reconnects is to hold up those inside.
+//!
+//! Nor is one address to hold up the others. The kernel's queue is in the order of arrival, so callers are taken from it
+//! faster than they can be served, and addresses take turns here. When half of the lobby waits for a turn, an address
+//! with a long line loses its newest caller. If none has, the rest of the crowd is left in the kernel's queue.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io::{self, ErrorKind};
+use std::mem;
 use std::net::SocketAddr;
 use std::time::Duration;
 
 use shoal_base::{Moment, earliest};
+use shoal_node::line_of;
 
 use crate::certificates::Certificates;
 use crate::complaint::Complaint;
@@ -17,11 +23,50 @@ use crate::{clock, process};
 const PATIENCE: Duration = Duration::from_secs(10);
 /// When they are taken the oldest goes, so squatters cannot keep a quick client out.
 const MAX_WAITING: usize = 4096;
+/// For how long hands are shaken before more callers are taken in.
+const TURN: Duration = Duration::from_millis(2);
+const LONG_LINE: u64 = 64;
 
 struct Caller {
     stream: Stream,
     from: SocketAddr,
     expires: Moment,
+    is_in_line: bool,
+}
+
+/// The callers that have something to say. In each round, one of each [line](line_of) is heard.
+#[derive(Default)]
+struct Lines {
+    /// The round, the caller and its line.
+    order: BTreeSet<(u64, u64, u64)>,
+    round: u64,
+    /// Of each line in which somebody stands.
+    last_rounds: BTreeMap<u64, u64>,
+}
+
+impl Lines {
+    fn push(&mut self, id: u64, line: u64) {
+        let last_round = self.last_rounds.entry(line).or_insert(self.round);
+        *last_round += 1;
+        self.order.insert((*last_round, id, line));
+    }
+
+    fn pop(&mut self) -> Option<u64> {
+        let (round, id, line) = self.order.pop_first()?;
+        if self.last_rounds[&line] == round {
+            self.last_rounds.remove(&line);
+        }
+        self.round = round;
+        Some(id)
+    }
+
+    /// The last of the longest line, if that is long.
+    fn shed(&mut self) -> Option<u64> {
+        let &(round, id, line) = self.order.last().filter(|(round, ..)| *round > self.round + LONG_LINE)?;
+        self.order.pop_last();
+        self.last_rounds.insert(line, round - 1);
+        Some(id)
+    }
 }
 
 pub struct Lobby {
@@ -31,6 +76,7 @@ pub struct Lobby {
     /// Oldest first.
     waiting: BTreeMap<u64, Caller>,
     max_waiting: usize,
+    lines: Lines,
     last_id: u64,
     failure: Complaint,
 }
@@ -39,20 +85,29 @@ impl Lobby {
     pub fn listen(port: Port, certificates: Certificates) -> io::Result<Self> {
         let reactor = Reactor::new()?;
         let listener = port.listen(reactor.registry())?;
-        let (waiting, failure) = Default::default();
+        let (waiting, lines, failure) = Default::default();
         // A quarter of the files that admitted clients leave for peers and logs.
         let max_waiting = MAX_WAITING.min(process::raise_open_file_limit() / 16);
-        Ok(Self { reactor, listener, certificates, waiting, max_waiting, last_id: 0, failure })
+        Ok(Self { reactor, listener, certificates, waiting, max_waiting, lines, last_id: 0, failure })
     }
 
     pub fn run(mut self, mut let_in: impl FnMut(Stream, SocketAddr)) {
         loop {
             let oldest = self.waiting.values().next().map(|caller| caller.expires);
-            self.reactor.wait(earliest([oldest, self.listener.deadline()]), &mut Vec::new());
+            let unheard = (!self.lines.order.is_empty()).then_some(Moment::START);
+            self.reactor.wait(earliest([oldest, unheard, self.listener.deadline()]), &mut Vec::new());
+            self.note_events();
             self.shake_hands(&mut let_in);
+            while self.is_crowded()
+                && let Some(id) = self.lines.shed()
+            {
+                self.waiting.remove(&id);
+            }
             let now = clock::moment();
-            for (stream, from) in self.listener.accept(now) {
-                _ = self.admit(Caller { stream, from, expires: now + PATIENCE });
+            if !self.is_crowded() {
+                for (stream, from) in self.listener.accept(now) {
+                    _ = self.admit(Caller { stream, from, expires: now + PATIENCE, is_in_line: false });
+                }
             }
             while self.waiting.len() > self.max_waiting
                 || self.waiting.values().next().is_some_and(|oldest| oldest.expires <= now)
@@ -60,6 +115,10 @@ impl Lobby {
                 self.waiting.pop_first();
             }
         }
+    }
+
+    fn is_crowded(&self) -> bool {
+        self.lines.order.len() > self.max_waiting / 2
     }
 
     fn admit(&mut self, mut caller: Caller) -> io::Result<()> {
@@ -71,12 +130,26 @@ impl Lobby {
         Ok(())
     }
 
-    fn shake_hands(&mut self, let_in: &mut impl FnMut(Stream, SocketAddr)) {
+    fn note_events(&mut self) {
         for (source, id, event) in self.reactor.events() {
             if source == Source::Listener {
                 self.listener.note();
-            } else if let Some(mut caller) = self.waiting.remove(&id) {
+            } else if let Some(caller) = self.waiting.get_mut(&id) {
                 caller.stream.note(event);
+                if !mem::replace(&mut caller.is_in_line, true) {
+                    self.lines.push(id, line_of(caller.from.ip(), 0));
+                }
+            }
+        }
+    }
+
+    fn shake_hands(&mut self, let_in: &mut impl FnMut(Stream, SocketAddr)) {
+        let until = clock::moment() + TURN;
+        while clock::moment() < until
+            && let Some(id) = self.lines.pop()
+        {
+            if let Some(mut caller) = self.waiting.remove(&id) {
+                caller.is_in_line = false;
                 match caller.stream.shake_hands() {
                     Ok(false) => _ = self.waiting.insert(id, caller),
                     Ok(true) if caller.stream.deregister(self.reactor.registry()).is_ok() => {
@@ -89,5 +162,31 @@ impl Lobby {
                 }
             }
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::iter::from_fn;
+
+    use super::*;
+
+    #[test]
+    fn a_flood_from_one_address_neither_delays_another_nor_pushes_it_out() {
+        let mut lines = Lines::default();
+        (0..1000).for_each(|id| lines.push(id, 7));
+        assert_eq!([lines.pop(), lines.pop()], [Some(0), Some(1)]);
+        lines.push(1000, 8);
+        assert!(from_fn(|| lines.shed()).eq((2 + LONG_LINE..1000).rev()));
+        assert_eq!([lines.pop(), lines.pop()], [Some(2), Some(1000)]);
+    }
+
+    #[test]
+    fn a_crowd_from_many_addresses_loses_nobody() {
+        let mut lines = Lines::default();
+        (0..4000).for_each(|id| lines.push(id, id % 100));
+        assert_eq!(lines.shed(), None);
+        assert!(from_fn(|| lines.pop()).eq(0..4000));
+        assert!(lines.last_rounds.is_empty());
     }
 }

@@ -1,13 +1,14 @@
 //! All that other threads can send to the two event loops.
 
 use std::net::SocketAddr;
+use std::time::Duration;
 
 use shoal_base::Moment;
-use shoal_node::{ControlInput, DataInput};
+use shoal_node::{ControlInput, DataInput, Parsed};
 use shoal_view::Sample;
 
 use crate::Error;
-use crate::data::{Connection, Parsed};
+use crate::data::Connection;
 use crate::net::{Loan, Stream};
 use crate::peer::Channel;
 
@@ -26,8 +27,8 @@ pub type Delivery = Box<dyn FnOnce(Sample) + Send>;
 
 pub enum DataMail {
     Input(DataInput),
-    /// From the pool that parses costly requests.
-    Parsed(Box<Parsed>),
+    /// From the pool that parses costly requests, with the time that it took.
+    Parsed(Box<Parsed>, Duration),
     /// With the address that was dialled, unless it was accepted.
     Link(Box<Channel>, Option<SocketAddr>),
     /// From the lobby.

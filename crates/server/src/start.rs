@@ -20,7 +20,7 @@ use crate::control::{ControlLoop, PeerPort, Peers, Probe, Reception};
 use crate::data::{DataLoop, Limits};
 use crate::events::{Reactor, Source};
 use crate::floating::{FloatingIp, Mover};
-use crate::folder::Folder;
+use crate::folder::{self, Folder};
 use crate::mail::ControlMail;
 use crate::net::Port;
 use crate::{Error, Secret, TlsFiles, clock, names, process};
@@ -115,6 +115,9 @@ pub fn run(config: Config, observe: impl FnOnce(Probe) -> io::Result<()>) -> Res
         .map_err(|why| Error::Fatal(why.to_string()))?;
     if let Some(found) = of_logs.broker.filter(|&owner| owner != id) {
         return Err(Error::OtherBrokersLogs { found, given: id });
+    }
+    for disk in [&metadata, &logs] {
+        folder::mark(&**disk).map_err(|why| Error::Folder { path: config.data_dir.clone(), why })?;
     }
     let data_thread = move || {
         let result =

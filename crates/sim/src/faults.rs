@@ -1,5 +1,6 @@
 //! Everything that can be done to a cluster. Each lasts until it is undone, or until [`Sim::heal`].
 
+use std::net::IpAddr;
 use std::time::Duration;
 
 use shoal_base::BrokerId;
@@ -7,8 +8,8 @@ use shoal_disk::MemoryDisk;
 use shoal_node::ControlInput;
 use tracing::info;
 
-use crate::world::Plane;
-use crate::{Backup, BadLink, Drive, HookFault, JobKind, Sim, Weather};
+use crate::world::{Plane, floating_ip_of};
+use crate::{Backup, BadLink, Drive, HookFault, JobKind, Sim, Starvation, Weather};
 
 impl Sim {
     /// Powers the machine and starts its broker, unless that runs already or its disk hangs.
@@ -51,7 +52,9 @@ impl Sim {
     /// Stops clients, links and logs, while gossip and Raft go on.
     pub fn pause_data(&self, broker: BrokerId) {
         info!("* b{broker}'s data thread stops");
-        self.world().process_mut(broker).into_iter().for_each(|it| it.data_thread.paused = true);
+        let world = &mut *self.world();
+        let now = world.now;
+        world.process_mut(broker).into_iter().for_each(|it| it.data_thread.pause(now));
     }
 
     pub fn resume(&self, broker: BrokerId) {
@@ -67,6 +70,12 @@ impl Sim {
         }
     }
 
+    /// Its processor takes this many times as long for clients' requests, so that a few of them are a heavy load.
+    pub fn slow_processor(&self, broker: BrokerId, slowness: u32) {
+        info!("* b{broker}'s processor is {slowness} times as slow");
+        self.world().machine_mut(broker).slowness = slowness;
+    }
+
     /// Pauses and resumes the broker in turn, for as long as this is awaited. It may then be left paused.
     pub async fn stutter(&self, broker: BrokerId, paused: Duration, running: Duration) {
         loop {
@@ -75,6 +84,12 @@ impl Sim {
             self.resume(broker);
             self.sleep(running).await;
         }
+    }
+
+    /// `None` gives the broker's control thread all the processor that it wants again.
+    pub fn starve(&self, broker: BrokerId, starvation: Option<Starvation>) {
+        info!("* b{broker}'s control thread has the {starvation:?}");
+        self.world().machine_mut(broker).starvation = starvation;
     }
 
     pub fn set_uplink(&self, broker: BrokerId, fault: BadLink) {
@@ -138,12 +153,49 @@ impl Sim {
         }
     }
 
+    /// Takes away the interface that has the machine's floating addresses, or makes it anew without them.
+    pub fn set_interface(&self, broker: BrokerId, exists: bool) {
+        if self.world().addresses.host_mut(broker).set_interface(exists) {
+            info!("* b{broker}'s interface {}", if exists { "is made anew" } else { "is deleted" });
+        }
+    }
+
+    /// If the flag is news and the broker runs, it is killed and started again.
+    pub fn restart_with_floating_ip(&self, broker: BrokerId, ip: IpAddr) {
+        if std::mem::replace(&mut self.world().addresses.host_mut(broker).flag, ip) != ip {
+            info!("* b{broker} is given --floating-ip {ip}");
+            if self.is_up(broker) {
+                self.crash(broker);
+                self.start(broker);
+            }
+        }
+    }
+
+    /// With the term that the running broker names. The flag stays for all its later starts.
+    pub fn restart_with_take_over(&self, broker: BrokerId) {
+        let term = self.world().process(broker).expect("the broker runs").control.status().term;
+        info!("* b{broker} is given --take-over {term}");
+        self.world().machine_mut(broker).take_over = Some(term);
+        self.crash(broker);
+        self.start(broker);
+    }
+
     pub fn set_clock_rate(&self, broker: BrokerId, percent: u64) {
         info!("* b{broker}'s clock runs at {percent}%");
         let world = &mut *self.world();
         let now = world.now;
         world.machine_mut(broker).clock.set_rate(now, percent);
         [Plane::Control, Plane::Data].into_iter().for_each(|plane| world.nudge(broker, plane));
+    }
+
+    /// Lets a long time pass in which nothing runs, as if every machine were suspended. Clocks go on. It is for a
+    /// cluster that is well and idle, since the promises about time would take it for a delay.
+    pub fn skip(&self, time: Duration) {
+        info!("* {time:?} pass");
+        let world = &mut *self.world();
+        world.now += time;
+        world.skipped += time;
+        world.machines.iter_mut().for_each(|machine| machine.clock.catch_up(world.now));
     }
 
     pub fn set_wall_clock_error(&self, broker: BrokerId, error_ms: i64) {
@@ -186,6 +238,31 @@ impl Sim {
         device.disk.set_capacity(Some(device.disk.used_bytes() + bytes_left));
     }
 
+    /// Gives the disk of the logs a size, so that it fills by being used. That is no fault, and healing leaves it so.
+    pub fn resize_disk(&self, broker: BrokerId, size: Option<u64>) {
+        let world = &mut *self.world();
+        let device = world.machine_mut(broker).device_mut(Drive::Logs);
+        if std::mem::replace(&mut device.size, size) != size {
+            info!("* b{broker}'s Logs disk has the size {size:?}, with {} used", device.disk.used_bytes());
+            device.disk.set_capacity(size);
+        }
+    }
+
+    /// Gives it the size at which it can take so many more bytes before it counts as full.
+    pub fn leave_room(&self, broker: BrokerId, bytes: u64) {
+        let size = {
+            let world = self.world();
+            let disk = &world.machine(broker).device(Drive::Logs).disk;
+            disk.used_bytes() + world.setup.storage.margin() + bytes
+        };
+        self.resize_disk(broker, Some(size));
+    }
+
+    /// Makes every disk too large to fill.
+    pub fn grow_disks(&self) {
+        self.brokers().into_iter().for_each(|broker| self.resize_disk(broker, None));
+    }
+
     /// As on a file system where a reserve keeps no room, so that the broker's writes do fail.
     pub fn fill_disk_despite_reserve(&self, broker: BrokerId, drive: Drive, bytes_left: u64) {
         self.fill_disk(broker, drive, bytes_left);
@@ -201,7 +278,7 @@ impl Sim {
         }
         (device.slowness, device.delays, device.hung, device.failing, device.full) = Default::default();
         device.disk.fail_syncs(false);
-        device.disk.set_capacity(None);
+        device.disk.set_capacity(device.size);
     }
 
     /// Names and sizes.
@@ -242,6 +319,12 @@ impl Sim {
         }
     }
 
+    /// Takes a backup of every broker. The cluster forgets what it has decided since, and may decide otherwise.
+    pub fn restore_all_metadata(&self, backups: &[Backup]) {
+        backups.iter().for_each(|backup| self.restore(backup, &[Drive::Metadata]));
+        self.world().checks.order.begin_anew();
+    }
+
     /// Kills the broker, and empties these of its disks.
     pub fn wipe(&self, broker: BrokerId, drives: &[Drive]) {
         info!("* b{broker} is killed, and its {drives:?} wiped");
@@ -275,11 +358,14 @@ impl Sim {
         for broker in all {
             Drive::BOTH.iter().for_each(|&drive| self.repair_disk(broker, drive));
             self.set_hook_fault(broker, None);
+            self.set_interface(broker, true);
+            self.restart_with_floating_ip(broker, floating_ip_of(broker));
             self.resume(broker);
             let world = &mut *self.world();
             let now = world.now;
             let machine = world.machine_mut(broker);
-            (machine.metadata_lag, machine.uplink) = Default::default();
+            (machine.metadata_lag, machine.starvation, machine.uplink) = Default::default();
+            machine.slowness = 1;
             machine.clock.set_rate(now, 100);
             if world.process(broker).is_some_and(|process| process.terminating || process.saw_failing_disk) {
                 world.kill(broker);

@@ -36,14 +36,16 @@ mod trace;
 mod world;
 
 pub use clients::{
-    Bookmark, Connection, Consumer, Group, Lost, Member, NewTopic, Producer, Protocol, Subscriber,
-    TopicPartition, Trouble,
+    Bookmark, Connection, Consumer, Flood, Group, Junk, Lost, Member, NewTopic, Producer, Protocol,
+    Subscriber, TopicPartition, Trouble,
 };
 pub use dice::{Dice, ms, secs};
 pub use look::{Belief, Extent};
 pub use script::{script, script_from_nothing};
-pub use seeds::{Failure, run_seed, run_seed_with, run_seeds};
+pub use seeds::{Failure, run_calm_seed, run_seed, run_seed_with, run_seeds};
 pub use tally::Tally;
 pub use tasks::{Sim, Task};
 pub use trace::traced;
-pub use world::{Backup, BadLink, Drive, Floating, HANG, HookFault, JobKind, Report, Setup, Weather};
+pub use world::{
+    Backup, BadLink, Drive, Floating, HANG, HookFault, JobKind, ROUTER, Report, Setup, Starvation, Weather,
+};

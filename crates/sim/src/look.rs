@@ -1,7 +1,7 @@
 //! Looking inside one broker, so that a script can show that the danger it is about really arose.
 
 use shoal_base::{BrokerId, ClusterId, LeaderEpoch, Offset};
-use shoal_metadata::{Image, QuorumStatus};
+use shoal_metadata::{DiskUsage, Image, QuorumStatus};
 
 use crate::{Sim, TopicPartition};
 
@@ -41,6 +41,13 @@ impl Sim {
         let log = world.process(broker)?.data.replicas().log(id)?;
         let (start, end, purged, committed) = (log.start(), log.end(), log.purged(), log.committed());
         Some(Extent { start, end, purged, committed, last_epoch: log.last_epoch(), stamp: log.stamp() })
+    }
+
+    /// What the broker would report of its disk.
+    pub fn usage_of(&self, broker: BrokerId) -> DiskUsage {
+        let world = self.world();
+        let store = world.process(broker).expect("only a running broker reports").data.replicas().store();
+        DiskUsage { stored_bytes: store.stored_bytes(), free_bytes: store.usable_bytes() }
     }
 
     pub fn belief_of(&self, broker: BrokerId) -> Belief {

@@ -8,7 +8,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Instant;
 
 use clap::Parser;
-use shoal_sim::{run_seed_with, run_seeds, traced};
+use shoal_sim::{run_calm_seed, run_seed_with, run_seeds, traced};
 use tracing::Level;
 
 /// Runs simulated clusters through faults, and checks every promise.
@@ -26,6 +26,9 @@ struct Args {
     /// The size of every cluster [default: each seed draws one, up to 12].
     #[arg(long)]
     brokers: Option<NonZero<usize>>,
+    /// Instead of faults, have ordinary weather, and fail on any reaction to it.
+    #[arg(long)]
+    calm: bool,
     /// Begin no more seeds once one has failed.
     #[arg(long)]
     fail_fast: bool,
@@ -43,7 +46,8 @@ fn parse_seeds(text: &str) -> Result<Range<u64>, std::num::ParseIntError> {
 
 fn main() -> ExitCode {
     let (args, began) = (Args::parse(), Instant::now());
-    let run_seed = |seed| run_seed_with(seed, args.brokers.map(NonZero::get));
+    let run_seed = if args.calm { run_calm_seed } else { run_seed_with };
+    let run_seed = |seed| run_seed(seed, args.brokers.map(NonZero::get));
     let (mut count, has_failed) = (0, AtomicBool::new(false));
     let seeds = args.seeds.take_while(|_| !(args.fail_fast && has_failed.load(Relaxed)));
     let seeds = seeds.inspect(|_| count += 1);

@@ -22,6 +22,12 @@ pub(crate) enum Promise {
     NewLeader,
     /// Refusals are prompt and retriable (promise 4).
     Refusal,
+    /// A connection's answers come in the order of its requests.
+    AnswerOrder,
+    /// Tenants that flood a broker keep no other waiting for long.
+    Fairness,
+    /// Nobody gets anything done, or is charged for anything, without the right to it.
+    Rights,
     /// Beyond the promises, no broker destroys the last copy of a record, and alarms tell the truth.
     NoSilentLoss,
     /// A broker is advertised only once its floating address leads to it, and in a calm cluster each address

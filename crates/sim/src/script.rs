@@ -28,7 +28,17 @@ pub fn script(setup: Setup, story: impl AsyncFnOnce(&Sim) + 'static) -> Report {
 /// As [`script`], but no broker has been started.
 pub fn script_from_nothing(setup: Setup, story: impl AsyncFnOnce(&Sim) + 'static) -> Report {
     let main = async |sim: Sim| {
-        sim.within(LONGEST_STORY, "the script ends", story(&sim)).await;
+        let mut story = pin!(story(&sim));
+        let running_time = || {
+            let world = sim.world();
+            world.now - world.skipped
+        };
+        while sim.timeout(LONGEST_STORY - running_time(), &mut story).await.is_none() {
+            if running_time() >= LONGEST_STORY {
+                broken!(Progress, "not within {LONGEST_STORY:?}: the script ends");
+            }
+        }
+        sim.grow_disks();
         sim.heal();
         sim.audit().await;
     };
@@ -82,6 +92,11 @@ impl Sim {
         topics.iter().for_each(|topic| self.waive(topic));
     }
 
+    /// Every disk that held the last decisions is gone, so the cluster may decide otherwise.
+    pub fn waive_lost_decisions(&self) {
+        self.world().checks.order.begin_anew();
+    }
+
     pub fn brokers(&self) -> Vec<BrokerId> {
         self.world().brokers().collect()
     }
@@ -130,9 +145,14 @@ impl Sim {
 
     /// What the broker has carried since it started, as of a second or two ago.
     pub fn traffic_of(&self, broker: BrokerId) -> shoal_node::Traffic {
+        self.load_of(broker).traffic
+    }
+
+    /// As of its last checkup.
+    pub fn load_of(&self, broker: BrokerId) -> shoal_node::Load {
         let world = self.world();
         let process = world.process(broker).expect("the broker runs");
-        process.control.sample(shoal_base::Moment::START).load.traffic
+        process.control.sample(shoal_base::Moment::START).load
     }
 
     /// In the newest metadata.
@@ -145,7 +165,7 @@ impl Sim {
         self.state_of(partition)?.leader
     }
 
-    /// Of every topic that was created, and that nobody has asked to delete.
+    /// Of every topic that was created, and that nobody has asked to delete. Those that were waived are left out.
     pub fn partitions(&self) -> Vec<TopicPartition> {
         let checks = &self.world().checks;
         let of_topic = |name: &std::rc::Rc<str>| {
@@ -155,6 +175,6 @@ impl Sim {
             let name = name.clone();
             (0..topic.partitions.len() as i32).map(move |index| TopicPartition { topic: name.clone(), index })
         };
-        checks.ledger.open_topics().flat_map(of_topic).collect()
+        checks.ledger.open_topics().flat_map(of_topic).filter(|it| !checks.ledger.is_closed(it)).collect()
     }
 }

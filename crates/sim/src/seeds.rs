@@ -14,16 +14,18 @@ use crate::{Report, Tally, chaos};
 pub struct Failure {
     pub seed: u64,
     pub brokers: Option<usize>,
+    pub is_calm: bool,
     pub what: String,
 }
 
 impl fmt::Display for Failure {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Self { seed, brokers, what } = self;
+        let Self { seed, brokers, is_calm, what } = self;
         let size = brokers.map(|count| format!(" --brokers {count}")).unwrap_or_default();
+        let calm = if *is_calm { " --calm" } else { "" };
         write!(
             f,
-            "seed {seed}: {what}\n    replay: cargo run -p shoal-sim --profile sim -- {seed}{size} --trace"
+            "seed {seed}: {what}\n    replay: cargo run -p shoal-sim --profile sim -- {seed}{size}{calm} --trace"
         )
     }
 }
@@ -39,6 +41,15 @@ pub fn run_seed(seed: u64) -> Result<Report, Failure> {
 
 /// With this many brokers, if not with the few that the seed draws.
 pub fn run_seed_with(seed: u64, brokers: Option<usize>) -> Result<Report, Failure> {
+    run_caught(seed, brokers, false)
+}
+
+/// A run of ordinary weather, which fails on any reaction.
+pub fn run_calm_seed(seed: u64, brokers: Option<usize>) -> Result<Report, Failure> {
+    run_caught(seed, brokers, true)
+}
+
+fn run_caught(seed: u64, brokers: Option<usize>, is_calm: bool) -> Result<Report, Failure> {
     static HOOK: Once = Once::new();
     HOOK.call_once(|| {
         let usual = panic::take_hook();
@@ -49,9 +60,10 @@ pub fn run_seed_with(seed: u64, brokers: Option<usize>) -> Result<Report, Failur
         }));
     });
     LAST_WORDS.set(Some(String::new()));
-    let outcome = panic::catch_unwind(|| chaos::run(seed, brokers));
+    let run = if is_calm { chaos::calm::run } else { chaos::run };
+    let outcome = panic::catch_unwind(|| run(seed, brokers));
     let what = LAST_WORDS.take().unwrap_or_default();
-    outcome.map_err(|_| Failure { seed, brokers, what })
+    outcome.map_err(|_| Failure { seed, brokers, is_calm, what })
 }
 
 /// Returns whether the panic was in a seed.

@@ -1,6 +1,6 @@
 //! A few seeded runs. `cargo run -p shoal-sim --profile sim -- 0..2000` does many.
 
-use shoal_sim::{run_seed, run_seeds};
+use shoal_sim::{run_calm_seed, run_seed, run_seeds};
 
 #[test]
 fn the_first_seeds_keep_every_promise() {
@@ -9,6 +9,12 @@ fn the_first_seeds_keep_every_promise() {
     for needed in ["clients: records read", "disk: unsynced writes lost or torn", "storage: cold reads"] {
         assert!(tally.get(needed) > 0, "the seeds had no {needed}");
     }
+}
+
+#[test]
+fn ordinary_weather_draws_no_reaction() {
+    let (_, failures) = run_seeds(0..24, None, |seed| run_calm_seed(seed, None));
+    assert!(failures.is_empty(), "{failures:#?}");
 }
 
 #[test]

@@ -23,6 +23,7 @@ pub(crate) enum Change {
     RaiseStart(Offset),
     Restart {
         start: Offset,
+        epoch: Option<LeaderEpoch>,
         past: Box<PastProducers>,
     },
     Remove,

@@ -7,6 +7,7 @@
 use std::collections::HashMap;
 use std::mem;
 use std::ops::Range;
+use std::time::Duration;
 
 use shoal_base::{Batch, Offset};
 use shoal_disk::Disk;
@@ -33,8 +34,18 @@ pub(crate) struct Plan {
     /// Any batch here may be one of those too, of a producer that this replica has evicted.
     pub evicted: Range<Offset>,
     pub segment_bytes: u64,
+    /// Given if records expire by age. A segment goes when its newest record does, so one that took in younger
+    /// records at every pass would never go.
+    pub segment_age: Option<Duration>,
     /// The pass only copies, to free the shared files that its inputs point into.
     pub keeps_all: bool,
+}
+
+impl Plan {
+    fn may_extend(&self, output: &Segment, input: &Segment) -> bool {
+        let is_too_young = |age| output.base < input.base && input.arrived.since(output.created) >= age;
+        output.size < self.segment_bytes && !self.segment_age.is_some_and(is_too_young)
+    }
 }
 
 pub(crate) enum Stop {
@@ -57,6 +68,8 @@ pub(crate) struct Pass {
     /// For the next output. The store provides another before each slice.
     pub spare_file: Option<FileId>,
     pub stop: Option<Stop>,
+    /// After the last slice.
+    pub free_bytes: Option<u64>,
 }
 
 impl Pass {
@@ -72,11 +85,20 @@ impl Pass {
             outputs: Vec::new(),
             spare_file: None,
             stop: None,
+            free_bytes: None,
         }
     }
 
     pub fn run(&mut self, disk: &dyn Disk) {
         self.stop = self.advance(disk).err();
+        self.free_bytes = disk.free_bytes().ok();
+    }
+
+    /// A slice may be one huge batch. So a mere copy, whose size is known, goes on only while all the rest of it fits.
+    pub fn room_needed(&self) -> u64 {
+        let bytes = |segments: &[Segment]| segments.iter().map(Segment::bytes).sum::<u64>();
+        let rest = bytes(&self.plan.inputs).saturating_sub(bytes(&self.outputs));
+        4 * self.limits.slice + if self.plan.keeps_all { rest } else { 0 }
     }
 
     fn advance(&mut self, disk: &dyn Disk) -> Result<(), Stop> {
@@ -170,8 +192,7 @@ impl Pass {
             {
                 continue;
             }
-            if piece.is_none() && self.outputs.last().is_none_or(|last| last.size >= self.plan.segment_bytes)
-            {
+            if piece.is_none() && self.outputs.last().is_none_or(|last| !self.plan.may_extend(last, input)) {
                 let file = self.spare_file.take().expect("each slice comes with one");
                 self.outputs.push(Segment::new(file, base, input.created));
             }

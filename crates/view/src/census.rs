@@ -51,8 +51,8 @@ pub(crate) struct Census {
 impl Census {
     pub fn of(image: &Image) -> Self {
         let nothing_yet = |broker: &Broker| Holdings {
-            works: broker.duty.can_store_writes(),
-            full: broker.duty == Duty::Full,
+            works: broker.health.duty.can_store_writes(),
+            full: broker.health.duty == Duty::Full,
             ..Holdings::default()
         };
         let mut brokers: FxHashMap<_, _> =
@@ -60,7 +60,7 @@ impl Census {
         let (mut partitions, mut topics) = (Counts::default(), Vec::new());
         for topic in image.topics() {
             let mut counts = Counts { total: topic.partitions.len(), ..Counts::default() };
-            for partition in &topic.partitions {
+            for partition in topic.partitions.iter() {
                 let (mut sound, mut has_full_copy, mut has_full_leader) = (0, false, false);
                 for replica in &partition.replicas {
                     let holder = brokers.entry(replica.broker).or_default();

@@ -38,7 +38,7 @@ pub fn verdict(from: Viewpoint<'_>, partitions: Counts, brokers: &[BrokerStatus]
 
 /// A serious stall of the broker that answers, which the cluster has not acted on.
 fn undemoted_stall(from: Viewpoint<'_>) -> Option<Stall> {
-    let is_demoted = from.image.broker(from.me).is_some_and(|me| me.duty.is_demoted());
+    let is_demoted = matches!(from.image.duty(from.me), Some(Duty::Demoted(_)));
     from.stall.filter(|stall| stall.is_serious() && !is_demoted)
 }
 
@@ -141,9 +141,12 @@ pub fn list(from: Viewpoint<'_>, partitions: Counts, brokers: &[BrokerStatus]) -
     let wait = from.image.settings().rebuild_after.as_secs();
     let mut demoted = BTreeMap::<_, Vec<_>>::new();
     for broker in from.image.brokers() {
-        if let Duty::Demoted(work) = broker.duty {
-            demoted.entry(work.in_words()).or_default().push(broker.id());
-        }
+        let work = match broker.health.duty {
+            Duty::Demoted(work) => work.in_words(),
+            Duty::Slow(_) => "answering its peers",
+            _ => continue,
+        };
+        demoted.entry(work).or_default().push(broker.id());
     }
     for (work, ids) in demoted {
         let who = subject(brokers, |broker| ids.contains(&BrokerId(broker.id))).expect("they are brokers");
@@ -154,13 +157,25 @@ pub fn list(from: Viewpoint<'_>, partitions: Counts, brokers: &[BrokerStatus]) -
             ),
         );
     }
-    for broker in from.image.brokers().filter(|broker| broker.is_live()) {
-        if let Some(lag) = broker.lagging {
+    for broker in from.image.brokers() {
+        if let Some(lag) = broker.health.duty.lag() {
             found(
                 format!("broker {} lags: {lag}", broker.id()),
                 "Writes do not wait for it where two other copies are in sync, so they have one copy less to spare.",
             );
         }
+    }
+    if from.image.budget().is_paused {
+        found(
+            "reactions to slowness and uneven load are paused, because their budget is spent".to_owned(),
+            "Failover goes on, and they resume within 5 minutes. `shoal events` shows what spent it. On noisy machines, raise slow.broker.wait.ms.",
+        );
+    }
+    if let Some(who) = subject(brokers, |broker| broker.state == BrokerState::Up && broker.hold_down_s > 0) {
+        found(
+            format!("{who} held down after a lapse"),
+            "It holds its copies, and gets leaderships and new work once it has served for a while. A restart ends that wait.",
+        );
     }
     let come_back = format!(
         "Start what is down, and it catches up by itself. After {wait} s its copies are rebuilt wherever racks allow."
@@ -196,6 +211,17 @@ pub fn list(from: Viewpoint<'_>, partitions: Counts, brokers: &[BrokerStatus]) -
             _ => "Another failure could stop writes there.",
         };
         found(what, advice);
+    }
+    let irreplaceable = brokers.iter().filter(|broker| broker.irreplaceable);
+    let irreplaceable: Vec<_> = irreplaceable.map(|broker| BrokerId(broker.id)).collect();
+    if !irreplaceable.is_empty() {
+        found(
+            format!("there is no room to rebuild or drain the copies of {}", words::brokers(&irreplaceable)),
+            &format!(
+                "Shorten retention, grow the disks or add brokers. No move makes a disk more than {}% full.",
+                from.image.settings().move_disk_percent
+            ),
+        );
     }
     let keepers = from.image.brokers().filter(|broker| broker.set_aside != Default::default());
     let keepers: Vec<_> = keepers.map(|broker| broker.id()).collect();
@@ -249,7 +275,8 @@ fn topic_with_too_high_a_minimum(image: &Image) -> Option<&str> {
 /// Those that are fenced, if a bare majority remains and has no anchors with which to survive a crash.
 fn voters_that_may_only_be_cut_off(from: Viewpoint<'_>) -> Option<Vec<BrokerId>> {
     let voters = || from.quorum.voters.iter().map(|voter| voter.id);
-    let is_fenced = |id: &BrokerId| from.image.broker(*id).is_some_and(|broker| broker.duty == Duty::Fenced);
+    let is_fenced =
+        |id: &BrokerId| from.image.broker(*id).is_some_and(|broker| broker.health.duty == Duty::Fenced);
     let (live, fenced) =
         (voters().filter(|id| from.image.is_live(*id)), Vec::from_iter(voters().filter(is_fenced)));
     let is_bare_majority = live.count() == voters().count() / 2 + 1;

@@ -15,11 +15,16 @@ pub enum Question {
     Traffic {
         since: i64,
     },
+    /// Gives a sentence for each client that keeps this broker busy, or is among the furthest over a quota.
+    Greedy,
     /// Gives a [`Leaderless`](crate::Leaderless) for each such partition.
     Leaderless,
     Drain {
         broker: i32,
         cancel: bool,
+    },
+    RetireAddress {
+        ip: std::net::IpAddr,
     },
     /// Lead with what is left, though acknowledged writes may be missing.
     ForceLeaders {
@@ -30,11 +35,4 @@ pub enum Question {
     AcknowledgeLosses {
         through: u64,
     },
-}
-
-impl Question {
-    /// Whether it may change the cluster.
-    pub fn changes(&self) -> bool {
-        matches!(self, Self::Drain { .. } | Self::ForceLeaders { .. } | Self::AcknowledgeLosses { .. })
-    }
 }

@@ -1,5 +1,6 @@
 //! A broker's state at one moment, for another thread to study at its leisure.
 
+use std::fmt;
 use std::time::Duration;
 
 use shoal_base::{BrokerId, Stall};
@@ -48,7 +49,23 @@ pub struct Load {
     pub refused_after_eviction: u64,
     pub modes: Modes,
     pub shedding: Shedding,
+    pub busiest: Option<Busiest>,
+    /// What long requests and strangers have lately taken of the data thread in one second, if peers could notice that.
+    pub kept_busy: Option<Duration>,
     pub throttling: Throttling,
+}
+
+/// A tenant that has lately taken much of the data thread. Its name is not for pages that need no login.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Busiest {
+    pub tenant: String,
+    pub percent: u8,
+}
+
+impl fmt::Display for Busiest {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "requests from {} take {}% of its data thread", self.tenant, self.percent)
+    }
 }
 
 /// Who is held back by a quota. The counts are since the broker started.
@@ -62,7 +79,7 @@ pub struct Throttling {
     pub debtors: Vec<Debt>,
 }
 
-/// `None` stands for all users, or all client ids.
+/// `None` stands for all users, or all client ids. The names are not for pages that need no login.
 #[derive(Clone, Debug)]
 pub struct Debt {
     pub key: QuotaKey,
@@ -72,15 +89,21 @@ pub struct Debt {
     pub debt: Duration,
 }
 
+impl fmt::Display for Debt {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let [user, client_id] = [&self.user, &self.client_id].map(|name| name.as_deref().unwrap_or("*"));
+        let (seconds, quota) = (self.debt.as_secs_f64(), self.key.name());
+        write!(f, "user {user:?} with client id {client_id:?} is {seconds:.1} s over its {quota}")
+    }
+}
+
 /// Who is held back because the broker cannot take every write. The counts are since it started.
-#[derive(Clone, Debug, Default)]
+#[derive(Clone, Copy, Debug, Default)]
 pub struct Shedding {
     /// How much may be unanswered at once. `None` unless the broker is shedding.
     pub window_bytes: Option<usize>,
     /// The connections that wait in line now.
     pub waiting: usize,
-    /// The few users or addresses that have most of those, and how many each has.
-    pub most_held: Vec<(String, usize)>,
     /// How often a connection joined the line.
     pub held: u64,
     /// Requests of light producers that went past the line.
@@ -94,6 +117,8 @@ pub struct Shedding {
 pub struct Modes {
     /// Turns of the data thread that either synced or sent, because work was being gathered.
     pub paired_turns: u64,
+    /// Tenths of a second in which work could gather for longer than usual, because writes were queueing.
+    pub stretched_gatherings: u64,
     /// Turns after which no produce request was read, because the disk was too far behind.
     pub congested_turns: u64,
     /// How often the data thread gave socket work to another thread.

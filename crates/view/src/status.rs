@@ -50,6 +50,10 @@ pub struct Status {
     pub brokers: Vec<BrokerStatus>,
     pub topics: Vec<TopicSummary>,
     pub losses: Losses,
+    /// How much of the budget for reactions that are only for speed has been spent lately.
+    pub budget_spent_percent: u32,
+    /// Those reactions pause, because that budget ran out.
+    pub reactions_paused: bool,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -79,6 +83,16 @@ pub struct BrokerStatus {
     pub hook_fails: bool,
     /// How long its peers waited for it when it was found to lag, for as long as it does.
     pub lag_ms: Option<u64>,
+    /// Why it is out of service or held down.
+    pub cause: Option<String>,
+    /// When its record last changed. Catching up is not on that record.
+    pub since_unix_ms: i64,
+    /// How often it has been fenced or demoted lately.
+    pub lapses: u32,
+    /// For how long it must serve before it gets new work, or zero.
+    pub hold_down_s: u64,
+    /// The other brokers have no room for its copies, so they could not all be rebuilt or drained.
+    pub irreplaceable: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -149,12 +163,12 @@ impl Status {
                     true => format!("[{}]:{}", endpoint.host, endpoint.port),
                     false => format!("{}:{}", endpoint.host, endpoint.port),
                 },
-                state: match broker.duty {
-                    Duty::Serving if broker.lagging.is_some() => BrokerState::Lagging,
+                state: match broker.health.duty {
+                    Duty::Lagging(_) => BrokerState::Lagging,
                     Duty::Serving if held.behind > 0 => BrokerState::CatchingUp,
                     Duty::Serving => BrokerState::Up,
                     Duty::Full => BrokerState::Full,
-                    Duty::Demoted(_) => BrokerState::Demoted,
+                    Duty::Demoted(_) | Duty::Slow(_) => BrokerState::Demoted,
                     Duty::Stopped => BrokerState::Stopped,
                     Duty::Fenced => BrokerState::Dead,
                 },
@@ -169,7 +183,12 @@ impl Status {
                 clock_disputed: broker.clock == ClockState::Disputed && broker.is_live(),
                 address_held_by: holder.filter(|&holder| holder != broker.id()).map(|holder| holder.0),
                 hook_fails: broker.hook_fails && broker.is_live(),
-                lag_ms: broker.lagging.filter(|_| broker.is_live()).map(|lag| lag.took.as_millis() as u64),
+                lag_ms: broker.health.duty.lag().map(|lag| lag.took.as_millis() as u64),
+                cause: Some(broker.health.cause.clone()).filter(|cause| !cause.is_empty()),
+                since_unix_ms: broker.health.since_unix_ms,
+                lapses: broker.health.lapses,
+                hold_down_s: broker.health.hold_down.as_secs(),
+                irreplaceable: broker.is_irreplaceable,
             }
         });
         let brokers: Vec<_> = brokers.collect();
@@ -190,6 +209,8 @@ impl Status {
             brokers,
             topics,
             losses: Losses::of(from.image),
+            budget_spent_percent: from.image.budget().spent_percent(),
+            reactions_paused: from.image.budget().is_paused,
         }
     }
 }
@@ -212,7 +233,7 @@ impl Happening {
         let tell = |(number, event): (u64, &shoal_metadata::Event)| Self {
             number,
             unix_ms: event.unix_ms,
-            trouble: event.trouble,
+            trouble: event.is_trouble(),
             text: event.text.clone(),
             took_ms: event.took.map(|took| took.as_micros() as f64 / 1000.0),
         };

@@ -1,11 +1,12 @@
 //! What may catch a planted bug, and how each is run in the scratch copy.
 
 use std::fmt;
+use std::path::Path;
 use std::process::Command;
 
 use anyhow::{Result, bail, ensure};
 
-use super::{scratch, stdout_of};
+use super::stdout_of;
 use crate::{SEEDS, cargo};
 
 /// The quorum's own scripts can time a fault to a single Raft message.
@@ -13,7 +14,7 @@ const SCRIPTS: &str = "--package shoal-sim --package shoal-quorum --profile sim 
     --test scripts --test regressions --test cluster";
 
 /// A patch names each of its catchers on a line that begins with `Caught by:`, and every one must catch it.
-#[derive(PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Catcher {
     /// `the simulator`: its seeds or its scripts. This is the catcher of a patch that names none.
     Simulator,
@@ -43,14 +44,14 @@ impl Catcher {
     }
 
     /// Returns what failed. A build that fails is an error, so that it cannot pass for a catch.
-    pub fn hunt(&self) -> Result<Vec<String>> {
+    pub fn hunt(&self, scratch: &Path) -> Result<Vec<String>> {
         match self {
             Self::Simulator => {
-                let scripts = failed_tests(&format!("{SCRIPTS} -- --skip chaos::"))?;
-                Ok(lowest_failed_seed()?.into_iter().chain(scripts).collect())
+                let scripts = failed_tests(scratch, &format!("{SCRIPTS} -- --skip chaos::"))?;
+                Ok(lowest_failed_seed(scratch)?.into_iter().chain(scripts).collect())
             }
-            Self::Tests(arguments) => failed_tests(arguments),
-            Self::Fuzzer(arguments) => fuzzer_findings(arguments),
+            Self::Tests(arguments) => failed_tests(scratch, arguments),
+            Self::Fuzzer(arguments) => fuzzer_findings(scratch, arguments),
         }
     }
 }
@@ -65,9 +66,9 @@ impl fmt::Display for Catcher {
     }
 }
 
-fn lowest_failed_seed() -> Result<Option<String>> {
-    stdout_of(&mut in_scratch(&format!("build {SCRIPTS} --bins")))?;
-    let run = Command::new(scratch().join("target/sim/shoal-sim")).args([SEEDS, "--fail-fast"]).output()?;
+fn lowest_failed_seed(scratch: &Path) -> Result<Option<String>> {
+    stdout_of(&mut in_scratch(scratch, &format!("build {SCRIPTS} --bins")))?;
+    let run = Command::new(scratch.join("target/sim/shoal-sim")).args([SEEDS, "--fail-fast"]).output()?;
     let failed_seed = |line: &str| {
         let (seed, _) = line.strip_prefix("seed ")?.split_once(": ")?;
         Some((seed.parse::<u64>().ok()?, line.to_owned()))
@@ -77,9 +78,9 @@ fn lowest_failed_seed() -> Result<Option<String>> {
     Ok(lowest.map(|(_, line)| line))
 }
 
-fn failed_tests(arguments: &str) -> Result<Vec<String>> {
-    stdout_of(&mut in_scratch(&format!("test --no-run {arguments}")))?;
-    let run = in_scratch(&format!("test --no-fail-fast {arguments}")).output()?;
+fn failed_tests(scratch: &Path, arguments: &str) -> Result<Vec<String>> {
+    stdout_of(&mut in_scratch(scratch, &format!("test --no-run {arguments}")))?;
+    let run = in_scratch(scratch, &format!("test --no-fail-fast {arguments}")).output()?;
     let printed = String::from_utf8_lossy(&run.stdout);
     let failed = printed.lines().filter_map(|line| line.strip_suffix(" ... FAILED"));
     let mut failed: Vec<_> = failed.map(str::to_owned).collect();
@@ -89,8 +90,8 @@ fn failed_tests(arguments: &str) -> Result<Vec<String>> {
     Ok(failed)
 }
 
-fn fuzzer_findings(arguments: &str) -> Result<Vec<String>> {
-    let run = in_scratch(&format!("xtask fuzz {arguments}")).output()?;
+fn fuzzer_findings(scratch: &Path, arguments: &str) -> Result<Vec<String>> {
+    let run = in_scratch(scratch, &format!("xtask fuzz {arguments}")).output()?;
     let printed = String::from_utf8_lossy(&run.stderr);
     let found = printed.contains("the fuzzer found something");
     ensure!(run.status.success() != found, "{}", printed.trim_end());
@@ -98,8 +99,8 @@ fn fuzzer_findings(arguments: &str) -> Result<Vec<String>> {
     Ok(found.then(|| format!("fuzz {}", trouble.unwrap_or(arguments))).into_iter().collect())
 }
 
-fn in_scratch(arguments: &str) -> Command {
+fn in_scratch(scratch: &Path, arguments: &str) -> Command {
     let mut command = cargo(arguments);
-    command.current_dir(scratch()).env("CARGO_TARGET_DIR", scratch().join("target"));
+    command.current_dir(scratch).env("CARGO_TARGET_DIR", scratch.join("target"));
     command
 }

@@ -20,39 +20,66 @@ const BUGS: &str = "xtask/bugs";
 const SCRATCH: &str = "target/plant";
 const CLIENTS: [&str; 5] = ["go-clients", "java-client", "java-tools", "node-client", "python-client"];
 
-/// With no names, plants every bug.
-pub fn plant(names: &[String]) -> Result<()> {
+/// With no names, plants every bug. `--share K/N` takes every Nth of them from the Kth on, in a scratch copy of its own.
+///
+/// Whatever goes wrong with one bug is reported at the end, and the others are still tried.
+pub fn plant(arguments: &[String]) -> Result<()> {
+    let ((share, shares), names) = match arguments {
+        [flag, share, names @ ..] if flag == "--share" => (parse_share(share)?, names),
+        names => ((1, 1), names),
+    };
     let names = if names.is_empty() { all_bugs()? } else { names.to_vec() };
-    copy_sources()?;
-    link_clients()?;
-    let mut bugs = Vec::new();
-    for name in names {
-        apply(&name, &["--check"]).with_context(|| format!("bring {BUGS}/{name}.patch up to date"))?;
-        let patch = fs::read_to_string(root().join(format!("{BUGS}/{name}.patch")))?;
-        bugs.push((Catcher::named_in(&patch).with_context(|| format!("in {BUGS}/{name}.patch"))?, name));
-    }
-    for catcher in bugs.iter().flat_map(|(catchers, _)| catchers).collect::<BTreeSet<_>>() {
-        let findings = catcher.hunt()?;
-        ensure!(findings.is_empty(), "{catcher} fails with no bug planted:\n{}", findings.join("\n"));
-    }
+    let scratch = root().join(if share == 1 { SCRATCH.to_owned() } else { format!("{SCRATCH}-{share}") });
+    copy_sources(&scratch)?;
+    link_clients(&scratch)?;
 
-    let mut missed = Vec::new();
-    for (catchers, name) in bugs {
+    let (mut sound, mut failures, mut caught) = (BTreeSet::new(), Vec::new(), 0);
+    for name in names.iter().skip(share - 1).step_by(shares) {
         println!("{name}");
-        let originals = files_changed_by(&name)?;
-        apply(&name, &[])?;
-        for catcher in catchers {
-            let findings = catcher.hunt().with_context(|| format!("cannot try {name}"))?;
-            findings.iter().for_each(|finding| println!("    {finding}"));
-            if findings.is_empty() {
-                println!("    MISSED by {catcher}");
-                missed.push(format!("{catcher} missed {name}"));
+        match try_bug(&scratch, name, &mut sound) {
+            Ok(()) => caught += 1,
+            Err(why) => {
+                println!("    NOT CAUGHT: {why:#}");
+                failures.push(name.as_str());
             }
         }
-        // Reversing the patch would put a deleted line back by its number, which may be out of date.
-        originals.into_iter().try_for_each(|(file, bytes)| fs::write(file, bytes))?;
     }
-    ensure!(missed.is_empty(), "{}", missed.join("; "));
+    println!("{caught} of {} bugs were caught", caught + failures.len());
+    ensure!(failures.is_empty(), "not caught: {}", failures.join(" "));
+    Ok(())
+}
+
+fn parse_share(text: &str) -> Result<(usize, usize)> {
+    let numbers = text.split_once('/').and_then(|(k, n)| k.parse().ok().zip(n.parse().ok()));
+    numbers.filter(|&(k, n)| (1..=n).contains(&k)).context("a share is K/N, with K from 1 to N")
+}
+
+/// `sound` holds the catchers that have been seen to pass with no bug planted.
+fn try_bug(scratch: &Path, name: &str, sound: &mut BTreeSet<Catcher>) -> Result<()> {
+    let file = format!("{BUGS}/{name}.patch");
+    let patch = fs::read_to_string(root().join(&file)).with_context(|| format!("cannot read {file}"))?;
+    apply(scratch, &file, &["--check"]).with_context(|| format!("bring {file} up to date"))?;
+    let catchers = Catcher::named_in(&patch).with_context(|| format!("in {file}"))?;
+    for catcher in &catchers {
+        if !sound.contains(catcher) {
+            let findings = catcher.hunt(scratch)?;
+            ensure!(findings.is_empty(), "{catcher} fails with no bug planted:\n{}", findings.join("\n"));
+            sound.insert(catcher.clone());
+        }
+    }
+
+    let originals = files_changed_by(scratch, &patch)?;
+    apply(scratch, &file, &[])?;
+    let hunts = Vec::from_iter(catchers.iter().map(|catcher| catcher.hunt(scratch)));
+    // Reversing the patch would put a deleted line back by its number, which may be out of date.
+    originals.into_iter().try_for_each(|(file, bytes)| fs::write(file, bytes))?;
+    let mut missed = Vec::new();
+    for (catcher, findings) in catchers.iter().zip(hunts) {
+        let findings = findings.with_context(|| format!("cannot try {catcher}"))?;
+        findings.iter().for_each(|finding| println!("    {finding}"));
+        missed.extend(findings.is_empty().then(|| catcher.to_string()));
+    }
+    ensure!(missed.is_empty(), "missed by {}", missed.join(" and "));
     Ok(())
 }
 
@@ -63,16 +90,12 @@ fn all_bugs() -> Result<Vec<String>> {
     Ok(names)
 }
 
-fn scratch() -> PathBuf {
-    root().join(SCRATCH)
-}
-
 /// Writes only what differs, so that the last run's build stays good.
-fn copy_sources() -> Result<()> {
+fn copy_sources(scratch: &Path) -> Result<()> {
     let files = stdout_of(&mut git(&["ls-files", "--cached", "--others", "--exclude-standard"]))?;
-    remove_leftovers(Path::new("crates"))?;
+    remove_leftovers(scratch, Path::new("crates"))?;
     for file in files.lines().map(Path::new) {
-        let (Ok(source), copy) = (fs::read(root().join(file)), scratch().join(file)) else { continue };
+        let (Ok(source), copy) = (fs::read(root().join(file)), scratch.join(file)) else { continue };
         if fs::read(&copy).ok().as_ref() != Some(&source) {
             fs::create_dir_all(copy.parent().expect("it lies in the scratch folder"))?;
             fs::write(copy, source)?;
@@ -82,22 +105,22 @@ fn copy_sources() -> Result<()> {
 }
 
 /// The tests on real processes look for Kafka's clients where `cargo xtask fetch` has put them.
-fn link_clients() -> Result<()> {
-    fs::create_dir_all(scratch().join("target"))?;
+fn link_clients(scratch: &Path) -> Result<()> {
+    fs::create_dir_all(scratch.join("target"))?;
     for folder in CLIENTS.map(|name| Path::new("target").join(name)) {
-        if !scratch().join(&folder).is_symlink() {
-            symlink(root().join(&folder), scratch().join(&folder))?;
+        if !scratch.join(&folder).is_symlink() {
+            symlink(root().join(&folder), scratch.join(&folder))?;
         }
     }
     Ok(())
 }
 
 /// Of sources that have since been moved or deleted.
-fn remove_leftovers(folder: &Path) -> Result<()> {
-    for entry in fs::read_dir(scratch().join(folder)).into_iter().flatten().flatten() {
+fn remove_leftovers(scratch: &Path, folder: &Path) -> Result<()> {
+    for entry in fs::read_dir(scratch.join(folder)).into_iter().flatten().flatten() {
         let path = folder.join(entry.file_name());
         match (root().join(&path).exists(), entry.path().is_dir()) {
-            (true, true) => remove_leftovers(&path)?,
+            (true, true) => remove_leftovers(scratch, &path)?,
             (true, false) => {}
             (false, true) => fs::remove_dir_all(entry.path())?,
             (false, false) => fs::remove_file(entry.path())?,
@@ -107,16 +130,15 @@ fn remove_leftovers(folder: &Path) -> Result<()> {
 }
 
 /// Each with what it holds now.
-fn files_changed_by(name: &str) -> Result<Vec<(PathBuf, Vec<u8>)>> {
-    let patch = fs::read_to_string(root().join(format!("{BUGS}/{name}.patch")))?;
-    let files = patch.lines().filter_map(|line| Some(scratch().join(line.strip_prefix("+++ b/")?)));
+fn files_changed_by(scratch: &Path, patch: &str) -> Result<Vec<(PathBuf, Vec<u8>)>> {
+    let files = patch.lines().filter_map(|line| Some(scratch.join(line.strip_prefix("+++ b/")?)));
     files.map(|file| Ok((file.clone(), fs::read(file)?))).collect()
 }
 
 /// The patches have no context lines, so they outlive changes nearby.
-fn apply(name: &str, options: &[&str]) -> Result<String> {
-    let mut apply = git(&["apply", "--unidiff-zero", "--directory", SCRATCH]);
-    stdout_of(apply.args(options).arg(format!("{BUGS}/{name}.patch")))
+fn apply(scratch: &Path, file: &str, options: &[&str]) -> Result<String> {
+    let mut apply = git(&["apply", "--unidiff-zero", "--directory"]);
+    stdout_of(apply.arg(scratch.strip_prefix(root())?).args(options).arg(file))
 }
 
 fn git(arguments: &[&str]) -> Command {

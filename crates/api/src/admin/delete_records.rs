@@ -66,6 +66,7 @@ fn plan(
         HIGH_WATERMARK => leading.high_watermark,
         _ => return Err(ErrorCode::OffsetOutOfRange.into()),
     };
-    let floor = Floor { offset: before.max(leading.log.start()), epoch: leading.epoch };
-    Ok((Admin::DeleteRecords { partition, floor }, floor.offset))
+    let offset = before.max(leading.log.start());
+    let floor = Floor { offset, epoch: leading.log.epoch_at(offset - 1).unwrap_or(leading.epoch) };
+    Ok((Admin::DeleteRecords { partition, floor }, offset))
 }

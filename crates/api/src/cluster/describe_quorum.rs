@@ -57,7 +57,7 @@ fn describe(quorum: &QuorumStatus, image: &Image) -> PartitionData {
         .with_error_code(if quorum.controller.is_some() { 0 } else { ErrorCode::NotLeaderOrFollower.code() })
         .with_error_message(None)
         .with_leader_id(quorum.controller.map_or(-1, |controller| controller.0).into())
-        .with_leader_epoch(quorum.term as i32)
+        .with_leader_epoch(quorum.term.try_into().unwrap_or(i32::MAX))
         .with_high_watermark(quorum.committed as i64)
         .with_current_voters(quorum.voters.iter().map(|voter| state(voter.id, log_end(voter))).collect())
         .with_observers(observers.map(|broker| state(broker.id(), None)).collect())

@@ -168,8 +168,8 @@ impl MetadataCache {
             begin_topic(writer, None, Some(&topic.name), topic.uuid);
             writer.length(topic.partitions.len());
             topic
-                .partitions()
-                .for_each(|(id, partition)| write_partition(writer, id.index, partition, &self.live));
+                .partitions
+                .peek_at_each(|index, partition| write_partition(writer, index, partition, &self.live));
         })
     }
 }

@@ -8,11 +8,10 @@ use std::time::Duration;
 
 use shoal_base::Moment;
 use shoal_replication::Refusal;
-use shoal_wire::ErrorCode;
 
 use crate::failure::Failure;
 
-/// On the wire, this is all that tells a young gap from a lack of replicas.
+/// On the wire, this is all that tells a young gap from an overload, which often causes one.
 pub const GAP_MESSAGE: &str = "An earlier batch is missing. Send that again first.";
 /// A producer that retries for this long has no batch to fill the gap with.
 const LASTING: Duration = Duration::from_secs(10);
@@ -28,7 +27,7 @@ impl Gaps {
         let first = self.0.filter(|&(_, last)| now - last < FORGIVEN).map_or(now, |(first, _)| first);
         self.0 = Some((first, now));
         if now - first < LASTING {
-            Failure::new(ErrorCode::NotEnoughReplicas, GAP_MESSAGE)
+            Failure::overloaded(GAP_MESSAGE)
         } else {
             Refusal::OutOfOrderSequence.into()
         }

@@ -1,5 +1,6 @@
 //! Writing and reading records, on the partitions that this broker leads.
 
+mod congestion;
 mod fetch;
 mod gaps;
 mod init_producer_id;
@@ -18,4 +19,3 @@ pub(crate) use init_producer_id::ProducerIds;
 pub(crate) use list_offsets::Lookups;
 pub(crate) use pace::Pace;
 pub(crate) use produce::{Produce, Produces};
-pub use throttling::OVER_QUOTA_MESSAGE;

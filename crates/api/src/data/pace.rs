@@ -8,7 +8,9 @@ use std::time::Duration;
 
 use rustc_hash::FxHashSet;
 use shoal_base::{Moment, Threshold, threshold};
+use shoal_metadata::Settings;
 
+use super::congestion::Congestion;
 use crate::ConnectionId;
 
 const WINDOW: Duration = Duration::from_millis(100);
@@ -29,12 +31,14 @@ pub(crate) struct Pace {
     producers: FxHashSet<ConnectionId>,
     wait: Duration,
     between_turns: Duration,
+    congestion: Congestion,
 }
 
 impl Pace {
-    pub fn note_request(&mut self, now: Moment, from: ConnectionId, longest: Duration) {
+    pub fn note_request(&mut self, now: Moment, from: ConnectionId, settings: &Settings) {
         let elapsed = now - self.window_start;
         if elapsed >= WINDOW {
+            let longest = self.congestion.review(settings);
             self.wait = wait_for(self.requests, self.producers.len() as u32, elapsed, longest);
             self.between_turns = elapsed / self.turns.max(1);
             (self.window_start, self.requests, self.turns) = (now, 0, 0);
@@ -42,6 +46,14 @@ impl Pace {
         }
         self.requests += 1;
         self.producers.insert(from);
+    }
+
+    pub fn note_wait(&mut self, wait: Duration) {
+        self.congestion.note_wait(wait);
+    }
+
+    pub fn stretched_gatherings(&self) -> u64 {
+        self.congestion.stretched_gatherings
     }
 
     pub fn note_turn(&mut self) {

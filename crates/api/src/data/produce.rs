@@ -8,14 +8,14 @@ use std::time::Duration;
 
 use shoal_base::{Frame, Moment, Now, PartitionId};
 use shoal_metadata::Operation;
-use shoal_records::{Allowance, Codec, MAX_INFLATED_BYTES, Validated, validate};
+use shoal_records::{Allowance, Codec, MAX_INFLATED_BYTES, RecordError, Validated, validate};
 use shoal_replication::{Refusal, Replicas, Waiter, Written};
 use shoal_wire::{Decoded, ErrorCode, Header, Malformed, Writer};
 use slab::Slab;
 use smallvec::SmallVec;
 
 use super::leadership::Hints;
-use super::throttling::{self, Verdict};
+use super::throttling::ProduceQuota;
 use super::timestamps;
 use crate::Api;
 use crate::connections::Responder;
@@ -27,10 +27,10 @@ use crate::topics::{self, TopicKey};
 
 /// In one request. This bounds the memory taken by entries that hold no records.
 const MAX_ENTRIES: usize = 1 << 16;
-/// A request may decompress to this many times its size, beyond what any one batch may.
-const INFLATION: usize = 16;
-/// No request may decompress to more than this, however large it is.
+/// No request may decompress to more than this. A client may fill Kafka's 100 MiB for a request before it compresses.
 const MOST_INFLATED: usize = 2 * MAX_INFLATED_BYTES;
+const ALLOWANCE_SPENT: &str =
+    "The request's earlier batches took all that it may cost to decompress. Send this one again.";
 /// What an entry takes in memory, with the words of a refusal and its part of the response.
 const ENTRY_BYTES: usize = 256;
 
@@ -39,6 +39,8 @@ pub(crate) struct Produce {
     timeout: Duration,
     /// Of the whole request, which is what a quota counts.
     bytes: usize,
+    /// The quota that it was charged to.
+    quota: Option<Box<ProduceQuota>>,
     throttled_until: Moment,
     entries: SmallVec<[Entry; 2]>,
 }
@@ -69,11 +71,11 @@ impl Produce {
             acks,
             timeout: Duration::from_millis(timeout_ms.max(0) as u64),
             bytes: frame.len(),
+            quota: None,
             throttled_until: Moment::START,
             entries: SmallVec::new(),
         });
-        let mut allowance =
-            Allowance { bytes: MOST_INFLATED.min(MAX_INFLATED_BYTES + INFLATION * frame.len()), is_overdue };
+        let mut allowance = Allowance { bytes: MOST_INFLATED, is_overdue };
         for _ in 0..body.array()? {
             let topic = match header.version {
                 13.. => TopicKey::Id(body.uuid()?),
@@ -110,7 +112,13 @@ fn check(
     if !(-1..=1).contains(&acks) {
         return Err(ErrorCode::InvalidRequiredAcks.into());
     }
-    let validated = validate(records, allowance)?;
+    let left = allowance.bytes;
+    let validated = validate(records, allowance).map_err(|error| match error {
+        // It may well pass in a request of its own, so it is not refused for good.
+        RecordError::TooLarge if left < MAX_INFLATED_BYTES => Failure::overloaded(ALLOWANCE_SPENT),
+        RecordError::TooSlow if left < MOST_INFLATED => Failure::overloaded(ALLOWANCE_SPENT),
+        error => error.into(),
+    })?;
     if version < 7 && Codec::of(validated.batch.header()) == Ok(Codec::Zstd) {
         return Err(ErrorCode::UnsupportedCompressionType.into());
     }
@@ -119,12 +127,10 @@ fn check(
 
 impl Handler for Produce {
     fn handle(mut self: Box<Self>, api: &mut Api, Call { now, replicas, to }: Call<'_>) {
-        api.pace.note_request(now.at, to.connection, replicas.image().settings().longest_gathering);
+        api.pace.note_request(now.at, to.connection, replicas.image().settings());
         let timeout = self.is_awaited_write().then_some(self.timeout);
-        let Verdict { throttled_until, refusal } =
-            throttling::judge(now.at, &mut api.connections, to.connection, self.bytes, timeout);
-        self.throttled_until = throttled_until;
-        if let Some(refusal) = refusal {
+        let quota = ProduceQuota::find(&api.connections, to.connection, timeout);
+        if let Some(refusal) = quota.as_ref().and_then(|quota| quota.refusal(now.at, &mut api.connections)) {
             let sound = self.entries.iter_mut().filter(|entry| matches!(entry.stage, Stage::Checked(_)));
             sound.for_each(|entry| entry.stage = Stage::Failed(refusal.clone()));
         }
@@ -136,6 +142,11 @@ impl Handler for Produce {
                 Ok(()) => unwritten += 1,
                 Err(failure) => entry.stage = Stage::Failed(failure),
             }
+        }
+        if let Some(quota) = quota {
+            self.throttled_until =
+                quota.charge(now.at, &mut api.connections, (unwritten > 0).then_some(self.bytes));
+            self.quota = Some(Box::new(quota));
         }
         match unwritten {
             0 => self.answer(to, now, replicas, api),
@@ -207,10 +218,15 @@ impl Api {
         let (key, position) = (waiter as usize / MAX_ENTRIES, waiter as usize % MAX_ENTRIES);
         self.produces.refused_after_eviction += u64::from(matches!(outcome, Err(Refusal::EvictedProducer)));
         let waiting = &mut self.produces.waiting[key];
-        let stage = &mut waiting.request.entries[position].stage;
+        let Produce { entries, quota, .. } = &mut *waiting.request;
+        let stage = &mut entries[position].stage;
         let Stage::Appended { broker_time, records, bytes } = *stage else {
             unreachable!("an append has one outcome")
         };
+        // A refusal for the quota leaves a gap, and what comes behind it must not be paid for twice.
+        if let (Some(quota), Err(Refusal::OutOfOrderSequence)) = (quota, &outcome) {
+            quota.refund(&mut self.connections, bytes as usize);
+        }
         *stage = match outcome {
             Ok(Written { base_offset, max_timestamp }) => {
                 let traffic = self.meter.at(now.unix_ms);
@@ -227,6 +243,10 @@ impl Api {
         if waiting.unwritten == 0 {
             let Waiting { to, request, since, .. } = self.produces.waiting.remove(key);
             self.meter.note_wait(now.unix_ms, now.at - since);
+            // A refusal or a recognised retry takes no time, and says nothing about how quick a write can be.
+            if outcome.is_ok() && since < now.at {
+                self.pace.note_wait(now.at - since);
+            }
             request.answer(to, now, replicas, self);
         }
     }

@@ -6,15 +6,14 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use rustc_hash::FxHashMap;
-use shoal_base::Moment;
+use shoal_base::{Moment, TokenBucket};
 use shoal_metadata::{EntityName, QuotaKey, Quotas};
 use shoal_view::{Debt, Throttling};
 
-/// A client that has been quiet may take this much of its quota at once.
-const BURST: Duration = Duration::from_secs(1);
-/// One huge request under a tiny quota does not shut a client out for longer than this.
-const LONGEST_DEBT: Duration = Duration::from_secs(600);
-/// How many debtors are named in the metrics.
+/// A client that has been quiet may take a second of its quota at once.
+type Bucket = TokenBucket<1000>;
+
+/// How many debtors are named to the operator.
 const DEBTORS_NAMED: usize = 10;
 
 /// The clients that share one quota. `None` stands for all users, or all client ids.
@@ -25,6 +24,12 @@ struct Sharers {
     client_id: Option<String>,
     /// Part of the identity, so that a changed quota starts without the debts of the old one.
     rate: NonZero<u64>,
+}
+
+impl Sharers {
+    fn price(&self, bytes: usize) -> Duration {
+        Duration::from_secs_f64(bytes as f64 / self.rate.get() as f64)
+    }
 }
 
 /// A quota that holds for a client.
@@ -56,9 +61,8 @@ pub(crate) struct Throttles {
     quotas: Quotas,
     /// Grows whenever the quotas may have changed.
     version: u64,
-    /// The time at which each will have paid for all its bytes, counted from [`Moment::START`] and finer than it.
-    paid_by: FxHashMap<Arc<Sharers>, Duration>,
-    /// When `paid_by` is this long, those who have paid are forgotten.
+    buckets: FxHashMap<Arc<Sharers>, Bucket>,
+    /// When there are this many buckets, the full ones are forgotten.
     sweep_at: usize,
     pub counts: Throttling,
 }
@@ -95,26 +99,29 @@ impl Throttles {
 
     /// How long its clients must take nothing more to be within their quota.
     pub fn debt(&self, now: Moment, Throttle(sharers): &Throttle) -> Duration {
-        self.paid_by.get(sharers).map_or(Duration::ZERO, |&paid_by| debt_at(now, paid_by))
+        self.buckets.get(sharers).map_or(Duration::ZERO, |bucket| bucket.debt(now))
     }
 
     /// Returns the debt after these bytes.
     pub fn charge(&mut self, now: Moment, Throttle(sharers): &Throttle, bytes: usize) -> Duration {
-        let elapsed = now - Moment::START;
-        if self.paid_by.len() >= self.sweep_at {
-            self.paid_by.retain(|_, paid_by| *paid_by > elapsed);
-            self.sweep_at = 2 * self.paid_by.len() + 64;
+        if self.buckets.len() >= self.sweep_at {
+            self.buckets.retain(|_, bucket| !bucket.is_full(now));
+            self.sweep_at = 2 * self.buckets.len() + 64;
         }
-        let price = Duration::from_secs_f64(bytes as f64 / sharers.rate.get() as f64);
-        let paid_by = self.paid_by.entry(sharers.clone()).or_default();
-        *paid_by = (elapsed.max(*paid_by) + price).min(elapsed + LONGEST_DEBT);
-        let debt = debt_at(now, *paid_by);
+        let bucket = self.buckets.entry(sharers.clone()).or_default();
+        bucket.take(now, sharers.price(bytes));
+        let debt = bucket.debt(now);
         self.counts.throttled[sharers.key as usize] += u64::from(!debt.is_zero());
         debt
     }
 
+    /// For bytes that were charged and then not stored after all.
+    pub fn refund(&mut self, Throttle(sharers): &Throttle, bytes: usize) {
+        self.buckets.get_mut(sharers).into_iter().for_each(|bucket| bucket.give_back(sharers.price(bytes)));
+    }
+
     pub fn report(&self, now: Moment) -> Throttling {
-        let debts = self.paid_by.iter().map(|(sharers, &paid_by)| (debt_at(now, paid_by), sharers));
+        let debts = self.buckets.iter().map(|(sharers, bucket)| (bucket.debt(now), sharers));
         let mut debts = Vec::from_iter(debts.filter(|(debt, _)| !debt.is_zero()));
         debts.sort_unstable_by_key(|&(debt, _)| std::cmp::Reverse(debt));
         let mut debtors = Vec::<Debt>::new();
@@ -127,8 +134,4 @@ impl Throttles {
         }
         Throttling { debtors, ..self.counts.clone() }
     }
-}
-
-fn debt_at(now: Moment, paid_by: Duration) -> Duration {
-    paid_by.saturating_sub(now - Moment::START + BURST)
 }

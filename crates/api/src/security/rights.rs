@@ -31,6 +31,11 @@ impl Rights {
         self.0.is_none()
     }
 
+    /// Whether it is bound by ACLs, and none of them is about it.
+    pub fn are_none(&self, image: &Image) -> bool {
+        self.0.as_deref().is_some_and(|bound| !image.access().mentions(&bound.principal))
+    }
+
     pub fn on_cluster(&self, image: &Image, operation: Operation) -> Result<(), ErrorCode> {
         let allowed = self.may(image, operation, ResourceKind::Cluster, ResourceKind::CLUSTER_NAME);
         allowed.then_some(()).ok_or(ErrorCode::ClusterAuthorizationFailed)

@@ -210,6 +210,9 @@ impl Cluster {
                 let Broker { replicas, disk, .. } = &mut self.brokers[me];
                 replicas.handle_disk(self.now, job.run(disk));
             }
+            replication::Output::Ask(shoal_metadata::Request::Echo(number)) if !self.silent => {
+                self.brokers[me].replicas.handle_echo(self.now, number, self.image.index);
+            }
             replication::Output::Ask(_)
             | replication::Output::Suspect(_)
             | replication::Output::Complain(_) => {}

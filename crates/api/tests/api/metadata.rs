@@ -57,7 +57,7 @@ fn a_cached_answer_never_outlives_a_change() {
         assert_eq!(look(&mut cluster), (3, vec![(0, 0)]));
         cluster.elect(0, 1);
         assert_eq!(look(&mut cluster), (3, vec![(1, 0)]));
-        cluster.commit([Record::DutyChanged(BrokerId(0), Duty::Fenced)]);
+        cluster.commit([Record::HealthChanged(BrokerId(0), Duty::Fenced.into())]);
         assert_eq!(look(&mut cluster), (2, vec![(1, 1)]));
         cluster.commit([Record::TopicDeleted(TopicId(0))]);
         assert_eq!(look(&mut cluster), (2, vec![]));

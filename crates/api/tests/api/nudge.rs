@@ -1,9 +1,10 @@
 //! What consumers are told after a broker has been fenced, and after leaders have moved.
 
 use shoal_base::BrokerId;
-use shoal_metadata::{Duty, Record};
+use shoal_metadata::{Duty, Partition, Record};
 use shoal_wire::ErrorCode;
 use shoal_wire::messages::{FetchRequest, FetchResponse};
+use uuid::Uuid;
 
 use crate::cluster::{Client, Cluster};
 use crate::requests::{fetch, fetched, small};
@@ -55,7 +56,7 @@ impl Consumer {
 }
 
 fn set_duty(cluster: &mut Cluster, duty: Duty) {
-    cluster.commit([Record::DutyChanged(BYSTANDER, duty)]);
+    cluster.commit([Record::HealthChanged(BYSTANDER, duty.into())]);
 }
 
 #[test]
@@ -103,13 +104,45 @@ fn a_broker_that_keeps_coming_and_going_causes_few_nudges_and_its_last_loss_is_n
 
 #[test]
 fn polls_are_short_for_five_seconds_after_this_broker_has_lost_or_gained_a_partition() {
-    let mut cluster = Cluster::new(3);
-    let consumer = Consumer::waiting(&mut cluster, BY_NAME, false);
-    for leader in [1, 0] {
-        cluster.elect(2, leader);
-        let expected = Vec::from_iter((50..=5000).step_by(50).map(|at| (at, 0)));
-        assert_eq!(consumer.answers(&mut cluster, 10_000), expected);
+    for (version, poll) in [(BY_ID, 50), (BY_NAME, 10)] {
+        let mut cluster = Cluster::new(3);
+        let consumer = Consumer::waiting(&mut cluster, version, false);
+        for leader in [1, 0] {
+            cluster.elect(2, leader);
+            assert_eq!(consumer.answers(&mut cluster, 10_000), every(poll));
+        }
     }
+}
+
+/// Empty answers for five seconds, so many milliseconds apart.
+fn every(poll: u64) -> Vec<(u64, i16)> {
+    Vec::from_iter((poll..=5000).step_by(poll as usize).map(|at| (at, 0)))
+}
+
+#[test]
+fn moves_in_other_topics_leave_an_ordinary_poll_alone_unless_they_are_many() {
+    for (topics, poll) in [(16, 500), (17, 50)] {
+        let mut cluster = Cluster::new(2);
+        let moves = Vec::from_iter((0..topics).map(|number| {
+            let name = format!("other{number}");
+            cluster.create(&name, Uuid::from_u128(100 + number), 1);
+            let (id, before) = cluster.image.topic_named(&name).unwrap().partitions().next().unwrap();
+            let (leader, epoch, version) = (Some(BrokerId(1)), before.epoch.next(), before.version + 1);
+            Record::PartitionChanged(id, Partition { leader, epoch, version, ..before.clone() })
+        }));
+        let consumer = Consumer::waiting(&mut cluster, BY_ID, false);
+        cluster.commit(moves);
+        assert_eq!(consumer.answers(&mut cluster, 10_000), every(poll));
+    }
+}
+
+#[test]
+fn deleting_a_topic_shortens_no_poll() {
+    let mut cluster = Cluster::new(2);
+    cluster.create("brief", Uuid::from_u128(7), 1);
+    let consumer = Consumer::waiting(&mut cluster, BY_ID, true);
+    cluster.commit([Record::TopicDeleted(cluster.image.topic_named("brief").unwrap().id)]);
+    assert_eq!(consumer.answers(&mut cluster, 6000), []);
 }
 
 #[test]

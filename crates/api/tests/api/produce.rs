@@ -86,7 +86,7 @@ fn a_repeated_batch_gets_its_first_offset_and_a_gap_is_refused() {
         let response = cluster.write(0, &batch(&[1], 5, Codec::None, Some(sequence)));
         (response.error_code, response.base_offset)
     };
-    let gap = (ErrorCode::NotEnoughReplicas.code(), -1);
+    let gap = (ErrorCode::RequestTimedOut.code(), -1);
     assert_eq!([0, 1, 0, 3, 2].map(&mut write), [(0, 0), (0, 1), (0, 0), gap, (0, 2)]);
 }
 
@@ -100,7 +100,7 @@ fn a_gap_can_be_retried_until_it_has_lasted() {
         cluster.wait(milliseconds);
         outcomes(&cluster.call(client, 9, &request))[0].0
     };
-    let (again, never) = (ErrorCode::NotEnoughReplicas.code(), ErrorCode::OutOfOrderSequenceNumber.code());
+    let (again, never) = (ErrorCode::RequestTimedOut.code(), ErrorCode::OutOfOrderSequenceNumber.code());
     assert_eq!(
         [0, 2500, 2500, 2500, 2500, 4000].map(write_after),
         [again, again, again, again, never, again]
@@ -142,6 +142,21 @@ fn bad_batches_are_refused_and_nothing_is_stored() {
     cluster.configure("cleanup.policy", "compact");
     assert_eq!(cluster.write(0, &small()).error_code, ErrorCode::InvalidRecord.code());
     assert_eq!(cluster.brokers[0].replicas.leading(partition(0)).unwrap().log.end(), 0);
+}
+
+/// Franz-go fills a request to 100 MiB before it compresses it.
+#[test]
+fn very_compressible_batches_are_taken_or_left_for_a_retry_and_never_refused_for_good() {
+    let mut cluster = Cluster::new(1);
+    let batch = batch(&[1], 1_000_000, Codec::Zstd, None);
+    let mut codes = |count| {
+        let answer = cluster.ask(0, 9, &produce(&vec![(0, &batch[..]); count]));
+        let mut codes = Vec::from_iter(outcomes(&answer).into_iter().map(|(code, _)| code));
+        codes.dedup();
+        codes
+    };
+    assert_eq!(codes(105), [0]);
+    assert_eq!(codes(150), [0, ErrorCode::RequestTimedOut.code()]);
 }
 
 #[test]

@@ -6,6 +6,7 @@ use shoal_api::{Malformed, Request, supported_versions};
 use shoal_metadata::Operation::{self, *};
 use shoal_metadata::ResourceKind::{self, Group, Topic};
 use shoal_metadata::{Partition, Record};
+use shoal_view::Question;
 use shoal_wire::ErrorCode;
 use shoal_wire::messages::*;
 use uuid::Uuid;
@@ -119,6 +120,36 @@ fn log_ends(cluster: &Cluster) -> i64 {
 }
 
 #[test]
+fn a_user_without_any_right_is_hung_up_on_for_a_huge_request() {
+    let mut cluster = Cluster::locked(1);
+    cluster.commit([Record::AclAdded(allowing("ann", Read, Topic, "other"))]);
+    for (user, partitions, is_answered) in
+        [("nobody", 1000, true), ("nobody", 20_000, false), ("ann", 20_000, true)]
+    {
+        let client = cluster.connect_as(user);
+        cluster.send(client, 12, &fetch(&Vec::from_iter((0..partitions).map(|index| (index, 0)))));
+        cluster.wait(1000);
+        assert_eq!(
+            (cluster.frame(client).is_some(), cluster.has_closed(client)),
+            (is_answered, !is_answered)
+        );
+    }
+    let client = cluster.connect_as("nobody");
+    cluster.send(client, 12, &produce(&vec![(0, &[][..]); 20_000]));
+    assert!(cluster.frame(client).is_none() && cluster.has_closed(client));
+}
+
+#[test]
+fn a_user_without_any_right_gets_no_fetch_session() {
+    let mut cluster = Cluster::locked(1);
+    cluster.commit([Record::AclAdded(allowing("ann", Read, Topic, TOPIC))]);
+    for (user, gets_one) in [("nobody", false), ("ann", true)] {
+        let (client, opening) = (cluster.connect_as(user), fetch(&[(0, 0)]).with_session_epoch(0));
+        assert_eq!(cluster.call(client, 12, &opening.with_max_wait_ms(0)).session_id != 0, gets_one);
+    }
+}
+
+#[test]
 fn a_stranger_can_only_log_in() {
     struct Stranger(Cluster, i16);
     impl Visitor for Stranger {
@@ -153,6 +184,28 @@ fn a_user_without_rights_is_refused_changes_nothing_and_learns_nothing() {
         assert!(!answer.contains("retention.ms") && !answer.contains("ListedGroup"), "{context}");
     }
     assert!(attempt(&mut cluster, "admin", ApiKey::ListGroups, 5).answer.contains("ListedGroup"));
+}
+
+#[test]
+fn a_user_who_may_only_describe_the_cluster_changes_nothing_with_our_own_commands() {
+    let mut cluster = furnished();
+    cluster.commit([Record::AclAdded(allowing("monitor", Describe, CLUSTER.0, CLUSTER.1))]);
+    let changes = [
+        Question::Drain { broker: 1, cancel: false },
+        Question::RetireAddress { ip: [10, 0, 0, 7].into() },
+        Question::ForceLeaders { topic: TOPIC.into(), partitions: vec![0] },
+        Question::AcknowledgeLosses { through: 1 },
+    ];
+    for question in changes {
+        for (user, is_allowed) in [("monitor", false), ("admin", true)] {
+            let (client, outcome) = (cluster.connect_as(user), Outcome::default());
+            let mut attempt = Attempt { cluster: &mut cluster, client, version: 0, outcome };
+            let json = serde_json::to_vec(&question).unwrap();
+            attempt.visit(EnvelopeRequest::default().with_request_data(json.into()));
+            let Outcome { refused, reached_controller, answer } = attempt.outcome;
+            assert_eq!((refused, reached_controller), (!is_allowed, is_allowed), "{question:?}: {answer}");
+        }
+    }
 }
 
 #[test]

@@ -1,6 +1,7 @@
 //! A request of every API that asks for something real: a given topic, or the group below.
 //!
-//! The comparison with Kafka, among the tests of the `shoal` package, uses this file too.
+//! The comparison with Kafka, among the tests of the `shoal` package, uses this file too, and so do the
+//! simulator's flooders.
 
 use std::fmt::Debug;
 
@@ -27,9 +28,9 @@ pub fn add<T: Default>(list: &mut Vec<T>) -> &mut T {
     list.push_mut(T::default())
 }
 
-pub fn show(key: ApiKey, version: i16, topic: &'static str, id: Uuid, to: &mut impl Visitor) {
-    let (group, name) = (GroupId(GROUP.into()), StrBytes::from(topic));
-    let topic = || TopicName(topic.into());
+pub fn show(key: ApiKey, version: i16, topic: &str, id: Uuid, to: &mut impl Visitor) {
+    let topic = || TopicName(StrBytes::from_string(topic.to_owned()));
+    let (group, name) = (GroupId(GROUP.into()), topic().0);
     match key {
         ApiKey::Produce => to.visit(of(|it: &mut ProduceRequest| {
             let mut batch = BatchBuilder::default();

@@ -68,7 +68,8 @@ fn a_client_that_reached_the_wrong_broker_is_served_for_a_second_and_one_of_anot
     let mut cluster = Cluster::new(1);
     let meant = |id: String| ApiVersionsRequest::default().with_cluster_id(Some(id.into())).with_node_id(0);
     let ours = meant(cluster.image.cluster.to_string());
-    assert_eq!(cluster.ask(0, 5, &ours).error_code, 0);
+    let at_the_right_broker = cluster.connect(0);
+    assert_eq!(cluster.call(at_the_right_broker, 5, &ours).error_code, 0);
     assert_eq!(cluster.ask(0, 5, &meant("another".into())).error_code, ErrorCode::RebootstrapRequired.code());
 
     let client = cluster.connect(1);

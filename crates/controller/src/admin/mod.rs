@@ -9,8 +9,10 @@ mod quotas;
 mod size_limit;
 mod topics;
 
+use std::net::IpAddr;
+
 use rand::rngs::SmallRng;
-use shoal_base::{BrokerId, PartitionId, TopicId};
+use shoal_base::{BrokerId, PartitionId, TopicId, mark};
 use shoal_metadata::{Admin, Image, Partition, Record, Refusal, RefusalKind, Topic};
 
 pub use self::effort::{EFFORT_A_DECISION, rest_after};
@@ -18,6 +20,7 @@ pub use self::size_limit::SizeLimit;
 use crate::draft::Draft;
 use crate::layout::Layout;
 use crate::recovery::Reports;
+use crate::repair::{Room, Samples};
 use crate::{losses, words};
 
 type Answer<T = ()> = Result<T, Refusal>;
@@ -25,9 +28,12 @@ type Answer<T = ()> = Result<T, Refusal>;
 /// Answers the admin requests of one decision.
 pub struct Desk<'a> {
     reports: &'a Reports,
+    samples: &'a Samples,
     rng: &'a mut SmallRng,
     /// Counted when first needed and then kept up, so that a batch of new topics costs one count.
     layout: Option<Layout>,
+    /// Likewise, for a batch of reassignments.
+    room: Option<Room<'a>>,
     /// Tools send these a partition at a time, and people want to read of them once.
     reassigned: Vec<PartitionId>,
     preferred: Vec<PartitionId>,
@@ -39,12 +45,14 @@ pub struct Desk<'a> {
 }
 
 impl<'a> Desk<'a> {
-    pub fn new(reports: &'a Reports, rng: &'a mut SmallRng) -> Self {
+    pub fn new(reports: &'a Reports, samples: &'a Samples, rng: &'a mut SmallRng) -> Self {
         let (reassigned, preferred, overridden) = Default::default();
         Self {
             reports,
+            samples,
             rng,
             layout: None,
+            room: None,
             reassigned,
             preferred,
             overridden,
@@ -73,7 +81,9 @@ impl<'a> Desk<'a> {
             Admin::ConfigureCluster { changes, replace } => configs::cluster(draft, changes, replace),
             Admin::DeleteRecords { partition, floor } => partitions::raise_floor(draft, partition, floor),
             Admin::Reassign { partition, replicas } => {
-                partitions::reassign(draft, partition, replicas).map(|()| self.reassigned.push(partition))
+                let room = self.room.get_or_insert_with(|| Room::of(draft.image(), self.samples));
+                partitions::reassign(draft, room, partition, replicas)
+                    .map(|()| self.reassigned.push(partition))
             }
             Admin::ElectPreferred(id) => {
                 partitions::elect_preferred(draft, id).map(|()| self.preferred.push(id))
@@ -82,6 +92,7 @@ impl<'a> Desk<'a> {
                 partitions::elect_unvouched(draft, self.reports, id).map(|()| self.overridden.push(id))
             }
             Admin::Drain { broker, cancel } => drain(draft, broker, cancel),
+            Admin::RetireAddress(ip) => retire_address(draft, ip),
             Admin::SetCredential { user, hash, credential } => {
                 access::set_credential(draft, user, hash, credential)
             }
@@ -103,7 +114,7 @@ impl<'a> Desk<'a> {
                 Ok(())
             }
             Admin::Rehearse(admin) => {
-                draft.rehearse(|draft| Desk::new(self.reports, self.rng).answer(draft, *admin))
+                draft.rehearse(|draft| Desk::new(self.reports, self.samples, self.rng).answer(draft, *admin))
             }
         }
     }
@@ -153,6 +164,22 @@ fn drain(draft: &mut Draft, id: BrokerId, cancel: bool) -> Answer {
     let copies = words::count(held().count(), "copy");
     draft.push(Record::DrainingChanged(id, true));
     draft.note(format!("broker {id} is draining on request; {copies} to move"));
+    Ok(())
+}
+
+/// The same decision goes on to take the address from its heir, since it then has no owner.
+fn retire_address(draft: &mut Draft, ip: IpAddr) -> Answer {
+    let Some((owner, is_live)) = draft.image().owner_of(ip).map(|it| (it.id(), it.is_live())) else {
+        return refuse(RefusalKind::InvalidRequest, format!("No broker has the floating address {ip}."));
+    };
+    if is_live {
+        let message =
+            format!("Broker {owner} takes clients at {ip}; stop it first, or restart it with another.");
+        return refuse(RefusalKind::InvalidRequest, message);
+    }
+    mark!("controller: a floating address is retired");
+    draft.push(Record::AddressRetired(owner));
+    draft.note(format!("floating address {ip} of broker {owner} retired on request"));
     Ok(())
 }
 

@@ -8,6 +8,7 @@ use shoal_metadata::{Floor, Partition, Record, RefusalKind, Replica, Standing};
 use super::{Answer, check_assignment, find_partition, refuse};
 use crate::draft::Draft;
 use crate::recovery::{self, Reports};
+use crate::repair::Room;
 use crate::{floors, reassignment};
 
 pub fn raise_floor(draft: &mut Draft, id: PartitionId, floor: Floor) -> Answer {
@@ -16,11 +17,17 @@ pub fn raise_floor(draft: &mut Draft, id: PartitionId, floor: Floor) -> Answer {
     Ok(())
 }
 
-pub fn reassign(draft: &mut Draft, id: PartitionId, destination: Option<Vec<BrokerId>>) -> Answer {
+pub fn reassign(
+    draft: &mut Draft,
+    room: &mut Room,
+    id: PartitionId,
+    destination: Option<Vec<BrokerId>>,
+) -> Answer {
     let mut before = find_partition(draft.image(), id)?;
     let destination = match destination {
         Some(brokers) => {
             check_assignment(draft.image(), &brokers)?;
+            book_room(room, id, &before, &brokers)?;
             draft.push(Record::PartitionsPinned(id.topic, id.index..id.index + 1));
             if before.load_leader.is_some() {
                 draft.change(id, &before, Partition { load_leader: None, ..before.clone() });
@@ -32,6 +39,21 @@ pub fn reassign(draft: &mut Draft, id: PartitionId, destination: Option<Vec<Brok
         None => return refuse(RefusalKind::NoReassignment, "The partition is not being reassigned."),
     };
     reassignment::begin(draft, id, &before, &destination);
+    Ok(())
+}
+
+/// A broker that has not reported, as when it is down, is taken at the operator's word. If its report then shows
+/// too little room, the move is called off.
+fn book_room(room: &mut Room, id: PartitionId, before: &Partition, destination: &[BrokerId]) -> Answer {
+    let added = || destination.iter().copied().filter(|&broker| before.replica(broker).is_none());
+    if let Some(broker) = added().find(|&broker| room.is_too_large(id, broker)) {
+        let message = format!(
+            "The disk of broker {broker} would be over {}% full; make room, or raise move.max.disk.percent.",
+            room.percent
+        );
+        return refuse(RefusalKind::InvalidAssignment, message);
+    }
+    added().for_each(|broker| room.book(id, broker));
     Ok(())
 }
 
@@ -70,7 +92,8 @@ pub fn elect_unvouched(draft: &mut Draft, reports: &Reports, id: PartitionId) ->
         return refuse(RefusalKind::PreferredUnavailable, "No replica of the partition is up; start one.");
     };
     // From here on the winner's log is the truth, and no other is known to match it.
-    let mut after = before.clone();
+    // Nor is it known which epochs the absent ones have seen.
+    let mut after = Partition { epoch: recovery::leap_past(before.epoch), ..before.clone() };
     for replica in after.replicas.iter_mut().filter(|replica| replica.is_in_sync()) {
         replica.standing = Standing::Suspect;
     }

@@ -4,13 +4,18 @@ use std::collections::BTreeMap;
 
 use rand::RngExt;
 use rand::rngs::SmallRng;
-use shoal_base::{BrokerId, TopicId};
-use shoal_metadata::{Duty, Image, NewPartitions, Partition, Record, RefusalKind, Topic, TopicConfig};
+use shoal_base::{BrokerId, LeaderEpoch, Threshold, TopicId, threshold};
+use shoal_metadata::{Image, NewPartitions, Partition, Record, RefusalKind, Task, Topic, TopicConfig};
 
 use super::{Answer, check_assignment, find_topic, refuse};
 use crate::draft::Draft;
 use crate::layout::Layout;
 use crate::{leadership, placement, words};
+
+const EPOCHS: Threshold<i32> =
+    threshold!("controller: leader epochs that a partition has left", i32::MAX, 1 << 20);
+const VERSIONS: Threshold<u32> =
+    threshold!("controller: changes before a partition's version wraps", u32::MAX, 2);
 
 pub const MOST_COPIES: usize = 16;
 /// Every broker keeps all partitions' metadata in memory.
@@ -37,6 +42,12 @@ pub fn create(
     let assignment = assign(image, layout, None, partitions)?;
 
     let id = image.next_topic_id();
+    if id == TopicId(u32::MAX) {
+        return refuse(
+            RefusalKind::InvalidRequest,
+            "This cluster has used up its ids for topics.".to_owned(),
+        );
+    }
     let uuid = loop {
         let uuid = uuid::Builder::from_random_bytes(rng.random()).into_uuid();
         if image.topic_with_uuid(uuid).is_none() {
@@ -178,7 +189,7 @@ fn check_room(layout: &Layout, lists: &[Vec<BrokerId>]) -> Answer {
 /// Brokers that are down count, so that a topic made during an outage is whole after it.
 fn choose_copies(image: &Image, asked: Option<u16>) -> Answer<usize> {
     let hosts = || image.brokers().filter(|broker| !broker.draining);
-    if !hosts().any(|broker| broker.duty == Duty::Serving) {
+    if !hosts().any(|broker| broker.may(Task::StoreWrites)) {
         return refuse(
             RefusalKind::InvalidCopies,
             "No broker can take new partitions; add one, or free a disk.",
@@ -196,7 +207,8 @@ fn choose_copies(image: &Image, asked: Option<u16>) -> Answer<usize> {
 
 fn add(draft: &mut Draft, id: TopicId, assignment: Assignment) {
     let settled = |brokers| {
-        let mut partition = Partition::new(brokers);
+        let (epoch, version) = (LeaderEpoch(i32::MAX - EPOCHS.get()), u32::MAX - VERSIONS.get());
+        let mut partition = Partition { epoch, version, ..Partition::new(brokers) };
         leadership::settle(draft, &mut partition);
         partition
     };

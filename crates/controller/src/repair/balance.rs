@@ -49,11 +49,11 @@ pub fn step(mover: &mut Mover, draft: &mut Draft, veto: &mut Veto) {
     let mut reorders = 0;
     for (id, partition, group) in whole {
         let mut trade = || {
-            let trade = market.trade(mover, &group);
+            let trade = market.trade(mover, id, &group);
             trade.filter(|&(from, to)| veto.lets_replica_move(mover, id, partition, from, to))
         };
         if !mover.is_saturated()
-            && let Some((from, to)) = spread(mover, &group).or_else(&mut trade)
+            && let Some((from, to)) = spread(mover, id, &group).or_else(&mut trade)
         {
             mover.replace(draft, id, partition, from, to);
         } else if reorders < REORDERS_PER_STEP && mover.is_idle() && image.settings().balance_leaders {
@@ -70,12 +70,12 @@ fn by_copyset(id: PartitionId, group: &Seats) -> (u64, u64) {
 }
 
 /// Finds a better rack for a copy that shares one.
-fn spread(mover: &Mover, group: &[Seat]) -> Option<(Seat, Seat)> {
+fn spread(mover: &Mover, id: PartitionId, group: &[Seat]) -> Option<(Seat, Seat)> {
     let layout = &mover.layout;
     let crowded = group.iter().copied().filter(|&seat| layout.rack_mates(seat, group) > 1);
     let from = crowded.max_by_key(|&seat| (layout.rack_mates(seat, group), layout.hosts[seat].copies))?;
     let is_best = mover.best_racks(&without(group, from)).any(|rack| rack == layout.hosts[from].rack);
-    if is_best { None } else { Some((from, mover.refuge(group, from)?)) }
+    if is_best { None } else { Some((from, mover.refuge(id, group, from)?)) }
 }
 
 /// Makes a follower the preferred leader, if it is preferred much less often than the first.
@@ -134,7 +134,7 @@ impl Market {
     }
 
     /// A member of the group that can spare its copy, and a host that is short of one.
-    fn trade(&self, mover: &Mover, group: &[Seat]) -> Option<(Seat, Seat)> {
+    fn trade(&self, mover: &Mover, id: PartitionId, group: &[Seat]) -> Option<(Seat, Seat)> {
         if self.takers.iter().flatten().all(|&taker| mover.is_busy(taker)) {
             return None;
         }
@@ -152,7 +152,11 @@ impl Market {
                 let is_short = |seat: &&Seat| is_worth_evening(giver.copies, hosts[**seat].copies);
                 for &to in self.takers[rack].iter().take_while(is_short) {
                     let skews_leaders = from == group[0] && giver.firsts <= hosts[to].firsts + 1;
-                    if hosts[to].copies <= mean && !skews_leaders && !group.contains(&to) {
+                    if hosts[to].copies <= mean
+                        && !skews_leaders
+                        && !group.contains(&to)
+                        && mover.has_room(id, to)
+                    {
                         let gap = i64::from(hosts[to].copies) - i64::from(giver.copies);
                         let offer = (mover.layout.strangers(to, &rest), mover.is_busy(to), gap, from, to);
                         best = Some(best.map_or(offer, |best| offer.min(best)));

@@ -4,7 +4,7 @@ use std::mem;
 
 use rustc_hash::{FxHashMap, FxHashSet};
 use shoal_base::{BrokerId, Moment, PartitionId, Threshold, threshold};
-use shoal_metadata::{Broker, Partition, Standing};
+use shoal_metadata::{Broker, Partition, Standing, Task};
 
 use super::{Alarm, STEADY_AFTER};
 use crate::draft::Draft;
@@ -29,19 +29,16 @@ impl Homecoming {
         if !image.settings().balance_leaders {
             return;
         }
-        let is_welcome = |broker: &&Broker| {
-            alarm.is_steady(draft, broker) && alarm.has_passed(draft.history.shunned_until(broker.id()))
-        };
+        let is_welcome = |broker: &&Broker| alarm.is_steady(draft, broker, Task::TakeOnWork);
         let welcome: FxHashSet<BrokerId> = image.brokers().filter(is_welcome).map(Broker::id).collect();
 
         let mut moved = 0;
         for (id, partition) in image.partitions() {
             let first = *partition.preferred();
-            if partition.leader == Some(first.broker) || first.standing != Standing::Trusted {
+            if partition.leader.is_none_or(|it| it == first.broker) || first.standing != Standing::Trusted {
                 continue;
             }
-            let Some(candidate) =
-                draft.candidate(first.broker).filter(|it| !it.full && !it.demoted && !it.draining)
+            let Some(candidate) = draft.candidate(first.broker).filter(|it| it.fitness.may(Task::TakeOnWork))
             else {
                 continue;
             };

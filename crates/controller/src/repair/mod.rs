@@ -4,23 +4,27 @@
 //! cluster at rest has none.
 
 mod balance;
+mod forecast;
 mod leaders;
 mod load;
 mod mover;
+mod recall;
+mod room;
 
 use std::collections::BTreeSet;
 use std::mem;
 use std::time::Duration;
 
-use shoal_base::{BrokerId, Moment, Threshold, earliest, threshold};
-use shoal_metadata::{Broker, Duty, Image, Record};
+use shoal_base::{BrokerId, Moment, Sender, Threshold, earliest, threshold};
+use shoal_metadata::{Broker, BrokerHealth, Duty, Image, Record, Task, UsageReport};
 
 use self::leaders::Homecoming;
 use self::load::LoadBalancer;
-pub use self::load::LoadMoves;
+pub use self::load::{LoadMoves, Samples};
 use self::mover::Mover;
+use self::recall::Recall;
+pub use self::room::Room;
 use crate::draft::Draft;
-use crate::history::History;
 use crate::words;
 
 /// The pause between surveys grows with their cost, so that they take a small share of the controller's time.
@@ -47,6 +51,8 @@ pub struct Repair {
     pause: Duration,
     giving_way_since: Option<Moment>,
     homecoming: Homecoming,
+    recall: Recall,
+    pub samples: Samples,
     pub load: LoadBalancer,
     /// What events have already told, so that each repair is told of once as it begins and once as it ends.
     told_lost: BTreeSet<BrokerId>,
@@ -68,31 +74,30 @@ impl Alarm {
         self.now >= at
     }
 
-    fn is_steady(&mut self, draft: &Draft, broker: &Broker) -> bool {
-        broker.duty == Duty::Serving
-            && !broker.draining
-            && broker.lagging.is_none()
-            && self.has_passed(draft.history.unchanged_since(broker.id()) + STEADY_AFTER.get())
+    /// Whether the broker's health has been what it is for this long.
+    fn has_lasted(&mut self, draft: &Draft, broker: &Broker, wait: Duration) -> bool {
+        self.has_passed(draft.history.unchanged_for(broker, wait))
     }
 
-    fn is_demoted_for(&mut self, draft: &Draft, broker: &Broker, wait: Duration) -> bool {
-        broker.duty.is_demoted() && self.has_passed(draft.history.unchanged_since(broker.id()) + wait)
-    }
-
-    fn is_down_for(&mut self, draft: &Draft, broker: &Broker, wait: Duration) -> bool {
-        !broker.is_live() && self.has_passed(draft.history.unchanged_since(broker.id()) + wait)
+    /// A new controller waits too, since after a blackout the brokers on record only look well.
+    fn is_steady(&mut self, draft: &Draft, broker: &Broker, task: Task) -> bool {
+        broker.may(task)
+            && self.has_lasted(draft, broker, STEADY_AFTER.get())
+            && self.has_passed(draft.history.term_began + STEADY_AFTER.get())
     }
 }
 
 impl Repair {
     pub fn new(now: Moment) -> Self {
-        let (homecoming, load, told_lost, told_empty) = Default::default();
+        let (homecoming, recall, samples, load, told_lost, told_empty) = Default::default();
         let due = Some(now + PAUSE);
         Self {
             due,
             pause: PAUSE,
             giving_way_since: None,
             homecoming,
+            recall,
+            samples,
             load,
             told_lost,
             told_empty,
@@ -121,8 +126,21 @@ impl Repair {
         }
     }
 
-    pub fn review_load(&mut self, now: Moment, image: &Image, history: &History) {
-        if self.load.review(now, image, history) {
+    pub fn handle_usage(&mut self, now: Moment, image: &Image, from: Sender, report: &UsageReport) {
+        if image.is_current(from.id, from.incarnation) {
+            self.load.handle_report(now, image, report);
+            if self.samples.add(now, image, from, report) {
+                self.wake(now);
+            }
+        }
+    }
+
+    pub fn is_swamped(&self, now: Moment, image: &Image, id: BrokerId) -> bool {
+        load::is_swamped(now, image, &self.samples, id)
+    }
+
+    pub fn review_load(&mut self, now: Moment, image: &Image) {
+        if self.load.review(now, image, &mut self.samples) {
             self.wake(now);
         }
     }
@@ -131,6 +149,7 @@ impl Repair {
         self.giving_way_since = None;
         let now = draft.now();
         let mut alarm = Alarm { now, next: None };
+        end_hold_downs(draft, &mut alarm);
         self.move_copies(draft, &mut alarm);
         self.homecoming.step(draft, &mut alarm);
         self.dismiss_drained(draft, &mut alarm);
@@ -143,9 +162,13 @@ impl Repair {
     fn move_copies(&mut self, draft: &mut Draft, alarm: &mut Alarm) {
         let image = draft.image().clone();
         let wait = image.settings().rebuild_after;
-        let lost = image.brokers().filter(|broker| !broker.draining);
-        let lost =
-            lost.filter(|it| alarm.is_down_for(draft, it, wait) || alarm.is_demoted_for(draft, it, wait));
+        // One that lags, and is still held down after a demotion, is not demoted again.
+        let is_out = |it: &Broker| match it.health.duty {
+            Duty::Lagging(_) => !it.health.hold_down.is_zero(),
+            duty => !duty.is_live() || duty.is_demoted(),
+        };
+        let out = image.brokers().filter(|broker| !broker.draining && is_out(broker));
+        let lost = out.filter(|broker| alarm.has_lasted(draft, broker, wait));
         let lost: BTreeSet<_> = lost.map(Broker::id).collect();
         let news: Vec<_> = lost.difference(&self.told_lost).copied().collect();
         if !news.is_empty() {
@@ -156,11 +179,16 @@ impl Repair {
             ));
         }
 
-        let mut mover = Mover::new(&image, |broker| alarm.is_steady(draft, broker));
+        self.samples.prune(&image);
+        let mut mover = Mover::new(&image, Room::of(&image, &self.samples), |broker| {
+            alarm.is_steady(draft, broker, Task::FillGap)
+        });
         mover.evacuate(draft, &lost);
         mover.relieve(draft);
         mover.widen_groups_topic(draft);
-        let mut veto = self.load.step(draft, &mut mover, alarm);
+        let called_off = self.recall.step(draft, &mut mover, &lost);
+        mover.leave_out_the_held_down();
+        let mut veto = self.load.step(draft, &mut mover, &self.samples, alarm);
         let (forced, has_newcomer) = (mover.begun(), mover.has_newcomer());
         if image.settings().balance_copies {
             balance::step(&mut mover, draft, &mut veto);
@@ -173,7 +201,8 @@ impl Repair {
                 draft.note("copies are uneven over brokers or racks, and are being moved".to_owned());
             }
         }
-        self.copies_moved += mover.begun();
+        forecast::review(draft, &mover);
+        self.copies_moved = (self.copies_moved + mover.begun()).saturating_sub(called_off);
         if self.copies_moved > 0 && mover.is_idle() {
             draft
                 .note(format!("finished moving {}", words::count(mem::take(&mut self.copies_moved), "copy")));
@@ -193,7 +222,7 @@ impl Repair {
         }
         for broker in image.brokers().filter(|broker| empty.contains(&broker.id())) {
             let id = broker.id();
-            if alarm.is_down_for(draft, broker, FORGET_AFTER.get()) {
+            if !broker.is_live() && alarm.has_lasted(draft, broker, FORGET_AFTER.get()) {
                 draft.push(Record::BrokerRemoved(id));
                 draft.note(format!("broker {id} removed: it is drained and down"));
             } else if broker.is_live() && !self.told_empty.contains(&id) {
@@ -201,5 +230,16 @@ impl Repair {
             }
         }
         self.told_empty = empty;
+    }
+}
+
+fn end_hold_downs(draft: &mut Draft, alarm: &mut Alarm) {
+    let image = draft.image().clone();
+    for broker in image.brokers().filter(|broker| broker.health.duty == Duty::Serving) {
+        let wait = broker.health.hold_down;
+        if !wait.is_zero() && alarm.has_lasted(draft, broker, wait) {
+            draft
+                .set_health(broker.id(), BrokerHealth { hold_down: Duration::ZERO, ..broker.health.clone() });
+        }
     }
 }

@@ -1,10 +1,13 @@
-//! Moving single copies, a bounded number at a time and never to a worse rack than the cluster has.
+//! Moving single copies: a bounded number at a time, only to a disk with room, and never to a worse rack than the
+//! cluster has.
 
 use std::collections::BTreeSet;
 
 use shoal_base::{BrokerId, PartitionId, Threshold, threshold};
-use shoal_metadata::{Broker, Image, Motion, Partition, Topic};
+use shoal_metadata::{Broker, Image, Motion, Partition, Task, Topic};
 
+use super::room::Room;
+use crate::budget::{self, Reaction};
 use crate::draft::Draft;
 use crate::layout::{Layout, Seat, Seats};
 use crate::reassignment;
@@ -20,8 +23,11 @@ pub struct Rack {
     pub steady: Vec<Seat>,
 }
 
-pub struct Mover {
+pub struct Mover<'a> {
     pub layout: Layout,
+    pub room: Room<'a>,
+    /// The arrivals that it has begun in place of a replica that is out of service.
+    pub forced: BTreeSet<(PartitionId, BrokerId)>,
     pub racks: Vec<Rack>,
     /// By seat.
     arrivals: Vec<u32>,
@@ -29,8 +35,8 @@ pub struct Mover {
     begun: usize,
 }
 
-impl Mover {
-    pub fn new(image: &Image, mut is_steady: impl FnMut(&Broker) -> bool) -> Self {
+impl<'a> Mover<'a> {
+    pub fn new(image: &Image, room: Room<'a>, mut is_steady: impl FnMut(&Broker) -> bool) -> Self {
         let layout = Layout::of(image);
         let mut racks =
             vec![Rack::default(); layout.hosts.iter().map(|host| host.rack + 1).max().unwrap_or(0)];
@@ -46,7 +52,14 @@ impl Mover {
             }
             in_flight += 1;
         }
-        Self { layout, racks, arrivals, in_flight, begun: 0 }
+        Self { layout, room, forced: BTreeSet::new(), racks, arrivals, in_flight, begun: 0 }
+    }
+
+    /// The moves that follow are not forced, so they go only to brokers that are fit for any work.
+    pub fn leave_out_the_held_down(&mut self) {
+        for rack in &mut self.racks {
+            rack.steady.retain(|&seat| self.layout.hosts[seat].fitness.may(Task::TakeOnWork));
+        }
     }
 
     pub fn begun(&self) -> usize {
@@ -72,6 +85,15 @@ impl Mover {
         self.arrivals[seat] >= ARRIVALS_PER_BROKER.get()
     }
 
+    pub fn is_steady(&self, broker: BrokerId) -> bool {
+        let is_steady = |&seat: &Seat| self.racks[self.layout.hosts[seat].rack].steady.contains(&seat);
+        self.layout.seats([broker]).iter().any(is_steady)
+    }
+
+    pub fn has_room(&self, id: PartitionId, seat: Seat) -> bool {
+        self.room.fits(id, self.layout.hosts[seat].id)
+    }
+
     /// Moves copies off the `lost` and the draining brokers.
     pub fn evacuate(&mut self, draft: &mut Draft, lost: &BTreeSet<BrokerId>) {
         let image = draft.image().clone();
@@ -84,10 +106,12 @@ impl Mover {
             let group = self.layout.seats(partition.destination());
             // A move to a lost broker is redirected whatever the bound, since it would hold its place for ever.
             if partition.is_moving() || !self.is_saturated() {
-                let mut leavers = group.iter().filter(|&&seat| must_go[seat]);
-                if let Some((from, to)) = leavers.find_map(|&from| Some((from, self.refuge(&group, from)?))) {
-                    self.replace(draft, id, partition, from, to);
-                }
+                self.replace_one_of(
+                    draft,
+                    id,
+                    partition,
+                    group.iter().copied().filter(|&seat| must_go[seat]),
+                );
             }
         }
     }
@@ -96,7 +120,7 @@ impl Mover {
     /// So one of them is replaced at once, unless a person placed the partition.
     pub fn relieve(&mut self, draft: &mut Draft) {
         let image = draft.image().clone();
-        if image.brokers().filter(|broker| broker.duty.is_demoted()).count() < 2 {
+        if image.brokers().filter(|broker| broker.health.duty.is_demoted()).count() < 2 {
             return;
         }
         for topic in image.topics() {
@@ -107,12 +131,29 @@ impl Mover {
                 if !is_held_up || !is_led_well || partition.is_moving() || self.is_saturated() {
                     continue;
                 }
-                let group = self.layout.seats(partition.brokers());
-                if let Some((from, to)) =
-                    demoted.iter().find_map(|&from| Some((from, self.refuge(&group, from)?)))
-                {
-                    self.replace(draft, id, partition, from, to);
+                let takes_writes = partition.in_sync().all(|it| draft.fitness(it).may(Task::StoreWrites));
+                let group = self.layout.seats(partition.destination());
+                let has_refuge = demoted.iter().any(|&from| self.refuge(id, &group, from).is_some());
+                if has_refuge && (!takes_writes || budget::spend(draft, Reaction::MovedReplica)) {
+                    self.replace_one_of(draft, id, partition, demoted.into_iter());
                 }
+            }
+        }
+    }
+
+    /// Replaces the first of these replicas for which there is a refuge.
+    fn replace_one_of(
+        &mut self,
+        draft: &mut Draft,
+        id: PartitionId,
+        partition: &Partition,
+        mut leavers: impl Iterator<Item = Seat>,
+    ) {
+        let refuge = |from| self.refuge(id, &self.layout.seats(partition.destination()), from);
+        if let Some((from, to)) = leavers.find_map(|from| Some((from, refuge(from)?))) {
+            self.replace(draft, id, partition, from, to);
+            if reassignment::origin(partition).contains(&self.layout.hosts[from].id) {
+                self.forced.insert((id, self.layout.hosts[to].id));
             }
         }
     }
@@ -126,25 +167,26 @@ impl Mover {
             if group.len() < Topic::DEFAULT_COPIES
                 && partition.leader.is_some()
                 && !partition.is_moving()
-                && let Some(to) = self.host_beside(&group, &group)
+                && let Some(to) = self.host_beside(id, &group, &group)
             {
                 self.layout.remove(&group);
                 group.push(to);
                 self.layout.add(&group);
                 reassignment::begin(draft, id, partition, &self.layout.brokers(&group));
-                self.count_move(partition, to);
+                self.count_move(id, partition, to);
             }
         }
     }
 
     /// The best host with room that could take the place of `from` in the group.
-    pub fn refuge(&self, group: &[Seat], from: Seat) -> Option<Seat> {
-        self.host_beside(&without(group, from), group)
+    pub fn refuge(&self, id: PartitionId, group: &[Seat], from: Seat) -> Option<Seat> {
+        self.host_beside(id, &without(group, from), group)
     }
 
-    fn host_beside(&self, rest: &[Seat], group: &[Seat]) -> Option<Seat> {
+    fn host_beside(&self, id: PartitionId, rest: &[Seat], group: &[Seat]) -> Option<Seat> {
         let hosts = self.best_racks(rest).flat_map(|rack| &self.racks[rack].steady).copied();
-        let free = hosts.filter(|&seat| !self.is_busy(seat) && !group.contains(&seat));
+        let free =
+            hosts.filter(|&seat| !self.is_busy(seat) && !group.contains(&seat) && self.has_room(id, seat));
         free.min_by_key(|&seat| (self.layout.needless_pairs(seat, rest), self.layout.hosts[seat].copies))
     }
 
@@ -169,10 +211,31 @@ impl Mover {
         to: Seat,
     ) {
         self.redirect(draft, id, partition, |seat| if seat == from { to } else { seat });
-        self.count_move(partition, to);
+        self.count_move(id, partition, to);
     }
 
-    fn count_move(&mut self, partition: &Partition, to: Seat) {
+    /// Sends a partition back to where its move began. Each old replica gets back its place in the order.
+    pub fn call_off(&mut self, draft: &mut Draft, id: PartitionId, partition: &Partition) {
+        let with =
+            |motion| partition.replicas.iter().filter(move |it| it.motion == motion).map(|it| it.broker);
+        let (mut origin, mut leavers) = (Vec::new(), with(Motion::Leaving));
+        for broker in partition.destination() {
+            if with(Motion::Arriving).any(|arrival| arrival == broker) {
+                self.room.release(id, broker);
+                origin.extend(leavers.next());
+            } else {
+                origin.push(broker);
+            }
+        }
+        origin.extend(leavers);
+        self.layout.remove(&self.layout.seats(partition.destination()));
+        self.layout.add(&self.layout.seats(origin.iter().copied()));
+        reassignment::begin(draft, id, partition, &origin);
+    }
+
+    fn count_move(&mut self, id: PartitionId, partition: &Partition, to: Seat) {
+        assert!(self.has_room(id, to), "a move has room before it begins");
+        self.room.book(id, self.layout.hosts[to].id);
         self.arrivals[to] += 1;
         self.in_flight += usize::from(!partition.is_moving());
         self.begun += 1;

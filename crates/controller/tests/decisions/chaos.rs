@@ -4,7 +4,6 @@ use std::collections::BTreeMap;
 
 use proptest::prelude::*;
 use shoal_base::{BrokerId, LeaderEpoch, PartitionId};
-use shoal_controller::Controller;
 use shoal_metadata::{Admin, LogReport, Partition, Request, Standing};
 
 use crate::world::{P, World, ids};
@@ -109,7 +108,7 @@ impl Chaos {
             Event::Admin(admin) => self.world.controller.handle_admin(0, admin),
             Event::Write => self.write(),
             Event::Wait(millis) => self.world.wait(millis),
-            Event::NewTerm => self.world.controller = Controller::new(BrokerId(0), 2, self.world.now),
+            Event::NewTerm => self.world.replace_controller(),
         }
     }
 

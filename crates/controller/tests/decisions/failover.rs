@@ -2,8 +2,8 @@
 
 use std::time::Duration;
 
-use shoal_base::{BrokerId, Incarnation, LeaderEpoch};
-use shoal_metadata::{Admin, Duty, LogReport, NewPartitions, Request};
+use shoal_base::{BrokerId, Incarnation, LeaderEpoch, Verdict};
+use shoal_metadata::{Admin, Delta, Duty, LogReport, NewPartitions, Partition, Record, Request};
 
 use crate::world::{P, World, ids};
 
@@ -18,6 +18,20 @@ fn a_dead_leader_is_replaced_and_dropped_in_one_commit() {
     world.fence([1]);
     assert_eq!((world.show().as_str(), world.commits), ("1- 2* 3", commits + 1));
     assert_eq!(world.last_event(), "broker 1 fenced: silent to 3 witnesses; 1 leader moved");
+}
+
+#[test]
+fn a_partition_that_has_used_up_its_epochs_gets_no_more_leaders() {
+    let mut world = world();
+    let old = Partition { epoch: LeaderEpoch(i32::MAX - 2), ..world.p().clone() };
+    world.image.apply(Record::PartitionChanged(P, old), &mut Delta::default());
+    world.fence([1]);
+    assert_eq!(world.show(), "1- 2* 3");
+    world.fence([2]);
+    world.restart([1, 2, 3]);
+    [2, 3].into_iter().for_each(|broker| world.report(broker, i32::MAX - 1, 9));
+    world.run_to_rest();
+    assert_eq!((world.p().leader, world.p().epoch), (None, LeaderEpoch::LAST));
 }
 
 #[test]
@@ -51,7 +65,10 @@ fn a_verdict_that_is_stale_or_about_an_earlier_run_is_dropped() {
     let mut world = world();
     world.queue_verdict([1]);
     world.now.at = world.now.at + Duration::from_secs(1);
-    world.controller.handle_verdict(world.now, vec![(BrokerId(1), Incarnation(999))], String::new());
+    world.controller.handle_verdict(
+        world.now,
+        Verdict::Dead { brokers: vec![(BrokerId(1), Incarnation(999))], evidence: String::new() },
+    );
     world.commit();
     assert_eq!(world.show(), "1* 2 3");
 }
@@ -175,6 +192,15 @@ fn any_two_replicas_that_outlive_a_blackout_recover() {
 }
 
 #[test]
+fn a_verdict_that_comes_before_the_registrations_after_a_blackout_drops_no_copy() {
+    let mut world = world();
+    world.controller.handle_own_restart(world.now);
+    world.fence([3]);
+    world.restart([0, 1, 2]);
+    assert_eq!(world.p().in_sync().count(), 3);
+}
+
+#[test]
 fn a_lone_suspect_waits_for_a_witness_or_an_operator() {
     let mut world = world();
     world.fence([3]);
@@ -215,7 +241,7 @@ fn a_broker_that_handed_over_needs_a_new_registration() {
     world.send(1, Request::HandOver);
     world.send(1, Request::Return);
     assert_eq!(world.show(), "1- 2* 3");
-    assert_eq!(world.image.broker(BrokerId(1)).unwrap().duty, Duty::Stopped);
+    assert_eq!(world.image.broker(BrokerId(1)).unwrap().health.duty, Duty::Stopped);
 }
 
 #[test]
@@ -252,6 +278,15 @@ fn a_leader_that_resigns_does_not_get_the_partition_straight_back() {
     world.wait(15_000);
     assert_eq!(world.show(), "1 2* 3-");
     world.wait(15_000);
+    assert_eq!(world.show(), "1* 2 3-");
+}
+
+#[test]
+fn a_leader_does_not_resign_in_favour_of_a_full_disk() {
+    let mut world = world();
+    world.fence([3]);
+    world.send(2, Request::DiskFull);
+    resign(&mut world, &[1], 8000);
     assert_eq!(world.show(), "1* 2 3-");
 }
 

@@ -83,6 +83,14 @@ fn an_add_from_an_earlier_epoch_admits_nobody() {
 }
 
 #[test]
+fn a_request_to_return_from_before_the_fence_admits_nobody() {
+    let mut world = World::with_floating_ips(3);
+    world.fence([1]);
+    world.send(1, Request::Return);
+    assert!(!world.image.is_live(BrokerId(1)));
+}
+
+#[test]
 fn an_address_goes_back_to_an_heir_if_its_claimant_falls_silent() {
     let mut world = World::with_floating_ips(3);
     world.fence([1]);
@@ -93,12 +101,17 @@ fn an_address_goes_back_to_an_heir_if_its_claimant_falls_silent() {
 }
 
 #[test]
-fn a_live_brokers_address_is_given_to_no_other_but_a_dead_ones_is() {
+fn an_address_is_given_to_another_broker_only_once_it_has_been_retired() {
     let (mut world, newcomer) = (World::with_floating_ips(3), run(7, 1, ip(1)));
     assert!(!world.admit(&newcomer));
     assert_eq!(world.holder(ip(1)), Some(1));
+    assert!(world.admin(Admin::RetireAddress(ip(1))).is_err());
 
     world.fence([1]);
+    assert!(!world.admit(&newcomer));
+    world.admin(Admin::RetireAddress(ip(1))).unwrap();
+    assert_eq!(world.holder(ip(1)), None);
+    assert!(!world.admit(&run(1, 1, ip(1))));
     assert!(world.admit(&newcomer));
     assert!(!world.admit(&run(1, 2, ip(1))));
     world.wait(10_000);

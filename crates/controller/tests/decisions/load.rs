@@ -6,7 +6,7 @@ use std::mem;
 use proptest::prelude::*;
 use proptest::test_runner::RngSeed;
 use rand::RngExt;
-use shoal_base::{BrokerId, PartitionId, Stall, TopicId, Work};
+use shoal_base::{BrokerId, PartitionId, Stall, TopicId, Verdict, Work};
 use shoal_controller::Controller;
 use shoal_metadata::{Admin, NewPartitions, Partition};
 
@@ -55,7 +55,7 @@ fn episodes(world: &World) -> usize {
 }
 
 fn elect_new_controller(world: &mut World) {
-    world.controller = Controller::new(BrokerId(2), 2, world.now);
+    world.controller = Controller::new(BrokerId(2), 2, world.now, world.age);
 }
 
 #[test]
@@ -138,6 +138,8 @@ fn a_hot_spot_that_keeps_moving_is_soon_chased_only_rarely() {
     let earlier = episodes(&world);
     wander(&mut world, 36);
     assert!(episodes(&world) - earlier <= 3, "{} in 15 minutes", episodes(&world) - earlier);
+    let spent_the_budget = world.image.events().any(|event| event.text.ends_with("so they pause"));
+    assert!(!spent_the_budget, "a slow broker would now go unanswered");
 }
 
 #[test]
@@ -216,7 +218,7 @@ fn neither_a_new_controller_nor_a_quiet_night_nor_a_restart_undoes_it() {
 fn a_broker_that_is_demoted_or_late_is_given_nothing() {
     let (mut world, mut traffic) = nine_skewed();
     let stall = Stall::of_job(Work::Journal, std::time::Duration::from_secs(5)).unwrap();
-    world.controller.handle_stalled(world.now, vec![(world.sender(5), stall)]);
+    world.controller.handle_verdict(world.now, Verdict::Stalled(world.sender(5), stall));
     world.commit();
     traffic.stalled.insert(BrokerId(6));
     let theirs = |world: &World| {

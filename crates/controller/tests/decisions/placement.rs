@@ -40,6 +40,18 @@ proptest! {
 }
 
 #[test]
+fn the_same_partition_of_many_topics_is_spread_over_all_brokers() {
+    for partitions in [10, 30, 60] {
+        let mut world = World::new(30, 3);
+        world.create(60, partitions);
+        for index in 0..partitions as usize {
+            let leaders = world.image.topics().filter_map(|topic| topic.partitions[index].leader);
+            assert_eq!(world.spread(leaders).gap(), 0, "partition {index} of {partitions}");
+        }
+    }
+}
+
+#[test]
 fn a_topic_that_grows_stays_balanced() {
     let mut world = World::new(9, 3);
     world.create(1, 4);

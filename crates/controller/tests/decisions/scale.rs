@@ -3,8 +3,10 @@
 
 use std::collections::BTreeSet;
 use std::mem;
+use std::time::Duration;
 
 use shoal_base::BrokerId;
+use shoal_metadata::{Delta, Record};
 
 use crate::world::World;
 
@@ -63,6 +65,28 @@ fn life_of_a_cluster(brokers: i32, topics: u32, partitions: u32) {
         assert!(world.copies().least * 10 >= world.copies().most * 8, "{:?}", world.copies());
         tell(&mut world, &format!("{} more brokers have their share in {seconds} s", last - first));
     }
+}
+
+#[test]
+fn a_returning_rack_is_vouched_for_in_order_and_in_bounded_entries() {
+    let mut world = World::new(30, 3);
+    world.create(1, 25_000);
+    let rack = || (1..30).step_by(3);
+    world.fence(rack());
+    world.restart(rack());
+    // Leaders repeat themselves.
+    (0..2).for_each(|_| world.queue_catch_ups());
+    assert!(world.controller.decide(world.now, &world.image).records.is_empty());
+
+    world.now.at = world.now.at + Duration::from_millis(20);
+    for expected in [0..10_000, 10_000..20_000, 20_000..25_000] {
+        let records = world.controller.decide(world.now, &world.image).records;
+        let index =
+            |it: &Record| if let Record::PartitionChanged(id, _) = it { Some(id.index) } else { None };
+        assert!(records.iter().filter_map(index).eq(expected));
+        records.into_iter().for_each(|record| world.image.apply(record, &mut Delta::default()));
+    }
+    assert!(world.image.partitions().all(|(_, it)| it.in_sync().count() == 3));
 }
 
 #[test]

@@ -6,7 +6,7 @@ use std::time::Instant;
 use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
 use shoal_base::{BrokerId, PartitionId, TopicId};
-use shoal_metadata::{Partition, Topic, Usage, UsageReport};
+use shoal_metadata::{DiskUsage, Partition, Topic, Usage, UsageReport};
 
 use crate::world::World;
 
@@ -73,9 +73,14 @@ impl Traffic {
         let mut reports = BTreeMap::new();
         for id in world.image.brokers().filter(|broker| broker.is_live()).map(|broker| broker.id()) {
             let free_bytes = self.free_bytes.get(&id).copied().unwrap_or(1 << 50);
+            let held = self
+                .stored_bytes
+                .iter()
+                .filter(|&(&it, _)| world.image.partition(it).unwrap().in_sync().any(|it| it == id));
+            let disk = DiskUsage { stored_bytes: held.map(|(_, bytes)| bytes).sum(), free_bytes };
             reports.insert(
                 id,
-                UsageReport { partitions: Vec::new(), free_bytes, stalled: self.stalled.contains(&id) },
+                UsageReport { partitions: Vec::new(), disk, stalled: self.stalled.contains(&id) },
             );
         }
         for (id, partition) in world.image.partitions() {

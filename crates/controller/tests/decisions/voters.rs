@@ -47,6 +47,15 @@ fn a_founder_that_has_yet_to_register_keeps_its_seat() {
 }
 
 #[test]
+fn founders_that_never_register_leave_no_lone_voter() {
+    for (registered, voters) in [(1, 3), (2, 2)] {
+        let mut world = World::new(registered, 3);
+        world.wait(600_000);
+        assert_eq!(choose(&mut world, &ids(0..3)), ids(0..voters));
+    }
+}
+
+#[test]
 fn a_voter_is_replaced_when_it_stays_dead_or_drains() {
     let mut world = World::new(12, 3);
     world.fence([2]);

@@ -3,11 +3,11 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 
-use shoal_base::{BrokerId, Incarnation, LeaderEpoch, Now, PartitionId, Sender, TopicId};
+use shoal_base::{BrokerId, Incarnation, LeaderEpoch, Now, PartitionId, Sender, TopicId, Verdict};
 use shoal_controller::Controller;
 use shoal_metadata::{
-    Admin, Delta, Endpoint, Image, InSyncProposal, LogReport, NewPartitions, Partition, Record, RefusalKind,
-    Registration, Request, Standing,
+    Admin, AgeClock, Delta, DiskUsage, Endpoint, Image, InSyncProposal, LogReport, NewPartitions, Partition,
+    Record, RefusalKind, Registration, Request, Standing, Usage, UsageReport,
 };
 
 /// The first partition of the first topic.
@@ -24,7 +24,14 @@ pub struct World {
     pub slowest: Duration,
     /// The longest that it has taken over a usage report from every broker.
     pub reading_reports: Duration,
+    /// The bytes of the partitions that are not empty.
+    pub sizes: BTreeMap<PartitionId, u64>,
+    /// Of the disks that are not all but endless.
+    pub capacities: BTreeMap<BrokerId, u64>,
+    /// The runs and the number of partitions that the controller has had reports of.
+    reported: (u64, usize),
     incarnations: u64,
+    pub age: AgeClock,
 }
 
 pub fn ids(brokers: impl IntoIterator<Item = i32>) -> Vec<BrokerId> {
@@ -39,7 +46,8 @@ impl World {
 
     pub fn with_racks(racks: impl IntoIterator<Item = i32>) -> Self {
         let (image, now, commits, leader_moves, copies_begun, slowest, incarnations) = Default::default();
-        let (controller, reading_reports) = (Controller::new(BrokerId(0), 1, now), Duration::ZERO);
+        let (controller, reading_reports) =
+            (Controller::new(BrokerId(0), 1, now, AgeClock::default()), Duration::ZERO);
         let mut world = Self {
             controller,
             image,
@@ -49,7 +57,11 @@ impl World {
             copies_begun,
             slowest,
             reading_reports,
+            sizes: BTreeMap::new(),
+            capacities: BTreeMap::new(),
+            reported: (0, 0),
             incarnations,
+            age: AgeClock::default(),
         };
         (0..).zip(racks).for_each(|(id, rack)| world.queue_start(id, format!("rack{rack}")));
         world.commit();
@@ -79,19 +91,64 @@ impl World {
                 return replies;
             }
             self.commits += 1;
+            let is_forced = decision
+                .records
+                .iter()
+                .any(|record| matches!(record, Record::LossRaised(alarm) if alarm.text.contains("override")));
             for record in decision.records {
                 if let Record::PartitionChanged(id, after) = &record {
                     let before = self.image.partition(*id).unwrap();
-                    check_change(before, after);
+                    check_change(before, after, is_forced);
                     self.leader_moves += usize::from(before.leader != after.leader);
                     self.copies_begun += after.brokers().filter(|&id| before.replica(id).is_none()).count();
                 }
                 self.image.apply(record, &mut Delta::default());
+                self.age.follow(self.now.at, &self.image);
             }
         }
     }
 
+    /// The successor has followed the log, so its clock runs on from the last reading there.
+    pub fn replace_controller(&mut self) {
+        (self.controller, self.reported) = (Controller::new(BrokerId(0), 2, self.now, self.age), (0, 0));
+    }
+
+    /// Every live broker reports its disk, and no traffic.
+    pub fn report_disks(&mut self) {
+        let live = self.image.brokers().filter(|broker| broker.is_live());
+        let mut reports: BTreeMap<_, _> = live.map(|broker| (broker.id(), UsageReport::default())).collect();
+        for (id, partition) in self.image.partitions() {
+            let stored_bytes = self.sizes.get(&id).copied().unwrap_or(0);
+            for broker in partition.in_sync() {
+                let Some(report) = reports.get_mut(&broker) else { continue };
+                report.disk.stored_bytes += stored_bytes;
+                if partition.leader == Some(broker) {
+                    report.partitions.push((id, Usage { stored_bytes, ..Usage::default() }));
+                }
+            }
+        }
+        for (id, report) in reports {
+            let (stored_bytes, capacity) =
+                (report.disk.stored_bytes, self.capacities.get(&id).unwrap_or(&(1 << 50)));
+            let disk = DiskUsage { stored_bytes, free_bytes: capacity.saturating_sub(stored_bytes) };
+            self.controller.handle_usage(
+                self.now,
+                &self.image,
+                self.sender(id.0),
+                &UsageReport { disk, ..report },
+            );
+        }
+        self.note_reports();
+    }
+
+    pub fn note_reports(&mut self) {
+        self.reported = (self.incarnations, self.image.partition_count());
+    }
+
     pub fn wait(&mut self, millis: u64) {
+        if self.reported != (self.incarnations, self.image.partition_count()) {
+            self.report_disks();
+        }
         let end = self.now.at + Duration::from_millis(millis);
         while let Some(due) = self.controller.deadline().filter(|&due| due <= end) {
             self.now.at = self.now.at.max(due);
@@ -167,14 +224,20 @@ impl World {
 
     pub fn restart(&mut self, brokers: impl IntoIterator<Item = i32>) {
         for id in brokers {
+            if id == 0 {
+                self.controller.handle_own_restart(self.now);
+            }
             self.queue_start(id, self.image.broker(BrokerId(id)).unwrap().rack().to_owned());
         }
         self.commit();
     }
 
     pub fn queue_verdict(&mut self, brokers: impl IntoIterator<Item = i32>) {
-        let dead = brokers.into_iter().map(|id| (BrokerId(id), self.sender(id).incarnation)).collect();
-        self.controller.handle_verdict(self.now, dead, "silent to 3 witnesses".to_owned());
+        let brokers = brokers.into_iter().map(|id| (BrokerId(id), self.sender(id).incarnation)).collect();
+        self.controller.handle_verdict(
+            self.now,
+            Verdict::Dead { brokers, evidence: "silent to 3 witnesses".to_owned() },
+        );
     }
 
     pub fn fence(&mut self, brokers: impl IntoIterator<Item = i32>) {
@@ -289,11 +352,13 @@ impl Spread {
     }
 }
 
-fn check_change(before: &Partition, after: &Partition) {
+fn check_change(before: &Partition, after: &Partition, is_forced: bool) {
+    const FORCED_EPOCH_STEP: i32 = 10_000;
     assert_eq!(after.version, before.version + 1);
     let removed = before.brokers().any(|broker| after.replica(broker).is_none());
     if before.leader != after.leader || removed {
-        assert_eq!(after.epoch, before.epoch.next(), "{before:?} to {after:?}");
+        let step = if is_forced { FORCED_EPOCH_STEP } else { 1 };
+        assert_eq!(after.epoch.0, before.epoch.0 + step, "{before:?} to {after:?}");
     }
     assert!(after.epoch >= before.epoch);
     assert_eq!(after.brokers().collect::<BTreeSet<_>>().len(), after.replicas.len());

@@ -83,6 +83,15 @@ impl MemoryDisk {
         lost
     }
 
+    /// Makes every removal durable, and the changes of name before it, as a file system does before it hands out
+    /// the room of a removed file again.
+    pub fn commit_removals(&self) {
+        let state = &mut *self.state();
+        let committed =
+            state.unsynced_names.iter().rposition(|it| it.to.is_none()).map_or(0, |last| last + 1);
+        state.unsynced_names.drain(..committed).for_each(|change| change.apply(&mut state.durable_names));
+    }
+
     /// While this is on, every sync fails, and the writes that it covered can never become durable.
     pub fn fail_syncs(&self, failing: bool) {
         self.state().failing_syncs = failing;

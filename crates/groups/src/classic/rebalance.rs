@@ -112,7 +112,7 @@ impl Classic {
     fn end_joining(&mut self, cx: &mut Context) {
         let present = self.members.iter().filter(|(_, member)| member.waiting.is_some());
         let present = Vec::from_iter(present.map(|(id, _)| id.clone()));
-        self.generation.number = self.generation.number.checked_add(1).unwrap_or(1);
+        self.generation.number = crate::epoch::after(self.generation.number);
         self.generation.protocol = self.elect_protocol().unwrap_or_default();
         if !present.contains(&self.generation.leader) {
             self.generation.leader = present.first().cloned().unwrap_or_default();

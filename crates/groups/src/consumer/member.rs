@@ -111,7 +111,7 @@ impl Member {
     /// member's ever since.
     pub fn has_held_since(&self, epoch: i32, id: PartitionId) -> bool {
         let since = self.assigned.get(&id).or(self.revoking.get(&id));
-        since.is_some_and(|&since| (since..=self.epoch).contains(&epoch))
+        since.is_some_and(|&since| crate::epoch::is_between(epoch, since, self.epoch))
     }
 
     /// Goes as far towards the target as is safe, and returns whether it moved. It enters the group's epoch

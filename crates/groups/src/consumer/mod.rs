@@ -160,7 +160,7 @@ impl Consumer {
         let changed = Vec::from_iter(changed.map(|((id, _), target)| (id.to_string(), target)));
 
         if !changed.is_empty() || self.epoch == 0 {
-            self.epoch = self.epoch.checked_add(1).unwrap_or(1);
+            self.epoch = crate::epoch::after(self.epoch);
             cx.save(Key::Consumer, &self.epoch);
         }
         for (id, target) in changed {

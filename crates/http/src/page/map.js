@@ -18,6 +18,7 @@ export function map(status, rates) {
   return [
     heading("Racks and brokers",
       status.controller === null && names.length > 0 && el("span.note", "As last known"),
+      status.budget_spent_percent > 0 && el("span.note", `${status.budget_spent_percent}% of the reaction budget is spent`),
       dense && legend([...states, ["voter", "voter"], ["controller", "controller"]])),
     names.length === 0 && el("p.empty", "This broker knows of no others yet."),
     el(`div.racks.${dense ? "dense" : ""}.${status.controller === null ? "stale" : ""}`,
@@ -42,6 +43,8 @@ function role({ id }, status) {
 function attributes(broker, role, rate) {
   const lines = [
     `Broker ${broker.id}: ${[STATES[broker.state], role, broker.draining && "draining"].filter(Boolean).join(", ")}`,
+    broker.cause && `Since ${new Date(broker.since_unix_ms).toLocaleTimeString()}: ${broker.cause}`,
+    broker.hold_down_s > 0 && `Gets no new work until it has served for ${whole(broker.hold_down_s)} s`,
     broker.address,
     `Leads ${whole(broker.leaders)} of its ${count(broker.copies, "partition")}`,
     broker.copies_behind > 0 && `${whole(broker.copies_behind)} not in sync`,
@@ -62,6 +65,7 @@ function card(broker, role, rate) {
       el("span.state", STATES[broker.state]),
       el("span.detail", detail[broker.state] ?? `holds ${count(broker.copies, "partition")}`)),
     broker.draining && el("span.badge", "draining"),
+    broker.state === "up" && broker.hold_down_s > 0 && el("span.badge", "held down"),
     role && el(`span.badge.${role}`, role));
 }
 

@@ -4,24 +4,28 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use shoal_base::{BrokerId, Incarnation, Moment, mark};
+use shoal_base::{BrokerId, Incarnation, Moment, Stall, Verdict, Work, mark};
 
 use super::{Witness, rack_of};
 use crate::Output;
 use crate::jury::Jury;
-use crate::message::{Body, Grade, Outbox, RackGrade, Report};
-use crate::timing::{TIME_TO_REGISTER, is_due, ms};
+use crate::message::{Body, Grade, Ordinal, Outbox, RackGrade, Report};
+use crate::timing::{LONG_WAIT, TIME_TO_REGISTER, is_due, ms};
 use crate::watch::Watch;
 
 // A needless election moves no partition leader, so these are short: the new controller should be in
 // office by the time that the rack's wait ends.
 const VOTER_DARK: Duration = ms(100);
 const VOTER_STALLED: Duration = ms(1000);
+const NO_ADDRESS: &str = "its floating address has been gone for 3 s";
+const NOT_REGISTERED: &str = "restarted, and has not registered";
 const LOST_REPEAT: Duration = ms(500);
 /// A controller that still sends heartbeats wins a voter back with each, and is unseated only if a majority is
 /// free of it at the same moment. So each witness frees its own voter again almost at once.
 const LOST_REPEAT_IF_ANSWERING: Duration = ms(40);
 const VERDICT_REPEAT: Duration = ms(100);
+/// A controller that reaches a verdict at all has it on record long before this, even for a large rack.
+const FENCE_OVERDUE: Duration = ms(6000);
 
 /// After a blackout, brokers start a moment apart. One that we have never heard gets that moment.
 const TIME_TO_START: Duration = ms(1500);
@@ -33,6 +37,8 @@ pub struct Announced {
     dead: Vec<(BrokerId, Incarnation)>,
     verdict: Option<Moment>,
     stalled: Option<Moment>,
+    /// A live broker that our own jury has found dead ever since then.
+    unfenced: Option<(Ordinal, Moment)>,
 }
 
 impl Witness {
@@ -80,7 +86,21 @@ impl Witness {
         !self.report.racks.is_empty()
     }
 
+    /// A controller that is short of CPU may send its heartbeats, and yet find every report stale when it reads it.
+    /// Voters that are as short have no jury either, so only those that could do better hold this against it.
+    fn is_fence_overdue(&mut self, now: Moment) -> bool {
+        let accused = self.report.brokers.iter().filter(|(_, it)| it.condemns() && *it != Grade::Stalled);
+        let mut jury = None;
+        let is_dead =
+            |&ordinal: &Ordinal| jury.get_or_insert_with(|| self.jury(now)).condemns_broker(ordinal);
+        let dead = accused.map(|&(ordinal, _)| ordinal).find(is_dead);
+        let earlier = self.announced.unfenced.filter(|&(ordinal, _)| Some(ordinal) == dead);
+        self.announced.unfenced = earlier.or(dead.map(|ordinal| (ordinal, now)));
+        earlier.is_some_and(|(_, since)| now - since.max(self.controller_since) >= FENCE_OVERDUE)
+    }
+
     pub(super) fn announce_lost_voters(&mut self, now: Moment, outbox: &mut Outbox) {
+        let is_fence_overdue = self.image.settings().replace_starved_controller && self.is_fence_overdue(now);
         let is_lost = |id: BrokerId, dark: Duration| {
             self.watches.get(&id).is_some_and(|watch| {
                 let wait = dark + self.round_trip(id);
@@ -88,15 +108,18 @@ impl Witness {
                 let hinders = watch.stall().is_some_and(|stall| stall.work.hinders_a_controller());
                 // No witness watches itself, so a controller can be demoted only by its successor.
                 let is_useless = self.report.grade(watch.ordinal) == Some(Grade::Stalled);
+                // Raft has its own, shorter wait for a controller whose heartbeats have stopped too.
+                let stalled = if Some(id) == self.controller { LONG_WAIT } else { VOTER_STALLED };
                 watch.is_refused()
                     || is_useless
                     || watch.silence(now) >= wait && ignored_for >= wait / 2 && knocks >= 2
-                    || watch.silence(now) >= VOTER_STALLED
+                    || watch.silence(now) >= stalled
                     || hinders && watch.stuck_for() >= VOTER_STALLED
             })
         };
         // The controller comes last, and its loss lowers the bar: the election must not wait for its rack-mates.
-        let controller = self.controller.filter(|&id| is_lost(id, VOTER_DARK));
+        let controller =
+            self.controller.filter(|&id| is_lost(id, VOTER_DARK) || is_fence_overdue && id != self.me.id);
         let dark = if controller.is_some() { VOTER_DARK / 2 } else { VOTER_DARK };
         let others = self.voters.iter().copied().filter(|&id| Some(id) != controller && is_lost(id, dark));
         let lost: Vec<_> = others.chain(controller).collect();
@@ -131,7 +154,7 @@ impl Witness {
         let is_news = dead.iter().any(|broker| announced.dead.binary_search(broker).is_err());
         if is_news || is_due(announced.verdict, VERDICT_REPEAT, now) {
             (announced.dead, announced.verdict) = (dead.clone(), Some(now));
-            outbox.push(Output::Verdict { dead, evidence });
+            outbox.push(Output::Verdict(Verdict::Dead { brokers: dead, evidence }));
         }
     }
 
@@ -148,27 +171,48 @@ impl Witness {
         }
         let jury = self.jury(now);
         let condemned = accused.filter(|watch| jury.condemns_broker(watch.ordinal));
-        let stalled: Vec<_> = condemned.filter_map(|watch| Some((watch.broker, watch.stall()?))).collect();
-        if !stalled.is_empty() {
+        let verdicts = condemned.filter_map(|watch| Some(Verdict::Stalled(watch.broker, watch.stall()?)));
+        for verdict in verdicts.collect::<Vec<_>>() {
             self.announced.stalled = Some(now);
-            outbox.push(Output::Stalled(stalled));
+            outbox.push(Output::Verdict(verdict));
         }
     }
 
     fn jury(&self, now: Moment) -> Jury<'_> {
-        let reports = self.testimony.fresh(now).chain([(self.me.id, &self.report)]);
-        let reports = reports.map(|(witness, report)| (rack_of(&self.image, witness), report)).collect();
-        Jury { reports, majority: self.majority() }
+        let reports = self.testimony.fresh(now).chain([(self.me.id, self.me.incarnation, &self.report)]);
+        let reports = reports.map(|(witness, _, report)| (rack_of(&self.image, witness), report)).collect();
+        let disowned = self.testimony.fresh(now).filter_map(|(witness, run, _)| {
+            self.watches.get(&witness).filter(|it| it.broker.incarnation != run).map(|it| it.ordinal)
+        });
+        Jury { reports, disowned: disowned.collect(), majority: self.majority() }
+    }
+
+    /// The runs that are of no use by their own broker's word, which needs no jury. The controller's may be among them,
+    /// although no witness watches itself.
+    fn admissions(&self, now: Moment) -> Vec<((BrokerId, Incarnation), &'static str)> {
+        let watched =
+            self.watches.values().filter(|watch| watch.is_live() && lacks_its_address(watch.stall()));
+        let mut found = Vec::from_iter(watched.map(|it| ((it.broker.id, it.broker.incarnation), NO_ADDRESS)));
+        if let Some(run) = self.image.broker(self.me.id).filter(|it| it.is_live()).map(|it| it.incarnation())
+        {
+            if run != self.me.incarnation && now - self.controller_since >= TIME_TO_REGISTER {
+                found.push(((self.me.id, run), NOT_REGISTERED));
+            } else if lacks_its_address(self.own_stall) {
+                found.push(((self.me.id, run), NO_ADDRESS));
+            }
+        }
+        found
     }
 
     fn verdict(&self, now: Moment) -> Option<(Vec<(BrokerId, Incarnation)>, String)> {
-        if self.report.brokers.is_empty() && self.report.racks.is_empty() {
+        let (mut dead, mut reasons): (Vec<_>, Vec<_>) = self.admissions(now).into_iter().unzip();
+        if dead.is_empty() && self.report.brokers.is_empty() && self.report.racks.is_empty() {
             return None;
         }
         let jury = self.jury(now);
 
-        let mut dead = Vec::new();
-        let mut evidence = Vec::new();
+        reasons.dedup();
+        let mut evidence = Vec::from_iter(reasons.into_iter().map(|reason| (reason.to_owned(), 1)));
         // Two dark racks are more likely our own trouble than theirs.
         let mut dark = self.report.racks.iter().filter(|&&(_, grade)| grade == RackGrade::Dark);
         if let (Some(&(member, _)), None) = (dark.next(), dark.next()) {
@@ -187,9 +231,10 @@ impl Witness {
                 Some(Grade::Gone) => "the process is gone",
                 // Nobody could register while there was no controller.
                 Some(Grade::Replaced) if now - self.controller_since < TIME_TO_REGISTER => continue,
-                Some(Grade::Replaced) => "restarted, and has not registered",
+                Some(Grade::Replaced) => NOT_REGISTERED,
                 Some(Grade::Dark) => "its machine has fallen silent, even to TCP",
                 Some(Grade::Silent) => "no answer for 3 s",
+                Some(Grade::Hung) if lacks_its_address(watch.stall()) => continue,
                 Some(Grade::Hung) => "its data thread has been stuck for 3 s",
                 Some(Grade::Well | Grade::Stalled | Grade::Doubted) | None => continue,
             };
@@ -209,4 +254,8 @@ impl Witness {
         });
         (!dead.is_empty()).then(|| (dead, evidence.collect::<Vec<_>>().join("; ")))
     }
+}
+
+fn lacks_its_address(stall: Option<Stall>) -> bool {
+    stall.is_some_and(|stall| stall.work == Work::Address && stall.is_total())
 }

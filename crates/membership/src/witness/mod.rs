@@ -53,6 +53,7 @@ pub struct Witness {
     sighted_for: Duration,
     /// Whether this broker's own work is late.
     pub is_stalled: bool,
+    pub own_stall: Option<Stall>,
 }
 
 impl Witness {
@@ -78,6 +79,7 @@ impl Witness {
             blind_for: Duration::ZERO,
             sighted_for: Duration::ZERO,
             is_stalled: false,
+            own_stall: None,
         }
     }
 
@@ -105,10 +107,10 @@ impl Witness {
         self.racks.values_mut().for_each(|rack| rack.members.clear());
         for broker in image.brokers().filter(|broker| broker.id() != self.me.id) {
             let watch = self.watches.entry(broker.id()).or_insert_with(|| Watch::new(broker));
-            if watch.is_live() && broker.duty == Duty::Fenced {
+            if watch.is_live() && broker.health.duty == Duty::Fenced {
                 self.machines.handle_fenced(now, watch.machine());
             }
-            watch.set_duty(now, broker.duty);
+            watch.set_duty(broker.health.duty);
             watch.is_voter = voters.contains(&broker.id());
             if broker.is_live() {
                 // Witnesses start their rounds at different brokers, so that together they find a failure sooner.
@@ -181,13 +183,8 @@ impl Witness {
         }
     }
 
-    pub fn vouches_for(&self, now: Moment, id: BrokerId) -> bool {
-        self.watches.get(&id).is_some_and(|watch| watch.has_served_probation(now))
-    }
-
-    /// As the broker last reported.
-    pub fn stall_of(&self, id: BrokerId) -> Option<Stall> {
-        self.watches.get(&id)?.stall()
+    pub fn has_seen_well(&self, now: Moment, id: BrokerId, time: Duration) -> bool {
+        self.watches.get(&id).is_some_and(|watch| watch.has_been_well(now, time))
     }
 
     pub fn poll(&mut self, now: Moment, outbox: &mut Outbox) {

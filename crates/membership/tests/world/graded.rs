@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use rand::RngExt;
 use rand::rngs::SmallRng;
-use shoal_base::{BrokerId, Incarnation, Moment, Now, Sender, Stall, Work, earliest};
+use shoal_base::{BrokerId, Incarnation, Moment, Now, Sender, Stall, Verdict, Work, earliest};
 use shoal_membership::{Membership, Output};
 use shoal_metadata::{Delta, Duty, Endpoint, Image, Record, Registration, Settings};
 
@@ -110,6 +110,11 @@ impl Graded {
         })));
     }
 
+    pub fn set_duty(&mut self, id: BrokerId, duty: Duty) {
+        let health = self.image.broker(id).unwrap().health.changed_to(duty, Duration::ZERO);
+        self.commit(Record::HealthChanged(id, health.into()));
+    }
+
     pub fn vouches_for(&self, now: Moment, broker: usize) -> bool {
         self.brokers[self.controller].membership.vouches_for(clock(now), id(broker))
     }
@@ -175,23 +180,21 @@ impl Detector for Graded {
                         broker.elected.get_or_insert(now + ELECTION);
                     }
                 }
-                Output::Verdict { dead, .. } => {
+                Output::Verdict(Verdict::Dead { brokers: dead, .. }) => {
                     assert_eq!(number, self.controller);
                     for &(id, _) in &dead {
-                        self.commit(Record::DutyChanged(id, Duty::Fenced));
+                        self.set_duty(id, Duty::Fenced);
                     }
                     actions.push(Action::Condemn(dead.iter().map(|(id, _)| id.0 as usize).collect()));
                     actions.push(Action::Broadcast);
                 }
-                Output::Promptness(_) => unreachable!("nobody complains in this world"),
-                Output::Stalled(stalled) => {
+                Output::Verdict(Verdict::Stalled(broker, stall)) => {
                     assert_eq!(number, self.controller);
-                    for (broker, stall) in &stalled {
-                        self.commit(Record::DutyChanged(broker.id, Duty::Demoted(stall.work)));
-                    }
-                    actions.push(Action::Condemn(stalled.iter().map(|(it, _)| it.id.0 as usize).collect()));
+                    self.set_duty(broker.id, Duty::Demoted(stall.work));
+                    actions.push(Action::Condemn(vec![broker.id.0 as usize]));
                     actions.push(Action::Broadcast);
                 }
+                Output::Verdict(_) => unreachable!("nobody complains in this world"),
             }
         }
     }

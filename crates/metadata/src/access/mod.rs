@@ -78,6 +78,11 @@ impl Access {
         })
     }
 
+    /// Whether any ACL names it, or everyone.
+    pub fn mentions(&self, principal: &str) -> bool {
+        self.grants_of(principal).next().is_some()
+    }
+
     fn grants_of(&self, principal: &str) -> impl Iterator<Item = &Grants> {
         [self.grants.get(principal), self.grants.get(EVERYONE)].into_iter().flatten().map(Arc::as_ref)
     }

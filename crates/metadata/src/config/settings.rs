@@ -18,9 +18,13 @@ pub struct Settings {
     pub rack_silence: Duration,
     pub machine_shortcut: bool,
     pub machine_silence: Duration,
+    pub replace_starved_controller: bool,
     pub sideline_slow_brokers: bool,
+    pub tolerated_wait: Duration,
+    pub longest_follower_lag: Duration,
     pub rebuild_bytes_per_second: u64,
     pub rebuild_after: Duration,
+    pub move_disk_percent: u64,
     pub balance_leaders: bool,
     pub balance_copies: bool,
     pub balance_load: bool,
@@ -29,6 +33,8 @@ pub struct Settings {
     pub offsets_retention: Duration,
     pub retention_grace: Duration,
     pub longest_gathering: Duration,
+    pub longest_congested_gathering: Duration,
+    pub shed_load: bool,
     pub scatter_width: u32,
     pub producer_state_bytes: u64,
 }
@@ -42,9 +48,13 @@ impl Default for Settings {
             rack_silence: Duration::from_millis(200),
             machine_shortcut: true,
             machine_silence: Duration::from_millis(400),
+            replace_starved_controller: false,
             sideline_slow_brokers: true,
+            tolerated_wait: Duration::from_millis(40),
+            longest_follower_lag: Duration::from_millis(2300),
             rebuild_bytes_per_second: 64 << 20,
             rebuild_after: Duration::from_secs(300),
+            move_disk_percent: 85,
             balance_leaders: true,
             balance_copies: true,
             balance_load: true,
@@ -53,6 +63,8 @@ impl Default for Settings {
             offsets_retention: Duration::from_mins(10_080),
             retention_grace: Retention::default().grace,
             longest_gathering: Duration::from_millis(1),
+            longest_congested_gathering: Duration::from_millis(4),
+            shed_load: false,
             scatter_width: 20,
             producer_state_bytes: 256 << 20,
         }
@@ -137,11 +149,36 @@ impl Settings {
             set: |settings, value| at_least(value, 1024).map(|rate| settings.rebuild_bytes_per_second = rate),
         },
         ConfigKey {
+            name: "move.max.disk.percent",
+            kind: Int,
+            default: "85",
+            doc: "How full a copy that is rebuilt or moved may make a disk. The rest is left for new writes.",
+            set: |settings, value| {
+                between(value, 10, 100).map(|percent| settings.move_disk_percent = percent)
+            },
+        },
+        ConfigKey {
             name: "slow.broker.detection.enable",
             kind: Boolean,
             default: "true",
             doc: "Stop waiting for a broker that answers later than its peers, and demote it if it stays slow.",
             set: |settings, value| boolean(value).map(|on| settings.sideline_slow_brokers = on),
+        },
+        ConfigKey {
+            name: "slow.broker.wait.ms",
+            kind: Long,
+            default: "40",
+            doc: "How long writers may wait for one broker without harm. It is slow only if it often takes longer, and its peers do not.",
+            set: |settings, value| millis(value, 1).map(|wait| settings.tolerated_wait = wait),
+        },
+        ConfigKey {
+            name: "follower.lag.max.ms",
+            kind: Long,
+            default: "2300",
+            doc: "How long a leader waits for a follower that nobody else complains of, before it drops that one from the ISR by itself.",
+            set: |settings, value| {
+                between(value, 100, 2500).map(|ms| settings.longest_follower_lag = Duration::from_millis(ms))
+            },
         },
         ConfigKey {
             name: "rack.shortcut.enable",
@@ -172,12 +209,36 @@ impl Settings {
             set: |settings, value| millis(value, 100).map(|wait| settings.machine_silence = wait),
         },
         ConfigKey {
+            name: "starved.controller.replacement.enable",
+            kind: Boolean,
+            default: "false",
+            doc: "Replace a controller that still sends heartbeats, but leaves a dead broker unfenced for 6 s. This has not run on real machines.",
+            set: |settings, value| boolean(value).map(|on| settings.replace_starved_controller = on),
+        },
+        ConfigKey {
             name: "gather.max.us",
             kind: Long,
             default: "1000",
             doc: "The longest that a broker with many producers lets work gather, to share syncs and packets.",
             set: |settings, value| {
                 between(value, 0, 20_000).map(|us| settings.longest_gathering = Duration::from_micros(us))
+            },
+        },
+        ConfigKey {
+            name: "load.shedding.enable",
+            kind: Boolean,
+            default: "false",
+            doc: "When writes wait far longer than usual, hold the heaviest producers back, at a cost in throughput.",
+            set: |settings, value| boolean(value).map(|on| settings.shed_load = on),
+        },
+        ConfigKey {
+            name: "gather.congested.max.us",
+            kind: Long,
+            default: "4000",
+            doc: "How far gather.max.us may stretch while most writes wait in queues anyway. A lower value than that turns this off.",
+            set: |settings, value| {
+                between(value, 0, 20_000)
+                    .map(|us| settings.longest_congested_gathering = Duration::from_micros(us))
             },
         },
         ConfigKey {

@@ -81,6 +81,8 @@ pub enum Rule {
 pub struct Replicas {
     /// Three, or two if the third is Behind and stays away.
     pub live: usize,
+    /// The third begins Behind, as a slow broker is. Otherwise both beginnings are explored.
+    pub third_begins_out: bool,
     pub writes: u8,
     pub elections: u8,
     /// Changes to who is in sync, by the controller or on a leader's proposal.
@@ -117,7 +119,8 @@ impl Model for Replicas {
     type Action = Step;
 
     fn init_states(&self) -> Vec<State> {
-        let mut states: Vec<State> = (2..=self.live).map(State::first).collect();
+        let most_in_sync = if self.third_begins_out { 2 } else { self.live };
+        let mut states: Vec<State> = (2..=most_in_sync).map(State::first).collect();
         states.iter_mut().for_each(|state| self.take_backups(state));
         states
     }

@@ -7,12 +7,17 @@
 //! 2. A former holder removes the address and reports it. That begins a new epoch, in which the holder adds again.
 //! 3. The holder repeats its `add` at growing intervals, for the sake of a job that outlived its broker. For the same
 //!    reason a `remove` in the first seconds of a run is repeated once.
+//!
+//! Two more guard against accidents:
+//!
+//! 4. A broker does not add an address that it does not own yet until a probe has found nobody else there.
+//! 5. A broker looks for its own address at every checkup. If that is gone it adds it again, and meanwhile counts as stalled.
 
 use std::collections::BTreeMap;
 use std::net::IpAddr;
 use std::time::Duration;
 
-use shoal_base::{BrokerId, Incarnation, Moment, earliest, mark};
+use shoal_base::{BrokerId, Incarnation, Moment, Stall, Work, earliest, mark};
 use shoal_metadata::{Image, Registration, Request};
 use shoal_view::Floating;
 
@@ -25,6 +30,8 @@ const FIRST_REPEAT: Duration = Duration::from_millis(500);
 /// A hook may call a service that limits its callers, so it is rarely run while nothing changes.
 const LONGEST_PAUSE: Duration = Duration::from_secs(30);
 const LONGEST_PAUSE_IF_LEASED: Duration = Duration::from_secs(3);
+/// An operator who has freed the address waits no longer than this.
+const LONGEST_PAUSE_IN_PROBES: Duration = Duration::from_secs(3);
 /// A live former holder has ended its last `add` by then, even if it cannot remove the address.
 const AWAIT_FORMER_HOLDERS: Duration = ADDRESS_JOB_LIMIT.saturating_add(Duration::from_secs(2));
 /// A broker that cannot add its own address leaves it to the heir for so long, and twice as long each time.
@@ -38,6 +45,8 @@ pub const MOST_ADDRESS_JOBS: usize = 16;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum AddressAction {
+    /// Fail if the address is in use for something else, and say how that showed.
+    Probe,
     /// Put the address on this machine, and draw its packets here.
     Add,
     /// Extend its lease, but leave the packets where they go. Only a driver that leases addresses is asked to.
@@ -61,12 +70,24 @@ struct Address {
     goal: Goal,
     /// Since when the goal has been to hold it, in whatever epochs.
     held_since: Moment,
+    /// Whether it has been added since then.
+    was_added: bool,
     is_reached: bool,
     /// The job that is running, and the goal for which it was begun.
     running: Option<(AddressAction, Goal)>,
     /// `None` until the first job for this goal has ended, and once the address is removed for good.
     repeat_at: Option<Moment>,
     pause: Duration,
+}
+
+/// What is known of other uses of a broker's own address.
+#[derive(PartialEq, Eq)]
+enum Vacancy {
+    Unknown,
+    /// With the probe's evidence.
+    Taken(String),
+    /// A probe has found none, or the broker is on record as the owner, so that whoever answers there is its heir.
+    Free,
 }
 
 /// How far a broker that is not admitted yet has come with its own address.
@@ -81,6 +102,9 @@ pub enum OwnAddress {
 pub struct Addresses {
     me: (BrokerId, Incarnation),
     own: Option<IpAddr>,
+    vacancy: Vacancy,
+    /// Since when its own address has been gone from the machine, although it is meant to be there.
+    missing_since: Option<Moment>,
     are_leased: bool,
     /// Those that this run holds, or that may still be on its machine.
     addresses: BTreeMap<IpAddr, Address>,
@@ -100,6 +124,8 @@ impl Addresses {
         Self {
             me: (me.id, me.incarnation),
             own: me.floating_ip,
+            vacancy: Vacancy::Unknown,
+            missing_since: None,
             are_leased,
             addresses: BTreeMap::new(),
             old_jobs_end: None,
@@ -117,18 +143,25 @@ impl Addresses {
         let longest = if self.are_leased { LONGEST_PAUSE_IF_LEASED } else { LONGEST_PAUSE };
         let address = self.addresses.get_mut(&ip).expect("an address is kept while its job runs");
         let (action, goal) = address.running.take().expect("only a job that was begun ends");
+        if action == AddressAction::Probe {
+            mark!("node: a probe finds a floating address in use", if outcome.is_err());
+            if outcome.is_err() && goal == address.goal {
+                address.put_off(now, LONGEST_PAUSE_IN_PROBES);
+            }
+            self.vacancy = outcome.map_or_else(Vacancy::Taken, |()| Vacancy::Free);
+            return;
+        }
         let verb = if action == AddressAction::Remove { "remove" } else { "add" };
         mark!("node: a job for a floating address is overtaken by the metadata", if goal != address.goal);
         if goal == address.goal {
             if outcome.is_ok() && action != AddressAction::Renew && !address.is_reached {
-                address.is_reached = true;
+                (address.is_reached, address.was_added) = (true, goal != Goal::Remove);
                 tracing::info!("floating address {ip}: {verb} succeeded");
             }
-            address.repeat_at = match (action, &outcome) {
-                (AddressAction::Remove, Ok(())) => self.old_jobs_end.filter(|&end| now < end),
-                _ => Some(now + address.pause),
-            };
-            address.pause = longest.min(2 * address.pause);
+            address.put_off(now, longest);
+            if action == AddressAction::Remove && outcome.is_ok() {
+                address.repeat_at = self.old_jobs_end.filter(|&end| now < end);
+            }
         }
         if let Err(why) = outcome {
             let failure = format!("cannot {verb} floating address {ip}: {why}");
@@ -140,6 +173,31 @@ impl Addresses {
                 self.pause_in_claims = LONGEST_PAUSE.min(2 * self.pause_in_claims);
             }
         }
+    }
+
+    /// The broker's own address, if that should be on its machine now.
+    pub fn expected(&self) -> Option<IpAddr> {
+        let has_been_added = |ip: &IpAddr| self.addresses.get(ip).is_some_and(|it| it.was_added);
+        self.own.filter(has_been_added)
+    }
+
+    /// The driver has looked for the [expected](Self::expected) address.
+    pub fn handle_look(&mut self, now: Moment, is_there: bool) {
+        let Some(ip) = self.expected() else { return };
+        if is_there {
+            self.missing_since = None;
+        } else if self.missing_since.is_none() {
+            mark!("node: a broker finds its floating address gone");
+            tracing::warn!("floating address {ip} is gone from this machine");
+            self.missing_since = Some(now);
+            let address = self.addresses.get_mut(&ip).expect("it is held");
+            (address.repeat_at, address.pause) = (Some(now), FIRST_REPEAT);
+        }
+    }
+
+    /// A hook that merely fails is no stall. It may fail on every broker at once, while clients still reach them all.
+    pub fn stall(&self, now: Moment) -> Option<Stall> {
+        Stall::of_job(Work::Address, now - self.missing_since?)
     }
 
     /// Returns the jobs to begin. `is_informed` says that the broker hears a controller and lacks no metadata
@@ -174,6 +232,16 @@ impl Addresses {
     }
 
     fn set_goals(&mut self, now: Moment, image: &Image) {
+        // An image that names this run as the holder is newer than the run, and so shows an earlier retirement.
+        let is_named =
+            self.own.and_then(|ip| image.floating_ip(ip)).is_some_and(|it| it.holder == Some(self.me));
+        self.missing_since.take_if(|_| !is_named);
+        let is_owner = image.broker(self.me.0).is_some_and(|me| me.registration.floating_ip == self.own);
+        if is_named && is_owner {
+            self.vacancy = Vacancy::Free;
+        }
+        // A broker whose fixed address this is may have registered since the claim, which takes a moment to lapse.
+        let contested = self.own.filter(|&ip| !is_owner && image.rival_for(ip, self.me.0).is_some());
         for (ip, on_record) in image.floating_ips() {
             if on_record.holder == Some(self.me) || on_record.former_run_of(self.me.0).is_some() {
                 self.addresses.entry(ip).or_insert_with(|| Address::new(now, Goal::Remove));
@@ -181,7 +249,7 @@ impl Addresses {
         }
         self.addresses.retain(|&ip, address| {
             let on_record = image.floating_ip(ip);
-            let held = on_record.filter(|it| it.holder == Some(self.me));
+            let held = on_record.filter(|it| it.holder == Some(self.me) && Some(ip) != contested);
             address.set_goal(now, held.map_or(Goal::Remove, |it| Goal::Hold { epoch: it.epoch }));
             !address.is_done() || on_record.is_some_and(|it| it.former_run_of(self.me.0).is_some())
         });
@@ -193,6 +261,9 @@ impl Addresses {
         }
         match (address.goal, address.repeat_at) {
             (Goal::Remove, at) => Some((at.unwrap_or(Moment::START), AddressAction::Remove)),
+            (Goal::Hold { .. }, at) if Some(ip) == self.own && self.vacancy != Vacancy::Free => {
+                Some((at.unwrap_or(Moment::START), AddressAction::Probe))
+            }
             (Goal::Hold { .. }, None) => Some((Moment::START, AddressAction::Add)),
             (Goal::Hold { .. }, Some(at)) if self.is_informed => Some((at, AddressAction::Add)),
             // Partitions take writes without a controller, so the broker's own address must not run out.
@@ -258,8 +329,16 @@ impl Addresses {
         if image.is_live(id) && image.is_current(id, incarnation) {
             None
         } else if let Some(rival) = image.rival_for(ip, id) {
+            let can_be_retired = !rival.is_live() && rival.registration.floating_ip == Some(ip);
+            let or =
+                if can_be_retired { format!(", or run `shoal retire-address {ip}`") } else { String::new() };
+            let rival = rival.id();
             Some(format!(
-                "waiting for {ip}, which broker {rival} has too; give each broker its own --floating-ip"
+                "waiting for {ip}, which broker {rival} has; give each broker its own --floating-ip{or}"
+            ))
+        } else if let Vacancy::Taken(evidence) = &self.vacancy {
+            Some(format!(
+                "waiting for {ip}, which is in use: {evidence}; give --floating-ip an unused address"
             ))
         } else if let Some((_, failure)) = &self.last_failure {
             Some(format!("waiting for its floating address, and {failure}"))
@@ -291,13 +370,27 @@ impl Addresses {
 
 impl Address {
     fn new(now: Moment, goal: Goal) -> Self {
-        Self { goal, held_since: now, is_reached: false, running: None, repeat_at: None, pause: FIRST_REPEAT }
+        Self {
+            goal,
+            held_since: now,
+            was_added: false,
+            is_reached: false,
+            running: None,
+            repeat_at: None,
+            pause: FIRST_REPEAT,
+        }
+    }
+
+    fn put_off(&mut self, now: Moment, longest_pause: Duration) {
+        self.repeat_at = Some(now + self.pause);
+        self.pause = longest_pause.min(2 * self.pause);
     }
 
     fn set_goal(&mut self, now: Moment, goal: Goal) {
         if goal != self.goal {
             let held_since = if self.goal == Goal::Remove { now } else { self.held_since };
-            *self = Self { held_since, running: self.running, ..Self::new(now, goal) };
+            let was_added = self.was_added && goal != Goal::Remove;
+            *self = Self { held_since, was_added, running: self.running, ..Self::new(now, goal) };
         }
     }
 

@@ -6,7 +6,7 @@
 use std::time::Duration;
 
 use shoal_base::{BrokerId, Moment, Now};
-use shoal_metadata::{Event, Image, Record};
+use shoal_metadata::{Event, EventKind, Image, Record};
 
 /// How long a footnote waits for a decision before it is committed alone.
 const RIDE_WITHIN: Duration = Duration::from_secs(1);
@@ -20,7 +20,8 @@ pub struct Chronicle {
 
 impl Chronicle {
     pub fn new(me: BrokerId, term: u64, now: Now) -> Self {
-        let elected = Event::new(now.unix_ms, format!("broker {me} became controller, for term {term}"));
+        let text = format!("broker {me} became controller, for term {term}");
+        let elected = Event { kind: EventKind::Election, ..Event::new(now.unix_ms, text) };
         Self { footnotes: vec![Record::Noted(elected)], due: Some(now.at + RIDE_WITHIN), in_flight: None }
     }
 
@@ -29,7 +30,7 @@ impl Chronicle {
         let Some((decided, before)) = self.in_flight.take() else { return };
         let took = now - decided;
         for (number, event) in image.numbered_events().filter(|&(number, _)| number > before) {
-            if event.trouble {
+            if event.is_trouble() {
                 tracing::warn!(event = number, ?took, "{}", event.text);
                 self.footnotes.push(Record::EventTimed(number, took));
                 self.due.get_or_insert(now + RIDE_WITHIN);

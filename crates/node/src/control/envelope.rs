@@ -9,6 +9,7 @@ use serde::{Deserialize, Serialize};
 use shoal_base::{ClusterId, Sender};
 use shoal_metadata::{Admin, Reply, Request, UsageReport};
 
+use super::echoes::Echo;
 use super::tickles::ClientList;
 
 /// Raised when a message changes in a way that older brokers cannot skip.
@@ -39,6 +40,10 @@ pub enum Letter {
     Clients(ClientList),
     /// It is neither answered nor repeated, since the next one follows soon.
     Usage(UsageReport),
+    /// Answers [`Request::Echo`]. Whoever passed that on passes this back.
+    Echo(Echo),
+    /// Those to add to the sender's last list of `Clients`.
+    NewClients(ClientList),
 }
 
 /// Names an admin request. The incarnation keeps a late reply from reaching a later run's client.
@@ -58,7 +63,9 @@ pub fn open<T: DeserializeOwned>(bytes: &[u8]) -> Option<Envelope<T>> {
         Some(bytes).filter(|it| it.first() == Some(&VERSION)).and_then(|it| shoal_base::decode(it).ok());
     if envelope.is_none() {
         // Its sender has proved the secret, so this is no noise.
-        TOLD.call_once(|| tracing::warn!("ignoring messages from a newer Shoal; upgrade this broker"));
+        TOLD.call_once(|| {
+            tracing::warn!("ignoring messages from another version of Shoal; run the same everywhere")
+        });
     }
     envelope
 }

@@ -5,8 +5,9 @@ use std::net::{IpAddr, SocketAddr};
 use bytes::Bytes;
 use shoal_base::{ClusterId, Now, Sender};
 use shoal_membership::Knock;
-use shoal_metadata::{Duty, Request};
+use shoal_metadata::Request;
 
+use super::echoes::Echo;
 use super::envelope::{self, Envelope, Letter};
 use super::{ControlOutput, ControlPlane};
 use crate::{FromData, ToData};
@@ -20,6 +21,9 @@ pub enum ControlInput {
     Disk(shoal_quorum::Done),
     /// The job for this floating address has ended, or failed for this reason.
     Address(IpAddr, Result<(), String>),
+    LookedForAddress {
+        is_on_this_machine: bool,
+    },
     Data(FromData),
     /// Hand over and exit.
     Terminate,
@@ -53,6 +57,9 @@ impl ControlPlane {
                 there.for_each(|broker| self.membership.handle_hint(now, broker.id()));
             }
             ControlInput::Address(ip, outcome) => self.addresses.handle_done(now.at, ip, outcome),
+            ControlInput::LookedForAddress { is_on_this_machine } => {
+                self.addresses.handle_look(now.at, is_on_this_machine)
+            }
             ControlInput::Disk(done) => self.quorum.handle_done(now, done),
             ControlInput::Data(FromData::Ask(request)) => self.ask(now, request),
             ControlInput::Data(FromData::Admin(token, admin)) => self.errands.add(now.at, token, admin),
@@ -60,6 +67,10 @@ impl ControlPlane {
             ControlInput::Data(FromData::Clients(clients)) => {
                 self.tickles.handle_clients(clients);
                 self.leave_client_list(now.at);
+            }
+            ControlInput::Data(FromData::NewClients(clients)) => {
+                let steps = self.tickles.handle_new_clients(self.quorum.image(), clients);
+                self.take_tickle_steps(steps);
             }
             ControlInput::Data(FromData::Usage(mut report)) => {
                 report.stalled |= self.stall(now.at).is_some();
@@ -70,6 +81,10 @@ impl ControlPlane {
             ControlInput::Data(FromData::Complain(complaints)) => self.membership.complain(now, complaints),
             ControlInput::Data(FromData::Recovered(disk)) => self.life.handle_disk(disk),
             ControlInput::Data(FromData::Checkup(health, load)) => {
+                self.excuse_last_turn(now.at);
+                if let Some(time) = load.kept_busy {
+                    self.membership.plead_busy(now, time);
+                }
                 self.vitals.handle_checkup(now.at, &health, *load);
                 // Exiting is the quickest way to be fenced, and a restart trusts nothing on the disk.
                 if let Some(error) = health.failed {
@@ -96,10 +111,11 @@ impl ControlPlane {
             _ if !self.is_ours(cluster) => {}
             Letter::Request(request) if self.office.is_some() => {
                 self.send(now, from, Letter::Heard);
-                self.take_request(now, from, request);
+                self.take_request(now, from, from, request);
             }
             Letter::Request(_) => {}
             Letter::Clients(list) => self.tickles.handle_list(now.at, list),
+            Letter::NewClients(list) => self.tickles.handle_addition(now.at, list),
             Letter::Usage(report) => {
                 if let Some(office) = &mut self.office {
                     office.controller.handle_usage(now, self.quorum.image(), from, &report);
@@ -110,7 +126,7 @@ impl ControlPlane {
                 Some(controller) if controller != self.me && from == origin => {
                     self.post(controller.address, &Letter::Detour(origin, request));
                 }
-                _ => self.take_request(now, origin, request),
+                _ => self.take_request(now, origin, from, request),
             },
             Letter::Admin(errand, admin) => match &mut self.office {
                 Some(office) => office.handle_admin(errand, admin),
@@ -122,13 +138,19 @@ impl ControlPlane {
                 }
             }
             Letter::AdminReply(..) => {}
+            Letter::Echo(Echo { to, number, index }) if to == self.me => {
+                self.outputs.push(ControlOutput::Data(ToData::Echo { number, index }));
+            }
+            Letter::Echo(echo) if echo.to.address != self.me.address => self.post(echo.to.address, &letter),
+            Letter::Echo(_) => {}
         }
     }
 
-    fn take_request(&mut self, now: Now, from: Sender, request: Request) {
-        let duty = self.quorum.image().broker(from.id).map(|broker| broker.duty);
-        let on_probation = matches!(duty, Some(Duty::Fenced | Duty::Demoted(_)));
-        let too_soon = request.is_return() && on_probation && !self.membership.vouches_for(now, from.id);
+    fn take_request(&mut self, now: Now, from: Sender, via: Sender, request: Request) {
+        if let (Request::Echo(number), Some(office)) = (&request, &mut self.office) {
+            return office.echoes.hear(&self.quorum, from, via, *number);
+        }
+        let too_soon = request.is_return() && !self.membership.vouches_for(now, from.id);
         if let Some(office) = self.office.as_mut().filter(|_| !too_soon) {
             office.controller.handle_request(now, from, request);
         }

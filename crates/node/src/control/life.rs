@@ -132,7 +132,7 @@ impl Life {
             };
         };
         (self.registered, self.twin) = (true, None);
-        Ok(match ours.duty {
+        Ok(match ours.health.duty {
             Duty::Stopped if world.awaits_anchors => None,
             Duty::Stopped | Duty::Fenced if self.exit_at.is_some() => {
                 self.handed_over = true;
@@ -140,6 +140,9 @@ impl Life {
                 None
             }
             _ if self.exit_at.is_some() => Some(Request::HandOver),
+            _ if ours.registration.floating_ip != self.me.floating_ip => {
+                return Err(format!("the floating address of broker {id} has been retired; give it another"));
+            }
             duty if world.disk_full && duty.can_become_full() => Some(Request::DiskFull),
             Duty::Fenced if !world.stalled => self.admission(Some(self.me.incarnation), world),
             Duty::Demoted(_) if !world.late => Some(Request::Return),

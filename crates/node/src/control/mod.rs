@@ -5,6 +5,7 @@ mod addresses;
 mod chronicle;
 mod clock;
 mod detour;
+mod echoes;
 mod envelope;
 mod errands;
 mod inputs;
@@ -14,7 +15,7 @@ mod refusals;
 mod tickles;
 mod vitals;
 
-use std::net::SocketAddr;
+use std::net::{IpAddr, SocketAddr};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -22,7 +23,7 @@ use shoal_api::Troubles;
 use shoal_base::{BrokerId, ClusterId, Moment, Now, Sender, Stall, Work, earliest};
 use shoal_disk::Disk;
 use shoal_membership::{self as membership, Membership};
-use shoal_metadata::{Delta, Duty, Image, QuorumStatus, Request};
+use shoal_metadata::{AgeClock, Delta, Duty, Image, QuorumStatus, Request};
 use shoal_quorum::{self as quorum, Quorum, StartError};
 use shoal_view::Sample;
 
@@ -39,8 +40,6 @@ use self::tickles::Tickles;
 use self::vitals::Vitals;
 use crate::{Config, ToData};
 
-/// A broker whose metadata disk or data thread has been late for this long should not be the controller.
-const TOO_STALLED_TO_LEAD: Duration = Duration::from_secs(1);
 /// A broker that has lacked its peers' metadata for this long gives clients none of its own.
 const STALE_AFTER: Duration = Duration::from_secs(5);
 const FIRST_COMPLAINT: Duration = Duration::from_secs(3);
@@ -56,6 +55,8 @@ pub enum ControlOutput {
     Disk(quorum::Job),
     /// To be answered by [`ControlInput::Address`]. Jobs for different addresses run side by side.
     Address(AddressJob),
+    /// To be answered at once by [`ControlInput::LookedForAddress`].
+    LookForAddress(IpAddr),
     /// Provoke a packet from each of these clients on its connection to `server`, an address that is now here.
     Tickle {
         server: SocketAddr,
@@ -80,6 +81,7 @@ pub struct ControlPlane {
     errands: Errands,
     detour: Detour,
     clock: Clock,
+    age: AgeClock,
     /// Whether the data plane has had its first image.
     serving: bool,
     /// What membership and the data plane were last told.
@@ -98,10 +100,12 @@ impl ControlPlane {
         let Config { registration, join, pinned, logs_of, take_over, seed, .. } = config.clone();
         let (me, rack) = (registration.sender(), registration.rack.clone());
         let of_quorum = quorum::Config { me, rack, join, pinned, logs_of, take_over, seed };
+        let quorum = Quorum::recover(of_quorum, disk, now)?;
         Ok(Self {
             me,
             seed,
-            quorum: Quorum::recover(of_quorum, disk, now)?,
+            age: AgeClock::new(now.at, quorum.image()),
+            quorum,
             membership: Membership::new(me, seed, now),
             office: None,
             addresses: Addresses::new(&registration, config.leases_addresses),
@@ -160,6 +164,7 @@ impl ControlPlane {
     }
 
     pub fn poll(&mut self, now: Now, outputs: &mut Vec<ControlOutput>) {
+        self.excuse_last_turn(now.at);
         self.polled_at = now.at;
         let is_checkup_due = self.vitals.poll(now.at, self.quorum.image().index);
         if is_checkup_due || self.membership.has_news_of_clocks() {
@@ -169,22 +174,16 @@ impl ControlPlane {
             self.begin_checkup(now.at);
             self.report_refusals(now);
             self.leave_client_list(now.at);
+            self.outputs.extend(self.addresses.expected().map(ControlOutput::LookForAddress));
         }
         let stall = self.stall(now.at);
         self.membership.set_stall(now, stall);
-        let is_demoted = self.image().broker(self.me.id).is_some_and(|me| me.duty.is_demoted());
-        let is_slow =
-            self.image().broker(self.me.id).is_some_and(|me| me.duty == Duty::Demoted(Work::Answering));
-        let too_stalled = is_slow
-            || stall.is_some_and(|stall| {
-                is_demoted || stall.work.hinders_a_controller() && stall.lasted > TOO_STALLED_TO_LEAD
-            });
 
         // Evidence, election, verdict and commit follow each other without a turn of the driver between.
         self.stirred = true;
         while std::mem::take(&mut self.stirred) {
             // A slow controller is better than none, so a stalled broker stands again once there is none.
-            let defers = too_stalled && self.quorum.controller().is_some();
+            let defers = self.membership.is_unfit_to_control() && self.quorum.controller().is_some();
             self.quorum.step_aside(defers || self.life.has_handed_over());
             self.poll_quorum(now);
             self.spread_news(now);
@@ -213,8 +212,15 @@ impl ControlPlane {
         ])
     }
 
+    /// A controller that spends long on a large decision must not take that for a stall of its data thread, and resign.
+    fn excuse_last_turn(&mut self, now: Moment) {
+        if self.office.is_some() {
+            self.vitals.excuse_turn(now - self.polled_at);
+        }
+    }
+
     fn stall(&self, now: Moment) -> Option<Stall> {
-        self.vitals.stall(now, self.quorum.stalled_for(now))
+        self.addresses.stall(now).or_else(|| self.vitals.stall(now, self.quorum.stalled_for(now)))
     }
 
     fn waiting_for(&self) -> Option<String> {
@@ -226,10 +232,11 @@ impl ControlPlane {
             waiting: self.waiting_for(),
             stall: self.stall(now),
             lacks_metadata: self.vitals.metadata_stall(now).is_some_and(|stall| stall.lasted > STALE_AFTER),
+            busiest: self.vitals.load.busiest.clone(),
         };
         self.outputs.push(ControlOutput::Data(ToData::Checkup(troubles)));
         // The metadata disk is mostly idle, and would look well between one entry and the next.
-        if self.image().broker(self.me.id).is_some_and(|me| me.duty == Duty::Demoted(Work::MetadataDisk)) {
+        if self.image().duty(self.me.id) == Some(Duty::Demoted(Work::MetadataDisk)) {
             self.quorum.probe_disk();
         }
     }
@@ -237,9 +244,20 @@ impl ControlPlane {
     fn poll_quorum(&mut self, now: Now) {
         let mut outputs = Vec::new();
         self.quorum.poll(now, &mut outputs);
+        // An entry goes to eight children, and a rack's is megabytes long. They share one envelope.
+        let mut last: Option<(quorum::Message, Bytes)> = None;
         for output in outputs {
             match output {
-                quorum::Output::Send { to, message } => self.post(to, &Letter::Quorum(message)),
+                quorum::Output::Send { to, message } => {
+                    last.take_if(|(sent, _)| *sent != message);
+                    let (_, sealed) = last.get_or_insert_with(|| {
+                        (
+                            message.clone(),
+                            envelope::seal(self.quorum.cluster(), self.me, Letter::Quorum(message)),
+                        )
+                    });
+                    self.outputs.push(ControlOutput::Message(to, sealed.clone()));
+                }
                 quorum::Output::Disk(job) => self.outputs.push(ControlOutput::Disk(job)),
                 quorum::Output::Knock(address) => self.outputs.push(ControlOutput::Knock(address)),
                 quorum::Output::Fatal(reason) => self.outputs.push(ControlOutput::Exit(Err(reason))),
@@ -249,9 +267,17 @@ impl ControlPlane {
     }
 
     fn keep_office(&mut self, now: Now) {
+        self.age.follow(now.at, self.quorum.image());
         let term = self.quorum.leading();
         if self.office.as_ref().map(|office| office.term) != term {
-            self.office = term.map(|term| Office::new(self.me.id, term, self.seed, self.clock.correct(now)));
+            self.office =
+                term.map(|term| Office::new(self.me.id, term, self.seed, self.clock.correct(now), self.age));
+            let on_record = self.quorum.image().broker(self.me.id).map(|it| it.incarnation());
+            if let Some(office) = &mut self.office
+                && on_record.is_some_and(|run| run != self.me.incarnation)
+            {
+                office.controller.handle_own_restart(now);
+            }
         }
     }
 
@@ -302,19 +328,9 @@ impl ControlPlane {
                     self.quorum.handle_newer_index(now, index, at);
                     self.stirred = true;
                 }
-                membership::Output::Verdict { dead, evidence } => {
+                membership::Output::Verdict(verdict) => {
                     if let Some(office) = &mut self.office {
-                        office.controller.handle_verdict(now, dead, evidence);
-                    }
-                }
-                membership::Output::Stalled(stalled) => {
-                    if let Some(office) = &mut self.office {
-                        office.controller.handle_stalled(now, stalled);
-                    }
-                }
-                membership::Output::Promptness(findings) => {
-                    if let Some(office) = &mut self.office {
-                        office.controller.handle_promptness(now, findings);
+                        office.controller.handle_verdict(now, verdict);
                     }
                 }
             }
@@ -339,6 +355,7 @@ impl ControlPlane {
         for step in steps {
             match step {
                 tickles::Step::Send(to, list) => self.post(to, &Letter::Clients(list)),
+                tickles::Step::SendAddition(to, list) => self.post(to, &Letter::NewClients(list)),
                 tickles::Step::Tickle(list) => {
                     self.outputs.push(ControlOutput::Tickle { server: list.server, clients: list.clients });
                 }
@@ -379,8 +396,12 @@ impl ControlPlane {
             office.controller.expect_verdict(now);
         }
         let could_propose = self.quorum.can_propose();
+        let echoes = office.echoes.take_due(&self.quorum);
         let replies = office.poll(self.clock.correct(now), &mut self.quorum);
         self.stirred |= could_propose && !self.quorum.can_propose();
+        for (via, echo) in echoes {
+            self.send(now, via, Letter::Echo(echo));
+        }
         for (errand, reply) in replies {
             self.send(now, errand.origin, Letter::AdminReply(errand, Some(reply)));
         }
@@ -402,8 +423,12 @@ impl ControlPlane {
             let is_other = |&id: &_| Some(id) != controller.map(|it| it.id) && id != self.me.id;
             let others = self.quorum.voters().into_iter().filter(is_other);
             let addresses = others.filter_map(|id| Some(self.image().broker(id)?.registration.peer_address));
+            let mut addresses = Vec::from_iter(addresses);
+            if request.is_routine(self.image()) {
+                addresses = Vec::from_iter(self.detour.next_of(&addresses));
+            }
             let letter = Letter::Detour(self.me, request.clone());
-            addresses.collect::<Vec<_>>().into_iter().for_each(|address| self.post(address, &letter));
+            addresses.into_iter().for_each(|address| self.post(address, &letter));
         }
         if let Some(controller) = controller {
             self.send(now, controller, Letter::Request(request));

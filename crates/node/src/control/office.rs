@@ -1,40 +1,52 @@
 //! The controller's term of office: its decisions go into the quorum's log one at a time, and those who
 //! asked hear back once they have committed.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use shoal_base::{BrokerId, Moment, Now, earliest};
 use shoal_controller::Controller;
-use shoal_metadata::{Admin, Refusal, Reply};
-use shoal_quorum::Quorum;
+use shoal_metadata::{Admin, AgeClock, Refusal, Reply};
+use shoal_quorum::{Quorum, Read};
 
 use super::chronicle::Chronicle;
+use super::echoes::Echoes;
 use super::envelope::Errand;
 
 const CHOOSE_VOTERS: Duration = Duration::from_millis(500);
 
+type Outcomes = Vec<(u64, Result<(), Refusal>)>;
+
 pub struct Office {
     pub term: u64,
     pub controller: Controller,
+    pub echoes: Echoes,
     chronicle: Chronicle,
     errands: BTreeMap<u64, Errand>,
     next_token: u64,
     /// The replies that wait for the entry in flight.
-    undelivered: Vec<(u64, Result<(), Refusal>)>,
+    undelivered: Outcomes,
+    /// Those that needed no entry. A deposed controller would give them wrongly, and say that a setting is in force
+    /// which its successor has changed.
+    unconfirmed: VecDeque<(Read, Outcomes)>,
     choose_voters_at: Moment,
+    /// While other voters are wanted, the index of the image that called for them. A later one may not.
+    change_chosen_by: Option<u64>,
 }
 
 impl Office {
-    pub fn new(me: BrokerId, term: u64, seed: u64, now: Now) -> Self {
+    pub fn new(me: BrokerId, term: u64, seed: u64, now: Now, age: AgeClock) -> Self {
         Self {
             term,
-            controller: Controller::new(me, seed ^ term, now),
+            controller: Controller::new(me, seed ^ term, now, age),
+            echoes: Echoes::default(),
             chronicle: Chronicle::new(me, term, now),
             errands: BTreeMap::new(),
             next_token: 0,
             undelivered: Vec::new(),
+            unconfirmed: VecDeque::new(),
             choose_voters_at: now.at,
+            change_chosen_by: None,
         }
     }
 
@@ -51,19 +63,27 @@ impl Office {
         }
         let mut due = std::mem::take(&mut self.undelivered);
         self.chronicle.handle_commit(now.at, quorum.image());
-        let decision = self.controller.decide(now, quorum.image());
+        let mut decision = self.controller.decide(now, quorum.image());
         let records = self.chronicle.annotate(now.at, quorum.image(), decision.records);
-        if records.is_empty() {
-            due.extend(decision.replies);
-        } else {
+        if records.is_empty() && !decision.replies.is_empty() {
+            self.unconfirmed.push_back((quorum.begin_read(), std::mem::take(&mut decision.replies)));
+        }
+        while let Some((_, replies)) = self.unconfirmed.pop_front_if(|(read, _)| quorum.has_read(*read)) {
+            due.extend(replies);
+        }
+        if !records.is_empty() {
             quorum.propose(now, records);
             self.undelivered = decision.replies;
         }
-        if self.choose_voters_at <= now.at {
-            self.choose_voters_at = now.at + CHOOSE_VOTERS;
-            quorum.want_voters(self.controller.choose_voters(now, quorum.image(), &quorum.voters()));
-        }
         let index = quorum.image().index;
+        if self.choose_voters_at <= now.at || self.change_chosen_by.is_some_and(|then| then != index) {
+            let mut voters = quorum.voters();
+            let wanted = self.controller.choose_voters(now, quorum.image(), &voters);
+            voters.sort_unstable();
+            self.choose_voters_at = now.at + CHOOSE_VOTERS;
+            self.change_chosen_by = (wanted != voters).then_some(index);
+            quorum.want_voters(wanted);
+        }
         let address = |(token, outcome): (_, Result<(), _>)| {
             Some((self.errands.remove(&token)?, outcome.map(|()| index)))
         };

@@ -4,7 +4,8 @@
 //! acknowledged by TCP and never answered, as every long poll is, sends no packet. So the heir sends it one, a tickle,
 //! to which the client's kernel must reply. For that the heir has to know who the clients were.
 //!
-//! Every broker with a floating address therefore leaves a list of its clients with two others, in other racks. When
+//! Every broker with a floating address therefore leaves a list of its clients with two others, in other racks, and
+//! tells them of each new client at once, since a client's first request follows right on its connection. When
 //! the metadata gives the address to another run, they pass the list on to it. All of this is best effort: a tickle does
 //! nothing to a connection that still works, and a client that gets none waits as long as it would have.
 
@@ -40,6 +41,7 @@ pub struct ClientList {
 
 pub enum Step {
     Send(SocketAddr, ClientList),
+    SendAddition(SocketAddr, ClientList),
     Tickle(ClientList),
 }
 
@@ -80,27 +82,47 @@ impl Tickles {
         }
     }
 
+    pub fn handle_addition(&mut self, now: Moment, mut list: ClientList) {
+        if let Some(kept) = self.kept.get_mut(&list.server.ip()).filter(|kept| kept.list.owner == list.owner)
+        {
+            list.clients.truncate(MAX_CLIENTS.saturating_sub(kept.list.clients.len()));
+            kept.list.clients.append(&mut list.clients);
+            // It must go to the holder again, which takes only a newer list.
+            (kept.list.version, kept.passed_to) = (kept.list.version.max(list.version), None);
+        } else {
+            self.handle_list(now, list);
+        }
+    }
+
+    pub fn handle_new_clients(&mut self, image: &Image, clients: Vec<SocketAddr>) -> Vec<Step> {
+        let Some((me, ip)) = self.owner_in(image) else { return Vec::new() };
+        let list = self.next_list(me, ip, clients);
+        keepers_for(me, image).iter().map(|keeper| Step::SendAddition(keeper.address, list.clone())).collect()
+    }
+
     /// Sends the list of this broker's own clients to those who should have it and may not.
     pub fn leave_list(&mut self, now: Moment, image: &Image) -> Vec<Step> {
-        let Some(me) = image.broker(self.me.0).filter(|me| me.incarnation() == self.me.1) else {
-            return Vec::new();
-        };
-        let Some(ip) = me.registration.floating_ip.filter(|_| !self.clients.is_empty()) else {
+        let Some((me, ip)) = self.owner_in(image).filter(|_| !self.clients.is_empty()) else {
             return Vec::new();
         };
         let keepers = keepers_for(me, image);
         if self.left_with.as_ref().is_some_and(|(those, at)| *those == keepers && now - *at < REFRESH_EVERY) {
             return Vec::new();
         }
-        self.lists_sent += 1;
-        let list = ClientList {
-            server: SocketAddr::new(ip, self.port),
-            clients: self.clients.clone(),
-            owner: self.me,
-            version: (me.ordinal, self.lists_sent),
-        };
+        let list = self.next_list(me, ip, self.clients.clone());
         let (keepers, _) = self.left_with.insert((keepers, now));
         keepers.iter().map(|keeper| Step::Send(keeper.address, list.clone())).collect()
+    }
+
+    fn owner_in<'a>(&self, image: &'a Image) -> Option<(&'a Broker, IpAddr)> {
+        let me = image.broker(self.me.0).filter(|me| me.incarnation() == self.me.1)?;
+        Some((me, me.registration.floating_ip?))
+    }
+
+    fn next_list(&mut self, me: &Broker, ip: IpAddr, clients: Vec<SocketAddr>) -> ClientList {
+        self.lists_sent += 1;
+        let (server, version) = (SocketAddr::new(ip, self.port), (me.ordinal, self.lists_sent));
+        ClientList { server, clients, owner: self.me, version }
     }
 
     /// Acts on the lists whose address has left its owner. `is_held` says whether an address is on this machine now.
@@ -140,6 +162,9 @@ impl Kept {
         let pause = FIRST_PAUSE * (1 << self.rounds);
         self.rounds += 1;
         self.next_round_at = (self.rounds < ROUNDS).then_some(now + pause);
+        // A burst loses its end if a queue or the kernel's table of neighbours fills, so each round begins elsewhere.
+        let share = self.list.clients.len() / ROUNDS as usize;
+        self.list.clients.rotate_left(share);
         Some(Step::Tickle(self.list.clone()))
     }
 }

@@ -65,6 +65,11 @@ impl Vitals {
         self.load = load;
     }
 
+    /// The control thread itself took this long over a turn, in which it could neither ask nor hear the answer.
+    pub fn excuse_turn(&mut self, took: Duration) {
+        self.checkups.excuse(took.saturating_sub(WHEN_STALLED));
+    }
+
     /// A peer has applied the metadata log up to `index`.
     pub fn handle_newer_index(&mut self, now: Moment, index: u64) {
         let missing =

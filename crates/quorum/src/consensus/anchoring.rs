@@ -63,7 +63,7 @@ impl Consensus {
             }
         };
         let has_handed_over = self.is_voter() && duty(state, self.me.id) == Some(Duty::Stopped);
-        has_handed_over && self.can_be_anchored() && are_unfinished
+        has_handed_over && (self.can_be_anchored() || self.is_amid_change()) && are_unfinished
     }
 
     /// Whether a voter has handed over and still answers us, though it may exit at any moment.
@@ -132,7 +132,7 @@ impl Consensus {
         self.voters.iter().copied().filter(is_present).collect()
     }
 
-    /// One or two voters are all needed anyway, and there are four or six only while the voters change.
+    /// One or two voters are all needed anyway, and a change of voters is finished first.
     fn can_be_anchored(&self) -> bool {
         matches!(self.voters.len(), 3 | 5)
     }
@@ -143,5 +143,5 @@ impl Consensus {
 }
 
 fn duty(state: &State, id: BrokerId) -> Option<Duty> {
-    state.image.broker(id).map(|broker| broker.duty)
+    state.image.broker(id).map(|broker| broker.health.duty)
 }

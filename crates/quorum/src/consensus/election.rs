@@ -6,6 +6,9 @@
 //! splitting the vote is rank: in a hurry a voter answers a worse candidate by standing itself, and makes
 //! way for a better one.
 //! The newer log is better, then the voter that has not just restarted, then the lower id.
+//!
+//! A leader that has just succeeded another may be silent for longer. It has the most to do, and if that work
+//! cost it the office, each successor would begin the same work and lose the office in turn.
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
@@ -27,10 +30,15 @@ use crate::state::Anchors;
 
 /// Of a leader, before the first in rank stands.
 const SILENCE: Duration = Duration::from_millis(1000);
-/// Shorter than `SILENCE`, so that the first to stand finds the others free.
-const LOYALTY: Duration = Duration::from_millis(800);
+/// The same for a successor, while it settles in. A broker that is silent for longer is fenced anyway.
+const SILENCE_OF_A_SUCCESSOR: Duration = Duration::from_millis(3000);
+const SETTLING_IN: Duration = Duration::from_secs(10);
+/// Loyalty ends this much sooner, so that the first to stand finds the others free.
+const HEAD_START: Duration = Duration::from_millis(200);
 const CALM_STAGGER: Duration = Duration::from_millis(100);
 const CALM_RETRY: Duration = Duration::from_millis(150);
+/// Retries may come faster than their answers, so those within this time add up to one trial.
+const TRIAL: Duration = Duration::from_millis(3000);
 
 /// Rank rules only this long, because the best voter may be one that cannot win.
 const HURRY: Duration = Duration::from_millis(1000);
@@ -43,9 +51,9 @@ const BACKING: Duration = Duration::from_millis(4);
 /// A heartbeat that comes this soon after the evidence may have been sent before the leader died.
 const LAST_WORDS: Duration = Duration::from_millis(150);
 
-/// What a real ballot gets for its syncs. It doubles with each that fails, to suit slow disks and links.
-const BALLOT: Duration = Duration::from_millis(150);
-const MOST_DOUBLINGS: u32 = 4;
+/// What a real ballot gets for its syncs. It grows with each that fails, to suit slow disks, links and voters.
+const BALLOTS: [Duration; 2] = [Duration::from_millis(150), Duration::from_millis(600)];
+const LONGEST_BALLOT: Duration = Duration::from_millis(2400);
 
 pub struct Election {
     /// Of this term.
@@ -55,11 +63,20 @@ pub struct Election {
     stand_at: Moment,
     /// Somebody's ballot is under way, and we do not disturb it.
     quiet_until: Moment,
+    /// Until then we do not stand as the only voter, whatever terms begin.
+    listens_until: Moment,
     /// The candidate whose trial we granted last, and until when we grant no other's.
     backed: Option<(BrokerId, Moment)>,
     /// The last trial that came meanwhile, and when to consider it.
     put_off: Option<(Moment, Trial)>,
-    terms_without_leader: u32,
+    terms_without_leader: usize,
+    /// When the leader has settled in. `None` until this run has known of one.
+    settled_at: Option<Moment>,
+    trial_ends: Moment,
+    /// Whether we have been stalled ourselves since we last heard a leader. Ballots will then be slow too.
+    has_stalled: bool,
+    /// Without a hurry we do that once a term, since the better candidate may be one that cannot win.
+    has_made_way: bool,
     /// Those who voted for us in the ballot under way, each as it stood when it did.
     votes: BTreeMap<BrokerId, Vote>,
     /// The run that got our vote in this term. If we have restarted since, we no longer know.
@@ -86,9 +103,14 @@ impl Election {
             hurried_since: None,
             stand_at: now,
             quiet_until: now,
+            listens_until: now,
             backed: None,
             put_off: None,
             terms_without_leader: 0,
+            settled_at: None,
+            trial_ends: now,
+            has_stalled: false,
+            has_made_way: false,
             votes: BTreeMap::new(),
             voted_for: None,
             invited: false,
@@ -97,26 +119,25 @@ impl Election {
         }
     }
 
-    pub fn deadline(&self) -> Moment {
-        self.put_off.as_ref().map_or(self.may_stand_at(), |(at, _)| self.may_stand_at().min(*at))
-    }
-
-    fn may_stand_at(&self) -> Moment {
-        self.stand_at.max(self.quiet_until)
-    }
-
     pub fn begin_term(&mut self, now: Moment) {
         (self.leader, self.voted_for, self.invited) = (None, None, false);
         (self.backed, self.put_off) = (None, None);
         self.votes.clear();
         self.loyal_until = now;
         self.stand_at = now;
-        self.quiet_until = now + self.jittered(BALLOT * (1 << self.terms_without_leader.min(MOST_DOUBLINGS)));
+        self.quiet_until = now + self.ballot_time();
+        self.has_made_way = false;
         self.terms_without_leader += 1;
     }
 
-    pub fn note_elected(&mut self) {
+    pub fn note_elected(&mut self, now: Moment) {
+        match &mut self.settled_at {
+            None => self.settled_at = Some(now),
+            Some(at) if self.terms_without_leader > 0 => *at = now + SETTLING_IN,
+            Some(_) => {}
+        }
         (self.terms_without_leader, self.hurried_since) = (0, None);
+        (self.has_stalled, self.has_made_way) = (false, false);
     }
 
     /// A new voter gives the leader a moment to reach it.
@@ -124,14 +145,21 @@ impl Election {
         self.stand_at = now + self.jittered(CALM_RETRY);
     }
 
+    /// Only once for each silence, or a voter whose every turn is late would never stand.
     pub fn excuse_silence(&mut self, now: Moment) {
-        if self.leader.is_some() && self.hurried_since.is_none() {
+        if !mem::replace(&mut self.has_stalled, true) && self.leader.is_some() && self.hurried_since.is_none()
+        {
             self.stand_at = self.stand_at.max(now + self.jittered(SILENCE / 2));
         }
     }
 
     fn is_hurried(&self, now: Moment) -> bool {
         self.hurried_since.is_some_and(|since| now - since < HURRY)
+    }
+
+    fn ballot_time(&mut self) -> Duration {
+        let ballot = BALLOTS.get(self.terms_without_leader).filter(|_| !self.has_stalled);
+        self.jittered(ballot.copied().unwrap_or(LONGEST_BALLOT))
     }
 
     fn jittered(&mut self, least: Duration) -> Duration {
@@ -143,9 +171,17 @@ impl Consensus {
     /// A lone voter needs nobody's vote, so nothing would stop one whose disk was restored from before the
     /// cluster grew. It gives the others time to tell it.
     pub fn listen_if_alone(&mut self, until: Moment) {
-        if self.voters.len() == 1 {
-            self.election.quiet_until = until;
-        }
+        self.election.listens_until = until;
+    }
+
+    pub(super) fn election_deadline(&self) -> Moment {
+        self.election.put_off.as_ref().map_or(self.may_stand_at(), |(at, _)| self.may_stand_at().min(*at))
+    }
+
+    fn may_stand_at(&self) -> Moment {
+        let Election { stand_at, quiet_until, listens_until, .. } = self.election;
+        let at = stand_at.max(quiet_until);
+        if self.voters.len() == 1 { at.max(listens_until) } else { at }
     }
 
     pub fn handle_lost(&mut self, now: Moment, id: BrokerId) {
@@ -183,10 +219,11 @@ impl Consensus {
         if known && self.election.hurried_since.is_some_and(|since| now - since < LAST_WORDS) {
             return;
         }
-        self.election.note_elected();
-        self.election.loyal_until = now + LOYALTY;
+        self.election.note_elected(now);
+        let silence = if self.election.settled_at > Some(now) { SILENCE_OF_A_SUCCESSOR } else { SILENCE };
+        self.election.loyal_until = now + (silence - HEAD_START);
         self.election.quiet_until = now;
-        self.election.stand_at = now + SILENCE + CALM_STAGGER * self.rank();
+        self.election.stand_at = now + silence + CALM_STAGGER * self.rank();
     }
 
     /// How many voters should get their turn before us.
@@ -210,12 +247,15 @@ impl Consensus {
 
     pub(super) fn consider_trial(&mut self, now: Moment, trial: Trial) {
         let Trial { from, term, log_end, trusted } = trial;
-        if self.leadership.is_some() || now < self.election.loyal_until {
+        // A leader that asks for votes has stood down, whatever heartbeats of its are still on their way.
+        let is_our_leader = self.election.leader.is_some_and(|it| it.id == from) && term > self.raft.term;
+        if self.leadership.is_some() || now < self.election.loyal_until && !is_our_leader {
             return;
         }
+        let merit = (self.log().end(), self.is_trusted(), Reverse(self.me.id));
+        let are_we_better = self.is_willing(now) && merit > (log_end, trusted, Reverse(from));
         if self.election.is_hurried(now) && term > self.raft.term {
-            let merit = (self.log().end(), self.is_trusted(), Reverse(self.me.id));
-            if self.is_willing(now) && merit > (log_end, trusted, Reverse(from)) {
+            if are_we_better {
                 self.election.stand_at = now;
                 return;
             }
@@ -226,12 +266,23 @@ impl Consensus {
             if log_end >= self.log().end() {
                 self.election.backed = Some((from, now + BACKING));
             }
-            if self.raft.state == StateRole::PreCandidate {
-                self.withdraw(now);
-            }
-            self.election.quiet_until = self.election.quiet_until.max(now + MAKE_WAY);
+            self.make_way(now, MAKE_WAY);
+        } else if term > self.raft.term
+            && !are_we_better
+            && !mem::replace(&mut self.election.has_made_way, true)
+        {
+            // Voters that take longer to answer than their turns to stand are apart would all pass their trials.
+            let time = self.election.ballot_time();
+            self.make_way(now, time);
         }
         self.step(now, from, term, &Rpc::AskVote { trial: true, log_end });
+    }
+
+    fn make_way(&mut self, now: Moment, time: Duration) {
+        if self.raft.state == StateRole::PreCandidate {
+            self.withdraw(now);
+        }
+        self.election.quiet_until = self.election.quiet_until.max(now + time);
     }
 
     /// The term that our ballot is about, and whether it is a trial.
@@ -270,7 +321,7 @@ impl Consensus {
         if mem::take(&mut self.election.invited) && able && self.leadership.is_none() {
             self.drive(now, |raft| raft.campaign(raft::CAMPAIGN_ELECTION));
         }
-        if now < self.election.may_stand_at() || self.leadership.is_some() {
+        if now < self.may_stand_at() || self.leadership.is_some() {
             return;
         }
         let hurried = self.election.is_hurried(now);
@@ -278,9 +329,9 @@ impl Consensus {
             now + self.election.jittered(if hurried { HURRIED_RETRY } else { CALM_RETRY });
         let own_vote_unsynced = self.raft.state == StateRole::Candidate && !self.writer.is_clean();
         if able && !own_vote_unsynced {
-            // Hurried retries may come faster than their answers, so they add up to one ballot.
-            if !hurried || self.raft.state != StateRole::PreCandidate {
+            if now >= self.election.trial_ends || self.raft.state != StateRole::PreCandidate {
                 self.election.votes.clear();
+                self.election.trial_ends = now + TRIAL;
             }
             self.drive(now, |raft| raft.campaign(raft::CAMPAIGN_PRE_ELECTION));
         }

@@ -11,10 +11,13 @@ use super::counting::{held_by_enough, is_enough};
 use super::seating::Seating;
 use super::translate::raft_id;
 use super::{APPENDS_IN_FLIGHT, Consensus, HEARTBEAT, LATELY};
+use crate::message::Rpc;
 use crate::state::{Anchors, Change, State, pack};
 
-/// A leader that too few have answered for this long steps down (Raft's check-quorum).
-const ABANDONED: Duration = Duration::from_millis(1500);
+/// A leader that too few have answered for this long sends no more heartbeats, so that they can elect another.
+const IGNORED: Duration = Duration::from_millis(1500);
+/// They may merely be slow, so it steps down only just before they would have done so (Raft's check-quorum).
+const ABANDONED: Duration = Duration::from_millis(2300);
 /// Proposals pause this long for each attempt to hand over, so that the successor's log stays whole.
 const HANDOVER_PAUSE: Duration = Duration::from_millis(200);
 const HANDOVER_RETRY: Duration = Duration::from_millis(500);
@@ -25,6 +28,9 @@ pub struct Leadership {
     listening_since: Moment,
     next_heartbeat: Moment,
     answered: BTreeMap<BrokerId, Moment>,
+    /// Numbers the heartbeats. With it, an answer shows that a voter still followed us after a given moment.
+    pub round: u64,
+    rounds_heard: BTreeMap<BrokerId, u64>,
     pub seating: Seating,
     pub knocks: Knocks,
     paused_until: Option<Moment>,
@@ -84,6 +90,22 @@ impl Consensus {
         self.is_followed(now, &self.voters, LATELY)
     }
 
+    /// The first round of heartbeats that has yet to be sent.
+    pub fn next_round(&self) -> u64 {
+        self.leadership.as_ref().map_or(0, |leadership| leadership.round) + 1
+    }
+
+    /// The last round that enough voters have answered. No later term had a leader when it was sent.
+    pub fn confirmed_round(&self) -> u64 {
+        let Some(leadership) = &self.leadership else { return 0 };
+        let heard = |id| match id == self.me.id {
+            true => u64::MAX,
+            false => leadership.rounds_heard.get(&id).copied().unwrap_or(0),
+        };
+        let rounds: Vec<_> = self.voters.iter().map(|&id| (id, heard(id), self.trusts(id))).collect();
+        held_by_enough(&self.anchors, &rounds)
+    }
+
     pub(super) fn is_followed(&self, now: Moment, voters: &[BrokerId], within: Duration) -> bool {
         self.is_followed_under(&self.anchors, now, voters, within)
     }
@@ -110,7 +132,7 @@ impl Consensus {
     pub(super) fn lead(&mut self, now: Moment) {
         if self.leadership.is_none() {
             tracing::info!(term = self.raft.term, "elected controller");
-            self.election.note_elected();
+            self.election.note_elected(now);
             let next_heartbeat = now + HEARTBEAT;
             self.leadership =
                 Some(Leadership { listening_since: now, next_heartbeat, ..Leadership::default() });
@@ -135,9 +157,13 @@ impl Consensus {
         });
     }
 
-    pub(super) fn note_answer(&mut self, now: Moment, from: BrokerId) {
+    pub(super) fn note_answer(&mut self, now: Moment, from: BrokerId, answer: &Rpc) {
         let Some(leadership) = &mut self.leadership else { return };
         leadership.answered.insert(from, now);
+        if let Rpc::HeartbeatHeard { round } = *answer {
+            let heard = leadership.rounds_heard.entry(from).or_default();
+            *heard = round.min(leadership.round).max(*heard);
+        }
         // One that needs entries we have dropped pulls a snapshot, so keep looking for it at our end.
         let (base, end) = (self.log().base().index, self.log().end().index);
         if let Some(progress) = self.raft.mut_prs().get_mut(raft_id(from)).filter(|it| it.next_idx <= base) {
@@ -149,12 +175,15 @@ impl Consensus {
     pub(super) fn poll_leadership(&mut self, now: Moment, state: &State) {
         let Some(leadership) = &mut self.leadership else { return };
         leadership.paused_until.take_if(|until| *until <= now);
-        let has_listened = leadership.has_listened(now, ABANDONED);
-        if now >= leadership.next_heartbeat {
+        let is_beat = now >= leadership.next_heartbeat;
+        if is_beat {
             leadership.next_heartbeat = now + HEARTBEAT;
+            leadership.round += 1;
+        }
+        if is_beat && !self.has_gone_unanswered(now, IGNORED) {
             self.drive(now, |raft| raft.ping());
         }
-        if has_listened && !self.is_followed(now, &self.voters, ABANDONED) {
+        if self.has_gone_unanswered(now, ABANDONED) {
             return self.drive(now, |raft| raft.become_follower(raft.term, raft::INVALID_ID));
         }
         if !self.is_willing(now) {
@@ -162,6 +191,11 @@ impl Consensus {
         } else if self.can_propose() {
             self.move_voters(now, state);
         }
+    }
+
+    fn has_gone_unanswered(&self, now: Moment, time: Duration) -> bool {
+        self.leadership.as_ref().is_some_and(|it| it.has_listened(now, time))
+            && !self.is_followed(now, &self.voters, time)
     }
 
     /// With nobody to take it, we keep the office: a poor controller is better than none.

@@ -111,8 +111,8 @@ impl Consensus {
         }
     }
 
-    pub fn trim(&mut self, applied: u64) {
-        self.raft.mut_store().trim(applied);
+    pub fn trim(&mut self, state: &State) {
+        self.raft.mut_store().trim(state.index(), state.image.partition_count());
     }
 
     /// Voters change when their entry is applied, and a leader proposes only with its whole log applied.

@@ -197,17 +197,17 @@ impl Consensus {
             Rpc::StandNow if current => self.election.invited = true,
             // A refusal tells us no more than its news did.
             Rpc::Vote { .. } | Rpc::StandNow => {}
-            Rpc::Heartbeat { commit: index } | Rpc::Appended { through: index } if index > end => {}
-            Rpc::Append { commit, .. } | Rpc::Heartbeat { commit } => {
+            Rpc::Heartbeat { commit: index, .. } | Rpc::Appended { through: index } if index > end => {}
+            Rpc::Append { commit, .. } | Rpc::Heartbeat { commit, .. } => {
                 self.step(now, from.id, term, &rpc);
                 if self.raft.leader_id == raft_id(from.id) && self.raft.term == term {
                     self.leaders_commit = self.leaders_commit.max(commit);
                     self.follow(now, from);
                 }
             }
-            Rpc::Appended { .. } | Rpc::AppendRefused { .. } | Rpc::HeartbeatHeard => {
+            Rpc::Appended { .. } | Rpc::AppendRefused { .. } | Rpc::HeartbeatHeard { .. } => {
                 if current {
-                    self.note_answer(now, from.id);
+                    self.note_answer(now, from.id, &rpc);
                     self.step(now, from.id, term, &rpc);
                 }
             }
@@ -252,7 +252,7 @@ impl Consensus {
     pub fn deadline(&self) -> Option<Moment> {
         let role = match &self.leadership {
             Some(leadership) => Some(leadership.deadline()),
-            None => self.is_voter().then(|| self.election.deadline()),
+            None => self.is_voter().then(|| self.election_deadline()),
         };
         earliest([role, self.writer.deadline()])
     }
@@ -299,7 +299,10 @@ impl Consensus {
     fn post(&mut self, now: Moment, mut message: raft::eraftpb::Message) {
         let to = broker_id(message.to).expect("raft-rs writes only to those we named");
         message.commit = message.commit.min(self.committed);
-        let rpc = from_raft(&message);
+        let mut rpc = from_raft(&message);
+        if let (Rpc::Heartbeat { round, .. }, Some(leadership)) = (&mut rpc, &self.leadership) {
+            *round = leadership.round;
+        }
         // Only promises wait for the disk. A candidate asks, and a leader sends, while its own disk syncs.
         let is_promise = matches!(rpc, Rpc::Appended { .. } | Rpc::Vote { trial: false, granted: true });
         let ticket = if is_promise { self.writer.ticket() } else { Ticket::default() };

@@ -73,7 +73,8 @@ impl Consensus {
     }
 
     /// One step towards the wanted voters, for which any anchors are lifted first, or else towards the
-    /// wanted anchors. No change begins while a voter is leaving: it would count on that voter's answers.
+    /// wanted anchors. No change begins while a voter is leaving: it would count on that voter's answers. One that
+    /// is half done goes on, since there can be no anchors until it ends, and that voter stays for it.
     pub(super) fn move_voters(&mut self, now: Moment, state: &State) {
         if state.on_probation.is_some() {
             mark!("quorum: a third voter ends its probation");
@@ -82,7 +83,8 @@ impl Consensus {
         }
         let mut seats = state.voters.clone();
         let mut relied_on = self.voters.clone();
-        match self.next_move(now, state).filter(|_| !self.is_a_voter_leaving(now, state)) {
+        let may_move = self.is_amid_change() || !self.is_a_voter_leaving(now, state);
+        match self.next_move(now, state).filter(|_| may_move) {
             None => return self.move_anchors(now, state, false),
             Some(_) if self.anchors != Anchors::None => return self.move_anchors(now, state, true),
             Some(Move::Leave(id)) if id == self.me.id => return self.hand_over(now),
@@ -96,6 +98,11 @@ impl Consensus {
             tracing::info!(voters = listed(seats.iter().map(|seat| seat.id)), "changing the voters");
             self.propose(now, &Change::Voters(seats));
         }
+    }
+
+    /// There are four or six voters only between the two steps of a change.
+    pub(super) fn is_amid_change(&self) -> bool {
+        matches!(self.voters.len(), 4 | 6)
     }
 
     /// Nobody leaves until a replacement is ready. A silent voter then goes before the newcomer comes, so

@@ -26,8 +26,8 @@ pub fn from_raft(message: &Message) -> Rpc {
             hint: Position { index: message.reject_hint, ..position },
         },
         MsgAppendResponse => Rpc::Appended { through: message.index },
-        MsgHeartbeat => Rpc::Heartbeat { commit: message.commit },
-        MsgHeartbeatResponse => Rpc::HeartbeatHeard,
+        MsgHeartbeat => Rpc::Heartbeat { commit: message.commit, round: round_of(message) },
+        MsgHeartbeatResponse => Rpc::HeartbeatHeard { round: round_of(message) },
         MsgRequestPreVote => Rpc::AskVote { trial: true, log_end: position },
         MsgRequestVote => Rpc::AskVote { trial: false, log_end: position },
         MsgRequestPreVoteResponse => Rpc::Vote { trial: true, granted: !message.reject },
@@ -35,6 +35,11 @@ pub fn from_raft(message: &Message) -> Rpc {
         MsgTimeoutNow => Rpc::StandNow,
         other => unreachable!("nothing that we ask of raft-rs makes it send {other:?}"),
     }
+}
+
+/// raft-rs copies a heartbeat's context into the answer.
+fn round_of(message: &Message) -> u64 {
+    message.context.first_chunk().map_or(0, |bytes| u64::from_le_bytes(*bytes))
 }
 
 pub fn to_raft(from: BrokerId, term: u64, rpc: &Rpc) -> Message {
@@ -50,8 +55,10 @@ pub fn to_raft(from: BrokerId, term: u64, rpc: &Rpc) -> Message {
             let refusal = at(MsgAppendResponse, Position { index: after, ..hint });
             Message { reject: true, reject_hint: hint.index, ..refusal }
         }
-        Rpc::Heartbeat { commit } => Message { commit, ..of(MsgHeartbeat) },
-        Rpc::HeartbeatHeard => of(MsgHeartbeatResponse),
+        Rpc::Heartbeat { commit, round } => {
+            Message { commit, context: round.to_le_bytes().to_vec().into(), ..of(MsgHeartbeat) }
+        }
+        Rpc::HeartbeatHeard { .. } => of(MsgHeartbeatResponse),
         Rpc::AskVote { trial, log_end } => {
             at(if trial { MsgRequestPreVote } else { MsgRequestVote }, log_end)
         }

@@ -1,7 +1,9 @@
 //! A broker that knows its cluster: it applies what is committed, and passes events between the parts.
 
+mod roll_call;
 mod take_over;
 
+use std::collections::BTreeSet;
 use std::mem;
 use std::net::SocketAddr;
 use std::time::Duration;
@@ -32,6 +34,8 @@ pub struct Member {
     calling: Calling,
     /// Whether this run has known of a controller. Until then its state may be of any age.
     has_had_controller: bool,
+    /// The addresses that have answered our roll call. `None` if this run made itself the only voter.
+    present: Option<BTreeSet<SocketAddr>>,
     /// When, and up to which term.
     take_over: Option<(Moment, u64)>,
     outbox: Vec<(SocketAddr, Body)>,
@@ -55,6 +59,7 @@ impl Member {
             pulses: Pulses::default(),
             calling: Calling::new(config.me, &config.join, !config.seed, now),
             has_had_controller: false,
+            present: is_restart.then(BTreeSet::new),
             take_over: config.take_over.map(|term| (now + TAKE_OVER_AFTER, term)),
             outbox: Vec::new(),
         }
@@ -70,7 +75,7 @@ impl Member {
         if self.controller(now).is_some() {
             None
         } else if self.consensus.is_voter() {
-            Some(self.consensus.obstacle(now))
+            self.awaited_by_roll_call().or_else(|| Some(self.consensus.obstacle(now)))
         } else if self.state.voters.is_empty() {
             let contacts = listed(&self.consensus.writer.identity().contacts);
             Some(format!("a member of cluster {} to answer at {contacts}", self.state.image.cluster))
@@ -103,6 +108,9 @@ impl Member {
     /// A message from ourselves, under another name on the join list, or from a second process with our id.
     pub fn handle_namesake(&mut self, from: Sender, body: &Body) -> Result<(), String> {
         if from.address == self.me.address {
+            if let Body::RollCall { dialed, .. } = body {
+                self.handle_present(from, *dialed, News::default());
+            }
             return Ok(());
         }
         if self.state.image.is_current(self.me.id, self.me.incarnation) {
@@ -126,11 +134,23 @@ impl Member {
         match body {
             Body::Beacon | Body::Unfounded { .. } | Body::Foreign { .. } => {}
             Body::Nudge => push = if self.is_in_tree() { Push::Due } else { push },
-            Body::Call { .. } => self.outbox.push((from.address, Body::Beacon)),
+            Body::Call { .. } => {
+                self.outbox.push((from.address, Body::Beacon));
+                // A broker that has moved can be asked only where it calls from.
+                let on_record = self.state.address_of(from.id);
+                self.call_roll(on_record.filter(|it| self.absent().contains(it)).map(|_| from.address));
+            }
+            Body::RollCall { dialed, by } => {
+                self.outbox.push((from.address, Body::Present { dialed, to: by }))
+            }
+            Body::Present { dialed, to } if to == self.me.incarnation => {
+                self.handle_present(from, dialed, news)
+            }
+            Body::Present { .. } => {}
             Body::Pull if news.applied == 0 && !self.may_seed_blank_voters() => {}
             Body::Pull => {
-                let answer = self.relay.answer_pull(news.applied, &self.state, self.consensus.log());
-                self.outbox.push((from.address, answer));
+                let answer = self.relay.answer_pull(now, news.applied, &self.state, self.consensus.log());
+                self.outbox.extend(answer.map(|answer| (from.address, answer)));
             }
             Body::Committed(run) => {
                 if self.consensus.learn(now, run) {
@@ -139,17 +159,22 @@ impl Member {
                     push = Push::NotComing;
                 }
             }
-            Body::Snapshot(packed) => {
+            Body::Snapshot { index, .. } if index <= self.consensus.committed() => {
                 self.catch_up.note_delivery(from.id);
+                push = Push::NotComing;
+            }
+            Body::Snapshot { packed, .. } => {
+                // One that is of no use counts as no answer, so that the next pull waits.
                 match unpack(&packed) {
-                    Ok(snapshot) if self.is_plausible(&snapshot, news.term) => self.install(now, snapshot),
-                    Ok(_) => {}
-                    Err(Unreadable) => {
-                        tracing::warn!(
-                            "broker {} sent metadata of a newer Shoal; upgrade this broker",
-                            from.id
-                        )
+                    Ok(snapshot) if self.is_plausible(&snapshot, news.term) => {
+                        self.catch_up.note_delivery(from.id);
+                        self.install(now, snapshot);
                     }
+                    Ok(_) => {}
+                    Err(Unreadable) => tracing::warn!(
+                        "broker {} sent metadata of another version of Shoal; run the same on both",
+                        from.id
+                    ),
                 }
                 push = Push::NotComing;
             }
@@ -165,7 +190,10 @@ impl Member {
                 }
             }
         }
-        self.note_ahead(now, from, news.applied, push);
+        // While there is no controller every broker calls the voters, and a blank one must not pull from those in turn.
+        if news.seeds || self.state.index() > 0 {
+            self.note_ahead(now, from, news.applied, push);
+        }
     }
 
     pub fn handle_newer_index(&mut self, now: Moment, index: u64, at: Sender) {
@@ -246,7 +274,10 @@ impl Member {
         self.consensus.note_applied(now, &self.state);
         if roster_changed {
             self.relay.take_place(&self.state, self.me.id);
-            self.consensus.writer.set_contacts(self.calling.contacts(&self.state));
+            // A log that was cut at some damage may name fewer brokers than the contacts do.
+            if self.absent().is_empty() {
+                self.consensus.writer.set_contacts(self.calling.contacts(&self.state));
+            }
         }
         match &mut self.delta {
             Some(untaken) => untaken.extend(delta),
@@ -263,8 +294,8 @@ impl Member {
         self.apply(now)?;
         self.take_over(time)?;
         self.has_had_controller |= self.controller(now).is_some();
-        if self.controller(now).is_some_and(|it| it.id == self.me.id && it != self.me) {
-            // The only voter's seat is taken, by a process with our id.
+        if self.controller(now).is_some_and(|it| it != self.me) || !self.absent().is_empty() {
+            // If we take ourselves for the only voter, our disk may be old, or a process with our id has the seat.
             self.consensus.listen_if_alone(now + LISTEN);
         }
         self.consensus.poll(now, &self.state);
@@ -276,7 +307,8 @@ impl Member {
         self.spread(now);
 
         let (term, applied) = (self.consensus.term(), self.state.index());
-        let news = News { term, applied, pulse: self.pulses.current(now) };
+        let news =
+            News { term, applied, seeds: self.may_seed_blank_voters(), pulse: self.pulses.current(now) };
         let raft = self.consensus.take_messages(&self.state).into_iter().map(|(to, it)| (to, Body::Raft(it)));
         let messages = raft.chain(mem::take(&mut self.outbox));
         out.extend(messages.map(|(to, body)| Output::Send { to, message: Message { news, body } }));
@@ -288,11 +320,14 @@ impl Member {
         let needy = needy && self.consensus.leading().is_none();
         let Self { state, consensus, outbox, .. } = self;
         self.relay.push(state, consensus.log(), self.pulses.take_unrelayed(), outbox);
-        consensus.trim(state.index());
+        consensus.trim(state);
         outbox.extend(self.catch_up.poll(now, state.index()).map(|source| (source, Body::Pull)));
-        self.calling.ask(now, needy, state, &consensus.writer.identity().contacts, outbox);
+        let has_asked = self.calling.ask(now, needy, state, &consensus.writer.identity().contacts, outbox);
         self.calling.remind(now, state, outbox);
         consensus.invite(now, state, outbox);
+        if has_asked {
+            self.call_roll(self.absent());
+        }
     }
 
     pub fn deadline(&self) -> Option<Moment> {

@@ -37,6 +37,7 @@ impl Member {
         let mut state = self.state.clone();
         state.term = self.consensus.term() + TERM_LEAP;
         state.image.index += INDEX_LEAP;
+        state.image.leap_past_lost_decisions();
         let text = format!(
             "broker {} took over as the only voter by an operator's override; decisions that only the other \
              voters held are lost, and acknowledged writes may be lost with them",
@@ -45,6 +46,7 @@ impl Member {
         state.image.apply(Record::LossRaised(Event::of_trouble(unix_ms, text)), &mut Delta::default());
         state.seat(vec![Seat { id: self.me.id, address: self.me.address }]);
         state.anchors = Anchors::None;
+        self.present = None;
         self.consensus.enter_term(now, state.term);
         self.install(now, state);
         Ok(())

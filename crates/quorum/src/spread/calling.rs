@@ -53,8 +53,14 @@ impl Calling {
         let later = state.image.brokers().filter(|broker| broker.id() > self.me.id);
         let earlier = state.image.brokers().filter(|broker| broker.id() < self.me.id);
         let spares = later.chain(earlier).take(SPARE_CONTACTS).map(|broker| broker.registration.peer_address);
-        let contacts: BTreeSet<_> = state.voter_addresses().chain(spares).collect();
+        let voters = state.voters.iter().filter(|seat| seat.id != self.me.id);
+        let contacts: BTreeSet<_> =
+            voters.filter_map(|seat| state.address_of(seat.id)).chain(spares).collect();
         contacts.into_iter().filter(|address| *address != self.me.address).collect()
+    }
+
+    pub fn join(&self) -> &BTreeSet<SocketAddr> {
+        &self.join
     }
 
     pub fn note_member(&mut self) {
@@ -69,7 +75,8 @@ impl Calling {
         !self.has_met_member && self.foreign.len() > self.join.len() / 2
     }
 
-    /// Calls a voter and some other broker, or at first every contact, for as long as `needy` holds.
+    /// Calls a voter and some other broker, or at first every contact, for as long as `needy` holds. Returns whether
+    /// it called now.
     pub fn ask(
         &mut self,
         now: Moment,
@@ -77,14 +84,14 @@ impl Calling {
         state: &State,
         contacts: &[SocketAddr],
         out: &mut Vec<(SocketAddr, Body)>,
-    ) {
+    ) -> bool {
         if !needy {
             self.asking_since = None;
-            return;
+            return false;
         }
         let since = *self.asking_since.get_or_insert(now);
         if now < self.next_ask {
-            return;
+            return false;
         }
         self.next_ask = now + ((now - since) / 4).clamp(SHORTEST_PAUSE, LONGEST_PAUSE);
         let known = contacts.iter().chain(&self.join).copied();
@@ -96,6 +103,7 @@ impl Calling {
         };
         let others = called.into_iter().filter(|address| *address != self.me.address);
         out.extend(others.map(|dialed| (dialed, Body::Call { dialed })));
+        true
     }
 
     /// Seeds that were wiped know nobody, and would found a second cluster if nobody spoke to them.

@@ -1,9 +1,10 @@
 //! The giving side: pushing down the tree, and answering pulls.
 
 use std::net::SocketAddr;
+use std::time::Duration;
 
 use bytes::Bytes;
-use shoal_base::{BrokerId, Threshold, mark, threshold};
+use shoal_base::{BrokerId, Moment, Threshold, mark, threshold};
 
 use super::tree::{Branches, branches};
 use crate::log::Log;
@@ -14,6 +15,11 @@ use crate::state::{State, pack};
 /// new controller's first entry, and would otherwise spend a round trip on it in every row.
 const REPEATED_ENTRIES: u64 = 3;
 const REPEATED_ENTRY_BYTES: Threshold<usize> = threshold!("quorum: bytes of a repeated entry", 512, 16);
+/// When a large entry is slow to come down the tree, every broker asks a voter for it. Answering them all would keep
+/// that voter from its heartbeats.
+const ANSWERED_BYTES_A_SECOND: Threshold<u64> =
+    threshold!("quorum: bytes of answers to pulls, a second", 32 << 20, 2 << 10);
+const BURST: Duration = Duration::from_millis(500);
 
 #[derive(Default)]
 pub struct Relay {
@@ -21,6 +27,8 @@ pub struct Relay {
     pushed: u64,
     /// Packed once for all who ask, for as long as the log can take them on from there.
     snapshot: Option<(u64, Bytes)>,
+    /// When the answers so far would all have left, at the rate allowed.
+    answering_until: Moment,
 }
 
 impl Relay {
@@ -47,15 +55,27 @@ impl Relay {
         self.snapshot.take_if(|(index, _)| *index < log.base().index);
     }
 
-    pub fn answer_pull(&mut self, applied: u64, state: &State, log: &Log) -> Body {
+    /// `None` if others have pulled too much of late. The asker then looks for another source.
+    pub fn answer_pull(&mut self, now: Moment, applied: u64, state: &State, log: &Log) -> Option<Body> {
         if applied >= state.index() {
-            return Body::Beacon;
+            return Some(Body::Beacon);
         }
-        if let Some(run) = log.run(applied, state.index()) {
-            return Body::Committed(run);
+        if self.answering_until > now + BURST {
+            mark!("quorum: a pull goes unanswered, as too many came");
+            return None;
         }
-        self.snapshot.take_if(|(index, _)| *index < log.base().index);
-        mark!("quorum: a snapshot is sent");
-        Body::Snapshot(self.snapshot.get_or_insert_with(|| (state.index(), pack(state))).1.clone())
+        let (bytes, answer) = match log.run(applied, state.index()) {
+            Some(run) => (run.entries.iter().map(|entry| entry.data.len()).sum(), Body::Committed(run)),
+            None => {
+                mark!("quorum: a snapshot is sent");
+                self.snapshot.take_if(|(index, _)| *index < log.base().index);
+                let (index, packed) =
+                    self.snapshot.get_or_insert_with(|| (state.index(), pack(state))).clone();
+                (packed.len(), Body::Snapshot { index, packed })
+            }
+        };
+        let takes = Duration::from_micros(bytes as u64 * 1_000_000 / ANSWERED_BYTES_A_SECOND.get());
+        self.answering_until = self.answering_until.max(now) + takes;
+        Some(answer)
     }
 }

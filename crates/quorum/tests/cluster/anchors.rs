@@ -1,5 +1,7 @@
 //! Anchors that were set on false evidence cost time, and never a decision.
 
+use std::time::Duration;
+
 use shoal_metadata::{Duty, Record};
 
 use crate::world::{World, address, id, ms};
@@ -9,7 +11,7 @@ fn a_voter_that_was_taken_for_dead_decides_nothing_with_one_anchor() {
     let mut world = World::formed(1, 3, 3);
     let [leader, forgetful, outsider] = [0, 1, 2].map(|n| (world.leader().unwrap() + n) % 3);
     world.isolate(&[outsider]);
-    world.commit(vec![Record::DutyChanged(id(outsider), Duty::Fenced)]);
+    world.commit(vec![Record::HealthChanged(id(outsider), Duty::Fenced.into())]);
     world.with(leader, |process, now| process.quorum.handle_knock_refused(now, address(outsider)));
     world.run(ms(500));
     assert_eq!(world.quorum(forgetful).status(world.time()).anchors.len(), 2);
@@ -30,13 +32,103 @@ fn a_voter_that_was_taken_for_dead_decides_nothing_with_one_anchor() {
     world.settle();
 }
 
+/// The follower may still go by the anchors as they were, while the leader goes by the next.
+#[test]
+fn anchors_that_are_being_set_let_nothing_be_decided_that_they_could_forget() {
+    let outcomes = moments().map(|moment| {
+        let (mut world, [leader, follower, outsider]) = one_voter_fenced();
+        world.with(leader, |process, now| process.quorum.handle_knock_refused(now, address(outsider)));
+        world.run(moment);
+        deafen(&mut world, follower);
+        try_to_fork(&mut world, [leader, follower, outsider])
+    });
+    assert_eq!(distinct(outcomes), [Decided::ByNobody, Decided::ByTheAnchors]);
+}
+
+/// The leader may do without the follower already, while that still takes the two of them for enough.
+#[test]
+fn anchors_that_are_being_lifted_let_nothing_be_decided_that_they_could_forget() {
+    let outcomes = moments().map(|moment| {
+        let (mut world, [leader, follower, outsider]) = one_voter_fenced();
+        world.with(leader, |process, now| process.quorum.handle_knock_refused(now, address(outsider)));
+        world.run(ms(500));
+        world.cuts.clear();
+        world.run(ms(500));
+        world.decide(leader, vec![Record::HealthChanged(id(outsider), Duty::Serving.into())]);
+        world.run(moment);
+        deafen(&mut world, follower);
+        try_to_fork(&mut world, [follower, leader, outsider])
+    });
+    assert_eq!(distinct(outcomes), [Decided::ByNobody, Decided::WithTheOutsider]);
+}
+
+/// Finer than a round trip, and for longer than three commits take.
+fn moments() -> impl Iterator<Item = Duration> {
+    (0..30).map(ms)
+}
+
+/// The leader, its follower, and the outsider, which is alive but cut off.
+fn one_voter_fenced() -> (World, [usize; 3]) {
+    let mut world = World::formed(1, 3, 3);
+    let roles @ [.., outsider] = [0, 1, 2].map(|n| (world.leader().unwrap() + n) % 3);
+    world.isolate(&[outsider]);
+    world.commit(vec![Record::HealthChanged(id(outsider), Duty::Fenced.into())]);
+    (world, roles)
+}
+
+/// It still acknowledges what it was sent, but never learns that this has committed.
+fn deafen(world: &mut World, follower: usize) {
+    world.cuts.extend((0..3).map(|n| (n, follower)));
+    world.run(ms(50));
+}
+
+#[derive(Debug, PartialEq)]
+enum Decided {
+    WithTheOutsider,
+    ByTheAnchors,
+    ByNobody,
+}
+
+/// One anchor tries to decide something with the outsider. It then forgets that, and tries with the other anchor.
+fn try_to_fork(world: &mut World, [lonely, forgetful, outsider]: [usize; 3]) -> Decided {
+    let copy = world.machines[forgetful].disk.copy();
+    let with_the_outsider = decides_without(world, lonely);
+    world.isolate(&[outsider]);
+    world.restart_with(forgetful, copy);
+    let by_the_anchors = decides_without(world, outsider);
+    world.cuts.clear();
+    world.settle();
+    match (with_the_outsider, by_the_anchors) {
+        (true, true) => panic!("both have decided, and neither knew of the other"),
+        (true, false) => Decided::WithTheOutsider,
+        (false, true) => Decided::ByTheAnchors,
+        (false, false) => Decided::ByNobody,
+    }
+}
+
+fn decides_without(world: &mut World, absent: usize) -> bool {
+    world.cuts.clear();
+    world.isolate(&[absent]);
+    world.run(ms(4000));
+    let Some(leader) = world.leader().filter(|&leader| leader != absent) else { return false };
+    let decision = world.decide(leader, vec![]);
+    world.run(ms(500));
+    world.has_applied(leader, decision)
+}
+
+fn distinct(outcomes: impl Iterator<Item = Decided>) -> Vec<Decided> {
+    let mut outcomes = Vec::from_iter(outcomes);
+    outcomes.dedup();
+    outcomes
+}
+
 #[test]
 fn no_change_of_voters_lifts_the_anchors_that_a_stopping_voter_leaves_behind() {
     let mut world = World::formed(1, 4, 3);
     let [leader, stopping, silent] = [0, 1, 2].map(|n| (world.leader().unwrap() + n) % 3);
     world.cut_power(silent);
-    world.commit(vec![Record::DutyChanged(id(silent), Duty::Fenced)]);
-    world.commit(vec![Record::DutyChanged(id(stopping), Duty::Stopped)]);
+    world.commit(vec![Record::HealthChanged(id(silent), Duty::Fenced.into())]);
+    world.commit(vec![Record::HealthChanged(id(stopping), Duty::Stopped.into())]);
     world.run(ms(300));
     world.with(leader, |process, _| process.quorum.want_voters([leader, silent, 3].map(id).into()));
     world.run(ms(500));

@@ -74,8 +74,8 @@ fn load(world: &mut World) {
         let anyone = id(world.rng.random_range(0..world.machines.len()));
         let records = match world.rng.random_range(0..60) {
             0 => vec![ballast(world), Record::SettingsChanged(Box::default())],
-            1..=3 => vec![Record::DutyChanged(anyone, Duty::Fenced)],
-            4..=12 => vec![Record::DutyChanged(anyone, Duty::Serving)],
+            1..=3 => vec![Record::HealthChanged(anyone, Duty::Fenced.into())],
+            4..=12 => vec![Record::HealthChanged(anyone, Duty::Serving.into())],
             _ => Vec::new(),
         };
         if world.machines[leader].paused_until <= world.now {

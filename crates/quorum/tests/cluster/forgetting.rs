@@ -1,9 +1,9 @@
 //! Voters that come back with an old or an empty disk. The executions are those of the design's section 8.
 
-use shoal_disk::MemoryDisk;
+use shoal_disk::{Disk, MemoryDisk};
 
 use crate::chaos::ballast;
-use crate::world::{World, ms};
+use crate::world::{World, address, ms};
 
 /// The leader, and then the others.
 fn roles<const N: usize>(world: &World) -> [usize; N] {
@@ -214,6 +214,57 @@ fn a_wiped_voter_catches_up_from_peers_that_have_no_leader() {
     assert!(world.has_applied(0, decision));
 }
 
+/// Broker 0 had the others on its join list, or on record, or only among the contacts beside its log.
+#[test]
+fn a_disk_from_when_its_broker_was_the_only_voter_waits_for_all_that_it_knows_of() {
+    for knows_them_by in ["join list", "log", "contacts"] {
+        let mut world = World::new(1, 3, 1);
+        world.start(0);
+        world.settle();
+        world.commit(vec![]);
+        let before_they_came = world.machines[0].disk.copy();
+        world.start_all();
+        world.settle();
+        world.commit(vec![]);
+        let mut copy = world.machines[0].disk.copy();
+        world.move_voters(&[0, 1, 2]);
+        let decision = world.commit(vec![]);
+        match knows_them_by {
+            "join list" => (copy, world.machines[0].join) = (before_they_came, vec![0, 1, 2]),
+            "contacts" => copy.truncate("log", before_they_came.open("log").unwrap().size().unwrap()),
+            _ => {}
+        }
+
+        world.isolate(&[0]);
+        world.restart_with(0, copy);
+        for _ in 0..2 {
+            world.run(ms(10_000));
+            assert_eq!(world.quorum(0).leading(), None, "{knows_them_by}");
+            assert!(world.quorum(0).waiting_for().unwrap().contains(&format!("{}, because", address(2))));
+            world.start(0);
+        }
+        world.cuts.clear();
+        world.settle();
+        assert!(world.has_applied(0, decision));
+    }
+}
+
+#[test]
+fn a_true_only_voter_goes_on_once_all_have_answered_or_by_a_take_over() {
+    let mut world = World::formed(1, 3, 1);
+    (0..3).for_each(|n| world.cut_power(n));
+    world.start_all();
+    world.until(ms(2000), World::is_settled);
+
+    (0..3).for_each(|n| world.cut_power(n));
+    (0..2).for_each(|n| world.start(n));
+    world.run(ms(10_000));
+    assert_eq!(world.leader(), None);
+    world.machines[0].take_over = Some(world.quorum(0).status(world.time()).term);
+    world.start(0);
+    world.settle();
+}
+
 #[test]
 fn a_disk_from_when_its_broker_was_the_only_voter_starts_no_second_history() {
     let mut world = World::formed(1, 3, 1);
@@ -223,4 +274,22 @@ fn a_disk_from_when_its_broker_was_the_only_voter_starts_no_second_history() {
     world.restart_with(0, copy);
     world.settle();
     assert!(world.has_applied(0, decision));
+}
+
+/// It has nobody to ask, so only the calls of the others, who have it on their join list, can stop it.
+#[test]
+fn a_lone_voter_that_knows_of_nobody_listens_while_it_hears_of_a_controller() {
+    let mut world = World::new(1, 3, 1);
+    world.start(0);
+    world.settle();
+    let copy = world.machines[0].disk.copy();
+    world.start_all();
+    world.settle();
+    world.move_voters(&[0, 1, 2]);
+    world.crash(0);
+    world.until(ms(3000), |world| world.leader().is_some());
+    world.cuts.extend([(0, 1), (0, 2)]);
+    world.restart_with(0, copy);
+    world.run(ms(6000));
+    assert_eq!(world.quorum(0).leading(), None);
 }

@@ -129,3 +129,17 @@ fn a_broker_that_joins_through_its_namesake_is_told_that_the_id_is_in_use() {
     assert!(world.machines[1].last_words.as_ref().unwrap().contains("another --id"));
     world.settle();
 }
+
+/// They all have the first state by then and keep calling it, but only a voter may give it that state.
+#[test]
+fn a_founder_that_is_late_among_many_brokers_still_gets_its_seat() {
+    for seed in 0..5 {
+        let mut world = World::new(seed, 600, 3);
+        world.start_all();
+        world.run(ms(900));
+        world.machines[1].disk_hung_until = world.now + ms(1000);
+        world.run(ms(1000));
+        assert!(world.leader().is_none() && world.quorum(599).image().index == 1);
+        world.until(ms(1000), |world| world.leader().is_some());
+    }
+}

@@ -8,7 +8,7 @@ use shoal_metadata::{Duty, Partition, Record};
 use crate::world::{World, id, ms};
 
 fn fence(brokers: &[usize]) -> Vec<Record> {
-    brokers.iter().map(|n| Record::DutyChanged(id(*n), Duty::Fenced)).collect()
+    brokers.iter().map(|n| Record::HealthChanged(id(*n), Duty::Fenced.into())).collect()
 }
 
 #[track_caller]

@@ -1,8 +1,7 @@
 //! Finding out whether we still lead, for the few answers that a deposed leader must not give.
 //!
 //! Any successor comes from the copies that count. If each of them, asked after the question arose, knows
-//! of no later epoch, then none had begun. While one of them is down, the metadata log answers instead: the
-//! controller commits the question's number, and the image that shows it has every earlier election.
+//! of no later epoch, then none had begun. While one of them is down, an [echo](crate::echo) answers instead.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -54,8 +53,7 @@ impl Leader {
     }
 
     pub(super) fn begin_confirmation(&mut self, cx: &mut Context, waiter: Waiter, purpose: Purpose) {
-        cx.rounds += 1;
-        self.confirmations.round = cx.rounds;
+        self.confirmations.round = cx.next_round();
         let question = Question { round: self.confirmations.round, waiter, purpose, since: cx.now.at };
         self.confirmations.open.push_back(question);
         for follower in &self.followers {
@@ -84,7 +82,7 @@ impl Leader {
     pub(super) fn finish_confirmations(&mut self, cx: &mut Context) {
         let counted = self.followers.iter().filter(|follower| follower.counts());
         let round = counted.map(|follower| follower.checked).min().unwrap_or(u64::MAX);
-        let round = round.max(cx.image.broker(cx.me.id).map_or(0, |me| me.echo));
+        let round = round.max(cx.echoed);
         while let Some(question) = self.confirmations.open.pop_front_if(|oldest| oldest.round <= round) {
             cx.notices.push_back(question.answer(Ok(())));
         }

@@ -1,4 +1,5 @@
-//! How the replicas of a partition come to delete the same records. Only the leader decides what has expired.
+//! How the replicas of a partition come to delete the same records. Only the leader decides what has expired,
+//! and only by [settings that are known to be in force](crate::expiry).
 //!
 //! - **The log start offset moves on the followers first.** The leader's own moves once every in-sync follower
 //!   in service has synced the new one, so what a client has seen deleted is deleted on any successor.
@@ -8,7 +9,7 @@
 //!   sent, and one that comes back too late for a tombstone must drop its log and copy the leader's.
 
 use shoal_base::{BrokerId, Offset, mark};
-use shoal_metadata::Duty;
+use shoal_metadata::Task;
 use shoal_storage::{Cutoffs, Log};
 
 use super::Leader;
@@ -69,8 +70,8 @@ impl Leader {
         broker: BrokerId,
         theirs: Position,
     ) -> (Cutoffs, Offset) {
-        // An earlier leader deleted this. Without an epoch, nothing shows that the offset is of our history.
-        if theirs.last_epoch.is_some() && theirs.start > self.expired.start {
+        // An earlier leader deleted this. Their log is a prefix of ours, so the offset is of our history.
+        if theirs.start > self.expired.start {
             self.expired.start = theirs.start;
             cx.store.raise_start(self.id, theirs.start.min(cx.log(self.id).committed()));
         }
@@ -127,7 +128,5 @@ fn tell(cx: &mut Context, follower: &mut Progress, cutoffs: Cutoffs) -> bool {
 
 /// We do not wait for a follower that is down or whose disk is full, since deleting may be what ends the trouble.
 fn holds_up(cx: &Context, follower: &Progress, start: Offset) -> bool {
-    follower.counts()
-        && !follower.has_deleted(start)
-        && cx.image.broker(follower.broker).is_some_and(|broker| broker.duty == Duty::Serving)
+    follower.counts() && !follower.has_deleted(start) && cx.may(follower.broker, Task::StoreWrites)
 }

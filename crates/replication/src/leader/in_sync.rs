@@ -4,7 +4,7 @@
 use std::time::Duration;
 
 use shoal_base::mark;
-use shoal_metadata::{Duty, InSyncProposal, Standing};
+use shoal_metadata::{InSyncProposal, Standing, Task};
 use smallvec::SmallVec;
 
 use super::Leader;
@@ -45,19 +45,27 @@ impl Leader {
             asks.resignations.push((self.id, self.epoch));
         } else if self.proposal.is_some() && self.asked.again_after(cx, self.pause_between_asks(&lags)) {
             asks.proposals.extend(self.proposal.clone());
+        } else if self.proposal.is_none() && self.must_cut_overhang(cx, &lags) && self.asked.again(cx) {
+            asks.renewals.push((self.id, self.epoch));
         }
 
         let is_deleting = self.review_deletion(cx);
         let log = cx.log(self.id);
-        self.watched = self.proposal.is_some()
-            || is_deleting
+        let awaits_only_the_controller = self.proposal.is_some()
+            && lags.iter().all(Duration::is_zero)
+            && self.pause_between_asks(&lags) == ASK_AGAIN_AT_LEISURE;
+        self.watched = is_deleting
             || self.stuck
             || log.committed() < log.end()
             || self.confirmations.oldest_wait(cx).is_some()
-            || self.followers.iter().any(Progress::is_unsettled);
+            || !awaits_only_the_controller
+                && (self.proposal.is_some() || self.followers.iter().any(Progress::is_unsettled));
         // While batches flow they carry it.
         if log.committed() == log.end() || self.stuck {
             self.tell_high_watermark(cx);
+        }
+        if !self.watched && self.proposal.is_some() {
+            cx.parked.push(self.id);
         }
         self.watched
     }
@@ -68,6 +76,11 @@ impl Leader {
             self.followers.iter().zip(lags).all(|(it, &lag)| !it.counts() || it.live && lag < SLOW);
         let writable = !self.stuck && 1 + trusted >= self.min_isr && all_prompt;
         if writable { ASK_AGAIN_AT_LEISURE } else { ASK_AGAIN }
+    }
+
+    /// A follower that could be spared has been proposed for dropping by the time that it is slow.
+    fn must_cut_overhang(&self, cx: &Context, lags: &[Duration]) -> bool {
+        self.followers.iter().zip(lags).any(|(it, &lag)| lag >= SLOW && self.needless_from(cx, it).is_some())
     }
 
     fn has_successor(&self) -> bool {
@@ -107,9 +120,10 @@ impl Leader {
         let undecided = judged().any(|(f, fitness, _)| fitness == Fitness::Nearly && f.is_in_sync());
         let heard = judged().filter(|(follower, ..)| follower.durability.synced.is_some());
         let prompt = heard.filter(|&(_, fitness, lag)| fitness == Fitness::Fit && lag < PROMPT).count();
-        // If too few would remain to take writes, dropping the slow gains nothing and costs a copy.
+        // If too few would remain to take writes, dropping the slow gains nothing and costs a copy. But one
+        // that is full will not catch up, and may keep acknowledged records from being read.
         let keeps_the_slow = 1 + prompt < self.min_isr;
-        let is_spared = |f: &Progress| keeps_the_slow && f.live && f.damaged.is_none();
+        let is_spared = |f: &Progress| keeps_the_slow && f.live && f.damaged.is_none() && !f.is_full;
         let drops =
             judged().any(|(f, fitness, _)| fitness == Fitness::Unfit && f.is_in_sync() && !is_spared(f));
         if !(admits || drops) || undecided || 1 + prompt < self.safe_isr {
@@ -131,7 +145,11 @@ impl Leader {
     }
 
     fn fitness(&self, cx: &mut Context, follower: &Progress, lag: Duration, needed: bool) -> Fitness {
-        if !follower.live || lag >= SLOW || follower.damaged.is_some() {
+        // A third copy is worth waiting for. Whether one broker is to blame is for the controller to say.
+        let is_member =
+            follower.standing == Standing::Trusted && matches!(follower.feed, Feed::Streaming { .. });
+        let patience = if is_member { cx.image.settings().longest_follower_lag } else { SLOW };
+        if !follower.live || lag >= patience || follower.damaged.is_some() {
             return Fitness::Unfit;
         }
         let log = cx.log(self.id);
@@ -146,14 +164,13 @@ impl Leader {
             Standing::Suspect => fit_or_nearly,
             Standing::Behind if follower.joining => fit_or_nearly,
             Standing::Behind => {
-                let serving =
-                    cx.image.broker(follower.broker).is_some_and(|broker| broker.duty == Duty::Serving);
+                let serving = cx.may(follower.broker, Task::StayInSync);
                 let now = cx.now.at;
                 let welcome =
                     needed || cx.links.peer(follower.broker).is_some_and(|p| !p.is_on_probation(now));
                 let close = at_the_tail && lag < PROMPT && follower.durability.synced.is_some();
                 // A demoted broker may be slow only at work that no write waits for.
-                let allowed = serving || needed && cx.is_demoted(follower.broker);
+                let allowed = serving || needed && cx.is_sidelined(follower.broker);
                 mark!("replication: a demoted follower is needed in the ISR", if allowed && !serving && close);
                 if allowed && welcome && close { fit_or_nearly } else { Fitness::Unfit }
             }
@@ -189,7 +206,9 @@ impl Leader {
         let longest = counted.map(|(_, &lag)| lag).chain(self.own.lag(&cx.clock)).chain(oldest_write).max();
         self.stuck = self.isr_size() < self.safe_isr || longest > Some(GIVE_UP);
         if self.stuck {
-            self.fail_waiting(cx, Refusal::TooFewReplicasAfterAppend);
+            let refusal =
+                if self.lacks_replicas() { Refusal::TooFewReplicasAfterAppend } else { Refusal::Overdue };
+            self.fail_waiting(cx, refusal);
         } else if self.confirmations.oldest_wait(cx) > Some(GIVE_UP) {
             self.fail_confirmations(cx);
         }

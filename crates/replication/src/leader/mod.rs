@@ -3,13 +3,14 @@
 mod confirm;
 mod deletion;
 mod in_sync;
+mod overhang;
 mod progress;
 mod sessions;
 
 use std::collections::VecDeque;
 
 use shoal_base::{BrokerId, LeaderEpoch, Moment, NewBatch, Offset, PartitionId, mark};
-use shoal_metadata::{InSyncProposal, Motion, Partition, Standing, TopicConfig};
+use shoal_metadata::{Duty, InSyncProposal, Motion, Partition, Standing, TopicConfig};
 use shoal_storage::{Cutoffs, SequenceCheck};
 use smallvec::SmallVec;
 
@@ -101,12 +102,13 @@ impl Leader {
                 before.iter().position(|f| f.broker == replica.broker).map(|at| before.swap_remove(at));
             let joining = !settled && known.as_ref().is_some_and(|follower| follower.joining);
             let known = known.filter(|follower| follower.incarnation == incarnation);
+            let is_full = cx.image.duty(replica.broker) == Some(Duty::Full);
             let mut follower = Progress {
                 standing: replica.standing,
                 live: cx.image.is_live(replica.broker),
                 arriving: replica.motion == Motion::Arriving,
                 joining,
-                ..known.unwrap_or_else(|| Progress::new(replica.broker, incarnation))
+                ..known.unwrap_or_else(|| Progress::new(replica.broker, incarnation, is_full))
             };
             let awaited = log.committed() < log.end() || replica.standing == Standing::Suspect;
             if awaited && follower.durability.synced < Some(log.end()) {
@@ -124,9 +126,11 @@ impl Leader {
     }
 
     pub fn append(&mut self, cx: &mut Context, batch: NewBatch, waiter: Waiter) -> Result<(), Refusal> {
-        let live_isr = 1 + self.followers.iter().filter(|f| f.live && f.is_in_sync()).count();
-        if self.stuck || live_isr < self.min_isr {
+        if self.lacks_replicas() {
             return Err(Refusal::TooFewReplicas);
+        }
+        if self.stuck {
+            return Err(Refusal::Overdue);
         }
         self.watch(cx);
         match cx.log(self.id).check_batch(batch.header()) {
@@ -201,6 +205,11 @@ impl Leader {
         }
     }
 
+    fn lacks_replicas(&self) -> bool {
+        let able = 1 + self.followers.iter().filter(|f| f.live && f.is_in_sync() && !f.is_full).count();
+        able < self.min_isr || self.stuck && self.isr_size() < self.safe_isr
+    }
+
     fn isr_size(&self) -> usize {
         1 + self.followers.iter().filter(|follower| follower.is_in_sync()).count()
     }
@@ -224,7 +233,9 @@ impl Leader {
 
     pub fn step_down(mut self, cx: &mut Context) {
         self.fail_waiting(cx, Refusal::NotLeader);
+        self.cut_overhang(cx);
         cx.store.stop_leading(self.id);
+        cx.expiries.call_off(self.id);
         cx.notices.push_back(Notice::Deposed(self.id));
     }
 

@@ -45,8 +45,23 @@ pub enum Feed {
         sent: Offset,
         told: Offset,
     },
-    /// The follower must start afresh. Telling it so can take megabytes, which wait in the link's backlog.
-    Restarting(Session),
+    /// The follower's disk is full, and it has been sent all that it takes. It still says how much it holds.
+    Ended {
+        session: Session,
+        sent: Offset,
+        told: Offset,
+    },
+    /// The follower's log is a prefix of ours, and it has left its session because the next batch does not fit.
+    Unfit {
+        session: Session,
+        end: Offset,
+    },
+    /// The follower must start afresh, at our start or later. Telling it so can take megabytes, which wait in the
+    /// link's backlog.
+    Restarting {
+        session: Session,
+        not_before: Offset,
+    },
     /// The follower waits to hear whether it may cut its damaged log.
     Damaged,
 }
@@ -63,6 +78,8 @@ pub struct Progress {
     /// controller may already have admitted it, or it is about to be.
     pub joining: bool,
     pub feed: Feed,
+    /// It said so when it last opened a session. Before its first, the metadata says.
+    pub is_full: bool,
     /// The session in which it told us that its log is damaged, until it opens another. What it syncs meanwhile
     /// is a copy like any other, but we do not vouch for it.
     pub damaged: Option<Session>,
@@ -76,7 +93,7 @@ pub struct Progress {
 }
 
 impl Progress {
-    pub fn new(broker: BrokerId, incarnation: Incarnation) -> Self {
+    pub fn new(broker: BrokerId, incarnation: Incarnation, is_full: bool) -> Self {
         Self {
             broker,
             incarnation,
@@ -85,6 +102,7 @@ impl Progress {
             arriving: false,
             joining: false,
             feed: Feed::None,
+            is_full,
             damaged: None,
             deletions: None,
             durability: Durability::default(),
@@ -101,7 +119,8 @@ impl Progress {
     pub fn is_unsettled(&self) -> bool {
         match (self.standing, &self.feed) {
             (Standing::Trusted, Feed::Damaged) | (Standing::Suspect, _) => self.live,
-            (Standing::Trusted, _) | (Standing::Behind, Feed::None) => self.joining,
+            (Standing::Trusted, _)
+            | (Standing::Behind, Feed::None | Feed::Ended { .. } | Feed::Unfit { .. }) => self.joining,
             (Standing::Behind, _) => self.live,
         }
     }

@@ -6,9 +6,10 @@ use shoal_storage::{Log, Lookup};
 
 use super::Leader;
 use super::deletion::{Deletions, would_miss_tombstones};
-use super::progress::Feed;
+use super::progress::{Feed, Progress};
 use crate::context::Context;
 use crate::message::{FromFollower, FromLeader, Message, Position, Session};
+use crate::notice::Notice;
 
 /// What a batch counts for beyond its bytes when feeding. A megabyte of one-record batches would hold up both
 /// brokers' loops for several milliseconds.
@@ -40,7 +41,7 @@ impl Leader {
         let log_end = log.end();
 
         if let FromFollower::Synced(synced) = said {
-            if matches!(follower.feed, Feed::Streaming { session: open, sent, .. } if open == session && synced <= sent)
+            if matches!(follower.feed, Feed::Streaming { session: open, sent, .. } | Feed::Ended { session: open, sent, .. } if open == session && synced <= sent)
             {
                 follower.durability.reach(synced, log_end, cx.now.at);
                 self.advance(cx);
@@ -51,6 +52,10 @@ impl Leader {
             (follower.feed, follower.durability.synced) = (Feed::None, None);
             follower.damaged.take_if(|told_in| *told_in != session);
             follower.deletions = Some(Deletions::new(session));
+            if let FromFollower::Follow(position) | FromFollower::Leave(position) = said {
+                follower.is_full = position.is_full;
+                self.learn_high_watermark(cx, position);
+            }
         }
         match said {
             FromFollower::Follow(position) => match objection(cx.log(id), position) {
@@ -61,10 +66,16 @@ impl Leader {
                     cx.links.send(from, &Message::ToFollower(session, begin));
                 }
                 Some(Objection::Diverged(ours)) => {
-                    cx.links.send(from, &Message::ToFollower(session, FromLeader::Diverged(ours)));
+                    let diverged = FromLeader::Diverged {
+                        epoch_end: ours,
+                        comparable_from: cx.log(id).comparable_from(),
+                    };
+                    cx.links.send(from, &Message::ToFollower(session, diverged));
                 }
                 Some(Objection::MustRestart) => {
-                    self.follower(from).into_iter().for_each(|f| f.feed = Feed::Restarting(session));
+                    self.follower(from)
+                        .into_iter()
+                        .for_each(|f| f.feed = Feed::Restarting { session, not_before: 0 });
                     cx.links.peer(from).into_iter().for_each(|peer| peer.fall_behind(id));
                 }
             },
@@ -73,15 +84,37 @@ impl Leader {
                     (follower.feed, follower.damaged) = (Feed::Damaged, Some(session));
                 }
             }
-            FromFollower::Synced(_) | FromFollower::Deleted(_) | FromFollower::Leave => {}
+            FromFollower::Leave(position)
+                if position.is_full && objection(cx.log(id), position).is_none() =>
+            {
+                self.follower(from)
+                    .into_iter()
+                    .for_each(|f| f.feed = Feed::Unfit { session, end: position.end });
+            }
+            FromFollower::Synced(_) | FromFollower::Deleted(_) | FromFollower::Leave(_) => {}
         }
         self.watch(cx);
     }
 
+    /// Where disks are full, our high watermark may not rise for long, and the last leader knew a later one.
+    /// One that is no more than the follower's start shows nothing, since it may have skipped an overhang.
+    fn learn_high_watermark(&self, cx: &mut Context, theirs: Position) {
+        let (log, committed) = (cx.log(self.id), theirs.committed.min(self.epoch_start));
+        let is_prefix = || theirs.last_epoch.is_some() && objection(log, theirs).is_none();
+        if theirs.is_full && theirs.committed > theirs.start && committed > log.committed() && is_prefix() {
+            mark!("replication: a leader learns the high watermark from a full follower");
+            cx.store.commit(self.id, committed);
+            cx.notices.push_back(Notice::Readable(self.id));
+        }
+    }
+
     fn begin_streaming(&mut self, cx: &mut Context, to: BrokerId, session: Session, sent: Offset) {
-        let log_end = cx.log(self.id).end();
+        let (log_end, epoch_start) = (cx.log(self.id).end(), self.epoch_start);
         let (Some(follower), Some(peer)) = (self.follower(to), cx.links.peer(to)) else { return };
-        follower.feed = Feed::Streaming { session, sent, told: 0 };
+        follower.feed = match follower.is_full && sent >= epoch_start {
+            true => Feed::Ended { session, sent, told: 0 },
+            false => Feed::Streaming { session, sent, told: 0 },
+        };
         if sent < log_end {
             follower.durability.owe(log_end, cx.now.at);
             peer.fall_behind(session.partition);
@@ -109,30 +142,28 @@ impl Leader {
 
     /// Sends a lagging follower its next piece of the log.
     pub fn feed(&mut self, cx: &mut Context, to: BrokerId, max_bytes: usize, may_rebuild: bool) -> Fed {
-        let id = self.id;
+        let (id, epoch_start) = (self.id, self.epoch_start);
         let Some(follower) = self.follower(to) else { return Fed::Nothing };
         let rebuilding = follower.arriving && !follower.counts();
         let log = cx.log(id);
-        let (end, high_watermark) = (log.end(), log.committed());
+        let (end, high_watermark) = (if follower.is_full { epoch_start } else { log.end() }, log.committed());
         let purged = follower.deletions.as_ref().map_or(0, |deletions| deletions.purged);
         let can_go_on = |sent| sent >= log.start() && !would_miss_tombstones(log, sent, purged);
         let (session, sent, told) = match &mut follower.feed {
             Feed::Streaming { session, sent, told } if can_go_on(*sent) => (session, sent, told),
-            &mut (Feed::Streaming { session, .. } | Feed::Restarting(session)) => {
-                follower.feed = Feed::None;
-                mark!("replication: a follower starts over at the leader's log start offset");
-                return restart(cx, to, session);
+            &mut Feed::Streaming { session, .. } => return restart(cx, follower, session, 0),
+            &mut Feed::Restarting { session, not_before } => {
+                return restart(cx, follower, session, not_before);
             }
-            Feed::None | Feed::Damaged => return Fed::Nothing,
+            Feed::None | Feed::Ended { .. } | Feed::Unfit { .. } | Feed::Damaged => return Fed::Nothing,
         };
         if rebuilding && !may_rebuild {
             mark!("replication: a rebuild is throttled");
             return Fed::Throttled;
         }
         let batches = match cx.store.read_with_overhead(id, *sent, end, max_bytes, BATCH_OVERHEAD) {
-            Lookup::Found(batches) if !batches.is_empty() => batches,
+            Lookup::Found(batches) => batches,
             Lookup::Loading => return Fed::Loading,
-            Lookup::Found(_) => return Fed::Nothing,
             Lookup::Damaged => {
                 follower.stranded_at = Some(*sent);
                 return Fed::Nothing;
@@ -144,7 +175,11 @@ impl Leader {
             (*sent, *told) = (batch.header().end_offset(), high_watermark);
         }
         let bytes = batches.iter().map(|batch| batch.len()).sum();
-        Fed::Piece { batches: batches.len(), bytes, rebuilding, more: *sent < end }
+        let more = *sent < end && !batches.is_empty();
+        if follower.is_full && !more {
+            follower.feed = Feed::Ended { session: *session, sent: *sent, told: *told };
+        }
+        Fed::Piece { batches: batches.len(), bytes, rebuilding, more }
     }
 
     /// Whether our damage keeps us from ever vouching for an in-sync follower that could lead instead. It
@@ -160,7 +195,8 @@ impl Leader {
     pub(super) fn tell_high_watermark(&mut self, cx: &mut Context) {
         let high_watermark = cx.log(self.id).committed();
         for follower in &mut self.followers {
-            if let Feed::Streaming { session, told, .. } = &mut follower.feed
+            if let Feed::Streaming { session, told, .. } | Feed::Ended { session, told, .. } =
+                &mut follower.feed
                 && std::mem::replace(told, high_watermark) < high_watermark
             {
                 cx.links.send(
@@ -183,7 +219,7 @@ fn objection(log: &Log, Position { last_epoch, end, purged, .. }: Position) -> O
     if end < log.start() || would_miss_tombstones(log, end, purged) {
         return Some(Objection::MustRestart);
     }
-    let Some(last_epoch) = last_epoch else { return (end > log.end()).then_some(Objection::MustRestart) };
+    let Some(last_epoch) = last_epoch else { return (end != log.start()).then_some(Objection::MustRestart) };
     match log.end_of_epoch(last_epoch) {
         Some((epoch, epoch_end)) if epoch == last_epoch && end <= epoch_end => None,
         // The place where the logs part has been deleted here.
@@ -194,10 +230,14 @@ fn objection(log: &Log, Position { last_epoch, end, purged, .. }: Position) -> O
 
 /// The producer state counts towards the round as batches do, so a follower that must restart thousands of
 /// logs is sent no more than it has synced.
-fn restart(cx: &mut Context, to: BrokerId, session: Session) -> Fed {
+fn restart(cx: &mut Context, follower: &mut Progress, session: Session, not_before: Offset) -> Fed {
+    mark!("replication: a follower starts over at the leader's log start offset", if not_before == 0);
+    follower.feed = Feed::None;
     let log = cx.log(session.partition);
-    let message = FromLeader::Restart { start: log.start(), past: log.past_producers() };
-    let Some(peer) = cx.links.peer(to) else { return Fed::Nothing };
+    let start = log.start().max(not_before);
+    let (past, comparable_from) = (log.producers_before(start), log.comparable_from());
+    let message = FromLeader::Restart { start, epoch: log.epoch_at(start - 1), past, comparable_from };
+    let Some(peer) = cx.links.peer(follower.broker) else { return Fed::Nothing };
     let bytes = message.credited_bytes();
     mark!("replication: a follower is restarted with the state of past producers", if bytes > 0);
     peer.send_on_credit(cx.now.at, session, message);

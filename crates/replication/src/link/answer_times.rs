@@ -17,35 +17,8 @@ const AFTER_A_STALL: Duration = Duration::from_secs(1);
 /// What a round of catching up may add to the answers behind it.
 const FOR_A_ROUND: Duration = Duration::from_millis(100);
 
-/// How many periods [`Summary::worst_lately`] covers.
-const REMEMBERED: usize = 8;
-
-/// The answers of one period.
-#[derive(Clone, Copy, Default)]
-struct Period {
-    count: u32,
-    total: Duration,
-    longest: Duration,
-}
-
-impl Period {
-    fn mean(self) -> Duration {
-        self.total / self.count.max(1)
-    }
-}
-
-/// One measure of a peer's answers: in the period that has just ended, and in the worst of the last few.
-#[derive(Clone, Copy)]
-pub struct Summary {
-    pub last: Duration,
-    pub worst_lately: Duration,
-}
-
-#[derive(Clone, Copy)]
-pub struct Summaries {
-    pub mean: Summary,
-    pub longest: Summary,
-}
+/// An answer counts as recent for between one and two of these.
+const PERIOD: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
 pub struct AnswerTimes {
@@ -57,13 +30,12 @@ pub struct AnswerTimes {
     answered_at: Moment,
     /// Waiting before this moment is not held against the peer.
     excused_until: Moment,
-    period: Period,
-    /// The periods that have ended, newest first.
-    past: [Period; REMEMBERED],
+    /// The longest answer since it was last taken.
+    longest: Option<Duration>,
+    /// When each of the last two periods with an answer began, and their longest answers. The newer comes first.
+    recent: [Option<(Moment, Duration)>; 2],
     /// The peer has sent us records, so it should be timed even if we have nothing to send it.
     pub is_of_interest: bool,
-    /// When we last said that it is overdue, if it still is.
-    pub complained_at: Option<Moment>,
 }
 
 impl AnswerTimes {
@@ -107,13 +79,21 @@ impl AnswerTimes {
     fn note_answer(&mut self, now: Moment, sent_at: Moment) {
         let silence = now - sent_at.max(std::mem::replace(&mut self.answered_at, now));
         if silence >= STALL {
-            (self.excused_until, self.period) = (now + AFTER_A_STALL, Period::default());
+            self.excused_until = now + AFTER_A_STALL;
         }
         if now > self.excused_until {
             let took = now - sent_at.max(self.excused_until);
-            let Period { count, total, longest } = self.period;
-            self.period = Period { count: count + 1, total: total + took, longest: longest.max(took) };
+            self.longest = self.longest.max(Some(took));
+            match &mut self.recent[0] {
+                Some((began, longest)) if now - *began < PERIOD => *longest = took.max(*longest),
+                _ => self.recent = [Some((now, took)), self.recent[0]],
+            }
         }
+    }
+
+    /// The longest answer that has come since the last call.
+    pub fn take_longest(&mut self) -> Option<Duration> {
+        self.longest.take()
     }
 
     /// Since when it has owed the oldest answer.
@@ -124,28 +104,16 @@ impl AnswerTimes {
 
     /// The longest that it has lately kept us waiting, or is doing now. `None` if it has not been timed lately.
     pub fn longest_lately(&self, now: Moment) -> Option<Duration> {
-        let answered = [self.period, self.past[0]].into_iter().filter(|it| it.count > 0);
+        let answered = self.recent.into_iter().flatten().filter(|&(began, _)| now - began < 2 * PERIOD);
         let owed = self.oldest().filter(|&since| since <= now).map(|since| now - since);
-        answered.map(|period| period.longest).chain(owed).max()
+        answered.map(|(_, longest)| longest).chain(owed).max()
     }
 
     pub fn was_timed_since(&self, then: Moment) -> bool {
         self.timed_at > Some(then) || self.oldest().is_some()
     }
 
-    /// `None` if no answer came in the period.
-    pub fn end_period(&mut self) -> Option<Summaries> {
-        self.past.rotate_right(1);
-        self.past[0] = std::mem::take(&mut self.period);
-        let summary = |measure: fn(Period) -> Duration| Summary {
-            last: measure(self.past[0]),
-            worst_lately: self.past.into_iter().map(measure).max().unwrap_or_default(),
-        };
-        (self.past[0].count > 0)
-            .then(|| Summaries { mean: summary(Period::mean), longest: summary(|it| it.longest) })
-    }
-
     pub fn is_idle(&self) -> bool {
-        !self.is_of_interest && self.oldest().is_none() && self.period.count + self.past[0].count == 0
+        !self.is_of_interest && self.oldest().is_none() && self.longest.is_none()
     }
 }

@@ -10,6 +10,8 @@ pub struct Backlog {
     pub loading: Vec<PartitionId>,
     /// The link's total of bytes sent when the last round ended.
     pub round_end: u64,
+    /// How many rounds in a row have left something to send.
+    pub rounds: usize,
 }
 
 impl Backlog {

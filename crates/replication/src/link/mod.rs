@@ -13,7 +13,6 @@ use shoal_base::{BrokerId, Incarnation, Sender};
 use shoal_metadata::Image;
 
 use answer_times::AnswerTimes;
-pub(crate) use answer_times::{Summaries, Summary};
 use frames::FrameWriter;
 pub use frames::LARGEST_FRAME;
 pub(crate) use frames::{BadFrame, FrameReader};

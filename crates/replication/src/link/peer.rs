@@ -4,12 +4,13 @@
 use std::time::Duration;
 
 use rustc_hash::FxHashMap;
-use shoal_base::{Batch, BrokerId, Moment, Offset, PartitionId, Sender, Threshold, threshold};
+use shoal_base::{Batch, BrokerId, HoldDown, Moment, Offset, PartitionId, Sender, Threshold, threshold};
 
 use super::answer_times::AnswerTimes;
 use super::backlog::Backlog;
 use super::{FrameWriter, LinkId};
 use crate::Output;
+use crate::comparison::Harm;
 use crate::message::{FromFollower, FromLeader, Message, Session};
 use crate::patience::{QUIET, Stopwatch, UNREACHABLE};
 
@@ -22,8 +23,8 @@ const LAST_REDIAL: Duration = Duration::from_millis(400);
 const SECOND_TO_DIAL: Duration = Duration::from_millis(700);
 const DIAL_TIMEOUT: Duration = Duration::from_secs(3);
 
-const FIRST_PROBATION: Duration = Duration::from_millis(500);
-const LAST_PROBATION: Duration = Duration::from_secs(16);
+/// How long a follower that we have dropped stays out, so that one which flaps does not stall writes again and again.
+const PROBATION: HoldDown = HoldDown::of_millis(500, 16_000);
 
 pub struct Peer {
     pub who: Sender,
@@ -35,8 +36,9 @@ pub struct Peer {
     /// Since when it has owed us an answer, or a link.
     silent_since: Option<Moment>,
     suspected: bool,
-    /// When it was last dropped for being slow, and how long that keeps it out.
-    probation: Option<(Moment, Duration)>,
+    /// When it was last dropped for being slow, and its relapses until then.
+    dropped: Option<(Moment, u32)>,
+    pub harm: Harm,
 }
 
 /// All that ends with a connection.
@@ -63,7 +65,8 @@ impl Peer {
             redial: FIRST_REDIAL,
             silent_since: Some(now),
             suspected: true,
-            probation: None,
+            dropped: None,
+            harm: Harm::default(),
         };
         peer.dial_after(now, Duration::ZERO);
         peer
@@ -156,19 +159,17 @@ impl Peer {
         self.silent_since.map_or(Duration::ZERO, |since| clock.since(since))
     }
 
-    /// Each lapse soon after the last keeps it out twice as long, so that a flapping follower does not
-    /// stall writes again and again.
     pub fn put_on_probation(&mut self, now: Moment) {
-        let length = match self.probation {
-            Some((since, length)) if now - since < length => length,
-            Some((since, length)) if now - since < 4 * length => LAST_PROBATION.min(2 * length),
-            _ => FIRST_PROBATION,
+        let relapses = match self.dropped {
+            Some((_, relapses)) if self.is_on_probation(now) => relapses,
+            Some((at, relapses)) if now - at < 4 * PROBATION.after(relapses) => relapses + 1,
+            _ => 0,
         };
-        self.probation = Some((now, length));
+        self.dropped = Some((now, relapses));
     }
 
     pub fn is_on_probation(&self, now: Moment) -> bool {
-        self.probation.is_some_and(|(since, length)| now - since < length)
+        self.dropped.is_some_and(|(at, relapses)| now - at < PROBATION.after(relapses))
     }
 
     pub(super) fn connected(&mut self, id: LinkId) {

@@ -20,14 +20,17 @@ use signal_hook_mio::v1_0::Signals;
 
 pub use self::peers::{PeerPort, Peers};
 pub use self::reception::Reception;
+use crate::clock::Stopwatch;
 use crate::events::{Mailbox, Reactor, Source};
-use crate::floating::{Mover, tickle};
+use crate::floating::{self, Mover, tickle};
 use crate::mail::{ControlMail, DataMail, Delivery};
 use crate::workers::Workers;
 use crate::{Error, clock};
 
 /// How long last words may take to leave.
 const FLUSH_WITHIN: Duration = Duration::from_millis(250);
+/// A quarter of the silence after which voters give up on their controller.
+const LONG_TURN: Duration = Duration::from_millis(250);
 
 /// Lets another thread see how the broker is.
 pub struct Probe {
@@ -59,15 +62,20 @@ impl ControlLoop {
         let disk_worker = Workers::new("metadata", 1);
         let tickler = Workers::new("tickles", 1);
         let (mut inputs, mut outputs, mut exit) = (Vec::new(), Vec::new(), None);
-        let mut deadline = Some(Moment::START);
+        let (mut deadline, mut stopwatch) = (Some(Moment::START), Stopwatch::default());
         loop {
-            self.gather(deadline, &mut inputs)?;
-            let now = clock::now();
+            let mail = self.wait(deadline);
+            let began = clock::moment();
+            stopwatch.restart(began);
+            self.gather(mail, &mut inputs)?;
+            let (now, input_count) = (clock::now(), inputs.len());
             if self.peers.reception.deadline().is_some_and(|give_up| give_up <= now.at) {
                 return Err(Error::WrongSecret);
             }
             inputs.drain(..).for_each(|input| self.plane.handle(now, input));
             self.plane.poll(now, &mut outputs);
+            // The patience of a dial or a knock must not be used up by the turn that asked for it.
+            let now = clock::now();
             for output in outputs.drain(..) {
                 match output {
                     ControlOutput::Datagram(to, payload) => self.peers.send_datagram(now.at, to, payload),
@@ -88,6 +96,10 @@ impl ControlLoop {
                             mailbox.send(ControlMail::Input(ControlInput::Address(job.ip, outcome)))
                         });
                     }
+                    ControlOutput::LookForAddress(ip) => {
+                        let is_on_this_machine = floating::is_on_this_machine(ip);
+                        inputs.push(ControlInput::LookedForAddress { is_on_this_machine });
+                    }
                     ControlOutput::Tickle { server, clients } => {
                         tickler.run(move || tickle::send(server, &clients))
                     }
@@ -95,6 +107,12 @@ impl ControlLoop {
                 }
             }
             self.peers.flush(now.at);
+            let took = clock::moment() - began;
+            if took >= LONG_TURN {
+                // The CPU time tells a broker that had too much to do from one that its machine kept waiting.
+                let (turn_ms, cpu_ms) = (took.as_millis(), stopwatch.lap().as_millis());
+                tracing::warn!(turn_ms, cpu_ms, inputs = input_count, "the control thread was slow");
+            }
             if let Some(result) = exit {
                 self.wind_down();
                 return result.map_err(Error::Fatal);
@@ -104,10 +122,15 @@ impl ControlLoop {
         }
     }
 
-    /// Waits for something to happen, and takes in all that has. Says whether the data thread ended.
-    fn gather(&mut self, deadline: Option<Moment>, inputs: &mut Vec<ControlInput>) -> Result<bool, Error> {
-        let (mut mail, mut data_ended) = (Vec::new(), false);
+    fn wait(&mut self, deadline: Option<Moment>) -> Vec<ControlMail> {
+        let mut mail = Vec::new();
         self.reactor.wait(deadline, &mut mail);
+        mail
+    }
+
+    /// Takes in all that the last wait found. Says whether the data thread ended.
+    fn gather(&mut self, mail: Vec<ControlMail>, inputs: &mut Vec<ControlInput>) -> Result<bool, Error> {
+        let mut data_ended = false;
         for (source, id, event) in self.reactor.events() {
             match source {
                 Source::Signals => inputs.extend(self.signals.pending().map(|_| ControlInput::Terminate)),
@@ -134,8 +157,8 @@ impl ControlLoop {
         self.data.send(DataMail::Stop { until });
         let mut data_ended = false;
         while !(data_ended && self.peers.is_flushed()) && clock::moment() < until {
-            let deadline = earliest([Some(until), self.peers.deadline()]);
-            data_ended |= self.gather(deadline, &mut Vec::new()).unwrap_or(true);
+            let mail = self.wait(earliest([Some(until), self.peers.deadline()]));
+            data_ended |= self.gather(mail, &mut Vec::new()).unwrap_or(true);
             self.peers.flush(clock::moment());
         }
     }

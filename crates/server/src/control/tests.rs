@@ -1,7 +1,7 @@
 //! The peer port over real loopback sockets, with the test in the control plane's place.
 
 use std::io::{Read, Write};
-use std::net::{SocketAddr, TcpListener, TcpStream};
+use std::net::{SocketAddr, TcpListener, TcpStream, UdpSocket};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -115,6 +115,20 @@ fn a_crash_is_reported_unasked_and_a_restart_is_reached_again() {
     a.peers.send_datagram(clock::moment(), address, "more gossip".into());
     run([&mut a, &mut b], |[_, b]| b.messages().len() == 2);
     assert!(b.messages().iter().all(|&message| message == "hello again" || message == "more gossip"));
+}
+
+#[test]
+fn a_flood_that_fills_the_kernels_buffer_crowds_out_no_acquaintance() {
+    let (mut a, mut b) = (Broker::new(), Broker::new());
+    a.peers.send_datagram(clock::moment(), b.address, "hello".into());
+    run([&mut a, &mut b], |[_, b]| b.messages().len() == 1);
+    assert!(PeerPort::bind(b.address).is_err() && UdpSocket::bind(b.address).is_err());
+    let stranger = UdpSocket::bind("127.0.0.1:0").unwrap();
+    for length in [2000, 60, 1] {
+        (0..20_000).for_each(|_| _ = stranger.send_to(&vec![0; length], b.address));
+    }
+    a.peers.send_datagram(clock::moment(), b.address, "ping".into());
+    run([&mut b], |[b]| b.messages().len() == 2);
 }
 
 #[test]

@@ -1,7 +1,5 @@
-//! All the clients: whose turn it is, and what they may cost together. A turn touches only those
-//! with something to do.
+//! All the clients' sockets. The [`Scheduler`] says whose turn it is, and this does the reading and writing.
 
-use std::collections::BTreeSet;
 use std::io::{self, ErrorKind};
 use std::mem;
 use std::net::SocketAddr;
@@ -9,37 +7,26 @@ use std::time::Duration;
 
 use mio::Registry;
 use rustc_hash::FxHashMap;
-use shoal_base::{Frame, Moment, earliest};
-use shoal_node::{AccountId, Admission, ConnectionId, DataInput, Origin, Shedding};
+use shoal_base::{Frame, Moment, Now};
+use shoal_node::{
+    ClientLimits, ConnectionId, DataInput, DataPlane, Driver, Incoming, Lap, Origin, Parsed, Request,
+    Scheduler, Socket, Tenant,
+};
 
-use super::accounts::{Accounts, Holder};
-use super::client::{Client, Gate, Pause};
-use super::connection::Connection;
-use super::parse_pool::{Job, ParseLine, Parsed};
-use crate::clock;
+use super::client::Client;
+use super::connection::{ALLOWANCE, Connection};
+use super::parse_pool::ParsePool;
+use crate::clock::{self, Stopwatch};
 use crate::complaint::Complaint;
 use crate::events::Source;
-use crate::net::{Lend, Loan, Readiness, Scratch, Stream};
+use crate::net::{Lend, Loan, Readiness, Scratch, Stream, Task};
 
 /// For a client whose machine has vanished, or that has stopped reading altogether.
 const GIVE_UP_AFTER: Duration = Duration::from_secs(120);
-/// When a turn cannot serve everyone, a client stands as far back in line as if it had come this many times
-/// later than it took to serve. So cheap requests overtake costly ones, but not for ever.
-const COST_IN_LINE: u32 = 200;
-/// What a turn gives to the clients that are not in the line of producers, while writes are shed. Thousands that have
-/// timed out may connect again at once, and each must be read before it is known to be a producer.
-const TURN_WHILE_SHEDDING: Duration = Duration::from_millis(1);
-/// How many of the accounts that are held back are named in the metrics.
-const ACCOUNTS_NAMED: usize = 10;
 
 #[derive(Clone, Copy)]
 pub struct Limits {
-    pub connections: usize,
-    /// Of unanswered produce requests. Beyond it, producers wait their turn.
-    pub producing_bytes: usize,
-    /// Of half-sent requests and unread replies. Waiting would not free these, and would let a few
-    /// clients stop all others; so beyond it, the worst hoarder of the account that holds most is disconnected.
-    pub held_bytes: usize,
+    pub clients: ClientLimits,
     /// A client without a certificate is a stranger until it is welcomed.
     pub sasl: bool,
 }
@@ -47,99 +34,48 @@ pub struct Limits {
 impl Limits {
     pub fn new(open_files: usize) -> Self {
         // The other files are for peers and logs, which clients must not be able to starve.
-        Self {
-            connections: open_files / 4 * 3,
-            producing_bytes: 64 << 20,
-            held_bytes: 512 << 20,
-            sasl: false,
-        }
+        let (connections, parsers) = (open_files / 4 * 3, ParsePool::threads());
+        Self { clients: ClientLimits { connections, parsers, ..ClientLimits::default() }, sasl: false }
     }
 }
 
-struct Seat {
-    client: Client,
-    account: AccountId,
-    /// Whether it is in each of the lists of these names.
-    active: bool,
-    resting: bool,
-    rests_until: Moment,
-    /// It waits in the line of producers.
-    wanting_room: bool,
-    /// Its account had no time left for it, so it stays active.
-    passed_over: bool,
-    place_in_line: Moment,
+/// Where requests go. Tests take the data plane's place.
+pub trait Plane {
+    fn handle(&mut self, now: Now, input: DataInput);
+    fn quota_debt(&mut self, now: Moment, id: ConnectionId, request: &Request) -> Duration;
 }
 
-impl Seat {
-    /// Whether a socket thread may read for it.
-    fn may_read(&self) -> bool {
-        !self.resting && !self.passed_over
-    }
-}
-
-#[derive(Default)]
-struct Totals {
-    held_bytes: usize,
-}
-
-impl Totals {
-    /// Every change to a client goes through here, which keeps the sums right.
-    fn track<T>(&mut self, client: &mut Client, change: impl FnOnce(&mut Client) -> T) -> T {
-        self.subtract(client);
-        let result = change(client);
-        self.add(client);
-        result
+impl Plane for DataPlane {
+    fn handle(&mut self, now: Now, input: DataInput) {
+        DataPlane::handle(self, now, input);
     }
 
-    fn add(&mut self, client: &Client) {
-        self.held_bytes += client.held_bytes();
-    }
-
-    fn subtract(&mut self, client: &Client) {
-        self.held_bytes -= client.held_bytes();
+    fn quota_debt(&mut self, now: Moment, id: ConnectionId, request: &Request) -> Duration {
+        DataPlane::quota_debt(self, now, id, request)
     }
 }
 
 pub struct Clients {
+    pub scheduler: Scheduler<Client>,
     limits: Limits,
-    seats: FxHashMap<u64, Box<Seat>>,
-    /// Those that were closed while they were lent. Each is sent its last replies when it returns.
-    parting: FxHashMap<u64, Client>,
     last_id: u64,
-    /// Those that may have something to read or write.
-    active: Vec<u64>,
-    admission: Admission,
-    /// Those that took too long or are over their quota, each with the end of its rest. Nothing is read from them until then.
-    resting: BTreeSet<(Moment, u64)>,
-    /// Whether anyone was passed over in the last turn.
-    has_line: bool,
-    newest_first: bool,
-    parse_line: ParseLine,
-    accounts: Accounts,
-    totals: Totals,
+    unflushed: Vec<ConnectionId>,
+    parting: Parting,
+    stopwatch: Stopwatch,
     crowding: Complaint,
-    nonsense: Complaint,
-    slowness: Complaint,
 }
 
 impl Clients {
     pub fn new(limits: Limits) -> Self {
+        let (last_id, unflushed, parting, stopwatch, crowding) = Default::default();
         Self {
+            scheduler: Scheduler::new(limits.clients),
             limits,
-            seats: FxHashMap::default(),
-            parting: FxHashMap::default(),
-            last_id: 0,
-            active: Vec::new(),
-            admission: Admission::new(limits.producing_bytes),
-            resting: BTreeSet::new(),
-            has_line: false,
-            newest_first: false,
-            parse_line: ParseLine::default(),
-            accounts: Accounts::default(),
-            totals: Totals::default(),
-            crowding: Complaint::default(),
-            nonsense: Complaint::default(),
-            slowness: Complaint::default(),
+            last_id,
+            unflushed,
+            parting,
+            stopwatch,
+            crowding,
         }
     }
 
@@ -152,325 +88,205 @@ impl Clients {
         from: SocketAddr,
     ) -> Vec<DataInput> {
         let certificate = stream.tls().and_then(|tls| shoal_tls::subject(tls.peer_certificates()?.first()?));
-        let holder = match &certificate {
-            Some(subject) => Holder::User(subject.clone()),
-            None if self.limits.sasl => Holder::Strangers,
-            None => Holder::Address(from.ip()),
+        let tenant = match &certificate {
+            Some(subject) => Tenant::User(subject.clone()),
+            None if self.limits.sasl => Tenant::Strangers,
+            None => Tenant::Address(from.ip()),
         };
         let mut news = Vec::new();
-        if self.seats.len() >= self.limits.connections
-            && !self.make_room(&holder, &mut |gone| news.push(gone))
-        {
-            return news;
+        if self.scheduler.is_full() {
+            if self.crowding.is_due() {
+                let limit = self.limits.clients.connections;
+                tracing::warn!("turning clients away at {limit} connections; raise the limit on open files");
+            }
+            let Some(displaced) = self.scheduler.displaced_by(&tenant) else { return news };
+            self.close(now, displaced);
+            news.push(DataInput::ClientGone(displaced));
         }
         self.last_id += 1;
-        let token = Source::Client.token(self.last_id);
-        if stream.tune(GIVE_UP_AFTER).and_then(|()| stream.register(registry, token)).is_err() {
-            return news;
+        let (id, token) = (ConnectionId(self.last_id), Source::Client.token(self.last_id));
+        if stream.tune(GIVE_UP_AFTER).and_then(|()| stream.register(registry, token)).is_ok() {
+            let origin = Origin { address: from, encrypted: stream.tls().is_some(), certificate };
+            self.scheduler.open(now, id, tenant, Client::new(now, stream, from));
+            news.push(DataInput::ClientConnected(id, origin));
         }
-        let origin = Origin { address: from, encrypted: stream.tls().is_some(), certificate };
-        let seat = Seat {
-            client: Client::new(now, stream, from, holder == Holder::Strangers),
-            account: self.accounts.join(holder),
-            active: false,
-            wanting_room: false,
-            resting: false,
-            rests_until: now,
-            passed_over: false,
-            place_in_line: now,
-        };
-        self.seats.insert(self.last_id, Box::new(seat));
-        news.push(DataInput::ClientConnected(ConnectionId(self.last_id), origin));
         news
     }
 
-    pub fn welcome(&mut self, ConnectionId(id): ConnectionId, user: String) {
-        let Some(seat) = self.seats.get_mut(&id) else { return };
-        seat.client.stranger = false;
-        let account = self.accounts.join(Holder::User(user));
-        self.accounts.leave(mem::replace(&mut seat.account, account));
-        self.activate(id);
+    pub fn note(&mut self, now: Moment, id: ConnectionId, readiness: Readiness) {
+        self.scheduler.update(now, id, |client| {
+            client.connection.note(readiness);
+            self.unflushed.extend(client.must_be_listed().then_some(id));
+        });
     }
 
-    /// Reads nothing more from it until then. Its replies still go out.
-    pub fn mute(&mut self, ConnectionId(id): ConnectionId, until: Moment) {
-        if self.seats.contains_key(&id) {
-            self.rest(id, until);
+    /// Gives the clients their part of a turn. With `least_calls` it leaves reads to socket threads, if they come to that.
+    pub fn serve(
+        &mut self,
+        now: Now,
+        scratch: &mut Scratch,
+        plane: &mut impl Plane,
+        least_calls: Option<usize>,
+    ) -> Vec<Loan<Connection>> {
+        self.scheduler.begin_turn(now.at);
+        if self.scheduler.deadline().is_none_or(|due| due > now.at) {
+            return Vec::new();
         }
+        let put_off = self.visit(now, scratch, plane, least_calls.is_some());
+        let calls = put_off.iter().map(|(task, _)| task.calls).sum();
+        let loans = Loan::share(now.at, calls, put_off.into_iter());
+        if loans.is_empty() || least_calls.is_some_and(|least| calls >= least) {
+            return loans;
+        }
+        for mut loan in loans {
+            loan.run(scratch);
+            self.take_back(now.at, loan);
+        }
+        self.visit(now, scratch, plane, false);
+        Vec::new()
     }
 
-    /// Returns whether the client is still here.
-    pub fn note(&mut self, id: u64, readiness: Readiness) -> bool {
-        self.activate(id).map(|(client, _)| client.note(readiness)).is_some()
-    }
-
-    /// While true, produce requests wait. Others still go in.
-    pub fn set_congested(&mut self, congested: bool) {
-        self.admission.set_congested(congested);
-    }
-
-    /// How long clients now wait before they get here, which counts towards the wait of their writes.
-    pub fn set_wait_outside(&mut self, wait: Duration) {
-        self.admission.set_wait_outside(wait);
-    }
-
-    pub fn is_shedding(&self) -> bool {
-        self.admission.is_shedding()
-    }
-
-    pub fn shedding(&self) -> Shedding {
-        let named = |(account, held)| Some((self.accounts.holder(account)?.to_string(), held));
-        let most_held = self.admission.most_held(ACCOUNTS_NAMED).into_iter().filter_map(named).collect();
-        Shedding { most_held, ..self.admission.report() }
-    }
-
-    /// Hands out the socket work that is due, if it comes to `least_calls`. `read` and `flush` do the rest.
-    pub fn lend(&mut self, now: Moment, lend: Lend, least_calls: usize) -> Vec<Loan<Connection>> {
-        let task = |&id: &u64| {
-            // One that was away when it was called from the line would lose its place.
-            let seat = self.seats.get(&id).filter(|seat| !seat.wanting_room)?;
-            let is_barred = self.accounts.barred_until(now, seat.account).is_some();
-            seat.client.task(id, lend, seat.may_read() && !is_barred && !self.is_shedding())
+    /// Hands out the writes that are due, if they come to `least_calls`. `flush` does the rest.
+    pub fn lend_writers(&mut self, now: Moment, least_calls: usize) -> Vec<Loan<Connection>> {
+        let task = |&id: &ConnectionId| {
+            Lend::ReadersAndWriters.task(id.0, None, self.scheduler.socket(id)?.bytes_to_write())
         };
-        let tasks: Vec<_> = self.active.iter().filter_map(task).collect();
+        let tasks = Vec::from_iter(self.unflushed.iter().filter_map(task));
         Loan::divide(now, &tasks, least_calls, |id| {
-            self.seats.get_mut(&id).expect("it has a task").client.lend()
+            self.scheduler.update(now, ConnectionId(id), Client::lend).expect("it has a task")
         })
     }
 
     pub fn take_back(&mut self, now: Moment, loan: Loan<Connection>) {
         for (id, connection) in loan.into_connections() {
-            if let Some((client, totals)) = self.activate(id) {
-                totals.track(client, |client| client.take_back(now, connection));
-            } else {
-                let mut client = self.parting.remove(&id).expect("a lent client is kept");
+            let id = ConnectionId(id);
+            if let Some(mut client) = self.parting.lent.remove(&id) {
                 client.take_back(now, connection);
                 client.flush(now);
+                continue;
             }
+            self.scheduler.update(now, id, |client| {
+                client.take_back(now, connection);
+                self.unflushed.extend(client.must_be_listed().then_some(id));
+            });
         }
     }
 
-    /// `handle` is to do a request's work at once, so that the time goes on the right account.
-    pub fn read(&mut self, now: Moment, scratch: &mut Scratch, handle: &mut impl FnMut(DataInput)) {
-        while let Some(&(until, id)) = self.resting.first()
-            && until <= now
-        {
-            self.resting.pop_first();
-            if let Some(seat) = self.seats.get_mut(&id) {
-                seat.resting = false;
-                self.activate(id);
+    pub fn handle_parsed(&mut self, now: Moment, parsed: Parsed, took: Duration) {
+        self.scheduler.update(now, parsed.id, |client| client.was_costly = took > ALLOWANCE);
+        self.scheduler.handle_parsed(now, parsed, took);
+    }
+
+    /// Only queues the reply. An empty one answers without a word, and one for a client that has gone is dropped.
+    pub fn reply(&mut self, now: Moment, id: ConnectionId, frame: Frame) {
+        self.scheduler.handle_reply(now, id, |client| {
+            if !frame.is_empty() {
+                client.connection.send(frame);
+                self.unflushed.extend(client.must_be_listed().then_some(id));
             }
-        }
-        if mem::take(&mut self.has_line) {
-            self.line_up(now);
-        }
-        self.admission.begin_turn(now);
-        self.call_producers(now, scratch, handle);
-        let mut light = 0;
-        if self.is_shedding() {
-            // Light producers go first, and do not share the short turn.
-            self.active.sort_by_cached_key(|&id| !self.admission.is_light(ConnectionId(id)));
-            light = self.active.partition_point(|&id| self.admission.is_light(ConnectionId(id)));
-        }
-        for at in 0..self.active.len() {
-            if at == light && self.is_shedding() {
-                self.accounts.shorten_turn(TURN_WHILE_SHEDDING);
-            }
-            self.serve(now, self.active[at], scratch, handle);
-        }
-        self.accounts.end_turn(now);
-        while self.totals.held_bytes > self.limits.held_bytes {
-            self.evict_hoarder(now, handle);
-        }
-    }
-
-    /// Only queues the reply. One for a client that has gone is dropped.
-    pub fn reply(&mut self, now: Moment, ConnectionId(id): ConnectionId, frame: Frame) {
-        self.admission.handle_reply(now, ConnectionId(id));
-        if let Some((client, totals)) = self.activate(id) {
-            totals.track(client, |client| client.reply(frame));
-        }
-    }
-
-    /// A request that was too costly to parse here, for a thread that is free.
-    pub fn next_to_parse(&mut self) -> Option<Job> {
-        self.parse_line.next()
-    }
-
-    pub fn handle_parsed(&mut self, now: Moment, parsed: Parsed) {
-        self.parse_line.charge(now, &parsed);
-        if let Some((client, totals)) = self.activate(parsed.client) {
-            totals.track(client, |client| client.parser.take_back(parsed.request, parsed.took));
-        }
-    }
-
-    pub fn flush(&mut self, now: Moment) {
-        self.active.retain(|id| {
-            let Some(seat) = self.seats.get_mut(id) else { return false };
-            self.totals.track(&mut seat.client, |client| client.flush(now));
-            seat.active = seat.passed_over || !seat.wanting_room && !seat.resting && seat.client.wants_turn();
-            seat.active
         });
     }
 
-    pub fn close(&mut self, ConnectionId(id): ConnectionId) {
-        self.parse_line.leave(id);
-        if let Some(seat) = self.seats.remove(&id) {
-            let Seat { mut client, account, rests_until, .. } = *seat;
-            self.resting.remove(&(rests_until, id));
-            self.accounts.leave(account);
-            self.totals.subtract(&client);
-            if client.is_lent() {
-                self.parting.insert(id, client);
-            } else {
-                client.flush(clock::moment());
-            }
-            self.admission.handle_gone(ConnectionId(id));
+    pub fn flush(&mut self, now: Moment) {
+        for id in self.unflushed.drain(..) {
+            self.scheduler.update(now, id, |client| client.flush(now));
+        }
+    }
+
+    pub fn close(&mut self, now: Moment, id: ConnectionId) {
+        if let Some(client) = self.scheduler.close(id) {
+            self.parting.see_off(now, id, client);
         }
     }
 
     pub fn is_flushed(&self) -> bool {
-        self.parting.is_empty() && self.seats.values().all(|seat| seat.client.is_flushed())
+        self.parting.lent.is_empty()
+            && self.scheduler.sockets().all(|it| !it.is_lent() && it.unwritten_bytes() == 0)
     }
 
-    pub fn deadline(&self) -> Option<Moment> {
-        if !self.active.is_empty() || self.totals.held_bytes > self.limits.held_bytes {
-            return Some(Moment::START);
-        }
-        earliest([self.resting.first().map(|&(until, _)| until), self.admission.deadline()])
+    /// Returns the reads that were put off, and their connections.
+    fn visit(
+        &mut self,
+        now: Now,
+        scratch: &mut Scratch,
+        plane: &mut impl Plane,
+        lends: bool,
+    ) -> Vec<(Task, Box<Connection>)> {
+        self.stopwatch.restart(clock::moment());
+        let (parting, stopwatch) = (&mut self.parting, &mut self.stopwatch);
+        let mut visitor = Visitor { now, plane, scratch, parting, stopwatch, lends, put_off: Vec::new() };
+        self.scheduler.serve(now.at, &mut visitor);
+        visitor.put_off
     }
+}
 
-    /// Serves the line of producers while there is room.
-    fn call_producers(&mut self, now: Moment, scratch: &mut Scratch, handle: &mut impl FnMut(DataInput)) {
-        while let Some(ConnectionId(id)) = self.admission.call_next() {
-            self.seats.get_mut(&id).expect("a client leaves the line when it goes").wanting_room = false;
-            self.activate(id);
-            self.serve(now, id, scratch, handle);
-            // Part of a large request takes no room, so going on would read a part from everybody.
-            let is_unfinished = |seat: &Seat| !seat.wanting_room && !seat.resting && seat.client.wants_turn();
-            if self.seats.get(&id).is_some_and(|seat| is_unfinished(seat)) {
-                break;
-            }
-        }
-        self.admission.end_calls();
-    }
+/// Clients whose connections have been closed.
+#[derive(Default)]
+struct Parting {
+    /// Each is sent its last replies when it returns.
+    lent: FxHashMap<ConnectionId, Client>,
+    nonsense: Complaint,
+}
 
-    fn serve(&mut self, now: Moment, id: u64, scratch: &mut Scratch, handle: &mut impl FnMut(DataInput)) {
-        let Some(seat) = self.seats.get_mut(&id).filter(|seat| !seat.resting) else { return };
-        if seat.client.is_lent() {
-            // Its return makes it active again.
-            seat.passed_over = false;
-            return;
-        }
-        if let Some(until) = self.accounts.barred_until(now, seat.account) {
-            return self.rest(id, until);
-        }
-        let time_left = self.accounts.time_left(seat.account);
-        seat.passed_over = time_left.is_zero();
-        if seat.passed_over {
-            self.has_line = true;
-            return;
-        }
-        seat.client.parser.is_hurried = self.accounts.is_turn_long();
-        let began = clock::moment();
-        let take = |request| handle(DataInput::ClientRequest(ConnectionId(id), request));
-        let gate = Gate { admission: &mut self.admission, id: ConnectionId(id), account: seat.account };
-        let served = self
-            .totals
-            .track(&mut seat.client, |client| client.serve(now, scratch, gate, began + time_left, take));
-        let ended = clock::moment();
-        if let Some(frame) = seat.client.parser.hand_over() {
-            self.parse_line.join(id, self.accounts.holder(seat.account).expect("it has an account"), frame);
-        }
-
-        self.accounts.spend(seat.account, ended - began);
-        let took = (ended - began) + seat.client.take_time_ahead();
-        seat.place_in_line = ended + took * COST_IN_LINE;
-        let rests_until = self.accounts.rest(ended, seat.account, took);
-        match served {
-            Ok(pause) => seat.wanting_room |= pause == Pause::Room,
-            Err(error) => return self.disconnect(id, &error, handle),
-        }
-        if let Some(until) = rests_until {
-            if self.slowness.is_due() {
-                let address = self.seats[&id].client.address;
-                tracing::warn!(
-                    "client {address} kept this broker busy for {took:.0?}, and must wait {:.0?}",
-                    until - ended
-                );
-            }
-            self.rest(id, until);
+impl Parting {
+    fn see_off(&mut self, now: Moment, id: ConnectionId, mut client: Client) {
+        if client.is_lent() {
+            self.lent.insert(id, client);
+        } else {
+            client.flush(now);
         }
     }
+}
 
-    /// Puts the active clients in order, with those that were lately costly at the back. The others go oldest
-    /// first and newest first by turns. The first order starves nobody. The second lets a client past a crowd of
-    /// connections whose cost is not yet known.
-    fn line_up(&mut self, now: Moment) {
-        let place = |id: &u64| self.seats.get(id).map_or(now, |seat| seat.place_in_line);
-        self.active.sort_by_cached_key(place);
-        self.newest_first = !self.newest_first;
-        if self.newest_first {
-            let due = self.active.partition_point(|id| place(id) <= now);
-            self.active[..due].reverse();
+struct Visitor<'a, P> {
+    now: Now,
+    plane: &'a mut P,
+    scratch: &'a mut Scratch,
+    parting: &'a mut Parting,
+    stopwatch: &'a mut Stopwatch,
+    lends: bool,
+    put_off: Vec<(Task, Box<Connection>)>,
+}
+
+impl<P: Plane> Driver<Client> for Visitor<'_, P> {
+    /// A stranger's requests are never parsed ahead, since what may follow one depends on its answer.
+    fn read(&mut self, id: ConnectionId, client: &mut Client, is_stranger: bool) -> io::Result<()> {
+        client.moved_at = self.now.at;
+        let connection = client.connection.get_mut().expect("a lent socket is not read");
+        if !self.lends || is_stranger || client.was_costly {
+            return connection.read(self.scratch);
         }
+        let task = Lend::Readers.task(id.0, Some(connection.last_read), connection.framed.bytes_to_write());
+        self.put_off.extend(task.map(|task| (task, client.lend())));
+        Ok(())
     }
 
-    fn rest(&mut self, id: u64, until: Moment) {
-        let seat = self.seats.get_mut(&id).expect("only a connected client rests");
-        seat.resting = true;
-        seat.passed_over = false;
-        self.resting.remove(&(seat.rests_until, id));
-        seat.rests_until = seat.rests_until.max(until);
-        self.resting.insert((seat.rests_until, id));
+    fn take(&mut self, client: &mut Client, is_stranger: bool) -> io::Result<Option<Incoming>> {
+        let connection = client.connection.get_mut().expect("nothing is taken from a lent socket");
+        let was_costly = connection.has_request() && mem::take(&mut client.was_costly);
+        connection.take(is_stranger, was_costly)
     }
 
-    /// Closes the quietest connection of whoever must make room. Returns whether anyone had to.
-    fn make_room(&mut self, newcomer: &Holder, handle: &mut impl FnMut(DataInput)) -> bool {
-        let limit = self.limits.connections;
-        if self.crowding.is_due() {
-            tracing::warn!("turning clients away at {limit} connections; raise the limit on open files");
+    fn quota_debt(&mut self, id: ConnectionId, request: &Request) -> Duration {
+        self.plane.quota_debt(self.now.at, id, request)
+    }
+
+    fn handle(&mut self, id: ConnectionId, request: Request) {
+        self.plane.handle(self.now, DataInput::ClientRequest(id, request));
+    }
+
+    fn disconnect(&mut self, id: ConnectionId, client: Client, why: io::Error) {
+        if matches!(why.kind(), ErrorKind::InvalidData | ErrorKind::OutOfMemory)
+            && self.parting.nonsense.is_due()
+        {
+            tracing::warn!("closed the connection of client {}: {why}", client.address);
         }
-        let Some(account) = self.accounts.must_make_room(newcomer, limit) else { return false };
-        let quietest = self.seats_of(account).min_by_key(|&(id, client)| (client.moved_at, id));
-        let (id, _) = quietest.expect("an account has a connection");
-        self.disconnect(id, &ErrorKind::ConnectionAborted.into(), handle);
-        true
+        self.parting.see_off(self.now.at, id, client);
+        self.plane.handle(self.now, DataInput::ClientGone(id));
     }
 
-    /// Of the account that holds most, a slow reader of much data goes before a quick one.
-    fn evict_hoarder(&mut self, now: Moment, handle: &mut impl FnMut(DataInput)) {
-        let mut held = FxHashMap::<AccountId, usize>::default();
-        for seat in self.seats.values() {
-            *held.entry(seat.account).or_default() += seat.client.held_bytes();
-        }
-        let (account, _) = held.into_iter().max_by_key(|&(_, bytes)| bytes).expect("someone holds it");
-        let harm = |client: &Client| client.held_bytes() as u128 * (1 + (now - client.moved_at).as_millis());
-        let (id, _) = self.seats_of(account).max_by_key(|(_, client)| harm(client)).expect("it holds some");
-        let why = "memory for clients ran short, and it held the most for longest";
-        self.disconnect(id, &io::Error::new(ErrorKind::OutOfMemory, why), handle);
-    }
-
-    fn seats_of(&self, account: AccountId) -> impl Iterator<Item = (u64, &Client)> {
-        self.seats
-            .iter()
-            .filter(move |(_, seat)| seat.account == account)
-            .map(|(&id, seat)| (id, &seat.client))
-    }
-
-    fn disconnect(&mut self, id: u64, why: &io::Error, handle: &mut impl FnMut(DataInput)) {
-        if matches!(why.kind(), ErrorKind::InvalidData | ErrorKind::OutOfMemory) && self.nonsense.is_due() {
-            tracing::warn!("closed the connection of client {}: {why}", self.seats[&id].client.address);
-        }
-        self.close(ConnectionId(id));
-        handle(DataInput::ClientGone(ConnectionId(id)));
-    }
-
-    fn activate(&mut self, id: u64) -> Option<(&mut Client, &mut Totals)> {
-        let seat = self.seats.get_mut(&id)?;
-        if !mem::replace(&mut seat.active, true) {
-            self.active.push(id);
-        }
-        Some((&mut seat.client, &mut self.totals))
+    fn lap(&mut self, client: &mut Client) -> Lap {
+        let elsewhere = client.connection.get_mut().map(|here| mem::take(&mut here.time_ahead));
+        Lap { here: self.stopwatch.lap(), elsewhere: elsewhere.unwrap_or_default() }
     }
 }

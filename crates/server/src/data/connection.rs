@@ -1,15 +1,18 @@
 //! The part of a client that a socket thread can work on: its socket, its buffers, and the parsing of its requests.
+//!
+//! Nothing in a request says what its batches will cost to decompress. So each is tried for a moment, and one that
+//! needs longer is given up, to be parsed anew by the [pool](super::parse_pool).
 
+use std::cell::{Cell, OnceCell};
 use std::collections::VecDeque;
-use std::io;
+use std::io::{self, ErrorKind};
+use std::mem;
 use std::time::Duration;
 
 use bytes::Bytes;
 use shoal_base::{Frame, Moment};
-use shoal_node::Request;
+use shoal_node::{Incoming, Malformed, Request};
 
-use super::accounts::SLICE;
-use super::parser::{ALLOWANCE, Parser, malformed, try_for};
 use crate::clock;
 use crate::net::{Framed, Lendable, Readiness, Scratch, Stream};
 
@@ -19,19 +22,22 @@ const MAX_REQUEST_BYTES: usize = 100 << 20;
 const MAX_STRANGERS_REQUEST_BYTES: usize = 8 << 10;
 /// More than a producer keeps in flight.
 const MAX_REQUESTS_AHEAD: usize = 16;
+/// For how long a request's batches are tried. Most honest ones need a hundredth of this.
+pub const ALLOWANCE: Duration = Duration::from_millis(3);
+/// The same for a connection whose last request needed the pool.
+const SHORT_ALLOWANCE: Duration = Duration::from_micros(200);
+/// A socket thread parses nothing this long after a loan was made, so no crowd of costly requests holds up the other
+/// connections of that loan, or a link that waits for the thread.
+pub const LOAN_PARSES_FOR: Duration = Duration::from_millis(20);
 
 pub struct Connection {
     pub framed: Framed,
-    /// Requests that are parsed and have not gone in, oldest first. Nothing follows an error.
-    parsed: VecDeque<io::Result<Request>>,
-    parsed_memory: usize,
-    /// A frame that was too costly to parse ahead, and is bound for the pool. It comes after `parsed`.
-    left_over: Option<Bytes>,
+    /// What a socket thread has parsed, oldest first. Nothing follows an error or a costly frame.
+    ahead: VecDeque<io::Result<Incoming>>,
+    ahead_bytes: usize,
     /// How much the last read brought, which is the best guess for the next.
-    last_read: usize,
-    /// `read_ahead` has had this turn's one read.
-    pub has_read: bool,
-    /// How long `read_ahead` has taken to parse, until that is put on the client's account.
+    pub last_read: usize,
+    /// How long socket threads have taken to parse, until the scheduler charges for that.
     pub time_ahead: Duration,
 }
 
@@ -39,83 +45,60 @@ impl Connection {
     pub fn new(stream: Stream) -> Self {
         Self {
             framed: Framed::new(stream),
-            parsed: VecDeque::new(),
-            parsed_memory: 0,
-            left_over: None,
+            ahead: VecDeque::new(),
+            ahead_bytes: 0,
             last_read: 0,
-            has_read: false,
             time_ahead: Duration::ZERO,
         }
     }
 
-    pub fn fill(&mut self, scratch: &mut Scratch) -> io::Result<()> {
+    pub fn read(&mut self, scratch: &mut Scratch) -> io::Result<()> {
         self.last_read = self.framed.fill(scratch)?;
         Ok(())
     }
 
-    /// Whether `next_request` has something to give without another read.
+    /// Whether [`Self::take`] has something to give without another read.
     pub fn has_request(&self) -> bool {
-        !self.parsed.is_empty() || self.left_over.is_some() || self.framed.has_frame()
+        !self.ahead.is_empty() || self.framed.has_frame()
     }
 
-    /// The next request, if it is parsed already.
-    pub fn peek(&self) -> Option<&Request> {
-        self.parsed.front()?.as_ref().ok()
-    }
-
-    pub fn next_request(&mut self, is_stranger: bool, parser: &mut Parser) -> io::Result<Option<Request>> {
-        if let Some(request) = self.parsed.pop_front().transpose()? {
-            self.parsed_memory -= request.memory();
-            return Ok(Some(request));
-        }
-        if parser.is_waiting() || parser.has_request() {
-            return parser.take_request();
-        }
-        if let Some(frame) = self.left_over.take() {
-            parser.give_up(frame);
-            return Ok(None);
-        }
-        let max_bytes = if is_stranger { MAX_STRANGERS_REQUEST_BYTES } else { MAX_REQUEST_BYTES };
-        let Some(frame) = self.framed.next_frame(max_bytes)? else { return Ok(None) };
-        if is_stranger {
-            Request::parse_login(frame).map(Some).map_err(malformed)
+    /// `was_costly` says that the last request needed the pool, so that this one probably does too.
+    pub fn take(&mut self, is_stranger: bool, was_costly: bool) -> io::Result<Option<Incoming>> {
+        if let Some(incoming) = self.ahead.pop_front().transpose()? {
+            self.ahead_bytes -= incoming.memory();
+            Ok(Some(incoming))
+        } else if is_stranger {
+            let Some(frame) = self.framed.next_frame(MAX_STRANGERS_REQUEST_BYTES)? else { return Ok(None) };
+            Ok(Some(Incoming::Request(Request::parse_login(frame).map_err(malformed)?)))
         } else {
-            parser.parse(frame)
+            self.parse_next(if was_costly { SHORT_ALLOWANCE } else { ALLOWANCE })
         }
-    }
-
-    /// Undoes `next_request`.
-    pub fn put_back(&mut self, request: Request) {
-        self.parsed_memory += request.memory();
-        self.parsed.push_front(Ok(request));
-    }
-
-    /// How much a read is likely to bring, if one is due. None is while a request waits, so that TCP pushes back.
-    pub fn bytes_to_read(&self) -> Option<usize> {
-        (self.framed.stream.is_readable() && !self.has_request()).then_some(self.last_read)
     }
 
     pub fn held_bytes(&self) -> usize {
-        let unparsed = self.left_over.as_ref().map_or(0, Bytes::len) + self.framed.unread_bytes();
-        self.parsed_memory + unparsed + self.framed.unwritten_bytes()
+        self.ahead_bytes + self.framed.unread_bytes() + self.framed.unwritten_bytes()
+    }
+
+    fn parse_next(&mut self, allowance: Duration) -> io::Result<Option<Incoming>> {
+        let Some(frame) = self.framed.next_frame(MAX_REQUEST_BYTES)? else { return Ok(None) };
+        Ok(Some(match try_for(allowance, &frame) {
+            Some(parsed) => Incoming::Request(parsed.map_err(malformed)?),
+            None => Incoming::Costly(frame),
+        }))
     }
 
     /// Begins on no request after `until`, and stops at one that is too costly.
     fn parse_ahead(&mut self, until: Moment) -> io::Result<()> {
         let mut at = clock::moment();
-        while self.parsed.len() < MAX_REQUESTS_AHEAD
+        while self.ahead.len() < MAX_REQUESTS_AHEAD
             && at < until
-            && let Some(frame) = self.framed.next_frame(MAX_REQUEST_BYTES)?
+            && !matches!(self.ahead.back(), Some(Ok(Incoming::Costly(_))))
+            && let Some(incoming) = self.parse_next(ALLOWANCE)?
         {
-            let request = try_for(ALLOWANCE, &frame);
-            let began = std::mem::replace(&mut at, clock::moment());
+            let began = mem::replace(&mut at, clock::moment());
             self.time_ahead += at - began;
-            let Some(request) = request.transpose().map_err(malformed)? else {
-                self.left_over = Some(frame);
-                break;
-            };
-            self.parsed_memory += request.memory();
-            self.parsed.push_back(Ok(request));
+            self.ahead_bytes += incoming.memory();
+            self.ahead.push_back(Ok(incoming));
         }
         Ok(())
     }
@@ -136,12 +119,29 @@ impl Lendable for Connection {
         self.framed.flush();
     }
 
-    /// Socket threads keep no accounts. Instead they parse nothing later than a slice after the loan was made,
-    /// so no crowd of costly requests holds up a loan for much longer than that.
     fn read_ahead(&mut self, lent_at: Moment, scratch: &mut Scratch) {
-        self.has_read = true;
-        if let Err(error) = self.fill(scratch).and_then(|()| self.parse_ahead(lent_at + SLICE)) {
-            self.parsed.push_back(Err(error));
+        if let Err(error) = self.read(scratch).and_then(|()| self.parse_ahead(lent_at + LOAN_PARSES_FOR)) {
+            self.ahead.push_back(Err(error));
         }
     }
+}
+
+/// Returns `None` unless the whole request was parsed in time, so that nothing is refused for being hurried.
+/// A request without a compressed batch pays for no look at the clock.
+fn try_for(allowance: Duration, frame: &Bytes) -> Option<Result<Request, Malformed>> {
+    if !Request::is_quick_to_parse(frame) {
+        return None;
+    }
+    let (until, was_overdue) = (OnceCell::new(), Cell::new(false));
+    let is_overdue = || {
+        let now = clock::moment();
+        was_overdue.set(now >= *until.get_or_init(|| now + allowance));
+        was_overdue.get()
+    };
+    let parsed = Request::parse_until(frame.clone(), &is_overdue);
+    (!was_overdue.get()).then_some(parsed)
+}
+
+fn malformed(why: Malformed) -> io::Error {
+    io::Error::new(ErrorKind::InvalidData, why)
 }

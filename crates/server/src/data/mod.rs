@@ -1,18 +1,15 @@
 //! The data thread: clients, replication links and the log store.
 //!
-//! A turn reads the links and some of the clients that have something, polls the data plane once, and
+//! A turn reads the links, serves the clients that the scheduler picks, polls the data plane once, and
 //! writes each socket once. The busier the broker, the more a turn gathers, and the less each message
 //! costs. A busy broker lends its sockets to [`SocketThreads`], and decides on what they brought in a
 //! later turn.
 
-mod accounts;
 mod client;
 mod clients;
 mod connection;
 mod disk;
 mod parse_pool;
-mod parser;
-mod ready;
 mod socket_threads;
 #[cfg(test)]
 mod tests;
@@ -22,21 +19,20 @@ use std::thread;
 
 use shoal_base::{Moment, Now, earliest};
 use shoal_disk::Disk;
-use shoal_node::{ControlInput, DataInput, DataOutput, DataPlane, FromData, LinkId};
+use shoal_node::{ConnectionId, ControlInput, DataInput, DataOutput, DataPlane, FromData, LinkId, Load};
 
 use self::clients::Clients;
 pub use self::clients::Limits;
 pub use self::connection::Connection;
 use self::disk::DiskLanes;
-use self::parse_pool::ParseThreads;
-pub use self::parse_pool::Parsed;
-use self::ready::{CLIENTS_A_TURN, ReadyClients};
+use self::parse_pool::ParsePool;
 use self::socket_threads::SocketThreads;
 use crate::certificates::Certificates;
+use crate::complaint::Complaint;
 use crate::events::{Mailbox, Reactor, Source};
 use crate::lobby::Lobby;
 use crate::mail::{ControlMail, DataMail};
-use crate::net::{Lend, Listener, Port, Scratch};
+use crate::net::{Lend, Lendable, Listener, Loan, Port, Scratch};
 use crate::peer::{Arrival, Channels};
 use crate::workers::Workers;
 use crate::{Error, clock};
@@ -45,7 +41,7 @@ pub struct DataLoop {
     plane: DataPlane,
     reactor: Reactor<DataMail>,
     control: Mailbox<ControlMail>,
-    parsers: ParseThreads,
+    parsers: ParsePool,
     disk: DiskLanes,
     passwords: Workers,
     /// The client port is one of these two: it refuses connections until the broker can answer them.
@@ -56,7 +52,7 @@ pub struct DataLoop {
     /// With these, each port goes to a lobby instead.
     certificates: Option<Certificates>,
     clients: Clients,
-    ready: ReadyClients,
+    busyness: Complaint,
     links: Channels,
     scratch: Scratch,
     socket_threads: SocketThreads,
@@ -75,7 +71,7 @@ impl DataLoop {
     ) -> Self {
         Self {
             plane,
-            parsers: ParseThreads::new(reactor.mailbox()),
+            parsers: ParsePool::new(limits.clients.parsers, reactor.mailbox()),
             disk: DiskLanes::new(disk, reactor.mailbox()),
             passwords: Workers::new("passwords", 1),
             socket_threads: SocketThreads::new(reactor.mailbox()),
@@ -86,7 +82,7 @@ impl DataLoop {
             floating_port: None,
             certificates,
             clients: Clients::new(limits),
-            ready: ReadyClients::default(),
+            busyness: Complaint::default(),
             links: Channels::new(shoal_node::LARGEST_FRAME),
             scratch: Scratch::default(),
             stop_by: None,
@@ -105,27 +101,25 @@ impl DataLoop {
             self.note_events();
             mail.drain(..).for_each(|mail| self.open(mail, &mut inputs));
             let began = clock::moment();
-            self.attend_to_clients(began);
-            self.lend(began, Lend::Readers);
+            self.lend_readers_of_links(began);
             self.read_links(&mut inputs);
 
             let now = clock::now();
             inputs.drain(..).for_each(|input| self.plane.handle(now, input));
             self.serve_clients(now);
-            self.plane.set_shedding(self.clients.is_shedding());
+            self.plane.set_shedding(self.clients.scheduler.is_shedding());
             self.plane.poll(now, &mut outputs);
-            self.clients.set_congested(self.plane.is_congested());
+            self.clients.scheduler.set_pressure(self.plane.pressure());
 
             outputs.drain(..).try_for_each(|output| self.carry_out(now.at, output))?;
-            self.lend(clock::moment(), Lend::ReadersAndWriters);
+            self.lend_writers(clock::moment());
             self.flush(now.at);
             if let Some(until) = self.stop_by {
                 self.wind_down(until);
                 return Ok(());
             }
             let accepting = self.listeners.iter().filter_map(Listener::deadline).min();
-            let waiting = (!self.ready.is_empty()).then_some(Moment::START);
-            let unread = earliest([self.links.deadline(), self.clients.deadline(), waiting]);
+            let unread = earliest([self.links.deadline(), self.clients.scheduler.deadline()]);
             deadline = earliest([self.plane.deadline(), unread, accepting]);
             if unread.is_none_or(|due| due > now.at) {
                 self.rest_until(began + self.plane.pace(now.at));
@@ -143,7 +137,7 @@ impl DataLoop {
         let now = clock::moment();
         for (source, id, event) in self.reactor.events() {
             match source {
-                Source::Client => self.ready.note(now, id, event.into()),
+                Source::Client => self.clients.note(now, ConnectionId(id), event.into()),
                 Source::Channel => self.links.note(id, event),
                 Source::Listener => self.listeners.iter_mut().for_each(Listener::note),
                 _ => {}
@@ -154,10 +148,7 @@ impl DataLoop {
     fn open(&mut self, mail: DataMail, inputs: &mut Vec<DataInput>) {
         match mail {
             DataMail::Input(input) => inputs.push(input),
-            DataMail::Parsed(parsed) => {
-                self.parsers.note_done();
-                self.clients.handle_parsed(clock::moment(), *parsed);
-            }
+            DataMail::Parsed(parsed, took) => self.clients.handle_parsed(clock::moment(), *parsed, took),
             DataMail::Link(channel, dialed) => match self.links.add(self.reactor.registry(), *channel) {
                 Ok(id) => inputs.push(DataInput::LinkUp { link: LinkId(id), dialed }),
                 Err(_) => inputs.extend(dialed.map(DataInput::DialFailed)),
@@ -171,29 +162,29 @@ impl DataLoop {
         }
     }
 
-    /// While the socket threads are behind, more reads would only delay the replies. So this thread helps them.
-    fn attend_to_clients(&mut self, now: Moment) {
-        self.clients.set_wait_outside(self.ready.longest_wait(now));
-        if self.clients.is_shedding() {
-            // In this queue a light producer would stand behind the whole flood.
-            self.ready.pass_on(usize::MAX, |id, readiness| self.clients.note(id, readiness));
-        } else if self.socket_threads.are_behind() {
-            self.socket_threads.run_one_here();
-        } else {
-            self.ready.pass_on(CLIENTS_A_TURN, |id, readiness| self.clients.note(id, readiness));
+    fn least_calls(&mut self, now: Moment) -> Option<usize> {
+        self.socket_threads.least_calls(now, self.clients.scheduler.backlog())
+    }
+
+    fn lend<T: Lendable>(&mut self, loans: Vec<Loan<T>>, wrap: fn(Loan<T>) -> DataMail) {
+        for loan in loans {
+            self.socket_threads.run(loan, wrap);
+            self.plane.note_socket_job();
         }
     }
 
-    fn lend(&mut self, now: Moment, lend: Lend) {
-        let Some(least_calls) = self.socket_threads.least_calls(now, !self.ready.is_empty()) else { return };
-        for loan in self.links.lend(now, lend, least_calls) {
-            self.socket_threads.run(loan, DataMail::LentLinks);
-            self.plane.note_socket_job();
-        }
-        for loan in self.clients.lend(now, lend, least_calls) {
-            self.socket_threads.run(loan, DataMail::LentClients);
-            self.plane.note_socket_job();
-        }
+    fn lend_readers_of_links(&mut self, now: Moment) {
+        let Some(least_calls) = self.least_calls(now) else { return };
+        let loans = self.links.lend(now, Lend::Readers, least_calls);
+        self.lend(loans, DataMail::LentLinks);
+    }
+
+    fn lend_writers(&mut self, now: Moment) {
+        let Some(least_calls) = self.least_calls(now) else { return };
+        let loans = self.links.lend(now, Lend::ReadersAndWriters, least_calls);
+        self.lend(loans, DataMail::LentLinks);
+        let loans = self.clients.lend_writers(now, least_calls);
+        self.lend(loans, DataMail::LentClients);
     }
 
     fn read_links(&mut self, inputs: &mut Vec<DataInput>) {
@@ -206,14 +197,23 @@ impl DataLoop {
     }
 
     fn serve_clients(&mut self, now: Now) {
-        let mut handle = |input| self.plane.handle(now, input);
-        self.clients.read(now.at, &mut self.scratch, &mut handle);
-        self.parsers.start(|| self.clients.next_to_parse());
+        let least_calls = self.least_calls(now.at);
+        let loans = self.clients.serve(now, &mut self.scratch, &mut self.plane, least_calls);
+        self.lend(loans, DataMail::LentClients);
+        while let Some(job) = self.clients.scheduler.next_parse_job(now.at) {
+            self.parsers.run(job);
+        }
         for (stream, from) in self.listeners.iter_mut().flat_map(|listener| listener.accept(now.at)) {
-            self.clients
-                .admit(now.at, self.reactor.registry(), stream, from)
-                .into_iter()
-                .for_each(&mut handle);
+            for news in self.clients.admit(now.at, self.reactor.registry(), stream, from) {
+                self.plane.handle(now, news);
+            }
+        }
+    }
+
+    fn complete_report(&mut self, load: &mut Load) {
+        self.clients.scheduler.report(load);
+        if let Some(busiest) = load.busiest.as_ref().filter(|_| self.busyness.is_due()) {
+            tracing::info!("this broker is busy: {busiest}");
         }
     }
 
@@ -222,9 +222,9 @@ impl DataLoop {
             DataOutput::Listen => self.listen()?,
             DataOutput::Serve => self.serve()?,
             DataOutput::Reply(client, frame) => self.clients.reply(now, client, frame),
-            DataOutput::Welcome(client, user) => self.clients.welcome(client, user),
-            DataOutput::Mute(client, until) => self.clients.mute(client, until),
-            DataOutput::Close(client) => self.clients.close(client),
+            DataOutput::Welcome(client, user) => self.clients.scheduler.welcome(now, client, user),
+            DataOutput::Mute(client, until) => self.clients.scheduler.mute(client, until),
+            DataOutput::Close(client) => self.clients.close(now, client),
             DataOutput::Dial(to) => self.control.send(ControlMail::Dial(to)),
             DataOutput::LinkSend(LinkId(id), frame) => self.links.send(id, &frame),
             DataOutput::Hangup(LinkId(id)) => self.links.close(id),
@@ -236,7 +236,7 @@ impl DataLoop {
             }
             DataOutput::Control(mut word) => {
                 if let FromData::Checkup(_, load) = &mut word {
-                    load.shedding = self.clients.shedding();
+                    self.complete_report(load);
                 }
                 self.control.send(ControlMail::Input(ControlInput::Data(word)));
             }
@@ -280,13 +280,11 @@ impl DataLoop {
 
     fn wind_down(&mut self, until: Moment) {
         self.listeners.clear();
-        self.ready.pass_on(usize::MAX, |id, readiness| self.clients.note(id, readiness));
         self.flush(clock::moment());
         while !(self.links.is_flushed() && self.clients.is_flushed()) && clock::moment() < until {
             let mut mail = Vec::new();
             self.reactor.wait(Some(until), &mut mail);
             self.note_events();
-            self.ready.pass_on(usize::MAX, |id, readiness| self.clients.note(id, readiness));
             mail.retain(|mail| matches!(mail, DataMail::LentClients(_) | DataMail::LentLinks(_)));
             mail.into_iter().for_each(|mail| self.open(mail, &mut Vec::new()));
             self.flush(clock::moment());

@@ -4,6 +4,7 @@
 //! turn of delay, so a broker with time to spare lends nothing and has none of these threads.
 
 use std::cell::RefCell;
+use std::sync::{Arc, Mutex};
 use std::thread;
 use std::time::Duration;
 
@@ -19,9 +20,11 @@ use crate::workers::Workers;
 const MOST_THREADS: usize = 8;
 /// The least work that is worth a hand-over, in calls on a socket.
 const LEAST_CALLS: usize = 8;
-/// A broker is busy from when it uses the first share of a core until it uses less than the second.
-const BUSY_FROM: f64 = 0.8;
-const BUSY_UNTIL: f64 = 0.65;
+/// A broker is busy while the data thread's work, lent or not, takes this share of a core. Lending adds a little to that
+/// work, so a load near the limit does not flap.
+const BUSY_CORES: f64 = 0.8;
+/// It is also busy while more clients than this wait, since one turn would not serve them all.
+const CROWD: usize = 64;
 const WINDOW: Duration = Duration::from_millis(50);
 
 pub struct SocketThreads {
@@ -29,24 +32,24 @@ pub struct SocketThreads {
     workers: Option<Workers>,
     data_thread: Mailbox<DataMail>,
     usage: CpuUsage,
+    /// The CPU time that loans have taken on other threads.
+    lent_cpu: Arc<Mutex<Duration>>,
 }
 
 impl SocketThreads {
     pub fn new(data_thread: Mailbox<DataMail>) -> Self {
         let spare_cores = thread::available_parallelism().map_or(0, |cores| cores.get() - 1);
         let workers = (spare_cores > 0).then(|| Workers::new("sockets", spare_cores.min(MOST_THREADS)));
-        Self { workers, data_thread, usage: CpuUsage::default() }
+        Self { workers, data_thread, usage: CpuUsage::default(), lent_cpu: Arc::default() }
     }
 
-    /// How much work there must be for lending to pay, if it pays at all now.
-    pub fn least_calls(&mut self, now: Moment, clients_wait: bool) -> Option<usize> {
-        self.workers.as_ref()?;
-        (self.usage.is_busy(now, clock::process_cpu) || clients_wait).then_some(LEAST_CALLS)
-    }
-
-    /// Whether each of them has another loan waiting behind its present one.
-    pub fn are_behind(&self) -> bool {
-        self.workers.as_ref().is_some_and(Workers::are_behind)
+    /// How much work there must be for lending to pay, if it pays at all now. While each thread has another loan
+    /// waiting behind its present one, it does not, and the data thread does its own socket work.
+    pub fn least_calls(&mut self, now: Moment, waiting_clients: usize) -> Option<usize> {
+        let workers = self.workers.as_ref()?;
+        let cpu = || clock::thread_cpu() + *self.lent_cpu.lock().expect("a panic ends the process");
+        let is_busy = self.usage.is_busy(now, cpu) || waiting_clients > CROWD;
+        (is_busy && !workers.are_behind()).then_some(LEAST_CALLS)
     }
 
     /// The queue is bounded by the connections, since each is in at most one loan.
@@ -54,8 +57,13 @@ impl SocketThreads {
         thread_local!(static SCRATCH: RefCell<Scratch> = RefCell::default());
         let workers = self.workers.as_ref().expect("nothing is lent on a single core");
         let data_thread = self.data_thread.clone();
+        let (lender, lent_cpu) = (thread::current().id(), Arc::clone(&self.lent_cpu));
         let work = move || {
+            let cpu_before = (thread::current().id() != lender).then(clock::thread_cpu);
             SCRATCH.with_borrow_mut(|scratch| loan.run(scratch));
+            if let Some(cpu) = cpu_before.map(|before| clock::thread_cpu() - before) {
+                *lent_cpu.lock().expect("a panic ends the process") += cpu;
+            }
             data_thread.send(wrap(loan));
         };
         if T::IS_URGENT { workers.run_first(work) } else { workers.run(work) }
@@ -67,8 +75,8 @@ impl SocketThreads {
     }
 }
 
-/// This goes by CPU time, which does not grow while the process is paused or waits for a core, and which does not
-/// fall when the work moves to other threads.
+/// This goes by CPU time, which does not grow while the process is paused or waits for a core. The disk's threads
+/// are left out, since lending does not relieve them.
 #[derive(Default)]
 struct CpuUsage {
     read_at: Moment,
@@ -77,12 +85,11 @@ struct CpuUsage {
 }
 
 impl CpuUsage {
-    fn is_busy(&mut self, now: Moment, process_cpu: impl FnOnce() -> Duration) -> bool {
+    fn is_busy(&mut self, now: Moment, cpu: impl FnOnce() -> Duration) -> bool {
         if now - self.read_at >= WINDOW {
-            let reading = process_cpu();
+            let reading = cpu();
             let cores = (reading - self.reading).div_duration_f64(now - self.read_at);
-            let is_busy = cores >= if self.is_busy { BUSY_UNTIL } else { BUSY_FROM };
-            *self = Self { read_at: now, reading, is_busy };
+            *self = Self { read_at: now, reading, is_busy: cores >= BUSY_CORES };
         }
         self.is_busy
     }
@@ -93,13 +100,13 @@ mod tests {
     use super::*;
 
     #[test]
-    fn a_broker_stays_busy_until_its_use_of_the_cpu_has_clearly_fallen() {
+    fn a_broker_is_busy_by_its_use_of_the_cpu_in_the_last_window() {
         let (mut usage, mut now, mut cpu) = (CpuUsage::default(), Moment::START, Duration::ZERO);
         let verdicts = [0.1, 0.7, 0.9, 0.7, 3.0, 0.6, 0.7].map(|cores| {
             now = now + WINDOW;
             cpu += WINDOW.mul_f64(cores);
             usage.is_busy(now, || cpu)
         });
-        assert_eq!(verdicts, [false, false, true, true, true, false, false]);
+        assert_eq!(verdicts, [false, false, true, false, true, false, false]);
     }
 }

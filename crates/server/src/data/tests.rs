@@ -9,15 +9,14 @@ use std::thread;
 use std::time::Duration;
 
 use bytes::Bytes;
-use shoal_base::{Frame, earliest};
-use shoal_node::{ConnectionId, DataInput};
+use shoal_base::{Frame, Moment, Now, earliest};
+use shoal_node::{ClientLimits, ConnectionId, DataInput, Load, Pressure, Request};
 
 use super::Connection;
-use super::accounts::SLICE;
-use super::clients::{Clients, Limits};
+use super::clients::{Clients, Limits, Plane};
 use crate::clock;
 use crate::events::{Reactor, Source};
-use crate::net::{Lend, Listener, Loan, Port, Scratch, length_prefix};
+use crate::net::{Listener, Loan, Port, Scratch, length_prefix};
 
 /// ApiVersions v0, and Produce v3 with no topics.
 const ASK: &[u8] = &[0, 0, 0, 10, 0, 18, 0, 0, 0, 0, 0, 1, 0, 0];
@@ -39,6 +38,20 @@ enum Seen {
     Gone(ConnectionId),
 }
 
+impl Plane for Vec<DataInput> {
+    fn handle(&mut self, _: Now, input: DataInput) {
+        self.push(input);
+    }
+
+    fn quota_debt(&mut self, _: Moment, _: ConnectionId, _: &Request) -> Duration {
+        Duration::ZERO
+    }
+}
+
+fn limits(clients: ClientLimits) -> Limits {
+    Limits { clients, sasl: false }
+}
+
 struct Broker {
     address: SocketAddr,
     reactor: Reactor<()>,
@@ -49,8 +62,6 @@ struct Broker {
     helped: bool,
     /// Each comes back in the turn after it was made, so events and replies find its connections away.
     loans: Vec<Loan<Connection>>,
-    /// The CPU time that handling a produce request takes.
-    produce_takes: Duration,
 }
 
 impl Broker {
@@ -70,41 +81,33 @@ impl Broker {
             seen: vec![],
             helped: LENDS.get(),
             loans: Vec::new(),
-            produce_takes: Duration::ZERO,
         }
     }
 
     /// Returns the connection that it accepted, if any.
     fn turn(&mut self) -> Option<ConnectionId> {
-        let (now, mut inputs, mut connected) = (clock::moment(), Vec::new(), None);
+        let (now, mut inputs, mut connected) = (clock::now(), Vec::new(), None);
         let mut due = std::mem::take(&mut self.loans);
-        self.lend(Lend::ReadersAndWriters);
-        self.clients.flush(now);
-        let deadline = earliest([Some(now + Duration::from_millis(1)), self.clients.deadline()]);
+        if self.helped {
+            self.loans.extend(self.clients.lend_writers(now.at, 1));
+        }
+        self.clients.flush(now.at);
+        let deadline = earliest([Some(now.at + Duration::from_millis(1)), self.clients.scheduler.deadline()]);
         self.reactor.wait(deadline, &mut Vec::new());
         for (source, id, event) in self.reactor.events() {
             match source {
-                Source::Client => _ = self.clients.note(id, event.into()),
+                Source::Client => self.clients.note(now.at, ConnectionId(id), event.into()),
                 _ => self.listener.note(),
             }
         }
         due.iter_mut().for_each(|loan| loan.run(&mut self.scratch));
-        due.into_iter().for_each(|loan| self.clients.take_back(now, loan));
-        self.lend(Lend::Readers);
-        self.clients.read(now, &mut self.scratch, &mut |input| {
-            if matches!(&input, DataInput::ClientRequest(_, request) if request.pipelines())
-                && !self.produce_takes.is_zero()
-            {
-                let is_done = clock::cpu_limit(self.produce_takes);
-                while !is_done() {}
-            }
-            inputs.push(input);
-        });
-        while let Some(job) = self.clients.next_to_parse() {
-            self.clients.handle_parsed(now, job.run());
+        due.into_iter().for_each(|loan| self.clients.take_back(now.at, loan));
+        self.loans.extend(self.clients.serve(now, &mut self.scratch, &mut inputs, self.helped.then_some(1)));
+        while let Some(job) = self.clients.scheduler.next_parse_job(now.at) {
+            self.clients.handle_parsed(now.at, job.run(&|| false), Duration::ZERO);
         }
-        for (stream, from) in self.listener.accept(now) {
-            inputs.extend(self.clients.admit(now, self.reactor.registry(), stream, from));
+        for (stream, from) in self.listener.accept(now.at) {
+            inputs.extend(self.clients.admit(now.at, self.reactor.registry(), stream, from));
         }
         for input in inputs {
             match input {
@@ -120,10 +123,8 @@ impl Broker {
         connected
     }
 
-    fn lend(&mut self, lend: Lend) {
-        if self.helped {
-            self.loans.extend(self.clients.lend(clock::moment(), lend, 1));
-        }
+    fn set_congested(&mut self, is_congested: bool) {
+        self.clients.scheduler.set_pressure(Pressure { is_congested, may_shed: false });
     }
 
     fn until(&mut self, mut done: impl FnMut(&mut Self) -> bool) {
@@ -147,12 +148,12 @@ impl Broker {
         (0..20).for_each(|_| _ = self.turn());
         assert_eq!(std::mem::take(&mut self.seen), expected);
         self.clients.flush(clock::moment());
-        assert_eq!(self.clients.deadline(), None, "it would spin");
+        assert_eq!(self.clients.scheduler.deadline(), None, "it would spin");
     }
 
     fn connect_as(&mut self, user: &str) -> (TcpStream, ConnectionId) {
         let (socket, id) = self.connect(&[]);
-        self.clients.welcome(id, user.to_owned());
+        self.clients.scheduler.welcome(clock::moment(), id, user.to_owned());
         (socket, id)
     }
 
@@ -175,7 +176,7 @@ fn produce_requests_overlap_and_any_other_goes_in_alone() {
     broker.reply(id, "c");
     broker.expect(&[Seen::Produce(id)]);
 
-    broker.clients.close(id);
+    broker.clients.close(clock::moment(), id);
     let mut replies = Vec::new();
     socket.read_to_end(&mut replies).unwrap();
     assert_eq!(replies, b"\0\0\0\x01a\0\0\0\x01b\0\0\0\x01c");
@@ -232,14 +233,16 @@ fn a_hang_up_during_a_long_poll_is_noticed() {
 #[test]
 fn writes_whose_answers_nobody_will_hear_are_dropped() {
     let mut broker = Broker::new();
-    broker.clients.set_congested(true);
+    broker.set_congested(true);
     let (socket, id) = broker.connect(&[PRODUCE, PRODUCE]);
     broker.expect(&[]);
     drop(socket);
     broker.expect(&[Seen::Gone(id)]);
-    broker.clients.set_congested(false);
+    broker.set_congested(false);
     broker.expect(&[]);
-    assert_eq!(broker.clients.shedding().gave_up, 1);
+    let mut load = Load::default();
+    broker.clients.scheduler.report(&mut load);
+    assert_eq!(load.shedding.gave_up, 1);
 }
 
 #[test]
@@ -247,8 +250,8 @@ fn a_muted_client_is_answered_but_not_read() {
     let mut broker = Broker::new();
     let (mut socket, id) = broker.connect(&[PRODUCE]);
     broker.expect(&[Seen::Produce(id)]);
-    let until = clock::moment() + 4 * SLICE;
-    broker.clients.mute(id, until);
+    let until = clock::moment() + Duration::from_millis(200);
+    broker.clients.scheduler.mute(id, until);
     broker.reply(id, "a");
     socket.write_all(PRODUCE).unwrap();
     broker.turn();
@@ -260,27 +263,32 @@ fn a_muted_client_is_answered_but_not_read() {
 #[test]
 fn what_was_produced_without_acks_before_a_hang_up_still_goes_in() {
     let mut broker = Broker::new();
-    broker.clients.set_congested(true);
+    broker.set_congested(true);
     let (socket, id) = broker.connect(&[PRODUCE_UNANSWERED, PRODUCE_UNANSWERED]);
     drop(socket);
     broker.expect(&[]);
-    broker.clients.set_congested(false);
+    broker.set_congested(false);
     broker.expect(&[Seen::Produce(id), Seen::Produce(id), Seen::Gone(id)]);
 }
 
 #[test]
 fn producers_take_turns_when_room_is_short_and_others_do_not_wait() {
-    let mut broker = Broker::with(Limits { producing_bytes: 1, ..Limits::new(1000) });
+    let mut broker = Broker::with(limits(ClientLimits { producing_bytes: 1, ..Default::default() }));
     let (_greedy, greedy) = broker.connect(&[PRODUCE; 10]);
     broker.expect(&[Seen::Produce(greedy)]);
     let (_modest, modest) = broker.connect(&[ASK, PRODUCE]);
     broker.expect(&[Seen::Ask(modest)]);
     broker.reply(modest, "answer");
     broker.expect(&[]);
-    for (answered, next) in [(greedy, greedy), (greedy, modest), (modest, greedy)] {
-        broker.reply(answered, "done");
-        broker.expect(&[Seen::Produce(next)]);
-    }
+    let mut unanswered = greedy;
+    let order = [(); 3].map(|()| {
+        broker.reply(unanswered, "done");
+        broker.until(|broker| !broker.seen.is_empty());
+        unanswered = if broker.seen[0] == Seen::Produce(modest) { modest } else { greedy };
+        broker.expect(&[Seen::Produce(unanswered)]);
+        unanswered
+    });
+    assert!([[greedy, modest, greedy], [modest, greedy, greedy]].contains(&order), "{order:?}");
 }
 
 #[test]
@@ -325,7 +333,7 @@ fn nonsense_closes_the_connection() {
 
 #[test]
 fn when_memory_runs_short_the_hoarder_goes() {
-    let mut broker = Broker::with(Limits { held_bytes: 20_000, ..Limits::new(1000) });
+    let mut broker = Broker::with(limits(ClientLimits { held_bytes: 20_000, ..Default::default() }));
     let (_hoarder, hoarder) = broker.connect(&[&length_prefix(1 << 20), &[0; 19_500]]);
     broker.expect(&[]);
     let (_socket, id) = broker.connect(&[ASK]);
@@ -334,7 +342,7 @@ fn when_memory_runs_short_the_hoarder_goes() {
 
 #[test]
 fn clients_beyond_the_limit_are_turned_away() {
-    let mut broker = Broker::with(Limits { connections: 1, ..Limits::new(1000) });
+    let mut broker = Broker::with(limits(ClientLimits { connections: 1, ..Default::default() }));
     let _first = broker.connect(&[]);
     let mut second = TcpStream::connect(broker.address).unwrap();
     second.set_nonblocking(true).unwrap();
@@ -343,7 +351,8 @@ fn clients_beyond_the_limit_are_turned_away() {
 
 #[test]
 fn when_the_places_are_taken_whoever_has_most_makes_room() {
-    let mut broker = Broker::with(Limits { connections: 3, sasl: true, ..Limits::new(1000) });
+    let mut broker =
+        Broker::with(Limits { sasl: true, ..limits(ClientLimits { connections: 3, ..Default::default() }) });
     let greedy = [(); 3].map(|()| broker.connect_as("greedy"));
     let (_stranger, stranger) = broker.connect(&[]);
     broker.expect(&[Seen::Gone(greedy[0].1)]);
@@ -353,7 +362,7 @@ fn when_the_places_are_taken_whoever_has_most_makes_room() {
 
 #[test]
 fn when_memory_runs_short_a_user_cannot_hide_behind_many_connections() {
-    let mut broker = Broker::with(Limits { held_bytes: 20_000, ..Limits::new(1000) });
+    let mut broker = Broker::with(limits(ClientLimits { held_bytes: 20_000, ..Default::default() }));
     let mut hold = |user, bytes| {
         let (mut socket, id) = broker.connect_as(user);
         socket.write_all(&[&length_prefix(1 << 20)[..], &vec![0; bytes]].concat()).unwrap();
@@ -366,55 +375,12 @@ fn when_memory_runs_short_a_user_cannot_hide_behind_many_connections() {
 }
 
 #[test]
-fn a_user_gets_one_slice_of_a_turn_however_many_connections_it_has() {
-    let mut broker = Broker { produce_takes: SLICE, ..Broker::new() };
-    let mut greedy = [(); 6].map(|()| broker.connect_as("greedy"));
-    let (mut socket, modest) = broker.connect_as("modest");
-    greedy.iter_mut().for_each(|(socket, _)| socket.write_all(PRODUCE).unwrap());
-    socket.write_all(ASK).unwrap();
-    let produced =
-        |broker: &Broker| broker.seen.iter().filter(|seen| matches!(seen, Seen::Produce(_))).count();
-    broker.until(|broker| produced(broker) > 0);
-    assert_eq!(produced(&broker), 1);
-    broker.until(|broker| broker.seen.contains(&Seen::Ask(modest)));
-    assert!(broker.seen.len() <= 3, "{:?}", broker.seen);
-    broker.until(|broker| broker.seen.len() == 7);
-}
-
-#[test]
-fn a_newcomer_gets_past_a_costly_crowd_from_its_own_address() {
-    let mut broker = Broker { produce_takes: SLICE, ..Broker::new() };
-    let mut crowd = [(); 20].map(|()| broker.connect(&[]));
-    crowd.iter_mut().for_each(|(socket, _)| socket.write_all(PRODUCE).unwrap());
-    let (_socket, newcomer) = broker.connect(&[ASK]);
-    broker.until(|broker| broker.seen.contains(&Seen::Ask(newcomer)));
-    assert!(broker.seen.len() < 10, "{:?}", broker.seen);
-}
-
-#[test]
-fn a_connection_that_takes_a_whole_slice_rests_and_then_goes_on() {
-    let mut broker = Broker { produce_takes: 2 * SLICE, ..Broker::new() };
-    let (mut socket, id) = broker.connect(&[]);
-    socket.write_all(&PRODUCE.repeat(2)).unwrap();
-    let began = clock::moment();
-    broker.until(|broker| !broker.seen.is_empty());
-    broker.clients.flush(clock::moment());
-    assert!(broker.clients.deadline().is_some_and(|rests_until| rests_until > began + 6 * SLICE));
-    broker.until(|broker| broker.seen == [Seen::Produce(id); 2]);
-}
-
-#[test]
-fn a_user_does_not_escape_its_rests_by_connecting_again() {
-    let mut broker = Broker { produce_takes: 14 * SLICE, ..Broker::new() };
-    let (mut socket, id) = broker.connect_as("greedy");
-    socket.write_all(PRODUCE).unwrap();
-    let began = clock::moment();
-    broker.until(|broker| !broker.seen.is_empty());
-    broker.clients.close(id);
-
-    let (mut socket, id) = broker.connect_as("greedy");
-    socket.write_all(ASK).unwrap();
-    broker.until(|broker| broker.seen.contains(&Seen::Ask(id)));
-    // The work, and as much of twice that as goes beyond its credit of a second.
-    assert!(clock::moment() - began > 3 * broker.produce_takes - Duration::from_secs(1));
+fn time_in_which_the_thread_does_not_run_is_charged_to_nobody() {
+    let mut stopwatch = clock::Stopwatch::default();
+    stopwatch.restart(clock::moment());
+    thread::sleep(Duration::from_millis(200));
+    assert!(stopwatch.lap() < Duration::from_millis(50));
+    let is_done = clock::cpu_limit(Duration::from_millis(50));
+    while !is_done() {}
+    assert!(stopwatch.lap() > Duration::from_millis(40));
 }

@@ -2,6 +2,7 @@
 
 use std::env;
 use std::io::{self, Read};
+use std::net::IpAddr;
 use std::os::fd::OwnedFd;
 use std::os::unix::net::UnixStream;
 use std::os::unix::process::CommandExt;
@@ -10,16 +11,18 @@ use std::process::{Child, Command, ExitStatus, Stdio};
 use std::thread;
 use std::time::{Duration, Instant};
 
-use rustix::process::{Pid, Signal, kill_process_group};
-use shoal_node::{ADDRESS_JOB_LIMIT, AddressAction, AddressJob};
+use rustix::process::{DumpableBehavior, Pid, Signal, kill_process_group, set_dumpable_behavior};
+use shoal_node::ADDRESS_JOB_LIMIT;
 
-use super::Error;
+use super::{Error, is_on_this_machine};
 
 const LOOK_EVERY: Duration = Duration::from_millis(2);
 /// So much of the end of a hook's standard error is kept, to say why it failed.
 const KEPT_BYTES: usize = 300;
-/// A hook has no business with these.
-const SECRETS: [&str; 2] = ["SHOAL_CLUSTER_SECRET", "SHOAL_ADMIN_PASSWORD"];
+/// A hook gets no variable that begins like this. A list of the secret ones would miss the next.
+const OUR_VARIABLES: &[u8] = b"SHOAL_";
+/// IPv6 holds a new address back for a second or so, unless the hook has told it not to look for a duplicate.
+const APPEARS_WITHIN: Duration = Duration::from_secs(2);
 
 pub struct Hook(PathBuf);
 
@@ -33,22 +36,38 @@ impl Hook {
         let can_run =
             |path: &PathBuf| path.is_file() && rustix::fs::access(path, rustix::fs::Access::EXEC_OK).is_ok();
         let found = folders.iter().map(|folder| folder.join(program)).find(can_run);
+        // Any process of the same user could otherwise read this one's environment and memory, and the secrets in them.
+        set_dumpable_behavior(DumpableBehavior::NotDumpable).map_err(io::Error::from)?;
         found.map(Self).ok_or_else(|| Error::NoHook(program.into()))
     }
 
-    pub fn run(&self, job: AddressJob) -> io::Result<()> {
-        let verb = match job.action {
-            AddressAction::Add => "add",
-            AddressAction::Remove => "remove",
-            AddressAction::Renew => unreachable!("a hook's addresses are not leased"),
-        };
+    pub fn add(&self, ip: IpAddr) -> io::Result<()> {
+        let began = Instant::now();
+        self.run("add", ip)?;
+        let give_up = (Instant::now() + APPEARS_WITHIN).min(began + ADDRESS_JOB_LIMIT);
+        while !is_on_this_machine(ip) {
+            if Instant::now() >= give_up {
+                return Err(io::Error::other("the hook succeeded, but the address is not on this machine"));
+            }
+            thread::sleep(LOOK_EVERY);
+        }
+        Ok(())
+    }
+
+    pub fn remove(&self, ip: IpAddr) -> io::Result<()> {
+        self.run("remove", ip)
+    }
+
+    fn run(&self, verb: &str, ip: IpAddr) -> io::Result<()> {
         let (stderr, far_end) = UnixStream::pair()?;
         stderr.set_nonblocking(true)?;
         let mut command = Command::new(&self.0);
-        command.args([verb, &job.ip.to_string()]).stdin(Stdio::null()).stdout(Stdio::null());
+        command.args([verb, &ip.to_string()]).stdin(Stdio::null()).stdout(Stdio::null());
         // In a group of its own, so that whatever it has started can be ended with it.
         command.stderr(OwnedFd::from(far_end)).process_group(0);
-        SECRETS.iter().for_each(|name| _ = command.env_remove(name));
+        command
+            .env_clear()
+            .envs(env::vars_os().filter(|(name, _)| !name.as_encoded_bytes().starts_with(OUR_VARIABLES)));
 
         let mut said = Vec::new();
         let how = match await_exit(command.spawn()?, &stderr, &mut said)? {

@@ -7,19 +7,14 @@
 use std::io::{self, ErrorKind};
 use std::net::{IpAddr, SocketAddr};
 use std::sync::Once;
-use std::time::{Duration, Instant};
 
 use socket2::{Domain, Protocol, Socket, Type};
 
 const HEADER_BYTES: u8 = 20;
 const SYN_ACK: u8 = 0x12;
 const TCP: u8 = 6;
-/// Packets for a neighbour that does not answer ARP hold the socket's buffer for seconds.
-const PATIENCE: Duration = Duration::from_millis(100);
-/// After this a round is given up, so that the next need not wait.
-const LONGEST_ROUND: Duration = Duration::from_secs(2);
 
-/// May block for a moment. `server` must be an address of this machine.
+/// `server` must be an address of this machine.
 pub fn send(server: SocketAddr, clients: &[SocketAddr]) {
     static WARNED: Once = Once::new();
     match try_send(server, clients) {
@@ -34,17 +29,26 @@ pub fn send(server: SocketAddr, clients: &[SocketAddr]) {
 }
 
 fn try_send(server: SocketAddr, clients: &[SocketAddr]) -> io::Result<usize> {
-    let socket = Socket::new(Domain::for_address(server), Type::RAW, Some(Protocol::TCP))?;
-    socket.bind(&SocketAddr::new(server.ip(), 0).into())?;
-    socket.set_write_timeout(Some(PATIENCE))?;
-    let (began, mut sent) = (Instant::now(), 0);
-    for client in clients.iter().take_while(|_| began.elapsed() < LONGEST_ROUND) {
+    let (mut socket, mut sent) = (socket_at(server)?, 0);
+    for client in clients {
         let client = SocketAddr::new(client.ip().to_canonical(), client.port());
-        // One client that cannot be reached must not cost the others their tickles.
-        let outcome = socket.send_to(&segment(server, client), &SocketAddr::new(client.ip(), 0).into());
+        let (segment, host) = (segment(server, client), SocketAddr::new(client.ip(), 0).into());
+        let mut outcome = socket.send_to(&segment, &host);
+        // Clients that died with their broker answer no ARP, and their packets hold the socket's buffer for seconds.
+        // The living must not wait for that, so they get a new socket.
+        if outcome.is_err() {
+            socket = socket_at(server)?;
+            outcome = socket.send_to(&segment, &host);
+        }
         sent += usize::from(outcome.is_ok());
     }
     Ok(sent)
+}
+
+fn socket_at(server: SocketAddr) -> io::Result<Socket> {
+    let socket = Socket::new(Domain::for_address(server), Type::RAW.nonblocking(), Some(Protocol::TCP))?;
+    socket.bind(&SocketAddr::new(server.ip(), 0).into())?;
+    Ok(socket)
 }
 
 /// A TCP header without options, whose sequence and acknowledgement numbers are zero.

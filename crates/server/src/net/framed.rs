@@ -57,7 +57,7 @@ impl Framed {
     }
 
     pub fn unread_bytes(&self) -> usize {
-        self.inbox.len()
+        self.inbox.len() + self.stream.unread_bytes()
     }
 
     pub fn unwritten_bytes(&self) -> usize {

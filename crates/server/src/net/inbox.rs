@@ -8,11 +8,17 @@ use bytes::{Buf, Bytes, BytesMut};
 
 use super::LENGTH_BYTES;
 
+/// A frame keeps the whole allocation that it was cut from alive, and so does what is left. Only their lengths count
+/// against the limit on memory, and a client can have them wait for ever. So what is left is moved once the frames
+/// before it come to this many times its length, unless those are small.
+const MOST_CUT_TO_LEFT: usize = 3;
+const SMALL_CUT_BYTES: usize = 16 << 10;
+
 #[derive(Default)]
 pub struct Inbox {
     bytes: BytesMut,
-    /// Frames were cut from the allocation that `bytes` lies in.
-    shared: bool,
+    /// How much was cut from the allocation that `bytes` lies in.
+    cut_bytes: usize,
 }
 
 impl Inbox {
@@ -40,18 +46,27 @@ impl Inbox {
             )),
             Some(length) if self.has_frame() => {
                 self.bytes.advance(LENGTH_BYTES);
-                self.shared = self.bytes.len() > length;
-                let frame =
-                    if self.shared { self.bytes.split_to(length) } else { mem::take(&mut self.bytes) };
+                if self.bytes.len() == length {
+                    self.cut_bytes = 0;
+                    return Ok(Some(mem::take(&mut self.bytes).freeze()));
+                }
+                let frame = self.bytes.split_to(length);
+                self.cut_bytes += LENGTH_BYTES + length;
+                if self.cut_bytes > SMALL_CUT_BYTES.max(MOST_CUT_TO_LEFT * self.bytes.len()) {
+                    self.unshare();
+                }
                 Ok(Some(frame.freeze()))
             }
             _ => {
-                // A few stray bytes must not keep a large allocation alive.
-                if mem::take(&mut self.shared) {
-                    self.bytes = BytesMut::from(&self.bytes[..]);
-                }
+                self.unshare();
                 Ok(None)
             }
+        }
+    }
+
+    fn unshare(&mut self) {
+        if mem::take(&mut self.cut_bytes) > 0 {
+            self.bytes = BytesMut::from(&self.bytes[..]);
         }
     }
 }
@@ -75,6 +90,20 @@ mod tests {
             }
             assert_eq!(found, frames);
             assert_eq!(inbox.bytes.capacity(), 0);
+        }
+    }
+
+    #[test]
+    fn a_few_bytes_that_wait_do_not_keep_the_frames_before_them_alive() {
+        for (count, length) in [(1, 1 << 20), (200, 1000)] {
+            let mut inbox = Inbox::default();
+            inbox.extend(&[&length_prefix(length)[..], &vec![0; length]].concat().repeat(count));
+            inbox.extend(&[&length_prefix(2)[..], &[7, 7, 0]].concat());
+            let first = inbox.next_frame(length).unwrap().unwrap();
+            (1..count).for_each(|_| _ = inbox.next_frame(length));
+            let last = inbox.next_frame(length).unwrap().unwrap();
+            assert!(first.is_unique(), "{count} frames of {length} bytes");
+            assert_eq!((&last[..], inbox.len()), (&[7, 7][..], 1));
         }
     }
 

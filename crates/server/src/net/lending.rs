@@ -115,15 +115,24 @@ impl<T: Lendable> Loan<T> {
         if total < least_calls.max(1) {
             return Vec::new();
         }
-        let calls_each = total.div_ceil(total.div_ceil(CALLS_A_LOAN));
+        Self::share(now, total, tasks.iter().map(|&task| (task, lend(task.id))))
+    }
+
+    /// The same for connections that have left their slots, whose tasks come to `total` calls.
+    pub fn share(
+        now: Moment,
+        total: usize,
+        lent: impl ExactSizeIterator<Item = (Task, Box<T>)>,
+    ) -> Vec<Self> {
+        let (count, calls_each) = (lent.len(), total.div_ceil(total.div_ceil(CALLS_A_LOAN).max(1)));
         let (mut loans, mut room) = (Vec::new(), 0);
-        for &task in tasks {
+        for (task, connection) in lent {
             if room == 0 {
-                let connections = Vec::with_capacity(tasks.len().min(calls_each));
+                let connections = Vec::with_capacity(count.min(calls_each));
                 loans.push(Self { lent_at: now, connections });
                 room = calls_each;
             }
-            loans.last_mut().expect("one was begun").connections.push((task, lend(task.id)));
+            loans.last_mut().expect("one was begun").connections.push((task, connection));
             room = room.saturating_sub(task.calls);
         }
         loans

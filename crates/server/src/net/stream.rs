@@ -141,6 +141,11 @@ impl Stream {
         }
     }
 
+    /// What the kernel gave and `read` has not, which only TLS leaves.
+    pub fn unread_bytes(&self) -> usize {
+        self.tls.as_ref().map_or(0, |tls| tls.unread_bytes())
+    }
+
     /// What `write` took and the kernel has not, which only TLS leaves.
     pub fn unwritten_bytes(&self) -> usize {
         self.tls.as_ref().map_or(0, |tls| tls.unwritten_bytes())

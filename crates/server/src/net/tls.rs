@@ -3,14 +3,20 @@
 
 use std::cell::RefCell;
 use std::io::{self, BufRead, ErrorKind, IoSlice, Write};
+use std::mem;
+use std::time::Duration;
 
-use bytes::{Buf, BytesMut};
+use bytes::{Buf, Bytes, BytesMut};
 use shoal_tls::rustls::Connection;
+
+use crate::clock;
 
 /// Rustls alone would ask the kernel for 4 KB at a time.
 const MAX_READ_BYTES: usize = 256 << 10;
 const LEAST_READ_BYTES: usize = 4 << 10;
 const MAX_WRITE_BYTES: usize = 256 << 10;
+/// An honest read takes a fraction of this. One that is full of requests for new keys would take a hundred times as long.
+const TIME_TO_DECRYPT: Duration = Duration::from_millis(1);
 
 thread_local! {
     static CIPHERTEXT: RefCell<Box<[u8]>> = RefCell::new(vec![0; MAX_READ_BYTES].into());
@@ -25,6 +31,8 @@ pub trait Wire {
 
 pub struct Tls {
     pub session: Connection,
+    /// Read, but more than there was time to decrypt.
+    undecrypted: Bytes,
     /// Decrypted, but more than the reader had room for.
     surplus: BytesMut,
     /// Encrypted, but more than the socket had room for.
@@ -36,12 +44,22 @@ pub struct Tls {
 impl Tls {
     pub fn new(mut session: Connection) -> Self {
         session.set_buffer_limit(Some(MAX_WRITE_BYTES));
-        Self { session, surplus: BytesMut::new(), unwritten_bytes: 0, ended: false }
+        Self {
+            session,
+            undecrypted: Bytes::new(),
+            surplus: BytesMut::new(),
+            unwritten_bytes: 0,
+            ended: false,
+        }
     }
 
     /// Whether `read` has something to say even if the socket has not.
     pub fn is_readable(&self) -> bool {
-        !self.surplus.is_empty() || self.ended
+        self.unread_bytes() > 0 || self.ended
+    }
+
+    pub fn unread_bytes(&self) -> usize {
+        self.surplus.len() + self.undecrypted.len()
     }
 
     pub fn unwritten_bytes(&self) -> usize {
@@ -62,6 +80,10 @@ impl Tls {
             return Err(ErrorKind::UnexpectedEof.into());
         }
         let decrypted = CIPHERTEXT.with_borrow_mut(|ciphertext| {
+            if !self.undecrypted.is_empty() {
+                let earlier = mem::take(&mut self.undecrypted);
+                return self.decrypt(&earlier, into);
+            }
             let count = wire.read(&mut ciphertext[..into.len().clamp(LEAST_READ_BYTES, MAX_READ_BYTES)])?;
             self.decrypt(&ciphertext[..count], into)
         });
@@ -92,6 +114,8 @@ impl Tls {
     }
 
     fn decrypt(&mut self, mut ciphertext: &[u8], into: &mut [u8]) -> io::Result<usize> {
+        // A short read is always finished, since a handshake does not come back for the rest.
+        let until = (ciphertext.len() > LEAST_READ_BYTES).then(|| clock::moment() + TIME_TO_DECRYPT);
         let mut filled = 0;
         while !ciphertext.is_empty() && !self.ended {
             self.session.read_tls(&mut ciphertext)?;
@@ -105,6 +129,10 @@ impl Tls {
                 self.surplus.extend_from_slice(surplus);
                 let count = plain.len();
                 reader.consume(count);
+            }
+            if until.is_some_and(|until| clock::moment() > until) {
+                self.undecrypted = Bytes::copy_from_slice(ciphertext);
+                break;
             }
         }
         Ok(filled)
@@ -124,5 +152,70 @@ impl<W: Wire> Write for Sink<'_, W> {
 
     fn flush(&mut self) -> io::Result<()> {
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::VecDeque;
+    use std::io::Read;
+    use std::sync::Arc;
+
+    use shoal_tls::rustls::{ClientConnection, ServerConnection};
+    use shoal_tls::{Callers, Identity};
+
+    use super::*;
+
+    /// What is written to it is read from it.
+    impl Wire for VecDeque<u8> {
+        fn read(&mut self, into: &mut [u8]) -> io::Result<usize> {
+            self.make_contiguous();
+            Read::read(self, into)
+        }
+
+        fn write(&mut self, pieces: &[IoSlice<'_>]) -> usize {
+            self.write_vectored(pieces).unwrap()
+        }
+
+        fn is_writable(&self) -> bool {
+            true
+        }
+    }
+
+    /// A client and a broker that have shaken hands.
+    fn sessions() -> (Tls, Tls) {
+        let made = rcgen::generate_simple_self_signed(["broker".to_owned()]).unwrap();
+        let file = tempfile::NamedTempFile::new().unwrap();
+        std::fs::write(&file, made.cert.pem() + &made.signing_key.serialize_pem()).unwrap();
+        let identity = Identity::read(file.path(), file.path()).unwrap();
+        let client = Arc::new(shoal_tls::for_client(Some(file.path()), None).unwrap());
+        let broker = Arc::new(shoal_tls::for_client_port(&identity, Callers::Anyone));
+        let mut client =
+            Tls::new(ClientConnection::new(client, "broker".try_into().unwrap()).unwrap().into());
+        let (mut broker, mut wire) =
+            (Tls::new(ServerConnection::new(broker).unwrap().into()), VecDeque::new());
+        client.flush(&mut wire);
+        while broker.session.is_handshaking() {
+            broker.read(&mut wire, &mut []).unwrap();
+            client.read(&mut wire, &mut []).unwrap();
+        }
+        (client, broker)
+    }
+
+    #[test]
+    fn a_read_that_is_full_of_key_updates_is_decrypted_in_parts() {
+        let ((mut client, mut broker), mut wire) = (sessions(), VecDeque::new());
+        let sent = Vec::from_iter(0..=u8::MAX);
+        for &byte in &sent {
+            (0..30).for_each(|_| client.session.refresh_traffic_keys().unwrap());
+            assert_eq!(client.write(&mut wire, &[IoSlice::new(&[byte])]), 1);
+        }
+        let (mut scratch, mut parts) = (vec![0; MAX_READ_BYTES], Vec::new());
+        while parts.is_empty() || broker.is_readable() {
+            let count = broker.read(&mut wire, &mut scratch).unwrap();
+            parts.push(scratch[..count].to_vec());
+        }
+        assert!(parts.len() > 1);
+        assert_eq!(parts.concat(), sent);
     }
 }

@@ -97,7 +97,7 @@ impl Lendable for Channel {
     fn flush(&mut self) {
         for frame in self.unsealed.drain(..) {
             self.framed.send(match &mut self.seals {
-                Some(seals) => seals.sending.close(&frame).into(),
+                Some(seals) => seals.sending.close(frame),
                 None => frame,
             });
         }

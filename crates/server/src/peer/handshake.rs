@@ -21,7 +21,8 @@ use super::secret::{TAG_BYTES, Tag};
 use crate::clock;
 
 const MAGIC: &[u8] = b"SHOAL";
-const VERSION: u8 = 1;
+/// Brokers send each other what they store, so one number serves for both.
+const VERSION: u8 = crate::folder::FORMAT;
 const GREETING_BYTES: usize = MAGIC.len() + 3 + 8 + 16;
 const REJECTION: Tag = [0; TAG_BYTES];
 
@@ -240,7 +241,7 @@ mod tests {
         };
         assert_eq!((acceptor.lane, acceptor.with_itself), (Lane::Data, false));
         let (mut dialler, mut acceptor) = (dialler.seals.unwrap(), acceptor.seals.unwrap());
-        let sealed = dialler.sending.close(&Bytes::from("hello").into());
+        let sealed = dialler.sending.close(Bytes::from("hello").into()).to_bytes();
         assert_eq!(dialler.receiving.open(sealed.clone()), None, "a reflected frame");
         assert_eq!(acceptor.receiving.open(sealed).unwrap(), "hello");
     }
@@ -250,6 +251,19 @@ mod tests {
         let (steps, said) = shake("another", |_, _| {});
         assert!(matches!(steps, [Step::Failed(Failure::Secret), Step::Failed(Failure::Secret)]));
         assert_eq!(said[3], REJECTION);
+    }
+
+    #[test]
+    fn a_peer_of_another_version_is_turned_away_and_learns_ours() {
+        for theirs in [VERSION - 1, VERSION + 1] {
+            let ([_, acceptor], said) = shake("secret", |number, bytes| {
+                if number == 0 {
+                    bytes[MAGIC.len()] = theirs
+                }
+            });
+            assert!(matches!(acceptor, Step::Failed(Failure::Version(version)) if version == theirs));
+            assert_eq!(said[1][MAGIC.len()], VERSION);
+        }
     }
 
     #[test]

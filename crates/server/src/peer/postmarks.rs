@@ -75,6 +75,11 @@ impl Postmarks {
         }
     }
 
+    /// What every letter from an acquaintance has, and no stranger can guess: these bytes, at this offset.
+    pub fn watermark(&self) -> (u32, u64) {
+        (1 + 8, self.session)
+    }
+
     pub fn close(&mut self, now: Moment, to: SocketAddr, payload: Bytes) -> Vec<u8> {
         self.forget_old(now);
         let route = self.routes.entry(to).or_default();

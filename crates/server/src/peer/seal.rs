@@ -7,6 +7,9 @@ use shoal_base::Frame;
 use super::Secret;
 use super::secret::TAG_BYTES;
 
+/// A frame of one piece that is this long may be on its way to many peers, and is not copied for each.
+const UNCOPIED_BYTES: usize = 64 << 10;
+
 pub struct Seal {
     key: Secret,
     frames: u64,
@@ -18,13 +21,19 @@ impl Seal {
     }
 
     /// Joins the pieces first, since BLAKE3 is several times faster over one long run of bytes.
-    pub fn close(&mut self, frame: &Frame) -> Bytes {
+    pub fn close(&mut self, mut frame: Frame) -> Frame {
+        let place = self.next_place();
+        if let [whole] = frame.pieces()
+            && whole.len() >= UNCOPIED_BYTES
+        {
+            frame.push(Bytes::copy_from_slice(&self.key.tag(&[whole, &place])));
+            return frame;
+        }
         let mut sealed = Vec::with_capacity(frame.len() + TAG_BYTES);
         frame.pieces().iter().for_each(|piece| sealed.extend_from_slice(piece));
-        let place = self.next_place();
         let tag = self.key.tag(&[&sealed, &place]);
         sealed.extend_from_slice(&tag);
-        sealed.into()
+        Bytes::from(sealed).into()
     }
 
     pub fn open(&mut self, mut sealed: Bytes) -> Option<Bytes> {
@@ -50,9 +59,18 @@ mod tests {
     }
 
     #[test]
+    fn a_long_frame_is_sealed_without_a_copy() {
+        let long = Bytes::from(vec![7; UNCOPIED_BYTES]);
+        let sealed = seal().close(long.clone().into());
+        assert_eq!(sealed.pieces()[0].as_ptr(), long.as_ptr());
+        assert_eq!(seal().open(sealed.to_bytes()), Some(long));
+    }
+
+    #[test]
     fn frames_open_only_unaltered_once_and_in_order() {
         let mut sender = seal();
-        let [first, second] = ["first", "second"].map(|text| sender.close(&Bytes::from(text).into()));
+        let [first, second] =
+            ["first", "second"].map(|text| sender.close(Bytes::from(text).into()).to_bytes());
 
         let mut receiver = seal();
         assert_eq!(receiver.open(first.clone()).unwrap(), "first");

@@ -52,6 +52,9 @@ pub struct Args {
     /// to its own interface, which needs CAP_NET_ADMIN and CAP_NET_RAW.
     #[arg(long, env = "SHOAL_FLOATING_IP_HOOK", value_name = "PROGRAM", requires = "floating_ip")]
     floating_ip_hook: Option<PathBuf>,
+    /// Take a new floating address without asking whether it is in use, for a network that answers for unused ones.
+    #[arg(long, env = "SHOAL_FLOATING_IP_NO_PROBE", requires = "floating_ip")]
+    floating_ip_no_probe: bool,
     /// Where other brokers are told to connect, if not to --peer-listen.
     #[arg(long, env = "SHOAL_PEER_ADVERTISE", value_name = "HOST:PORT", value_parser = endpoint)]
     peer_advertise: Option<Endpoint>,
@@ -131,7 +134,11 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         data_dir: args.data_dir,
         listen: args.listen,
         advertise: args.advertise,
-        floating_ip: args.floating_ip.map(|ip| FloatingIp { ip, hook: args.floating_ip_hook }),
+        floating_ip: args.floating_ip.map(|ip| FloatingIp {
+            ip,
+            hook: args.floating_ip_hook,
+            skips_probe: args.floating_ip_no_probe,
+        }),
         peer_listen: args.peer_listen,
         peer_advertise: args.peer_advertise,
         join: args.join,

@@ -12,6 +12,7 @@ mod group;
 mod losses;
 mod produce;
 mod quota;
+mod retire_address;
 mod settings;
 mod status;
 mod topic;
@@ -55,6 +56,8 @@ pub enum Command {
     Settings(settings::Args),
     /// Move everything off a broker, so that it can be stopped for good
     Drain(drain::Args),
+    /// Let go of the floating address of a broker that is down
+    RetireAddress(retire_address::Args),
     /// Last resort: give a leader to partitions that no copy can vouch for, perhaps losing writes
     ForceLeader(force_leader::Args),
     /// Show what may have been lost, read records that were set aside, and end the alarm
@@ -93,6 +96,7 @@ impl Command {
             Self::Quota(args) => quota::run(args),
             Self::Settings(args) => settings::run(args),
             Self::Drain(args) => drain::run(args),
+            Self::RetireAddress(args) => retire_address::run(args),
             Self::ForceLeader(args) => force_leader::run(args),
             Self::Losses(args) => losses::run(args),
             Self::Bench(args) => bench::run(args),

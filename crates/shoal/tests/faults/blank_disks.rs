@@ -48,6 +48,7 @@ fn two_empty_disks_wait_for_the_third_copy() {
         cluster
             .await_status(voters[0], &["Failing.", &waiting, "came back with an empty or a different disk"]);
         wait_for("it is not ready", || cluster.http(first, "/readyz").filter(|(code, _)| *code == 503));
+        cluster.await_alert("ShoalPartitionsOffline");
         assert!(cluster.run(voters[0], "events").contains("restarted with an empty or a different disk"));
 
         cluster.start(&[last]);
@@ -148,6 +149,7 @@ fn two_old_and_two_empty_voters_wait_for_the_fifth() {
         let why = "came back with empty metadata folders";
         cluster.await_status(0, &["Failing.", "waiting for voters 4 to return", why]);
         assert!(cluster.http(0, "/readyz").is_some_and(|(code, text)| code == 503 && text.contains(why)));
+        cluster.await_alert("ShoalNoController");
 
         cluster.start(&[4]);
         cluster.run(0, "status --wait 60");

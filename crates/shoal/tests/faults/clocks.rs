@@ -72,8 +72,10 @@ fn a_leader_and_controller_whose_clock_is_wrong_keeps_stamps_and_takes_records_a
 
         let ahead_s = cluster.metric(victim, "shoal_clock_ahead_seconds").unwrap();
         assert!((ahead_s + 8.0 * DAY_S as f64).abs() < 5.0, "its metrics say {ahead_s}");
+        cluster.await_alert("ShoalClockWrong");
         cluster.shift_clock(victim, 0);
         cluster.await_healthy();
+        wait_for("the alert would end", || (!cluster.would_fire("ShoalClockWrong")).then_some(()));
     });
 }
 
@@ -162,6 +164,7 @@ fn two_brokers_that_disagree_say_so() {
         let is_told = || cluster.metric(0, "shoal_cluster_clocks_disputed") > Some(0.0);
         wait_for("the metrics say so too", || is_told().then_some(()));
         assert_eq!(cluster.metric(0, "shoal_date_agreed"), Some(0.0));
+        cluster.await_alert("ShoalClocksDisputed");
         cluster.await_ready();
     });
 }

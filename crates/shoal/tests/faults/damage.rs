@@ -28,9 +28,24 @@ fn await_checkpoint(cluster: &Cluster) -> PathBuf {
     logs
 }
 
-/// Each with a place in it to damage. One that mostly points into shared files is short.
+/// A checkpoint carries the shortest logs itself, and those have no segment to damage. So this waits for one that has left
+/// a segment of every partition.
 fn await_segments(cluster: &Cluster) -> Vec<(PathBuf, u64)> {
-    let files = fs::read_dir(await_checkpoint(cluster)).unwrap().map(|file| file.unwrap().path());
+    let (logs, partitions) = (await_checkpoint(cluster), cluster.leaders());
+    let mut last_saved = None;
+    wait_for("every partition has a segment", || {
+        let saved = fs::metadata(logs.join("checkpoint-1")).unwrap().modified().unwrap();
+        let segments = (last_saved.replace(saved) != Some(saved)).then(|| segments_in(&logs))?;
+        let has_one = |&partition: &i32| {
+            segments.iter().any(|(path, _)| partition_of(&path.to_string_lossy()) == Some(partition))
+        };
+        partitions.keys().all(has_one).then_some(segments)
+    })
+}
+
+/// Each with a place in it to damage. One that mostly points into shared files is short.
+fn segments_in(logs: &Path) -> Vec<(PathBuf, u64)> {
+    let files = fs::read_dir(logs).unwrap().map(|file| file.unwrap().path());
     let segments = files.filter(|path| path.extension().is_some_and(|it| it == "log"));
     let with_place = |path: PathBuf| {
         let last = fs::metadata(&path).unwrap().len().checked_sub(1)?;
@@ -40,8 +55,12 @@ fn await_segments(cluster: &Cluster) -> Vec<(PathBuf, u64)> {
 }
 
 /// Segments are named TOPIC-PARTITION-NUMBER.log.
+fn partition_of(segment: &str) -> Option<i32> {
+    segment.rsplit('-').nth(1)?.parse().ok()
+}
+
 fn damaged_partition(log_line: &str) -> Option<i32> {
-    log_line.split_once(".log is damaged")?.0.rsplit('-').nth(1)?.parse().ok()
+    partition_of(log_line.split_once(".log is damaged")?.0)
 }
 
 /// Damages every segment of one broker, and in the end reads from that very broker what it leads.

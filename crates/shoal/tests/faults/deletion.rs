@@ -20,6 +20,13 @@ fn await_purge(topic: &OwnTopic, cluster: &Cluster) {
     wait_for("the tombstones are purged", || is_purged().then_some(()));
 }
 
+/// What was deleted on purpose is no loss, whoever was away when it went.
+fn assert_no_false_alarm(cluster: &Cluster) {
+    cluster.await_healthy();
+    cluster.await_ready();
+    assert!(!cluster.would_fire("ShoalRecordsLost"));
+}
+
 #[test]
 fn a_key_that_was_deleted_while_a_replica_was_away_or_since_its_backup_stays_deleted() {
     without_load(3, |cluster| {
@@ -40,6 +47,7 @@ fn a_key_that_was_deleted_while_a_replica_was_away_or_since_its_backup_stays_del
             topic.hand_to(cluster, absent);
             assert_eq!(Vec::from_iter(table(&topic, cluster).into_keys()), ["other"]);
         }
+        assert_no_false_alarm(cluster);
     });
 }
 
@@ -103,6 +111,7 @@ fn a_group_that_was_deleted_while_its_coordinator_was_away_stays_deleted() {
             partitions.all(|partition| partition.leader_id == partition.replica_nodes[0]).then_some(())
         });
         assert_eq!(wait_for("every coordinator answers", || groups(cluster, absent)).len(), 0);
+        assert_no_false_alarm(cluster);
     });
 }
 
@@ -218,9 +227,11 @@ fn shortening_retention_frees_disks_that_are_all_full() {
         cluster.everyone().into_iter().for_each(|broker| cluster.disk(broker).fill_but_for(4 << 20));
         let is_full = |broker: &Broker| cluster.log_of(*broker).contains("the disk ");
         wait_for("every disk counts as full", || cluster.everyone().iter().all(is_full).then_some(()));
+        cluster.await_alert("ShoalDiskFull");
 
         assert!(cluster.shoal(0, &["topic", "set", "t", "retention.ms=1000"]).status.success());
         cluster.everyone().into_iter().for_each(|broker| _ = cluster.await_log(broker, "has room again"));
         assert_eq!(topic.write(cluster, &[("key", Some(&value))]), 200);
+        assert_no_false_alarm(cluster);
     });
 }

@@ -1,15 +1,21 @@
 //! A dead broker's floating address goes to an heir that refuses connections, and comes back in good order.
 
+use std::fs;
 use std::io::{ErrorKind, Read, Write};
-use std::net::{TcpListener, TcpStream};
+use std::net::{SocketAddr, TcpListener, TcpStream};
+use std::os::unix::fs::PermissionsExt;
 use std::process::Command;
 use std::time::{Duration, Instant};
 
-use crate::limits::FAILOVER;
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use shoal_local::Process;
+use socket2::{Domain, Socket, Type};
+
+use crate::limits::{FAILOVER, STOCK_CLIENTS};
 use crate::rig::{Answer, Broker, Cluster, Floating, Setup, Weather, under_load, wait_for};
 
 /// The load waits as long for an answer as a stock client does.
-fn with_addresses(floating: Floating, story: impl FnOnce(&mut Cluster) + Send) {
+pub fn with_addresses(floating: Floating, story: impl FnOnce(&mut Cluster) + Send) {
     let setup = Setup { floating: Some(floating), request_timeout: Duration::from_secs(30), ..Setup::of(6) };
     under_load(setup, |cluster| {
         cluster.await_addresses_at_home();
@@ -37,10 +43,14 @@ fn lose_a_rack(floating: Floating) {
 
         cluster.assert_failover(&rack, FAILOVER, |cluster, rack| {
             cluster.cut_power(rack);
-            connections.iter_mut().for_each(|connection| connection.write_all(&[0]).unwrap());
-            for mut connection in connections {
+            // If cutting the power was slow, a tickle has already drawn the reset, and the write reports it.
+            let writes = Vec::from_iter(connections.iter_mut().map(|connection| connection.write_all(&[0])));
+            for ((mut connection, written), &owner) in connections.into_iter().zip(writes).zip(rack) {
+                let has_heir = || !cluster.machines_with_address_of(owner).is_empty();
+                assert!(written.is_ok() || has_heir(), "no heir can have sent this: {written:?}");
                 connection.set_read_timeout(Some(FAILOVER)).unwrap();
-                assert_eq!(connection.read(&mut [0]).unwrap_err().kind(), ErrorKind::ConnectionReset);
+                let outcome = written.and_then(|()| connection.read(&mut [0]));
+                assert_eq!(outcome.unwrap_err().kind(), ErrorKind::ConnectionReset);
             }
         });
         let heirs: Vec<_> = rack.iter().map(|&owner| cluster.await_heir(owner, &others)).collect();
@@ -72,6 +82,46 @@ fn a_dead_racks_clients_are_reset_on_one_segment() {
 #[test]
 fn a_dead_racks_clients_are_reset_on_one_segment_with_ipv6() {
     lose_a_rack(Floating::SegmentIpv6);
+}
+
+/// Clients in the same rack lose power too. They answer no ARP, so the heir's kernel holds on to their tickles.
+#[test]
+fn thousands_of_dead_clients_keep_no_live_one_from_its_tickle() {
+    with_addresses(Floating::Segment, |cluster| {
+        let owner = cluster.not_the_controller();
+        let connect = |host: u8| {
+            let socket = Socket::new(Domain::IPV4, Type::STREAM, None).unwrap();
+            socket.bind(&SocketAddr::from(([10, 99, 0, host], 0)).into()).unwrap();
+            socket.connect(&cluster.floating_address(owner).into()).unwrap();
+            TcpStream::from(socket)
+        };
+        let for_doomed_hosts =
+            |verb| format!("for n in $(seq 20 79); do ip address {verb} 10.99.0.$n/32 dev tun0; done");
+        cluster.shell(None, &for_doomed_hosts("add"));
+        let files = getrlimit(Resource::Nofile);
+        setrlimit(Resource::Nofile, Rlimit { current: files.maximum, ..files }).unwrap();
+        let (mut doomed, mut live) = (Vec::new(), Vec::new());
+        for turn in 0..100 {
+            doomed.extend((20..50).map(|host| connect(host + 30 * (turn % 2))));
+            live.push(connect(201));
+        }
+        // A connection that still waits in the kernel's queue is on no list.
+        wait_for("the owner has accepted them", || (cluster.waiting_at(owner) == 0).then_some(()));
+        // A broker renews the list of its clients twice a second.
+        std::thread::sleep(Duration::from_secs(2));
+
+        cluster.shell(None, &for_doomed_hosts("delete"));
+        cluster.cut_power(&[owner]);
+        let give_up = Instant::now() + STOCK_CLIENTS;
+        let is_reset = |mut connection: &TcpStream| {
+            connection
+                .set_read_timeout(Some((give_up - Instant::now()).max(Duration::from_millis(1))))
+                .unwrap();
+            connection.read(&mut [0]).is_err_and(|why| why.kind() == ErrorKind::ConnectionReset)
+        };
+        assert_eq!(live.iter().filter(|connection| is_reset(connection)).count(), live.len());
+        cluster.start(&[owner]);
+    });
 }
 
 /// The controller advertises it one delay of the network before it hears of that itself.
@@ -199,6 +249,7 @@ fn an_heir_whose_hook_hangs_is_replaced_and_shown() {
             let is_found = cluster.status_at(others[0])?.findings.iter().any(|it| it.what == finding);
             (is_found && cluster.metric(first, "shoal_floating_ip_failing")? == 1.0).then_some(())
         });
+        cluster.await_alert("ShoalFloatingIpFailing");
         cluster.start(&[owner]);
     });
 }
@@ -251,8 +302,28 @@ fn a_broker_without_the_right_to_move_addresses_says_what_it_needs() {
     });
 }
 
+/// Root may read any process's memory, so the broker and its hook go without that right, as other users do.
 #[test]
-fn the_example_hook_can_be_repeated() {
+fn a_hook_can_learn_no_secret_from_its_broker() {
+    crate::rig::without_load(1, |_| {
+        let folder = tempfile::tempdir().unwrap();
+        let (hook, loot) = (folder.path().join("hook"), folder.path().join("loot"));
+        fs::write(&hook, "#!/bin/sh\n{ env; cat /proc/$PPID/environ; } > $LOOT.part\nmv $LOOT.part $LOOT\n")
+            .unwrap();
+        fs::set_permissions(&hook, fs::Permissions::from_mode(0o755)).unwrap();
+        let mut command = Command::new("setpriv");
+        command.args(["--bounding-set", "-all", "--inh-caps", "-all", env!("CARGO_BIN_EXE_shoal"), "broker"]);
+        command.args(["--id", "0", "--floating-ip", "127.0.0.2", "--floating-ip-hook"]).arg(hook);
+        command.arg("--data-dir").arg(folder.path().join("data")).env("LOOT", &loot);
+        command.envs([("SHOAL_CLUSTER_SECRET", "swordfish, swordfish"), ("SHOAL_PASSWORD", "swordfish")]);
+        let _broker = Process::start(&mut command, folder.path().join("log")).unwrap();
+        let seen = wait_for("the hook has run", || fs::read_to_string(&loot).ok());
+        assert!(seen.contains("PATH=") && !seen.contains("swordfish"));
+    });
+}
+
+#[test]
+fn the_example_hook_can_be_repeated_and_refuses_an_address_of_the_segment() {
     crate::rig::without_load(1, |_| {
         let hook = concat!(env!("CARGO_MANIFEST_DIR"), "/../../deploy/floating-ip-hook");
         for ip in ["192.0.2.7", "2001:db8::7"] {
@@ -262,5 +333,8 @@ fn the_example_hook_can_be_repeated() {
                 assert_eq!(TcpListener::bind((ip, 0)).is_ok(), verb == "add", "{verb} {ip}");
             }
         }
+        let refusal =
+            Command::new(hook).args(["add", "10.99.0.150"]).env("FLOATING_INTERFACE", "tun0").output();
+        assert!(String::from_utf8_lossy(&refusal.unwrap().stderr).contains("without a hook"));
     });
 }

@@ -43,6 +43,7 @@ fn a_flood_of_producer_ids_stays_within_the_budget_and_no_retry_is_stored_twice(
         wait_for("it is counted", || {
             cluster.metric(LEADER, "shoal_refused_after_eviction_total").filter(|&it| it > 0.0)
         });
+        cluster.await_alert("ShoalProducersRefused");
         cluster.await_ready();
 
         // A replica that is built after the batches were deleted learns of them only from its leader.

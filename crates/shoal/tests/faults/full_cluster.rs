@@ -29,16 +29,26 @@ fn deleting_a_topic_makes_room_although_it_shares_every_file_with_one_that_stays
 
 #[test]
 fn a_cluster_that_fills_its_own_disks_says_so_and_recovers_once_a_topic_is_deleted() {
+    const ROOM: usize = 128 << 20;
     without_load(3, |cluster| {
-        ALL.iter().for_each(|&broker| cluster.disk(broker).fill_but_for(128 << 20));
+        ALL.iter().for_each(|&broker| cluster.disk(broker).fill_but_for(ROOM as u64));
         let [bulk, kept] = ["bulk", "kept"].map(|name| Probe::of_new_topic(cluster, name, ALL));
-        let (value, mut kept_end, began) = (vec![7; SHARED_BATCH], 0, Instant::now());
+        let (value, mut kept_end, mut acknowledged) = (vec![7; SHARED_BATCH], 0, 0);
+        // The filling is bounded by its bytes, and status by the time since writes were last all acknowledged.
+        let mut taken_at = Instant::now();
         while cluster.status_at(0).is_none_or(|status| status.partitions.out_of_space < 2) {
-            assert!(began.elapsed() < EVENTUALLY, "status never says that the disks are full");
+            assert!(acknowledged <= ROOM, "more was acknowledged than the disks have room for");
+            assert!(taken_at.elapsed() < EVENTUALLY, "status never says that the disks are full");
             let [mut bulk, mut kept] = [(&bulk, "bulk"), (&kept, "kept")]
                 .map(|(probe, topic)| probe.at(cluster, await_leader(cluster, topic)));
-            (0..8).for_each(|_| _ = bulk.write_value(cluster, &value));
-            kept_end = kept.write_value(cluster, &value).map_or(kept_end, |offset| offset + 1);
+            let mut answers = Vec::from_iter((0..8).map(|_| bulk.write_value(cluster, &value)));
+            answers.push(kept.write_value(cluster, &value).inspect(|offset| kept_end = offset + 1));
+            let refusals = Vec::from_iter(answers.iter().filter_map(|answer| answer.err()));
+            assert!(refusals.iter().all(|refusal| refusal.is_retriable()), "{refusals:?}");
+            acknowledged += (answers.len() - refusals.len()) * value.len();
+            if refusals.is_empty() {
+                taken_at = Instant::now();
+            }
         }
         assert_eq!(cluster.status_at(0).unwrap().headline, "Writes are refused on all 2 partitions.");
 
@@ -130,4 +140,8 @@ fn assert_everything_says_full(cluster: &Cluster) {
             (["read_only", "out_of_space"].map(count) == [Some(2002.0); 2]).then_some(())
         });
     }
+    wait_for("an alert would fire", || {
+        fill_every_disk(cluster);
+        cluster.would_fire("ShoalPartitionsOutOfSpace").then_some(())
+    });
 }

@@ -56,6 +56,8 @@ fn while_one_voter_of_three_has_no_power_the_others_restart_cleanly_and_a_crash_
         cluster.start(&[1]);
         let status = await_status(cluster, 0, "(1) have restarted");
         assert!(status.contains("waiting for voters 2 to return"), "{status}");
+        cluster.await_unready(0, "waiting for voters 2 to return");
+        cluster.await_alert("ShoalNoController");
         assert_resumes(cluster, &[2]);
     });
 }
@@ -86,6 +88,7 @@ fn a_partition_that_needs_three_in_sync_and_has_two_keeps_a_successor() {
 
         cluster.assert_failover(&[third], FAILOVER, Cluster::kill);
         await_status(cluster, leader, "Writes are refused on 1 of");
+        cluster.await_alert("ShoalPartitionsReadOnly");
         probe.assert_refused(cluster);
         cluster.stop(second);
         cluster.start(&[second]);

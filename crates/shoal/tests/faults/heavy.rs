@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use shoal_bench::{Codec, Stream};
 
-use crate::rig::{Cluster, DiskCalls, Load, Setup, under_load};
+use crate::rig::{Cluster, DiskCalls, Load, Setup, under_load, wait_for};
 
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(2);
 
@@ -51,6 +51,9 @@ fn a_crowd_of_producers_on_slow_disks_loses_nothing_with_the_power() {
 
         // A broker that has stood still for a moment finds every producer's socket ready at once.
         cluster.await_growth(&everyone, "shoal_paired_turns_total", 100);
+        wait_for("most of the crowd has come back since the blackout", || {
+            cluster.metric(0, "shoal_client_connections").filter(|&open| open >= 150.0)
+        });
         cluster.pause(&[0]);
         sleep(Duration::from_secs(1));
         cluster.resume(&[0]);
@@ -66,29 +69,47 @@ fn a_crowd_of_producers_on_slow_disks_loses_nothing_with_the_power() {
 }
 
 #[test]
+fn work_gathers_for_longer_while_writes_queue_and_none_is_lost_with_the_power() {
+    under_load(Setup::of(3), |cluster| {
+        let everyone = cluster.everyone();
+        assert!(cluster.shoal(0, &["settings", "set", "gather.congested.max.us=10000"]).status.success());
+        let crowd = Load::of(cluster, crowd(), Duration::from_secs(300), REQUEST_TIMEOUT);
+        cluster.await_growth(&everyone, "shoal_written_records_total", 100);
+        for &id in &everyone {
+            cluster.delay_disk(id, Some("journal"), DiskCalls::Writes, Duration::from_millis(100));
+        }
+        cluster.await_growth(&everyone, "shoal_stretched_gatherings_total", 10);
+        cluster.await_growth(&everyone, "shoal_paired_turns_total", 100);
+        black_out(cluster);
+        crowd.finish();
+    });
+}
+
+#[test]
 fn writes_that_wait_in_line_are_not_lost_with_the_power() {
     under_load(Setup::of(3), |cluster| {
         let everyone = cluster.everyone();
+        assert!(cluster.shoal(0, &["settings", "set", "load.shedding.enable=true"]).status.success());
         let light =
             Load::of(cluster, Stream { rate: 600.0, ..crowd() }, Duration::from_secs(300), REQUEST_TIMEOUT);
         let greedy = Stream {
             name: "greedy".into(),
-            producers: 12,
+            producers: 60,
             rate: 600.0,
             value_bytes: 8_000..=12_000,
             ..crowd()
         };
-        let greedy = Load::of(cluster, greedy, Duration::from_secs(25), REQUEST_TIMEOUT);
         // A producer counts as light once it has been so for a while.
         sleep(Duration::from_secs(2));
-        for &id in &everyone {
-            cluster.delay_disk(id, Some("journal"), DiskCalls::Writes, Duration::from_millis(250));
-        }
+        // Disks that are merely slow hold nobody back. These can take half of what the greedy send.
+        everyone.iter().for_each(|&id| cluster.limit_journal(id, Some(3_000_000)));
+        let greedy = Load::of(cluster, greedy, Duration::from_secs(25), REQUEST_TIMEOUT);
         cluster.await_count(&everyone, "shoal_held_producers_total");
         cluster.await_count(&everyone, "shoal_light_requests_total");
+        cluster.await_count(&everyone, "shoal_waiting_producers");
 
         cluster.cut_power(&everyone);
-        everyone.iter().for_each(|&id| cluster.lift_disk_delay(id));
+        everyone.iter().for_each(|&id| cluster.limit_journal(id, None));
         cluster.start(&everyone);
         cluster.await_whole();
         greedy.finish();

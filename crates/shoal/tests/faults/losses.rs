@@ -14,6 +14,7 @@ fn acknowledge(cluster: &Cluster, broker: Broker, words: &str) {
     cluster.await_status(broker, &["Degraded.", "acknowledged records may be lost"]);
     wait_for("the alarm is listed", || cluster.run(broker, "losses").contains(words).then_some(()));
     assert!(cluster.run(broker, "events").contains(words));
+    cluster.await_alert("ShoalRecordsLost");
     // The brokers serve, so an open alarm must not take them out of a load balancer or stop a rolling restart.
     cluster.await_ready();
     cluster.run(broker, "losses acknowledge");

@@ -4,6 +4,8 @@
 //! write failed, and that none was lost, moved, changed, repeated or reordered. The only times asserted are
 //! those in [`limits`]. The tests need root, and say so when they are skipped.
 
+mod accidents;
+mod address_mistakes;
 mod blank_disks;
 mod clocks;
 mod damage;
@@ -26,6 +28,7 @@ mod overrides;
 mod refusal;
 mod repair;
 mod rig;
+mod room;
 mod slow;
 mod stalls;
 mod stock_clients;

@@ -36,9 +36,14 @@ fn a_broker_with_a_slow_disk_is_named_and_relieved_until_it_recovers() {
         assert!(events.contains(&format!("{victim} demoted: too slow at answering its peers")), "{events}");
         let lag = cluster.metric(victim, "shoal_lag_seconds");
         assert!(lag > Some(0.0), "{lag:?}");
+        assert!(cluster.metric(other, "shoal_cluster_budget_spent_ratio") > Some(0.0));
+        assert!(cluster.metric(victim, "shoal_hold_down_seconds") > Some(0.0));
+        wait_for("slowness alone leaves it ready", || {
+            cluster.http(victim, "/readyz").filter(|(code, _)| *code == 200)
+        });
 
         cluster.lift_disk_delay(victim);
-        wait_for("it is ready again", || cluster.http(victim, "/readyz").filter(|(code, _)| *code == 200));
+        cluster.await_healthy();
     });
 }
 

@@ -22,7 +22,7 @@ fn lose_a_rack(network: &[&str]) {
 }
 
 #[test]
-fn a_proxy_frees_every_client_of_a_dead_rack_and_none_of_a_stalled_broker() {
+fn a_reloaded_proxy_frees_every_client_of_a_dead_rack_and_none_of_a_stalled_broker() {
     lose_a_rack(&["proxy", "--tls"]);
 }
 

@@ -67,6 +67,7 @@ fn assert_stays_demoted(cluster: &Cluster, victim: Broker, causes: &[&str]) {
     assert!(!since_the_first.contains("returned to service"), "{events}");
     assert_eq!(cluster.http(victim, "/readyz").unwrap().0, 503);
     assert_eq!(cluster.metric(other, "shoal_cluster_brokers{state=\"demoted\"}"), Some(1.0));
+    cluster.await_alert("ShoalBrokerDemoted");
 
     cluster.lift_disk_delay(victim);
     wait_for("it is ready again", || cluster.http(victim, "/readyz").filter(|(code, _)| *code == 200));
@@ -209,6 +210,7 @@ fn when_every_disk_crawls_no_leader_moves_and_status_says_so() {
             );
             assert!(ready.0 == 503 && ready.1.contains("too slow at"), "{ready:?}");
             assert!(cluster.metric(0, "shoal_stalled_seconds") > Some(1.0));
+            cluster.await_alert("ShoalBrokerStalled");
             assert_eq!(cluster.leaders(), leaders);
         }
         (0..3).for_each(|broker| cluster.lift_disk_delay(broker));

@@ -171,3 +171,16 @@ fn a_misspelt_setting_in_a_file() {
         refuses(shoal("broker --config").arg(folder.join("shoal.env")), &["line 2", "SHOAL_CLUSTER_SECERT"]);
     assert!(!said.contains("hush"));
 }
+
+/// The note is lost, or an old `logs` has been mounted in a new data folder.
+#[test]
+fn an_older_folder_that_does_not_say_so_is_not_taken_for_ours() {
+    for (part, file) in [("metadata", "log"), ("logs", "checkpoint.0")] {
+        let folder = Folder::new();
+        std::fs::create_dir(folder.join(part)).unwrap();
+        std::fs::write(folder.join(part).join(file), "older").unwrap();
+        let said = refuses(shoal("broker --id 0 --data-dir").arg(folder.join("")), &[part, "older Shoal"]);
+        assert!(!said.contains("empty") && !folder.join("format").exists());
+        assert_eq!(std::fs::read_dir(folder.join(part)).unwrap().count(), 1);
+    }
+}

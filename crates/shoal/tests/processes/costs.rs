@@ -21,6 +21,7 @@ use shoal_records::Codec;
 
 use crate::bad_frames::{answer_before_close, batch, framed, peak_memory_mb, produce, send};
 use crate::harness::{Cluster, PATIENCE};
+use crate::http::get;
 
 #[test]
 fn a_fetch_of_many_partitions_under_a_long_name_is_turned_away() {
@@ -127,6 +128,8 @@ fn bombs_from_many_addresses_do_not_hold_up_a_cluster() {
     });
     let data_thread = data_thread_cpu(&cluster) - data_thread_before;
     assert!(data_thread < all_threads / 4, "the data thread took {data_thread:?} of {all_threads:?}");
+    cluster.shell("shoal status --wait 60");
+    assert_eq!(get(&cluster, "http", "/readyz", &[]).0, 200);
 }
 
 #[test]

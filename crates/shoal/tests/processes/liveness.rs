@@ -48,6 +48,7 @@ fn fails_while_frozen(thread: &str, blamed: &str) {
     assert!(since.elapsed() > A_FEW_SECONDS, "it failed after {:?}", since.elapsed());
     let (status, why) = livez(&cluster);
     assert!(status == 503 && why.contains(blamed), "{status}: {why}");
+    assert_eq!(get(&cluster, "http", "/readyz", &[]).0, 503);
     drop(frozen);
     eventually("/livez to recover", || livez(&cluster).0 == 200);
 }

@@ -17,6 +17,7 @@ mod foreign;
 mod forgery;
 mod group;
 mod harness;
+mod hostile;
 mod http;
 mod java;
 mod kcat;

@@ -2,6 +2,8 @@
 
 use std::collections::BTreeMap;
 use std::fs;
+use std::ops::Range;
+use std::time::{Duration, Instant};
 
 use shoal_client::NewTopic;
 
@@ -14,14 +16,24 @@ const VALUE_BYTES: usize = 100;
 
 #[test]
 fn old_records_are_deleted_and_offsets_go_on() {
-    let mut cluster = cluster_with(&[("retention.ms", "5000"), ("segment.ms", "500")]);
-    write(&cluster, (0..100).map(|number| (number, value(number))));
-    assert_eq!(records(&cluster, TOPIC).len(), 100);
-    eventually("every record to expire", || records(&cluster, TOPIC).is_empty());
-
+    const RETENTION: Duration = Duration::from_secs(5);
+    let mut cluster = cluster_with(&[("segment.ms", "500")]);
+    let write_and_outlive = |cluster: &Cluster, offsets: Range<i64>| {
+        let began = Instant::now();
+        write(cluster, offsets.clone().map(|number| (number, value(number))));
+        assert!(records(cluster, TOPIC).iter().map(|record| record.offset).eq(offsets.clone()));
+        cluster.shell(&format!("shoal topic set {TOPIC} retention.ms={}", RETENTION.as_millis()));
+        eventually("every record to expire", || {
+            let kept = Vec::from_iter(records(cluster, TOPIC).iter().map(|record| record.offset));
+            assert!(kept.iter().copied().eq(offsets.clone()) || began.elapsed() >= RETENTION, "{kept:?}");
+            kept.is_empty()
+        });
+        assert_eq!(cluster.end_offset(TOPIC), offsets.end);
+    };
+    write_and_outlive(&cluster, 0..100);
+    cluster.shell(&format!("shoal topic set {TOPIC} retention.ms=3600000"));
     cluster.kill_a_leader();
-    write(&cluster, [(100, value(100))]);
-    assert_eq!(records(&cluster, TOPIC).last().map(|record| record.offset), Some(100));
+    write_and_outlive(&cluster, 100..101);
 }
 
 #[test]

@@ -21,6 +21,8 @@ struct Disaster<'a> {
     sim: &'a Sim,
     dice: Dice,
     kind: Kind,
+    /// The old metadata is from before the topic was created, and another topic is likely to take its id.
+    forgets_topic: bool,
     topic: NewTopic,
     partitions: Vec<TopicPartition>,
 }
@@ -31,14 +33,16 @@ pub async fn strike(sim: &Sim) {
         return;
     }
     let mut dice = sim.dice();
-    let kind = dice.pick(&[Kind::BlankLogs, Kind::OldOrBlankLogs, Kind::OldMetadata]);
+    let forgets_topic = dice.chance(0.2);
+    let kinds = [Kind::BlankLogs, Kind::OldOrBlankLogs, Kind::OldMetadata];
+    let kind = if forgets_topic { Kind::OldMetadata } else { dice.pick(&kinds) };
     let config =
         vec![("retention.ms", "-1".to_owned()), ("segment.bytes", dice.scale(1024, 8192).to_string())];
     let (partitions, copies) = (dice.scale(1, 4) as i32, dice.pick(&[1, 2, 3, 3, 3, 3]));
     let topic = NewTopic { name: "precious".to_owned(), partitions, copies, config };
     info!("* a disaster is coming: {kind:?} for {topic:?}");
     sim.world().tally.add("fault: more disks forget than are allowed for", 1);
-    let disaster = Disaster { sim, dice, kind, topic, partitions: Vec::new() };
+    let disaster = Disaster { sim, dice, kind, forgets_topic, topic, partitions: Vec::new() };
     sim.within(4 * TIME_TO_MEND, "the cluster gets over a disaster", disaster.unfold()).await;
 }
 
@@ -56,6 +60,7 @@ impl Disaster<'_> {
         let is_impatient = self.dice.chance(0.2);
         self.return_in_turn(is_impatient).await;
         for disk in unmounted {
+            survivors.lose_disk_of(sim, disk.broker);
             sim.restore(&disk, &[Drive::Logs]);
             survivors.look_at(sim, disk.broker);
         }
@@ -81,7 +86,7 @@ impl Disaster<'_> {
         self.partitions = sim.create_topic(&self.topic).await;
         self.partitions.iter().for_each(|partition| crowd.gather_at(sim, partition, ms(50)));
         sim.sleep(self.dice.span(ms(100), secs(1))).await;
-        if self.dice.chance(0.6) {
+        if !self.forgets_topic && self.dice.chance(0.6) {
             old_disks = back_up();
         }
         // It may miss writes, or that its replica is removed.
@@ -104,8 +109,7 @@ impl Disaster<'_> {
     fn forget(&mut self, old_disks: &[Backup]) -> Vec<Backup> {
         let (sim, mut unmounted) = (self.sim, Vec::new());
         if self.kind == Kind::OldMetadata {
-            old_disks.iter().for_each(|disk| sim.restore(disk, &[Drive::Metadata]));
-            sim.world().checks.order.begin_anew();
+            sim.restore_all_metadata(old_disks);
             return unmounted;
         }
         let share = self.dice.pick(&[0.5, 0.7, 1.0]);
@@ -132,7 +136,7 @@ impl Disaster<'_> {
         if is_impatient {
             sim.force_leaders().await;
         }
-        if self.kind == Kind::OldMetadata && self.dice.chance(0.5) {
+        if self.kind == Kind::OldMetadata && self.dice.chance(if self.forgets_topic { 0.8 } else { 0.5 }) {
             let heir = NewTopic { name: "heir".to_owned(), ..self.topic.clone() };
             sim.timeout(secs(2), sim.create_topic(&heir)).await;
             sim.waive(&heir.name);

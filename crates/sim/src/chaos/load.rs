@@ -50,6 +50,9 @@ impl Load {
             (0.3, "machine.shortcut.enable", false.to_string()),
             (0.1, "machine.silence.ms", dice.scale(100, 2000).to_string()),
             (0.7, "gather.max.us", dice.scale(1000, 20_000).to_string()),
+            (0.3, "gather.congested.max.us", dice.scale(1000, 20_000).to_string()),
+            (0.8, "load.shedding.enable", true.to_string()),
+            (0.8, "starved.controller.replacement.enable", true.to_string()),
             (0.1, "auto.leader.rebalance.enable", false.to_string()),
             (0.1, "auto.replica.rebalance.enable", false.to_string()),
             (0.3, "placement.peers", dice.between(2, 4).to_string()),
@@ -217,9 +220,10 @@ impl Crowd {
             producer.acks = dice.pick(&[-1, 1]);
             producer.codec = if dice.chance(0.1) { dice.pick(&Codec::ALL) } else { Codec::None };
             producer.record_bytes = dice.scale(16, 2000);
-            if sim.world().checks.ledger.is_compacted(partition) {
+            if sim.world().checks.ledger.was_ever_compacted(partition) {
                 producer.tombstone_share = dice.pick(&[0.0, 0.2, 0.5]);
             }
+            producer.epoch = dice.pick(&[0, 0, 1, i16::MAX]);
             producer.backdates = dice.chance(0.1);
             producer.set_staleness(dice.pick(&[0.0, 0.1, 0.5]));
             while !self.stopping.get() && !producer.was_evicted && !dice.chance(0.01) {

@@ -1,17 +1,25 @@
 //! A whole run from one number: a cluster, a load and a storm of faults, then healing and the audit.
 //!
 //! Each seed leaves out most kinds of fault and leans on a few, which reaches deeper than an even mix.
-//! Some seeds then go on to a disaster, in which more disks forget than the promises allow for.
+//! Some seeds then go on to a disaster, in which more disks forget than the promises allow for. Some have disks
+//! that their load can fill, and a few are about nothing else.
 
+mod addresses;
+pub mod calm;
+mod crowding;
 mod disaster;
-mod hooks;
+mod late_mount;
 mod load;
+mod lone_voter;
 mod mishaps;
 mod nemesis;
 mod outage;
 mod rebalances;
+mod settings;
+mod take_over;
 
 use shoal_base::thresholds::{self, Lowered};
+use shoal_metadata::QuotaKey;
 use shoal_storage::Limits;
 use tracing::info;
 
@@ -19,11 +27,15 @@ use self::load::Load;
 use self::nemesis::Nemesis;
 use crate::check::TIME_TO_MEND;
 use crate::dice::micros;
-use crate::{Dice, Floating, Report, Setup, Sim, ms};
+use crate::{Dice, Floating, Report, Setup, Sim, ms, secs};
 
 pub fn run(seed: u64, brokers: Option<usize>) -> Report {
     let drawn = draw_setup(seed);
-    Sim::run(Setup { brokers: brokers.unwrap_or(drawn.brokers), ..drawn }, storm)
+    let setup = Setup { brokers: brokers.unwrap_or(drawn.brokers), ..drawn };
+    match Dice::new(!seed).chance(0.04) {
+        true => Sim::run(crowding::adapt(setup), crowding::story),
+        false => Sim::run(setup, storm),
+    }
 }
 
 fn draw_setup(seed: u64) -> Setup {
@@ -51,6 +63,7 @@ fn draw_setup(seed: u64) -> Setup {
         },
         lowered: draw_thresholds(dice),
         floating: dice.pick(&[None, None, None, None, Some(Floating::Hook), Some(Floating::Leased)]),
+        has_logins: dice.chance(0.4),
     }
 }
 
@@ -61,27 +74,86 @@ fn draw_thresholds(dice: &mut Dice) -> Lowered {
     thresholds::all().into_iter().filter_map(lower).collect()
 }
 
+/// The storm then meets brokers that have run for months, or whose milliseconds are about to outgrow 31 or 32 bits.
+async fn grow_old(sim: &Sim) {
+    sim.settle().await;
+    let age = sim.roll(|dice| {
+        let months = dice.between(1 << 31, 1 << 35);
+        ms(dice.pick(&[1 << 31, 1 << 32, months]) - dice.between(0, 30_000))
+    });
+    sim.skip(age);
+}
+
 async fn storm(sim: Sim) {
     info!("{:?}", sim.world().setup);
     let mut load = Load::draw(&sim);
     let mut nemesis = Nemesis::draw(&sim, load.least_copies());
+    if sim.roll(|dice| dice.chance(0.15)) {
+        sim.brokers()
+            .into_iter()
+            .for_each(|it| sim.leave_room(it, sim.roll(|dice| dice.scale(64 << 10, 1 << 20))));
+    }
     sim.brokers().into_iter().for_each(|broker| sim.start(broker));
+    if sim.roll(|dice| dice.chance(0.1)) {
+        grow_old(&sim).await;
+    }
+    if sim.brokers().len() >= 3 && load.least_copies() > 1 && sim.roll(|dice| dice.chance(0.06)) {
+        nemesis.bring_back(sim.copy_disks_as_only_voter(sim.any_broker()).await);
+    }
     load.begin();
     // Most storms wait for records to lose. The rest catch the cluster while it is being founded.
     if sim.roll(|dice| dice.chance(0.9)) {
         sim.within(TIME_TO_MEND, "a new cluster takes a topic", load.has_begun()).await;
     }
-    let hook_trouble = hooks::trouble(&sim);
+    let address_trouble = addresses::trouble(&sim);
     nemesis.rage().await;
-    hook_trouble.into_iter().for_each(|task| sim.cancel(task));
+    address_trouble.into_iter().for_each(|task| sim.cancel(task));
+    sim.grow_disks();
     sim.heal();
+    sim.spawn(async |sim| keep_minimums_within_reach(&sim).await);
+    sim.spawn(async |sim| lift_quotas(&sim).await);
     if sim.roll(|dice| dice.chance(0.1)) {
         outage::endure(&sim).await;
     }
     sim.within(TIME_TO_MEND, "after healing, every write that was sent is acknowledged", load.finish()).await;
     load.disperse().await;
     sim.audit().await;
-    if sim.roll(|dice| dice.chance(0.2)) {
+    if sim.roll(|dice| dice.chance(0.25)) {
         disaster::strike(&sim).await;
+    } else if sim.roll(|dice| dice.chance(0.11)) {
+        late_mount::strike(&sim).await;
+    } else if sim.roll(|dice| dice.chance(0.08)) {
+        take_over::strike(&sim).await;
+    }
+}
+
+/// Those that a storm has left behind, and any that a delayed request imposes later.
+async fn lift_quotas(sim: &Sim) {
+    loop {
+        for (entity, _) in sim.image().quotas().iter() {
+            for key in QuotaKey::ALL {
+                sim.set_quota_of(entity, key.name(), None).await;
+            }
+        }
+        sim.sleep(secs(1)).await;
+    }
+}
+
+/// A partition with fewer copies than its topic's minimum takes no writes, until the operator notices. Only a minimum
+/// that the operator has changed is lowered, since this would otherwise hide a copy that the brokers have dropped.
+async fn keep_minimums_within_reach(sim: &Sim) {
+    loop {
+        for topic in sim.image().topics() {
+            let copies = topic.partitions.iter().map(|partition| partition.destination().count()).min();
+            let was_changed =
+                |of| sim.world().checks.ledger.terms.may_have_changed(of, "min.insync.replicas");
+            if let Some(copies) = copies.filter(|&copies| copies < topic.config.min_in_sync)
+                && (was_changed(Some(&topic.name)) || was_changed(None))
+            {
+                let lowered = [("min.insync.replicas", Some(copies.to_string()))];
+                _ = sim.configure_at(sim.any_broker(), Some(&topic.name), &lowered).await;
+            }
+        }
+        sim.sleep(ms(500)).await;
     }
 }

@@ -6,9 +6,9 @@ use std::time::Duration;
 
 use shoal_base::BrokerId;
 
-use super::mishaps::{Blow, LINGERING, MISHAPS, Mishap};
+use super::mishaps::{Blow, LINGERING, LONE_VOTER, MISHAPS, Mishap};
 use crate::world::Cue;
-use crate::{Dice, Sim, ms, secs};
+use crate::{Backup, Dice, Sim, ms, secs};
 
 pub struct Nemesis {
     sim: Sim,
@@ -22,16 +22,25 @@ pub struct Nemesis {
     longest_fault: Duration,
     least_copies: i16,
     last_victim: BrokerId,
+    backups: Rc<RefCell<Vec<Backup>>>,
 }
 
 impl Nemesis {
     pub fn draw(sim: &Sim, least_copies: i16) -> Self {
+        Self::draw_among(sim, least_copies, |_| true)
+    }
+
+    pub fn draw_among(sim: &Sim, least_copies: i16, is_allowed: impl Fn(&Mishap) -> bool) -> Self {
         let mut dice = sim.dice();
-        let usable = MISHAPS.iter().filter(|mishap| least_copies > 1 || !mishap.forgets);
+        let usable =
+            MISHAPS.iter().filter(|mishap| is_allowed(mishap) && (least_copies > 1 || !mishap.forgets));
         let deck: Vec<_> = usable.flat_map(|mishap| std::iter::repeat_n(mishap, mishap.weight)).collect();
         let repertoire = (0..dice.scale(2, 16)).map(|_| dice.pick(&deck)).collect();
-        let deck = LINGERING.iter().flat_map(|mishap| std::iter::repeat_n(mishap, mishap.weight));
-        let lingering = dice.pick_any(deck).filter(|_| dice.chance(0.15));
+        let deck = LINGERING
+            .iter()
+            .filter(|mishap| is_allowed(mishap))
+            .flat_map(|mishap| std::iter::repeat_n(mishap, mishap.weight));
+        let lingering = dice.pick_any(deck).filter(|_| dice.chance(0.23));
         // Only a long storm can break the promise of 15 s, and only a slow one lets it come due.
         let (lasts, longest_gap, longest_fault) = match dice.chance(0.1) {
             _ if lingering.is_some() => (secs(22) + dice.up_to(secs(10)), secs(30), secs(8)),
@@ -49,13 +58,20 @@ impl Nemesis {
             longest_fault,
             least_copies,
             last_victim,
+            backups: Rc::default(),
         }
+    }
+
+    /// Makes this the oldest backup, and its return a fault of this storm.
+    pub fn bring_back(&mut self, only_voter: Backup) {
+        self.backups.borrow_mut().insert(0, only_voter);
+        self.repertoire.extend(std::iter::repeat_n(&LONE_VOTER[0], self.repertoire.len().div_ceil(2)));
     }
 
     /// When it returns, no more faults begin or end.
     pub async fn rage(&mut self) {
         let (sim, blows) = (self.sim.clone(), RefCell::new(Vec::new()));
-        let backups = Rc::<RefCell<Vec<_>>>::default();
+        let backups = Rc::clone(&self.backups);
         sim.timeout(self.lasts, async {
             loop {
                 let (mishap, lasts) = match self.lingering.take() {

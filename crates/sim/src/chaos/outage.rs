@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use shoal_base::BrokerId;
+use shoal_base::{BrokerId, mark};
 
 use crate::{Backup, Dice, Drive, Sim, ms, secs};
 
@@ -17,11 +17,18 @@ const TIME_TO_REPLACE: Duration = secs(16);
 pub async fn endure(sim: &Sim) {
     sim.await_sound_hooks().await;
     // With lowered thresholds, a follower may catch up only once the load has stopped. The audit waits for that.
-    let is_whole = sim.timeout(secs(20), sim.settle()).await.is_some();
-    let (dice, voters) = (&mut sim.dice(), sim.voters());
-    if !is_whole || voters.len() < 3 || !sim.is_sound() {
-        return;
+    // Anchors cannot cost us the outage, since those that outlast everything else fail the run.
+    let is_whole = sim.timeout(secs(20), sim.settle_but_for_anchors()).await.is_some();
+    let obstacles = [
+        (sim.voters().len() < 3, "outage skipped: there are too few voters"),
+        (!sim.is_sound(), "outage skipped: a disk hides damage"),
+        (!is_whole, "outage skipped: the cluster had not settled"),
+    ];
+    if let Some((_, skipped)) = obstacles.into_iter().find(|(is_so, _)| *is_so) {
+        return sim.world().tally.add(skipped, 1);
     }
+    sim.settle().await;
+    let (dice, voters) = (&mut sim.dice(), sim.voters());
     let backups: Vec<_> = voters.iter().map(|&voter| sim.copy_disks(voter)).collect();
     let dead = dice.several((voters.len() - 1) / 2, voters.clone());
     let are_silent = dice.chance(0.4);
@@ -32,7 +39,7 @@ pub async fn endure(sim: &Sim) {
             (false, false) => sim.terminate(voter),
         }
     }
-    sim.world().tally.add("fault: outage of a minority of the voters", 1);
+    mark!("fault: outage of a minority of the voters");
     sim.sleep(if sim.brokers().len() > voters.len() { TIME_TO_REPLACE } else { TIME_TO_NOTICE }).await;
     sim.expect_progress().await;
 

@@ -43,7 +43,8 @@ impl Seats {
         let all: Vec<_> = BTreeSet::from_iter(&*self.group.partitions).into_iter().collect();
         let is_shared_out = || {
             let owned = self.owned.borrow();
-            let mut taken: Vec<_> = owned.iter().flatten().flatten().collect();
+            // Only in the newer protocol do members learn of partitions that an operator has added.
+            let mut taken: Vec<_> = owned.iter().flatten().flatten().filter(|it| all.contains(it)).collect();
             taken.sort();
             owned.iter().all(Option::is_some) && taken == all
         };

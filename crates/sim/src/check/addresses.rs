@@ -17,6 +17,7 @@ const RECENTLY: Duration = secs(15);
 
 pub struct Admissions {
     index: u64,
+    is_rewound: bool,
     brokers: Vec<Seen>,
 }
 
@@ -24,6 +25,7 @@ pub struct Admissions {
 #[derive(Clone, Copy, Default)]
 struct Seen {
     live_run: Option<Incarnation>,
+    last_admitted: Option<Incarnation>,
     /// When it last ceased to be live. `None` if it never has.
     left_at: Option<Duration>,
     /// The run of it that holds its address, and since when.
@@ -32,7 +34,7 @@ struct Seen {
 
 impl Admissions {
     pub fn new(brokers: usize) -> Self {
-        Self { index: 0, brokers: vec![Seen::default(); brokers] }
+        Self { index: 0, is_rewound: false, brokers: vec![Seen::default(); brokers] }
     }
 }
 
@@ -46,9 +48,12 @@ impl World {
             return;
         }
         let (image, now) = (self.checks.order.newest.clone(), self.now);
+        let is_rewound = self.checks.order.is_rewound();
+        let may_lack_fences =
+            std::mem::replace(&mut self.checks.admissions.is_rewound, is_rewound) || is_rewound;
         for id in self.brokers() {
             let live_run = image.broker(id).filter(|it| it.is_live()).map(Broker::incarnation);
-            let holder = image.floating_ip(floating_ip_of(id)).and_then(|address| address.holder);
+            let holder = image.floating_ip(self.addresses.flag_of(id)).and_then(|address| address.holder);
             let holder = holder.filter(|&(holder, _)| holder == id).map(|(_, run)| run);
             let seen = &mut self.checks.admissions.brokers[id.0 as usize];
             let before = std::mem::replace(&mut seen.live_run, live_run);
@@ -59,7 +64,11 @@ impl World {
                 seen.holding = holder.map(|run| (run, now));
             }
             if let Some(run) = live_run.filter(|_| before != live_run) {
-                self.check_admission(id, run);
+                // No entry admits a run whose fence is merely forgotten.
+                let is_known = seen.last_admitted.replace(run) == Some(run);
+                if !(is_known && may_lack_fences) {
+                    self.check_admission(id, run);
+                }
             }
         }
     }
@@ -68,13 +77,18 @@ impl World {
         if self.process(id).is_none_or(|process| process.incarnation != run) {
             return;
         }
-        let (ip, seen) = (floating_ip_of(id), &self.checks.admissions.brokers);
+        let (ip, seen) = (self.addresses.flag_of(id), &self.checks.admissions.brokers);
+        let mut brokers = self.checks.order.newest.brokers();
+        if let Some(other) = brokers.find(|it| it.id() != id && it.registration.floating_ip == Some(ip)) {
+            broken!(Addresses, "broker {id} is advertised at {ip}, which is broker {}'s", other.id());
+        }
         let route = self.addresses.routes.get(&ip).copied();
         let waited = seen[id.0 as usize].holding.map_or(Duration::ZERO, |(_, since)| self.now - since);
         let is_right = match route {
             None => false,
             Some(Route { by: None, .. }) => true,
-            Some(Route { to, by }) if to == id => by == Some(run) || !self.addresses.are_hooks_well(self.now),
+            // An `add` of its last run may have come later, and leads to the same machine.
+            Some(Route { to, .. }) if to == id => self.addresses.has_added(id, run, ip),
             // Nobody can wait for a job whose broker is dead or out of touch.
             Some(Route { to, by }) => {
                 let other = seen[to.0 as usize];
@@ -92,23 +106,27 @@ impl World {
     }
 
     /// Each address must be routed to its owner if that runs, and else to a broker that does. No other machine
-    /// may have it, except that only a running broker can remove what a hook has added.
+    /// may have it, except that only a running broker can remove what a hook has added. A retired one is on none.
     fn misplaced_address(&self) -> Option<String> {
         let (image, runs) = (&self.checks.order.newest, |broker| self.process(broker).is_some());
         let is_leased = self.setup.floating == Some(Floating::Leased);
-        self.brokers().filter(|&owner| image.broker(owner).is_some()).find_map(|owner| {
+        image.brokers().find_map(|broker| {
+            let (owner, is_retired) = (broker.id(), broker.registration.floating_ip.is_none());
             let ip = floating_ip_of(owner);
             let route = self.addresses.routes.get(&ip).map(|route| route.to);
             let has_it = |&broker: &BrokerId| self.addresses.is_on(self.now, broker, ip);
             let machines: Vec<_> =
                 self.brokers().filter(has_it).filter(|&it| is_leased || runs(it)).collect();
             let on_record = image.floating_ip(ip);
-            let is_right = route
+            let is_in_place = route
                 .is_some_and(|to| machines == [to] && runs(to) && (to == owner || !runs(owner)))
                 && on_record.is_some_and(|it| {
                     it.holder.map(|(holder, _)| holder) == route
                         && !it.former_holders.iter().any(|&(id, _)| runs(id))
                 });
+            // A renewal that still hangs may yet cost the owner its lease.
+            let is_in_place = is_in_place && !self.addresses.has_troubled_job(self.now, owner);
+            let is_right = if is_retired { machines.is_empty() && !runs(owner) } else { is_in_place };
             (!is_right).then(|| {
                 format!(
                     "{ip} of broker {owner} is routed to {route:?}, is on {machines:?}, and is {on_record:?}"

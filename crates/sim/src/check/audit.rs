@@ -15,13 +15,38 @@ use crate::{Sim, TopicPartition, ms, secs};
 
 /// Longer than any back-off that a run of faults can build up.
 pub const TIME_TO_MEND: Duration = secs(90);
+/// It takes two entries, and nothing holds them back once every voter is trusted and serves.
+const TIME_TO_LIFT_ANCHORS: Duration = secs(2);
 
 impl Sim {
-    /// Waits until every broker serves and has the newest metadata, and every replica is trusted.
+    /// Waits until every broker serves and has the newest metadata, every replica is trusted, and no anchors are left.
     pub async fn settle(&self) {
         let limit = self.now() + TIME_TO_MEND;
+        let mut whole_since = self.now();
         loop {
-            let Some(flaw) = self.world().flaw() else { return };
+            if self.settle_by(limit).await {
+                whole_since = self.now();
+            }
+            let Some(broker) = self.world().believer_in_anchors() else { return };
+            if self.now() > limit.min(whole_since + TIME_TO_LIFT_ANCHORS) {
+                broken!(
+                    Progress,
+                    "all has been well since {whole_since:?}, but broker {broker} still has anchors"
+                );
+            }
+            self.sleep(ms(20)).await;
+        }
+    }
+
+    pub(crate) async fn settle_but_for_anchors(&self) {
+        self.settle_by(self.now() + TIME_TO_MEND).await;
+    }
+
+    /// Returns whether there was anything to wait for.
+    async fn settle_by(&self, limit: Duration) -> bool {
+        let began = self.now();
+        loop {
+            let Some(flaw) = self.world().flaw() else { return self.now() > began };
             if self.now() > limit {
                 broken!(Progress, "after {TIME_TO_MEND:?} without faults, {flaw}");
             }
@@ -70,16 +95,23 @@ impl Sim {
 }
 
 impl World {
+    fn believer_in_anchors(&self) -> Option<BrokerId> {
+        self.brokers().find(|&it| self.process(it).is_some_and(|it| !it.control.status().anchors.is_empty()))
+    }
+
     fn flaw(&self) -> Option<String> {
-        let image = &self.checks.order.newest;
+        let (image, voters) = (&self.checks.order.newest, self.voters());
         for broker in self.brokers() {
             let Some(process) = self.process(broker) else { return Some(format!("broker {broker} is down")) };
-            let duty =
-                image.broker(broker).filter(|it| it.incarnation() == process.incarnation).map(|it| it.duty);
+            let duty = image
+                .broker(broker)
+                .filter(|it| it.incarnation() == process.incarnation)
+                .map(|it| it.health.duty);
             let applied = process.data.replicas().image().index;
             if duty != Some(Duty::Serving)
                 || applied < image.index
                 || process.control.status().controller.is_none()
+                || voters.contains(&broker) && !process.control.is_trusted()
             {
                 let status = process.control.status();
                 return Some(format!(
@@ -101,7 +133,7 @@ impl World {
     }
 
     /// Within the promises nothing is lost, so only an operator's override may raise an alarm.
-    fn audit_alarms(&self) {
+    pub fn audit_alarms(&self) {
         let mut alarms = self.checks.order.newest.losses().texts().filter(|it| !it.contains("override"));
         if let Some(alarm) = alarms.next().filter(|_| !self.checks.may_have_lost) {
             broken!(NoSilentLoss, "nothing was lost, but an alarm says that {alarm}");

@@ -15,8 +15,10 @@ const SHORT_RETENTION: Duration = secs(10);
 const TIME_TO_EXPIRE: Duration = secs(10);
 
 impl World {
-    /// Once every in-sync replica has synced a start, no trusted replica may ever start before it.
+    /// No replica starts later than was allowed, even one that nobody reads from. And once every in-sync replica has
+    /// synced a start, no trusted replica may ever start before it.
     pub fn check_starts(&mut self) {
+        self.checks.ledger.clocks.unix_ms = self.unix_ms();
         let image = self.checks.order.newest.clone();
         for topic in image.topics() {
             for (id, state) in topic.partitions() {
@@ -24,6 +26,14 @@ impl World {
                 if self.checks.ledger.is_closed(&partition) {
                     continue;
                 }
+                let log = |broker| self.process(broker)?.data.replicas().log(id);
+                // After a loss, a replica may come back with a start among offsets that have been used again.
+                let judged = state
+                    .replicas
+                    .iter()
+                    .filter(|it| it.standing == Standing::Trusted || !self.checks.may_have_lost);
+                let highest = judged.filter_map(|it| log(it.broker)).map(|log| log.start()).max();
+                self.checks.ledger.check_start(&partition, highest.unwrap_or(0));
                 let gone = self.checks.ledger.gone(&partition);
                 for replica in state.replicas.iter().filter(|replica| replica.standing == Standing::Trusted) {
                     let broker = replica.broker;
@@ -60,15 +70,24 @@ impl Sim {
     pub(super) async fn audit_retention(&self, partitions: &[TopicPartition]) {
         let began = self.now();
         for partition in partitions {
-            let retention = self.world().checks.ledger.sure_retention(partition);
-            let Some(retention) = retention.filter(|&retention| retention <= SHORT_RETENTION) else {
-                continue;
-            };
             let holders: Vec<_> = self.state_of(partition).iter().flat_map(|it| it.brokers()).collect();
             let holds_any =
                 |&broker: &BrokerId| self.log_of(broker, partition).is_some_and(|it| it.start < it.end);
-            while let Some(broker) = holders.iter().copied().find(holds_any) {
-                if self.now() > began + retention + TIME_TO_EXPIRE {
+            // A request that a fault has delayed may still change it.
+            let short_retention = || {
+                let retention = self.world().checks.ledger.sure_retention(partition);
+                retention.filter(|&retention| retention <= SHORT_RETENTION)
+            };
+            let (mut known, mut since) = (short_retention(), began);
+            while let Some(retention) = short_retention() {
+                if known.replace(retention) != Some(retention) {
+                    since = self.now();
+                }
+                let Some(broker) = holders.iter().copied().find(holds_any) else {
+                    self.world().tally.add("deletion: partitions seen to expire on every replica", 1);
+                    break;
+                };
+                if self.now() > since + retention + TIME_TO_EXPIRE {
                     broken!(
                         Deletion,
                         "broker {broker} keeps records of {partition} long after {retention:?}"
@@ -76,7 +95,6 @@ impl Sim {
                 }
                 self.sleep(ms(100)).await;
             }
-            self.world().tally.add("deletion: partitions seen to expire on every replica", 1);
         }
     }
 }

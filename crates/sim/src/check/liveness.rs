@@ -21,6 +21,8 @@ const ANSWER_WITHIN: Duration = secs(5);
 pub struct Liveness {
     /// By broker: since when it has been well, and in touch with all others that have this.
     steady_since: Vec<Option<Duration>>,
+    /// By broker: when it last lacked its floating address for a fault, or room. It could vote meanwhile, but not lead.
+    kept_out_at: Vec<Option<Duration>>,
     /// Since when enough of the voters of the day have been among those.
     majority_since: Option<Duration>,
     /// Since when each has lacked a working leader, and the epoch of the last leader that it had.
@@ -29,7 +31,13 @@ pub struct Liveness {
 
 impl Liveness {
     pub fn new(brokers: usize) -> Self {
-        Self { steady_since: vec![None; brokers], majority_since: None, leaderless: BTreeMap::new() }
+        let never = vec![None; brokers];
+        Self {
+            steady_since: never.clone(),
+            kept_out_at: never,
+            majority_since: None,
+            leaderless: BTreeMap::new(),
+        }
     }
 
     pub fn handle_start(&mut self, broker: BrokerId) {
@@ -44,6 +52,11 @@ impl World {
         for (broker, since) in self.brokers().zip(&mut self.checks.liveness.steady_since) {
             *since = core.contains(&broker).then(|| since.unwrap_or(now));
         }
+        for broker in self.brokers() {
+            if self.is_kept_from_its_address(broker) || self.has_used_up_its_disk(broker) {
+                self.checks.liveness.kept_out_at[broker.0 as usize] = Some(now);
+            }
+        }
         let since = self.checks.liveness.majority_since.unwrap_or(now);
         self.checks.liveness.majority_since =
             self.has_majority(|voter| core.contains(&voter)).then_some(since);
@@ -55,11 +68,8 @@ impl World {
             let Some(process) = self.process(broker).filter(|process| !process.data_thread.paused) else {
                 continue;
             };
-            let oldest = self
-                .streams
-                .sockets_of(broker)
-                .filter_map(|(_, owner)| owner.oldest_unanswered_write())
-                .min();
+            let oldest =
+                process.clients.scheduler.sockets().filter_map(|port| port.oldest_unanswered_write()).min();
             if oldest
                 .is_some_and(|since| self.now - since.max(process.data_thread.resumed_at) > ANSWER_WITHIN)
             {
@@ -71,9 +81,8 @@ impl World {
     /// The well brokers, less as few as must go for the rest to reach each other.
     fn core(&self) -> Vec<BrokerId> {
         let weather = self.network.weather;
-        let is_fair = weather.loss <= 0.05
-            && weather.latency + weather.straggle.mul_f64(weather.straggling) <= ms(50)
-            && self.addresses.are_hooks_well(self.now);
+        let is_fair =
+            weather.loss <= 0.05 && weather.latency + weather.straggle.mul_f64(weather.straggling) <= ms(50);
         let mut core: Vec<_> = self.brokers().filter(|&broker| is_fair && self.is_well(broker)).collect();
         loop {
             let cuts = |broker| core.iter().filter(|&&other| !self.network.joins(broker, other)).count();
@@ -95,6 +104,7 @@ impl World {
         };
         self.process(broker).is_some_and(runs)
             && machine.metadata_lag.is_zero()
+            && machine.starvation.is_none()
             && machine.devices.iter().all(|device| device.is_well())
     }
 
@@ -122,12 +132,13 @@ impl World {
         }
     }
 
-    /// A broker whose disk hangs, or that its peers cannot reach, is not live.
+    /// A broker whose disk hangs, or that its peers or its clients cannot reach, is not live.
     fn is_gone(&self, leader: BrokerId, partition: &Partition) -> bool {
         let mut peers = partition.brokers().filter(|&peer| peer != leader);
-        self.process(leader).is_none_or(|process| process.data_thread.paused)
+        self.process(leader).is_none_or(|process| process.data_thread.has_been_paused(self.now))
             || self.machine(leader).device(Drive::Logs).hung
             || self.is_useless(leader)
+            || self.has_lost_its_address(leader)
             || peers.all(|peer| !self.network.joins(leader, peer))
     }
 
@@ -147,6 +158,11 @@ impl World {
             .is_some_and(|since| self.now - since > NEW_LEADER_WITHIN)
     }
 
+    fn could_serve(&self, broker: BrokerId) -> bool {
+        let kept_out_at = self.checks.liveness.kept_out_at[broker.0 as usize];
+        self.is_steady(broker) && kept_out_at.is_none_or(|at| self.now - at > NEW_LEADER_WITHIN)
+    }
+
     fn is_registered(&self, broker: BrokerId) -> bool {
         self.process(broker)
             .is_some_and(|process| self.checks.order.newest.is_current(broker, process.incarnation))
@@ -159,7 +175,7 @@ impl World {
             partition
                 .replicas
                 .iter()
-                .filter(|it| Some(it.broker) != partition.leader && self.is_steady(it.broker))
+                .filter(|it| Some(it.broker) != partition.leader && self.could_serve(it.broker))
         };
         let members = || steady().filter(|replica| replica.is_in_sync());
         let is_stamped = |broker| {

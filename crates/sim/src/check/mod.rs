@@ -6,20 +6,26 @@
 mod addresses;
 mod audit;
 mod bookmarks;
+mod commands;
 mod deletion;
+mod fairness;
 mod forgetting;
 mod ledger;
 mod liveness;
 mod order;
+mod overrides;
 mod ownership;
 mod progress;
 mod replicas;
+mod room;
 mod survivors;
 mod synced;
 
 use std::collections::BTreeSet;
 
 pub(crate) use audit::TIME_TO_MEND;
+pub(crate) use commands::note_command;
+pub(crate) use fairness::{Shares, Wait, check_debts};
 pub(crate) use ledger::{Attempt, RecordId};
 pub(crate) use ownership::{Exchange, MemberNumber};
 use shoal_base::BrokerId;
@@ -31,6 +37,7 @@ use self::ledger::Ledger;
 use self::liveness::Liveness;
 use self::order::Order;
 use self::ownership::Ownership;
+use crate::TopicPartition;
 
 pub(crate) struct Checks {
     pub ledger: Ledger,
@@ -45,6 +52,8 @@ pub(crate) struct Checks {
     pub ever_forgetful: BTreeSet<BrokerId>,
     /// The story has gone beyond the promises, so a loss alarm is no false one.
     pub may_have_lost: bool,
+    /// The partitions for which a storm's operator has asked to force a leader.
+    pub forced: BTreeSet<TopicPartition>,
 }
 
 impl Checks {
@@ -60,12 +69,19 @@ impl Checks {
             forgetful: None,
             ever_forgetful: BTreeSet::new(),
             may_have_lost: false,
+            forced: BTreeSet::new(),
         }
     }
 
     pub fn note_forgetting(&mut self, broker: BrokerId) {
         self.forgetful = Some(broker);
         self.ever_forgetful.insert(broker);
+    }
+
+    /// Every group and this partition have lost all that they had. The promises hold again for what follows.
+    pub fn begin_anew(&mut self, partition: &TopicPartition) {
+        self.bookmarks = Bookmarks::default();
+        self.ledger.begin_anew(partition);
     }
 
     pub fn handle_start(&mut self, broker: BrokerId) {

@@ -3,14 +3,17 @@
 use std::collections::BTreeMap;
 
 use shoal_base::{BrokerId, LeaderEpoch, PartitionId};
-use shoal_metadata::{Image, Partition, Standing};
+use shoal_metadata::{Image, Partition, Registration, Standing};
 use tracing::info;
 
+use super::room::check_moves;
 use crate::promise::broken;
 use crate::world::{Cue, World};
 
 pub struct Order {
     images: BTreeMap<u64, Image>,
+    /// Those of the history before decisions were last lost.
+    abandoned: BTreeMap<u64, Image>,
     /// The furthest that any broker has got.
     pub newest: Image,
     leaders: BTreeMap<(PartitionId, LeaderEpoch), Option<BrokerId>>,
@@ -22,15 +25,21 @@ impl Order {
     pub fn new(brokers: usize) -> Self {
         Self {
             images: BTreeMap::new(),
+            abandoned: BTreeMap::new(),
             newest: Image::default(),
             leaders: BTreeMap::new(),
             applied: vec![0; brokers],
         }
     }
 
-    /// Every broker is down, and all their metadata has been rolled back.
+    /// Decisions have been lost for good: all metadata has been rolled back, or all that held them is gone.
     pub fn begin_anew(&mut self) {
-        *self = Self::new(self.applied.len());
+        *self = Self { abandoned: std::mem::take(&mut self.images), ..Self::new(self.applied.len()) };
+    }
+
+    /// Whether nobody has been seen to decide anything since decisions were lost.
+    pub fn is_rewound(&self) -> bool {
+        self.newest.index == 0 || self.abandoned.get(&self.newest.index) == Some(&self.newest)
     }
 
     pub fn handle_start(&mut self, broker: BrokerId) {
@@ -46,11 +55,17 @@ impl Order {
         self.images.values().any(|image| image.broker(broker).is_some_and(|it| it.draining))
     }
 
-    /// Returns whether no broker had got so far.
-    fn observe(&mut self, broker: BrokerId, image: &Image) -> bool {
+    pub fn was_without_address(&self, broker: BrokerId) -> bool {
+        self.images
+            .values()
+            .any(|image| image.broker(broker).is_some_and(|it| it.registration.floating_ip.is_none()))
+    }
+
+    /// If no broker had got so far, it returns the image that was the newest until now.
+    fn observe(&mut self, broker: BrokerId, image: &Image) -> Option<Image> {
         let index = image.index;
         match std::mem::replace(&mut self.applied[broker.0 as usize], index) {
-            before if before == index => return false,
+            before if before == index => return None,
             before if before > index => {
                 broken!(OneOrder, "broker {broker} went back from index {before} to {index}")
             }
@@ -64,10 +79,11 @@ impl Order {
                     "broker {broker} has other metadata at index {index} than was seen there before"
                 );
             }
-            return false;
+            return None;
         }
         if let Some((_, earlier)) = self.images.range(..index).next_back() {
             check_succession(earlier, image);
+            check_moves(earlier, image);
         }
         if let Some((_, later)) = self.images.range(index..).next() {
             check_succession(image, later);
@@ -82,22 +98,23 @@ impl Order {
             }
         }
         self.images.insert(index, image.clone());
-        let is_newest = index > self.newest.index;
-        if is_newest {
-            narrate(&std::mem::replace(&mut self.newest, image.clone()), image);
-        }
-        is_newest
+        let before = (index > self.newest.index).then(|| std::mem::replace(&mut self.newest, image.clone()));
+        before.inspect(|before| narrate(before, image))
     }
 }
 
 fn check_succession(earlier: &Image, later: &Image) {
     let partitions_grew = earlier.partitions().all(|(id, was)| {
-        later.partition(id).is_none_or(|is| is == was || (is.version > was.version && is.epoch >= was.epoch))
+        let is_later = |version: u32| version.wrapping_sub(was.version).cast_signed() > 0;
+        later.partition(id).is_none_or(|is| is == was || (is_later(is.version) && is.epoch >= was.epoch))
     });
     let brokers_grew = earlier.brokers().all(|was| {
-        later
-            .broker(was.id())
-            .is_none_or(|is| is.ordinal > was.ordinal || is.registration == was.registration)
+        let retired = Registration { floating_ip: None, ..was.registration.clone() };
+        later.broker(was.id()).is_none_or(|is| {
+            is.ordinal > was.ordinal
+                || is.registration == was.registration
+                || is.registration == retired && !is.is_live()
+        })
     });
     if earlier.cluster != later.cluster
         || earlier.next_topic_id() > later.next_topic_id()
@@ -119,7 +136,13 @@ fn narrate(before: &Image, after: &Image) {
         return;
     }
     for broker in after.brokers().filter(|&broker| before.broker(broker.id()) != Some(broker)) {
-        info!("#{} b{} (registration {}) is {:?}", after.index, broker.id(), broker.ordinal, broker.duty);
+        info!(
+            "#{} b{} (registration {}) is {:?}",
+            after.index,
+            broker.id(),
+            broker.ordinal,
+            broker.health.duty
+        );
     }
     for (id, partition) in
         after.partitions().filter(|&(id, partition)| before.partition(id) != Some(partition))
@@ -146,7 +169,10 @@ pub fn describe(partition: &Partition) -> String {
 impl World {
     pub fn check_metadata_of(&mut self, broker: BrokerId) {
         let Some(process) = &self.machines[broker.0 as usize].process else { return };
-        if self.checks.order.observe(broker, process.control.image()) {
+        if let Some(before) = self.checks.order.observe(broker, process.control.image()) {
+            self.waive_what_was_forced(&before);
+            let unix_ms = self.unix_ms();
+            self.checks.ledger.terms.note(&self.checks.order.newest, unix_ms);
             self.check_trusted_replicas();
             self.give_cue(Cue::Decision);
         }

@@ -37,6 +37,11 @@ pub struct Exchange {
     pub answered: Duration,
 }
 
+/// A group may begin just below the limit and wrap to one. No run is long enough to reach the upper half from there.
+fn in_order(generation: i32) -> (bool, i32) {
+    (generation < 1 << 30, generation)
+}
+
 impl Ownership {
     pub fn add_member(&mut self) -> MemberNumber {
         self.members += 1;
@@ -67,13 +72,13 @@ impl Ownership {
     }
 
     pub fn newest_generation(&self, group: &str) -> Option<i32> {
-        self.generations.get(group)?.keys().next_back().copied()
+        self.generations.get(group)?.keys().copied().max_by_key(|&it| in_order(it))
     }
 
     /// `before` was the newest generation when the member asked to join. `leader` is a name that lasts when a
     /// static member restarts.
     pub fn join(&mut self, group: &Rc<str>, before: Option<i32>, generation: i32, leader: &str) {
-        if Some(generation) < before {
+        if Some(in_order(generation)) < before.map(in_order) {
             broken!(OneOwner, "group {group} has gone back from generation {before:?} to {generation}");
         }
         let leaders = self.generations.entry(group.clone()).or_default();

@@ -36,7 +36,7 @@ impl World {
                 }
                 if let Some((offset, epoch)) =
                     ledger.furthest_read(&partition).filter(|&(offset, _)| offset >= log.start())
-                    && !agrees(log.epoch_at(offset), epoch, ledger.is_compacted(&partition))
+                    && !agrees(log.epoch_at(offset), epoch, ledger.was_ever_compacted(&partition))
                 {
                     broken!(
                         Offsets,

@@ -39,6 +39,8 @@ pub struct Survivors {
     replicas: BTreeMap<PartitionId, Vec<BrokerId>>,
     /// What each broker's last disk held when it was mounted, and whether it knew that to be committed.
     held: BTreeMap<BrokerId, BTreeMap<Placed, bool>>,
+    /// The run itself has taken away the last copy of these.
+    taken_away: BTreeSet<Placed>,
 }
 
 impl Survivors {
@@ -46,7 +48,12 @@ impl Survivors {
         let topic = sim.image().topic_named(&partitions[0].topic).expect("it was created").clone();
         let of_partition = |partition: &TopicPartition| {
             let world = sim.world();
-            let entries = world.checks.ledger.entries(partition).filter(|(_, it)| it.acknowledged.is_some());
+            let doomed = world.checks.ledger.doomed(partition);
+            let entries = world
+                .checks
+                .ledger
+                .entries(partition)
+                .filter(|(offset, it)| it.acknowledged.is_some() && *offset >= doomed);
             let id = PartitionId { topic: topic.id, index: partition.index as u32 };
             (id, entries.map(|(offset, entry)| (offset, entry.record)).collect())
         };
@@ -57,6 +64,7 @@ impl Survivors {
             topic,
             replicas,
             held: BTreeMap::new(),
+            taken_away: BTreeSet::new(),
         }
     }
 
@@ -64,6 +72,21 @@ impl Survivors {
     pub fn look_at(&mut self, sim: &Sim, broker: BrokerId) {
         let held = self.acknowledged.keys().flat_map(|&id| in_log(sim, broker, id)).collect();
         self.held.insert(broker, held);
+    }
+
+    /// To be called before the run takes a disk away. If a partition's only replica has moved onto that disk, the
+    /// broker that it left was right to delete its own copy.
+    pub fn lose_disk_of(&mut self, sim: &Sim, broker: BrokerId) {
+        let image = sim.image();
+        for &id in self.acknowledged.keys() {
+            if image.partition(id).is_some_and(|partition| partition.destination().eq([broker])) {
+                let mut only_here = in_log(sim, broker, id);
+                for other in sim.all_but(&[broker]) {
+                    in_log(sim, other, id).keys().for_each(|placed| _ = only_here.remove(placed));
+                }
+                self.taken_away.extend(only_here.into_keys());
+            }
+        }
     }
 
     pub fn check(&self, sim: &Sim, demands: Demands) {
@@ -83,7 +106,8 @@ impl Survivors {
                     continue;
                 }
                 let known_committed = self.held.values().filter_map(|held| held.get(placed).copied()).max();
-                if known_committed.is_some() && !set_aside.contains(placed) {
+                let is_excused = self.taken_away.contains(placed) && image.losses().open() > 0;
+                if known_committed.is_some() && !set_aside.contains(placed) && !is_excused {
                     broken!(NoSilentLoss, "{what} survived the disaster, and was then destroyed");
                 }
                 let holds = |broker: &BrokerId| self.held[broker].contains_key(placed);

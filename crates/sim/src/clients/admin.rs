@@ -2,10 +2,10 @@
 
 use bytes::Bytes;
 use kafka_protocol::ResponseError;
-use kafka_protocol::messages::alter_client_quotas_request::{EntityData, EntryData, OpData};
 use kafka_protocol::messages::alter_partition_reassignments_request::{
     ReassignablePartition, ReassignableTopic,
 };
+use kafka_protocol::messages::create_partitions_request::CreatePartitionsTopic;
 use kafka_protocol::messages::create_topics_request::{
     CreatableReplicaAssignment, CreatableTopic, CreatableTopicConfig,
 };
@@ -13,7 +13,7 @@ use kafka_protocol::messages::delete_records_request::{DeleteRecordsPartition, D
 use kafka_protocol::messages::incremental_alter_configs_request::{AlterConfigsResource, AlterableConfig};
 use kafka_protocol::messages::produce_request::{PartitionProduceData, TopicProduceData};
 use kafka_protocol::messages::{
-    AlterClientQuotasRequest, AlterPartitionReassignmentsRequest, CreateTopicsRequest, DeleteRecordsRequest,
+    AlterPartitionReassignmentsRequest, CreatePartitionsRequest, CreateTopicsRequest, DeleteRecordsRequest,
     DeleteTopicsRequest, ElectLeadersRequest, EnvelopeRequest, IncrementalAlterConfigsRequest,
     ProduceRequest, UnregisterBrokerRequest,
 };
@@ -23,11 +23,14 @@ use shoal_records::{BatchBuilder, Codec};
 use tracing::info;
 
 use super::{TopicPartition, Trouble, outcome, text, topic_name};
+use crate::world::floating_ip_of;
 use crate::{Sim, ms, secs};
 
 const TIMEOUT_MS: i32 = 2000;
 const TOPIC_RESOURCE: i8 = 2;
 const BROKER_RESOURCE: i8 = 4;
+const SET: i8 = 0;
+const DELETE: i8 = 1;
 
 #[derive(Clone, Debug)]
 pub struct NewTopic {
@@ -55,7 +58,7 @@ impl Sim {
 
     /// The controller places it.
     pub async fn create_topic(&self, topic: &NewTopic) -> Vec<TopicPartition> {
-        self.create(&topic.name, self.describe(topic)).await;
+        self.create(&topic.name, Self::describe(topic)).await;
         (0..topic.partitions)
             .map(|index| TopicPartition { topic: topic.name.as_str().into(), index })
             .collect()
@@ -76,16 +79,14 @@ impl Sim {
         let described = NewTopic { name: topic.to_owned(), partitions: -1, copies: -1, config };
         let placed = CreatableReplicaAssignment::default()
             .with_broker_ids(replicas.iter().map(|it| it.0.into()).collect());
-        self.create(topic, self.describe(&described).with_assignments(vec![placed])).await;
+        self.create(topic, Self::describe(&described).with_assignments(vec![placed])).await;
         TopicPartition { topic: topic.into(), index: 0 }
     }
 
-    /// Tells the ledger what the topic's configs allow, and puts them as the request wants them.
-    fn describe(&self, topic: &NewTopic) -> CreatableTopic {
+    fn describe(topic: &NewTopic) -> CreatableTopic {
         let config = |(name, value): &(&str, String)| {
             CreatableTopicConfig::default().with_name(text(name)).with_value(Some(text(value)))
         };
-        self.world().checks.ledger.configure(topic);
         CreatableTopic::default()
             .with_num_partitions(topic.partitions)
             .with_replication_factor(topic.copies)
@@ -103,6 +104,11 @@ impl Sim {
                 let minimum: Option<usize> = config.value.as_ref().and_then(|value| value.parse().ok());
                 config.value = minimum.map(|minimum| text(&minimum.min(staying).to_string()));
             }
+            let configs = topic
+                .configs
+                .iter()
+                .map(|it| (it.name.to_string(), it.value.as_ref().map(|it| it.to_string())));
+            self.world().checks.ledger.terms.ask_to_create(name, configs);
             let request =
                 CreateTopicsRequest::default().with_topics(vec![topic.clone()]).with_timeout_ms(TIMEOUT_MS);
             match self.connect(self.any_broker()).call(&request, 7, secs(2)).await {
@@ -185,6 +191,14 @@ impl Sim {
         outcome(self.connect(self.any_broker()).call(&request, 0, secs(2)).await?.error_code)
     }
 
+    /// Asks once, as `shoal retire-address` does, about the address that this broker should have.
+    pub async fn retire_address(&self, owner: BrokerId) -> Result<(), Trouble> {
+        info!("* b{owner}'s floating address is retired");
+        let json = format!(r#"{{"ask":"retire_address","ip":"{}"}}"#, floating_ip_of(owner));
+        let request = EnvelopeRequest::default().with_request_data(json.into());
+        outcome(self.connect(self.any_broker()).call(&request, 0, secs(2)).await?.error_code)
+    }
+
     /// Asks once that every partition be led by its first replica.
     pub async fn elect_preferred_leaders(&self) -> Result<(), Trouble> {
         info!("* preferred leaders are elected");
@@ -192,9 +206,7 @@ impl Sim {
         outcome(self.connect(self.any_broker()).call(&request, 2, secs(2)).await?.error_code)
     }
 
-    /// From now on a broker may answer that it has evicted a producer.
     pub async fn limit_producer_state(&self, bytes: u64) {
-        self.world().checks.ledger.allows_evictions = true;
         self.configure_cluster(&[("producer.state.max.bytes", bytes.to_string())]).await;
     }
 
@@ -205,13 +217,47 @@ impl Sim {
             topic.partitions().filter(|(_, it)| it.leader.is_none()).map(|(id, _)| (&topic.name, id.index))
         });
         let leaderless: Vec<_> = leaderless.collect();
-        for (topic, index) in &leaderless {
-            info!("* a leader is forced for {topic}-{index}");
-            let json = format!(r#"{{"ask":"force_leaders","topic":"{topic}","partitions":[{index}]}}"#);
-            let request = EnvelopeRequest::default().with_request_data(json.into());
-            _ = self.connect(self.any_broker()).call(&request, 0, secs(2)).await;
+        for &(topic, index) in &leaderless {
+            _ = self
+                .force_leader(&TopicPartition { topic: topic.as_str().into(), index: index as i32 })
+                .await;
         }
         !leaderless.is_empty()
+    }
+
+    pub async fn force_leader(
+        &self,
+        TopicPartition { topic, index }: &TopicPartition,
+    ) -> Result<(), Trouble> {
+        info!("* a leader is forced for {topic}-{index}");
+        let fields = format!(r#""ask":"force_leaders","topic":"{topic}","partitions":[{index}]"#);
+        self.ask_as_shoal(self.any_broker(), &fields).await
+    }
+
+    pub async fn cancel_drain(&self, broker: BrokerId) -> Result<(), Trouble> {
+        info!("* b{broker} is to stay after all");
+        self.ask_as_shoal(self.any_broker(), &format!(r#""ask":"drain","broker":{broker},"cancel":true"#))
+            .await
+    }
+
+    /// Asks this broker, once, what Kafka has no request for. `fields` are those of a JSON object.
+    pub async fn ask_as_shoal(&self, at: BrokerId, fields: &str) -> Result<(), Trouble> {
+        let request = EnvelopeRequest::default().with_request_data(format!("{{{fields}}}").into());
+        outcome(self.connect(at).call(&request, 0, secs(2)).await?.error_code)
+    }
+
+    /// Asks any broker, once.
+    pub async fn grow_topic(&self, name: &str, total: i32, only_validates: bool) -> Result<(), Trouble> {
+        info!("* {name} is grown to {total} partitions");
+        let topic = CreatePartitionsTopic::default()
+            .with_name(topic_name(name))
+            .with_count(total)
+            .with_assignments(None);
+        let request = CreatePartitionsRequest::default()
+            .with_topics(vec![topic])
+            .with_validate_only(only_validates)
+            .with_timeout_ms(TIMEOUT_MS);
+        outcome(self.connect(self.any_broker()).call(&request, 3, secs(2)).await?.results[0].error_code)
     }
 
     /// Offers the leader, once, a batch of so many records that no check follows.
@@ -228,37 +274,46 @@ impl Sim {
     }
 
     pub async fn configure_cluster(&self, settings: &[(&str, String)]) {
-        self.configure(BROKER_RESOURCE, "", settings).await;
+        self.configure(None, settings).await;
     }
 
-    /// One quota for all clients together, at each broker. `None` removes it.
-    pub async fn set_quota(&self, key: &str, bytes_a_second: Option<u64>) {
-        info!("* {key} is set to {bytes_a_second:?}");
-        let everyone = EntityData::default().with_entity_type(text("user")).with_entity_name(None);
-        let op = OpData::default()
-            .with_key(text(key))
-            .with_value(bytes_a_second.unwrap_or(0) as f64)
-            .with_remove(bytes_a_second.is_none());
-        let entry = EntryData::default().with_entity(vec![everyone]).with_ops(vec![op]);
-        let request = AlterClientQuotasRequest::default().with_entries(vec![entry]);
-        self.insist(&request, 1, |answer| answer.entries[0].error_code == 0).await;
-    }
-
-    /// Not for retention or compaction, which the checks learn of only when a topic is created.
     pub async fn configure_topic(&self, topic: &str, settings: &[(&str, String)]) {
-        self.configure(TOPIC_RESOURCE, topic, settings).await;
+        self.configure(Some(topic), settings).await;
     }
 
-    async fn configure(&self, kind: i8, name: &str, settings: &[(&str, String)]) {
-        let set = |(name, value): &(&str, String)| {
-            AlterableConfig::default().with_name(text(name)).with_value(Some(text(value)))
+    async fn configure(&self, topic: Option<&str>, settings: &[(&str, String)]) {
+        let changes = Vec::from_iter(settings.iter().map(|(name, value)| (*name, Some(value.clone()))));
+        while self.configure_at(self.any_broker(), topic, &changes).await.is_err() {
+            self.sleep(ms(100)).await;
+        }
+    }
+
+    /// Asks this broker, once, to change a topic's configs or else the cluster's. `None` restores a default.
+    pub async fn configure_at(
+        &self,
+        at: BrokerId,
+        topic: Option<&str>,
+        changes: &[(&str, Option<String>)],
+    ) -> Result<(), Trouble> {
+        info!("* {} is given {changes:?}", topic.unwrap_or("the cluster"));
+        // From then on a broker may answer that it has evicted a producer.
+        let limits_producers = changes.iter().any(|(name, _)| *name == "producer.state.max.bytes");
+        self.world().checks.ledger.allows_evictions |= limits_producers;
+        for (name, value) in changes {
+            self.world().checks.ledger.terms.ask_to_change(topic, name, value.clone());
+        }
+        let change = |(name, value): &(&str, Option<String>)| {
+            AlterableConfig::default()
+                .with_name(text(name))
+                .with_config_operation(if value.is_some() { SET } else { DELETE })
+                .with_value(value.as_deref().map(text))
         };
         let resource = AlterConfigsResource::default()
-            .with_resource_type(kind)
-            .with_resource_name(text(name))
-            .with_configs(settings.iter().map(set).collect());
+            .with_resource_type(if topic.is_some() { TOPIC_RESOURCE } else { BROKER_RESOURCE })
+            .with_resource_name(text(topic.unwrap_or_default()))
+            .with_configs(changes.iter().map(change).collect());
         let request = IncrementalAlterConfigsRequest::default().with_resources(vec![resource]);
-        self.insist(&request, 1, |answer| answer.responses[0].error_code == 0).await;
+        outcome(self.connect(at).call(&request, 1, secs(2)).await?.responses[0].error_code)
     }
 }
 

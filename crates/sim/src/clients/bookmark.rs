@@ -8,7 +8,9 @@ use kafka_protocol::messages::offset_commit_request::{
     OffsetCommitRequestPartition, OffsetCommitRequestTopic,
 };
 use kafka_protocol::messages::offset_fetch_request::OffsetFetchRequestTopic;
-use kafka_protocol::messages::{FindCoordinatorRequest, GroupId, OffsetCommitRequest, OffsetFetchRequest};
+use kafka_protocol::messages::{
+    DeleteGroupsRequest, FindCoordinatorRequest, GroupId, OffsetCommitRequest, OffsetFetchRequest,
+};
 use kafka_protocol::protocol::StrBytes;
 use shoal_base::{BrokerId, Offset};
 use tracing::debug;
@@ -58,7 +60,9 @@ impl Sim {
         bookmark: &Bookmark,
         committer: Committer,
     ) -> Result<Offset, Trouble> {
-        let (offset, partition) = (self.world().checks.bookmarks.send(bookmark), &bookmark.partition);
+        let unix_ms = self.world().unix_ms();
+        let (offset, partition) =
+            (self.world().checks.bookmarks.send(bookmark, unix_ms), &bookmark.partition);
         let position = OffsetCommitRequestPartition::default()
             .with_partition_index(partition.index)
             .with_committed_offset(offset);
@@ -78,6 +82,19 @@ impl Sim {
         world.checks.bookmarks.answer(bookmark, offset, committed.is_ok());
         world.tally.add("clients: offset commits acknowledged", committed.is_ok().into());
         committed.map(|()| offset)
+    }
+
+    /// Asks once, for a group whose only offset this is, and whose commits have all been answered.
+    pub async fn delete_group(
+        &self,
+        connection: &mut Connection,
+        bookmark: &Bookmark,
+    ) -> Result<(), Trouble> {
+        self.world().checks.bookmarks.doom(bookmark);
+        let request = DeleteGroupsRequest::default().with_groups_names(vec![GroupId(text(&bookmark.group))]);
+        outcome(connection.call(&request, 2, COMMIT_TIMEOUT).await?.results[0].error_code)?;
+        self.world().checks.bookmarks.bury(bookmark);
+        Ok(())
     }
 
     /// Asks once. The answer can be no lower than any that a client had seen by then.
@@ -100,7 +117,7 @@ impl Sim {
         let offset = Some(answer.committed_offset).filter(|&offset| offset >= 0);
         debug!("{bookmark} is {offset:?} at b{}", connection.broker);
         let world = &mut *self.world();
-        world.checks.bookmarks.read(bookmark, known, offset);
+        world.checks.bookmarks.read(bookmark, known, offset, &world.checks.ledger);
         world.tally.add("clients: committed offsets checked", 1);
         Ok(offset)
     }

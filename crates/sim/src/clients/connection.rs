@@ -3,10 +3,11 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use bytes::BytesMut;
+use bytes::{Bytes, BytesMut};
 use kafka_protocol::messages::{RequestHeader, ResponseHeader};
 use kafka_protocol::protocol::{Decodable, Encodable, HeaderVersion, Request};
 use shoal_base::BrokerId;
+use shoal_node::Tenant;
 
 use crate::Sim;
 use crate::world::Socket;
@@ -30,7 +31,11 @@ pub struct Connection {
 impl Sim {
     /// A refusal shows when the first answer is awaited.
     pub fn connect(&self, broker: BrokerId) -> Connection {
-        let socket = self.world().connect_client(broker);
+        self.connect_as(broker, None)
+    }
+
+    pub(super) fn connect_as(&self, broker: BrokerId, flooder: Option<Tenant>) -> Connection {
+        let socket = self.world().connect_client(broker, flooder);
         Connection { broker, sim: self.clone(), socket, sent: 0, unanswered: VecDeque::new() }
     }
 }
@@ -51,11 +56,7 @@ impl Connection {
 
     /// The answer to the oldest request, which was an `R`. It may be awaited again after a time-out.
     pub async fn receive<R: Request>(&mut self, timeout: Duration) -> Result<R::Response, Lost> {
-        let (socket, task) = (self.socket, self.sim.running_task());
-        let arrival =
-            self.sim.wait_for(self.sim.now() + timeout, |world| world.read_answer(socket, task)).await;
-        let mut bytes = arrival.ok_or(Lost::TimedOut)?.ok_or(Lost::Closed)?;
-        let (correlation, version) = self.unanswered.pop_front().expect("an answer has a request");
+        let (mut bytes, correlation, version) = self.receive_bytes(timeout).await?;
         let header = ResponseHeader::decode(&mut bytes, R::Response::header_version(version));
         assert_eq!(
             header.expect("answers have a header").correlation_id,
@@ -63,6 +64,16 @@ impl Connection {
             "answers come in order"
         );
         Ok(R::Response::decode(&mut bytes, version).expect("answers follow the protocol"))
+    }
+
+    /// The same undecoded, with its request's correlation id and version.
+    pub(super) async fn receive_bytes(&mut self, timeout: Duration) -> Result<(Bytes, i32, i16), Lost> {
+        let (socket, task) = (self.socket, self.sim.running_task());
+        let arrival =
+            self.sim.wait_for(self.sim.now() + timeout, |world| world.read_answer(socket, task)).await;
+        let bytes = arrival.ok_or(Lost::TimedOut)?.ok_or(Lost::Closed)?;
+        let (correlation, version) = self.unanswered.pop_front().expect("an answer has a request");
+        Ok((bytes, correlation, version))
     }
 
     pub async fn call<R: Request>(

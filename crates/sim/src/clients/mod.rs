@@ -1,12 +1,16 @@
 //! Kafka clients that tell the ledger all that they send and see.
 
+mod access;
 mod admin;
 mod bookmark;
 mod connection;
 mod consumer;
+mod flooder;
 mod member;
 mod producer;
 mod routing;
+#[path = "../../../api/tests/api/samples.rs"]
+mod samples;
 mod subscriber;
 
 use std::fmt;
@@ -16,11 +20,14 @@ pub use admin::NewTopic;
 pub use bookmark::Bookmark;
 pub use connection::{Connection, Lost};
 pub use consumer::Consumer;
+pub(crate) use flooder::USER_WITHOUT_RIGHTS;
+pub use flooder::{Flood, Junk};
 use kafka_protocol::ResponseError;
 use kafka_protocol::messages::TopicName;
 use kafka_protocol::protocol::StrBytes;
 pub use member::{Group, Member, Protocol};
 pub use producer::Producer;
+pub(crate) use samples::GROUP as FLOODERS_GROUP;
 pub use subscriber::Subscriber;
 
 /// A partition as clients name it. A run never gives one name to two topics.

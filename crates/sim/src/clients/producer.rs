@@ -37,12 +37,15 @@ pub struct Producer {
     pub tombstone_share: f64,
     /// Its timestamps are older than any retention.
     pub backdates: bool,
+    /// Of the producer. It must not change once a batch has been sent.
+    pub epoch: i16,
     sim: Sim,
     partition: TopicPartition,
     route: Route,
     id: i64,
-    /// Its records are numbered from zero, so a record's number is also its sequence.
+    /// Its records are numbered from zero, so a record's number is also its sequence, unless some were skipped.
     next: RecordId,
+    skipped: u32,
     /// From the oldest batch that is not acknowledged.
     window: VecDeque<Batch>,
     /// The first record of each request on the route's connection.
@@ -92,6 +95,8 @@ impl Sim {
             moves_on: false,
             tombstone_share: 0.0,
             backdates: false,
+            epoch: 0,
+            skipped: 0,
             sim: self.clone(),
             partition: partition.clone(),
             route: Route::new(self, partition),
@@ -110,6 +115,15 @@ impl Producer {
     /// How often it goes back to an old leader after a failure, instead of asking who leads now.
     pub fn set_staleness(&mut self, probability: f64) {
         self.route.staleness = probability;
+    }
+
+    /// Only a log that has forgotten the producer lets it do so.
+    pub fn skip_to_sequence(&mut self, sequence: i32) {
+        self.skipped = sequence as u32 - self.next.number;
+    }
+
+    fn sequence_of(&self, number: u32) -> i32 {
+        (self.skipped + number) as i32 & i32::MAX
     }
 
     /// Writes one record, however long that takes, and returns its offset.
@@ -160,10 +174,13 @@ impl Producer {
             builder.push(timestamp, Some(&self.next.key()), value.as_deref());
             self.next.number += 1;
         }
-        let (from, to) = (first.number as i32, self.next.number as i32 - 1);
-        let batch =
-            builder.finish(self.codec, Some(Sequence { producer: self.id, epoch: 0, first: from, last: to }));
+        let (from, to) = (self.sequence_of(first.number), self.sequence_of(self.next.number - 1));
+        let batch = builder.finish(
+            self.codec,
+            Some(Sequence { producer: self.id, epoch: self.epoch, first: from, last: to }),
+        );
         let bytes = Bytes::copy_from_slice(&batch);
+        self.sim.world().checks.ledger.weigh(first, bytes.len());
         self.window.push_back(Batch { first, count, bytes, attempts: 0, acknowledged: false });
     }
 
@@ -303,11 +320,20 @@ impl Producer {
             let is_gap = error == ResponseError::OutOfOrderSequenceNumber
                 || answer.error_message.as_deref() == Some(shoal_api::GAP_MESSAGE);
             let is_wrong = if is_gap { sent.in_turn } else { !error.is_retriable() };
-            // Our timestamps are right, and it takes two wrong clocks to refuse them, or the only one.
+            // Our timestamps are right, and it takes a majority of wrong clocks to refuse them, or the only one.
+            let clocks = &world.checks.ledger.clocks;
             let is_misled = error == ResponseError::InvalidTimestamp
-                && world.checks.ledger.clocks.ever_wrong() >= world.setup.brokers.min(2);
-            if is_wrong && !is_misled && !world.checks.ledger.is_closed(partition) {
-                broken!(Refusal, "broker {broker} refused {first} of {partition} for good, with {error:?}");
+                && clocks.ever_wrong() >= world.setup.brokers.min(clocks.needed_to_mislead());
+            if is_wrong && !is_misled {
+                if !world.checks.ledger.is_closed(partition) {
+                    broken!(
+                        Refusal,
+                        "broker {broker} refused {first} of {partition} for good, with {error:?}"
+                    );
+                }
+                // A forced leader has lost its earlier batches.
+                (self.was_evicted, self.left_behind) = (true, None);
+                self.window.clear();
             }
             return Err(trouble);
         }

@@ -43,7 +43,8 @@ impl Subscriber {
     /// Whether it has read all that clients know of, in the partitions of its session.
     pub fn has_caught_up(&self) -> bool {
         let ledger = &self.sim.world().checks.ledger;
-        let is_read = |partition| self.positions[partition] >= ledger.end(partition);
+        let is_read =
+            |partition| self.positions[partition] >= ledger.end(partition) || ledger.is_closed(partition);
         self.session.as_ref().is_some_and(|session| session.told.keys().all(is_read))
     }
 

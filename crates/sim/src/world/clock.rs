@@ -32,6 +32,11 @@ impl Clock {
         (self.anchor, self.percent) = ((now, self.read(now).at), percent);
     }
 
+    /// Keeps [`Self::when`] within reach after much time has passed.
+    pub fn catch_up(&mut self, now: Duration) {
+        self.set_rate(now, self.percent);
+    }
+
     pub fn read(&self, now: Duration) -> Now {
         let passed = (now - self.anchor.0).as_micros() as u64 * self.percent / 100;
         let unix_ms = unix_ms(now) + self.wall_error_ms;

@@ -44,6 +44,8 @@ pub const HANG: Duration = Duration::MAX;
 #[derive(Default)]
 pub struct Device {
     pub disk: MemoryDisk,
+    /// `None` for a disk that no run can fill.
+    pub size: Option<u64>,
     /// Added to each job, at most.
     pub slowness: Duration,
     /// By kind of job: the least that each takes.

@@ -1,20 +1,24 @@
 //! A machine, and the life of the broker's process on it.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::time::Duration;
 
-use shoal_base::{BrokerId, Incarnation, Moment};
+use shoal_auth::Entropy;
+use shoal_base::{BrokerId, Incarnation};
 use shoal_metadata::{Endpoint, Registration};
-use shoal_node::{Admission, Config, ConnectionId, ControlInput, ControlPlane, DataInput, DataPlane};
+use shoal_node::{
+    Config, ControlInput, ControlOutput, ControlPlane, DataInput, DataPlane, Passwords, Policy,
+};
 use shoal_storage::Identity;
 use tracing::info;
 
+use super::clients::{Clients, HONEST_USERS};
 use super::clock::Clock;
 use super::drives::{Device, Job};
 use super::network::{Cargo, address_of};
 use super::turns::Thread;
 use super::uplink::Uplink;
-use super::{Cue, Drive, Floating, Plane, World, floating_ip_of};
+use super::{Cue, Drive, Floating, Plane, Starvation, World};
 use crate::promise::broken;
 use crate::trace::Stamp;
 
@@ -27,7 +31,12 @@ pub struct Machine {
     pub devices: [Device; 2],
     /// How late control messages reach it.
     pub metadata_lag: Duration,
+    pub starvation: Option<Starvation>,
     pub uplink: Uplink,
+    /// How many times as long as usual its processor takes for clients' requests.
+    pub slowness: u32,
+    /// The `--take-over` that its broker is started with.
+    pub take_over: Option<u64>,
     pub(super) jobs: Vec<Job>,
     pub(super) jobs_given: u64,
 }
@@ -43,10 +52,10 @@ pub struct Process {
     /// A sync may have failed under it, and then it may stay out of service until it is restarted.
     pub saw_failing_disk: bool,
     pub(super) control_inbox: Vec<ControlInput>,
+    /// Of a turn that has not ended yet.
+    pub(super) control_outbox: Option<Vec<ControlOutput>>,
     pub(super) data_inbox: Vec<DataInput>,
-    pub admission: Admission,
-    /// The clients that are over their quota, by the end of their pause.
-    pub(super) muted: BTreeSet<(Moment, ConnectionId)>,
+    pub clients: Clients,
     /// Those that keep a connection to it for control messages, and so hear when it dies.
     pub callers: BTreeMap<BrokerId, Incarnation>,
 }
@@ -59,7 +68,10 @@ impl Machine {
             clock: Clock::new(),
             devices: Default::default(),
             metadata_lag: Duration::ZERO,
+            starvation: None,
             uplink: Uplink::default(),
+            slowness: 1,
+            take_over: None,
             jobs: Vec::new(),
             jobs_given: 0,
         }
@@ -109,9 +121,9 @@ impl World {
                     terminating: false,
                     saw_failing_disk,
                     control_inbox: Vec::new(),
+                    control_outbox: None,
                     data_inbox: Vec::new(),
-                    admission: Admission::new(usize::MAX),
-                    muted: BTreeSet::new(),
+                    clients: Clients::new(),
                     callers: BTreeMap::new(),
                 }));
                 self.checks.handle_start(broker);
@@ -144,7 +156,7 @@ impl World {
             client_endpoint: Endpoint { host: address_of(id).ip().to_string(), port: 9092 },
             peer_address: address_of(id),
             disk: None,
-            floating_ip: self.setup.floating.map(|_| floating_ip_of(id)),
+            floating_ip: self.setup.floating.map(|_| self.addresses.flag_of(id)),
         };
         let join =
             self.brokers().take(JOIN_LIST).filter(|_| self.setup.brokers > 1).map(address_of).collect();
@@ -155,11 +167,20 @@ impl World {
             logs_of: Identity::read(&self.machine(id).device(Drive::Logs).disk)
                 .ok()
                 .and_then(|it| it.cluster),
-            take_over: None,
+            take_over: self.machine(id).take_over,
             client_port: 9092,
             leases_addresses: self.setup.floating == Some(Floating::Leased),
-            policy: Default::default(),
+            policy: if self.setup.has_logins { self.policy_with_logins() } else { Policy::default() },
             seed: self.dice.seed(),
+        }
+    }
+
+    fn policy_with_logins(&mut self) -> Policy {
+        let entropy = Entropy(std::array::from_fn(|_| self.dice.seed() as u8));
+        Policy {
+            passwords: Some(Passwords::new(entropy, None)),
+            certificates: true,
+            super_users: HONEST_USERS.map(|user| format!("User:{user}")).into(),
         }
     }
 
@@ -182,6 +203,10 @@ impl World {
         self.addresses.lose_power(broker);
         self.kill(broker);
         for device in &self.machines[broker.0 as usize].devices {
+            // Files that came back could take more than the disk's size.
+            if device.size.is_some() {
+                device.disk.commit_removals();
+            }
             let lost = device.disk.cut_power(self.dice.seed());
             self.tally.add("disk: unsynced writes lost or torn", lost as u64);
         }
@@ -190,10 +215,11 @@ impl World {
     pub(super) fn exit(&mut self, broker: BrokerId, outcome: Result<(), String>) {
         let Some(process) = self.process(broker) else { return };
         info!("exits: {outcome:?}");
-        if outcome.as_ref().is_err_and(|why| why.contains("has been removed from the cluster"))
-            && self.checks.order.was_drained(broker)
+        let says = |words| outcome.as_ref().is_err_and(|why| why.contains(words));
+        if says("has been removed from the cluster") && self.checks.order.was_drained(broker)
+            || says("has been retired") && self.checks.order.was_without_address(broker)
         {
-            // It was silent for so long after a drain that it was forgotten. Its supervisor starts it again.
+            // While it was silent, it was forgotten after a drain or lost its address. Its supervisor starts it again.
             self.kill(broker);
             return self.start(broker);
         }

@@ -2,11 +2,13 @@
 
 mod addresses;
 mod agenda;
+mod clients;
 mod clock;
 mod drives;
 mod machine;
 mod network;
 mod ports;
+mod starvation;
 mod streams;
 mod turns;
 mod uplink;
@@ -21,12 +23,14 @@ use shoal_base::thresholds::Lowered;
 use shoal_storage::Limits;
 
 pub(crate) use self::addresses::{Addresses, Route, floating_ip_of};
-pub use self::addresses::{Floating, HookFault};
+pub use self::addresses::{Floating, HookFault, ROUTER};
 use self::agenda::{Agenda, Alarm};
 pub use self::drives::{Backup, Drive, HANG, JobKind};
 pub(crate) use self::machine::{Machine, Process};
 pub use self::network::Weather;
+pub(crate) use self::network::address_of;
 use self::network::{Network, Packet};
+pub use self::starvation::Starvation;
 pub(crate) use self::streams::Socket;
 use self::streams::Streams;
 pub(crate) use self::turns::Plane;
@@ -53,6 +57,8 @@ pub struct Setup {
     pub lowered: Lowered,
     /// Whether the brokers have floating addresses, and how they move them.
     pub floating: Option<Floating>,
+    /// Whether clients must say who they are, and are bound by ACLs. The honest ones are super users with certificates.
+    pub has_logins: bool,
     /// A link that is given a longer frame is closed, as a real broker's would be by the receiver.
     pub largest_frame: usize,
 }
@@ -69,6 +75,7 @@ impl Setup {
             storage: Limits::tiny(),
             lowered: Lowered::new(),
             floating: None,
+            has_logins: false,
             largest_frame: shoal_node::LARGEST_FRAME,
         }
     }
@@ -109,6 +116,8 @@ enum Event {
 pub(crate) struct World {
     pub setup: Setup,
     pub now: Duration,
+    /// The part of that in which nothing ran.
+    pub skipped: Duration,
     pub dice: Dice,
     pub machines: Vec<Machine>,
     pub network: Network,
@@ -130,6 +139,7 @@ impl World {
         agenda.add(INSPECT_EVERY, Event::Inspect);
         Self {
             now: Duration::ZERO,
+            skipped: Duration::ZERO,
             dice: Dice::new(setup.seed),
             machines: (0..setup.brokers).map(|_| Machine::new()).collect(),
             network: Network::new(setup.brokers),
@@ -180,6 +190,8 @@ impl World {
                 return task;
             }
             let (now, event) = self.agenda.next().expect("there is always another inspection");
+            // What was due while time was skipped happens at once.
+            let now = now.max(self.now);
             (self.now, self.events) = (now, self.events + 1);
             Stamp { at: now, broker: None }.set();
             now.hash(&mut self.fingerprint);
@@ -196,6 +208,7 @@ impl World {
                     self.check_trusted_replicas();
                     self.check_starts();
                     self.check_liveness();
+                    self.check_fairness();
                     self.after(INSPECT_EVERY, Event::Inspect);
                 }
             }
@@ -221,7 +234,8 @@ impl World {
         let mut tally = self.tally.clone();
         shoal_base::marks::take_reached().into_iter().for_each(|(mark, count)| tally.add(mark, count));
         tally.add("run: events", self.events);
-        tally.add("run: simulated seconds", self.now.as_secs());
+        tally.add("run: simulated seconds", (self.now - self.skipped).as_secs());
+        tally.add("run: days skipped", self.skipped.as_secs() / 86_400);
         Report { tally, fingerprint: self.fingerprint.finish() }
     }
 

@@ -5,8 +5,8 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use bytes::Bytes;
-use shoal_base::{BrokerId, Frame, Moment, earliest};
-use shoal_node::{AccountId, ConnectionId, DataInput, LinkId, Request};
+use shoal_base::BrokerId;
+use shoal_node::{ConnectionId, DataInput, LinkId, Tenant};
 
 use super::network::address_of;
 use super::streams::Segment;
@@ -14,8 +14,6 @@ use super::{Event, Socket, TaskId, World};
 use crate::secs;
 
 const DIAL_TIMEOUT: Duration = secs(1);
-/// Clients are spread over this many accounts.
-const ACCOUNTS: usize = 2;
 
 pub enum Owner {
     NotYet,
@@ -23,7 +21,8 @@ pub enum Owner {
     /// A broker that waits to hear whether it has a link.
     Dialler(SocketAddr),
     Link,
-    Server(Served),
+    /// A broker's end of a client's connection.
+    Server,
     Client {
         answers: VecDeque<Bytes>,
         reader: Option<TaskId>,
@@ -31,28 +30,18 @@ pub enum Owner {
     },
 }
 
-/// A broker's end of a client's connection. As in the real server, only produce requests overlap.
-#[derive(Default)]
-pub struct Served {
-    unread: VecDeque<Request>,
-    /// When each request was passed on, and whether it is a produce request.
-    unanswered: VecDeque<(Duration, bool)>,
-}
-
 impl Owner {
     pub fn is_open(&self) -> bool {
         !matches!(self, Self::NotYet | Self::Gone)
     }
-
-    pub fn oldest_unanswered_write(&self) -> Option<Duration> {
-        let Self::Server(served) = self else { return None };
-        served.unanswered.front().filter(|(_, is_write)| *is_write).map(|&(since, _)| since)
-    }
 }
 
 impl World {
-    pub fn connect_client(&mut self, to: BrokerId) -> Socket {
-        self.open_stream(None, to, Owner::Client { answers: VecDeque::new(), reader: None, closed: false })
+    pub fn connect_client(&mut self, to: BrokerId, flooder: Option<Tenant>) -> Socket {
+        let owner = Owner::Client { answers: VecDeque::new(), reader: None, closed: false };
+        let socket = self.open_stream(None, to, owner);
+        self.streams.end(socket.other()).expect("it has just been opened").flooder = flooder;
+        socket
     }
 
     /// `Some(None)` once the broker has closed the connection. On `None` the reader will be woken.
@@ -82,7 +71,7 @@ impl World {
 
     pub(super) fn receive_segment(&mut self, socket: Socket, from: Option<BrokerId>, segment: Segment) {
         let Some(end) = self.streams.end(socket) else { return };
-        let (link, connection) = (LinkId(socket.number()), ConnectionId(socket.number()));
+        let link = LinkId(socket.number());
         let closes = matches!(segment, Segment::Close);
         let input = match (&mut end.owner, end.host, segment) {
             (Owner::Client { answers, reader, closed }, _, segment) => {
@@ -102,11 +91,13 @@ impl World {
             (&mut Owner::Dialler(address), _, Segment::Close) => DataInput::DialFailed(address),
             (Owner::Link, _, Segment::Data(frame)) => DataInput::LinkFrame(link, frame),
             (Owner::Link, _, Segment::Close) => DataInput::LinkDown(link),
-            (Owner::Server(served), _, Segment::Data(frame)) => {
-                served.unread.push_back(Request::parse(frame).expect("our clients speak the protocol"));
-                return self.pass_requests(socket);
+            (Owner::Server, Some(host), Segment::Data(frame)) => {
+                return self.receive_request(host, socket, Some(frame));
             }
-            (Owner::Server(_), _, Segment::Close) => DataInput::ClientGone(connection),
+            (Owner::Server, Some(host), Segment::Close) => {
+                self.abandon(socket);
+                return self.receive_request(host, socket, None);
+            }
             _ => return,
         };
         let host = end.host.expect("only a broker's end gets here");
@@ -125,11 +116,9 @@ impl World {
                 (Owner::Link, DataInput::LinkUp { link: LinkId(socket.number()), dialed: None })
             }
             (Some(process), None) if process.serving => {
-                let client = SocketAddr::from(([10, 1, 0, 1], socket.stream as u16));
-                (
-                    Owner::Server(Served::default()),
-                    DataInput::ClientConnected(ConnectionId(socket.number()), client.into()),
-                )
+                let flooder = self.streams.end(socket).and_then(|end| end.flooder.take());
+                let origin = self.admit_client(host, socket, flooder);
+                (Owner::Server, DataInput::ClientConnected(ConnectionId(socket.number()), origin))
             }
             _ => {
                 self.send_segment(socket, Segment::Close);
@@ -138,65 +127,5 @@ impl World {
         };
         self.streams.end(socket).expect("it has just received").owner = owner;
         self.tell_data(host, input);
-    }
-
-    pub(super) fn reply(&mut self, host: BrokerId, id: ConnectionId, frame: Frame) {
-        let (socket, now) = (Socket::numbered(id.0), self.machine(host).clock.read(self.now).at);
-        self.process_mut(host).into_iter().for_each(|process| process.admission.handle_reply(now, id));
-        let Some(Owner::Server(served)) = self.streams.end(socket).map(|end| &mut end.owner) else { return };
-        served.unanswered.pop_front().expect("a reply answers a request");
-        if !frame.is_empty() {
-            self.write(socket, frame.to_bytes());
-        }
-        self.pass_requests(socket);
-    }
-
-    pub(super) fn mute(&mut self, host: BrokerId, id: ConnectionId, until: Moment) {
-        self.process_mut(host).into_iter().for_each(|process| _ = process.muted.insert((until, id)));
-    }
-
-    pub(super) fn dismiss(&mut self, host: BrokerId, id: ConnectionId) {
-        self.process_mut(host).into_iter().for_each(|process| process.admission.handle_gone(id));
-        self.close(Socket::numbered(id.0));
-    }
-
-    /// Ends the pauses that are over, and calls producers from the line. Returns when to do so again.
-    pub(super) fn serve_those_who_wait(&mut self, host: BrokerId, now: Moment) -> Option<Moment> {
-        self.process_mut(host)?.admission.begin_turn(now);
-        while let Some(&(until, id)) = self.process(host)?.muted.first()
-            && until <= now
-        {
-            self.process_mut(host)?.muted.pop_first();
-            self.pass_requests(Socket::numbered(id.0));
-        }
-        while let Some(id) = self.process_mut(host)?.admission.call_next() {
-            self.pass_requests(Socket::numbered(id.0));
-        }
-        let process = self.process(host)?;
-        earliest([process.muted.first().map(|&(until, _)| until), process.admission.deadline()])
-    }
-
-    fn pass_requests(&mut self, socket: Socket) {
-        let id = ConnectionId(socket.number());
-        while let Some(end) = self.streams.end(socket)
-            && let (Some(host), Owner::Server(served)) = (end.host, &mut end.owner)
-            && let machine = &mut self.machines[host.0 as usize]
-            && let Some(process) = &mut machine.process
-            && process.muted.iter().all(|&(_, muted)| muted != id)
-        {
-            let now = machine.clock.read(self.now).at;
-            let last_was_write = served.unanswered.back().map(|&(_, is_write)| is_write);
-            let account = AccountId(socket.stream as usize % ACCOUNTS);
-            let may_pass = |request: &mut Request| match request.pipelines() {
-                true => {
-                    last_was_write != Some(false)
-                        && process.admission.offer(now, id, account, request.memory())
-                }
-                false => last_was_write.is_none(),
-            };
-            let Some(request) = served.unread.pop_front_if(may_pass) else { return };
-            served.unanswered.push_back((self.now, request.pipelines()));
-            self.tell_data(host, DataInput::ClientRequest(id, request));
-        }
     }
 }

@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use shoal_base::BrokerId;
+use shoal_node::Tenant;
 
 use super::ports::Owner;
 use super::{Event, World};
@@ -49,6 +50,8 @@ pub struct End {
     /// `None` at a client, which no cut keeps from any broker.
     pub host: Option<BrokerId>,
     pub owner: Owner,
+    /// The tenant that will be found to have called, if that is one which floods.
+    pub flooder: Option<Tenant>,
     /// On their way here, each with the earliest time that it can arrive.
     coming: VecDeque<(Duration, Segment)>,
     retransmit_after: Duration,
@@ -80,6 +83,7 @@ impl World {
         let end = |host, owner| End {
             host,
             owner,
+            flooder: None,
             coming: VecDeque::new(),
             retransmit_after: FIRST_RETRANSMISSION,
         };

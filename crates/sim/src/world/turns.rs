@@ -3,13 +3,14 @@
 
 use std::time::Duration;
 
-use shoal_base::{BrokerId, Moment, earliest};
-use shoal_node::{ControlInput, ControlOutput, DataInput, DataOutput};
+use shoal_base::{BrokerId, Moment, Offset, earliest, marks};
+use shoal_node::{ControlInput, ControlOutput, DataInput, DataOutput, FromData};
 
 use super::agenda::Alarm;
 use super::drives::Work;
 use super::network::{Cargo, broker_at};
-use super::{Event, Process, Socket, World};
+use super::{Event, INSPECT_EVERY, Process, Socket, World};
+use crate::check::{check_debts, note_command};
 use crate::dice::micros;
 use crate::promise::broken;
 use crate::trace::Stamp;
@@ -20,8 +21,10 @@ const WAKING: Duration = micros(150);
 const UNREAD: f64 = 0.05;
 /// How often a sleeping thread wakes much too late, as on a machine that is short of CPU.
 const OVERSLEEPING: f64 = 0.05;
-/// Turns in a row that had no input and yet asked for another at once.
+/// Turns in a row that had no work and yet asked for another at once.
 const MOST_IDLE_TURNS: u32 = 1000;
+/// The only work that needs no input: a coordinator reads as much of its log as one turn allows.
+const LOADS_A_PIECE: &str = "groups: loading takes several polls";
 
 #[derive(Clone, Copy, Debug)]
 pub enum Plane {
@@ -33,14 +36,39 @@ pub enum Plane {
 pub struct Thread {
     pub paused: bool,
     pub resumed_at: Duration,
-    /// Until then neither an input nor a deadline brings a turn.
+    /// When it was last resumed for more than a moment.
+    last_ran_from: Duration,
+    /// It sleeps or is busy. Until then neither an input nor a deadline brings a turn.
     asleep_until: Duration,
     due: Option<Duration>,
     alarm: Alarm,
     idle_turns: u32,
+    /// Turns in a row that did nothing but load.
+    loading_turns: Offset,
+}
+
+impl Thread {
+    pub fn pause(&mut self, now: Duration) {
+        if !std::mem::replace(&mut self.paused, true) && now - self.resumed_at > INSPECT_EVERY / 2 {
+            self.last_ran_from = self.resumed_at;
+        }
+    }
+
+    /// Whether it is paused, and has not been resumed for most of the time since the last inspection. One that stutters
+    /// in step with the inspections is paused at each of them.
+    pub fn has_been_paused(&self, now: Duration) -> bool {
+        self.paused && now - self.last_ran_from >= INSPECT_EVERY
+    }
 }
 
 impl Process {
+    /// Each piece has a record at least, so loading is work for no more turns than the broker has records.
+    fn counts_as_loading(&mut self, only_loaded: bool) -> bool {
+        let turns = &mut self.data_thread.loading_turns;
+        *turns = if only_loaded { *turns + 1 } else { 0 };
+        only_loaded && *turns <= self.data.replicas().logs().map(|(_, log)| log.end() - log.start()).sum()
+    }
+
     pub fn thread(&mut self, plane: Plane) -> &mut Thread {
         match plane {
             Plane::Control => &mut self.control_thread,
@@ -96,16 +124,35 @@ impl World {
     }
 
     fn control_turn(&mut self, broker: BrokerId) {
-        let now = self.machine(broker).clock.read(self.now);
+        let (now, starvation) = (self.machine(broker).clock.read(self.now), self.machine(broker).starvation);
         let Some(process) = self.process_mut(broker) else { return };
-        let (had_input, run, mut outputs) =
-            (!process.control_inbox.is_empty(), process.incarnation, Vec::new());
+        if let Some(outputs) = process.control_outbox.take() {
+            return self.end_control_turn(broker, outputs, true);
+        }
+        let (had_input, mut outputs) = (!process.control_inbox.is_empty(), Vec::new());
+        let reading = starvation.map(|it| it.of_reading(&process.control_inbox));
         process.control_inbox.drain(..).for_each(|input| process.control.handle(now, input));
         process.control.poll(now, &mut outputs);
-        let deadline = process.control.deadline();
+        let voters = process.control.status().voters.len();
+        self.checks.ledger.clocks.note_voters(voters);
         self.check_metadata_of(broker);
         self.check_admissions();
 
+        let Some((starvation, reading)) = starvation.zip(reading) else {
+            return self.end_control_turn(broker, outputs, had_input);
+        };
+        let ends = self.now + micros(1) + reading + starvation.of_writing(&outputs, &mut self.dice);
+        let Some(process) = self.process_mut(broker) else { return };
+        (process.control_outbox, process.control_thread.asleep_until) = (Some(outputs), ends);
+        self.turn_by(broker, Plane::Control, ends);
+    }
+
+    fn end_control_turn(&mut self, broker: BrokerId, outputs: Vec<ControlOutput>, had_input: bool) {
+        let Some(process) = self.process(broker) else { return };
+        let (run, deadline) = (process.incarnation, process.control.deadline());
+        if !process.control_inbox.is_empty() {
+            self.nudge(broker, Plane::Control);
+        }
         let mut exit = None;
         for output in outputs {
             match output {
@@ -121,6 +168,10 @@ impl World {
                     self.addresses.tickle(broker, server.ip(), clients.len())
                 }
                 ControlOutput::Address(job) => self.begin_address_job(broker, run, job),
+                ControlOutput::LookForAddress(ip) => {
+                    let is_on_this_machine = self.addresses.is_on(self.now, broker, ip);
+                    self.tell_control(broker, ControlInput::LookedForAddress { is_on_this_machine });
+                }
                 ControlOutput::Data(word) => self.tell_data(broker, DataInput::Control(word)),
                 ControlOutput::Exit(outcome) => exit = exit.or(Some(outcome)),
             }
@@ -135,17 +186,18 @@ impl World {
         let now = self.machine(broker).clock.read(self.now);
         let Some(process) = self.process_mut(broker) else { return };
         let (had_input, mut outputs) = (!process.data_inbox.is_empty(), Vec::new());
-        for input in process.data_inbox.drain(..) {
-            if let DataInput::ClientGone(connection) = input {
-                process.admission.handle_gone(connection);
-            }
-            process.data.handle(now, input);
-        }
-        process.data.set_shedding(process.admission.is_shedding());
+        process.data_inbox.drain(..).for_each(|input| process.data.handle(now, input));
+        let spent = self.serve_clients(broker, now);
+        let busy_until = self.now + spent;
+        let Some(process) = self.process_mut(broker) else { return };
+        process.data_thread.asleep_until = busy_until;
+        process.data.set_shedding(process.clients.scheduler.is_shedding());
+        let pieces_loaded = marks::times_reached(LOADS_A_PIECE);
         process.data.poll(now, &mut outputs);
+        let only_loaded = !had_input && marks::times_reached(LOADS_A_PIECE) > pieces_loaded;
+        let had_work = process.counts_as_loading(only_loaded) || had_input;
         let (deadline, pace) = (process.data.deadline(), process.data.pace(now.at));
-        process.admission.set_congested(process.data.is_congested());
-        self.let_work_gather(broker, now.at, pace);
+        process.clients.scheduler.set_pressure(process.data.pressure());
 
         for output in outputs {
             match output {
@@ -154,7 +206,10 @@ impl World {
                 }
                 DataOutput::Reply(connection, frame) => self.reply(broker, connection, frame),
                 DataOutput::Mute(connection, until) => self.mute(broker, connection, until),
-                DataOutput::Welcome(..) | DataOutput::CheckPassword(_) => unreachable!("nobody logs in here"),
+                DataOutput::Welcome(connection, user) => self.welcome(broker, connection, user),
+                DataOutput::CheckPassword(check) => {
+                    self.tell_data(broker, DataInput::CheckedPassword(check.run()))
+                }
                 DataOutput::Close(connection) => self.dismiss(broker, connection),
                 DataOutput::Dial(to) => self.dial(broker, broker_at(to)),
                 DataOutput::LinkSend(link, frame) if frame.len() > self.setup.largest_frame => {
@@ -164,11 +219,26 @@ impl World {
                 DataOutput::LinkSend(link, frame) => self.write(Socket::numbered(link.0), frame.to_bytes()),
                 DataOutput::Hangup(link) => self.close(Socket::numbered(link.0)),
                 DataOutput::Disk(job) => self.submit_job(broker, Work::Logs(job)),
-                DataOutput::Control(word) => self.tell_control(broker, ControlInput::Data(word)),
+                DataOutput::Control(mut word) => {
+                    match (&mut word, self.process(broker)) {
+                        (FromData::Admin(_, admin), _) => note_command(admin),
+                        (FromData::Checkup(_, load), Some(process)) => {
+                            check_debts(broker, load);
+                            process.clients.scheduler.report(load)
+                        }
+                        _ => {}
+                    }
+                    self.tell_control(broker, ControlInput::Data(word));
+                }
             }
         }
-        let deadline = earliest([deadline, self.serve_those_who_wait(broker, now.at)]);
-        self.sleep_until(broker, Plane::Data, deadline, had_input);
+        let clients = self.process(broker).map(|process| &process.clients);
+        let (unserved, deadline) =
+            clients.map_or((None, None), |it| (it.scheduler.deadline(), earliest([deadline, it.deadline()])));
+        if unserved.is_none_or(|due| due > now.at) {
+            self.let_work_gather(broker, now.at, pace);
+        }
+        self.sleep_until(broker, Plane::Data, deadline, had_work || !spent.is_zero());
     }
 
     /// The server's data thread sleeps out its pace after each turn, and hears nothing meanwhile.
@@ -178,14 +248,15 @@ impl World {
         }
         let lateness = if self.dice.chance(OVERSLEEPING) { 2 * pace } else { WAKING };
         let until = self.machine(broker).clock.when(began + pace) + self.dice.up_to(lateness);
-        self.process_mut(broker).into_iter().for_each(|process| process.data_thread.asleep_until = until);
+        let Some(Process { data_thread, .. }) = self.process_mut(broker) else { return };
+        data_thread.asleep_until = data_thread.asleep_until.max(until);
     }
 
-    fn sleep_until(&mut self, broker: BrokerId, plane: Plane, deadline: Option<Moment>, had_input: bool) {
+    fn sleep_until(&mut self, broker: BrokerId, plane: Plane, deadline: Option<Moment>, had_work: bool) {
         let Some(at) = deadline.map(|deadline| self.machine(broker).clock.when(deadline)) else { return };
         let now = self.now;
         let Some(thread) = self.process_mut(broker).map(|process| process.thread(plane)) else { return };
-        thread.idle_turns = if at <= now && !had_input { thread.idle_turns + 1 } else { 0 };
+        thread.idle_turns = if at <= now && !had_work { thread.idle_turns + 1 } else { 0 };
         if thread.idle_turns > MOST_IDLE_TURNS {
             broken!(Survival, "the {plane:?} thread of broker {broker} spins");
         }

@@ -1,6 +1,6 @@
 //! What must outlast the records that are deleted.
 
-use shoal_sim::{Drive, ms, secs};
+use shoal_sim::{Backup, Drive, JobKind, Sim, TopicPartition, ms, secs};
 
 use crate::cast::*;
 
@@ -9,8 +9,10 @@ fn a_replica_built_after_a_deletion_recognises_the_retry_of_a_deleted_batch() {
     apart(async |sim| {
         let (partition, mut producer) = written(sim, "t", &[A, B]).await;
         // The write is committed and read, but its producer never hears so.
-        producer.request_timeout = ms(1) / 10;
+        producer.request_timeout = ms(5);
+        sim.delay_jobs(B, JobKind::Journal, ms(10));
         assert!(producer.try_write_at(A).await.is_err());
+        sim.delay_jobs(B, JobKind::Journal, ms(0));
         sim.consumer(&partition).read_to(2).await;
         sim.delete_records(A, &partition, 2).await.unwrap();
 
@@ -53,5 +55,46 @@ fn a_deletion_does_not_make_a_deposed_leaders_tail_pass_for_written() {
         sim.settle().await;
         assert_eq!(refused.try_write_at(A).await, Ok(2));
         assert_eq!(other.try_write_at(A).await, Ok(3));
+    });
+}
+
+/// Both replicas get these disks, or empty ones, and a leader is forced among them.
+async fn force_on(sim: &Sim, partition: &TopicPartition, disks: Option<&Backup>) {
+    [A, B].into_iter().for_each(|broker| sim.cut_power(broker));
+    match disks {
+        Some(disks) => sim.restore(disks, &[Drive::Logs]),
+        None => [A, B].into_iter().for_each(|broker| sim.wipe(broker, &[Drive::Logs])),
+    }
+    sim.start(A);
+    sim.expect(FAILOVER, "nobody leads", || sim.leader_of(partition).is_none()).await;
+    sim.sleep(secs(3)).await;
+    sim.force_leader(partition).await.unwrap();
+    sim.start(B);
+    sim.settle().await;
+}
+
+#[test]
+fn a_deletion_between_two_forced_elections_spares_the_records_that_come_back() {
+    apart(async |sim| {
+        let (partition, mut producer) = written(sim, "t", &[A, B]).await;
+        sim.waive("t");
+        for _ in 1..10 {
+            producer.write().await;
+        }
+        let first = sim.copy_disks(A);
+        force_on(sim, &partition, None).await;
+        let mut producer = sim.producer(&partition).await;
+        for offset in 0..8 {
+            assert_eq!(producer.write().await, offset);
+        }
+        sim.delete_records(sim.leader_of(&partition).unwrap(), &partition, 8).await.unwrap();
+
+        force_on(sim, &partition, Some(&first)).await;
+        let extents = || [A, B].map(|broker| sim.log_of(broker, &partition).map(|it| it.start..it.end));
+        assert_eq!(extents(), [Some(0..10), Some(0..10)]);
+
+        // Nor does that deletion stand in for one that is asked of these records.
+        sim.delete_records(sim.leader_of(&partition).unwrap(), &partition, 5).await.unwrap();
+        sim.expect(secs(1), "they are deleted", || extents() == [Some(5..10), Some(5..10)]).await;
     });
 }

@@ -2,7 +2,7 @@
 
 use shoal_base::BrokerId;
 use shoal_metadata::ClockState;
-use shoal_sim::{Bookmark, Drive, JobKind, Setup, Sim, TopicPartition, ms, script, secs};
+use shoal_sim::{Bookmark, Drive, Group, JobKind, Protocol, Setup, Sim, TopicPartition, ms, script, secs};
 
 use crate::cast::*;
 
@@ -39,6 +39,27 @@ fn a_clock_that_is_weeks_wrong_deletes_nothing_and_refuses_nothing_in_a_cluster_
             sim.settle().await;
             sim.sleep(FOR_GOOD).await;
             assert!(partitions.iter().all(|partition| start(sim, victim, partition) == 0));
+        });
+    }
+}
+
+/// As when a rack's time server is wrong. That nothing goes early is left to the checks of every run.
+#[test]
+fn no_two_of_five_voters_can_bring_the_date_forward_together() {
+    for pair in (0..5).flat_map(|first| (0..first).map(move |second| [first, second])) {
+        apart(async move |sim| {
+            sim.configure_cluster(&[("retention.grace.ms", "0".to_owned())]).await;
+            let partition = sim.create_partition_with("t", &[A, B, C], &[("retention.ms", "3600000")]).await;
+            sim.producer(&partition).await.write().await;
+            let mut wrong = pair.map(|seat| sim.voters()[seat]);
+            wrong.iter().for_each(|&voter| sim.set_wall_clock_error(voter, 20 * DAY_MS));
+            sim.sleep(FOR_GOOD).await;
+            sim.consumer(&partition).read_to(1).await;
+
+            wrong.sort();
+            let image = sim.image();
+            let named = image.brokers().filter(|it| it.clock != ClockState::Right).map(|it| it.id());
+            assert_eq!(Vec::from_iter(named), wrong);
         });
     }
 }
@@ -195,19 +216,21 @@ fn a_replica_that_was_away_for_a_tombstones_whole_life_does_not_keep_the_value()
 
 #[test]
 fn a_slow_rebuild_ends_although_tombstones_expire_all_the_while() {
-    let one_batch_a_round = [("replication: bytes of a round", 1)].into();
-    apart_on(Setup { lowered: one_batch_a_round, ..Setup::of(8) }, async |sim| {
+    let smallest_rounds = [("replication: bytes of a round", 1)].into();
+    apart_on(Setup { lowered: smallest_rounds, ..Setup::of(8) }, async |sim| {
         let partition = sim.create_partition_with("t", &[A, B], PURGES_SOON).await;
         let mut producer = sim.producer(&partition).await;
-        (producer.record_bytes, producer.tombstone_share) = (1, 0.2);
+        (producer.record_bytes, producer.tombstone_share) = (2000, 0.2);
         for _ in 0..200 {
             producer.write().await;
         }
         sim.sleep(secs(2)).await;
+        sim.configure_cluster(&[("rebuild.bytes.per.second", "1024".to_owned())]).await;
         sim.delay_jobs(C, JobKind::Journal, ms(200));
         sim.reassign(&partition, Some(&[A, B, C])).await.unwrap();
 
         let (end_at, mut copied) = (|broker| sim.log_of(broker, &partition).map_or(0, |log| log.end), 0);
+        let began = sim.now();
         producer.tombstone_share = 1.0;
         while copied < end_at(A) {
             producer.write().await;
@@ -215,5 +238,29 @@ fn a_slow_rebuild_ends_although_tombstones_expire_all_the_while() {
             assert!(end_at(C) >= copied, "the rebuild has had to start over");
             copied = end_at(C);
         }
+        assert!(sim.now() - began > secs(20), "the rebuild must outlast many purges");
+    });
+}
+
+/// The check of commits judges the answer. It once excused any old offset, whether or not its group had members.
+#[test]
+fn no_offset_expires_while_its_group_has_a_member() {
+    script(Setup::of(3), async |sim| {
+        let (partition, _) = written(sim, "t", &[BrokerId(0)]).await;
+        sim.configure_cluster(&[("offsets.retention.minutes", "1".to_owned())]).await;
+        let bookmark = Bookmark { group: "g".into(), partition: partition.clone() };
+        let (protocol, partitions) = (Protocol::Consumer, [partition].into());
+        let group = Group { name: "g".into(), protocol, partitions, rebalance_timeout: secs(4) };
+        let mut member = sim.member(&group, None);
+        while member.owned().is_empty() {
+            _ = member.poll().await;
+            sim.sleep(ms(100)).await;
+        }
+        member.commit().await.unwrap();
+        for _ in 0..200 {
+            member.poll().await.unwrap();
+            sim.sleep(secs(1)).await;
+        }
+        sim.committed(&mut sim.connect(sim.coordinator(&bookmark).await), &bookmark).await.unwrap();
     });
 }

@@ -3,7 +3,7 @@
 
 use shoal_base::BrokerId;
 use shoal_metadata::Duty;
-use shoal_sim::{Floating, HookFault, Setup, Sim, ms, script, secs};
+use shoal_sim::{Drive, Floating, HookFault, ROUTER, Setup, Sim, ms, script, secs};
 
 use crate::cast::*;
 
@@ -63,6 +63,20 @@ fn each_heir_tickles_the_clients_of_a_dead_rack_and_nobody_those_of_a_live_broke
         let by_the_next =
             || sim.tickles_for(owner).last().is_some_and(|&(by, clients)| by != heir && clients == 3);
         sim.expect(FAILOVER, "the next heir tickles too", by_the_next).await;
+    });
+}
+
+#[test]
+fn a_client_that_has_only_just_connected_is_tickled_too() {
+    script(floating(3, Floating::Hook), async |sim| {
+        let owner = sim.all_but(&[sim.controller().unwrap()])[0];
+        let _old = sim.connect(owner);
+        sim.sleep(secs(2)).await;
+        let _young = sim.connect(owner);
+        sim.sleep(ms(5)).await;
+        sim.cut_power(owner);
+        sim.expect(FAILOVER, "the first tickles", || !sim.tickles_for(owner).is_empty()).await;
+        assert_eq!(sim.tickles_for(owner)[0].1, 2);
     });
 }
 
@@ -217,8 +231,148 @@ fn a_broker_that_hands_over_keeps_its_address_until_it_has_exited() {
         let owner = sim.all_but(&[sim.controller().unwrap()])[0];
         sim.terminate(owner);
         sim.expect(FAILOVER, "it exits", || !sim.is_up(owner)).await;
-        assert_eq!(sim.image().broker(owner).unwrap().duty, Duty::Stopped);
+        assert_eq!(sim.image().broker(owner).unwrap().health.duty, Duty::Stopped);
         assert_eq!(sim.reached_at(owner), Some(owner));
         sim.expect(secs(2), "an heir has it", || sim.reached_at(owner).is_some_and(|it| it != owner)).await;
+    });
+}
+
+#[test]
+fn an_address_that_is_in_use_is_never_taken() {
+    for how in [Floating::Hook, Floating::Leased] {
+        script(floating(4, how), async |sim| {
+            voters::<3>(sim).await;
+            let (mistaken, other) = (sim.all_but(&sim.voters())[0], sim.voters()[0]);
+            let theirs = sim.image().broker(other).unwrap().registration.clone();
+            for ip in [ROUTER, theirs.peer_address.ip(), theirs.floating_ip.unwrap()] {
+                sim.restart_with_floating_ip(mistaken, ip);
+                sim.expect(FAILOVER, "it is fenced", || !sim.image().is_live(mistaken)).await;
+                sim.cut_power(other);
+                sim.expect_throughout(secs(20), "it waits", || !sim.image().is_live(mistaken)).await;
+                sim.start(other);
+                sim.expect(FAILOVER, "the other is back", || sim.image().is_live(other)).await;
+            }
+        });
+    }
+}
+
+#[test]
+fn a_retired_address_leaves_its_heir_and_its_fenced_owner_must_start_again() {
+    script(floating(3, Floating::Hook), async |sim| {
+        let owner = sim.all_but(&[sim.controller().unwrap()])[0];
+        assert!(sim.retire_address(owner).await.is_err());
+        let run = sim.image().broker(owner).unwrap().incarnation();
+        sim.isolate(&[owner]);
+        sim.expect(FAILOVER, "an heir has it", || sim.reached_at(owner).is_some_and(|it| it != owner)).await;
+        while sim.retire_address(owner).await.is_err() {}
+        sim.expect(secs(1), "nobody answers there", || sim.reached_at(owner).is_none()).await;
+        sim.heal();
+        sim.expect(FAILOVER, "it is back", || sim.image().is_live(owner)).await;
+        assert!(!sim.image().is_current(owner, run));
+    });
+}
+
+#[test]
+fn a_broker_puts_a_lost_address_back_and_is_fenced_only_if_it_cannot() {
+    for how in [Floating::Hook, Floating::Leased] {
+        script(floating(3, how), async |sim| {
+            let owner = sim.controller().unwrap();
+            sim.sleep(secs(70)).await;
+            let told = sim.image().last_event();
+            for broker in sim.brokers() {
+                [false, true].into_iter().for_each(|exists| sim.set_interface(broker, exists));
+            }
+            sim.expect(secs(1), "the address is back", || sim.reached_at(owner) == Some(owner)).await;
+            sim.expect_throughout(secs(10), "there is no news", || sim.image().last_event() == told).await;
+
+            sim.set_interface(owner, false);
+            sim.expect(secs(6), "an heir has it", || sim.reached_at(owner).is_some()).await;
+            sim.expect_throughout(secs(60), "it stays fenced", || !sim.image().is_live(owner)).await;
+        });
+    }
+}
+
+#[test]
+fn a_lost_address_needs_no_majority_of_witnesses() {
+    for is_the_controller in [false, true] {
+        script(floating(3, Floating::Hook), async move |sim| {
+            voters::<3>(sim).await;
+            let controller = sim.controller().unwrap();
+            let [other, dead] = sim.all_but(&[controller])[..] else { unreachable!() };
+            let owner = if is_the_controller { controller } else { other };
+            sim.cut_power(dead);
+            sim.expect(FAILOVER, "one voter is fenced", || !sim.image().is_live(dead)).await;
+            sim.set_interface(owner, false);
+            sim.expect(secs(5), "so is the one without an address", || !sim.image().is_live(owner)).await;
+        });
+    }
+}
+
+#[test]
+fn hooks_that_fail_everywhere_fence_nobody_who_still_has_an_address() {
+    script(floating(3, Floating::Hook), async |sim| {
+        sim.brokers().into_iter().for_each(|it| sim.set_hook_fault(it, Some(HookFault::Fails)));
+        let all_serve = || sim.image().brokers().all(|broker| broker.health.duty == Duty::Serving);
+        sim.expect_throughout(secs(120), "every broker serves", all_serve).await;
+    });
+}
+
+#[test]
+fn a_controller_that_restarted_and_cannot_add_its_address_does_not_keep_its_leaders() {
+    script(floating(3, Floating::Hook), async |sim| {
+        voters::<3>(sim).await;
+        let unlucky = BrokerId(0);
+        // After a power cut of all, any of them may be elected.
+        for _ in 0..20 {
+            sim.brokers().into_iter().for_each(|it| sim.cut_power(it));
+            sim.set_hook_fault(unlucky, Some(HookFault::Fails));
+            sim.brokers().into_iter().for_each(|it| sim.start(it));
+            sim.expect(FAILOVER, "it is fenced", || !sim.image().is_live(unlucky)).await;
+            if sim.controller() == Some(unlucky) {
+                return;
+            }
+            sim.heal();
+            sim.expect(secs(60), "it is back", || sim.image().is_live(unlucky)).await;
+        }
+        panic!("it was never elected");
+    });
+}
+
+/// Seed 20018693 of 419010f. The owner is in service again without having been admitted, since its fence is forgotten.
+#[test]
+fn an_address_comes_back_from_its_heir_after_a_take_over_that_lost_the_fence() {
+    script(floating(8, Floating::Hook), async |sim| {
+        let voters = voters::<5>(sim).await;
+        let taker = voters[4];
+        sim.isolate(&[taker]);
+        sim.sleep(secs(5)).await;
+        sim.isolate(&[A]);
+        sim.expect(FAILOVER, "an heir has the address", || sim.reached_at(A).is_some_and(|it| it != A)).await;
+        let heir = sim.reached_at(A).unwrap();
+        let lost = Vec::from_iter(voters.into_iter().filter(|voter| ![taker, heir].contains(voter)));
+        lost.iter().for_each(|&broker| sim.cut_power(broker));
+        lost.iter().for_each(|&broker| sim.wipe(broker, Drive::BOTH));
+        sim.sleep(secs(5)).await;
+        sim.waive_lost_decisions();
+        sim.restart_with_take_over(taker);
+        sim.expect(FAILOVER, "it takes over", || sim.controller() == Some(taker)).await;
+        assert!(sim.belief_of(taker).image.is_live(A) && sim.reached_at(A) == Some(heir));
+        sim.mend(&[taker, A], &sim.brokers());
+        sim.sleep(secs(5)).await;
+        sim.heal();
+        sim.expect_addresses_in_place().await;
+    });
+}
+
+/// Seed 20036876 of 419010f. A verdict takes both voters, and one of them is the accused.
+#[test]
+fn one_of_two_voters_that_restarts_and_cannot_register_is_fenced() {
+    script(floating(2, Floating::Leased), async |sim| {
+        let [controller, other] = voters::<2>(sim).await;
+        let (partition, _) = written(sim, "t", &[other, controller]).await;
+        let own = sim.image().broker(other).unwrap().registration.floating_ip.unwrap();
+        sim.restart_with_floating_ip(other, ROUTER);
+        sim.expect(FAILOVER, "the other leads", || sim.leader_of(&partition) == Some(controller)).await;
+        sim.restart_with_floating_ip(other, own);
     });
 }

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use kafka_protocol::ResponseError;
 use shoal_base::BrokerId;
-use shoal_sim::{Setup, Sim, ms, script, secs};
+use shoal_sim::{JobKind, Setup, Sim, ms, script, secs};
 
 use crate::cast::*;
 
@@ -137,4 +137,22 @@ fn the_one_live_replica_serves_reads_and_refuses_writes_until_a_second_returns()
             sim.within(FAILOVER, "writes resume", producer.flush()).await;
         });
     }
+}
+
+#[test]
+fn replicas_that_are_all_in_sync_but_overloaded_are_not_called_too_few() {
+    apart(async |sim| {
+        let (partition, mut producer) = written(sim, "t", &[A, B, C]).await;
+        for follower in [B, C] {
+            [JobKind::Journal, JobKind::Segments]
+                .into_iter()
+                .for_each(|kind| sim.delay_jobs(follower, kind, secs(4)));
+        }
+        for _ in 0..2 {
+            assert_eq!(refusal(sim, &mut producer, A, PROMPTLY).await, ResponseError::RequestTimedOut);
+            assert!(sim.state_of(&partition).unwrap().in_sync().count() >= 2);
+        }
+        sim.heal();
+        sim.within(FAILOVER, "writes resume", producer.flush()).await;
+    });
 }

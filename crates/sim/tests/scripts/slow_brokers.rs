@@ -1,13 +1,16 @@
 //! One slow broker does not set everyone's wait, and nobody is blamed for what ails all.
 
 use std::cell::{Cell, RefCell};
+use std::collections::BTreeSet;
 use std::ops::Range;
 use std::rc::Rc;
 use std::time::Duration;
 
-use shoal_base::{BrokerId, Work};
+use shoal_base::BrokerId;
 use shoal_metadata::{Duty, Standing};
-use shoal_sim::{BadLink, Drive, NewTopic, Setup, Sim, Task, TopicPartition, Weather, ms, script, secs};
+use shoal_sim::{
+    BadLink, Drive, JobKind, NewTopic, Setup, Sim, Task, TopicPartition, Weather, ms, script, secs,
+};
 use shoal_storage::Limits;
 
 use crate::cast::*;
@@ -18,7 +21,7 @@ const WRITE_EVERY: Duration = ms(25);
 const BYSTANDER: BrokerId = BrokerId(7);
 
 #[derive(Clone, Copy, Debug)]
-enum Illness {
+pub enum Illness {
     /// The process stops for the first time, and runs for the second.
     Stutter(u64, u64),
     /// Each job of its disks takes up to so many milliseconds more.
@@ -31,7 +34,7 @@ enum Illness {
 
 impl Illness {
     /// Lasts until the task is cancelled and the cluster healed.
-    fn befall(self, sim: &Sim, victim: BrokerId) -> Task {
+    pub fn befall(self, sim: &Sim, victim: BrokerId) -> Task {
         let well = BadLink::default();
         sim.spawn(async move |sim| match self {
             Self::Stutter(off, on) => sim.stutter(victim, ms(off), ms(on)).await,
@@ -46,8 +49,8 @@ impl Illness {
 /// One write: its partition's place in [`Load::partitions`], when it was due, and how long it waited.
 type Wait = (usize, Duration, Duration);
 
-struct Load {
-    partitions: Vec<TopicPartition>,
+pub struct Load {
+    pub partitions: Vec<TopicPartition>,
     waits: Rc<RefCell<Vec<Wait>>>,
     /// How many records each write has.
     records: Rc<Cell<u32>>,
@@ -70,6 +73,13 @@ impl Load {
             partitions.push(sim.create_partition(&format!("t{place}"), &replicas).await);
         }
         Self::of(sim, partitions).await
+    }
+
+    /// The controller places four partitions for each broker.
+    pub async fn placed(sim: &Sim) -> Self {
+        let partitions = 4 * sim.brokers().len() as i32;
+        let topic = NewTopic { name: "placed".to_owned(), partitions, copies: 3, config: Vec::new() };
+        Self::of(sim, sim.create_topic(&topic).await).await
     }
 
     async fn of(sim: &Sim, partitions: Vec<TopicPartition>) -> Self {
@@ -127,7 +137,7 @@ impl Load {
         p99s[p99s.len() / 2]
     }
 
-    fn stop(self, sim: &Sim) {
+    pub fn stop(self, sim: &Sim) {
         self.writers.into_iter().for_each(|writer| sim.cancel(writer));
     }
 }
@@ -137,11 +147,11 @@ fn nine() -> Setup {
 }
 
 fn is_demoted(sim: &Sim, broker: BrokerId) -> bool {
-    sim.image().broker(broker).unwrap().duty == Duty::Demoted(Work::Answering)
+    matches!(sim.image().duty(broker), Some(Duty::Slow(_)))
 }
 
 fn lags(sim: &Sim, broker: BrokerId) -> bool {
-    sim.image().broker(broker).unwrap().lagging.is_some()
+    sim.image().duty(broker).and_then(Duty::lag).is_some()
 }
 
 /// Counts every change of every partition's leader.
@@ -181,16 +191,7 @@ async fn is_routed_around(sim: &Sim, illness: Illness, victims: &[BrokerId], lim
 #[test]
 fn a_broker_that_stays_slow_in_any_way_is_routed_around() {
     use Illness::{Cap, Delay, Disk, Loss, Stutter};
-    for illness in [
-        Stutter(100, 50),
-        Stutter(40, 400),
-        Disk(100),
-        Disk(15),
-        Delay(50),
-        Delay(8),
-        Loss(0.05),
-        Cap(12_000),
-    ] {
+    for illness in [Stutter(100, 50), Disk(100), Delay(50), Loss(0.05), Cap(12_000)] {
         script(nine(), async move |sim| is_routed_around(sim, illness, &[BYSTANDER], secs(8)).await);
     }
 }
@@ -200,6 +201,19 @@ fn so_is_one_that_stutters_rarely() {
     script(nine(), async |sim| {
         is_routed_around(sim, Illness::Stutter(150, 1800), &[BYSTANDER], secs(25)).await
     });
+}
+
+#[test]
+fn one_that_costs_writers_only_a_few_milliseconds_is_left_alone() {
+    for illness in [Illness::Stutter(40, 400), Illness::Disk(15), Illness::Delay(8)] {
+        script(nine(), async move |sim| {
+            let load = Load::everywhere(sim).await;
+            let fault = illness.befall(sim, BYSTANDER);
+            sim.expect_throughout(secs(15), "it never lags", || !lags(sim, BYSTANDER)).await;
+            sim.cancel(fault);
+            load.stop(sim);
+        });
+    }
 }
 
 #[test]
@@ -232,7 +246,7 @@ fn a_partition_that_has_both_of_two_slow_brokers_gets_a_new_copy() {
 fn so_is_a_slow_controller_which_also_loses_its_office() {
     for (brokers, illness) in [
         (9, Illness::Stutter(100, 50)),
-        (9, Illness::Delay(8)),
+        (9, Illness::Delay(50)),
         (9, Illness::Cap(12_000)),
         (3, Illness::Disk(100)),
     ] {
@@ -245,20 +259,30 @@ fn so_is_a_slow_controller_which_also_loses_its_office() {
 }
 
 async fn stall_for_two_seconds(sim: &Sim, load: &Load, victim: BrokerId) {
-    let began = sim.now();
+    let (began, is_controller) = (sim.now(), sim.controller() == Some(victim));
     sim.pause(victim);
-    sim.sleep(secs(2)).await;
+    let is_done_without =
+        |it| sim.leader_of(it) == Some(victim) || sim.state_of(it).unwrap().in_sync().all(|id| id != victim);
+    // Only a second of silence is worth an election.
+    let limit = if is_controller { ms(1100) } else { ms(600) };
+    sim.expect(limit, "the partitions that it follows do without it", || {
+        load.partitions.iter().all(is_done_without)
+    })
+    .await;
+    sim.sleep(began + secs(2) - sim.now()).await;
     sim.resume(victim);
     sim.sleep(secs(5)).await;
     let longest = load.longest(began - ms(100)..sim.now(), |it| sim.leader_of(it) != Some(victim));
-    println!("FIGURES stall of {victim}: {longest:.0?}");
-    assert!(longest <= ms(100), "{longest:?} for b{victim}");
+    println!("FIGURES stall of {victim}: {longest:.2?}");
+    // After a second the producer times out, and may then ask the stalled broker who leads for half a second more.
+    let limit = if is_controller { limit + ms(500) } else { limit };
+    assert!(longest <= limit, "{longest:?} for b{victim}");
     assert_eq!(leaders_moved(sim), 0);
     assert!(load.partitions.iter().all(|it| sim.state_of(it).unwrap().in_sync().count() == 3));
 }
 
 #[test]
-fn a_stall_moves_no_leader_and_hardly_delays_the_partitions_that_it_follows() {
+fn a_stall_moves_no_leader_and_the_partitions_that_it_follows_soon_do_without_it() {
     script(nine(), async |sim| {
         let [controller, voter, ..] = voters::<5>(sim).await;
         let load = Load::everywhere(sim).await;
@@ -365,7 +389,7 @@ fn leadership_returns_once_it_is_well_and_later_after_a_relapse() {
         let load = Load::on(sim, vec![[victim, others[0], others[1]]]).await;
         let mut waits = Vec::new();
         for _ in 0..2 {
-            Illness::Delay(20).befall(sim, victim);
+            Illness::Delay(60).befall(sim, victim);
             sim.sleep(secs(40)).await;
             assert!(is_demoted(sim, victim));
             sim.heal();
@@ -387,7 +411,7 @@ fn a_partition_that_makes_any_leader_slow_moves_once_and_no_more() {
         while sim.now() < until {
             let leader = sim.leader_of(&hot).unwrap();
             leaders.push(leader);
-            sim.timeout(ms(150), sim.stutter(leader, ms(60), ms(90))).await;
+            sim.timeout(ms(200), sim.stutter(leader, ms(110), ms(90))).await;
             sim.resume(leader);
         }
         leaders.dedup();
@@ -422,8 +446,7 @@ fn no_leader_moves_when_none_is_slow_or_all_are() {
                 load.records.set(burst);
                 sim.sleep(secs(2)).await;
             }
-            let lapses = sim.image().numbered_events().filter(|(_, it)| it.text.contains(" lags: ")).count();
-            println!("FIGURES all of {brokers} with {illness:?}: {lapses} lapses");
+            println!("FIGURES all of {brokers} with {illness:?}: lagged {} times", times_lagged(sim));
             assert_eq!(leaders_moved(sim), 0, "seed {seed}, {illness:?}");
             faults.into_iter().for_each(|fault| sim.cancel(fault));
             load.stop(sim);
@@ -435,8 +458,185 @@ fn no_leader_moves_when_none_is_slow_or_all_are() {
 fn nor_when_more_are_slow_than_may_be_out() {
     script(nine(), async |sim| {
         let load = Load::everywhere(sim).await;
-        sim.rack_of(BYSTANDER).into_iter().for_each(|broker| _ = Illness::Delay(20).befall(sim, broker));
+        sim.rack_of(BYSTANDER).into_iter().for_each(|broker| _ = Illness::Delay(60).befall(sim, broker));
         sim.expect_throughout(secs(15), "no leader moves", || leaders_moved(sim) == 0).await;
+        load.stop(sim);
+    });
+}
+
+#[test]
+fn nor_when_they_are_in_different_racks() {
+    script(nine(), async |sim| {
+        let load = Load::placed(sim).await;
+        [3, 4, 5].into_iter().for_each(|broker| _ = Illness::Delay(60).befall(sim, BrokerId(broker)));
+        sim.expect_throughout(secs(12), "no leader moves", || leaders_moved(sim) == 0).await;
+        load.stop(sim);
+    });
+}
+
+#[test]
+fn nor_when_a_whole_rack_is_slow_that_could_be_out() {
+    script(Setup { brokers: 6, ..nine() }, async |sim| {
+        let load =
+            Load::on(sim, [[0, 1, 2], [1, 3, 5], [3, 4, 2], [4, 0, 5]].map(|it| it.map(BrokerId)).into())
+                .await;
+        let everywhere = Load::placed(sim).await;
+        sim.rack_of(BrokerId(2)).into_iter().for_each(|broker| _ = Illness::Delay(80).befall(sim, broker));
+        sim.expect_throughout(secs(12), "no leader moves", || leaders_moved(sim) == 0).await;
+        assert!(sim.image().partitions().all(|(_, it)| it.in_sync().count() == 3));
+        [load, everywhere].into_iter().for_each(|load| load.stop(sim));
+    });
+}
+
+/// Only the leader sends the follower anything, and the other follower has more peers than it would time by itself.
+#[test]
+fn a_slow_follower_of_one_leader_is_found_too() {
+    script(nine(), async |sim| {
+        let placements = [[0, 1, 7], [1, 2, 3], [1, 4, 5]];
+        let load = Load::on(sim, placements.map(|it| it.map(BrokerId)).into()).await;
+        Illness::Disk(200).befall(sim, BYSTANDER);
+        sim.expect(secs(5), "it lags", || lags(sim, BYSTANDER)).await;
+        load.stop(sim);
+    });
+}
+
+/// Round trips are long, and a lost packet costs a multiple of them, as on a saturated network.
+#[test]
+fn when_everybody_is_slow_a_copy_is_lost_only_if_leaders_are_told_to_be_impatient() {
+    let short_percent = ["2300", "250"].map(|patience| {
+        let share = Rc::new(Cell::new(0));
+        let seen = Rc::clone(&share);
+        script(Setup { brokers: 6, ..nine() }, async move |sim| {
+            sim.configure_cluster(&[("follower.lag.max.ms", patience.into())]).await;
+            let load = Load::placed(sim).await;
+            let link = BadLink { delay: ms(14), loss: 0.03, ..BadLink::default() };
+            sim.brokers().into_iter().for_each(|broker| sim.set_uplink(broker, link));
+            let (began, mut short) = (sim.now(), 0);
+            for _ in 0..100 {
+                sim.sleep(ms(200)).await;
+                short += sim.image().partitions().filter(|(_, it)| it.in_sync().count() < 3).count();
+            }
+            let waits = load.waits(began..sim.now() - secs(2), |_| true);
+            let (p99, short) = (waits[waits.len() * 99 / 100], short / load.partitions.len());
+            println!("FIGURES leaders wait {patience} ms: {short}% of partitions short, p99 {p99:.0?}");
+            seen.set(short);
+            load.stop(sim);
+        });
+        share.get()
+    });
+    assert!(short_percent[0] == 0 && short_percent[1] > 0, "{short_percent:?}");
+}
+
+#[test]
+fn the_operator_says_what_wait_is_harm() {
+    for (tolerated_ms, illness, is_harm) in
+        [(10, Illness::Stutter(30, 100), true), (200, Illness::Stutter(100, 50), false)]
+    {
+        script(nine(), async move |sim| {
+            sim.configure_cluster(&[("slow.broker.wait.ms", tolerated_ms.to_string())]).await;
+            let load = Load::everywhere(sim).await;
+            let fault = illness.befall(sim, BYSTANDER);
+            sim.sleep(secs(20)).await;
+            assert_eq!((lags(sim, BYSTANDER), is_demoted(sim, BYSTANDER)), (is_harm, is_harm));
+            sim.cancel(fault);
+            load.stop(sim);
+        });
+    }
+}
+
+#[test]
+fn a_blip_of_slowness_moves_no_leader() {
+    script(nine(), async |sim| {
+        let load = Load::everywhere(sim).await;
+        Illness::Disk(200).befall(sim, BYSTANDER);
+        sim.sleep(ms(2500)).await;
+        assert!(lags(sim, BYSTANDER));
+        Drive::BOTH.iter().for_each(|&drive| sim.repair_disk(BYSTANDER, drive));
+        sim.expect(secs(4), "it is back", || !lags(sim, BYSTANDER)).await;
+        assert_eq!(leaders_moved(sim), 0);
+        load.stop(sim);
+    });
+}
+
+/// How often any broker has been found to lag.
+fn times_lagged(sim: &Sim) -> usize {
+    sim.image().events().filter(|it| it.text.contains(" lags: ")).count()
+}
+
+#[test]
+fn one_that_stalls_every_few_seconds_stays_out_until_that_stops() {
+    for illness in [Illness::Stutter(2000, 3000), Illness::Stutter(700, 6000)] {
+        script(nine(), async move |sim| {
+            let load = Load::everywhere(sim).await;
+            let (began, fault) = (sim.now(), illness.befall(sim, BYSTANDER));
+            sim.sleep(secs(60)).await;
+            let longest =
+                load.longest(began + secs(10)..sim.now(), |it| sim.leader_of(it) != Some(BYSTANDER));
+            println!("FIGURES {illness:?}: lagged {} times, longest {longest:.0?}", times_lagged(sim));
+            assert_eq!((times_lagged(sim), leaders_moved(sim)), (2, 0));
+            sim.cancel(fault);
+            sim.resume(BYSTANDER);
+            sim.expect(secs(17), "it is back", || !lags(sim, BYSTANDER)).await;
+            load.stop(sim);
+        });
+    }
+}
+
+/// Were it to lag, it would leave the ISRs of all the leaders that it does reach.
+#[test]
+fn one_that_only_two_of_many_peers_wait_for_is_not_blamed() {
+    script(Setup { brokers: 18, ..nine() }, async |sim| {
+        let load = Load::placed(sim).await;
+        let followed = load.partitions.iter().map(|it| sim.state_of(it).unwrap());
+        let leaders = followed.filter(|it| it.replica(BYSTANDER).is_some()).filter_map(|it| it.leader);
+        let leaders: BTreeSet<_> = leaders.filter(|&it| it != BYSTANDER).collect();
+        sim.cut(&[BYSTANDER], &Vec::from_iter(leaders.into_iter().take(2)));
+        sim.sleep(secs(4)).await;
+        assert_eq!(times_lagged(sim), 0);
+        load.stop(sim);
+    });
+}
+
+/// Simulated disks have no limit of throughput, so its journal is slowed for just as long as it takes in old records.
+#[test]
+fn one_whose_disk_is_busy_with_catching_up_is_not_blamed() {
+    script(Setup { brokers: 3, ..nine() }, async |sim| {
+        let [one, other, victim] = voters(sim).await;
+        let load = Load::on(sim, vec![[one, other, victim], [other, one, victim]]).await;
+        sim.crash(victim);
+        for partition in &load.partitions {
+            let mut producer = sim.producer(partition).await;
+            producer.record_bytes = 30_000;
+            for _ in 0..80 {
+                producer.enqueue(100).await;
+                producer.flush().await;
+            }
+        }
+        sim.start(victim);
+        sim.delay_jobs(victim, JobKind::Journal, ms(45));
+        let is_back = || load.partitions.iter().any(|it| standing(sim, it, victim) == Standing::Trusted);
+        sim.expect(secs(30), "it has caught up", is_back).await;
+        assert_eq!(times_lagged(sim), 0);
+        load.stop(sim);
+    });
+}
+
+/// Only this leader has trouble with the follower, so no record keeps that one out.
+#[test]
+fn a_follower_whose_link_keeps_failing_is_taken_back_ever_later() {
+    script(nine(), async |sim| {
+        sim.configure_cluster(&[("follower.lag.max.ms", "250".into())]).await;
+        let load = Load::on(sim, vec![[A, B, C]]).await;
+        let began = sim.now();
+        while sim.now() < began + secs(60) {
+            sim.cut(&[A], &[C]);
+            sim.sleep(ms(400)).await;
+            sim.mend(&[A], &[C]);
+            sim.sleep(ms(400)).await;
+        }
+        let waits = load.waits(began..sim.now() - secs(3), |_| true);
+        let p90 = waits[waits.len() * 9 / 10];
+        assert!(p90 < ms(40), "{p90:?}");
         load.stop(sim);
     });
 }

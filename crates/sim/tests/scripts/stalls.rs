@@ -34,7 +34,7 @@ const FAULTS_OF_VOTERS: [Fault; 2] =
     [(JobKind::Metadata, HANG, &[Work::MetadataDisk]), (JobKind::Metadata, secs(4), &[Work::MetadataDisk])];
 
 fn duty(sim: &Sim, broker: BrokerId) -> Duty {
-    sim.image().broker(broker).unwrap().duty
+    sim.image().broker(broker).unwrap().health.duty
 }
 
 fn demotions(sim: &Sim) -> usize {
@@ -352,7 +352,7 @@ fn when_every_disk_crawls_nobody_is_demoted_or_fenced() {
             let is_calm = || {
                 let keeps_leader =
                     |(_, it): (_, &shoal_metadata::Partition)| it.leader == it.brokers().next();
-                sim.image().brokers().all(|broker| broker.duty == Duty::Serving)
+                sim.image().brokers().all(|broker| broker.may(shoal_metadata::Task::Lead))
                     && sim.image().partitions().all(keeps_leader)
                     && (delay > secs(1) || traffic.iter().all(|it| it.is_flowing(sim)))
             };

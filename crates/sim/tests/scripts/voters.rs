@@ -134,3 +134,61 @@ fn a_cluster_that_only_one_founder_had_stored_is_adopted_by_the_others() {
         assert_eq!(Some(sim.image().cluster), founded);
     });
 }
+
+/// All brokers but one decide without it, and are then gone for good. It takes over, and they return empty.
+async fn take_over_after(sim: &Sim, heir: BrokerId, unheard: impl AsyncFnOnce(&[BrokerId])) {
+    let lost = sim.all_but(&[heir]);
+    sim.isolate(&[heir]);
+    sim.sleep(secs(10)).await;
+    unheard(&lost).await;
+    lost.iter().for_each(|&broker| sim.cut_power(broker));
+    lost.iter().for_each(|&broker| sim.wipe(broker, Drive::BOTH));
+    sim.waive_all();
+    sim.waive_lost_decisions();
+    sim.restart_with_take_over(heir);
+    sim.expect(secs(15), "it takes over", || sim.controller() == Some(heir)).await;
+    sim.heal();
+    sim.sleep(secs(6)).await;
+}
+
+/// A surviving leader that had heard of the lost epoch waited for it for ever, and took no more writes.
+#[test]
+fn a_take_over_leaps_past_the_leader_epochs_of_lost_decisions() {
+    script(Setup::of(3), async |sim| {
+        let partition = sim.create_partition("t", &[0, 1, 2].map(BrokerId)).await;
+        sim.settle().await;
+        let mut lost_epoch = None;
+        take_over_after(sim, BrokerId(0), async |lost| {
+            for &leader in lost.iter().cycle().take(6) {
+                _ = sim.reassign_at(leader, &partition, Some(&[leader])).await;
+                sim.expect(FAILOVER, "it leads", || sim.leader_of(&partition) == Some(leader)).await;
+            }
+            lost_epoch = sim.state_of(&partition).map(|it| it.epoch);
+        })
+        .await;
+        let epoch = sim.state_of(&partition).map(|it| it.epoch);
+        assert!(epoch > lost_epoch, "{epoch:?} was given out before, up to {lost_epoch:?}");
+        sim.force_leaders().await;
+    });
+}
+
+/// A producer id begins with its broker's registration, so two producers got one id. The ledger finds that.
+#[test]
+fn a_take_over_gives_out_no_producer_id_of_a_lost_registration_again() {
+    script(Setup::of(5), async |sim| {
+        let nowhere = shoal_sim::TopicPartition { topic: "none".into(), index: 0 };
+        let ask_for_ids = async || {
+            for _ in 0..30 {
+                sim.producer(&nowhere).await;
+            }
+        };
+        take_over_after(sim, sim.voters()[0], async |lost| {
+            sim.crash(lost[3]);
+            sim.start(lost[3]);
+            sim.sleep(secs(5)).await;
+            ask_for_ids().await;
+        })
+        .await;
+        ask_for_ids().await;
+    });
+}

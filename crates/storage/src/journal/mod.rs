@@ -105,6 +105,8 @@ pub(crate) struct Journal {
     other_is_free: bool,
     /// The size to which the checkpoint in progress cuts that file.
     shrinking: Option<u64>,
+    /// Whether a frame has ever been synced on this disk.
+    has_begun: bool,
     /// Bytes of frames since the last checkpoint began.
     length: u64,
     gathering: Vec<Entry>,
@@ -130,6 +132,7 @@ impl Journal {
             named: None,
             other_is_free,
             shrinking: None,
+            has_begun: next.number > Mark::FIRST.number,
             length,
             gathering: Vec::new(),
             gathered_weight: 0,
@@ -169,6 +172,12 @@ impl Journal {
 
     pub fn unsynced_weight(&self) -> u64 {
         self.weight
+    }
+
+    /// Until then no segment may be written. Recovery would take a segment with neither a frame nor a checkpoint
+    /// for all that is left of a store that has lost both.
+    pub fn has_begun(&self) -> bool {
+        self.has_begun
     }
 
     /// Whether whole frames are queueing for a shared file.
@@ -251,6 +260,7 @@ impl Journal {
             last_resort: self.limits.last_resort(),
             must_measure,
             free_bytes: None,
+            reserve_bytes: None,
             trouble: None,
         }))
     }
@@ -267,7 +277,7 @@ impl Journal {
             self.retry_at = Some(now + RETRY);
             return Err(trouble);
         }
-        self.retry_at = None;
+        (self.retry_at, self.has_begun) = (None, true);
         let Frame { mark, size, is_shared, entries, weight, last } = write.frame;
         self.weight -= weight;
         self.synced = self.synced.max(last);

@@ -29,6 +29,8 @@ pub(crate) struct Write {
     pub(super) must_measure: bool,
     /// Measured when asked, and whenever a file grows.
     pub free_bytes: Option<u64>,
+    /// What is left of the reserve, if the write took some of it.
+    pub reserve_bytes: Option<u64>,
     pub(super) trouble: Option<Trouble>,
 }
 
@@ -40,9 +42,14 @@ impl Write {
         frame::encode(self.frame.mark.number, payload, blocks);
         let (reserve, is_shared) = (self.reserve.clone(), self.frame.is_shared);
         let keep = if is_shared { self.last_resort } else { 0 };
-        let write = || if is_shared { self.append(disk) } else { self.overwrite(disk) };
+        let mut attempts = 0;
+        let write = || {
+            attempts += 1;
+            if is_shared { self.append(disk) } else { self.overwrite(disk) }
+        };
         self.trouble = reserve.make_room_for(disk, keep, Trouble::is_lack_of_room, write).err();
-        if self.must_measure {
+        self.reserve_bytes = (attempts > 1).then(|| Reserve::size_on(disk));
+        if self.must_measure || attempts > 1 {
             self.free_bytes = disk.free_bytes().ok();
         }
     }

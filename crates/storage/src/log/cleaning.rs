@@ -29,6 +29,8 @@ pub(super) struct Cleaning {
     pub purge_before: Offset,
     /// See [`Log::purged`].
     pub purged: Offset,
+    /// Where the last gap ends that compaction had left in what this log was sent.
+    pub gaps_before: Offset,
 }
 
 impl Cleaning {
@@ -43,6 +45,7 @@ impl Cleaning {
             &mut self.clean_before,
             &mut self.purge_before,
             &mut self.purged,
+            &mut self.gaps_before,
         ]) {
             *offset = to.min(*offset);
         }
@@ -53,7 +56,9 @@ impl Cleaning {
 pub(crate) enum Need {
     /// Its tail would have filled or outlived a segment, or holds tombstones that are to go.
     Flush,
-    Pass,
+    Pass {
+        until: Offset,
+    },
     /// Nothing for this long, or until the log changes.
     Wait(Option<Duration>),
 }
@@ -65,6 +70,13 @@ impl Log {
     /// It lies beyond the end while the log is being copied from one that was purged that far.
     pub fn purged(&self) -> Offset {
         self.state.cleaning.purged
+    }
+
+    /// Before this offset, compaction can make another log seem to differ from this one, though no record that
+    /// counts is missing here: tombstones are gone, or the epoch of a gap had to be guessed. That stays so when the
+    /// topic is no longer compacted.
+    pub fn comparable_from(&self) -> Offset {
+        self.purged().max(self.state.cleaning.gaps_before)
     }
 
     pub(crate) fn set_purge_cutoff(&mut self, before: Offset) {
@@ -113,8 +125,9 @@ impl Log {
         let size = |segments: &[Segment]| segments.iter().map(Segment::bytes).sum::<u64>();
         // Waiting until half is new keeps the copying in proportion to the writing.
         let is_worth_it = !dirty.is_empty() && size(clean) <= size(dirty).max(few_bytes);
-        if is_worth_it || overdue.zip(ripe.last()).is_some_and(|(until, last)| until <= last.end) {
-            return Need::Pass;
+        if let Some(last) = ripe.last().filter(|last| is_worth_it || overdue.is_some_and(|it| it <= last.end))
+        {
+            return Need::Pass { until: last.end };
         }
         if flush_in == Some(Duration::ZERO)
             || self.tail.unflushed_bytes() > retention.segment_bytes
@@ -147,19 +160,22 @@ impl Log {
         &self.segments()[..self.segments().iter().take_while(is_ripe).count()]
     }
 
-    /// Only after [`Need::Pass`].
-    pub(crate) fn plan_pass(&self, time: ClusterTime) -> Plan {
+    /// Only after [`Need::Pass`]. `None` if no segment ends by `until`.
+    pub(crate) fn plan_pass(&self, time: ClusterTime, until: Offset) -> Option<Plan> {
         let retention = self.retention.unwrap_or_default();
-        Plan {
-            inputs: self.ripe_segments(&retention, time).to_vec(),
+        let ripe = self.ripe_segments(&retention, time);
+        let inputs = &ripe[..ripe.partition_point(|segment| segment.end <= until)];
+        (!inputs.is_empty()).then(|| Plan {
+            inputs: inputs.to_vec(),
             start: self.start(),
             cleaned: self.state.cleaning.cleaned,
             horizon: self.state.cleaning.purge_before,
             pinned: self.state.producers.remembered_batches(),
             evicted: self.state.producers.evicted_offsets(),
             segment_bytes: retention.segment_bytes,
+            segment_age: retention.max_age.filter(|_| retention.delete).map(|_| retention.segment_age),
             keeps_all: false,
-        }
+        })
     }
 
     /// Closes the segment, so that all its batches can be copied to a file of their own.
@@ -170,9 +186,19 @@ impl Log {
         let segment = self.state.segments.iter_mut().find(|segment| segment.file == file)?;
         segment.open = false;
         let (inputs, start) = (vec![*segment], self.start());
-        let (pinned, segment_bytes) = (Vec::new(), u64::MAX);
+        let (pinned, segment_bytes, segment_age) = (Vec::new(), u64::MAX, None);
         let (cleaned, horizon, evicted) = (start, -1, 0..0);
-        Some(Plan { inputs, start, cleaned, horizon, pinned, evicted, segment_bytes, keeps_all: true })
+        Some(Plan {
+            inputs,
+            start,
+            cleaned,
+            horizon,
+            pinned,
+            evicted,
+            segment_bytes,
+            segment_age,
+            keeps_all: true,
+        })
     }
 
     fn position_of(&self, plan: &Plan) -> usize {

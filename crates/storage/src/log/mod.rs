@@ -20,8 +20,8 @@ pub(crate) use self::cleaning::Need;
 use self::epochs::Epochs;
 use self::producers::Producers;
 pub use self::producers::{PastProducers, SequenceCheck};
-pub use self::retention::Cutoffs;
 use self::retention::Trimming;
+pub use self::retention::{Cutoffs, Expiry};
 use self::tail::Tail;
 pub(crate) use self::tiers::{Tier, TierBytes};
 use crate::change::{Change, Stored};
@@ -33,7 +33,7 @@ pub struct Log {
     state: State,
     pub(crate) tail: Tail,
     /// Unknown after a restart until the log is opened, and nothing is deleted meanwhile.
-    pub(crate) retention: Option<Retention>,
+    pub retention: Option<Retention>,
     /// The high watermark that recovery would find.
     pub(crate) journaled_commit: Offset,
     /// All records from here to the end have been set aside.
@@ -144,9 +144,9 @@ impl Log {
         self.state.damage.is_some()
     }
 
-    /// What a log that starts at this log's start must be told, to recognise the same retries.
-    pub fn past_producers(&self) -> PastProducers {
-        self.state.producers.before(self.start())
+    /// What a log that starts here must be told, to recognise the same retries as this one.
+    pub fn producers_before(&self, start: Offset) -> PastProducers {
+        self.state.producers.before(start)
     }
 
     /// Whether a leader may append the batch. It never says `Next` of a batch that the log has taken, unless
@@ -262,8 +262,8 @@ impl Log {
             Change::Uptime(_) => Vec::new(),
             Change::Truncate { to } => self.truncate(*to),
             Change::RaiseStart(start) => self.raise_start(*start),
-            Change::Restart { start, past } => self.restart(*start, past),
-            Change::Remove => self.restart(0, &PastProducers::default()),
+            Change::Restart { start, epoch, past } => self.restart(*start, *epoch, past),
+            Change::Remove => self.restart(0, None, &PastProducers::default()),
         }
     }
 
@@ -271,6 +271,9 @@ impl Log {
         let (state, header) = (&mut self.state, batch.header());
         // A gap that compaction left counts as the new epoch's, since the old one may not have reached it.
         state.epochs.note(header.leader_epoch(), state.end);
+        if header.base_offset() > state.end {
+            state.cleaning.gaps_before = header.base_offset();
+        }
         state.end = header.end_offset();
         state.arrivals.note(state.end, arrived);
         state.producers.note(header, state.committed);
@@ -303,10 +306,13 @@ impl Log {
         state.segments.drain(..state.segments.partition_point(|segment| segment.end <= start)).collect()
     }
 
-    fn restart(&mut self, start: Offset, past: &PastProducers) -> Vec<Segment> {
+    fn restart(&mut self, start: Offset, epoch: Option<LeaderEpoch>, past: &PastProducers) -> Vec<Segment> {
         let producers = Producers::starting_with(past);
         let label = self.state.label.take();
-        let empty = State { label, start, committed: start, end: start, producers, ..State::default() };
+        let mut empty = State { label, start, committed: start, end: start, producers, ..State::default() };
+        if let Some(epoch) = epoch.filter(|_| start > 0) {
+            empty.epochs.note(epoch, start - 1);
+        }
         self.tail = Tail::starting_at(start);
         std::mem::replace(&mut self.state, empty).segments
     }

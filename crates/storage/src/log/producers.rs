@@ -262,17 +262,22 @@ impl Producers {
 
     /// Evicts the quarter of the tier that has been silent longest, and returns how many that were. If the
     /// tier takes any memory, it takes less afterwards.
+    ///
+    /// It spares the half whose batches are dated latest. One with a fast clock would otherwise raise the bound on
+    /// evicted timestamps into the future, and the new batches of all the others would be refused until then.
     pub fn evict(&mut self, tier: Tier) -> u64 {
         let members = self.known.iter().filter(|(_, producer)| producer.tier() == tier);
-        let mut ends: Vec<_> = members.map(|(&id, producer)| (producer.end_offset(), id)).collect();
-        let count = ends.len().div_ceil(4);
+        let mut members: Vec<_> =
+            members.map(|(&id, it)| (it.latest_timestamp, it.end_offset(), id)).collect();
+        let (half, count) = (members.len().div_ceil(2), members.len().div_ceil(4));
         if tier == Tier::IDS {
             self.forgotten.coarsen();
             self.evicted.coarsen();
         } else if count > 0 {
-            ends.select_nth_unstable(count - 1);
+            members.select_nth_unstable(half - 1);
+            members[..half].select_nth_unstable_by_key(count - 1, |&(_, end_offset, id)| (end_offset, id));
             let known = Arc::make_mut(&mut self.known);
-            for (id, producer) in ends[..count].iter().filter_map(|(_, id)| known.remove_entry(id)) {
+            for (id, producer) in members[..count].iter().filter_map(|(.., id)| known.remove_entry(id)) {
                 self.bytes[tier] -= producer.bytes();
                 self.evicted.add(id, producer.bounds());
             }

@@ -23,6 +23,17 @@ impl Cutoffs {
     }
 }
 
+/// What a log's retention would let go, at the moment that this was found.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Expiry {
+    /// Only for a log that leads.
+    pub cutoffs: Option<Cutoffs>,
+    /// Likewise. The records from the high watermark up to here would go too, if they were committed.
+    pub uncommitted_before: Option<Offset>,
+    /// The log is worth compacting up to here.
+    pub compact_before: Option<Offset>,
+}
+
 /// The two things that say how old some records are. Both are of the newest among them.
 #[derive(Clone, Copy)]
 pub(super) struct Vintage {
@@ -82,7 +93,7 @@ impl Log {
     /// Returns the start that retention allows now, and how long it is until age raises it further.
     ///
     /// Segments go whole. Batches that have no segment yet go one by one, since a quiet log may never
-    /// get one.
+    /// get one. It takes no account of the high watermark.
     pub(crate) fn retained_start(
         &self,
         retention: &Retention,
@@ -103,7 +114,7 @@ impl Log {
             let (end, timestamp) = (batch.header().end_offset(), batch.header().max_timestamp());
             (end, batch.len() as u64, Vintage { timestamp, arrived: self.state.arrivals.of(end) })
         });
-        for (end, size, vintage) in segments.chain(batches).take_while(|&(end, ..)| end <= self.committed()) {
+        for (end, size, vintage) in segments.chain(batches) {
             let time_left = retention.max_age.map(|age| vintage.time_until(age, retention, time));
             let is_surplus = retention.max_bytes.is_some_and(|most| bytes.saturating_sub(size) >= most);
             if !is_surplus && time_left != Some(Duration::ZERO) {

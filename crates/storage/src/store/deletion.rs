@@ -27,7 +27,7 @@ impl Store {
         &self.timekeeper
     }
 
-    /// From now on, there is a [`Notice::Expired`](super::Notice::Expired) when part of this log may go.
+    /// From now on, there is a [`Notice::Expired`](super::Notice::Expired) with cutoffs when part of this log may go.
     pub fn begin_leading(&mut self, id: PartitionId) {
         self.continue_from(id, Cutoffs::default(), 0);
         // We may still hold values that the last leader had long removed. Whoever reads one from us must have a
@@ -54,6 +54,12 @@ impl Store {
             self.record(id, Change::Purged(purged));
         }
         self.purge_before(id, cutoffs.purge);
+    }
+
+    /// Has the log compacted soon, as far as its [`Expiry`](crate::Expiry) said.
+    pub fn compact_before(&mut self, id: PartitionId, offset: Offset) {
+        self.sweep.needy.push_back((id, offset));
+        self.sweep.touched = true;
     }
 
     /// No further than the log's end.

@@ -39,7 +39,7 @@ use crate::identity::Identity;
 use crate::job::{Done, Job, Work};
 use crate::journal::{Journal, Ticket};
 use crate::limits::Limits;
-use crate::log::{Cutoffs, Label, Log, PastProducers};
+use crate::log::{Expiry, Label, Log, PastProducers};
 use crate::probe::Probe;
 use crate::reads::Reads;
 use crate::segment::Segment;
@@ -52,8 +52,8 @@ pub enum Notice {
     Damaged(PartitionId),
     /// Whoever asked for records to be set aside should ask again.
     SetAside(PartitionId),
-    /// Retention would let this much go from a log that leads. The store deletes nothing until it is told to.
-    Expired(PartitionId, Cutoffs),
+    /// The store deletes and compacts nothing until it is told to, since its retention may be out of date.
+    Expired(PartitionId, Expiry),
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -142,9 +142,16 @@ impl Store {
         self.record(id, Change::Truncate { to: to.min(first_dropped.max(log.start())) });
     }
 
-    /// Makes the log an empty one that starts at `start` and has no stamp.
-    pub fn restart_at(&mut self, id: PartitionId, start: Offset, past: PastProducers) {
-        self.record(id, Change::Restart { start, past: Box::new(past) });
+    /// Makes the log an empty one that starts at `start` and has no stamp. `epoch` is that of the record before
+    /// `start`. Without it, nothing would show whose offsets the log has once a partition has lost records.
+    pub fn restart_at(
+        &mut self,
+        id: PartitionId,
+        start: Offset,
+        epoch: Option<LeaderEpoch>,
+        past: PastProducers,
+    ) {
+        self.record(id, Change::Restart { start, epoch, past: Box::new(past) });
     }
 
     pub fn stamp(&mut self, id: PartitionId, epoch: LeaderEpoch) {
@@ -209,6 +216,7 @@ impl Store {
         let outcome = match job.work {
             Work::Journal(write) => {
                 self.room.note_free_bytes(write.free_bytes);
+                self.room.reserved_bytes = write.reserve_bytes.unwrap_or(self.room.reserved_bytes);
                 self.journal.handle_done(now.at, *write).map(|frame| self.note_written(&frame))
             }
             Work::Background(round) => self.finish_round(now.at, *round),
@@ -278,11 +286,13 @@ impl Store {
     }
 
     /// The last append of a quiet log carried an older high watermark. After a restart, only the newer one
-    /// can tell that cutting those last records would be a loss.
+    /// can tell that cutting those last records would be a loss. On full disks it may also be all that makes them
+    /// readable, since a follower may lack the room for the records that follow. A leader cannot know whether one will.
     fn journal_high_watermarks(&mut self) {
-        let is_news = |log: &Log| log.committed() == log.end() && log.committed() != log.journaled_commit;
-        let quiet = self.logs.iter().filter(|(_, log)| is_news(log) && !self.is_full());
-        for (id, committed) in quiet.map(|(&id, log)| (id, log.committed())).collect::<Vec<_>>() {
+        let may_be_last = |log: &Log| log.committed() == log.end() || log.leads || self.is_full();
+        let is_news = |log: &Log| log.committed() != log.journaled_commit && may_be_last(log);
+        let news = self.logs.iter().filter(|(_, log)| is_news(log) && self.can_store(0));
+        for (id, committed) in news.map(|(&id, log)| (id, log.committed())).collect::<Vec<_>>() {
             self.record(id, Change::Commit(committed));
         }
     }

@@ -12,6 +12,7 @@ use shoal_disk::{BLOCK, Disk, Reserve};
 use super::Store;
 use crate::background::Garbage;
 use crate::limits::Limits;
+use crate::log::Log;
 use crate::segment::Segment;
 
 /// Of a segment's batches in shared files, so many bytes are freed in one step.
@@ -31,7 +32,7 @@ pub(super) struct Room {
 
 impl Room {
     pub fn of(disk: &dyn Disk) -> io::Result<Self> {
-        let reserved_bytes = disk.open_existing(Reserve::FILE).and_then(|file| file.size()).unwrap_or(0);
+        let reserved_bytes = Reserve::size_on(disk);
         let (reserve, free_bytes) = (Reserve::default(), disk.free_bytes()?);
         Ok(Self { reserve, reserved_bytes, free_bytes, asked_bytes: 0, measure_at: None, has_deleted: false })
     }
@@ -42,9 +43,17 @@ impl Room {
 }
 
 impl Store {
-    /// On the disk, as last measured.
-    pub fn free_bytes(&self) -> u64 {
-        self.room.free_bytes
+    /// The sizes of all logs.
+    pub fn stored_bytes(&self) -> u64 {
+        self.logs.values().map(Log::bytes).sum()
+    }
+
+    /// How many more bytes of batches could be taken in before the disk counts as full, as last measured.
+    /// It allows for all that the batches in memory may yet take: in the journal, in segments and in the reserve.
+    pub fn usable_bytes(&self) -> u64 {
+        let unwritten = self.journal.unsynced_weight() + self.tails.unflushed + self.tails.flushing_weight;
+        let growth = ahead_of(self.room_needed()).saturating_sub(self.room.reserved_bytes);
+        self.room.free_bytes.saturating_sub(self.limits.margin + unwritten + growth)
     }
 
     pub(super) fn is_full(&self) -> bool {
@@ -55,6 +64,14 @@ impl Store {
     pub(super) fn has_room_for(&self, bytes: u64) -> bool {
         let lacking = self.room_needed().saturating_sub(self.room.reserved_bytes);
         self.room.free_bytes >= self.limits.margin + lacking + bytes
+    }
+
+    /// Whether a batch of this size could be stored, in the journal and then in a segment, and leave the store the
+    /// room that it needs in order to make more. That may be so on a disk that counts as full, thanks to the margin.
+    /// It must be asked for every batch, since one turn can bring more than the margin.
+    pub fn can_store(&self, bytes: usize) -> bool {
+        let (has, needs) = (self.room.free_bytes + self.room.reserved_bytes, self.room_needed());
+        !self.journal.is_stuck() && !self.background.is_stuck() && has >= needs + 2 * bytes as u64
     }
 
     /// What the store may yet write if it takes in no more records.
@@ -90,7 +107,7 @@ impl Store {
         let needed = self.room_needed();
         let has_grown = needed > self.room.asked_bytes;
         if has_grown {
-            self.room.asked_bytes = needed + needed / 4;
+            self.room.asked_bytes = ahead_of(needed);
         }
         // What it takes beyond the need must not make the disk count as full.
         let affordable =
@@ -116,7 +133,17 @@ impl Store {
     }
 }
 
+/// The size to which the reserve grows when so much is needed.
+fn ahead_of(needed: u64) -> u64 {
+    needed + needed / 4
+}
+
 impl Limits {
+    /// With less free space than this, the disk counts as full.
+    pub fn margin(&self) -> u64 {
+        self.margin
+    }
+
     /// The part of the reserve that no batch may use. On a full disk a checkpoint comes after each short
     /// journal and frees its file for reuse, so with this much the journal can go on for ever.
     pub(crate) fn last_resort(&self) -> u64 {

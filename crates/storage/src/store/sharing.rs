@@ -58,7 +58,8 @@ impl Store {
         let mut sound = self.logs.values().filter(|log| !log.is_damaged()).flat_map(Log::segments);
         let pins = |segment: &&Segment| segment.shared.is_some_and(|it| it.files().contains(&emptiest));
         // A copy that filled the disk would stop the writes, be given up, and begin again.
-        sound.find(pins).filter(|segment| self.has_room_for(2 * segment.bytes())).map(|segment| segment.file)
+        let fits = |segment: &&Segment| self.has_room_for(2 * segment.bytes() + self.limits.margin);
+        sound.find(pins).filter(fits).map(|segment| segment.file)
     }
 
     /// For each file behind the replay that these segments may point into, a guess at how much they do.

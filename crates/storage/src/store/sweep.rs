@@ -4,12 +4,12 @@ use std::collections::VecDeque;
 use std::mem;
 use std::time::Duration;
 
-use shoal_base::{Moment, Now, PartitionId, earliest, mark};
+use shoal_base::{Moment, Now, Offset, PartitionId, earliest, mark};
 
 use super::{Notice, Store};
 use crate::background::Garbage;
 use crate::compaction::{Pass, Stop};
-use crate::log::{Cutoffs, Need};
+use crate::log::{Cutoffs, Expiry, Need};
 use crate::segment::FileId;
 use crate::trouble::Trouble;
 
@@ -22,8 +22,8 @@ pub(super) struct Sweep {
     /// Whether anything that a sweep goes by has changed since the last poll.
     pub touched: bool,
     pub due: Option<Moment>,
-    /// Logs that want a flush or a pass, in turn.
-    needy: VecDeque<PartitionId>,
+    /// Logs that want a flush or a pass, in turn, each with how far it may be compacted.
+    pub needy: VecDeque<(PartitionId, Offset)>,
     /// A segment that is mostly deleted, or that keeps too much of the shared files from being freed.
     wasteful: Option<FileId>,
     /// The log being compacted. Its pass is in `resting` between two slices.
@@ -48,21 +48,32 @@ impl Store {
         for (&id, log) in &mut self.logs {
             let Some(retention) = log.retention else { continue };
             let mut wait = |time_left| next_in = [next_in, time_left].into_iter().flatten().min();
+            let mut expiry = Expiry::default();
             if log.leads {
-                let (start, more_records_in) = log.retained_start(&retention, time);
+                let (retained_start, more_records_in) = log.retained_start(&retention, time);
+                // The start never passes the high watermark, but it does rise to one inside an expired segment: a
+                // follower with a full disk may be what holds the high watermark there, and this is how it gets room.
+                let start = retained_start.min(log.committed());
+                expiry.uncommitted_before = (start < retained_start).then_some(retained_start);
                 let (purge, more_tombstones_in) = log.expired_tombstones(&retention, time);
-                let expired = Cutoffs { start, purge };
-                self.notices.extend((expired != log.cutoffs()).then_some(Notice::Expired(id, expired)));
+                expiry.cutoffs = Some(Cutoffs { start, purge }).filter(|&found| found != log.cutoffs());
                 wait(more_records_in);
+                // The follower that would skip them may be between two sessions just now.
+                wait(expiry.uncommitted_before.map(|_| Duration::ZERO));
                 wait(more_tombstones_in);
             }
             match log.compaction_need(time, self.limits.slice) {
                 Need::Wait(time_left) => wait(time_left),
-                Need::Flush | Need::Pass => {
-                    sweep.needy.extend(refill.then_some(id));
+                Need::Flush => {
+                    sweep.needy.extend(refill.then_some((id, 0)));
+                    wait(Some(Duration::ZERO));
+                }
+                Need::Pass { until } => {
+                    expiry.compact_before = refill.then_some(until);
                     wait(Some(Duration::ZERO));
                 }
             }
+            self.notices.extend((expiry != Expiry::default()).then_some(Notice::Expired(id, expiry)));
             if let Some((file, time_left)) = log.wasted_segment(time, self.limits.trim_delay) {
                 mark!("storage: a segment that is mostly deleted is copied", if time_left.is_zero());
                 wasted = wasted.or(time_left.is_zero().then_some(file));
@@ -81,6 +92,9 @@ impl Store {
     }
 
     pub(super) fn next_slice(&mut self, now: Now) -> Option<Box<Pass>> {
+        if !self.journal.has_begun() {
+            return None;
+        }
         // A pass reads its inputs from disk, so none may still be on its way there.
         while self.sweep.compacting.is_none() && self.background.is_caught_up() && !self.is_full() {
             if let Some(file) = self.sweep.wasteful.take()
@@ -90,14 +104,15 @@ impl Store {
                 self.sweep.compacting = Some(file.partition);
                 break;
             }
-            let id = self.sweep.needy.pop_front()?;
+            let (id, until) = self.sweep.needy.pop_front()?;
             let Some(log) = self.logs.get_mut(&id) else { continue };
             let time = self.timekeeper.time(now);
             match log.compaction_need(time, self.limits.slice) {
                 Need::Wait(_) => {}
                 Need::Flush => self.flush(id, true),
-                Need::Pass => {
-                    self.sweep.resting = Some(Box::new(Pass::new(log.plan_pass(time), self.limits)));
+                Need::Pass { .. } => {
+                    let Some(plan) = log.plan_pass(time, until) else { continue };
+                    self.sweep.resting = Some(Box::new(Pass::new(plan, self.limits)));
                     self.sweep.compacting = Some(id);
                 }
             }
@@ -109,8 +124,9 @@ impl Store {
 
     pub(super) fn finish_slice(&mut self, now: Now, mut pass: Box<Pass>) -> Result<(), Trouble> {
         let id = self.sweep.compacting.take().expect("a slice belongs to the pass in progress");
+        self.room.note_free_bytes(pass.free_bytes);
         // A pass is given up before it makes the disk count as full, which would stop the writes.
-        let has_room = !self.is_full() && self.has_room_for(4 * self.limits.slice);
+        let has_room = !self.is_full() && self.has_room_for(pass.room_needed());
         let log = self.logs.get_mut(&id).filter(|log| log.still_suits(&pass.plan));
         let outcome = match (pass.stop.take(), log) {
             (None, Some(_)) if has_room => {

@@ -53,7 +53,7 @@ impl Store {
         if self.background.is_in_flight() {
             return None;
         }
-        if !self.background.is_stuck() {
+        if self.journal.has_begun() && !self.background.is_stuck() {
             self.advance_checkpoint(now.at);
             self.flush_if_crowded();
         }

@@ -91,6 +91,40 @@ fn the_table_survives_truncations_and_power_cuts_in_every_codec() {
 }
 
 #[test]
+fn offsets_may_outgrow_32_bits_within_one_pass() {
+    let mut rig = Rig::new(compacted());
+    let mut written = Vec::new();
+    for round in 0..6 {
+        // A batch keeps its offsets, however few of its records are left.
+        let mut builder = BatchBuilder::default();
+        builder.push(rig.now.unix_ms, Some(&[200]), Some(&[round]));
+        let wide =
+            spanning(&builder.finish(Codec::None, None).place(rig.log().end(), LeaderEpoch(0)), i32::MAX);
+        written.extend(records(std::slice::from_ref(&wide)));
+        rig.store.append(rig.now, P, wide);
+        for at in 0..20 {
+            written.extend(put(&mut rig, &[((round + at) % 25, Some(round))], Codec::None, None));
+        }
+    }
+    assert!(rig.log().end() > 1 << 33);
+    rig.wait(5);
+    rig.commit_all();
+    rig.wait(100);
+    let kept = records(&rig.after_power_cut(0).read_all(P));
+    assert!(kept.len() < written.len() / 2 && kept.iter().all(|record| written.contains(record)));
+    assert_eq!(table(&kept), table(&written));
+}
+
+/// The same batch, as if it had once held this many records.
+fn spanning(batch: &Batch, offsets: i32) -> Batch {
+    let mut bytes = batch.bytes().to_vec();
+    bytes[23..27].copy_from_slice(&(offsets - 1).to_be_bytes());
+    let checksum = shoal_base::crc32c(&bytes[21..]);
+    bytes[17..21].copy_from_slice(&checksum.to_be_bytes());
+    Batch::split_from(&mut bytes.into()).unwrap()
+}
+
+#[test]
 fn power_can_fail_at_every_disk_call_of_a_pass() {
     let prepare = || {
         let mut rig = Rig::new(compacted());
@@ -185,5 +219,17 @@ fn a_replica_built_from_a_compacted_log_knows_its_producers() {
         batches.into_iter().for_each(|batch| follower.store.append(follower.now, P, batch));
         assert_eq!(follower.log().check_sequence(sequence(9)), SequenceCheck::Next);
         assert!(matches!(follower.log().check_sequence(sequence(4)), SequenceCheck::Duplicate { .. }));
+    }
+}
+
+#[test]
+fn old_records_are_not_kept_young_by_merging_them_with_new_ones() {
+    let max_age = Some(Duration::from_secs(60));
+    let mut rig = Rig::new(Retention { delete: true, max_age, segment_bytes: 1 << 20, ..compacted() });
+    for key in 0..250 {
+        put(&mut rig, &[(key, Some(0))], Codec::None, None);
+        rig.commit_all();
+        rig.wait(1);
+        assert!(rig.log().end() - rig.log().start() < 70, "the log still starts at {}", rig.log().start());
     }
 }

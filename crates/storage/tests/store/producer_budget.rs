@@ -82,7 +82,7 @@ fn only_a_batch_that_may_be_an_evicted_one_is_refused_wherever_the_state_has_bee
     leader.wait(5);
     let mut rebuilt = rig(1, keep_all());
     leader.store.raise_start(P, 1000);
-    rebuilt.store.restart_at(P, 1000, leader.log().past_producers());
+    rebuilt.store.restart_at(P, 1000, None, leader.log().producers_before(leader.log().start()));
     rebuilt.settle();
     for rig in [&leader, &leader.after_power_cut(0), &rebuilt, &rebuilt.after_power_cut(0)] {
         assert!(rig.store.producer_usage().bytes <= BUDGET);
@@ -96,6 +96,23 @@ fn only_a_batch_that_may_be_an_evicted_one_is_refused_wherever_the_state_has_bee
     assert_eq!(check(&leader, P, batch(7, 0, 0, 100)), Unknowable, "it was stored");
     assert_eq!(check(&leader, P, batch(7, 0, 1, 101)), Unknowable, "it was passed over");
     assert_eq!(check(&leader, P, batch(7, 0, 4, 104)), OutOfOrder);
+}
+
+#[test]
+fn a_few_fast_clocks_in_a_flood_get_no_other_producer_refused() {
+    const HALF_AN_HOUR: i64 = 1_800_000;
+    let mut rig = rig(1, keep_all());
+    for producer in 0..5000 {
+        let ahead = if producer % 100 == 50 { HALF_AN_HOUR } else { 0 };
+        append(&mut rig, P, batch(producer, 0, 0, producer + ahead));
+    }
+    assert_eq!(check(&rig, P, batch(7, 0, 0, 7)), Unknowable, "it was evicted");
+    assert_eq!(check(&rig, P, batch(7, 0, 1, 5000)), Next);
+    assert!(matches!(check(&rig, P, batch(50, 0, 0, 50 + HALF_AN_HOUR)), Duplicate { .. }));
+
+    // They give way like any others once the time has caught up with them.
+    (5000..6000).for_each(|producer| append(&mut rig, P, batch(producer, 0, 0, producer + HALF_AN_HOUR)));
+    assert_eq!(check(&rig, P, batch(50, 0, 0, 50 + HALF_AN_HOUR)), Unknowable);
 }
 
 #[test]
@@ -148,7 +165,7 @@ fn made_up_producer_ids_take_bounded_room() {
 fn one_log_has_a_limit_of_its_own() {
     let mut rig = Rig::new(keep_all());
     write(&mut rig, P, 0..5000, 1);
-    assert!(rig.log().past_producers().bytes() <= rig.store.producer_usage().bytes);
+    assert!(rig.log().producers_before(rig.log().start()).bytes() <= rig.store.producer_usage().bytes);
     assert!(rig.store.producer_usage().bytes <= 64 << 10);
 }
 

@@ -7,7 +7,7 @@ use shoal_base::{
     Batch, Date, LeaderEpoch, NewBatch, Now, Offset, PartitionId, Retention, Sequence, TopicId,
 };
 use shoal_disk::MemoryDisk;
-use shoal_storage::{Done, Job, Lane, Limits, Log, Lookup, Notice, Store};
+use shoal_storage::{Done, Expiry, Job, Lane, Limits, Log, Lookup, Notice, Store};
 
 pub const P: PartitionId = partition(0);
 pub const LANES: [Lane; 3] = [Lane::Journal, Lane::Background, Lane::Read];
@@ -81,7 +81,9 @@ impl Rig {
         self.store.set_date(Date { agreed: self.is_date_agreed, ..Date::by_own_clock(self.now) });
         self.store.poll(self.now, &mut self.jobs);
         while let Some(notice) = self.store.next_notice() {
-            if let Notice::Expired(id, cutoffs) = notice {
+            if let Notice::Expired(id, Expiry { cutoffs, compact_before, .. }) = notice {
+                let cutoffs = cutoffs.unwrap_or_default();
+                compact_before.into_iter().for_each(|offset| self.store.compact_before(id, offset));
                 self.store.raise_start(id, cutoffs.start);
                 self.store.purge_before(id, cutoffs.purge);
                 self.store.poll(self.now, &mut self.jobs);

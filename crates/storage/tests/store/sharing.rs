@@ -1,7 +1,9 @@
 //! Large batches are written once, into files that logs share, and the room still comes back.
 
+use std::time::Duration;
+
 use shoal_base::{Batch, LeaderEpoch, NewBatch, Offset, PartitionId, Retention};
-use shoal_storage::Notice;
+use shoal_storage::{Limits, Notice};
 
 use crate::rig::{LANES, P, Rig, keep_all, partition};
 
@@ -20,7 +22,11 @@ fn append(rig: &mut Rig, id: PartitionId) -> Batch {
 
 /// Twenty batches of `P`, each followed by four of `OTHER`.
 fn interleaved() -> (Rig, Vec<Batch>) {
-    let retention = Retention { segment_bytes: 5 * SIZE, ..keep_all() };
+    interleaved_in_segments_of(5 * SIZE)
+}
+
+fn interleaved_in_segments_of(segment_bytes: u64) -> (Rig, Vec<Batch>) {
+    let retention = Retention { segment_bytes, ..keep_all() };
     let mut rig = Rig::new(retention);
     rig.lead(OTHER, retention);
     let mut batches = Vec::new();
@@ -150,5 +156,29 @@ fn no_hole_is_made_in_a_frame_that_recovery_may_replay() {
         rig.wait(2);
         rig.disk.fail_calls(0..0);
         assert_eq!(Rig::on(rig.disk.copy()).read_all(P).last(), Some(&kept), "after {calls} calls");
+    }
+}
+
+#[test]
+fn a_copy_that_loses_its_room_is_given_up_before_the_disk_counts_as_full() {
+    for room in (2 * SIZE..4 * SIZE).step_by(1000) {
+        let (mut rig, batches) = interleaved_in_segments_of(20 * SIZE);
+        rig.store.remove(OTHER);
+        let (before, mut has_begun) = (rig.segment_files(), false);
+        let is_copy =
+            |(name, size): &(String, u64)| *size > SIZE && before.iter().all(|(old, _)| old != name);
+        for &lane in LANES.iter().cycle().take(3000) {
+            rig.tick(Duration::from_millis(2));
+            rig.poll();
+            rig.run_one(lane);
+            rig.report_one();
+            if !has_begun && rig.segment_files().iter().any(is_copy) {
+                rig.disk.set_capacity(Some(rig.disk.used_bytes() + Limits::tiny().margin() + room));
+                has_begun = true;
+            }
+            assert!(!rig.store.health(rig.now).full, "with {room} bytes of room");
+        }
+        assert!(has_begun);
+        assert_eq!(rig.read_all(P), batches);
     }
 }

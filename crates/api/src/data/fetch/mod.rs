@@ -41,6 +41,9 @@ const MAX_GATHERED_BYTES: usize = 64 << 20;
 const BYTES_A_POLL: Threshold<usize> = threshold!("api: bytes of fetches in one poll", 32 << 20, 1);
 /// Of one response, unless its first batch alone is larger. Writers wait while it is put together.
 const MAX_BYTES: Threshold<usize> = threshold!("api: bytes of a fetch", 2 << 20, 512);
+/// At most. Each run begins at another id, so that a session of the last is not taken for one of its own.
+const SESSIONS_BEFORE_A_WRAP: Threshold<u64> =
+    threshold!("api: fetch sessions before their ids wrap", 1 << 31, 2);
 
 const NO_SESSION: i32 = 0;
 const OPENING_EPOCH: i32 = 0;
@@ -76,7 +79,9 @@ pub(crate) struct Fetches {
 impl Handler for FetchRequest {
     fn handle(self: Box<Self>, api: &mut Api, Call { now, replicas, to }: Call<'_>) {
         let (fetches, connection) = (&mut api.fetches, to.connection);
-        match fetches.session_for(&self, connection, to.header.version >= 13) {
+        // Small requests can grow a session until each fetch is a long one, and the room for sessions is shared.
+        let may_open = self.session_epoch == OPENING_EPOCH && !to.rights.are_none(replicas.image());
+        match fetches.session_for(&self, connection, to.header.version >= 13, may_open) {
             Ok(session) => {
                 let wait = if self.min_bytes > 0 { self.max_wait_ms.max(0) } else { 0 };
                 let due = now.at + Duration::from_millis(wait as u64);
@@ -103,7 +108,7 @@ impl Fetches {
             sessions: FxHashMap::default(),
             session_bytes: 0,
             gathered_bytes: 0,
-            last_session: seed as i32 & i32::MAX,
+            last_session: i32::MAX - (seed % SESSIONS_BEFORE_A_WRAP.get()) as i32,
             watch: Watch::default(),
             woken: VecDeque::new(),
             behind_since: None,
@@ -117,10 +122,10 @@ impl Fetches {
         self.nudges.handle_image(now.at, image, delta);
     }
 
-    /// A partition has left this broker or come to it, and its consumers will follow.
-    pub fn handle_leader_moved(&mut self, now: Now) {
-        if self.short_polls.begin(now.at) {
-            self.woken.extend(self.sessions.keys());
+    /// A partition has left this broker or come to it, and its consumers will follow, unless its topic was deleted.
+    pub fn handle_leader_moved(&mut self, now: Now, image: &Image, id: PartitionId) {
+        if let Some(topic) = image.topic(id.topic) {
+            self.short_polls.begin_for(now.at, topic);
         }
     }
 
@@ -151,8 +156,11 @@ impl Fetches {
 
     pub fn poll(&mut self, now: Now, replicas: &mut Replicas, connections: &mut Connections) {
         self.woken.extend(std::iter::from_fn(|| self.alarms.take_due(now.at)));
-        if self.nudges.poll(now.at) {
-            self.short_polls.begin(now.at);
+        let are_nudges_due = self.nudges.poll(now.at);
+        if are_nudges_due {
+            self.short_polls.begin_for_all(now.at);
+        }
+        if self.short_polls.take_widening() || are_nudges_due {
             self.woken.extend(self.sessions.keys());
         }
         let mut handled_bytes = 0;
@@ -175,6 +183,7 @@ impl Fetches {
         request: &FetchRequest,
         connection: ConnectionId,
         by_id: bool,
+        may_open: bool,
     ) -> Result<&mut Session, ErrorCode> {
         let named_bytes: usize =
             request.topics.iter().map(|topic| topic.partitions.len() * cursor_bytes(topic.topic.len())).sum();
@@ -182,8 +191,7 @@ impl Fetches {
         if afresh {
             self.forget(connection);
             let mut id = NO_SESSION;
-            if request.session_epoch == OPENING_EPOCH && self.session_bytes + named_bytes <= MAX_SESSION_BYTES
-            {
+            if may_open && self.session_bytes + named_bytes <= MAX_SESSION_BYTES {
                 self.last_session = successor(self.last_session);
                 id = self.last_session;
             }
@@ -210,9 +218,9 @@ impl Fetches {
         replicas: &mut Replicas,
         connections: &mut Connections,
     ) -> usize {
-        let limit = self.short_polls.limit(now.at, self.sessions.len());
+        let consumers = self.sessions.len();
         let Some(session) = self.sessions.get_mut(&connection) else { return 0 };
-        limit.inspect(|&limit| session.answer_by(limit));
+        self.short_polls.limit(now.at, session, consumers).inspect(|&limit| session.answer_by(limit));
         if let Some(nudge) = self.nudges.take(connection, session.id != NO_SESSION, || session.first_by_id())
         {
             self.gathered_bytes -= session.gathered_bytes();
@@ -247,5 +255,6 @@ impl Fetches {
 
 /// Sessions' ids and epochs are positive, and wrap to one.
 fn successor(number: i32) -> i32 {
+    mark!("api: the id or epoch of a fetch session wraps", if number == i32::MAX);
     number.checked_add(1).unwrap_or(1)
 }

@@ -54,7 +54,7 @@ impl Nudges {
         if delta.brokers.is_empty() && !delta.everything {
             return;
         }
-        let fenced = image.brokers().filter(|broker| broker.duty == Duty::Fenced);
+        let fenced = image.brokers().filter(|broker| broker.health.duty == Duty::Fenced);
         let fenced = BTreeSet::from_iter(fenced.map(|broker| broker.id()));
         if self.fenced.as_ref().is_some_and(|before| !fenced.is_subset(before)) {
             let allowed_at = self.last_round.map_or(now, |(began, gap)| now.max(began + gap));

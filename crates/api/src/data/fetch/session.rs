@@ -39,7 +39,7 @@ pub(super) struct Session {
     connection: ConnectionId,
     pub id: i32,
     next_epoch: i32,
-    topics_by_id: bool,
+    pub topics_by_id: bool,
     cursors: Slab<Cursor>,
     keys: BTreeMap<(TopicKey, i32), usize>,
     /// The sum of [`cursor_bytes`], and the most that it has been. The slab never gives memory back.
@@ -235,6 +235,10 @@ impl Session {
         self.trickled_at = (!poll.urgent && (1..TRICKLE_BYTES).contains(&poll.quota.bytes)).then_some(now.at);
         let frame = self.respond(&poll, charge(poll.quota.bytes), replicas);
         Some((poll.to, frame))
+    }
+
+    pub fn reads(&self, topic: &TopicKey) -> bool {
+        self.keys.range((topic.clone(), i32::MIN)..).next().is_some_and(|((first, _), _)| first == topic)
     }
 
     /// Brings the end of the waiting fetch forward, if it is later than this.

@@ -15,19 +15,19 @@ mod weight;
 use std::mem;
 use std::time::Duration;
 
-use shoal_base::{Moment, Sender, earliest, mark};
-use shoal_metadata::{Broker, Duty, Image, Motion, Partition, Standing, UsageReport};
+use shoal_base::{BrokerId, Moment, earliest, mark};
+use shoal_metadata::{Broker, Image, Motion, Partition, Standing, Task, UsageReport};
 
 use self::pressure::Pressure;
 use self::round::{Reach, Round};
-use self::samples::Samples;
+pub use self::samples::Samples;
 use self::scales::{Pan, Scales};
 pub use self::veto::Veto;
 use self::weight::Measure;
 use super::Alarm;
 use super::mover::Mover;
+use crate::budget::{self, Reaction};
 use crate::draft::Draft;
-use crate::history::History;
 use crate::words;
 
 /// Brokers report at their checkups, and so no more often than this.
@@ -61,7 +61,6 @@ struct Episode {
 
 #[derive(Default)]
 pub struct LoadBalancer {
-    samples: Samples,
     /// Set by a report, so a cluster that sends none has no timer.
     review_at: Option<Moment>,
     /// What the last review found: whether the load is more than light, and how many brokers can take some.
@@ -75,9 +74,8 @@ pub struct LoadBalancer {
 }
 
 impl LoadBalancer {
-    pub fn handle_report(&mut self, now: Moment, image: &Image, from: Sender, report: &UsageReport) {
-        if image.is_current(from.id, from.incarnation) {
-            self.samples.add(now, image, from, report);
+    pub fn handle_report(&mut self, now: Moment, image: &Image, report: &UsageReport) {
+        if image.settings().balance_load {
             let periods = if report.has_traffic() { 1 } else { UsageReport::IDLE_PERIODS };
             self.review_at = earliest([self.review_at, Some(now + UsageReport::period(image) * periods)]);
         }
@@ -92,12 +90,11 @@ impl LoadBalancer {
     }
 
     /// Looks at the latest reports, if that is due. Returns whether a survey is needed.
-    pub fn review(&mut self, now: Moment, image: &Image, history: &History) -> bool {
+    pub fn review(&mut self, now: Moment, image: &Image, samples: &mut Samples) -> bool {
         if self.review_at.take_if(|at| *at <= now).is_none() {
             return false;
         }
-        self.samples.prune(image);
-        let scales = Scales::new(now, image, history, &self.samples, |sample| sample.latest);
+        let scales = Scales::new(now, image, samples, |sample| sample.latest);
         self.is_loaded = !scales.is_light();
         self.growing_since.take_if(|_| !self.is_loaded);
         let takers = scales.pans.iter().filter(|pan| pan.can_take).count();
@@ -112,7 +109,7 @@ impl LoadBalancer {
             return false;
         }
         if is_new {
-            self.samples.restart_averages();
+            samples.restart_averages();
         }
         self.episode = self.begin_episode(now, &scales);
         self.episode.is_some() || has_new_takers && self.is_loaded
@@ -145,7 +142,13 @@ impl LoadBalancer {
     }
 
     /// Takes the episode's next step, if one is due. Returns the judge of what the balance by count may do.
-    pub(super) fn step(&mut self, draft: &mut Draft, mover: &mut Mover, alarm: &mut Alarm) -> Veto<'_> {
+    pub(super) fn step<'a>(
+        &mut self,
+        draft: &mut Draft,
+        mover: &mut Mover,
+        samples: &'a Samples,
+        alarm: &mut Alarm,
+    ) -> Veto<'a> {
         let (now, image) = (draft.now(), draft.image().clone());
         if !image.settings().balance_load {
             *self = Self { moves: self.moves, ..Self::default() };
@@ -157,21 +160,21 @@ impl LoadBalancer {
         }
         if !self.is_loaded && self.episode.is_none() {
             // A new controller must not take a cluster for idle because it has heard nothing yet.
-            let informed_at = draft.history.term_began() + UsageReport::period(&image).max(CHECKUP) * 4;
+            let informed_at = draft.history.term_began + UsageReport::period(&image).max(CHECKUP) * 4;
             let was_balanced = || image.partitions().any(|(_, partition)| partition.load_leader.is_some());
             let must_wait = now < informed_at && was_balanced() && !alarm.has_passed(informed_at);
             return if must_wait { Veto::All } else { Veto::Light };
         }
-        let mut scales = Scales::new(now, &image, draft.history, &self.samples, |sample| sample.average);
+        let mut scales = Scales::new(now, &image, samples, |sample| sample.average);
         for (pan, broker) in scales.pans.iter_mut().zip(image.brokers()) {
-            pan.serves &= alarm.is_steady(draft, broker);
+            pan.serves &= alarm.is_steady(draft, broker, Task::FillGap);
             pan.can_take &= pan.serves;
         }
         if let Some(episode) = self.episode.take_if(|episode| alarm.has_passed(episode.next_round)) {
-            self.episode = self.play_round(episode, draft, mover, &mut scales);
+            self.episode = self.play_round(episode, draft, mover, samples, &mut scales);
             self.episode.iter().for_each(|episode| _ = alarm.has_passed(episode.next_round));
         }
-        Veto::Loaded { samples: &self.samples, scales, is_growing: self.growing_since.is_some() }
+        Veto::Loaded { samples, scales, is_growing: self.growing_since.is_some() }
     }
 
     /// Returns the episode unless it is over.
@@ -180,6 +183,7 @@ impl LoadBalancer {
         mut episode: Episode,
         draft: &mut Draft,
         mover: &mut Mover,
+        samples: &Samples,
         scales: &mut Scales,
     ) -> Option<Episode> {
         let (now, image) = (draft.now(), draft.image().clone());
@@ -190,6 +194,10 @@ impl LoadBalancer {
         }
         let measures = if settings.balance_leaders { episode.measures } else { Measure::OF_REPLICAS };
         let must_yield = is_restoring_copies(&image);
+        if episode.moves == LoadMoves::default() && image.budget().is_paused && self.growing_since.is_none() {
+            self.pressure.restart();
+            return None;
+        }
         let mut moves = LoadMoves::default();
         for reach in [Reach::Major, Reach::MinorToo] {
             // Minor partitions are the last resort, so they wait until the major ones have arrived.
@@ -197,7 +205,7 @@ impl LoadBalancer {
             if episode.is_outdated || is_early {
                 break;
             }
-            let mut round = Round::new(&image, &self.samples, scales, mover, reach);
+            let mut round = Round::new(&image, samples, scales, mover, reach);
             if measures.contains(&Measure::Requests) {
                 moves.leaders = round.move_leaders(draft);
             }
@@ -212,6 +220,8 @@ impl LoadBalancer {
             if episode.moves == LoadMoves::default() {
                 draft.note(format!("{}; load is being moved", episode.reason));
                 self.pressure.grow_patient();
+                // Only making the moves shows that there are any, so an episode that empties the budget is the last.
+                _ = self.growing_since.is_some() || budget::spend(draft, Reaction::Rebalance);
             }
             for total in [&mut episode.moves, &mut self.moves] {
                 total.leaders += moves.leaders;
@@ -239,6 +249,12 @@ impl LoadBalancer {
     }
 }
 
+/// Whether the latest reports show the broker with over twice its share of some traffic, and noticeably so.
+pub fn is_swamped(now: Moment, image: &Image, samples: &Samples, id: BrokerId) -> bool {
+    let scales = Scales::new(now, image, samples, |sample| sample.latest);
+    scales.pans.iter().any(|pan| pan.id == id && pan.is_swamped())
+}
+
 /// Whether a live broker is catching up, or a lost one's replicas are being rebuilt. Both need the same bandwidth
 /// as a move, and matter more.
 fn is_restoring_copies(image: &Image) -> bool {
@@ -246,7 +262,7 @@ fn is_restoring_copies(image: &Image) -> bool {
         let mut lagging = partition.replicas.iter().filter(|replica| replica.standing != Standing::Trusted);
         lagging.any(|replica| match replica.motion {
             Motion::Staying => {
-                image.broker(replica.broker).is_some_and(|broker| broker.duty == Duty::Serving)
+                image.broker(replica.broker).is_some_and(|broker| broker.may(Task::StayInSync))
             }
             Motion::Leaving => true,
             Motion::Arriving => false,
@@ -256,7 +272,7 @@ fn is_restoring_copies(image: &Image) -> bool {
 
 /// Whether a broker has only just returned, or a leadership is about to go back to its preferred replica.
 fn is_settling(image: &Image, scales: &Scales) -> bool {
-    let is_in_service = |broker: &Broker| broker.duty == Duty::Serving && !broker.draining;
+    let is_in_service = |broker: &Broker| broker.may(Task::FillGap);
     let is_awaited = |partition: &Partition| {
         let preferred = partition.preferred().broker;
         partition.leader != Some(preferred) && image.broker(preferred).is_some_and(is_in_service)

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::mem;
 use std::time::Duration;
 
-use shoal_base::{BrokerId, Moment};
+use shoal_base::{BrokerId, HoldDown, Moment};
 use shoal_metadata::UsageReport;
 
 use super::scales::{Pan, Scales};
@@ -12,8 +12,8 @@ use super::weight::{Measure, Weight};
 
 /// Pressure must last for this many of the shortest periods between reports, which is 15 s.
 const PATIENCE: f32 = 7.5;
-/// Patience doubles with each episode, at most this often. It is restored by a calm of twice its length.
-const MOST_DOUBLINGS: u32 = 4;
+/// Patience doubles with each episode, up to this many times the least. It is restored by a calm of twice its length.
+const MOST_PATIENCE: u32 = 16;
 /// An imbalance that could not be mended is tried again after this long, even if nothing seems to have changed.
 const ACCEPTED_FOR: Duration = Duration::from_mins(30);
 
@@ -26,7 +26,7 @@ pub struct Pressure {
     /// noise in the reports would now and then make some move look worthwhile.
     accepted: BTreeMap<BrokerId, Weight>,
     accepted_at: Moment,
-    doublings: u32,
+    relapses: u32,
 }
 
 impl Pressure {
@@ -43,13 +43,13 @@ impl Pressure {
             }
         }
         if now - self.last_seen > 2 * self.patience() {
-            self.doublings = 0;
+            self.relapses = 0;
         }
         earlier.is_empty() && !self.since.is_empty()
     }
 
     pub fn patience(&self) -> Duration {
-        least_patience() * 2_u32.pow(self.doublings)
+        HoldDown { first: least_patience(), longest: least_patience() * MOST_PATIENCE }.after(self.relapses)
     }
 
     /// Of the brokers whose pressure has lasted, the most loaded, and the measure in which it is pressed.
@@ -70,7 +70,7 @@ impl Pressure {
 
     /// An episode has made its first move. If pressure is soon back, moving did not pay, and should be rarer.
     pub fn grow_patient(&mut self) {
-        self.doublings = MOST_DOUBLINGS.min(self.doublings + 1);
+        self.relapses += 1;
     }
 
     /// No move helps, so the pressure that remains counts again only once it has changed.

@@ -1,7 +1,7 @@
 //! One round of moves: leaders, which cost nothing to move, and replicas, which have to be copied.
 
 use shoal_base::{PartitionId, mark};
-use shoal_metadata::{Image, Partition, Standing};
+use shoal_metadata::{Image, Partition, Standing, Topic};
 
 use super::samples::Samples;
 use super::scales::{Scales, Shift, TOLERANCE};
@@ -83,7 +83,8 @@ impl<'a> Round<'a> {
         let least = TRIFLE * seats as f32 / image.partition_count().max(seats) as f32;
         let tolerance = if reach == Reach::Major { TOLERANCE } else { TOLERANCE_FOR_MINOR };
         let mut candidates = Vec::new();
-        for topic in image.topics() {
+        // A group's new coordinator has to load it, and gives every member a whole session, even one that is dead.
+        for topic in image.topics().filter(|topic| topic.name != Topic::OF_GROUPS) {
             for ((id, partition), sample) in topic.partitions().zip(samples.of_topic(topic.id)) {
                 let (weight, preferred) = (sample.average, partition.preferred().broker);
                 let is_at_rest = partition.leader == Some(preferred)
@@ -239,7 +240,8 @@ impl<'a> Round<'a> {
             let candidate = &self.candidates[index];
             let is_called_for = self.calls_for_move(from, to, Measure::OF_REPLICAS)
                 || for_leaders && leader == to && self.calls_for_move(giver, to, Measure::OF_LEADERS);
-            let gain = is_called_for.then(|| self.scales.gain(self.shifts_of(relocation), self.least))??;
+            let is_possible = is_called_for && mover.has_room(candidate.id, to);
+            let gain = is_possible.then(|| self.scales.gain(self.shifts_of(relocation), self.least))??;
             // A taker that already shares partitions with the others needs no new links.
             let strangers = mover.layout.strangers(to, &without(&candidate.group, from));
             Some(gain / (candidate.weight[Measure::StoredBytes] + BYTES_OF_ANY_MOVE) / (4 + strangers) as f32)

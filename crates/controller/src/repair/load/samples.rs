@@ -5,7 +5,7 @@
 
 use rustc_hash::FxHashMap;
 use shoal_base::{BrokerId, Incarnation, Moment, PartitionId, Sender, TopicId};
-use shoal_metadata::{Broker, Image, UsageReport};
+use shoal_metadata::{Broker, DiskUsage, Image, Usage, UsageReport};
 
 use super::weight::{Measure, Weight};
 
@@ -18,6 +18,8 @@ const MISSED_REPORTS: u32 = 3;
 pub struct Sample {
     pub latest: Weight,
     pub average: Weight,
+    /// The bytes of the log, once a leader has reported them.
+    pub size: Option<u64>,
     /// The reports in the average.
     count: u32,
     /// The value of [`Samples::restarts`] when the average began.
@@ -27,7 +29,9 @@ pub struct Sample {
 struct Reporter {
     incarnation: Incarnation,
     believed_until: Moment,
-    free_bytes: u64,
+    disk: DiskUsage,
+    /// Its disk as it was when that was last news.
+    noted: DiskUsage,
     stalled: bool,
 }
 
@@ -40,23 +44,31 @@ pub struct Samples {
 }
 
 impl Samples {
-    pub fn add(&mut self, now: Moment, image: &Image, from: Sender, report: &UsageReport) {
+    /// Returns whether the report tells something new about the room for moves.
+    pub fn add(&mut self, now: Moment, image: &Image, from: Sender, report: &UsageReport) -> bool {
+        let earlier = self.reporters.get(&from.id).filter(|it| it.incarnation == from.incarnation);
+        let noted = earlier.map(|it| it.noted).filter(|noted| noted.is_near(report.disk));
+        let mut is_news = noted.is_none();
         let periods = MISSED_REPORTS + if report.has_traffic() { 0 } else { 2 * UsageReport::IDLE_PERIODS };
         let reporter = Reporter {
             incarnation: from.incarnation,
             believed_until: now + UsageReport::period(image).max(super::CHECKUP) * periods,
-            free_bytes: report.free_bytes,
+            disk: report.disk,
+            noted: noted.unwrap_or(report.disk),
             stalled: report.stalled,
         };
         self.reporters.insert(from.id, reporter);
         for &(id, usage) in &report.partitions {
             if image.partition(id).is_some_and(|partition| partition.leader == Some(from.id)) {
-                self.add_sample(id, Weight::of(usage));
+                is_news |= self.size(id).is_none();
+                self.add_sample(id, usage);
             }
         }
+        is_news
     }
 
-    fn add_sample(&mut self, id: PartitionId, latest: Weight) {
+    fn add_sample(&mut self, id: PartitionId, usage: Usage) {
+        let (latest, size) = (Weight::of(usage), Some(usage.stored_bytes));
         let samples = self.topics.entry(id.topic).or_default();
         samples.resize(samples.len().max(id.index as usize + 1), Sample::default());
         let sample = &mut samples[id.index as usize];
@@ -65,7 +77,7 @@ impl Samples {
             Measure::StoredBytes => latest[measure],
             _ => sample.average[measure] + (latest[measure] - sample.average[measure]) / count as f32,
         });
-        *sample = Sample { latest, average, count, restarts: self.restarts };
+        *sample = Sample { latest, average, size, count, restarts: self.restarts };
     }
 
     /// Each average begins again with its partition's next report.
@@ -82,11 +94,20 @@ impl Samples {
         self.of_topic(id.topic).get(id.index as usize).map(|sample| sample.average).unwrap_or_default()
     }
 
+    pub fn size(&self, id: PartitionId) -> Option<u64> {
+        self.of_topic(id.topic).get(id.index as usize)?.size
+    }
+
+    /// As the broker's present run last reported it.
+    pub fn disk(&self, broker: &Broker) -> Option<DiskUsage> {
+        self.reporters.get(&broker.id()).filter(|it| it.incarnation == broker.incarnation()).map(|it| it.disk)
+    }
+
     /// The free space on a broker's disk. `None` unless it has lately reported that it keeps up with its work.
     pub fn room_if_well(&self, now: Moment, broker: &Broker) -> Option<u64> {
         let reporter = self.reporters.get(&broker.id())?;
         let is_current = reporter.incarnation == broker.incarnation() && now < reporter.believed_until;
-        (is_current && !reporter.stalled).then_some(reporter.free_bytes)
+        (is_current && !reporter.stalled).then_some(reporter.disk.free_bytes)
     }
 
     pub fn prune(&mut self, image: &Image) {

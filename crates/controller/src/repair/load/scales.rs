@@ -6,11 +6,10 @@
 
 use rustc_hash::FxHashMap;
 use shoal_base::{BrokerId, Moment};
-use shoal_metadata::{Duty, Image, Topic};
+use shoal_metadata::{Image, Task, Topic};
 
 use super::samples::{Sample, Samples};
 use super::weight::{Measure, Weight};
-use crate::history::History;
 use crate::layout::Seat;
 
 /// A broker is pressed when it is this far above its share, and the excess is noticeable.
@@ -63,6 +62,11 @@ impl Pan {
         self.load[measure] - self.target(measure)
     }
 
+    pub fn is_swamped(&self) -> bool {
+        let mut traffic = Measure::ALL.into_iter().filter(|&it| it != Measure::StoredBytes);
+        traffic.any(|it| self.load[it] - self.share[it] > self.share[it].max(it.noticeable()))
+    }
+
     /// Whether this partition is most of its load, and more than a share. Moving that would only press another.
     pub fn is_stuck_with(&self, weight: Weight) -> bool {
         Measure::ALL.into_iter().any(|it| {
@@ -109,20 +113,13 @@ pub struct Scales {
 
 impl Scales {
     /// Passes once over the partitions that have been reported.
-    pub fn new(
-        now: Moment,
-        image: &Image,
-        history: &History,
-        samples: &Samples,
-        weigh: impl Fn(&Sample) -> Weight,
-    ) -> Self {
+    pub fn new(now: Moment, image: &Image, samples: &Samples, weigh: impl Fn(&Sample) -> Weight) -> Self {
         let (mut racks, mut seats, mut pans) = (FxHashMap::default(), FxHashMap::default(), Vec::new());
         for broker in image.brokers() {
             let (id, unused) = (broker.id(), racks.len());
-            let serves = broker.duty == Duty::Serving && !broker.draining;
+            let serves = broker.may(Task::Lead) && !broker.draining;
             let room = samples.room_if_well(now, broker);
-            let can_take =
-                serves && broker.lagging.is_none() && room.is_some() && history.shunned_until(id) <= now;
+            let can_take = broker.may(Task::TakeOnWork) && room.is_some();
             let rack = *racks.entry(broker.rack()).or_insert(unused);
             let disk_bytes = room.map_or(f32::INFINITY, |room| room as f32);
             let (load, share, largest) = Default::default();
@@ -131,7 +128,7 @@ impl Scales {
         }
         let (mut total, mut squares) = (Weight::default(), Weight::default());
         for topic in image.topics() {
-            for (sample, partition) in samples.of_topic(topic.id).iter().zip(&topic.partitions) {
+            for (sample, partition) in samples.of_topic(topic.id).iter().zip(topic.partitions.iter()) {
                 let (weight, leader) = (weigh(sample), partition.preferred().broker);
                 total = total + weight;
                 squares = squares + Weight::from_fn(|measure| weight[measure].powi(2));

@@ -1,6 +1,7 @@
 //! Connections that are away on a socket thread when something happens to them.
 
 use super::*;
+use crate::data::connection::LOAN_PARSES_FOR;
 
 fn lending_broker() -> Broker {
     Broker { helped: true, ..Broker::new() }
@@ -27,8 +28,6 @@ fn the_rules_for_clients_hold_while_their_connections_are_lent() {
     nonsense_closes_the_connection();
     when_memory_runs_short_the_hoarder_goes();
     when_memory_runs_short_a_user_cannot_hide_behind_many_connections();
-    a_user_gets_one_slice_of_a_turn_however_many_connections_it_has();
-    a_user_does_not_escape_its_rests_by_connecting_again();
 }
 
 #[test]
@@ -51,7 +50,7 @@ fn a_client_that_is_closed_while_it_is_lent_gets_its_last_replies() {
     let mut loan = lend_for(&mut broker, &mut socket, PRODUCE);
     broker.reply(id, "a");
     broker.reply(id, "b");
-    broker.clients.close(id);
+    broker.clients.close(clock::moment(), id);
     assert!(!broker.clients.is_flushed());
 
     loan.run(&mut broker.scratch);
@@ -64,11 +63,11 @@ fn a_client_that_is_closed_while_it_is_lent_gets_its_last_replies() {
 }
 
 #[test]
-fn a_loan_that_is_a_slice_old_leaves_the_parsing_to_the_data_thread() {
+fn a_loan_that_is_old_leaves_the_parsing_to_the_data_thread() {
     let mut broker = lending_broker();
     let (mut socket, id) = broker.connect(&[]);
     let mut loan = lend_for(&mut broker, &mut socket, PRODUCE);
-    thread::sleep(SLICE);
+    thread::sleep(LOAN_PARSES_FOR);
     loan.run(&mut broker.scratch);
     broker.clients.take_back(clock::moment(), loan);
     broker.expect(&[Seen::Produce(id)]);
@@ -76,7 +75,7 @@ fn a_loan_that_is_a_slice_old_leaves_the_parsing_to_the_data_thread() {
     let loan = lend_for(&mut broker, &mut socket, PRODUCE);
     let (_, mut connection) = loan.into_connections().next().unwrap();
     let long_ago = clock::moment();
-    thread::sleep(SLICE);
+    thread::sleep(LOAN_PARSES_FOR);
     crate::net::Lendable::read_ahead(&mut *connection, long_ago, &mut broker.scratch);
-    assert!(connection.has_request() && connection.peek().is_none());
+    assert!(connection.framed.has_frame());
 }

@@ -20,6 +20,8 @@ pub struct BrokerLoad {
     leaders: usize,
     /// `None` if the broker did not answer.
     per_second: Option<Rates>,
+    /// The clients that keep it busy or are over a quota, in words.
+    greedy: Vec<String>,
 }
 
 #[derive(Clone, Copy, Serialize)]
@@ -42,7 +44,9 @@ pub async fn ask(client: &Client, status: &Status) -> Vec<BrokerLoad> {
         asking.spawn(async move {
             let answer = client.ask_once::<Vec<Second>>(Target::Broker(BrokerId(id)), &question);
             let seconds = timeout(PATIENCE, answer).await.ok().and_then(Result::ok);
-            BrokerLoad { id, leaders, per_second: seconds.map(|seconds| rates(&seconds, now)) }
+            let answer = client.ask_once(Target::Broker(BrokerId(id)), &Question::Greedy);
+            let greedy = timeout(PATIENCE, answer).await.ok().and_then(Result::ok).unwrap_or_default();
+            BrokerLoad { id, leaders, per_second: seconds.map(|seconds| rates(&seconds, now)), greedy }
         });
     }
     let mut loads = asking.join_all().await;
@@ -61,7 +65,13 @@ fn rates(seconds: &[Second], before: i64) -> Rates {
     }
 }
 
-pub fn table(loads: &[BrokerLoad]) -> Table {
+pub fn describe(loads: &[BrokerLoad]) -> String {
+    let greedy =
+        loads.iter().flat_map(|load| load.greedy.iter().map(|it| format!("\nBroker {}: {it}.", load.id)));
+    greedy.fold(table(loads).to_string(), |text, line| text + &line)
+}
+
+fn table(loads: &[BrokerLoad]) -> Table {
     let records = || loads.iter().filter_map(|load| Some(load.per_second?.records_in));
     let (total, answers) = (records().sum::<u64>(), records().count() as u64);
     let mut table = Table::new(&[
@@ -73,7 +83,7 @@ pub fn table(loads: &[BrokerLoad]) -> Table {
         ">kB/s in",
         ">kB/s out",
     ]);
-    for BrokerLoad { id, leaders, per_second } in loads {
+    for BrokerLoad { id, leaders, per_second, .. } in loads {
         let cell =
             |of: fn(Rates) -> u64| per_second.map_or("-".to_owned(), |rates| number(of(rates) as usize));
         let percent = per_second.and_then(|rates| (100 * rates.records_in * answers).checked_div(total));

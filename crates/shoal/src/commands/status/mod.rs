@@ -54,7 +54,7 @@ pub fn run(Args { brokers, load, wait, expect, format, connect }: Args) -> Resul
             sleep(Duration::from_millis(200)).await;
         };
         if load {
-            format.show(&load::ask(&client, &status).await, |loads| load::table(loads))?;
+            format.show(&load::ask(&client, &status).await, |loads| load::describe(loads))?;
         } else {
             format.show(&status, |status| describe(status, brokers))?;
         }
@@ -129,20 +129,34 @@ fn facts(status: &Status) -> String {
         ("voters", print::list(&status.voters)),
         ("partitions", partitions),
     ];
-    facts.map(|(name, fact)| format!("{:<12}{fact}", style(name).dim())).join("\n")
+    let spent = status.budget_spent_percent;
+    let budget =
+        (spent > 0).then(|| ("budget", format!("{spent}% spent on reactions that are only for speed")));
+    let lines =
+        facts.into_iter().chain(budget).map(|(name, fact)| format!("{:<12}{fact}", style(name).dim()));
+    lines.collect::<Vec<_>>().join("\n")
 }
 
 fn brokers(status: &Status) -> Table {
     let mut table = Table::new(&[">broker", "rack", "state", "address", ">leaders", ">copies", "notes"]);
     let mut brokers: Vec<_> = status.brokers.iter().collect();
     brokers.sort_by_key(|broker| &broker.rack);
-    for BrokerStatus { id, rack, address, state, draining, leaders, copies, address_held_by, .. } in brokers {
+    for broker in brokers {
+        let BrokerStatus { id, rack, address, state, draining, leaders, copies, address_held_by, .. } =
+            broker;
         let role = match status.controller == Some(*id) {
             true => Some("controller"),
             false => status.voters.contains(id).then_some("voter"),
         };
         let heir = address_held_by.map(|heir| format!("address held by broker {heir}"));
-        let notes = [role, draining.then_some("draining"), heir.as_deref()];
+        let held_down = (broker.hold_down_s > 0).then(|| format!("held down for {} s", broker.hold_down_s));
+        let notes = [
+            role,
+            draining.then_some("draining"),
+            heir.as_deref(),
+            held_down.as_deref(),
+            broker.cause.as_deref(),
+        ];
         let notes = Vec::from_iter(notes.into_iter().flatten()).join(", ");
         table.row(&[id, rack, &coloured(*state), address, &number(*leaders), &number(*copies), &notes]);
     }

@@ -46,7 +46,7 @@ fn edit(sample: &mut Sample, change: impl Fn(PartitionId, &mut Partition)) {
 }
 
 fn take_down(sample: &mut Sample, brokers: impl IntoIterator<Item = i32>, duty: Duty) {
-    apply(sample, brokers.into_iter().map(|id| Record::DutyChanged(BrokerId(id), duty)));
+    apply(sample, brokers.into_iter().map(|id| Record::HealthChanged(BrokerId(id), duty.into())));
     let image = sample.image.clone();
     edit(sample, |_, it| {
         it.leader = it.replicas.iter().map(|copy| copy.broker).find(|&id| image.is_live(id))

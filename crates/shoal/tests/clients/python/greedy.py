@@ -7,21 +7,29 @@ import time
 from confluent_kafka import Consumer, Producer, TopicPartition
 
 action, bootstrap = sys.argv[1:]
-# One batch can hold more than a second of the quota, so the writes need longer to show their rate.
 SETTLING, MEASURED, VALUE = 3, 25 if action == "produce" else 12, bytes(1000)
+PAUSE = 0.05
 counts = dict(bytes=0, throttled=0, troubles=0)
-began = None
+began = last = None
+# When the measuring began and ended.
+edges = []
 
 
 def count(size):
-    global began
-    began = began or time.monotonic()
-    if SETTLING <= time.monotonic() - began < SETTLING + MEASURED:
+    """One batch can hold seconds of the quota. It is paid for by the pause that follows it, so the measuring runs from
+    the end of one pause to the end of another. A fixed time could be a whole batch out, which is a fifth of the rate."""
+    global began, last
+    now = time.monotonic()
+    began, last, has_paused = began or now, now, last and now - last > PAUSE
+    if has_paused and not is_over() and now >= (edges[0] + MEASURED if edges else began + SETTLING):
+        edges.append(now)
+    if len(edges) == 1:
         counts["bytes"] += size
 
 
 def is_over():
-    return began and time.monotonic() - began > SETTLING + MEASURED
+    assert not began or time.monotonic() < began + 3 * MEASURED, "the client is never made to pause"
+    return len(edges) == 2
 
 
 def trouble(what):
@@ -65,6 +73,6 @@ else:
         if (message := consumer.poll(0.01)) is not None:
             trouble(message.error()) if message.error() else count(len(message.value()))
 
-print("rate:", counts["bytes"] / MEASURED)
+print("rate:", counts["bytes"] / (edges[1] - edges[0]))
 print("throttled:", counts["throttled"])
 print("troubles:", counts["troubles"])

@@ -35,12 +35,12 @@ struct Machine {
 }
 
 impl Cluster {
-    pub(super) fn form(Setup { brokers, floating, .. }: Setup) -> Self {
+    pub(super) fn form(Setup { brokers, floating, disk_bytes, .. }: Setup) -> Self {
         let scratch = scratch_folder();
         let machine = |id| Machine {
             process: None,
             host: None,
-            disk: Disk::new(scratch.join(format!("{id}"))),
+            disk: Disk::new(scratch.join(format!("{id}")), disk_bytes),
             shim: Shim::new(scratch.join(format!("{id}.shim"))),
         };
         let mut cluster = Self {
@@ -100,7 +100,7 @@ impl Cluster {
         command.args(["--join", &join.join(",")]).arg("--data-dir").arg(disk.data()).args(flags);
         command.env("SHOAL_HTTP", http_address(id));
         command.env("SHOAL_CLUSTER_SECRET", "only for the fault tests");
-        self.floating.iter().for_each(|floating| floating.configure(id, &mut command));
+        self.floating.iter().for_each(|floating| floating.configure(id, flags, &mut command));
         shim.preload(&mut command);
         system::send_to_network(&mut command, host.get_or_insert_with(|| self.network.plug_in(id)));
         assert!(process.replace(Process::start(&mut command, log_path(id)).unwrap()).is_none());

@@ -1,13 +1,16 @@
 //! A disk of a broker's own: ext4 on a loop device, whose image is in memory so that tests do not slow each
 //! other. A power cut loses what is in the file system's cache. The device itself has no cache to lose.
 
+use std::collections::BTreeMap;
+use std::ffi::OsString;
 use std::fs::{self, File};
 use std::io::Write;
 use std::path::{Path, PathBuf};
+use std::time::SystemTime;
 
 use super::system::{ioctl, run};
 
-const BYTES: u64 = 512 << 20;
+pub(super) const USUAL_BYTES: u64 = 512 << 20;
 const FREEZE: libc::Ioctl = 0xC004_5877;
 const THAW: libc::Ioctl = 0xC004_5878;
 const SHUT_DOWN: libc::Ioctl = 0x8004_587D;
@@ -18,10 +21,10 @@ pub struct Disk {
 }
 
 impl Disk {
-    pub fn new(root: PathBuf) -> Self {
+    pub fn new(root: PathBuf, bytes: u64) -> Self {
         let disk = Self { root };
         fs::create_dir(&disk.root).unwrap();
-        File::create(disk.image()).unwrap().set_len(BYTES).unwrap();
+        File::create(disk.image()).unwrap().set_len(bytes).unwrap();
         run("mkfs.ext4 -q -b 4096 -m 0", [disk.image()]);
         disk.mount();
         disk
@@ -49,7 +52,7 @@ impl Disk {
 
     /// After [`Self::fail`], once nothing has a file open.
     pub fn remount(&self) {
-        // A child that another test is starting holds our descriptors for a moment.
+        // A child that another thread is starting holds our descriptors for a moment.
         let unmounted =
             || std::process::Command::new("umount").arg(&self.root).output().unwrap().status.success();
         super::observer::wait_for("the disk is let go", || unmounted().then_some(()));
@@ -89,6 +92,25 @@ impl Disk {
     pub fn mount_again(&self, part: &str) {
         _ = fs::remove_dir_all(self.data().join(part));
         fs::rename(self.unmounted(), self.data().join(part)).unwrap();
+    }
+
+    /// Mounts the disk over the folder that a running broker has made in its place. Dropping the result undoes it,
+    /// which [`Self::mount_again`] needs.
+    pub fn mount_late(&self, part: &str) -> impl Drop + use<> {
+        struct Mount(PathBuf);
+        impl Drop for Mount {
+            fn drop(&mut self) {
+                run("umount --lazy", [&self.0]);
+            }
+        }
+        run("mount --bind", [self.unmounted(), self.data().join(part)]);
+        Mount(self.data().join(part))
+    }
+
+    /// The name of each, and when it was last written.
+    pub fn files_in(&self, part: &str) -> BTreeMap<OsString, SystemTime> {
+        let files = fs::read_dir(self.data().join(part)).unwrap().flatten();
+        files.map(|file| (file.file_name(), file.metadata().unwrap().modified().unwrap())).collect()
     }
 
     /// Puts back only this part of the data folder.
@@ -139,7 +161,7 @@ fn copy(from: &Path, to: &Path) {
 #[test]
 fn a_failed_disk_keeps_only_what_was_synced() {
     super::in_private(|| {
-        let disk = Disk::new(super::cluster::scratch_folder().join("disk"));
+        let disk = Disk::new(super::cluster::scratch_folder().join("disk"), USUAL_BYTES);
         let mut file = File::create(disk.data()).unwrap();
         file.write_all(b"synced").and_then(|()| file.sync_all()).unwrap();
         file.write_all(b", and not").unwrap();

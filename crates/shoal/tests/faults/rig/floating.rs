@@ -41,8 +41,10 @@ impl Floating {
         text.parse().unwrap()
     }
 
-    pub(super) fn configure(self, broker: Broker, command: &mut Command) {
-        command.args(["--floating-ip", &self.ip_of(broker).to_string()]);
+    pub(super) fn configure(self, broker: Broker, flags: &[&str], command: &mut Command) {
+        if !flags.contains(&"--floating-ip") {
+            command.args(["--floating-ip", &self.ip_of(broker).to_string()]);
+        }
         if self == Self::Routed {
             fs::create_dir_all(hooks_folder()).unwrap();
             let hook = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/faults/rig/floating-ip-hook");
@@ -80,6 +82,20 @@ impl Cluster {
         fs::rename(draft, hooks_folder().join(format!("fault.{broker}"))).unwrap();
     }
 
+    /// Runs these lines of shell on a broker's machine, or with `None` on that of the clients.
+    pub fn shell(&self, machine: Option<Broker>, lines: &str) {
+        let run = || system::run("sh -ec", [lines]);
+        match machine {
+            Some(broker) => system::in_network(self.host(broker).expect("it has power"), run),
+            None => run(),
+        }
+    }
+
+    pub fn make_interface_anew(&self, broker: Broker) {
+        note(format_args!("the interface of {broker} is made anew"));
+        self.network.replug(broker, self.host(broker).expect("it has power"));
+    }
+
     pub fn answer_at(&self, owner: Broker) -> Answer {
         let address = self.floating_address(owner);
         match TcpStream::connect_timeout(&address, Duration::from_secs(2)) {
@@ -92,14 +108,26 @@ impl Cluster {
         }
     }
 
+    /// How many connections to its floating address this broker has yet to accept.
+    pub fn waiting_at(&self, owner: Broker) -> u32 {
+        let address = self.floating_address(owner).to_string();
+        let show =
+            || Command::new("ss").args(["--no-header", "--listening", "--tcp", "src", &address]).output();
+        let listener = system::in_network(self.host(owner).expect("it has power"), show).unwrap().stdout;
+        String::from_utf8_lossy(&listener).split_whitespace().nth(1).expect("it listens").parse().unwrap()
+    }
+
     /// The machines that have power and have this broker's floating address, whether or not their brokers run.
     pub fn machines_with_address_of(&self, owner: Broker) -> Vec<Broker> {
-        let ip = self.floating_address(owner).ip().to_string();
+        self.machines_with(&self.floating_address(owner).ip().to_string())
+    }
+
+    pub fn machines_with(&self, ip: &str) -> Vec<Broker> {
         let has_it = |&machine: &Broker| {
             let Some(namespace) = self.host(machine) else { return false };
-            let mut command = Command::new("ip");
-            system::send_to_network(command.args(["address", "show", "to", &ip]), namespace);
-            !command.output().unwrap().stdout.is_empty()
+            // From inside the namespace it takes no fork, which would hold up the router.
+            let show = || Command::new("ip").args(["address", "show", "to", ip]).output().unwrap();
+            !system::in_network(namespace, show).stdout.is_empty()
         };
         self.everyone().into_iter().filter(has_it).collect()
     }

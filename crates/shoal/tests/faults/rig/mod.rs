@@ -1,8 +1,9 @@
 //! A cluster in which each broker has a host and a disk of its own, and a load that is checked at the end.
 //!
-//! Every test gets its own network and mount namespaces, so tests run side by side, and the kernel clears
-//! up after them. The brokers' logs stay in `target/tmp/faults`.
+//! Every test gets its own process and its own network and mount namespaces, so tests run side by side, and the
+//! kernel clears up after them. The steps of each story and the brokers' logs stay in `target/tmp/faults`.
 
+mod alerts;
 mod cluster;
 mod commands;
 mod disk;
@@ -15,6 +16,7 @@ mod metrics;
 mod network;
 mod observer;
 mod operator;
+mod own_process;
 mod probe;
 #[allow(dead_code, reason = "its first tests are being written")]
 mod shim;
@@ -26,7 +28,7 @@ use std::path::Path;
 use std::time::Duration;
 use std::{env, panic, thread};
 
-pub use cluster::Cluster;
+pub use cluster::{Cluster, note};
 pub use commands::values;
 pub use disk::Disk;
 pub use floating::{Answer, Floating};
@@ -49,11 +51,13 @@ pub struct Setup {
     pub value_bytes: u32,
     pub request_timeout: Duration,
     pub floating: Option<Floating>,
+    pub disk_bytes: u64,
 }
 
 impl Setup {
     pub fn of(brokers: Broker) -> Self {
-        Self { brokers, value_bytes: 200, request_timeout: Duration::from_secs(1), floating: None }
+        let request_timeout = Duration::from_secs(1);
+        Self { brokers, value_bytes: 200, request_timeout, floating: None, disk_bytes: disk::USUAL_BYTES }
     }
 }
 
@@ -71,10 +75,13 @@ pub fn under_load(setup: Setup, story: impl FnOnce(&mut Cluster) + Send) {
 }
 
 /// For a story that makes its own topics and writes, and checks them itself.
-#[allow(dead_code, reason = "its first tests are being written")]
 pub fn without_load(brokers: Broker, story: impl FnOnce(&mut Cluster) + Send) {
+    with_cluster(Setup::of(brokers), story);
+}
+
+pub fn with_cluster(setup: Setup, story: impl FnOnce(&mut Cluster) + Send) {
     in_private(|| {
-        let mut cluster = Cluster::form(Setup::of(brokers));
+        let mut cluster = Cluster::form(setup);
         story(&mut cluster);
         cluster.assert_none_exited();
     });
@@ -82,7 +89,7 @@ pub fn without_load(brokers: Broker, story: impl FnOnce(&mut Cluster) + Send) {
 
 /// For a story about one disk, without a broker.
 pub fn with_disk(story: impl FnOnce(&Disk) + Send) {
-    in_private(|| story(&Disk::new(cluster::scratch_folder().join("disk"))));
+    in_private(|| story(&Disk::new(cluster::scratch_folder().join("disk"), disk::USUAL_BYTES)));
 }
 
 /// For a story that another program tells. It is given a folder for its logs.
@@ -94,7 +101,7 @@ pub fn with_folder(story: impl FnOnce(&Path) + Send) {
 fn in_private(test: impl FnOnce() + Send) {
     let name = thread::current().name().unwrap_or("test").to_owned();
     let run = || match system::enter_private_namespaces() {
-        Ok(()) => test(),
+        Ok(()) => own_process::tell(&name, test),
         Err(why) if env::var("CI").is_ok_and(|ci| ci == "true") => panic!("CI skips nothing, but {why}"),
         // Past the test runner, which would hide it.
         Err(why) => io::stderr().write_all(format!("SKIPPED {name}: {why}\n").as_bytes()).unwrap(),

@@ -69,6 +69,15 @@ impl Network {
         namespace
     }
 
+    /// Deletes the host's interface and makes it again, as a change of a bond or a VLAN does.
+    pub(super) fn replug(&self, host: Broker, namespace: &File) {
+        let link = system::in_network(namespace, || {
+            system::run("ip link delete", ["tun0"]);
+            new_link(host, self.0.is_switch)
+        });
+        self.attach(host, link);
+    }
+
     pub fn unplug(&self, hosts: &[Broker]) {
         self.0.state().links.retain(|host, _| !hosts.contains(host));
     }

@@ -20,6 +20,10 @@ use super::observer::wait_for;
 use super::{Broker, Cluster};
 use crate::limits::REFUSAL;
 
+/// The last version of Fetch that names its topics. After a fence, a broker answers one fetch of each connection with an
+/// error on purpose, to send its consumer for metadata, but none of this version. So any error that a probe reads is meant.
+const FETCH_BY_NAME: i16 = 12;
+
 /// A connection to one broker, about one partition.
 pub struct Probe {
     connection: Connection,
@@ -29,7 +33,7 @@ pub struct Probe {
 
 impl Probe {
     pub fn of_the_load(cluster: &Cluster, broker: Broker, partition: i32) -> Self {
-        Self::open(cluster, broker, cluster.view_of(broker).unwrap(), partition)
+        Self::open(cluster, broker, cluster.view_of(broker).unwrap(), partition).unwrap()
     }
 
     /// Makes a topic of one partition on these brokers, and returns once the first has taken a write.
@@ -48,14 +52,20 @@ impl Probe {
             let topics = cluster.block_on(client().metadata(Some(&[name.into()]))).ok()?.topics;
             topics.into_iter().find(|topic| topic.error_code == 0)
         });
-        let mut probe = Self::open(cluster, brokers[0], topic, 0);
+        let mut probe = Self::open(cluster, brokers[0], topic, 0).unwrap();
         probe.await_acknowledgement(cluster);
         probe
     }
 
     /// The same partition, at another broker.
     pub fn at(&self, cluster: &Cluster, broker: Broker) -> Self {
-        Self::open(cluster, broker, self.topic.clone(), self.partition)
+        Self::open(cluster, broker, self.topic.clone(), self.partition).unwrap()
+    }
+
+    /// The same partition, at the broker that is said to lead it. After a restart, that one may not listen yet.
+    pub fn at_leader(&self, cluster: &Cluster) -> Option<Self> {
+        let leader = cluster.leader_of(self.topic.name.as_ref()?)?;
+        Self::open(cluster, leader, self.topic.clone(), self.partition).ok()
     }
 
     /// Fails the test unless some answer comes promptly, though the request would allow half a minute.
@@ -108,7 +118,8 @@ impl Probe {
     pub fn read_up_to(&mut self, cluster: &Cluster, end: i64) -> Result<(), ResponseError> {
         let mut next = 0;
         while next < end {
-            let answer = self.call(cluster, &self.fetch_request(next).with_max_wait_ms(30_000));
+            self.send_fetch(next, 30_000);
+            let answer = self.receive::<FetchRequest>(cluster);
             let answer = &answer.responses[0].partitions[0];
             ResponseError::try_from_code(answer.error_code).map_or(Ok(()), Err)?;
             let mut records = answer.records.clone().unwrap_or_default();
@@ -123,30 +134,40 @@ impl Probe {
 
     /// Asks for the first records on a connection of its own, and does not wait long for them.
     pub fn begin_reading(&self, cluster: &Cluster, broker: Broker) {
-        let (mut reader, request) = (self.at(cluster, broker), self.fetch_request(0));
+        let mut reader = self.at(cluster, broker);
+        reader.send_fetch(0, 0);
         cluster.block_on(async {
-            _ = timeout(Duration::from_millis(200), reader.connection.call(&request)).await
+            _ = timeout(Duration::from_millis(200), reader.connection.receive::<FetchRequest>()).await
         });
     }
 
-    fn fetch_request(&self, from: i64) -> FetchRequest {
+    fn send_fetch(&mut self, from: i64, max_wait_ms: i32) {
         let partition = FetchPartition::default().with_partition(self.partition).with_fetch_offset(from);
         let partitions = vec![partition.with_partition_max_bytes(1 << 20)];
-        let topic = FetchTopic::default().with_topic_id(self.topic.topic_id).with_partitions(partitions);
-        FetchRequest::default().with_min_bytes(1).with_topics(vec![topic])
+        let topic =
+            FetchTopic::default().with_topic(self.topic.name.clone().unwrap()).with_partitions(partitions);
+        let request = FetchRequest::default().with_min_bytes(1).with_max_wait_ms(max_wait_ms);
+        self.connection.send_as(&request.with_topics(vec![topic]), FETCH_BY_NAME).unwrap();
     }
 
-    fn open(cluster: &Cluster, broker: Broker, topic: MetadataResponseTopic, partition: i32) -> Self {
+    fn open(
+        cluster: &Cluster,
+        broker: Broker,
+        topic: MetadataResponseTopic,
+        partition: i32,
+    ) -> shoal_client::Result<Self> {
         let (address, client) = (client_address(broker), cluster.client_of(broker));
-        Self {
-            connection: cluster.block_on(Connection::open(&address, client.config())).unwrap(),
-            topic,
-            partition,
-        }
+        let connection = cluster.block_on(Connection::open(&address, client.config()))?;
+        Ok(Self { connection, topic, partition })
     }
 
     fn call<R: Request>(&mut self, cluster: &Cluster, request: &R) -> R::Response {
-        let answer = cluster.block_on(async { timeout(REFUSAL, self.connection.call(request)).await });
+        self.connection.send(request).unwrap();
+        self.receive::<R>(cluster)
+    }
+
+    fn receive<R: Request>(&mut self, cluster: &Cluster) -> R::Response {
+        let answer = cluster.block_on(async { timeout(REFUSAL, self.connection.receive::<R>()).await });
         answer.expect("the answer is prompt").expect("the connection stays open")
     }
 }

@@ -1,5 +1,5 @@
 // Preloaded into every broker of the fault tests. It shifts the wall clock, and it delays the disk calls of
-// chosen threads. Its orders are in the file that SHOAL_TEST_SHIM names, which `shim.rs` changes while the
+// chosen threads. Its orders are in the file that DISK_SHIM_ORDERS names, which `shim.rs` changes while the
 // broker runs.
 #define _GNU_SOURCE
 #include <dlfcn.h>
@@ -21,10 +21,11 @@ static volatile struct {
     int64_t calls;
     char thread[16];  // An empty name stands for every thread.
     atomic_llong calls_delayed;
+    int64_t journal_bytes_a_second;
 } *orders;
 
 __attribute__((constructor)) static void map_orders(void) {
-    int file = open(getenv("SHOAL_TEST_SHIM"), O_RDWR | O_CLOEXEC);
+    int file = open(getenv("DISK_SHIM_ORDERS"), O_RDWR | O_CLOEXEC);
     orders = mmap(NULL, sizeof *orders, PROT_READ | PROT_WRITE, MAP_SHARED, file, 0);
     if (orders == MAP_FAILED) abort();
     close(file);
@@ -59,6 +60,16 @@ static void delay(int call) {
     while ((left = orders->delay_us - (monotonic_us() - start)) > 0) usleep(left < 10000 ? left : 10000);
 }
 
+// The zeros with which the journal prepares its files are free, or they would take most of the rate.
+static void limit_rate(const void *bytes, size_t count) {
+    static const char zeros[32];
+    int64_t rate = orders ? orders->journal_bytes_a_second : 0;
+    if (!rate || count < sizeof zeros || !memcmp(bytes, zeros, sizeof zeros)) return;
+    char thread[16] = {0};
+    prctl(PR_GET_NAME, thread);
+    if (!strcmp(thread, "journal")) usleep(count * 1000000 / rate);
+}
+
 ssize_t pread64(int file, void *bytes, size_t count, off64_t position) {
     FIND_REAL(pread64);
     delay(READS);
@@ -68,6 +79,7 @@ ssize_t pread64(int file, void *bytes, size_t count, off64_t position) {
 ssize_t pwrite64(int file, const void *bytes, size_t count, off64_t position) {
     FIND_REAL(pwrite64);
     delay(WRITES);
+    limit_rate(bytes, count);
     return real(file, bytes, count, position);
 }
 

@@ -19,6 +19,7 @@ const DELAY_US: u64 = 8;
 const CALLS: u64 = 16;
 const THREAD: u64 = 24;
 const CALLS_DELAYED: u64 = 40;
+const JOURNAL_BYTES_A_SECOND: u64 = 48;
 
 /// A delay that lasts until it is lifted.
 pub const HANG: Duration = Duration::from_secs(86_400);
@@ -51,12 +52,12 @@ pub(super) struct Shim {
 impl Shim {
     pub fn new(orders_path: PathBuf) -> Self {
         let orders = File::create_new(&orders_path).unwrap();
-        orders.set_len(CALLS_DELAYED + 8).unwrap();
+        orders.set_len(JOURNAL_BYTES_A_SECOND + 8).unwrap();
         Self { orders_path, orders }
     }
 
     pub fn preload(&self, command: &mut Command) {
-        command.env("LD_PRELOAD", &*LIBRARY).env("SHOAL_TEST_SHIM", &self.orders_path);
+        command.env("LD_PRELOAD", &*LIBRARY).env("DISK_SHIM_ORDERS", &self.orders_path);
     }
 
     fn set(&self, field: u64, value: i64) {
@@ -87,6 +88,12 @@ impl Cluster {
     pub fn lift_disk_delay(&self, broker: Broker) {
         note(format_args!("lift the disk delay of {broker}"));
         self.shim(broker).set(DELAY_US, 0);
+    }
+
+    /// Unlike a delay, this bounds how much the broker can take.
+    pub fn limit_journal(&self, broker: Broker, bytes_a_second: Option<i64>) {
+        note(format_args!("limit the journal of {broker} to {bytes_a_second:?} bytes a second"));
+        self.shim(broker).set(JOURNAL_BYTES_A_SECOND, bytes_a_second.unwrap_or(0));
     }
 
     /// Counts the calls that have been delayed, so that a test can tell that its fault took hold.

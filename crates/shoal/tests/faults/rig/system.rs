@@ -27,6 +27,15 @@ pub fn in_new_network<T: Send>(work: impl FnOnce() -> T + Send) -> (File, T) {
     thread::scope(|scope| scope.spawn(inside).join().unwrap())
 }
 
+pub fn in_network<T: Send>(namespace: &File, work: impl FnOnce() -> T + Send) -> T {
+    let inside = || {
+        // SAFETY: it takes no pointer.
+        checked(unsafe { libc::setns(namespace.as_raw_fd(), libc::CLONE_NEWNET) }).unwrap();
+        work()
+    };
+    thread::scope(|scope| scope.spawn(inside).join().unwrap())
+}
+
 /// The namespace must outlast the spawning of the command.
 pub fn send_to_network(command: &mut Command, namespace: &File) {
     let namespace = namespace.as_raw_fd();

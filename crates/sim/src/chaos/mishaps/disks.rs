@@ -6,7 +6,7 @@ use std::time::Duration;
 use shoal_base::BrokerId;
 
 use super::Blow;
-use crate::{Drive, HANG, JobKind, Sim, ms, secs};
+use crate::{Drive, HANG, JobKind, NewTopic, Sim, ms, secs};
 
 impl Blow {
     pub(super) async fn slow_disk(&mut self) {
@@ -22,6 +22,12 @@ impl Blow {
     pub(super) async fn delay_everyones_jobs(&mut self) {
         let delay = self.dice.span(ms(300), secs(5));
         self.delay_jobs_of(&self.sim.brokers(), delay).await;
+    }
+
+    pub(super) async fn hang_segments(&mut self) {
+        self.sim.delay_jobs(self.victim, JobKind::Segments, HANG);
+        self.hold().await;
+        self.sim.delay_jobs(self.victim, JobKind::Segments, Duration::ZERO);
     }
 
     async fn delay_jobs_of(&mut self, brokers: &[BrokerId], delay: Duration) {
@@ -130,6 +136,40 @@ impl Blow {
         }
         self.hold().await;
         self.sim.start(self.victim);
+    }
+
+    /// It then hears from some of the others, or from none.
+    pub(super) async fn roll_back_to_lone_voter(&mut self) {
+        let (sim, voter) = (self.sim.clone(), self.backups.borrow()[0].broker);
+        if !sim.may_forget(voter) {
+            return;
+        }
+        sim.restore(&self.backups.borrow()[0], self.dice.pick(&[Drive::BOTH, &[Drive::Metadata]]));
+        let share = self.dice.pick(&[0.5, 1.0]);
+        let unheard = Vec::from_iter(sim.all_but(&[voter]).into_iter().filter(|_| self.dice.chance(share)));
+        sim.cut(&[voter], &unheard);
+        sim.start(voter);
+        self.lasts += secs(1);
+        self.hold().await;
+        sim.mend(&[voter], &unheard);
+    }
+
+    /// Nothing more is written to the partition, so its leader lacks only the deletion, and may be elected again.
+    pub(super) async fn forget_a_deletion(&mut self) {
+        let (sim, name) = (self.sim.clone(), format!("idle{}", self.dice.seed() % 1_000_000_000));
+        let config = vec![("retention.ms", "300".to_owned())];
+        let topic = NewTopic { name, partitions: 1, copies: self.least_copies, config };
+        let partition = &sim.create_topic(&topic).await[0];
+        sim.producer(partition).await.write().await;
+        let Some(leader) = sim.leader_of(partition) else { return };
+        let backup = sim.copy_disks(leader);
+        while sim.log_of(leader, partition).is_some_and(|log| log.start == 0) {
+            sim.sleep(ms(50)).await;
+        }
+        if sim.may_forget(leader) {
+            sim.restore(&backup, &[Drive::Logs]);
+            self.blackout().await;
+        }
     }
 
     /// Then nobody is left who could vouch for anybody.

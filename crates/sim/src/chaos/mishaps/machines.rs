@@ -3,7 +3,7 @@
 use shoal_base::BrokerId;
 
 use super::Blow;
-use crate::{ms, secs};
+use crate::{Starvation, ms, secs};
 
 impl Blow {
     pub(super) async fn crash(&mut self) {
@@ -50,6 +50,26 @@ impl Blow {
         self.power_cut().await;
     }
 
+    /// In the two entries that lift the anchors, or just before or after them.
+    pub(super) async fn lose_an_anchor(&mut self) {
+        let sim = self.sim.clone();
+        let voters = sim.voters();
+        let away = self.dice.several(voters.len().saturating_sub(1) / 2, voters);
+        let Some(&returning) = away.first() else { return };
+        away.iter().for_each(|&voter| sim.crash(voter));
+        let anchors = || sim.controller().map(|it| sim.belief_of(it).quorum.anchors).unwrap_or_default();
+        sim.timeout(secs(4), sim.expect(secs(5), "anchors are set", || !anchors().is_empty())).await;
+        sim.sleep(self.dice.span(ms(1), ms(200))).await;
+        sim.start(returning);
+        let is_back = || sim.is_up(returning) && sim.belief_of(returning).is_trusted;
+        sim.timeout(secs(4), sim.expect(secs(5), "it is back", is_back)).await;
+        if let Some(anchor) = self.dice.pick_any(anchors()) {
+            sim.sleep(self.dice.span(ms(1) / 50, ms(20))).await;
+            self.darken(vec![anchor]).await;
+        }
+        away.into_iter().for_each(|voter| sim.start(voter));
+    }
+
     pub(super) async fn pause(&mut self) {
         self.sim.pause(self.victim);
         self.hold().await;
@@ -67,6 +87,18 @@ impl Blow {
         self.count();
         self.sim.timeout(self.lasts, self.sim.stutter(self.victim, paused, running)).await;
         self.sim.resume(self.victim);
+    }
+
+    pub(super) async fn starve(&mut self) {
+        let starved = match self.sim.controller() {
+            Some(controller) if self.dice.chance(0.5) => vec![controller],
+            _ => self.sim.voters(),
+        };
+        let starvation =
+            Starvation { wait: self.dice.span(ms(5), ms(500)), per_kilobyte: self.dice.span(ms(1), ms(500)) };
+        starved.iter().for_each(|&voter| self.sim.starve(voter, Some(starvation)));
+        self.hold().await;
+        starved.iter().for_each(|&voter| self.sim.starve(voter, None));
     }
 
     pub(super) async fn freeze(&mut self) {

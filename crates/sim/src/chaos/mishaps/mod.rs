@@ -1,5 +1,7 @@
 //! Each kind of fault, from its beginning to its end. They overlap freely.
 
+mod access;
+mod configuring;
 mod disks;
 mod flood;
 mod machines;
@@ -41,9 +43,11 @@ pub const MISHAPS: &[Mishap] = mishaps![
     2 "power cut, a rack" rack_power_cut,
     2 "power cut, every machine" blackout,
     1 "power cut during recovery" interrupt_start,
+    1 "loss of an anchor as another voter returns" lose_an_anchor,
     3 "pause" pause,
     1 "pause of the data thread" pause_data,
     1 "stutter" stutter,
+    2 "starved controller, or all voters" starve,
     1 "freeze of a machine" freeze,
     3 "cut, one broker" isolate,
     2 "cut, one way" cut_one_way,
@@ -68,22 +72,40 @@ pub const MISHAPS: &[Mishap] = mishaps![
     2 "wiped disk" wipe forgets true,
     5 "rolled-back disk" roll_back forgets true,
     3 "power cut of every machine, and one disk forgets" forget_in_the_dark forgets true,
+    3 "power cut of every machine, and one disk forgets a deletion" forget_a_deletion forgets true,
     2 "flood of producers" flood_of_producers,
+    5 "flood of requests" flood_of_requests,
     1 "topic created and deleted" pass_a_topic,
     2 "records deleted" delete_records,
     2 "reassignment" reassign,
     2 "drain of a voter" drain,
     1 "election of preferred leaders" elect_preferred,
+    3 "a topic's configs changed" configure_topic,
+    3 "the cluster's settings changed" configure_cluster,
+    4 "retention lengthened behind a replica's back" relent_unheard,
+    2 "a quota imposed" impose_a_quota,
+    3 "a user admitted and turned out" pass_a_user,
+    1 "topic grown" grow_topic,
+    2 "leader forced" force_leader,
+    1 "group moved and deleted" pass_a_group,
+    1 "lesser commands" do_chores,
 ];
 
 /// Faults that leave a broker up and useless, or slow. Nothing is done about them for some seconds, and the promise of 15 s
 /// comes due later still, so a storm that has one begins with it and keeps it to the end.
 pub const LINGERING: &[Mishap] = mishaps![
+    2 "writes of segments hang, for long" hang_segments,
     6 "one kind of disk work crawls or hangs, for long" delay_jobs,
     1 "every disk crawls, for long" delay_everyones_jobs,
-    2 "metadata withheld, for long" withhold_metadata,
+    3 "metadata withheld, for long" withhold_metadata,
+    5 "metadata withheld from a leader that is not the controller, for long" withhold_from_a_leader,
     3 "stutter, for long" stutter,
     2 "slow link, for long" slow_link,
+];
+
+/// For a storm whose oldest backup is of a broker that was the only voter then.
+pub const LONE_VOTER: &[Mishap] = mishaps![
+    1 "disk rolled back to when its broker was the only voter" roll_back_to_lone_voter forgets true,
 ];
 
 pub struct Blow {

@@ -85,11 +85,18 @@ impl Blow {
         self.sim.set_weather(Weather::default());
     }
 
+    pub(super) async fn withhold_from_a_leader(&mut self) {
+        let (image, controller) = (self.sim.image(), self.sim.controller());
+        let led = self.dice.pick_any(image.partitions().filter(|(_, it)| it.leader != controller));
+        self.victim = led.and_then(|(_, it)| it.leader).unwrap_or(self.victim);
+        self.withhold_metadata().await;
+    }
+
     /// Then the victim's followers restart, which it would have to hear of in order to go on leading.
     pub(super) async fn withhold_metadata(&mut self) {
-        self.sim.delay_metadata(self.victim, secs(30));
         let image = self.sim.image();
         let led = self.dice.pick_any(image.partitions().filter(|(_, it)| it.leader == Some(self.victim)));
+        self.sim.delay_metadata(self.victim, secs(30));
         for follower in led.iter().flat_map(|(_, it)| it.brokers()).filter(|&it| it != self.victim) {
             self.sim.crash(follower);
             self.sim.start(follower);

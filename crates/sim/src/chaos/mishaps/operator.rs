@@ -2,22 +2,96 @@
 
 use std::rc::Rc;
 
+use shoal_metadata::Topic;
+
 use super::Blow;
 use crate::chaos::load::{Crowd, draw_topic};
-use crate::ms;
+use crate::{Bookmark, TopicPartition, ms, secs};
 
 impl Blow {
     pub(super) async fn pass_a_topic(&mut self) {
+        self.with_brief_topic(async |blow, _| blow.hold().await).await;
+    }
+
+    async fn with_brief_topic(&mut self, meanwhile: impl AsyncFnOnce(&mut Self, &TopicPartition)) {
         let name = format!("brief{}", self.dice.seed() % 1_000_000_000);
         let topic = draw_topic(&mut self.dice, name, self.least_copies);
-        let guests = Rc::<Crowd>::default();
-        for partition in self.sim.create_topic(&topic).await {
-            guests.gather_at(&self.sim, &partition, ms(100));
-        }
-        self.hold().await;
+        let (guests, partitions) = (Rc::<Crowd>::default(), self.sim.create_topic(&topic).await);
+        partitions.iter().for_each(|partition| guests.gather_at(&self.sim, partition, ms(100)));
+        meanwhile(self, &partitions[0]).await;
         self.sim.delete_topic(&topic.name).await;
         self.sim.sleep(ms(200)).await;
         guests.disperse(&self.sim);
+    }
+
+    /// The promises are off for a partition only if this takes effect: see `check::overrides`.
+    pub(super) async fn force_leader(&mut self) {
+        match self.dice.pick_any(self.sim.partitions()).filter(|_| self.dice.chance(0.6)) {
+            Some(partition) => self.force_leader_of(&partition).await,
+            None => self.with_brief_topic(Self::force_leader_of).await,
+        }
+    }
+
+    /// Often after its replicas have restarted, and otherwise in whatever state the storm has left it.
+    async fn force_leader_of(&mut self, partition: &TopicPartition) {
+        let sim = &self.sim.clone();
+        sim.sleep(self.dice.span(ms(10), secs(1))).await;
+        let mut replicas = Vec::from_iter(sim.state_of(partition).iter().flat_map(|it| it.brokers()));
+        if self.dice.chance(0.25) {
+            replicas.clear();
+        }
+        replicas.iter().for_each(|&broker| sim.crash(broker));
+        let late = replicas.pop();
+        replicas.iter().for_each(|&broker| sim.start(broker));
+        sim.world().checks.forced.insert(partition.clone());
+        for _ in 0..self.dice.between(1, 8) {
+            sim.sleep(self.dice.up_to(ms(500))).await;
+            if sim.force_leader(partition).await.is_ok() {
+                self.count();
+            }
+        }
+        late.into_iter().for_each(|broker| sim.start(broker));
+        sim.sleep(self.lasts).await;
+    }
+
+    pub(super) async fn grow_topic(&mut self) {
+        let all = self.sim.partitions();
+        let Some(TopicPartition { topic, .. }) = self.dice.pick_any(&all) else { return };
+        let total = all.iter().filter(|partition| partition.topic == *topic).count() as i32 + 1;
+        if self.sim.grow_topic(topic, total, self.dice.chance(0.2)).await.is_ok() {
+            self.count();
+        }
+    }
+
+    /// `group seek` and `group delete`, in a cluster that has groups already.
+    pub(super) async fn pass_a_group(&mut self) {
+        let has_groups = self.sim.image().topic_named(Topic::OF_GROUPS).is_some();
+        let Some(partition) = self.dice.pick_any(self.sim.partitions()).filter(|_| has_groups) else {
+            return;
+        };
+        let bookmark = Bookmark { group: format!("brief{}", self.dice.seed()).into(), partition };
+        let coordinator = &mut self.sim.connect(self.sim.coordinator(&bookmark).await);
+        if self.sim.commit(coordinator, &bookmark).await.is_ok()
+            && self.sim.delete_group(coordinator, &bookmark).await.is_ok()
+        {
+            self.count();
+        }
+    }
+
+    /// Those that no promise depends on, but that brokers must bear in any state.
+    pub(super) async fn do_chores(&mut self) {
+        let (sim, at) = (&self.sim, self.victim);
+        // The audit would not see a false alarm that had been acknowledged.
+        sim.world().audit_alarms();
+        let through = sim.image().losses().raised;
+        for ask in ["status", "leaderless", "greedy"] {
+            _ = sim.ask_as_shoal(at, &format!(r#""ask":"{ask}""#)).await;
+        }
+        _ = sim.ask_as_shoal(at, r#""ask":"events","after":0"#).await;
+        _ = sim.ask_as_shoal(at, r#""ask":"traffic","since":0"#).await;
+        if sim.ask_as_shoal(at, &format!(r#""ask":"acknowledge_losses","through":{through}"#)).await.is_ok() {
+            self.count();
+        }
     }
 
     /// Often all that clients know of, which leaves a log empty or starting inside a batch.
@@ -47,6 +121,10 @@ impl Blow {
                 self.sim.crash(voter);
                 self.sim.sleep(self.lasts + ms(1000)).await;
                 self.sim.start(voter);
+            }
+            if self.dice.chance(0.3) {
+                self.sim.sleep(self.dice.span(ms(1), ms(2000))).await;
+                _ = self.sim.cancel_drain(voter).await;
             }
         }
     }

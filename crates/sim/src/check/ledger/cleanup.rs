@@ -1,5 +1,6 @@
 //! The only excuses for a record to be missing: it was deleted on request, retention was entitled to it,
-//! compaction had a later value of its key, or it is a tombstone that has lived its time. All are judged from what clients sent, never from a broker's word.
+//! compaction had a later value of its key, or it is a tombstone that has lived its time. All are judged from what clients
+//! sent, and by the settings that were in force at one and the same moment.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -8,42 +9,14 @@ use std::time::Duration;
 use shoal_base::{Batch, BrokerId, Offset};
 use shoal_records::Records;
 
+use super::settings::{Cleanup, Term};
 use super::{Ledger, RecordId, Written};
+use crate::TopicPartition;
 use crate::promise::broken;
-use crate::{NewTopic, TopicPartition};
 
-/// A batch's header, and all of a record but its padding, at most.
-const OVERHEAD_BYTES: usize = 61 + 24;
 const KEYS: u32 = 24;
-const DAY_MS: i64 = 86_400_000;
-const GRACE_MS: i64 = 300_000;
 /// A broker notes an arrival by the date that it last heard, which a slow answer or a slow clock makes lag.
 const LAG_OF_DATE_MS: i64 = 1500;
-
-/// What a topic's configs allow.
-#[derive(Clone, Copy, Default)]
-pub struct Cleanup {
-    compacts: bool,
-    deletes: bool,
-    max_bytes: Option<usize>,
-    max_age_ms: Option<i64>,
-    tombstone_life_ms: i64,
-    bears_brokers_time: bool,
-}
-
-impl Cleanup {
-    pub fn of(topic: &NewTopic) -> Self {
-        let config = |name| topic.config.iter().find(|(key, _)| *key == name).map(|(_, value)| value);
-        let policy = config("cleanup.policy").map_or("delete", String::as_str);
-        let (compacts, deletes) = (policy.contains("compact"), policy.contains("delete"));
-        let limit = |name| config(name).filter(|_| deletes)?.parse::<usize>().ok();
-        let max_age_ms = limit("retention.ms").map(|ms| ms as i64);
-        let tombstone_life_ms = config("delete.retention.ms").map_or(DAY_MS, |ms| ms.parse().unwrap());
-        let bears_brokers_time = config("message.timestamp.type").is_some_and(|it| it == "LogAppendTime");
-        let max_bytes = limit("retention.bytes");
-        Self { compacts, deletes, max_bytes, max_age_ms, tombstone_life_ms, bears_brokers_time }
-    }
-}
 
 impl RecordId {
     /// Low keys come often and high ones seldom, so some old values stay the last.
@@ -54,16 +27,16 @@ impl RecordId {
 }
 
 impl Ledger {
-    fn cleanup(&self, partition: &TopicPartition) -> Cleanup {
-        self.cleanups.get(&partition.topic).copied().unwrap_or_default()
+    fn was_ever(&self, partition: &TopicPartition, is_so: impl Fn(Cleanup) -> bool) -> bool {
+        self.terms.of(&partition.topic).iter().any(|term| is_so(term.cleanup))
     }
 
-    pub fn is_compacted(&self, partition: &TopicPartition) -> bool {
-        self.cleanup(partition).compacts
+    pub fn was_ever_compacted(&self, partition: &TopicPartition) -> bool {
+        self.was_ever(partition, |cleanup| cleanup.compacts)
     }
 
     pub fn takes_deletions(&self, partition: &TopicPartition) -> bool {
-        self.cleanup(partition).deletes
+        self.terms.of(&partition.topic).last().is_some_and(|term| term.cleanup.deletes)
     }
 
     /// From now on the records before this offset may go.
@@ -76,6 +49,10 @@ impl Ledger {
     pub fn bury(&mut self, partition: &TopicPartition, before: Offset) {
         let book = self.books.entry(partition.clone()).or_default();
         book.buried = book.buried.max(before);
+    }
+
+    pub fn doomed(&self, partition: &TopicPartition) -> Offset {
+        self.books.get(partition).map_or(0, |book| book.doomed)
     }
 
     pub fn buried(&self, partition: &TopicPartition) -> Offset {
@@ -92,45 +69,79 @@ impl Ledger {
 
     /// The age at which every record must go. A broker that cannot check its wrong clock may date some later.
     pub fn sure_retention(&self, partition: &TopicPartition) -> Option<Duration> {
-        let cleanup = self.cleanup(partition);
-        let may_be_postdated = cleanup.bears_brokers_time && self.clocks.ever_wrong() > 0;
-        let max_age_ms = cleanup.max_age_ms.filter(|_| !may_be_postdated && !self.is_closed(partition))?;
-        Some(Duration::from_millis(max_age_ms as u64))
+        let may_be_postdated =
+            self.was_ever(partition, |cleanup| cleanup.bears_brokers_time) && self.clocks.ever_wrong() > 0;
+        let max_age_ms = self.terms.of(&partition.topic).last()?.cleanup.max_age_ms?;
+        (!may_be_postdated && !self.is_closed(partition)).then(|| Duration::from_millis(max_age_ms as u64))
     }
 
     /// A log is said to start here.
-    pub fn check_start(&self, partition: &TopicPartition, start: Offset) {
-        let (cleanup, last) = (self.cleanup(partition), start - 1);
-        if self.is_closed(partition) || start <= self.books.get(partition).map_or(0, |book| book.doomed) {
+    pub fn check_start(&mut self, partition: &TopicPartition, start: Offset) {
+        let last = start - 1;
+        if self.is_closed(partition) || start <= self.doomed(partition) {
             return;
         }
-        let is_old = |most: i64| {
-            self.record_at(partition, last).is_none_or(|(_, record)| {
-                let least = if record.is_backfill { most.min(GRACE_MS) - LAG_OF_DATE_MS } else { most };
-                self.clocks.greatest_age_ms(record.sent_ms) >= least
-            })
+        let allows = |term: &Term| {
+            let is_old =
+                |most| self.record_at(partition, last).is_none_or(|(_, it)| self.has_aged(it, most, term));
+            let bytes = |(_, record): (_, &Written)| record.bytes;
+            let is_surplus = |most| self.after(partition, last, term).map(bytes).sum::<usize>() >= most;
+            term.cleanup.max_age_ms.is_some_and(is_old) || term.cleanup.max_bytes.is_some_and(is_surplus)
         };
-        let bytes = |(_, record): (_, &Written)| record.padding.unwrap_or(0) + OVERHEAD_BYTES;
-        let bytes_kept = || self.after(partition, last).map(bytes).sum();
-        if !cleanup.max_age_ms.is_some_and(is_old) && cleanup.max_bytes.is_none_or(|most| most > bytes_kept())
-        {
-            broken!(Durability, "{partition} starts at {start}, but nothing allowed offset {last} to go");
+        if !self.terms.of(&partition.topic).iter().any(allows) {
+            broken!(
+                Durability,
+                "{partition} starts at {start}, but no setting in force allowed offset {last} to go"
+            );
+        }
+        if self.record_at(partition, last).is_some() {
+            self.doom(partition, start);
         }
     }
 
     /// A reader was led past these. Writes in flight get the benefit of the doubt; in the audit there are none.
     pub(super) fn check_gap(&self, partition: &TopicPartition, gap: Range<Offset>) {
-        if !gap.is_empty() && !self.is_compacted(partition) {
+        if !gap.is_empty() && !self.was_ever_compacted(partition) {
             broken!(Offsets, "offset {} of {partition} was due, but {} came", gap.start, gap.end);
         }
         for (offset, (lost, record)) in gap.filter_map(|at| Some((at, self.record_at(partition, at)?))) {
-            let may_be_purged = record.padding.is_none()
-                && self.clocks.greatest_age_ms(record.sent_ms) + LAG_OF_DATE_MS
-                    >= self.cleanup(partition).tombstone_life_ms;
-            if !may_be_purged && self.after(partition, offset).all(|(later, _)| later.key() != lost.key()) {
-                broken!(Durability, "{lost} at offset {offset} of {partition} is gone, the last of its key");
+            let allows = |term: &Term| {
+                let Cleanup { compacts, compaction_lag_ms, tombstone_life_ms, .. } = term.cleanup;
+                let is_replaced =
+                    || self.after(partition, offset, term).any(|(it, _)| it.key() == lost.key());
+                let has_lived = self
+                    .age_ms(record.sent_ms, term)
+                    .is_some_and(|ms| ms + LAG_OF_DATE_MS >= tombstone_life_ms);
+                compacts
+                    && self.has_aged(record, compaction_lag_ms, term)
+                    && (record.padding.is_none() && has_lived || is_replaced())
+            };
+            if !self.terms.of(&partition.topic).iter().any(allows) {
+                broken!(
+                    Durability,
+                    "{lost} at offset {offset} of {partition} is gone, which no setting in force allowed"
+                );
             }
         }
+    }
+
+    /// Whether an offset of this partition that was committed then may have expired.
+    pub fn may_forget_commit(&self, partition: &TopicPartition, sent_ms: i64) -> bool {
+        let allows = |term: &Term| {
+            self.age_ms(sent_ms, term).is_some_and(|ms| ms + LAG_OF_DATE_MS >= term.cleanup.offsets_life_ms)
+        };
+        self.terms.of(&partition.topic).iter().any(allows)
+    }
+
+    /// The greatest that it can have seemed to be in that term. `None` if it was sent afterwards.
+    fn age_ms(&self, sent_ms: i64, term: &Term) -> Option<i64> {
+        let since_the_end_ms = term.ended_ms.map_or(0, |ended_ms| self.clocks.unix_ms - ended_ms);
+        term.lasted_until(sent_ms).then(|| self.clocks.greatest_age_ms(sent_ms) - since_the_end_ms)
+    }
+
+    fn has_aged(&self, record: &Written, ms: i64, term: &Term) -> bool {
+        let least = if record.is_backfill { ms.min(term.cleanup.grace_ms) - LAG_OF_DATE_MS } else { ms };
+        self.age_ms(record.sent_ms, term) >= Some(least)
     }
 
     /// Takes all that one replica holds. No value in it may be the last of its key there, yet have a tombstone.
@@ -158,11 +169,12 @@ impl Ledger {
         Some((id, &self.writers[id.writer as usize].records[id.number as usize]))
     }
 
-    /// All that was sent to the partition and is not known to lie at or before the offset.
+    /// All that was sent to the partition by the end of the term, and is not known to lie at or before the offset.
     fn after(
         &self,
         partition: &TopicPartition,
         offset: Offset,
+        term: &Term,
     ) -> impl Iterator<Item = (RecordId, &Written)> {
         let writers = (0..).zip(&self.writers);
         let writers =
@@ -170,6 +182,6 @@ impl Ledger {
         let all = writers.flat_map(|(writer, it)| {
             (0..).zip(&it.records).map(move |(number, written)| (RecordId { writer, number }, written))
         });
-        all.filter(move |(_, written)| written.offset.is_none_or(|at| at > offset))
+        all.filter(move |(_, it)| it.offset.is_none_or(|at| at > offset) && term.lasted_until(it.sent_ms))
     }
 }

@@ -2,6 +2,7 @@
 
 mod cleanup;
 mod clocks;
+mod settings;
 #[cfg(test)]
 mod tests;
 
@@ -12,10 +13,13 @@ use std::rc::Rc;
 use shoal_base::{Batch, BrokerId, LeaderEpoch, Offset};
 use shoal_records::Records;
 
-use self::cleanup::Cleanup;
 use self::clocks::WallClocks;
+use self::settings::Terms;
+use crate::TopicPartition;
 use crate::promise::broken;
-use crate::{NewTopic, TopicPartition};
+
+/// A batch's header, and all of a record but its padding, at most.
+const OVERHEAD_BYTES: usize = 61 + 24;
 
 /// A producer, and which of its records. A record's value begins with this.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -65,11 +69,13 @@ struct Book {
     /// The highest end that any client has been told of.
     end: Offset,
     furthest_read: Option<(Offset, LeaderEpoch)>,
-    /// Deletion has been asked for up to the one, and acknowledged up to the other.
+    /// Deletion has been asked for or allowed up to the one, and acknowledged up to the other.
     doomed: Offset,
     buried: Offset,
     /// Every in-sync replica has synced a start this high.
     gone: Offset,
+    /// Nothing more is promised of it, though its topic is open.
+    is_closed: bool,
 }
 
 struct Writer {
@@ -82,6 +88,8 @@ struct Written {
     partition: TopicPartition,
     /// `None` for a tombstone.
     padding: Option<usize>,
+    /// Its share of its batch, at most.
+    bytes: usize,
     sent_ms: i64,
     /// Its timestamp is far older than that, so that only its arrival protects it.
     is_backfill: bool,
@@ -94,7 +102,7 @@ struct Written {
 pub struct Ledger {
     /// Those that were created, and whether nobody has asked to delete them.
     topics: BTreeMap<Rc<str>, bool>,
-    cleanups: BTreeMap<Rc<str>, Cleanup>,
+    pub terms: Terms,
     books: BTreeMap<TopicPartition, Book>,
     writers: Vec<Writer>,
     /// Whether the brokers have been given too little memory to remember every producer.
@@ -107,16 +115,22 @@ impl Ledger {
         self.topics.entry(topic.into()).or_insert(true);
     }
 
-    pub fn configure(&mut self, topic: &NewTopic) {
-        self.cleanups.insert(topic.name.as_str().into(), Cleanup::of(topic));
-    }
-
     pub fn close(&mut self, topic: &str) {
         self.topics.insert(topic.into(), false);
     }
 
+    pub fn close_partition(&mut self, partition: &TopicPartition) {
+        self.books.entry(partition.clone()).or_default().is_closed = true;
+    }
+
+    pub fn begin_anew(&mut self, partition: &TopicPartition) {
+        self.books.remove(partition);
+        self.topics.insert(partition.topic.clone(), true);
+    }
+
     pub fn is_closed(&self, partition: &TopicPartition) -> bool {
         self.topics.get(&partition.topic) == Some(&false)
+            || self.books.get(partition).is_some_and(|book| book.is_closed)
     }
 
     pub fn open_topics(&self) -> impl Iterator<Item = &Rc<str>> {
@@ -156,8 +170,16 @@ impl Ledger {
 
     fn add(&mut self, partition: &TopicPartition, id: RecordId, padding: Option<usize>) {
         let (floor, sent_ms, partition) = (self.end(partition), self.clocks.unix_ms, partition.clone());
-        let written = Written { partition, padding, sent_ms, is_backfill: false, floor, offset: None };
+        let bytes = padding.unwrap_or(0) + OVERHEAD_BYTES;
+        let written = Written { partition, padding, bytes, sent_ms, is_backfill: false, floor, offset: None };
         self.writers[id.writer as usize].records.push(written);
+    }
+
+    /// The records from `first` on have been made into a batch, which a codec's framing can make larger than they are.
+    pub fn weigh(&mut self, first: RecordId, batch_bytes: usize) {
+        let records = &mut self.writers[first.writer as usize].records[first.number as usize..];
+        let excess = batch_bytes.saturating_sub(records.iter().map(|record| record.bytes).sum());
+        records.last_mut().expect("a batch has records").bytes += excess;
     }
 
     pub fn backdate(&mut self, id: RecordId) {

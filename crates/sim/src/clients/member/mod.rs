@@ -181,6 +181,8 @@ impl Member {
     fn confirm(&self, asked: Duration) {
         let world = &mut *self.sim.world();
         let exchange = Exchange { asked, answered: world.now };
+        let sent_ms = world.unix_ms() - (world.now - asked).as_millis() as i64 - 1;
+        world.checks.bookmarks.attend(&self.group.name, sent_ms, &world.checks.ledger);
         for partition in &self.owned {
             world.checks.ownership.confirm(&self.bookmark(partition), self.number, exchange);
         }

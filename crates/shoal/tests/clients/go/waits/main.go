@@ -1,4 +1,4 @@
-// How long franz-go and Sarama keep records waiting. See ../../README.md.
+// How long franz-go, Sarama and kafka-go keep records waiting. See ../../README.md.
 package main
 
 import (
@@ -31,7 +31,7 @@ type library interface {
 var stopped atomic.Bool
 
 func main() {
-	library := map[string]library{"franz-go": franz{}, "Sarama": ibm{}}[os.Args[1]]
+	library := map[string]library{"franz-go": franz{}, "Sarama": ibm{}, "kafka-go": segment{}}[os.Args[1]]
 	common := client{bootstrap: strings.Split(os.Args[2], ","), quick: os.Args[3] == "quick"}
 	if os.Args[4] != "plaintext" {
 		common.tls = &tls.Config{RootCAs: x509.NewCertPool()}

@@ -1,0 +1,160 @@
+//! What the controller does about brokers that answer, but too slowly.
+//!
+//! Such a broker is not fenced, because it may be all that some partition has. It stays live, and each partition
+//! does without it if it can. One that *lags* keeps its leaderships, so a stall that passes moves none, and the leaders
+//! that it follows stop waiting for it once they see the record. One that is *demoted* also loses its leaderships. So no
+//! number of demotions takes away a partition's last leader or its second copy.
+
+use std::time::Duration;
+
+use rustc_hash::FxHashMap;
+use shoal_base::{BrokerId, Lag, Sender, Stall, Verdict, Work, mark};
+use shoal_metadata::{Broker, Duty, Fitness, Partition, Replica};
+
+use crate::brokers;
+use crate::budget::{self, Reaction};
+use crate::draft::Draft;
+
+/// An event gives the evidence against this many brokers, and only counts the rest.
+const MOST_NAMED: usize = 4;
+/// A slow broker that is back this soon after its demotion was well as soon as it had nothing to lead.
+const CURED_BY_RELIEF: Duration = Duration::from_secs(30);
+/// A broker that is well only when it is idle has not shown that it is cured, and counts as having lapsed so many more
+/// times. Giving it back its leaderships is a cheap trial, and giving it back its copies is not.
+const LAPSES_IF_RELIEVED: u32 = 2;
+const LAPSES_IF_EMPTIED: u32 = 4;
+/// Slowness that begins this close to another broker's recovery may have come with that broker's partitions.
+const INHERITED_WITHIN: Duration = Duration::from_secs(5);
+
+/// Acts on all verdicts but those of death, and returns the brokers that were demoted. `is_swamped` tells whether a
+/// broker has far more than its share of the load, which would make any other just as slow.
+pub fn judge(
+    draft: &mut Draft,
+    verdicts: &[Verdict],
+    is_swamped: impl Fn(&Draft, BrokerId) -> bool,
+) -> Vec<BrokerId> {
+    let mut demoted = Vec::new();
+    for verdict in verdicts {
+        match *verdict {
+            Verdict::Stalled(who, stall)
+                if duty_of(draft, who).is_some_and(|it| it.can_be_demoted_for(stall.work)) =>
+            {
+                demote_for_stall(draft, who.id, stall);
+                demoted.push(who.id);
+            }
+            Verdict::Lagging(who, lag) if duty_of(draft, who) == Some(Duty::Serving) => {
+                sideline(draft, who.id, lag)
+            }
+            Verdict::Slow(who, lag) if matches!(duty_of(draft, who), Some(Duty::Lagging(_))) => {
+                let is_controller = who.id == draft.history.me;
+                let would_help = !is_relieved(draft, who.id)
+                    && !has_inherited(draft, who.id)
+                    && !is_swamped(draft, who.id);
+                if would_help && budget::spend(draft, Reaction::Demotion { is_controller }) {
+                    mark!("controller: a broker is demoted for being slower than its peers");
+                    draft.set_duty(
+                        who.id,
+                        Duty::Slow(lag),
+                        format!("too slow at answering its peers ({lag})"),
+                    );
+                    demoted.push(who.id);
+                }
+            }
+            Verdict::Prompt(who) if duty_of(draft, who).and_then(Duty::lag).is_some() => {
+                readmit(draft, who.id)
+            }
+            _ => {}
+        }
+    }
+    if !demoted.is_empty() {
+        let brokers = demoted.iter().take(MOST_NAMED).filter_map(|&id| draft.image().broker(id));
+        let mut findings: Vec<_> =
+            brokers.map(|it| format!("broker {} demoted: {}", it.id(), it.health.cause)).collect();
+        if demoted.len() > MOST_NAMED {
+            findings.push(format!("{} more demoted", demoted.len() - MOST_NAMED));
+        }
+        let tally = brokers::sweep(draft, &demoted.iter().copied().collect(), &FxHashMap::default());
+        draft.note_trouble(format!("{}{tally}", findings.join("; ")));
+    }
+    demoted
+}
+
+/// `None` unless this run of the broker is the one on record.
+fn duty_of(draft: &Draft, who: Sender) -> Option<Duty> {
+    draft.image().duty(who.id).filter(|_| draft.image().is_current(who.id, who.incarnation))
+}
+
+fn demote_for_stall(draft: &mut Draft, id: BrokerId, Stall { work, lasted, .. }: Stall) {
+    mark!("controller: a broker is demoted for its journal", if work == Work::Journal);
+    mark!("controller: a broker is demoted for its segments", if work == Work::Segments);
+    mark!("controller: a broker is demoted for its reads", if work == Work::Reads);
+    mark!("controller: a broker is demoted for its metadata disk", if work == Work::MetadataDisk);
+    mark!("controller: a broker is demoted for lack of metadata", if work == Work::Metadata);
+    let cause = format!("too slow at {} for {} s", work.in_words(), lasted.as_secs());
+    draft.set_duty(id, Duty::Demoted(work), cause);
+}
+
+fn sideline(draft: &mut Draft, id: BrokerId, lag: Lag) {
+    let sidelined = draft.image().brokers().filter(|broker| broker.health.duty.is_sidelined()).count();
+    if sidelined < draft.image().most_sidelined() && budget::spend(draft, Reaction::Lag) {
+        mark!("controller: a broker lags");
+        draft.set_duty(id, Duty::Lagging(lag), lag.to_string());
+        draft.note(format!("broker {id} lags: {lag}; writes do without it where they can"));
+    }
+}
+
+/// Whether the broker is still held down after an earlier demotion, so that another would take nothing from it.
+fn is_relieved(draft: &Draft, id: BrokerId) -> bool {
+    let image = draft.image();
+    let is_held_down = |broker: &Broker| !broker.health.hold_down.is_zero();
+    id != draft.history.me
+        && image.broker(id).is_some_and(is_held_down)
+        && image.partitions().all(|(_, partition)| partition.leader != Some(id))
+}
+
+/// Whether the broker began to lag just as a demotion cured another, which is still held down for it.
+fn has_inherited(draft: &Draft, id: BrokerId) -> bool {
+    let since = draft.image().broker(id).expect("its duty is on record").health.since;
+    let is_cured =
+        |other: &Broker| other.fitness() == Fitness::HeldDown && other.health.lapses > LAPSES_IF_RELIEVED;
+    draft
+        .image()
+        .brokers()
+        .any(|other| is_cured(other) && other.health.since.abs_diff(since) < INHERITED_WITHIN)
+}
+
+fn readmit(draft: &mut Draft, id: BrokerId) {
+    mark!("controller: a lagging broker is prompt again");
+    let image = draft.image();
+    let broker = image.broker(id).expect("its duty is on record");
+    let mut health = broker.health.changed_to(Duty::Serving, draft.age());
+    if !health.hold_down.is_zero() {
+        if image.partitions().all(|(_, partition)| partition.replica(id).is_none()) {
+            health.count_lapses(LAPSES_IF_EMPTIED, true);
+        } else if broker.health.duty.is_demoted()
+            && draft.now() < draft.history.unchanged_for(broker, CURED_BY_RELIEF)
+        {
+            health.count_lapses(LAPSES_IF_RELIEVED, true);
+        }
+    }
+    let wait = health.hold_down.as_secs();
+    draft.set_health(id, health);
+    match wait {
+        0 => draft.note(format!("broker {id} no longer lags")),
+        _ => draft.note(format!("broker {id} no longer lags, and gets no new work for {wait} s")),
+    }
+}
+
+/// A demoted broker still leads a settled partition only if every serving member of the ISR has restarted, and it
+/// may be unable to vouch for them. If two of them have their disks, the partition gets a leaderless epoch instead,
+/// in which they can vouch for each other, just as they would if the leader were dead.
+pub fn make_way_for_restarted(draft: &Draft, partition: &mut Partition) {
+    let can_vouch =
+        |it: &&Replica| it.is_in_sync() && it.missing_disk.is_none() && draft.is_serving(it.broker);
+    if partition.leader.is_some_and(|leader| draft.is_demoted(leader))
+        && partition.replicas.iter().filter(can_vouch).count() >= 2
+    {
+        mark!("controller: a demoted leader makes way for restarted replicas");
+        partition.leader = None;
+    }
+}

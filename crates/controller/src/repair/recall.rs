@@ -1,0 +1,97 @@
+//! Calling off moves that cannot end, or that are no longer needed.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::mem;
+
+use shoal_base::{BrokerId, PartitionId, mark};
+use shoal_metadata::{Duty, Image, Motion, Partition, Standing};
+
+use super::mover::Mover;
+use crate::draft::Draft;
+use crate::words;
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Reason {
+    NoRoom,
+    HostIsGone,
+    NotNeeded,
+}
+
+impl Reason {
+    fn in_words(self) -> &'static str {
+        match self {
+            Self::NoRoom => "the new copy would leave too little room on its disk",
+            Self::HostIsGone => "the new copy's broker is lost or being drained",
+            Self::NotNeeded => "the old copy is in service again",
+        }
+    }
+}
+
+#[derive(Default)]
+pub struct Recall {
+    /// The arrivals that stand in for a replica which is out of service. The image does not say why a move began,
+    /// so a new controller lets one end if that replica is back already.
+    stand_ins: BTreeSet<(PartitionId, BrokerId)>,
+}
+
+impl Recall {
+    /// To be called once the survey has begun the moves that are forced. Returns how many it has called off.
+    pub fn step(&mut self, draft: &mut Draft, mover: &mut Mover, lost: &BTreeSet<BrokerId>) -> usize {
+        let earlier = &mem::take(&mut self.stand_ins) | &mover.forced;
+        if mover.is_idle() {
+            return 0;
+        }
+        let image = draft.image().clone();
+        let is_gone = |id| lost.contains(&id) || image.broker(id).is_none_or(|broker| broker.draining);
+        let mut recalled = BTreeMap::<_, Vec<_>>::new();
+        for (id, partition) in image.partitions().filter(|(_, it)| it.is_moving() && it.leader.is_some()) {
+            let is_full = |to| image.broker(to).is_some_and(|broker| broker.health.duty == Duty::Full);
+            let is_rebuild = !is_pinned(&image, id) && leavers(partition).any(is_gone);
+            let stands_in = |to: &BrokerId| is_rebuild || earlier.contains(&(id, *to));
+            let is_back = |from| {
+                partition.replica(from).is_some_and(|it| it.standing == Standing::Trusted)
+                    && mover.is_steady(from)
+            };
+            let reason = if awaited(partition).any(|to| is_full(to) || mover.room.is_overbooked(to)) {
+                Reason::NoRoom
+            } else if awaited(partition).any(is_gone) {
+                Reason::HostIsGone
+            } else if awaited(partition).any(|to| stands_in(&to)) && leavers(partition).all(is_back) {
+                Reason::NotNeeded
+            } else {
+                self.stand_ins.extend(awaited(partition).filter(stands_in).map(|to| (id, to)));
+                continue;
+            };
+            mark!("controller: a move is called off for lack of room", if reason == Reason::NoRoom);
+            mark!("controller: a move to a lost broker is called off", if reason == Reason::HostIsGone);
+            mark!("controller: a move that is no longer needed is called off", if reason == Reason::NotNeeded);
+            mover.call_off(draft, id, partition);
+            recalled.entry(reason).or_default().push(id);
+        }
+        for (&reason, ids) in &recalled {
+            let (partitions, why) = (words::partitions(&image, ids), reason.in_words());
+            let text = format!("the move of {partitions} is called off: {why}");
+            if reason == Reason::NotNeeded { draft.note(text) } else { draft.note_trouble(text) }
+        }
+        recalled.values().map(Vec::len).sum()
+    }
+}
+
+/// The brokers whose replicas have yet to catch up.
+fn awaited(partition: &Partition) -> impl Iterator<Item = BrokerId> {
+    let arriving = partition.replicas.iter().filter(|replica| replica.motion == Motion::Arriving);
+    arriving.filter(|replica| !replica.is_in_sync()).map(|replica| replica.broker)
+}
+
+fn leavers(partition: &Partition) -> impl Iterator<Item = BrokerId> {
+    partition
+        .replicas
+        .iter()
+        .filter(|replica| replica.motion == Motion::Leaving)
+        .map(|replica| replica.broker)
+}
+
+/// A person may have asked for such a partition's move, and wants it whatever becomes of the old replica.
+fn is_pinned(image: &Image, id: PartitionId) -> bool {
+    image.topic(id.topic).is_some_and(|topic| topic.pinned.contains(&id.index))
+}

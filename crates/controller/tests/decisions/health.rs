@@ -1,0 +1,144 @@
+//! The record of a broker's health, the waits that count from it, and the budget.
+
+use std::time::Duration;
+
+use shoal_base::{BrokerId, Lag, Sender, Verdict};
+use shoal_metadata::{BrokerHealth, Duty, Fitness};
+
+use crate::traffic::Traffic;
+use crate::world::{P, World};
+
+const LAG: Lag = Lag { took: Duration::from_millis(100), others_took: Duration::from_millis(2) };
+
+impl World {
+    fn find(&mut self, broker: i32, verdict: impl Fn(Sender) -> Verdict) {
+        self.controller.handle_verdict(self.now, verdict(self.sender(broker)));
+        self.commit();
+    }
+
+    fn find_slow(&mut self, broker: i32) {
+        self.find(broker, |who| Verdict::Lagging(who, LAG));
+        self.find(broker, |who| Verdict::Slow(who, LAG));
+    }
+
+    fn health(&self, broker: i32) -> &BrokerHealth {
+        &self.image.broker(BrokerId(broker)).unwrap().health
+    }
+
+    fn leads(&self, broker: i32) -> usize {
+        self.image.partitions().filter(|(_, it)| it.leader == Some(BrokerId(broker))).count()
+    }
+
+    fn holds(&self, broker: i32) -> usize {
+        self.image.partitions().filter(|(_, it)| it.replica(BrokerId(broker)).is_some()).count()
+    }
+
+    /// A new controller takes office every 20 s.
+    fn run_with_elections(&mut self, seconds: u64) {
+        for _ in 0..seconds / 20 {
+            self.replace_controller();
+            self.run(20);
+        }
+    }
+}
+
+fn nine() -> World {
+    let mut world = World::new(9, 3);
+    world.create(1, 27);
+    world.run_to_rest();
+    world
+}
+
+#[test]
+fn the_wait_before_a_rebuild_outlasts_controllers_and_no_wall_clock_shortens_it() {
+    let mut world = nine();
+    world.fence([4]);
+    world.now.unix_ms += 7 * 24 * 3_600_000;
+    world.run_with_elections(280);
+    assert_eq!(world.holds(4), 9);
+    world.run_with_elections(40);
+    assert_eq!(world.holds(4), 0);
+}
+
+#[test]
+fn a_broker_that_was_well_only_once_relieved_is_tried_once_and_then_left_out_for_long() {
+    let mut world = nine();
+    for kept_out in [40, 2560] {
+        world.find_slow(4);
+        world.find(4, Verdict::Prompt);
+        world.run_with_elections(kept_out);
+        assert_eq!(world.leads(4), 0);
+        world.run_with_elections(20);
+        assert_eq!(world.leads(4), 3);
+    }
+    world.run(600);
+    world.find_slow(4);
+    assert_eq!(world.health(4).lapses, 1, "ten good minutes forgive it");
+    world.restart([4]);
+    assert_eq!(world.image.broker(BrokerId(4)).unwrap().fitness(), Fitness::Fit);
+}
+
+#[test]
+fn one_that_is_held_down_is_not_demoted_again() {
+    let mut world = nine();
+    world.find_slow(4);
+    world.find(4, Verdict::Prompt);
+    world.run(10);
+    world.find_slow(4);
+    assert_eq!(world.health(4).duty, Duty::Lagging(LAG));
+}
+
+#[test]
+fn one_that_was_emptied_is_not_soon_filled_again() {
+    let mut world = nine();
+    world.find_slow(4);
+    world.run(320);
+    world.find(4, Verdict::Prompt);
+    world.run(600);
+    assert_eq!(world.holds(4), 0);
+    world.run(100);
+    assert!(world.holds(4) > 0);
+}
+
+#[test]
+fn a_new_topic_gives_a_lagging_broker_nothing_that_another_can_take() {
+    let mut world = nine();
+    world.find(4, |who| Verdict::Lagging(who, LAG));
+    world.create(1, 27);
+    assert_eq!((world.leads(4), world.holds(4)), (3, 9));
+}
+
+#[test]
+fn a_spent_budget_pauses_reactions_for_speed_but_no_failover() {
+    let mut world = nine();
+    let lags = (0..100).take_while(|_| {
+        world.find(4, |who| Verdict::Lagging(who, LAG));
+        let lagged = world.health(4).duty != Duty::Serving;
+        world.find(4, Verdict::Prompt);
+        lagged
+    });
+    assert_eq!(lags.count(), 24);
+    assert!(world.last_event().ends_with("is spent, so they pause"), "{}", world.last_event());
+
+    world.fence([5]);
+    assert_eq!(world.leads(5), 0);
+    world.run_with_elections(280);
+    world.find_slow(4);
+    assert_eq!(world.health(4).duty, Duty::Serving);
+    world.run_with_elections(40);
+    world.find_slow(4);
+    assert_eq!(world.leads(4), 0);
+}
+
+#[test]
+fn a_broker_that_one_partition_swamps_is_not_demoted() {
+    for (rate, is_demoted) in [(100.0, true), (100_000.0, false)] {
+        let mut world = nine();
+        let mut traffic = Traffic::none(1);
+        traffic.rates.insert(P, rate);
+        traffic.run(&mut world, 4);
+        let leader = world.p().leader.unwrap().0;
+        world.find_slow(leader);
+        assert_eq!(world.health(leader).duty.is_demoted(), is_demoted);
+    }
+}

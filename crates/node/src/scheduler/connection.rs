@@ -1,0 +1,165 @@
+//! One client's connection: what it waits for, and the rule for when its next request may go in.
+//!
+//! Produce requests overlap, so that their syncs do. Any other request goes in alone, once all before it are answered
+//! and mostly written, so a client that does not read holds at most one large reply. While a request waits nothing
+//! more is read, and TCP pushes back on the client.
+
+use std::collections::VecDeque;
+
+use shoal_api::{ConnectionId, Malformed, Request};
+use shoal_base::Moment;
+
+use super::driver::{Incoming, Socket};
+use super::light::Allowance;
+use super::tenants::TenantId;
+
+const MAX_UNWRITTEN_BYTES: usize = 64 << 10;
+/// Of one connection's unanswered produce requests.
+const MAX_PRODUCING_BYTES: usize = 16 << 20;
+
+/// What there can be too little of. Each has a fair queue.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Resource {
+    /// The data thread's time.
+    Thread,
+    /// Room among the unanswered writes.
+    Room,
+    /// A thread of the parse pool.
+    Parser,
+}
+
+impl Resource {
+    /// The quantum of each one's queue, which is about what an ordinary client takes at once. Room is counted in bytes,
+    /// and the other two in microseconds.
+    pub const QUANTA: [u64; 3] = [200, super::SMALL_REQUEST as u64, 100_000];
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum State {
+    /// It waits for its client, or for an answer.
+    Idle,
+    Queued {
+        resource: Resource,
+        since: Moment,
+    },
+    /// Its visit goes on when another thread gives its socket back.
+    Lent,
+    /// Its visit goes on when the pool has parsed a frame of this size.
+    Parsing {
+        bytes: usize,
+    },
+    /// It is over its quota.
+    Throttled {
+        until: Moment,
+    },
+    /// The next turn closes it.
+    Closing,
+}
+
+pub struct Connection<S> {
+    pub id: ConnectionId,
+    pub socket: S,
+    pub tenant: TenantId,
+    pub state: State,
+    /// What has left the socket and has not gone in. It comes before all that is still in the socket.
+    pub next: Option<Result<Incoming, Malformed>>,
+    pub allowance: Allowance,
+    /// The cost of its last request, which is the best guess for the next.
+    pub last_cost: usize,
+    /// How many of its requests have gone in.
+    pub requests: u64,
+    /// Its last request was a write that wanted an answer, so what is unread probably is too.
+    awaits_writes: bool,
+    /// Its quota lets nothing more be read until then.
+    pub muted_until: Moment,
+    /// What it adds to the scheduler's sum of [`Self::held_bytes`].
+    pub counted_bytes: usize,
+    /// The cost of each unanswered produce request, oldest first.
+    producing: VecDeque<usize>,
+    producing_bytes: usize,
+    /// The cost of the unanswered request that went in alone.
+    alone: Option<usize>,
+}
+
+impl<S: Socket> Connection<S> {
+    pub fn new(now: Moment, id: ConnectionId, tenant: TenantId, socket: S) -> Self {
+        Self {
+            id,
+            socket,
+            tenant,
+            state: State::Idle,
+            next: None,
+            allowance: Allowance::new(now),
+            last_cost: super::SMALL_REQUEST,
+            requests: 0,
+            awaits_writes: false,
+            muted_until: now,
+            counted_bytes: 0,
+            producing: VecDeque::new(),
+            producing_bytes: 0,
+            alone: None,
+        }
+    }
+
+    /// Nobody is left to hear the answers. Produce requests that want none still go in.
+    pub fn is_abandoned(&self) -> bool {
+        self.socket.has_hung_up() && (self.socket.is_broken() || self.alone.is_some() || self.awaits_writes)
+    }
+
+    /// Whether its next request, whatever that is, must wait for an answer or for the client to read.
+    pub fn is_blocked(&self) -> bool {
+        let most_producing = match &self.next {
+            Some(Ok(Incoming::Request(request))) if !request.pipelines() => 0,
+            _ => MAX_PRODUCING_BYTES,
+        };
+        self.alone.is_some()
+            || self.producing_bytes > most_producing
+            || self.socket.unwritten_bytes() > MAX_UNWRITTEN_BYTES
+    }
+
+    pub fn wants_visit(&self) -> bool {
+        (self.next.is_some() || self.socket.has_input()) && !self.is_blocked()
+    }
+
+    /// Takes over what was next in the socket.
+    pub fn hold(&mut self, incoming: Incoming) {
+        if let Incoming::Request(request) = &incoming {
+            (self.last_cost, self.awaits_writes) = (request.memory(), request.is_awaited_write());
+        }
+        assert!(self.next.replace(Ok(incoming)).is_none(), "requests leave the socket one at a time");
+    }
+
+    pub fn begin(&mut self, request: &Request) {
+        self.requests += 1;
+        if request.pipelines() {
+            self.producing.push_back(request.memory());
+            self.producing_bytes += request.memory();
+        } else {
+            self.alone = Some(request.memory());
+        }
+    }
+
+    /// Ends the oldest unanswered request. If that is a produce request, gives its cost.
+    pub fn end(&mut self) -> Option<usize> {
+        if self.alone.take().is_some() {
+            return None;
+        }
+        let cost = self.producing.pop_front().expect("there is one reply to each request");
+        self.producing_bytes -= cost;
+        Some(cost)
+    }
+
+    pub fn producing_bytes(&self) -> usize {
+        self.producing_bytes
+    }
+
+    /// The memory that only the client can set free, by sending, reading or ceasing to wait.
+    pub fn held_bytes(&self) -> usize {
+        let next = match (&self.next, self.state) {
+            (Some(Ok(incoming)), _) => incoming.memory(),
+            (_, State::Parsing { bytes }) => bytes,
+            _ => 0,
+        };
+        next + self.alone.unwrap_or(0) + self.socket.held_bytes()
+    }
+}

@@ -1,0 +1,66 @@
+//! What the scheduler needs of the server, or of the simulator.
+
+use std::io;
+use std::net::IpAddr;
+use std::time::Duration;
+
+use bytes::Bytes;
+use shoal_api::{ConnectionId, Request};
+use shoal_base::Moment;
+
+/// The driver's own part of a connection. The scheduler keeps it, and so sees every change to it.
+pub trait Socket {
+    fn address(&self) -> IpAddr;
+    /// Whether [`Driver::take`] or [`Driver::read`] might find something.
+    fn has_input(&self) -> bool;
+    /// Another thread has it for now.
+    fn is_lent(&self) -> bool;
+    /// The client will send no more, though some of what it sent may be unread.
+    fn has_hung_up(&self) -> bool;
+    /// Nothing can be sent to the client any more.
+    fn is_broken(&self) -> bool;
+    fn unwritten_bytes(&self) -> usize;
+    /// All that its buffers hold, in either direction.
+    fn held_bytes(&self) -> usize;
+    /// When bytes last moved either way.
+    fn moved_at(&self) -> Moment;
+}
+
+pub enum Incoming {
+    Request(Request),
+    /// A frame that would take too long to parse on the data thread.
+    Costly(Bytes),
+}
+
+impl Incoming {
+    pub fn memory(&self) -> usize {
+        match self {
+            Self::Request(request) => request.memory(),
+            Self::Costly(frame) => frame.len(),
+        }
+    }
+}
+
+/// What one visit has cost.
+pub struct Lap {
+    /// The data thread's time since the last visit ended, or since the driver was made.
+    pub here: Duration,
+    /// The time that other threads have worked for the socket since its own last visit.
+    pub elsewhere: Duration,
+}
+
+/// After an error the scheduler closes the connection.
+pub trait Driver<S> {
+    /// Reads once, or lends the socket to a thread that will.
+    fn read(&mut self, id: ConnectionId, socket: &mut S, is_stranger: bool) -> io::Result<()>;
+    /// The oldest request that has been read whole.
+    fn take(&mut self, socket: &mut S, is_stranger: bool) -> io::Result<Option<Incoming>>;
+    /// See [`DataPlane::quota_debt`](crate::DataPlane::quota_debt).
+    fn quota_debt(&mut self, id: ConnectionId, request: &Request) -> Duration;
+    /// Does the request's work at once, so that its time is charged to the right tenant.
+    fn handle(&mut self, id: ConnectionId, request: Request);
+    /// The scheduler has closed the connection, and the data plane must be told.
+    fn disconnect(&mut self, id: ConnectionId, socket: S, why: io::Error);
+    /// Ends a visit to this socket.
+    fn lap(&mut self, socket: &mut S) -> Lap;
+}

@@ -1,0 +1,347 @@
+//! Whose request is next, and how much is allowed. The server and the simulator both drive this.
+//!
+//! A broker is shared among [`Tenant`]s. Three things can be short, and each has a [`FairQueue`] in which a connection
+//! waits for it: the data thread's time, a thread that parses costly requests, and room among the unanswered writes.
+//! The queues only decide who is next. How much there is to give is decided apart from them:
+//!
+//! - `visit`: the time that a turn has for clients, and what a tenant pays for a long request.
+//! - `parsing`: the threads that parse.
+//! - `room` and `window`: the writes that may be unanswered.
+//! - `eviction`: connections and memory, which cannot be waited for.
+//!
+//! A connection is in one [`State`] at a time, and so in one queue at most. One that is `light` goes first in each.
+//! Outside the data thread's queue, a request costs its [memory](crate::Request::memory): its bytes, and about a
+//! kilobyte for being a request.
+
+mod connection;
+mod driver;
+mod eviction;
+mod fair_queue;
+mod light;
+mod parsing;
+mod room;
+mod tenants;
+#[cfg(test)]
+mod tests;
+mod visit;
+mod window;
+
+use std::collections::BTreeSet;
+use std::io;
+use std::ops::{Index, IndexMut};
+use std::time::Duration;
+
+use rustc_hash::FxHashMap;
+use shoal_api::ConnectionId;
+use shoal_base::{Moment, Threshold, earliest, mark, threshold};
+use shoal_view::{Load, Shedding};
+use slab::Slab;
+
+use self::connection::{Connection, Resource, State};
+pub use self::driver::{Driver, Incoming, Lap, Socket};
+use self::fair_queue::{FairQueue, Key, Priority};
+use self::light::LightRate;
+pub use self::parsing::{ParseJob, Parsed};
+pub use self::room::Pressure;
+use self::room::Room;
+pub use self::tenants::{Tenant, line_of};
+use self::tenants::{TenantId, Tenants};
+
+/// The cost of a request with one small record.
+const SMALL_REQUEST: usize = 1536;
+const PRODUCING_BYTES: Threshold<usize> = threshold!("node: bytes of unanswered writes", 64 << 20, 8192);
+
+#[derive(Clone, Copy)]
+pub struct ClientLimits {
+    pub connections: usize,
+    /// Of unanswered produce requests. Beyond it, producers wait their turn.
+    pub producing_bytes: usize,
+    /// Of half-sent requests and unread replies. Beyond it, connections are closed.
+    pub held_bytes: usize,
+    /// The threads that parse costly requests. There must be two or more.
+    pub parsers: usize,
+}
+
+impl Default for ClientLimits {
+    fn default() -> Self {
+        Self {
+            connections: usize::MAX,
+            producing_bytes: PRODUCING_BYTES.get(),
+            held_bytes: 512 << 20,
+            parsers: 3,
+        }
+    }
+}
+
+/// Whose throttling ends.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Timer {
+    Connection(usize),
+    Tenant(TenantId),
+}
+
+struct Queues([FairQueue; 3]);
+
+impl Index<Resource> for Queues {
+    type Output = FairQueue;
+
+    fn index(&self, resource: Resource) -> &FairQueue {
+        &self.0[resource as usize]
+    }
+}
+
+impl IndexMut<Resource> for Queues {
+    fn index_mut(&mut self, resource: Resource) -> &mut FairQueue {
+        &mut self.0[resource as usize]
+    }
+}
+
+pub struct Scheduler<S> {
+    limits: ClientLimits,
+    connections: Slab<Connection<S>>,
+    slots: FxHashMap<ConnectionId, usize>,
+    tenants: Tenants,
+    queues: Queues,
+    timers: BTreeSet<(Moment, Timer)>,
+    closing: Vec<ConnectionId>,
+    light: LightRate,
+    room: Room,
+    room_is_next: bool,
+    turn_left: Duration,
+    busy_parsers: usize,
+    held_bytes: usize,
+    counts: Shedding,
+}
+
+impl<S: Socket> Scheduler<S> {
+    pub fn new(limits: ClientLimits) -> Self {
+        assert!(limits.parsers >= 2, "one parser is kept from each tenant");
+        Self {
+            limits,
+            connections: Slab::new(),
+            slots: FxHashMap::default(),
+            tenants: Tenants::default(),
+            queues: Queues(Resource::QUANTA.map(FairQueue::new)),
+            timers: BTreeSet::new(),
+            closing: Vec::new(),
+            light: LightRate::default(),
+            room: Room::new(limits.producing_bytes),
+            room_is_next: false,
+            turn_left: Duration::ZERO,
+            busy_parsers: 0,
+            held_bytes: 0,
+            counts: Shedding::default(),
+        }
+    }
+
+    /// If the broker [is full](Self::is_full), the driver first closes the connection that this one displaces.
+    pub fn open(&mut self, now: Moment, id: ConnectionId, tenant: Tenant, socket: S) {
+        let tenant = self.tenants.join(tenant, id);
+        let slot = self.connections.insert(Connection::new(now, id, tenant, socket));
+        self.slots.insert(id, slot);
+        self.settle(now, slot);
+    }
+
+    /// The connection has logged in.
+    pub fn welcome(&mut self, now: Moment, id: ConnectionId, user: String) {
+        let Some(&slot) = self.slots.get(&id) else { return };
+        self.leave_tenant(slot);
+        self.connections[slot].tenant = self.tenants.join(Tenant::User(user), id);
+        self.settle(now, slot);
+    }
+
+    /// Nothing more of it goes in until then. Its replies still go out.
+    pub fn mute(&mut self, id: ConnectionId, until: Moment) {
+        if let Some(&slot) = self.slots.get(&id) {
+            let muted_until = &mut self.connections[slot].muted_until;
+            *muted_until = until.max(*muted_until);
+        }
+    }
+
+    pub fn close(&mut self, id: ConnectionId) -> Option<S> {
+        let slot = self.slots.remove(&id)?;
+        self.leave_tenant(slot);
+        let connection = self.connections.remove(slot);
+        self.held_bytes -= connection.counted_bytes;
+        self.room.in_flight -= connection.producing_bytes();
+        Some(connection.socket)
+    }
+
+    pub fn socket(&self, id: ConnectionId) -> Option<&S> {
+        Some(&self.connections[*self.slots.get(&id)?].socket)
+    }
+
+    pub fn sockets(&self) -> impl Iterator<Item = &S> {
+        self.connections.iter().map(|(_, connection)| &connection.socket)
+    }
+
+    /// Every change to a socket goes through here. `None` if the connection has been closed.
+    pub fn update<T>(
+        &mut self,
+        now: Moment,
+        id: ConnectionId,
+        change: impl FnOnce(&mut S) -> T,
+    ) -> Option<T> {
+        let slot = *self.slots.get(&id)?;
+        let result = change(&mut self.connections[slot].socket);
+        self.settle(now, slot);
+        Some(result)
+    }
+
+    /// The connection's oldest request has its answer, which `send` gives to the socket.
+    pub fn handle_reply(&mut self, now: Moment, id: ConnectionId, send: impl FnOnce(&mut S)) {
+        let Some(&slot) = self.slots.get(&id) else { return };
+        if let Some(cost) = self.connections[slot].end() {
+            self.room.handle_answer(now, cost);
+        }
+        send(&mut self.connections[slot].socket);
+        self.settle(now, slot);
+    }
+
+    pub fn set_pressure(&mut self, pressure: Pressure) {
+        self.room.pressure = pressure;
+    }
+
+    /// To be called once a turn, before [`Self::serve`].
+    pub fn begin_turn(&mut self, now: Moment) {
+        self.turn_left = visit::TURN.get();
+        self.light.advance(now);
+        self.room.advance(now, self.light.has_light_producers(now), !self.queues[Resource::Room].is_empty());
+        while let Some(&(until, timer)) = self.timers.first()
+            && until <= now
+        {
+            self.timers.pop_first();
+            match timer {
+                Timer::Tenant(tenant) => self.suspend(tenant, false),
+                Timer::Connection(slot) => {
+                    self.connections[slot].state = State::Idle;
+                    self.settle(now, slot);
+                }
+            }
+        }
+        self.tenants.review(now, |gone| self.queues.0.iter_mut().for_each(|queue| queue.forget_tenant(gone)));
+    }
+
+    /// When the driver must next take a turn.
+    pub fn deadline(&self) -> Option<Moment> {
+        if self.is_behind() || !self.closing.is_empty() || self.held_bytes > self.limits.held_bytes {
+            return Some(Moment::START);
+        }
+        earliest([
+            self.timers.first().map(|&(until, _)| until),
+            self.room.window.deadline(self.room.in_flight),
+        ])
+    }
+
+    /// How many connections wait for the data thread.
+    pub fn backlog(&self) -> usize {
+        self.queues[Resource::Thread].len()
+    }
+
+    pub fn is_shedding(&self) -> bool {
+        self.room.window.size().is_some()
+    }
+
+    /// Adds what only the scheduler knows to the data plane's answer to a checkup.
+    pub fn report(&self, load: &mut Load) {
+        let waiting = self.queues[Resource::Room].len();
+        load.shedding = Shedding { window_bytes: self.room.window.size(), waiting, ..self.counts };
+        load.busiest.clone_from(&self.tenants.busiest);
+        load.kept_busy = self.tenants.kept_busy.into_iter().max().filter(|&time| time > visit::LONG_VISIT);
+    }
+
+    /// Whether anyone could be visited now.
+    fn is_behind(&self) -> bool {
+        !self.queues[Resource::Thread].is_empty() || self.can_call()
+    }
+
+    fn can_call(&self) -> bool {
+        !self.queues[Resource::Room].is_empty() && self.room.is_free()
+    }
+
+    /// After any change to a connection, counts its memory again and has it wait for what it now needs.
+    fn settle(&mut self, now: Moment, slot: usize) {
+        let connection = &mut self.connections[slot];
+        let held_bytes = connection.held_bytes();
+        self.held_bytes = self.held_bytes + held_bytes - connection.counted_bytes;
+        connection.counted_bytes = held_bytes;
+        match connection.state {
+            State::Closing => {}
+            state if connection.is_abandoned() => {
+                let gave_up = matches!(state, State::Queued { resource: Resource::Room, .. });
+                mark!("node: a producer gives up while it waits for room", if gave_up);
+                self.counts.gave_up += u64::from(gave_up);
+                self.closing.push(connection.id);
+                self.withdraw(slot);
+                self.connections[slot].state = State::Closing;
+            }
+            State::Idle if connection.wants_visit() => {
+                self.enqueue(now, slot, Resource::Thread, self.priority(now, slot));
+            }
+            // It has waited once for this visit already.
+            State::Lent if !connection.socket.is_lent() => {
+                self.enqueue(now, slot, Resource::Thread, Priority::Urgent)
+            }
+            _ => {}
+        }
+    }
+
+    fn priority(&self, now: Moment, slot: usize) -> Priority {
+        let Connection { allowance, last_cost, .. } = &self.connections[slot];
+        if self.light.covers(now, allowance, *last_cost) { Priority::Urgent } else { Priority::Normal }
+    }
+
+    fn key(&self, slot: usize) -> Key {
+        Key { tenant: self.connections[slot].tenant, slot }
+    }
+
+    fn enqueue(&mut self, now: Moment, slot: usize, resource: Resource, priority: Priority) {
+        let key = self.key(slot);
+        match self.tenants[key.tenant].tenant {
+            Tenant::Strangers => {
+                let Connection { socket, requests, .. } = &self.connections[slot];
+                self.queues[resource].push_in_line(key, line_of(socket.address(), *requests))
+            }
+            _ => self.queues[resource].push(key, priority),
+        }
+        self.connections[slot].state = State::Queued { resource, since: now };
+    }
+
+    fn dequeue(&mut self, now: Moment, resource: Resource) -> Option<Key> {
+        let key = self.queues[resource].pop()?;
+        let connection = &mut self.connections[key.slot];
+        let State::Queued { since, .. } = connection.state else { unreachable!("it was in a queue") };
+        connection.allowance.forfeit(now, now - since);
+        connection.state = State::Idle;
+        Some(key)
+    }
+
+    /// Takes the connection out of its queue, or cancels its timer.
+    fn withdraw(&mut self, slot: usize) {
+        let key = self.key(slot);
+        match self.connections[slot].state {
+            State::Queued { resource, .. } => self.queues[resource].remove(key),
+            State::Throttled { until } => _ = self.timers.remove(&(until, Timer::Connection(slot))),
+            _ => return,
+        }
+        self.connections[slot].state = State::Idle;
+    }
+
+    fn leave_tenant(&mut self, slot: usize) {
+        self.withdraw(slot);
+        self.queues.0.iter_mut().for_each(|queue| queue.forget_connection(slot));
+        let Connection { id, tenant, .. } = self.connections[slot];
+        self.tenants[tenant].connections.remove(&id);
+    }
+
+    fn suspend(&mut self, tenant: TenantId, is_suspended: bool) {
+        self.queues[Resource::Thread].set_suspended(tenant, is_suspended);
+        self.queues[Resource::Room].set_suspended(tenant, is_suspended);
+    }
+
+    fn disconnect(&mut self, id: ConnectionId, why: io::Error, driver: &mut impl Driver<S>) {
+        if let Some(socket) = self.close(id) {
+            driver.disconnect(id, socket, why);
+        }
+    }
+}

@@ -1,0 +1,56 @@
+//! How many writes may be unanswered at once.
+//!
+//! Every queue on a write's way lies between its admission and its answer: the leader's disk, the links, and the
+//! followers' threads and disks. So one limit on what is unanswered keeps all of them short, whichever is the bottleneck.
+//! The excess waits in its producers' sockets, where it delays nobody else.
+
+use shoal_base::Moment;
+
+use super::window::Window;
+
+/// What the data plane says about taking more writes.
+#[derive(Clone, Copy, Default)]
+pub struct Pressure {
+    /// The disk is so far behind that every produce request must wait.
+    pub is_congested: bool,
+    /// The cluster's settings let a [`Window`] hold heavy producers back.
+    pub may_shed: bool,
+}
+
+pub struct Room {
+    /// The bound on `in_flight` that holds for everybody.
+    limit: usize,
+    pub pressure: Pressure,
+    /// The cost of all unanswered produce requests.
+    pub in_flight: usize,
+    pub window: Window,
+}
+
+impl Room {
+    pub fn new(limit: usize) -> Self {
+        Self { limit, pressure: Pressure::default(), in_flight: 0, window: Window::default() }
+    }
+
+    pub fn advance(&mut self, now: Moment, has_light_producers: bool, has_queue: bool) {
+        if self.pressure.may_shed {
+            self.window.advance(now, self.in_flight, has_light_producers, has_queue);
+        } else {
+            self.window = Window::default();
+        }
+    }
+
+    pub fn handle_answer(&mut self, now: Moment, cost: usize) {
+        self.window.note_answer(now, cost, self.in_flight);
+        self.in_flight -= cost;
+    }
+
+    /// Whether a light producer may write.
+    pub fn is_open(&self) -> bool {
+        !self.pressure.is_congested && self.in_flight < self.limit
+    }
+
+    /// Whether any producer may.
+    pub fn is_free(&self) -> bool {
+        self.is_open() && self.window.size().is_none_or(|size| self.in_flight < size)
+    }
+}

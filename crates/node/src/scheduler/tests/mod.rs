@@ -1,0 +1,123 @@
+//! The scheduler over sockets that are queues, with a clock that the test moves.
+
+mod shedding;
+mod time;
+
+use std::collections::VecDeque;
+use std::net::IpAddr;
+
+use bytes::Bytes;
+use shoal_api::Request;
+
+use super::*;
+
+const fn ms(millis: u64) -> Duration {
+    Duration::from_millis(millis)
+}
+
+/// A produce request that names no topic, and costs so much.
+fn write_of(cost: usize) -> Bytes {
+    let mut frame = vec![0, 0, 0, 3, 0, 0, 0, 1, 0, 0, 255, 255, 255, 255, 0, 0, 0, 9, 0, 0, 0, 0];
+    frame.resize(cost - 1024, 0);
+    frame.into()
+}
+
+fn user(name: impl ToString) -> Tenant {
+    Tenant::User(name.to_string())
+}
+
+#[derive(Default)]
+struct Pipe {
+    /// The last part of its address.
+    host: u16,
+    frames: VecDeque<Bytes>,
+    /// What each of its requests takes on the data thread.
+    takes: Duration,
+    is_costly: bool,
+    unpaid: Duration,
+}
+
+impl Socket for Pipe {
+    fn address(&self) -> IpAddr {
+        [10, 0, (self.host >> 8) as u8, self.host as u8].into()
+    }
+
+    fn has_input(&self) -> bool {
+        !self.frames.is_empty()
+    }
+
+    fn is_lent(&self) -> bool {
+        false
+    }
+
+    fn has_hung_up(&self) -> bool {
+        false
+    }
+
+    fn is_broken(&self) -> bool {
+        false
+    }
+
+    fn unwritten_bytes(&self) -> usize {
+        0
+    }
+
+    fn held_bytes(&self) -> usize {
+        0
+    }
+
+    fn moved_at(&self) -> Moment {
+        Moment::START
+    }
+}
+
+/// One turn: the requests that went in, each with its cost, and the time that it took.
+#[derive(Default)]
+struct Turn {
+    handled: Vec<(ConnectionId, usize)>,
+    took: Duration,
+}
+
+impl Turn {
+    fn of(scheduler: &mut Scheduler<Pipe>, now: Moment) -> Self {
+        let mut turn = Self::default();
+        scheduler.begin_turn(now);
+        scheduler.serve(now, &mut turn);
+        turn
+    }
+}
+
+impl Driver<Pipe> for Turn {
+    fn read(&mut self, _: ConnectionId, _: &mut Pipe, _: bool) -> io::Result<()> {
+        unreachable!("a pipe that has input has a frame")
+    }
+
+    fn take(&mut self, pipe: &mut Pipe, _: bool) -> io::Result<Option<Incoming>> {
+        Ok(pipe.frames.pop_front().map(|frame| {
+            pipe.unpaid += pipe.takes;
+            if pipe.is_costly {
+                Incoming::Costly(frame)
+            } else {
+                Incoming::Request(Request::parse(frame).unwrap())
+            }
+        }))
+    }
+
+    fn quota_debt(&mut self, _: ConnectionId, _: &Request) -> Duration {
+        Duration::ZERO
+    }
+
+    fn handle(&mut self, id: ConnectionId, request: Request) {
+        self.handled.push((id, request.memory()));
+    }
+
+    fn disconnect(&mut self, _: ConnectionId, _: Pipe, why: io::Error) {
+        panic!("{why}");
+    }
+
+    fn lap(&mut self, pipe: &mut Pipe) -> Lap {
+        let here = std::mem::take(&mut pipe.unpaid);
+        self.took += here;
+        Lap { here, elsewhere: Duration::ZERO }
+    }
+}

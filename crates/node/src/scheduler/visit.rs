@@ -1,0 +1,172 @@
+//! A turn's share for clients: the visits to those that are next, and what each is charged.
+//!
+//! A write needs about five turns, its own broker's and its followers', on its way to an answer. If each turn served
+//! every client, a broker that is short of CPU would make the write wait five times for all the others. With short
+//! turns it waits once, in the queue. Meanwhile its client's next requests join it, and share its read and its reply.
+//!
+//! The time is measured rather than predicted, so it covers whatever a parser or a handler does, including what nobody
+//! thought of.
+
+use std::io::{self, ErrorKind};
+use std::time::Duration;
+
+use shoal_api::Request;
+use shoal_base::{Moment, Threshold, mark, threshold};
+
+use super::connection::{Resource, State};
+use super::fair_queue::{Key, Priority};
+use super::{Driver, Incoming, Lap, SMALL_REQUEST, Scheduler, Socket, Tenant, Timer};
+
+/// What all clients together get of a turn. The visit that is under way is finished.
+pub const TURN: Threshold<Duration> =
+    threshold!("node: the clients' part of a turn", Duration::from_millis(2), Duration::from_micros(5));
+/// What one visit takes in, so that one read and one write serve all the small requests that a producer has in flight.
+const VISIT_BYTES: usize = 16 * SMALL_REQUEST;
+/// Added to each visit for what it causes later and is not measured, which is mostly a write on its socket.
+const OVERHEAD: Duration = Duration::from_micros(10);
+/// Replication waits for a visit too. So a tenant whose visits are longer than this is throttled, once its bucket for
+/// them is empty, until they are one part in so many of the time.
+pub const LONG_VISIT: Duration = Duration::from_millis(20);
+const TIME_TO_LONG_VISITS: u32 = 4;
+/// While others wait, they get this many times what all strangers together get.
+const OTHERS_TO_STRANGERS: u64 = 4;
+
+impl<S: Socket> Scheduler<S> {
+    /// Visits connections until nobody waits, or the turn's time is spent. It may be called again in the same turn.
+    pub fn serve(&mut self, now: Moment, driver: &mut impl Driver<S>) {
+        while let Some(id) = self.closing.pop() {
+            self.disconnect(id, ErrorKind::UnexpectedEof.into(), driver);
+        }
+        while self.is_behind() && !self.turn_left.is_zero() {
+            // The two queues alternate, so that neither can keep the thread from the other.
+            self.room_is_next = !self.room_is_next;
+            let is_called =
+                self.can_call() && (self.room_is_next || self.queues[Resource::Thread].is_empty());
+            let resource = if is_called { Resource::Room } else { Resource::Thread };
+            let key = self.dequeue(now, resource).expect("someone waits");
+            let outcome = self.visit(now, key, is_called, driver);
+            let Lap { here, elsewhere } = driver.lap(&mut self.connections[key.slot].socket);
+            self.charge(now, key, here + OVERHEAD, elsewhere);
+            match outcome {
+                Ok(()) => self.settle(now, key.slot),
+                Err(why) => self.disconnect(self.connections[key.slot].id, why, driver),
+            }
+        }
+        mark!("node: clients are left for the next turn", if self.is_behind());
+        self.evict_hoarders(now, driver);
+    }
+
+    /// Reads at most once, and hands over a few requests. `is_called` says that it has waited for room.
+    fn visit(
+        &mut self,
+        now: Moment,
+        key: Key,
+        is_called: bool,
+        driver: &mut impl Driver<S>,
+    ) -> io::Result<()> {
+        let is_stranger = self.tenants[key.tenant].tenant == Tenant::Strangers;
+        let (mut bytes_left, mut has_read) = (VISIT_BYTES, false);
+        loop {
+            let connection = &mut self.connections[key.slot];
+            if bytes_left == 0 || connection.is_blocked() {
+                return Ok(());
+            }
+            if now < connection.muted_until {
+                let until = connection.muted_until;
+                connection.state = State::Throttled { until };
+                self.timers.insert((until, Timer::Connection(key.slot)));
+                return Ok(());
+            }
+            match connection
+                .next
+                .take()
+                .transpose()
+                .map_err(|why| io::Error::new(ErrorKind::InvalidData, why))?
+            {
+                Some(_) if connection.is_abandoned() => return Err(ErrorKind::UnexpectedEof.into()),
+                Some(Incoming::Request(request)) => {
+                    let debt = driver.quota_debt(connection.id, &request);
+                    connection.muted_until = now + debt;
+                    if debt.is_zero() && self.admit(now, key, &request, is_called) {
+                        bytes_left = bytes_left.saturating_sub(request.memory());
+                        driver.handle(self.connections[key.slot].id, request);
+                        continue;
+                    }
+                    self.connections[key.slot].next = Some(Ok(Incoming::Request(request)));
+                    if debt.is_zero() {
+                        self.counts.held += 1;
+                        self.enqueue(now, key.slot, Resource::Room, self.priority(now, key.slot));
+                        return Ok(());
+                    }
+                }
+                Some(costly) => {
+                    connection.next = Some(Ok(costly));
+                    self.enqueue(now, key.slot, Resource::Parser, Priority::UrgentTenant);
+                    return Ok(());
+                }
+                None if connection.socket.is_lent() => {
+                    connection.state = State::Lent;
+                    return Ok(());
+                }
+                None => match driver.take(&mut connection.socket, is_stranger)? {
+                    Some(incoming) => connection.hold(incoming),
+                    None if has_read || !connection.socket.has_input() => return Ok(()),
+                    None => {
+                        has_read = true;
+                        driver.read(connection.id, &mut connection.socket, is_stranger)?;
+                    }
+                },
+            }
+        }
+    }
+
+    /// Counts the request as unanswered, unless it must wait for room.
+    fn admit(&mut self, now: Moment, key: Key, request: &Request, is_called: bool) -> bool {
+        let (connection, cost) = (&mut self.connections[key.slot], request.memory());
+        if request.pipelines() {
+            let queue = &mut self.queues[Resource::Room];
+            if !self.room.is_open() {
+                return false;
+            }
+            if is_called || !(self.room.is_free() && queue.is_empty()) {
+                if !is_called && !self.light.covers(now, &connection.allowance, cost) {
+                    return false;
+                }
+                mark!("node: a light producer passes the queue for room", if !is_called);
+                self.counts.passed += u64::from(!is_called);
+                queue.charge_connection(key, cost as u64);
+                queue.charge_tenant(key.tenant, cost as u64);
+            }
+            self.room.in_flight += cost;
+        }
+        self.light.spend(now, &mut connection.allowance, cost, request.pipelines());
+        connection.begin(request);
+        true
+    }
+
+    fn charge(&mut self, now: Moment, key: Key, here: Duration, elsewhere: Duration) {
+        self.turn_left = self.turn_left.saturating_sub(here);
+        if here > LONG_VISIT || self.tenants[key.tenant].tenant == Tenant::Strangers {
+            self.tenants.kept_busy[0] += here;
+        }
+        let (usage, queue) = (&mut self.tenants[key.tenant], &mut self.queues[Resource::Thread]);
+        usage.time += here;
+        let cost = (here + elsewhere).as_micros() as u64;
+        queue.charge_connection(key, cost);
+        if usage.tenant == Tenant::Strangers {
+            let others = queue.waiting_tenants().saturating_sub(1).max(1) as u64;
+            queue.charge_tenant(key.tenant, (cost * OTHERS_TO_STRANGERS).div_ceil(others));
+        } else {
+            queue.charge_tenant(key.tenant, cost);
+        }
+        if here > LONG_VISIT {
+            usage.long_visits.take(now, TIME_TO_LONG_VISITS * here);
+            let until = now + usage.long_visits.debt(now);
+            if until > now + here {
+                mark!("node: a tenant is throttled for its long visits");
+                self.timers.insert((until, Timer::Tenant(key.tenant)));
+                self.suspend(key.tenant, true);
+            }
+        }
+    }
+}

@@ -1,0 +1,104 @@
+//! The values that an operator gives to settings and to topics' configs.
+//!
+//! The names come from the tables that the brokers and the documents go by, and a test fails for one that has no
+//! values here. A value is left out only if it makes brokers refuse our clients for good, as it would be meant to.
+
+use shoal_metadata::{ConfigKey, ConfigKind};
+
+use crate::Dice;
+
+const HOUR_MS: u64 = 3_600_000;
+/// Longer ago than any backfill, by any wrong clock.
+const YEAR_MS: u64 = 365 * 24 * HOUR_MS;
+
+/// The configs that say what may be deleted. Each comes with a value that lets much go, and one that lets little.
+pub const HARSH_AND_LENIENT: &[(&str, &str, &str)] = &[
+    ("retention.ms", "1500", "-1"),
+    ("retention.ms", "4000", "3600000"),
+    ("retention.bytes", "2000", "-1"),
+    ("cleanup.policy", "compact", "delete"),
+    ("cleanup.policy", "compact,delete", "compact"),
+    ("min.compaction.lag.ms", "0", "3600000"),
+    ("delete.retention.ms", "1000", "3600000"),
+];
+
+/// Changes to a few of the keys. `None` restores the default.
+pub fn draw_changes<T>(
+    dice: &mut Dice,
+    keys: &'static [ConfigKey<T>],
+) -> Vec<(&'static str, Option<String>)> {
+    let count = dice.scale(1, 6) as usize;
+    let chosen = dice.several(count, Vec::from_iter(keys));
+    chosen.into_iter().map(|key| (key.name, draw_value(dice, key).filter(|_| dice.chance(0.8)))).collect()
+}
+
+fn draw_value<T>(dice: &mut Dice, key: &ConfigKey<T>) -> Option<String> {
+    let number = match key.name {
+        "cleanup.policy" => return Some(dice.pick(&["delete", "compact", "compact,delete", ""]).to_owned()),
+        "message.timestamp.type" => return Some(dice.pick(&["CreateTime", "LogAppendTime"]).to_owned()),
+        "min.cleanable.dirty.ratio" => return Some("0.1".to_owned()),
+        "leader.replication.throttled.replicas" | "follower.replication.throttled.replicas" => {
+            return Some("*".to_owned());
+        }
+        // These take no other.
+        "compression.type"
+        | "max.compaction.lag.ms"
+        | "remote.storage.enable"
+        | "unclean.leader.election.enable" => return Some(key.default.to_owned()),
+        _ if key.kind == ConfigKind::Boolean => return Some(dice.chance(0.5).to_string()),
+
+        "retention.ms" | "retention.bytes" if dice.chance(0.3) => return Some("-1".to_owned()),
+        "retention.ms" | "min.compaction.lag.ms" | "delete.retention.ms" | "retention.grace.ms" => {
+            let brief = dice.scale(50, 8000);
+            dice.pick(&[0, brief, brief, brief, HOUR_MS])
+        }
+        "retention.bytes" => dice.scale(1, 32_000) - 1,
+        "segment.bytes" => dice.scale(1024, 32_768),
+        "segment.ms" => dice.scale(1, 4000),
+        "max.message.bytes" => dice.scale(20_000, 100 << 20),
+        "min.insync.replicas" => dice.between(1, 4),
+        "message.timestamp.before.max.ms" => YEAR_MS,
+        "message.timestamp.after.max.ms" => dice.scale(10_000, YEAR_MS),
+        "flush.messages" | "flush.ms" | "segment.index.bytes" | "file.delete.delay.ms" => dice.scale(4, 1000),
+
+        "num.partitions" => dice.between(1, 4),
+        "offsets.retention.minutes" => dice.scale(1, 4),
+        "rebuild.after.ms" => dice.scale(500, 8000),
+        "rebuild.bytes.per.second" => dice.scale(50_000, 1_000_000),
+        "move.max.disk.percent" => dice.between(10, 100),
+        "slow.broker.wait.ms" => dice.scale(1, 200),
+        "follower.lag.max.ms" => dice.scale(100, 2500),
+        "rack.silence.ms" => dice.scale(50, 2000),
+        "machine.silence.ms" => dice.scale(100, 2000),
+        "gather.max.us" | "gather.congested.max.us" => dice.scale(1, 20_000) - 1,
+        "placement.peers" => dice.between(2, 4),
+        "producer.state.max.bytes" => dice.scale(1024, 1 << 20),
+        _ => return None,
+    };
+    Some(number.to_string())
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeMap;
+
+    use shoal_metadata::{Refusal, Settings, TopicConfig};
+
+    use super::*;
+
+    fn check<T>(keys: &[ConfigKey<T>], parse: fn(BTreeMap<String, String>) -> Result<T, Refusal>) {
+        let dice = &mut Dice::new(0);
+        for key in keys.iter().flat_map(|key| [key; 100]) {
+            let Some(value) = draw_value(dice, key) else {
+                panic!("give the operator values for {}", key.name)
+            };
+            assert_eq!(parse([(key.name.to_owned(), value)].into()).err(), None);
+        }
+    }
+
+    #[test]
+    fn the_operator_has_values_for_every_setting_and_config() {
+        check(Settings::KEYS, Settings::parse);
+        check(TopicConfig::KEYS, TopicConfig::parse);
+    }
+}

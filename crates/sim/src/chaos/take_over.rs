@@ -1,0 +1,116 @@
+//! Most voters lose power under load, and the operator restarts one that is left with `--take-over`.
+//!
+//! If the survivors knew of every decision and the others return with their disks, nothing is excused. Otherwise those
+//! disks are gone for good, as the documents demand, and `check::survivors` says what must still hold.
+
+use std::rc::Rc;
+
+use shoal_base::{BrokerId, mark};
+
+use super::load::Crowd;
+use crate::check::{Demands, Survivors, TIME_TO_MEND};
+use crate::promise::broken;
+use crate::{Drive, NewTopic, Sim, ms, secs};
+
+pub async fn strike(sim: &Sim) {
+    if sim.voters().len() >= 3 && sim.is_sound() {
+        sim.within(4 * TIME_TO_MEND, "the cluster gets over a lost majority", unfold(sim)).await;
+    }
+}
+
+async fn unfold(sim: &Sim) {
+    let (dice, crowd) = (&mut sim.dice(), Rc::<Crowd>::default());
+    let config = vec![("retention.ms", "-1".to_owned())];
+    let topic =
+        NewTopic { name: "precious".to_owned(), partitions: dice.scale(1, 3) as i32, copies: 3, config };
+    let partitions = sim.create_topic(&topic).await;
+    sim.settle().await;
+    partitions.iter().for_each(|partition| crowd.gather_at(sim, partition, ms(100)));
+    sim.sleep(dice.span(ms(100), secs(1))).await;
+
+    let voters = sim.voters();
+    let mut lost = dice.several(voters.len() / 2 + 2, voters);
+    let heir = lost.pop().expect("there are voters");
+    let left = sim.all_but(&lost);
+    if dice.chance(0.6) {
+        sim.cut(&lost, &left);
+        sim.sleep(dice.span(ms(100), secs(3))).await;
+    }
+    lost.iter().for_each(|&broker| sim.cut_power(broker));
+    sim.mend(&lost, &left);
+    let has_noticed = |&broker: &BrokerId| sim.belief_of(broker).quorum.controller.is_none();
+    sim.expect(TIME_TO_MEND, "the survivors miss the controller", || left.iter().all(has_noticed)).await;
+
+    let known =
+        left.iter().filter_map(|&broker| Some(sim.world().process(broker)?.control.image().index)).max();
+    let has_lost_decisions = known < Some(sim.image().index);
+    let are_gone = has_lost_decisions || dice.chance(0.3);
+    let mut survivors = Survivors::of(sim, &partitions);
+    if are_gone {
+        crowd.disperse(sim);
+        sim.waive_all();
+        lost.iter().for_each(|&broker| sim.wipe(broker, Drive::BOTH));
+        sim.brokers().into_iter().for_each(|broker| survivors.look_at(sim, broker));
+    }
+    if has_lost_decisions {
+        mark!("operator: takes over without the last decisions");
+        sim.waive_lost_decisions();
+    }
+
+    while !take_over(sim, heir).await {}
+    // Two that returned together could elect each other, which is why the documents say that they must stay off.
+    for broker in lost {
+        sim.start(broker);
+        let has_joined = || sim.image_of(broker).is_some_and(|image| take_overs(&image) > 0);
+        sim.expect(TIME_TO_MEND, "a lost voter follows the one that took over", has_joined).await;
+    }
+    if are_gone {
+        sim.sleep(secs(6)).await;
+        while sim.force_leaders().await {
+            sim.sleep(secs(1)).await;
+        }
+        sim.settle().await;
+        sim.sleep(secs(8)).await;
+        survivors.check(sim, Demands { knows_what_is_blank: true, serves_survivors: false });
+        return sim.expect_addresses_in_place().await;
+    }
+
+    // The flag has been left in place, and the broker restarts where it hears of no controller.
+    sim.settle().await;
+    sim.isolate(&[heir]);
+    sim.crash(heir);
+    sim.start(heir);
+    sim.sleep(secs(4)).await;
+    sim.heal();
+    sim.settle().await;
+    crowd.disperse(sim);
+    if take_overs(&sim.image()) != 1 {
+        broken!(OneOrder, "broker {heir} has taken over twice with one --take-over");
+    }
+    sim.audit().await;
+    mark!("operator: takes over, and nothing is lost");
+}
+
+/// A message that the lost voters sent long ago may still arrive. Then the broker rightly declines, and this is `false`.
+async fn take_over(sim: &Sim, heir: BrokerId) -> bool {
+    let (term, mut has_heard) = (sim.belief_of(heir).quorum.term, false);
+    sim.restart_with_take_over(heir);
+    let has_taken_over = || sim.controller() == Some(heir) && take_overs(&sim.image()) == 1;
+    let until = sim.now() + secs(5);
+    while sim.now() < until && !has_taken_over() {
+        let quorum = sim.belief_of(heir).quorum;
+        has_heard |= quorum.controller.is_some() || quorum.term > term;
+        sim.sleep(ms(20)).await;
+    }
+    if !has_taken_over() && !has_heard {
+        broken!(
+            Progress,
+            "broker {heir} has heard of no controller, and yet has not taken over with an alarm"
+        );
+    }
+    has_taken_over()
+}
+
+fn take_overs(image: &shoal_metadata::Image) -> usize {
+    image.losses().texts().filter(|text| text.contains("took over")).count()
+}

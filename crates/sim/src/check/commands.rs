@@ -1,0 +1,30 @@
+//! That the operator uses every command which changes the cluster. A new kind does not compile until it has a mark
+//! here, and CI then fails until some seed reaches that.
+
+use shoal_base::mark;
+use shoal_metadata::Admin;
+
+/// To be called for each that a broker passes on to the controller.
+pub fn note_command(admin: &Admin) {
+    match admin {
+        Admin::CreateTopic { .. } => mark!("operator: creates a topic"),
+        Admin::DeleteTopic(_) => mark!("operator: deletes a topic"),
+        Admin::AddPartitions { .. } => mark!("operator: grows a topic"),
+        Admin::ConfigureTopic { .. } => mark!("operator: configures a topic"),
+        Admin::ConfigureCluster { .. } => mark!("operator: changes the settings"),
+        Admin::DeleteRecords { .. } => mark!("operator: deletes records"),
+        Admin::Reassign { replicas: Some(_), .. } => mark!("operator: reassigns a partition"),
+        Admin::Reassign { replicas: None, .. } => mark!("operator: cancels a reassignment"),
+        Admin::ElectPreferred(_) => mark!("operator: elects a preferred leader"),
+        Admin::Drain { cancel: false, .. } => mark!("operator: drains a broker"),
+        Admin::Drain { cancel: true, .. } => mark!("operator: cancels a drain"),
+        Admin::ElectUnvouched(_) => mark!("operator: forces a leader"),
+        Admin::Rehearse(_) => mark!("operator: only validates a request"),
+        Admin::SetCredential { .. } => mark!("operator: changes a user"),
+        Admin::AcknowledgeLosses(_) => mark!("operator: acknowledges losses"),
+        Admin::ChangeQuotas { .. } => mark!("operator: changes a quota"),
+        Admin::RetireAddress(_) => mark!("operator: retires a floating address"),
+        Admin::CreateAcl(_) => mark!("operator: grants a right"),
+        Admin::DeleteAcls(_) => mark!("operator: takes rights away"),
+    }
+}

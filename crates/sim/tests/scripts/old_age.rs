@@ -1,0 +1,83 @@
+//! Months of time, with every default wait as it is, and the counters that only age brings to their limits.
+
+use std::time::Duration;
+
+use shoal_sim::{Bookmark, Drive, NewTopic, Setup, Sim, ms, script, secs};
+
+use crate::cast::*;
+
+const DAY: Duration = secs(86_400);
+
+/// Brokers then get a moment to notice.
+async fn pass(sim: &Sim, time: Duration) {
+    sim.settle().await;
+    sim.skip(time);
+    sim.sleep(secs(3)).await;
+}
+
+#[test]
+fn half_a_year_of_use_leaves_a_week_of_records_and_moves_nothing_by_itself() {
+    script(Setup::of(3), async |sim| {
+        let everyone = sim.brokers();
+        // The checks know only of a retention that is spelt out.
+        let config = vec![("retention.ms", (7 * DAY).as_millis().to_string())];
+        let topic = NewTopic { name: "t".into(), partitions: 1, copies: 3, config };
+        let partition = sim.create_topic(&topic).await.remove(0);
+        let bookmark = Bookmark { group: "g".into(), partition: partition.clone() };
+        let mut steady = sim.producer(&partition).await;
+        let mut files = Vec::new();
+        for round in 0..60 {
+            steady.write().await;
+            sim.producer(&partition).await.write().await;
+            while sim.commit(&mut sim.connect(sim.coordinator(&bookmark).await), &bookmark).await.is_err() {
+                sim.sleep(ms(100)).await;
+            }
+            // Broker 0 runs throughout.
+            if round % 10 == 5 {
+                let victim = everyone[1 + round / 10 % 2];
+                sim.cut_power(victim);
+                steady.write().await;
+                sim.start(victim);
+                sim.sleep(secs(20)).await;
+            }
+            sim.settle().await;
+            let calm = || (sim.belief_of(everyone[0]).quorum.term, sim.state_of(&partition));
+            let before = calm();
+            pass(sim, 3 * DAY).await;
+            assert_eq!(calm(), before);
+
+            let mut coordinator = sim.connect(sim.coordinator(&bookmark).await);
+            assert!(sim.committed(&mut coordinator, &bookmark).await.unwrap().is_some());
+            files.push(sim.files(everyone[0], Drive::Logs).len());
+        }
+        for &broker in &everyone {
+            let log = sim.log_of(broker, &partition).unwrap();
+            // Retention takes a segment of up to a week whole, and a round writes three records at most.
+            assert!((4..=18).contains(&(log.end - log.start)), "{log:?}");
+        }
+        assert!(files[40..].iter().max() <= files[20..40].iter().max(), "{files:?}");
+    });
+}
+
+#[test]
+fn retries_are_recognised_while_a_producers_sequence_wraps() {
+    for left in 0..4 {
+        apart(async move |sim| {
+            let (partition, mut producer) = written(sim, "t", &[A, B, C]).await;
+            for _ in 0..3 {
+                pass(sim, DAY).await;
+            }
+            producer.skip_to_sequence(i32::MAX - left);
+            for count in [1, 2, 1, 2] {
+                producer.enqueue(count).await;
+            }
+            // All four batches are committed, but their producer never hears so.
+            producer.request_timeout = ms(1) / 10;
+            producer.work_for(ms(50)).await;
+            sim.consumer(&partition).read_to(7).await;
+            sim.crash(A);
+            producer.request_timeout = secs(1);
+            assert_eq!(producer.write().await, 7);
+        });
+    }
+}

@@ -1,0 +1,98 @@
+//! Voters that are short of CPU, as when a thousand brokers share one machine. They may be slow, but must get on.
+
+use std::time::Duration;
+
+use shoal_base::BrokerId;
+use shoal_sim::{NewTopic, Setup, Sim, Starvation, ms, script, secs};
+
+use crate::cast::*;
+
+/// Five starved voters and four other brokers, in a cluster whose controller has long been in office.
+fn starved(starvation: Starvation, story: impl AsyncFn(&Sim, BrokerId) + Copy + 'static) {
+    for seed in 0..3 {
+        script(Setup { seed, ..Setup::of(9) }, async move |sim| {
+            let voters = voters::<5>(sim).await;
+            sim.create_topic(&NewTopic { name: "t".into(), partitions: 180, copies: 3, config: Vec::new() })
+                .await;
+            sim.sleep(secs(10)).await;
+            voters.iter().for_each(|&voter| sim.starve(voter, Some(starvation)));
+            story(sim, voters[0]).await;
+        });
+    }
+}
+
+fn newest_term(sim: &Sim) -> u64 {
+    let running = sim.brokers().into_iter().filter(|&broker| sim.is_up(broker));
+    running.map(|broker| sim.belief_of(broker).quorum.term).max().unwrap()
+}
+
+fn all_have_a_controller(sim: &Sim) -> bool {
+    let mut running = sim.brokers().into_iter().filter(|&broker| sim.is_up(broker));
+    running.all(|broker| sim.belief_of(broker).quorum.controller.is_some())
+}
+
+async fn one_election_replaces(sim: &Sim, dead: &[BrokerId]) {
+    let term = newest_term(sim);
+    dead.iter().for_each(|&broker| sim.cut_power(broker));
+    let has_new_leaders =
+        || sim.image().partitions().all(|(_, it)| it.leader.is_some_and(|it| sim.is_up(it)));
+    sim.expect(FAILOVER, "every partition has a new leader", has_new_leaders).await;
+    sim.sleep(secs(5)).await;
+    assert_eq!(newest_term(sim), term + 1);
+}
+
+/// Its long turns must not pass for a stall of its data thread.
+#[test]
+fn a_new_controller_does_not_resign_while_it_works_through_the_loss_of_a_rack() {
+    starved(Starvation { wait: ms(5), per_kilobyte: ms(700) }, async |sim, controller| {
+        one_election_replaces(sim, &sim.rack_of(controller)).await;
+    });
+}
+
+/// Here the other voters are a majority without it.
+#[test]
+fn a_new_controller_is_not_deposed_while_it_works_through_the_loss_of_the_last() {
+    starved(Starvation { wait: ms(5), per_kilobyte: ms(3500) }, async |sim, controller| {
+        one_election_replaces(sim, &[controller]).await;
+    });
+}
+
+#[test]
+fn brokers_keep_word_of_a_controller_whose_voters_answer_in_bursts() {
+    starved(Starvation { wait: ms(900), per_kilobyte: Duration::ZERO }, async |sim, controller| {
+        let spared = sim.voters().into_iter().filter(|&voter| voter != controller).take(2);
+        spared.for_each(|voter| sim.cut_power(voter));
+        sim.starve(controller, None);
+        let term = newest_term(sim);
+        sim.expect_throughout(secs(60), "all have a controller", || all_have_a_controller(sim)).await;
+        assert_eq!(newest_term(sim), term);
+    });
+}
+
+#[test]
+fn voters_that_answer_in_bursts_elect_a_controller_and_keep_it() {
+    starved(Starvation { wait: ms(700), per_kilobyte: Duration::ZERO }, async |sim, controller| {
+        sim.rack_of(controller).iter().for_each(|&broker| sim.cut_power(broker));
+        sim.expect(FAILOVER, "another is elected", || sim.controller().is_some()).await;
+        let term = newest_term(sim);
+        sim.expect_throughout(secs(30), "it stays", || newest_term(sim) == term).await;
+    });
+}
+
+/// Seed 20021210 of 419010f. It keeps its office, but every report is too old for it by the time that it reads it.
+#[test]
+fn a_controller_that_alone_is_too_starved_to_fence_is_replaced() {
+    for wait in [ms(140), ms(300), ms(500)] {
+        script(Setup::of(8), async move |sim| {
+            let [controller, ..] = voters::<5>(sim).await;
+            let (partition, _) = written(sim, "t", &[A, B, C]).await;
+            sim.configure_cluster(&[("starved.controller.replacement.enable", "true".into())]).await;
+            sim.starve(controller, Some(Starvation { wait, per_kilobyte: ms(400) }));
+            sim.sleep(secs(10)).await;
+            assert_eq!(sim.controller(), Some(controller));
+            sim.cut_power(A);
+            sim.expect(FAILOVER, "another leads", || sim.leader_of(&partition).is_some_and(|it| it != A))
+                .await;
+        });
+    }
+}

@@ -1,0 +1,154 @@
+# What fresh seeds found
+
+CI runs the same 2,000 seeds every time, and the code comes to pass them. An independent check ran 22,500 others at `a6a1108`, and eight failed.
+Sweeps for this entry then found more. None lost an acknowledged record within the promises. Each is a script in
+`crates/sim/tests/regressions.rs`, and each script was seen to fail without its fix. A seed means something only at the commit named.
+
+## Faults of the system
+
+**A demoted leader made way, and was elected again** (7103351 at `a6a1108`). After a blackout it won by its longer log, but its reads hung,
+so it could not send the others what they lacked, and nobody was vouched for. It was demoted, and the partition got a leaderless epoch. The election
+then went by the furthest log again. Nothing looked at the partition after that, which broke the fourth promise.
+
+The others now elect among themselves if they can, as they would if it were dead. Two reports prove that the further of them holds every acknowledged
+write, and the demoted broker sets aside whatever else it has. It still wins if they cannot do without it, but only once every serving member has
+reported. We chose that over making way again every few seconds, which would have gone round for ever. The price is that if both others have
+old disks, which is beyond the promises, records are set aside with an alarm that the demoted broker might have served.
+
+**A voter stopped while there were four** (7006366 and 8002221 at `a6a1108`). One of three voters was down, and another restarted. There were two causes.
+
+- The change was needless. The restarted voter's answers let the controller decide again, and its first decision was to replace that voter
+  for having been away. It registered 40 ms later, but the voters were chosen only twice a second, and the old choice was carried out. A change lifts the
+  anchors, so the next fault stopped the quorum. While other voters are wanted, they are now chosen anew after every commit.
+- No change went on while a voter was stopping, and four voters can have no anchors. So the voter left two of four behind. A change that is half done
+  is now finished, the stopping voter stays for that, and then the anchors are set as usual. A crash in those milliseconds still waits for the dead voter.
+
+**A fenced broker was admitted without its floating address** (8100227, 8106819 and five more of 32,000 at `45c650a`). While it was full or demoted it had asked to
+return, which needs no claim, since such a broker keeps its address. The request outlasted a cut, and arrived after the fence. Clients were then told
+an address that still led to the heir. The controller now ignores a bare request to return from a fenced broker that has a floating address.
+
+**A forced leader was given an epoch that another had had** (8114505 at `45c650a`). All the voters' metadata was rolled back, and an operator forced a leader
+before the replica that had led in the forgotten epochs had reported. Elections leap past any epoch that a report shows, but here none did. Two logs then held
+different records at one offset and one epoch, which replicas take for agreement. In this seed the batches overlapped, so the follower hung up for ever.
+Had they been of one length, the copies would have differed without a sign. A forced election now always leaps by 10,000 epochs. Two of them
+from the same epoch, with the metadata rolled back in between, could still meet.
+
+## Faults of the checks
+
+| Seeds | What was wrong | What is checked now |
+|---|---|---|
+| 7004584 at `a6a1108` | A voter had restarted and registered, but a cut had kept the controller's word from it, so it was still suspect. The simulator took the cluster for whole, killed the controller in the instant of healing, and demanded another. | A cluster has not settled until every voter is trusted. |
+| 7001136, 7002766 and 7017365 at `a6a1108` | A broker's `add` outlived its process, and ended after that of the next run. The address led to the right machine, but the check asked whose `add` had come last. | The address must lead to that machine, and the admitted run must have added it, and not removed it since. With only that changed, all three pass. |
+| 8103844 at `45c650a` | A coordinator read its log in over a thousand turns, since the seed allowed it 128 bytes in each. The check took that for a thread that spins. | A turn that loads a piece counts as work. The limit is the same. |
+
+The second of these had an excuse: it passed any broker while any hook was unwell. The new check needs none, and so found 8106819 above.
+
+## Later sweeps
+
+**A data thread spun on a new disk** (6353 at `701a02b`). No segment may be written before the first journal write, so that recovery can tell a new disk from a
+damaged one. Checkpoints and flushes waited for that, but compaction did not. With a slow first write it wrote a segment, and then called for a
+checkpoint that was always due and could never begin. Compaction now waits too.
+
+**A voter that had lost its floating address accused nobody** (8503145 and 8506197 at `6f63803`, and 8606941 at `cdd677d`). A witness whose own work is late excuses the stalls of
+others, since all may be overloaded, and a missing address counted as late work. Of three voters, one with a hung disk then kept its partitions until the
+other had its address back or was fenced. A missing address no longer makes a witness doubt itself.
+
+## After seven changes were merged
+
+Unless a commit is named, the seeds here are from working trees between `84f7ae4` and `60c482f`, with the simulator's own changes under way, so only the scripts retell them.
+
+**A voter with an old disk elected itself, and the metadata split in two** (9000976). The other founders had been slow to register, so for a moment there
+was one voter, and its disk was later rolled back to that moment. A lone voter is meant to listen for a second before it stands. That had three holes:
+
+- Word of a later term began a new election clock, which cut the second to 150 ms. So the very message that it listened for ended the listening.
+- It did not listen at all if its snapshot had several voters, and only its log said that it was alone.
+- It stood after the second even while it heard the pulses of another controller, if it had not caught up by then.
+
+The listening now has a deadline of its own, which every pulse of another controller renews. That was a best effort, since such a voter that heard
+nobody for a second still elected itself. It now [waits for answers](forgetful-voters.md#a-disk-from-when-there-was-one-voter).
+
+**A voter stayed loyal to a controller that was asking for its vote** (9031425). Heartbeats that had been held up for 30 s went on arriving after the controller
+had stood down, and each made the voter ignore trial ballots. A trial from the leader itself is now heard. Such heartbeats from a dead controller would still
+hold up an election that needs that voter, until they have all arrived.
+
+**A copy out of the shared files filled the disk** (9034159). It began when there was room, and then the room shrank. A pass was given up only when less than four
+slices were left, but a slice may be one batch of any size. A copy now goes on only while all the rest of it fits. The test is in
+`crates/storage/tests/store/sharing.rs`. A real compaction does not know its size, so with batches over 4 MB it can still make a disk count as full for a moment.
+
+**A leader resigned in favour of a full disk** (9202040 at `963e34f`). Of two copies, one was on a disk that was full and hung. The other led, could commit nothing, and resigned. Only
+demoted brokers were barred from succeeding it, so the full one led from then on. A successor must now be able to store writes, as in any other election. The test is
+in `crates/controller/tests/decisions/failover.rs`.
+
+**A follower never caught up** (295). We first suspected gathering, but no writes came in the 90 s that failed, so nothing gathered. The lowest size of a round, 2 KB,
+was less than what one batch counts for. A link then carried one batch for each round trip and sync, which a few producers outrun. We first raised
+the lowest to 32 KB, which cost the checks of safety the rounds that end after every small batch. It is 2 KB again, and a round that is smaller than a broker's now grows by its first
+size whenever 16 in a row have not emptied the backlog. So every catching up begins with single batches, and still ends. The 90 s are unchanged, and so is the size that brokers use.
+Carrying what was appended since the last round would outrun any producer, but not shorten a long backlog, which is what this seed seems to have had. We could not replay it: it passes at
+`f659e4a`, `e119c07` and `bb48b20`, and at `4863d5b` with 2 KB, so it failed in a working tree.
+
+**The audit began while a hook still hung** (888). A renewal from before the healing hung for its 10 s, the lease ran out, and the broker was fenced in the midst of the check of
+retention. This was a fault of the check. An address now counts as in place only once its owner's bad jobs have ended.
+
+**An outage began while the quorum still rested on anchors** (9105430 at `0f9a7c1`). The simulator killed an anchor a millisecond after another voter had registered, and demanded
+a controller. The guarantees say that this waits, so it was a fault of the check. A cluster has now not settled until its anchors are lifted.
+
+**Marks that few seeds reached.** What matters is the number of seeds that reach a mark, and not the number of hits, which come in bunches. Five marks had 5 to 9 seeds of 2,000.
+Two new faults aim at two of them, and others were made likelier. In the next count the rarest mark had 10 seeds. A first try, which rolled a disk back over a DeleteRecords,
+gained nothing, and one that restarted the followers of a hung leader gained nothing either.
+
+## After seven more
+
+The scripts for these are in `crates/sim/tests/scripts`, and each was seen to fail without its fix. None of the seeds lost a record.
+
+**A move's last batch took the room that was kept for new writes** (15000996 at `69e32b3`; `moves.rs`). An arriving replica took a batch if the usable room was at least a
+twentieth of the disk, *or* three times the batch, whichever was more. With 219 KB usable and 190 KB to keep, a batch of 67 KB passed. It then took its size three times: in a shared file, in
+a segment and in the reserve. The journal's growth took most of the rest, and light writes the last 3 KB. The two amounts are now added. We first suspected the restarts and the copying of shared files, and
+neither was the cause. Two things helped, and remain. The move began on an old figure, since a store measures its disk only when it has background work, and this disk had shrunk meanwhile. And the
+copy of a move that is called off is kept for 10 s, like that of any removed replica, counted afresh after a restart. The price of the fix is that a move can stall without being called off if it would
+leave the disk almost 92.5% full and a batch is over an eightieth of the disk. That took nearly a twenty-fifth before. With the fix, 1,000 fresh runs on disks that fill all passed.
+
+**A starved controller kept its office, and fenced nobody** (20021210 at `419010f`; `starvation.rs`). Its turns took 70 to 140 ms and more, so it counted itself blind and found the reports stale. That is
+the [known limit](starved-voters.md#voters-whose-every-turn-is-late) of starved voters. But here it was the only one, its heartbeats came in time, and three voters that were well watched a dead leader for 15 s.
+Every voter already collects the reports. One whose own jury has found a live broker dead for 6 s, under one controller, now counts that controller as lost. The 6 s are twice the silence that a new controller is
+allowed for a large decision, and with the 3 s of the long wait they leave 6 s for the election. The rule causes elections by itself and has not run on real machines, so it is
+**off unless `starved.controller.replacement.enable` is set,** as it is in four seeds of five. The 15 s check has no excuse for the others, so such a seed can fail again.
+
+| Option | Why not |
+|---|---|
+| A controller steps aside when it has long been blind | If all voters are starved, the office would go round for ever. Starved voters have no jury, so the rule above leaves them alone. |
+| Older reports count | Evidence that old is what fences the living. |
+| The same for a demotion that is overdue | A controller may have reason to withhold one. So a broker that only needs demoting still waits for a starved controller. |
+
+**One of two voters restarted, could not register, and was never fenced** (20036876 at `419010f`; `floating.rs`). It had been given the other's floating address. A verdict took both voters, and no witness watches
+itself, so its last run stayed in service and was even handed leaders. A fresh report from another run of a voter now counts as that voter's word against the run on record. We did not drop the jury for every
+broker that another process answers for, since one late pong from an old run, followed by a cut, would then fence the new one.
+
+**A forgotten fence was taken for an admission** (20018693 and 20028757 at `419010f`; `floating.rs`). This was a fault of the check. After a take-over that lost decisions, the check's record begins anew, and went back to an image from before
+a fence. It then demanded that the address lead to a broker which no entry had admitted. A run that was admitted before is now passed over, up to the first image of the new history. In return, the addresses must
+be in place within a minute of such a take-over, which nothing had demanded. Until they are, a broker can be advertised at an address that its heir still has.
+
+**The run itself took away the only copy** (21001178 and 21007003 at `06c5daa`). This was a fault of the check. A broker had started without its disk mounted. A partition of one copy was moved
+onto it, and ten seconds later the old replica deleted its log, as the metadata said. The run then mounted the real disk, which hid the only copy, and the cluster raised its alarm. The check still counted the old
+replica as a holder, and blamed it. It now excuses a record whose last copy was the partition's only replica, on the disk that the run takes away, and only if an alarm is open. No script retells these seeds.
+
+### The sweeps
+
+Each was stopped when a fix made it out of date, and one that was stopped at an unknown point is given as far as it is known to have run. The aim of 100,000 seeds on the
+last commit was not met. About one seed in 10,000 failed, each for a new reason, so a longer sweep should be expected to find more.
+
+| Commit | Seeds | Failures |
+|---|---|---|
+| Working trees | Three short sweeps from 9000000, each under 10,000 seeds | None |
+| A working tree | 0..2000 | 888 |
+| The same | 9000000..9010000 | 9000976 |
+| A working tree | 9020000..9034160 | 9031425, 9034159 |
+| A working tree | From 9050000, under 10,000 seeds | None |
+| `0f9a7c1` | 9100000..9106000 | 9105430 |
+| `963e34f` | 9200000..9210000 | 9202040 |
+| `0896787` | 9300000..9318000 | None |
+| `012eb55` | 9500000..9520000 | 9504672, [mended since](room.md#the-overhang) |
+| `77ebcb7` | 12000000..12035000 | 12021852, 12022469 and 12033614, each a partition on full disks that is not read to its end |
+| With the lone voter's roll call | From 14000000, stopped between 10,000 and 20,000 seeds | None |
+| `419010f` | 20000000..20078000 | 20018693, 20021210, 20028757 and 20036876, [explained above](#after-seven-more) |
+| `06c5daa` | 21000000..21020000 | 21001178 and 21007003, a fault of the check |
+| The same brokers, with that check replaced | 22000000..22020000 | **22001574, 22004795, 22011089 and 22019406,** [not mended](../docs/known-faults.md) |

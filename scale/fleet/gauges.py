@@ -1,0 +1,97 @@
+"""What the machine itself was doing in each second, so that a long wait can be traced to its cause.
+
+None of this needs a broker: the network is timed to another machine's kernel, and the disk with a file of our own.
+"""
+
+import os
+import random
+import socket
+import subprocess
+import tempfile
+import threading
+import time
+from collections import defaultdict
+from pathlib import Path
+
+from cluster import Broker
+
+# Nobody listens here, so the other kernel answers at once with a reset.
+CLOSED_PORT = 9089
+KNOCK_EVERY_S, SYNC_EVERY_S, NAP_S = 0.1, 0.5, 0.02
+# A knock is given up before the kernel would send it again.
+KNOCK_LOST_S = 0.9
+
+
+class Gauges:
+    def __init__(self, plan, me, folder, brokers):
+        self.plan, self.brokers = plan, brokers
+        self.others = [address for host, address in plan.addresses.items() if host != me]
+        folder.mkdir(parents=True, exist_ok=True)
+        self.file = tempfile.TemporaryFile(dir=folder)
+        self.by_second = defaultdict(lambda: defaultdict(list))
+        self.over = threading.Event()
+        self.ticks, self.totals = None, {}
+        route = subprocess.check_output(["ip", "route", "get", self.others[0]], text=True).split()
+        self.packets_sent = Path(f"/sys/class/net/{route[route.index('dev') + 1]}/statistics/tx_packets")
+        gauges = (self.knock, KNOCK_EVERY_S), (self.sync, SYNC_EVERY_S), (self.nap, 0), (self.usage, 1)
+        self.threads = [threading.Thread(target=self.repeat, args=gauge) for gauge in gauges]
+
+    def __enter__(self):
+        for thread in self.threads:
+            thread.start()
+        return self
+
+    def __exit__(self, *_):
+        self.over.set()
+        for thread in self.threads:
+            thread.join()
+
+    def repeat(self, gauge, every_s):
+        self.over.wait(max(-self.plan.second() - 2, 0))
+        while (second := self.plan.second()) < self.plan.scenario["seconds"] and not self.over.is_set():
+            for name, value in gauge().items():
+                if second >= 0:
+                    self.by_second[int(second)][name].append(round(value, 2))
+            if every_s:
+                self.over.wait(every_s - self.plan.second() % every_s)
+
+    def knock(self):
+        began = time.monotonic()
+        try:
+            socket.create_connection((random.choice(self.others), CLOSED_PORT), KNOCK_LOST_S).close()
+        except ConnectionRefusedError:
+            pass
+        except OSError:
+            return {"knocks_lost": 1}
+        return {"round_trip_ms": ms_since(began)}
+
+    def sync(self):
+        began = time.monotonic()
+        os.pwrite(self.file.fileno(), os.urandom(4096), 0)
+        os.fdatasync(self.file.fileno())
+        return {"sync_ms": ms_since(began)}
+
+    def nap(self):
+        """A sleep that ends late shows a machine that was frozen, or had no core to spare."""
+        began = time.monotonic()
+        time.sleep(NAP_S)
+        late = ms_since(began) - NAP_S * 1000
+        return {"late_ms": late} if late > 10 else {}
+
+    def usage(self):
+        ticks = [int(word) for word in Path("/proc/stat").read_text().split()[1:9]]
+        totals = {"brokers_cpu_s": sum(map(Broker.sample, self.brokers)), "packets": int(self.packets_sent.read_text())}
+        spent = [now - then for now, then in zip(ticks, self.ticks or ticks)]
+        _user, _nice, _system, idle, waiting, _hard, _soft, stolen = spent
+        total = max(sum(spent), 1)
+        result = {
+            "busy": 1 - (idle + waiting + stolen) / total,
+            "stolen": stolen / total,
+            **{name: total - self.totals.get(name, total) for name, total in totals.items()},
+        }
+        self.ticks, self.totals = ticks, totals
+        return result
+
+
+def ms_since(began):
+    return (time.monotonic() - began) * 1000

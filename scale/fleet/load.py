@@ -1,0 +1,86 @@
+"""A machine that runs one share of the load, and checks every record of it. The first also watches the cluster."""
+
+import json
+import socket
+import subprocess
+import tempfile
+import time
+from contextlib import nullcontext
+from pathlib import Path
+
+import probe
+import systems
+from histogram import coarsen
+from plan import STILL_LOADING_PORT
+from trial import NO_ANSWER
+from watch import Watch
+
+
+class LoadMachine:
+    brokers_here = []
+
+    def __init__(self, plan, args):
+        self.plan, self.args, self.share = plan, args, args.loads.index(args.me)
+        self.bootstrap = ",".join(f"{seed}:{systems.CLIENT_PORT}" for seed in plan.seeds)
+
+    def play(self):
+        with socket.create_server(("", STILL_LOADING_PORT)), open(self.args.out / "load.log", "w") as log:
+            self.await_brokers()
+            if self.args.set:
+                settings = [self.args.system, "settings", "set", *self.args.set, "--bootstrap", self.bootstrap]
+                subprocess.run(settings, stdout=log, stderr=log, check=True)
+            with Watch(self.plan, self.bootstrap) if self.share == 0 else nullcontext() as watch:
+                load = self.java(log) if self.args.java else self.bench(log)
+        return {"load": load, **(watch.result() if watch else {})}
+
+    def await_brokers(self):
+        while self.plan.second() < 0:
+            try:
+                if probe.read_metadata(probe.metadata(self.plan.seeds[0]))[0] == len(self.plan.places):
+                    return
+            except NO_ANSWER:
+                pass
+            time.sleep(0.5)
+        raise SystemExit("the cluster did not form")
+
+    def bench(self, log):
+        scenario, stream = self.plan.scenario, self.plan.stream
+        with tempfile.NamedTemporaryFile() as file:
+            options = {
+                **{key: stream[key] for key in ("topics", "partitions", "producers", "rate", "keys", "zipf")},
+                "bytes": "-".join(map(str, stream["bytes"])),
+                "linger-ms": stream["linger_ms"],
+                "read-pause-ms": scenario["read_pause_ms"],
+                "warm-up": scenario["warmup_s"],
+                "seconds": scenario["seconds"],
+                "start-at": self.plan.opens - scenario["warmup_s"],
+                "share": f"{self.share}/{len(self.args.loads)}",
+                "bootstrap": self.bootstrap,
+                "json": file.name,
+            }
+            command = [self.args.bench or self.args.system, "bench", "--keep-topics"]
+            subprocess.run([*command, *(f"--{key}={value}" for key, value in options.items())], stdout=log, stderr=log)
+            if not (text := Path(file.name).read_text()):
+                return None
+        report = json.loads(text)
+        return {
+            **{key: report[key] for key in ("failed", "failures", "retries", "checked", "violations")},
+            "read_p99_ms": report["read"]["p99_ms"],
+            "lateness_p99_ms": report["load_lateness"]["p99_ms"],
+            "waits": [coarsen(second["histogram"]) for second in report["write_by_second"]],
+        }
+
+    def java(self, log):
+        plan = self.plan
+        share = {"streams": [plan.stream], "share": [self.share, len(self.args.loads)], "measure_at": plan.opens}
+        command = systems.load(plan.scenario | share, plan.seeds)
+        output = subprocess.run(command, stdout=subprocess.PIPE, stderr=log, text=True).stdout
+        if not (text := output.partition("RESULT ")[2]):
+            return None
+        report = json.loads(text)
+        return {
+            **{key: report[key] for key in ("failed", "read_p99_ms")},
+            "failures": report["errors"],
+            "violations": report["examples"],
+            "waits": [coarsen(second) for second in report["histogram_by_second"]],
+        }
