@@ -387,3 +387,13 @@ system learns to survive something, look at every test that relies on that thing
 
 The second check found another pattern. A new fault or command needs a new excuse, and the first one written is wider than the fault. Tie
 each excuse to what the run did, and not to what a broker says.
+
+## Damage is mended in place
+
+| Test | Why it was wrong | What it demands now |
+|---|---|---|
+| `going_on::a_damaged_copy_takes_writes_while_the_third_is_down…` | It demanded that a damaged copy stay suspect while the third is down, which was [the bug](bug-damaged-copy-cannot-lead.md). | It is two scripts in `damage.rs`. One damages the same record on the leader too, and makes the old demands for ten times as long. The other demands the mend. |
+| `damage::a_bit_flips_while_another_broker_is_down` (faults) | It waited for `shoal status` to show a state that now lasts a moment. | It waits for the broker's log to name the damage, demands writes within the same time, and also a mend before the third returns. |
+| `set_aside::damage_costs_only_the_rest_of_its_segment` | It allowed the loss of [sound batches](bug-set-aside-stops-at-damage.md). | Every sound batch is in the file, and the damaged bytes are kept. |
+
+The mark "a damaged copy goes on following" went, since only a log that cannot be mended still gets there.

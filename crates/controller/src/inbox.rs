@@ -102,6 +102,7 @@ impl Inbox {
             | Request::HandOver
             | Request::Echo(_)
             | Request::ReportClock(_)
+            | Request::ReportUnreadable(_)
             | Request::ReportSetAside(_) => 0,
         };
         self.deadline.get_or_insert(now + ROUTINE_WAIT);

@@ -159,6 +159,7 @@ impl Controller {
                 Request::RenewEpochs(led) => leadership::renew_epochs(&mut draft, from.id, &led),
                 Request::ReportLogs(reports) => self.reports.hear(&draft, from, &reports),
                 Request::ReportDamage(damaged) => in_sync::distrust(&mut draft, from.id, &damaged),
+                Request::ReportUnreadable(found) => losses::hear_unreadable(&mut draft, from.id, found),
                 Request::ReportSetAside(files) => losses::hear_set_aside(&mut draft, from.id, files),
                 Request::ReportRefusals { is_refusing } => {
                     brokers::note_refusals(&mut draft, from.id, is_refusing)

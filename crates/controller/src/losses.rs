@@ -1,7 +1,7 @@
-//! Alarms about records that brokers have set aside, and an operator's acknowledgement of any loss.
+//! Alarms about records that brokers have set aside or cannot read, and an operator's acknowledgement of any loss.
 
 use shoal_base::BrokerId;
-use shoal_metadata::{Record, SetAside};
+use shoal_metadata::{Record, SetAside, Unreadable};
 
 use crate::draft::Draft;
 use crate::words;
@@ -29,6 +29,22 @@ pub fn hear_set_aside(draft: &mut Draft, broker: BrokerId, files: SetAside) {
         ));
     }
     draft.push(Record::SetAsideChanged(broker, Box::new(files)));
+}
+
+pub fn hear_unreadable(draft: &mut Draft, broker: BrokerId, found: Unreadable) {
+    let before = draft.image().broker(broker).map(|it| it.unreadable.clone());
+    let Some(before) = before.filter(|before| *before != found) else { return };
+    for (id, offsets) in found.lost.iter().take(Unreadable::MOST_LISTED) {
+        let is_known = before.lost.iter().any(|(of, known)| of == id && known.end == offsets.end);
+        if !is_known && draft.image().partition(*id).is_some() {
+            let name = words::partitions(draft.image(), &[*id]);
+            draft.raise_loss(format!(
+                "broker {broker} cannot read {name} from offset {} until {}, and no other copy has those records",
+                offsets.start, offsets.end
+            ));
+        }
+    }
+    draft.push(Record::UnreadableChanged(broker, Box::new(found)));
 }
 
 pub fn acknowledge(draft: &mut Draft, through: u64) {

@@ -5,7 +5,7 @@ use std::net::{IpAddr, SocketAddr};
 use serde::{Deserialize, Serialize};
 use shoal_base::{BrokerId, DiskId, Incarnation, Sender};
 
-use crate::{BrokerHealth, SetAside};
+use crate::{BrokerHealth, SetAside, Unreadable};
 
 /// Where clients are told to connect.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -56,6 +56,8 @@ pub struct Broker {
     pub draining: bool,
     /// As it last reported. This outlasts restarts.
     pub set_aside: SetAside,
+    /// Likewise.
+    pub unreadable: Unreadable,
     pub clock: ClockState,
     /// It has lately failed to add or remove a floating address.
     pub hook_fails: bool,

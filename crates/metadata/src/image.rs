@@ -202,6 +202,7 @@ impl Image {
                     health: BrokerHealth { since: self.age, ..BrokerHealth::default() },
                     draining,
                     set_aside,
+                    unreadable: self.broker(id).map(|before| before.unreadable.clone()).unwrap_or_default(),
                     clock: ClockState::Right,
                     hook_fails: false,
                     refuses_evicted: false,
@@ -297,6 +298,7 @@ impl Image {
                 self.edit_topic(id.topic, |topic| _ = topic.lineages.insert(id.index, *lineage));
             }
             Record::SetAsideChanged(id, files) => self.edit_broker(id, |broker| broker.set_aside = *files),
+            Record::UnreadableChanged(id, found) => self.edit_broker(id, |broker| broker.unreadable = *found),
             Record::LossRaised(event) => {
                 self.losses.raise(event.text.clone());
                 self.events.add(event);

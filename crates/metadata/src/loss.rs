@@ -1,7 +1,10 @@
 //! Acknowledged records that are gone or may be, and records that brokers have set aside.
 
+use std::ops::Range;
+
 use imbl::Vector;
 use serde::{Deserialize, Serialize};
+use shoal_base::{Offset, PartitionId};
 
 const LOSSES_KEPT: usize = 100;
 
@@ -50,4 +53,16 @@ pub struct SetAside {
     pub unconfirmed_files: u32,
     /// The name of the last file of committed records. A new name raises an alarm.
     pub newest_committed: Option<String>,
+}
+
+/// What one broker has found damaged, and has yet to mend.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Unreadable {
+    pub copies: u32,
+    /// Committed offsets that no other replica could supply. A new entry raises an alarm.
+    pub lost: Vec<(PartitionId, Range<Offset>)>,
+}
+
+impl Unreadable {
+    pub const MOST_LISTED: usize = 16;
 }

@@ -12,7 +12,7 @@ use uuid::Uuid;
 
 use crate::{
     Acl, BrokerHealth, Budget, ClockState, Event, FloatingIp, Floor, Lineage, Partition, QuotaEntity, Rates,
-    Registration, SetAside, Settings, TopicConfig,
+    Registration, SetAside, Settings, TopicConfig, Unreadable,
 };
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -64,4 +64,5 @@ pub enum Record {
     RoomForecast(BrokerId, bool),
     /// The broker, which is down, no longer owns a floating address.
     AddressRetired(BrokerId),
+    UnreadableChanged(BrokerId, Box<Unreadable>),
 }

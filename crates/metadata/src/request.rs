@@ -15,6 +15,7 @@ use smallvec::SmallVec;
 
 use crate::{
     Acl, AclFilter, Claim, ClockState, Floor, Image, QuotaEntity, QuotaKey, Registration, SetAside, Standing,
+    Unreadable,
 };
 
 /// All but `Register`, `Claim`, `Echo` and `ReleaseIps` count only from the sender's current incarnation.
@@ -54,6 +55,7 @@ pub enum Request {
     },
     /// The sender leads these in these epochs, and needs new ones in order to cut records that were never committed.
     RenewEpochs(Vec<(PartitionId, LeaderEpoch)>),
+    ReportUnreadable(Unreadable),
 }
 
 impl Request {

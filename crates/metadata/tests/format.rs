@@ -12,7 +12,7 @@ use shoal_base::{BrokerId, Incarnation, Lag, LeaderEpoch, PartitionId, TopicId, 
 use shoal_metadata::{
     Acl, BrokerHealth, Budget, ClockState, Delta, Duty, Endpoint, EntityName, Event, FloatingIp, Floor,
     Image, Lineage, Operation, Partition, QuotaEntity, Record, Registration, ResourceKind, Rule, SetAside,
-    Settings, TopicConfig,
+    Settings, TopicConfig, Unreadable,
 };
 use uuid::Uuid;
 
@@ -94,6 +94,7 @@ fn one_of_each_kind() -> Vec<Record> {
         Record::RefusalsReported(broker, true),
         Record::RoomForecast(broker, true),
         Record::AddressRetired(BrokerId(5)),
+        Record::UnreadableChanged(broker, Unreadable { copies: 28, lost: vec![(id, 29..30)] }.into()),
     ]
 }
 
@@ -137,7 +138,8 @@ fn records_and_images_keep_their_bytes() {
         kind 26: b2d601d5
         kind 27: 179793ab
         kind 28: 76d80c0f
-        image: 2251cdad
+        kind 29: e0742df1
+        image: 1ea5a024
     "#]]
     .assert_eq(&checksums);
 }

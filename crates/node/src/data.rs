@@ -143,8 +143,8 @@ impl DataPlane {
                 let checkup =
                     FromData::Checkup(replicas.disk_health(now), Box::new(api.load(now, replicas, modes)));
                 self.outputs.push(DataOutput::Control(checkup));
-                self.outputs
-                    .extend(replicas.unreported_set_aside().map(FromData::Ask).map(DataOutput::Control));
+                let reports = replicas.unreported_set_aside().into_iter().chain(replicas.unreported_damage());
+                self.outputs.extend(reports.map(FromData::Ask).map(DataOutput::Control));
                 if self.has_floating_ip {
                     self.outputs
                         .extend(api.clients_if_changed().map(FromData::Clients).map(DataOutput::Control));

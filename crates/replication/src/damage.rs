@@ -1,18 +1,59 @@
-//! What becomes of a copy that storage has found damaged. It gives up its standing, but only if another can
-//! take over: most of it is still good. Cutting it is its leader's to allow.
+//! What becomes of a copy that storage has found damaged. It serves all that it can read, and fetches the rest from a
+//! replica that it is in session with, whichever of them leads: a session shows that two logs have one history.
+//!
+//! Meanwhile it gives up its standing, but only if another can take over. Offsets that no replica can supply raise
+//! an alarm.
 
-use shoal_base::PartitionId;
-use shoal_metadata::Standing;
+use std::collections::BTreeSet;
+use std::ops::Range;
+use std::time::Duration;
+
+use shoal_base::{BrokerId, Moment, Offset, PartitionId};
+use shoal_metadata::{Request, Standing, Unreadable};
+use shoal_storage::{Lookup, Unfitting};
 
 use crate::Replicas;
-use crate::context::Asked;
+use crate::context::{Asked, Context};
+use crate::message::{Mending, Message, Session};
+use crate::patience::ASK_AGAIN;
 use crate::role::Role;
+
+/// Patches take no credit on their link, so only a few are asked for at a time.
+const MOST_AWAITED: usize = 4;
+const ANSWER_WITHIN: Duration = Duration::from_secs(1);
+/// Before damage that nobody can mend raises an alarm. Storage has read there again several times by then.
+const LOST_AFTER: Duration = Duration::from_secs(10);
 
 #[derive(Default)]
 pub struct Damage {
     asked: Asked,
     /// We won an election with records that we cannot pass on, so we must lose the next.
     pub yields: bool,
+    /// Says whom to ask next, and for what.
+    turn: usize,
+    next_want: Moment,
+    awaits_answer: bool,
+    /// Since when no patch has come.
+    unmended_since: Option<Moment>,
+    /// Replicas that could not supply an offset, although it had been wanted for long.
+    lacking: BTreeSet<(Offset, BrokerId)>,
+}
+
+impl Damage {
+    fn is_old(&self, now: Moment) -> bool {
+        self.unmended_since.is_some_and(|since| now - since >= LOST_AFTER)
+    }
+}
+
+impl Role {
+    /// The sessions in which one log has proved to be a prefix of the other.
+    fn matched_sessions(&self) -> Vec<(BrokerId, Session)> {
+        match self {
+            Self::Leader(leader) => leader.matched_sessions().collect(),
+            Self::Follower(follower) if follower.has_begun() => vec![(follower.leader, follower.session)],
+            _ => Vec::new(),
+        }
+    }
 }
 
 impl Replicas {
@@ -20,7 +61,8 @@ impl Replicas {
     pub(crate) fn review_damage(&mut self, to_report: &mut Vec<PartitionId>) {
         let cx = &self.cx;
         self.damaged.retain(|&id, _| cx.store.log(id).is_some_and(|log| log.is_damaged()));
-        for (&id, Damage { asked, yields }) in &mut self.damaged {
+        for (&id, Damage { asked, yields, unmended_since, .. }) in &mut self.damaged {
+            unmended_since.get_or_insert(cx.now.at);
             *yields |=
                 matches!(self.roles.get(&id), Some(Role::Leader(leader)) if leader.strands_a_suspect(cx));
             let replicas = cx.image.partition(id).into_iter().flat_map(|partition| &partition.replicas);
@@ -31,5 +73,111 @@ impl Replicas {
                 to_report.push(id);
             }
         }
+        self.ask_for_patches();
     }
+
+    /// The logs that have waited longest go first.
+    fn ask_for_patches(&mut self) {
+        let (now, cx) = (self.cx.now.at, &mut self.cx);
+        let (mut due, resting): (Vec<_>, Vec<_>) =
+            self.damaged.iter_mut().partition(|(_, damage)| damage.next_want <= now);
+        let mut awaited = resting.iter().filter(|(_, damage)| damage.awaits_answer).count();
+        due.sort_by_key(|(_, damage)| damage.next_want);
+        for (&id, damage) in due {
+            damage.turn += usize::from(std::mem::take(&mut damage.awaits_answer));
+            let sources = self.roles.get(&id).map(Role::matched_sessions).unwrap_or_default();
+            if awaited >= MOST_AWAITED || sources.is_empty() {
+                continue;
+            }
+            let wanted = cx.store.wanted_patches(id);
+            if let Some(at) = (damage.turn / sources.len()).checked_rem(wanted.len()) {
+                let (source, session) = sources[damage.turn % sources.len()];
+                cx.links.send(source, &Message::Mending(session, Mending::Want(wanted[at].clone())));
+                (damage.awaits_answer, damage.next_want) = (true, now + ANSWER_WITHIN);
+                awaited += 1;
+            }
+        }
+    }
+
+    pub(crate) fn handle_mending(&mut self, from: BrokerId, session: Session, said: Mending) {
+        let (id, cx) = (session.partition, &mut self.cx);
+        let is_matched = |role: &&mut Role| role.matched_sessions().contains(&(from, session));
+        let Some(role) = self.roles.get_mut(&id).filter(is_matched) else { return };
+        if let Mending::Want(offsets) = said {
+            if let Some(answer) = answer(cx, id, offsets) {
+                cx.links.send(from, &Message::Mending(session, answer));
+            }
+            return;
+        }
+        let Some(damage) = self.damaged.get_mut(&id) else { return };
+        (damage.awaits_answer, damage.next_want) = (false, cx.now.at);
+        let is_of_no_use = match said {
+            Mending::Want(_) | Mending::Loading => false,
+            Mending::Patch(patch) => {
+                (damage.unmended_since, damage.lacking) = (None, BTreeSet::new());
+                let outcome = cx.store.mend(cx.now.at, id, patch);
+                if let (Err(Unfitting), Role::Follower(follower)) = (outcome, role) {
+                    follower.give_up_mending(cx);
+                }
+                outcome.is_err()
+            }
+            Mending::Lacks(offset) => {
+                if damage.is_old(cx.now.at) && cx.log(id).damage_at(offset).is_some() {
+                    damage.lacking.insert((offset, from));
+                }
+                true
+            }
+        };
+        if is_of_no_use {
+            (damage.turn, damage.next_want) = (damage.turn + 1, cx.now.at + ASK_AGAIN);
+        }
+    }
+
+    /// Some or all of the log's damage is gone.
+    pub(crate) fn handle_mended(&mut self, id: PartitionId) {
+        match self.roles.get_mut(&id) {
+            Some(Role::Leader(leader)) => leader.feed_the_stranded(&mut self.cx),
+            Some(Role::Follower(follower)) => follower.handle_mended(&mut self.cx),
+            _ => {}
+        }
+    }
+
+    /// What to tell the controller, if the metadata does not show what we cannot read.
+    pub fn unreported_damage(&self) -> Option<Request> {
+        let (cx, reported) = (&self.cx, &self.own_registration()?.unreadable);
+        let mut found = Unreadable::default();
+        for (&id, damage) in &self.damaged {
+            let Some((log, partition)) = cx.store.log(id).zip(cx.image.partition(id)) else { continue };
+            let is_lost = |offsets: &Range<Offset>| {
+                let lacks = |it| damage.lacking.iter().any(|(at, who)| *who == it && offsets.contains(at));
+                damage.is_old(cx.now.at)
+                    && partition.leader == Some(cx.me.id)
+                    && offsets.start < log.committed()
+                    && partition.brokers().filter(|&broker| broker != cx.me.id).all(lacks)
+            };
+            // What has raised its alarm stays listed, so that no restart or election raises another.
+            let was_lost =
+                |it: &Range<Offset>| reported.lost.iter().any(|(of, old)| *of == id && old.end == it.end);
+            found.copies += u32::from(log.is_damaged());
+            found.lost.extend(log.damage().filter(|it| was_lost(it) || is_lost(it)).map(|it| (id, it)));
+        }
+        found.lost.truncate(Unreadable::MOST_LISTED);
+        (found != *reported).then_some(Request::ReportUnreadable(found))
+    }
+}
+
+/// There is none for offsets that we have deleted, since whoever asks is about to delete them too.
+fn answer(cx: &mut Context, id: PartitionId, offsets: Range<Offset>) -> Option<Mending> {
+    let (from, log) = (offsets.start, cx.log(id));
+    if from < log.start() {
+        return None;
+    }
+    if from >= log.end() {
+        return Some(Mending::Lacks(from));
+    }
+    Some(match cx.store.patch(id, offsets) {
+        Lookup::Found(patch) => Mending::Patch(patch),
+        Lookup::Loading => Mending::Loading,
+        Lookup::Damaged => Mending::Lacks(from),
+    })
 }

@@ -2,7 +2,7 @@
 
 use shoal_base::{Batch, BrokerId, LeaderEpoch, Offset, PartitionId, mark};
 use shoal_metadata::Motion;
-use shoal_storage::{Cutoffs, PastProducers};
+use shoal_storage::{Certainty, Cutoffs, PastProducers};
 
 use crate::context::{AfterSync, Context, Copying};
 use crate::link::BadFrame;
@@ -18,13 +18,24 @@ pub struct Follower {
     is_setting_aside: bool,
     /// It has left its session, because a batch of this size did not fit.
     unfit_bytes: Option<usize>,
+    /// The log was damaged when the session was opened.
+    was_damaged: bool,
+    /// The leader's batches do not fit the damage, so the log must be cut and fetched again.
+    is_beyond_mending: bool,
 }
 
 impl Follower {
     pub fn new(cx: &mut Context, partition: PartitionId, epoch: LeaderEpoch, leader: BrokerId) -> Self {
         let session = Session { partition, epoch, attempt: 0 };
-        let mut follower =
-            Self { leader, session, epoch_start: None, is_setting_aside: false, unfit_bytes: None };
+        let mut follower = Self {
+            leader,
+            session,
+            epoch_start: None,
+            is_setting_aside: false,
+            unfit_bytes: None,
+            was_damaged: false,
+            is_beyond_mending: false,
+        };
         follower.open_session(cx);
         follower
     }
@@ -37,10 +48,29 @@ impl Follower {
         self.is_setting_aside
     }
 
+    pub fn has_begun(&self) -> bool {
+        self.epoch_start.is_some()
+    }
+
+    pub fn give_up_mending(&mut self, cx: &mut Context) {
+        if !std::mem::replace(&mut self.is_beyond_mending, true) {
+            self.open_session(cx);
+        }
+    }
+
+    /// Only a new session tells the leader that it may vouch for us again.
+    pub fn handle_mended(&mut self, cx: &mut Context) {
+        if self.was_damaged && !cx.log(self.session.partition).is_damaged() {
+            self.open_session(cx);
+        }
+    }
+
     /// Ends any earlier session, and tells the leader where we stand.
     pub fn open_session(&mut self, cx: &mut Context) {
         self.end_session(cx);
-        if cx.log(self.session.partition).is_damaged() {
+        self.was_damaged = cx.log(self.session.partition).is_damaged();
+        self.is_beyond_mending &= self.was_damaged;
+        if self.is_beyond_mending {
             cx.links.send(self.leader, &Message::ToLeader(self.session, FromFollower::Damaged));
         } else {
             self.ask_for_batches(cx);
@@ -68,7 +98,15 @@ impl Follower {
         let log = cx.log(self.session.partition);
         let is_full = cx.copying == Copying::UpToEpochStart || self.unfit_bytes.is_some();
         let (start, end, committed, purged) = (log.start(), log.end(), log.committed(), log.purged());
-        Position { last_epoch: log.last_epoch(), start, end, committed, purged, is_full }
+        Position {
+            last_epoch: log.last_epoch(),
+            start,
+            end,
+            committed,
+            purged,
+            is_full,
+            is_damaged: log.is_damaged(),
+        }
     }
 
     pub fn handle(&mut self, cx: &mut Context, message: FromLeader) {
@@ -210,9 +248,10 @@ impl Follower {
     }
 }
 
-/// Returns `false` if the sound records behind the damage must first be set aside.
+/// Returns `false` if the sound records must first be set aside. Nobody has read the leader's, and it may then have us
+/// drop those before the damage too.
 fn discard_damage(cx: &mut Context, id: PartitionId) -> bool {
-    let may_discard = may_discard(cx, id, cx.log(id).damage().unwrap_or(Offset::MAX));
+    let may_discard = may_discard(cx, id, 0) && cx.store.set_aside(id, 0, Certainty::Unconfirmed);
     if may_discard {
         cx.store.discard_damage(id);
     }

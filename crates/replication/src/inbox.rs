@@ -148,6 +148,7 @@ impl Replicas {
                 Message::Examine(accused) => {
                     cx.links.peer(accused).into_iter().for_each(|it| _ = it.probe(cx.now.at))
                 }
+                Message::Mending(session, said) => self.handle_mending(from, session, said),
                 Message::Hello(..) => return Err(BadFrame::Protocol("a second hello")),
             }
         }

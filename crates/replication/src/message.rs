@@ -1,8 +1,10 @@
 //! What two brokers say on their link. New variants go at the end.
 
+use std::ops::Range;
+
 use serde::{Deserialize, Serialize};
 use shoal_base::{BrokerId, ClusterId, Incarnation, LeaderEpoch, Offset, PartitionId};
-use shoal_storage::{Cutoffs, PastProducers};
+use shoal_storage::{Cutoffs, PastProducers, Patch};
 
 #[derive(Debug, Serialize, Deserialize)]
 pub enum Message {
@@ -43,6 +45,19 @@ pub enum Message {
     Probed,
     /// This broker seems slow to me. Time it too, if you are linked to it.
     Examine(BrokerId),
+    /// Either side of a session may ask, once the leader has said `Begin`.
+    Mending(Session, Mending),
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub enum Mending {
+    /// I cannot read these offsets.
+    Want(Range<Offset>),
+    Patch(Patch),
+    /// Ask again in a moment.
+    Loading,
+    /// I cannot read this offset either, or have yet to get it.
+    Lacks(Offset),
 }
 
 /// One attempt by a follower to follow one leader. What is said in any other session is ignored.
@@ -57,7 +72,7 @@ pub struct Session {
 pub enum FromFollower {
     /// Opens a session.
     Follow(Position),
-    /// Opens a session only to ask leave to cut a damaged log.
+    /// Opens a session only to ask leave to cut a damaged log that cannot be mended.
     Damaged,
     /// The log is synced this far, and so is its stamp of this epoch.
     Synced(Offset),
@@ -79,6 +94,8 @@ pub struct Position {
     pub purged: Offset,
     /// Its disk is full, so it takes at most the records that the leader's epoch began with.
     pub is_full: bool,
+    /// It cannot read all that it holds, and opens another session once it can.
+    pub is_damaged: bool,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

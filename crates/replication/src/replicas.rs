@@ -248,6 +248,10 @@ impl Replicas {
                     self.handle_set_aside(id);
                     continue;
                 }
+                storage::Notice::Mended(id) => {
+                    self.handle_mended(id);
+                    id
+                }
                 storage::Notice::Damaged(id) => {
                     self.damaged.entry(id).or_default();
                     if let Some(Role::Follower(follower)) = self.roles.get_mut(&id) {

@@ -278,6 +278,7 @@ impl Sim {
         }
         (device.slowness, device.delays, device.hung, device.failing, device.full) = Default::default();
         device.disk.fail_syncs(false);
+        device.disk.stop_failing_reads();
         device.disk.set_capacity(device.size);
     }
 
@@ -294,6 +295,16 @@ impl Sim {
     pub fn truncate_file(&self, broker: BrokerId, drive: Drive, file: &str, size: u64) {
         info!("* b{broker}'s {file} is cut to {size} bytes");
         self.rot(broker, drive).truncate(file, size);
+    }
+
+    /// Until the disk is repaired, the files of old records that it has now give this error. No byte is harmed.
+    pub fn fail_reads(&self, broker: BrokerId, error: i32) {
+        info!("* b{broker}'s segments give the error {error}");
+        let world = &mut *self.world();
+        let device = world.machine_mut(broker).device_mut(Drive::Logs);
+        device.failing = true;
+        let segments = device.disk.files().into_iter().filter(|(name, _)| name.ends_with(".log"));
+        segments.for_each(|(name, _)| device.disk.fail_reads(&name, 0..u64::MAX, error));
     }
 
     fn rot(&self, broker: BrokerId, drive: Drive) -> MemoryDisk {

@@ -1,5 +1,7 @@
 //! Looking inside one broker, so that a script can show that the danger it is about really arose.
 
+use std::ops::Range;
+
 use shoal_base::{BrokerId, ClusterId, LeaderEpoch, Offset};
 use shoal_metadata::{DiskUsage, Image, QuorumStatus};
 
@@ -41,6 +43,13 @@ impl Sim {
         let log = world.process(broker)?.data.replicas().log(id)?;
         let (start, end, purged, committed) = (log.start(), log.end(), log.purged(), log.committed());
         Some(Extent { start, end, purged, committed, last_epoch: log.last_epoch(), stamp: log.stamp() })
+    }
+
+    /// The offsets that a running broker knows it cannot read.
+    pub fn damage_of(&self, broker: BrokerId, partition: &TopicPartition) -> Vec<Range<Offset>> {
+        let world = self.world();
+        let log = || world.process(broker)?.data.replicas().log(world.id_of(partition)?);
+        log().map_or(Vec::new(), |log| log.damage().collect())
     }
 
     /// What the broker would report of its disk.

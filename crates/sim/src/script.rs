@@ -87,6 +87,11 @@ impl Sim {
         checks.may_have_lost = true;
     }
 
+    /// The story has given a reason for a loss alarm, though every promise about records still holds.
+    pub fn allow_alarms(&self) {
+        self.world().checks.may_have_lost = true;
+    }
+
     pub fn waive_all(&self) {
         let topics: Vec<_> = self.world().checks.ledger.open_topics().cloned().collect();
         topics.iter().for_each(|topic| self.waive(topic));

@@ -59,6 +59,7 @@ impl Change {
 }
 
 /// A batch inside the journal or a checkpoint.
+#[derive(Clone, Debug)]
 pub(crate) struct Stored(pub Batch);
 
 impl Serialize for Stored {

@@ -14,7 +14,7 @@ use shoal_disk::Disk;
 use shoal_records::{Record, Records, retain};
 
 use crate::limits::Limits;
-use crate::segment::{FileId, Piece, Scan, ScanError, Segment};
+use crate::segment::{FileId, Flaw, Piece, Scan, ScanError, Segment};
 use crate::trouble::Trouble;
 
 /// What a key costs in the map beyond its bytes.
@@ -50,7 +50,7 @@ impl Plan {
 
 pub(crate) enum Stop {
     Finished,
-    Damaged(FileId, Offset),
+    Damaged(FileId, Flaw),
     Trouble(Trouble),
 }
 
@@ -125,7 +125,7 @@ impl Pass {
     fn read_slice(&mut self, disk: &dyn Disk, input: Segment) -> Result<Vec<Batch>, Stop> {
         let (mut batches, mut bytes) = (Vec::new(), 0);
         let stop = |error| match error {
-            ScanError::Damaged(at) => Stop::Damaged(input.file, at),
+            ScanError::Damaged(flaw) => Stop::Damaged(input.file, flaw),
             ScanError::Passing(error) => Stop::Trouble(Trouble::Passing(error)),
         };
         let mut scan = Scan::new(disk, input, self.cursor, i64::MIN).map_err(stop)?;

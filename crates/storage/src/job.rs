@@ -3,7 +3,7 @@
 use shoal_base::Moment;
 use shoal_disk::Disk;
 
-use crate::{background, compaction, journal, probe, reads, set_aside};
+use crate::{background, compaction, journal, mend, probe, reads, set_aside};
 
 /// Lanes run side by side, so that a journal write never queues behind other work.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -26,6 +26,7 @@ pub(crate) enum Work {
     Journal(Box<journal::Write>),
     Background(Box<background::Round>),
     Compaction(Box<compaction::Pass>),
+    Mend(Box<mend::Slice>),
     Probe(probe::Probe),
     Read(Box<reads::Load>),
     SetAside(Box<set_aside::Part>),
@@ -38,9 +39,11 @@ impl Job {
     pub fn lane(&self) -> Lane {
         match self.work {
             Work::Journal(_) => Lane::Journal,
-            Work::Background(_) | Work::Compaction(_) | Work::SetAside(_) | Work::Probe(_) => {
-                Lane::Background
-            }
+            Work::Background(_)
+            | Work::Compaction(_)
+            | Work::Mend(_)
+            | Work::SetAside(_)
+            | Work::Probe(_) => Lane::Background,
             Work::Read(_) => Lane::Read,
         }
     }
@@ -51,6 +54,7 @@ impl Job {
             Work::Journal(write) => write.run(disk),
             Work::Background(round) => round.run(disk),
             Work::Compaction(pass) => pass.run(disk),
+            Work::Mend(slice) => slice.run(disk),
             Work::Probe(probe) => probe.run(disk),
             Work::Read(load) => load.run(disk),
             Work::SetAside(part) => part.run(disk),

@@ -10,6 +10,8 @@
 //! once had, because bytes that a checkpoint names are never overwritten: segments only grow, and a
 //! truncation hides their end and starts another.
 //!
+//! Offsets that cannot be read are *damaged*. All others are served, and the segment is *mended* with a peer's batches.
+//!
 //! Records that must leave their log, but may exist nowhere else, are first *set aside* in a file of their own.
 //!
 //! [`Store`] never touches the disk after recovery. It hands out [`Job`]s, and hears how they went.
@@ -23,6 +25,7 @@ mod job;
 mod journal;
 mod limits;
 mod log;
+mod mend;
 mod prefetch;
 mod probe;
 mod reads;
@@ -36,5 +39,6 @@ pub use job::{Done, Job, Lane};
 pub use journal::Ticket;
 pub use limits::Limits;
 pub use log::{Cutoffs, Expiry, Label, Log, PastProducers, SequenceCheck};
+pub use mend::Patch;
 pub use set_aside::{Certainty, SetAsideFile};
-pub use store::{Health, Lookup, Notice, ProducerUsage, Store};
+pub use store::{Health, Lookup, Notice, ProducerUsage, Store, Unfitting};

@@ -2,13 +2,14 @@
 //! buffer of its own, so that a replay of old data takes nothing from writers or tailing readers.
 
 use std::collections::VecDeque;
+use std::ops::Range;
 use std::time::Duration;
 
 use shoal_base::{Batch, Moment, Offset, PartitionId, Threshold, earliest, mark, threshold};
 use shoal_disk::Disk;
 
 use crate::limits::Limits;
-use crate::segment::{FileId, READ_AHEAD, Scan, ScanError, Segment};
+use crate::segment::{FileId, Flaw, READ_AHEAD, Scan, ScanError, Segment};
 
 const MOST_IN_FLIGHT: Threshold<usize> = threshold!("storage: cold reads in flight", 4, 1);
 /// Others who ask of the same partition are told to ask again when one of these has loaded.
@@ -41,6 +42,14 @@ pub(crate) struct Chunk {
     pub batches: Vec<Batch>,
     pub until: Offset,
     weight: u64,
+}
+
+/// What one load has shown of a file.
+pub(crate) struct Findings {
+    pub file: FileId,
+    /// Offsets whose batches have all been verified.
+    pub sound: Vec<Range<Offset>>,
+    pub flaw: Option<Flaw>,
 }
 
 #[derive(Default)]
@@ -103,16 +112,17 @@ impl Reads {
         self.in_flight += 1;
         self.loading.push((self.issued, want));
         let chunk = Chunk { want, batches: Vec::new(), until: want.from, weight: 0 };
-        Some(Box::new(Load { number: self.issued, most_weight: share, chunk, error: None }))
+        Some(Box::new(Load {
+            number: self.issued,
+            most_weight: share,
+            chunk,
+            error: None,
+            behind_damage: None,
+        }))
     }
 
-    /// Returns the file that was read and any damage in it, unless the read was overtaken.
-    pub fn handle_done(
-        &mut self,
-        now: Moment,
-        load: Load,
-        limits: &Limits,
-    ) -> Option<(FileId, Option<Offset>)> {
+    /// `None` if the read was overtaken.
+    pub fn handle_done(&mut self, now: Moment, load: Load, limits: &Limits) -> Option<Findings> {
         self.in_flight -= 1;
         let at = self.loading.iter().position(|&(number, _)| number == load.number)?;
         let file = self.loading.swap_remove(at).1.segment.file;
@@ -124,16 +134,19 @@ impl Reads {
             mark!("storage: a cold read pushes out another");
             self.weight -= self.chunks.pop_front().map_or(0, |(_, chunk)| chunk.weight);
         }
+        // A search by time passes over batches.
+        let read = load.chunk.want.time.is_none().then_some(load.chunk.want.from..load.chunk.until);
+        let sound = read.into_iter().chain(load.behind_damage).collect();
         self.chunks.push_back((now + limits.linger, load.chunk));
         match load.error {
-            Some(ScanError::Damaged(at)) => return Some((file, Some(at))),
+            Some(ScanError::Damaged(flaw)) => return Some(Findings { file, sound, flaw: Some(flaw) }),
             Some(ScanError::Passing(error)) => {
                 tracing::warn!("cannot read {} for now: {error}", file.log_name());
                 self.retry_at = Some(now + RETRY);
             }
             None => {}
         }
-        Some((file, None))
+        Some(Findings { file, sound, flaw: None })
     }
 }
 
@@ -143,6 +156,8 @@ pub(crate) struct Load {
     most_weight: u64,
     chunk: Chunk,
     error: Option<ScanError>,
+    /// The sound batch at which the damage ends.
+    behind_damage: Option<Range<Offset>>,
 }
 
 impl Load {
@@ -157,7 +172,14 @@ impl Load {
         let mut scan = Scan::new(disk, segment, from, min_timestamp)?;
         loop {
             let next = scan.next();
-            chunk.until = scan.offset().max(from);
+            if let Err(ScanError::Damaged(flaw)) = &next {
+                chunk.until = flaw.offsets.start.max(from);
+                if time.is_none() && matches!(scan.next(), Ok(Some(_))) {
+                    self.behind_damage = Some(flaw.offsets.end..scan.offset());
+                }
+            } else {
+                chunk.until = scan.offset().max(from);
+            }
             let Some(batch) = next? else { break };
             if scan.offset() > from && batch.header().max_timestamp() >= min_timestamp {
                 chunk.weight += (batch.len() + size_of::<Batch>()) as u64;

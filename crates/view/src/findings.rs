@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use shoal_base::{BrokerId, Stall};
 use shoal_metadata::words::{self, count};
-use shoal_metadata::{Duty, Image, Topic};
+use shoal_metadata::{Broker, Duty, Image, Topic};
 
 use crate::{BrokerState, BrokerStatus, Counts, Finding, Health, Viewpoint};
 
@@ -25,6 +25,8 @@ pub fn verdict(from: Viewpoint<'_>, partitions: Counts, brokers: &[BrokerStatus]
         (Health::Degraded, format!("Broker {} does not keep up, and its clients may be waiting.", from.me))
     } else if from.image.losses().open() > 0 {
         (Health::Degraded, "Every partition takes writes, but acknowledged records may be lost.".to_owned())
+    } else if !with_damage(from.image).is_empty() {
+        (Health::Degraded, "Every partition takes writes, but some copies are damaged.".to_owned())
     } else if partitions.short > 0 || brokers.iter().any(is_ailing) {
         (Health::Degraded, "Every partition takes writes, but with less to spare.".to_owned())
     } else if brokers.iter().any(|broker| broker.clock_ahead_ms.is_some() || broker.clock_disputed) {
@@ -40,6 +42,11 @@ pub fn verdict(from: Viewpoint<'_>, partitions: Counts, brokers: &[BrokerStatus]
 fn undemoted_stall(from: Viewpoint<'_>) -> Option<Stall> {
     let is_demoted = matches!(from.image.duty(from.me), Some(Duty::Demoted(_)));
     from.stall.filter(|stall| stall.is_serious() && !is_demoted)
+}
+
+/// A broker that is down may have mended its damage for all we know, and is reported as down.
+fn with_damage(image: &Image) -> Vec<&Broker> {
+    image.brokers().filter(|broker| broker.is_live() && broker.unreadable.copies > 0).collect()
 }
 
 /// A drained broker is meant to be stopped.
@@ -81,6 +88,20 @@ pub fn list(from: Viewpoint<'_>, partitions: Counts, brokers: &[BrokerStatus]) -
             format!("{alarms}, of which the newest is: {newest}"),
             "`shoal losses` lists them. The cluster is not called healthy until you acknowledge them.",
         );
+    }
+    let damaged = with_damage(from.image);
+    if !damaged.is_empty() {
+        let copies = damaged.iter().map(|broker| broker.unreadable.copies as usize).sum();
+        let ids: Vec<_> = damaged.iter().map(|broker| broker.id()).collect();
+        let advice = match damaged.iter().all(|broker| broker.unreadable.lost.is_empty()) {
+            true => {
+                "It mends itself, given another copy that is up and room for one segment. The broker's log names the files."
+            }
+            false => {
+                "No copy has some of the records, and readers stop there. `shoal losses` names the offsets: skip or delete them."
+            }
+        };
+        found(format!("damage in {} on {}", count(copies, "partition log"), words::brokers(&ids)), advice);
     }
     if partitions.offline > 0 {
         let mut leaderless = from.image.partitions().filter(|(_, partition)| partition.leader.is_none());
@@ -128,7 +149,7 @@ pub fn list(from: Viewpoint<'_>, partitions: Counts, brokers: &[BrokerStatus]) -
                 "writes depend on a restarted or damaged copy on {}",
                 count(partitions.unvouched, "partition")
             ),
-            "They wait while it catches up. A damaged copy takes writes, and is mended once another copy is back.",
+            "They wait while it catches up. A damaged copy takes writes, and is mended from any copy that is up.",
         );
     }
     if let Some(name) = topic_with_too_high_a_minimum(from.image) {

@@ -35,6 +35,8 @@ struct State {
     calls: u64,
     failing_calls: Range<u64>,
     failing_syncs: bool,
+    /// By inode: the bytes that cannot be read, and the error's number.
+    failing_reads: BTreeMap<u64, (Range<u64>, i32)>,
 }
 
 /// A creation has no `from`, and a removal no `to`.
@@ -95,6 +97,16 @@ impl MemoryDisk {
     /// While this is on, every sync fails, and the writes that it covered can never become durable.
     pub fn fail_syncs(&self, failing: bool) {
         self.state().failing_syncs = failing;
+    }
+
+    /// Fails every read that touches these bytes of the file, with the operating system's error of this number.
+    pub fn fail_reads(&self, name: &str, bytes: Range<u64>, error: i32) {
+        let state = &mut *self.state();
+        state.failing_reads.insert(state.names[name], (bytes, error));
+    }
+
+    pub fn stop_failing_reads(&self) {
+        self.state().failing_reads.clear();
     }
 
     /// How many calls this disk and its files have had.
@@ -270,6 +282,12 @@ impl File for MemoryFile {
 
     fn read_at(&self, position: u64, into: &mut [u8]) -> io::Result<()> {
         let mut state = self.disk.call()?;
+        if let Some((bad, error)) = state.failing_reads.get(&self.inode)
+            && position < bad.end
+            && bad.start < position.saturating_add(into.len() as u64)
+        {
+            return Err(io::Error::from_raw_os_error(*error));
+        }
         let contents = &state.inode(self.inode).visible;
         if position.saturating_add(into.len() as u64) > contents.size() as u64 {
             return Err(io::ErrorKind::UnexpectedEof.into());

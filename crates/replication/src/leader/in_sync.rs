@@ -123,7 +123,7 @@ impl Leader {
         // If too few would remain to take writes, dropping the slow gains nothing and costs a copy. But one
         // that is full will not catch up, and may keep acknowledged records from being read.
         let keeps_the_slow = 1 + prompt < self.min_isr;
-        let is_spared = |f: &Progress| keeps_the_slow && f.live && f.damaged.is_none() && !f.is_full;
+        let is_spared = |f: &Progress| keeps_the_slow && f.live && !f.is_damaged && !f.is_full;
         let drops =
             judged().any(|(f, fitness, _)| fitness == Fitness::Unfit && f.is_in_sync() && !is_spared(f));
         if !(admits || drops) || undecided || 1 + prompt < self.safe_isr {
@@ -149,7 +149,7 @@ impl Leader {
         let is_member =
             follower.standing == Standing::Trusted && matches!(follower.feed, Feed::Streaming { .. });
         let patience = if is_member { cx.image.settings().longest_follower_lag } else { SLOW };
-        if !follower.live || lag >= patience || follower.damaged.is_some() {
+        if !follower.live || lag >= patience || follower.is_damaged {
             return Fitness::Unfit;
         }
         let log = cx.log(self.id);
@@ -177,19 +177,18 @@ impl Leader {
         }
     }
 
-    /// A damaged log still holds records that may exist nowhere else, so it is cut only once the others
+    /// A log that cannot be mended may hold the second copy of some record, so it is cut only once the others
     /// can do without it, or if no replica could ever take its place. Until then it goes on as the second copy
     /// of new writes.
     fn let_damage_go(&mut self, cx: &mut Context) {
         let irreplaceable = self.followers.len() < self.safe_isr;
         for follower in &mut self.followers {
             let spare = !follower.counts() || (irreplaceable && follower.standing == Standing::Suspect);
-            let Some(session) = follower.damaged else { continue };
+            let Some(session) = follower.would_cut else { continue };
             let answer = if spare {
-                (follower.damaged, follower.durability.synced) = (None, None);
+                (follower.would_cut, follower.durability.synced) = (None, None);
                 FromLeader::Discard
             } else if follower.standing == Standing::Suspect && matches!(follower.feed, Feed::Damaged) {
-                mark!("replication: a damaged copy goes on following");
                 FromLeader::CarryOn
             } else {
                 continue;

@@ -80,9 +80,11 @@ pub struct Progress {
     pub feed: Feed,
     /// It said so when it last opened a session. Before its first, the metadata says.
     pub is_full: bool,
-    /// The session in which it told us that its log is damaged, until it opens another. What it syncs meanwhile
-    /// is a copy like any other, but we do not vouch for it.
-    pub damaged: Option<Session>,
+    /// It said so when it last opened a session. What it syncs meanwhile is a copy like any other, but we do not
+    /// vouch for it.
+    pub is_damaged: bool,
+    /// The session in which it asked leave to cut its damaged log, until it opens another.
+    pub would_cut: Option<Session>,
     /// `None` while it has no session.
     pub deletions: Option<Deletions>,
     pub durability: Durability,
@@ -103,7 +105,8 @@ impl Progress {
             joining: false,
             feed: Feed::None,
             is_full,
-            damaged: None,
+            is_damaged: false,
+            would_cut: None,
             deletions: None,
             durability: Durability::default(),
             stranded_at: None,

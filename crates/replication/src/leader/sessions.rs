@@ -50,10 +50,11 @@ impl Leader {
             follower.deletions.iter_mut().for_each(|deletions| deletions.confirm(session, start));
         } else {
             (follower.feed, follower.durability.synced) = (Feed::None, None);
-            follower.damaged.take_if(|told_in| *told_in != session);
+            follower.would_cut.take_if(|told_in| *told_in != session);
             follower.deletions = Some(Deletions::new(session));
             if let FromFollower::Follow(position) | FromFollower::Leave(position) = said {
                 follower.is_full = position.is_full;
+                follower.is_damaged = position.is_damaged || follower.would_cut.is_some();
                 self.learn_high_watermark(cx, position);
             }
         }
@@ -81,7 +82,8 @@ impl Leader {
             },
             FromFollower::Damaged => {
                 if let Some(follower) = self.follower(from) {
-                    (follower.feed, follower.damaged) = (Feed::Damaged, Some(session));
+                    (follower.feed, follower.would_cut) = (Feed::Damaged, Some(session));
+                    follower.is_damaged = true;
                 }
             }
             FromFollower::Leave(position)
@@ -180,6 +182,21 @@ impl Leader {
             follower.feed = Feed::Ended { session: *session, sent: *sent, told: *told };
         }
         Fed::Piece { batches: batches.len(), bytes, rebuilding, more }
+    }
+
+    pub fn matched_sessions(&self) -> impl Iterator<Item = (BrokerId, Session)> {
+        self.followers.iter().filter_map(|follower| match follower.feed {
+            Feed::Streaming { session, .. } | Feed::Ended { session, .. } => Some((follower.broker, session)),
+            _ => None,
+        })
+    }
+
+    pub fn feed_the_stranded(&mut self, cx: &mut Context) {
+        for follower in &mut self.followers {
+            if let Some((_, peer)) = follower.stranded_at.take().zip(cx.links.peer(follower.broker)) {
+                peer.fall_behind(self.id);
+            }
+        }
     }
 
     /// Whether our damage keeps us from ever vouching for an in-sync follower that could lead instead. It

@@ -161,7 +161,7 @@ fn a_shared_file_of_a_stopped_broker_is_truncated() {
     in_a_shared_file(truncate, true);
 }
 
-/// The damaged copy is the only second one that new writes can have, and is not cut until it can be spared.
+/// The damaged copy is the only second one that new writes can have, and is mended without the third.
 #[test]
 fn a_bit_flips_while_another_broker_is_down() {
     under_load(Setup { value_bytes: 4000, ..Setup::of(3) }, |cluster| {
@@ -169,14 +169,14 @@ fn a_bit_flips_while_another_broker_is_down() {
         cluster.assert_failover(&[2], FAILOVER, Cluster::kill);
         segments.iter().for_each(|(path, at)| flip_a_bit(path, *at));
         let mut probe = Probe::of_the_load(cluster, VICTIM, cluster.led_by(VICTIM)[0]);
-        wait_for("status tells of the damage", || {
+        wait_for("the damage is found", || {
             let _ = probe.read_up_to(cluster, 500);
-            let status = cluster.shoal(1, &["status"]).stdout;
-            String::from_utf8_lossy(&status).contains("a restarted or damaged copy").then_some(())
+            cluster.log_of(VICTIM).lines().find_map(damaged_partition)
         });
         let found = Instant::now();
         cluster.await_writes(1);
         assert!(found.elapsed() <= FAILOVER, "writes resumed only after {:?}", found.elapsed());
+        wait_for("it is mended", || cluster.log_of(VICTIM).contains(".log is mended").then_some(()));
         cluster.start(&[2]);
     });
 }

@@ -214,28 +214,3 @@ fn a_slow_member_that_the_minimum_needs_is_kept_and_another_is_vouched_for_meanw
         sim.cancel(writing);
     });
 }
-
-#[test]
-fn a_damaged_copy_takes_writes_while_the_third_is_down_and_is_mended_when_that_returns() {
-    apart(async |sim| {
-        let (partition, mut producer) = written(sim, "t", &[A, B, C]).await;
-        producer.record_bytes = 2000;
-        for _ in 0..100 {
-            producer.write().await;
-        }
-        drop_follower(sim, &partition, C).await;
-        sim.sleep(secs(3)).await;
-        let files = sim.files(B, Drive::Logs);
-        let (segment, size) = files.iter().find(|(name, size)| name.ends_with(".log") && *size > 0).unwrap();
-        sim.flip_bit(B, Drive::Logs, segment, 8 * (size - 1));
-        sim.expect(secs(600), "it is found", || standing(sim, &partition, B) == Standing::Suspect).await;
-
-        let before = sim.log_of(B, &partition).unwrap().end;
-        for written in 1..=20 {
-            sim.within(FAILOVER, "a write is acknowledged", producer.write()).await;
-            assert_eq!(sim.log_of(B, &partition).unwrap().end, before + written);
-            let stays_suspect = || standing(sim, &partition, B) == Standing::Suspect;
-            sim.expect_throughout(ms(100), "nobody vouches for it", stays_suspect).await;
-        }
-    });
-}

@@ -10,6 +10,7 @@ mod calm;
 mod cast;
 mod cleanup;
 mod cuts;
+mod damage;
 mod deletion;
 mod floating;
 mod floods;

@@ -4,6 +4,7 @@
 //! a replica that holds the key's value and has yet to get the tombstone would keep the value for good. So the
 //! leader says which tombstones go, and every log remembers how far they are gone.
 
+use std::ops::Range;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
@@ -49,6 +50,27 @@ impl Cleaning {
         ]) {
             *offset = to.min(*offset);
         }
+    }
+}
+
+/// How far compaction has come in a log. See [`Cleaning`] for the fields.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Compacted {
+    cleaned: Offset,
+    purged: Offset,
+}
+
+impl Compacted {
+    /// What holds of this log once it has these offsets from another. `None` if a deleted key could come back.
+    pub fn with(self, theirs: Self, offsets: Range<Offset>) -> Option<Self> {
+        // The patch may hold values whose tombstones we have purged.
+        let brings_values = offsets.start.max(theirs.cleaned).max(theirs.purged) < self.purged;
+        // It may lack tombstones whose values we still hold.
+        let lacks_until = if offsets.start < theirs.purged { theirs.purged.min(offsets.end) } else { 0 };
+        let lacks_tombstones = self.purged.max(self.cleaned) < lacks_until;
+        let cleaned = self.cleaned.min(theirs.cleaned.max(theirs.purged).max(offsets.start));
+        (!brings_values && !lacks_tombstones)
+            .then_some(Self { cleaned, purged: self.purged.max(lacks_until) })
     }
 }
 
@@ -201,6 +223,21 @@ impl Log {
         })
     }
 
+    pub(crate) fn compacted(&self) -> Compacted {
+        Compacted { cleaned: self.state.cleaning.cleaned, purged: self.purged() }
+    }
+
+    /// Puts a mended copy in a segment's place. There is none if compaction has left nothing of it.
+    pub(crate) fn replace_segment(&mut self, old: FileId, new: Option<Segment>, compacted: Compacted) {
+        let State { segments, cleaning, .. } = &mut self.state;
+        let at = segments.iter().position(|it| it.file == old).expect("a mend ends with its segment");
+        // The patches say nothing of later tombstones.
+        let purged = compacted.purged.min(segments[at].end);
+        segments.splice(at..=at, new);
+        cleaning.cleaned = cleaning.cleaned.min(compacted.cleaned);
+        cleaning.purged = cleaning.purged.max(purged);
+    }
+
     fn position_of(&self, plan: &Plan) -> usize {
         self.segments().iter().take_while(|segment| segment.file != plan.inputs[0].file).count()
     }
@@ -209,7 +246,9 @@ impl Log {
     pub(crate) fn still_suits(&self, plan: &Plan) -> bool {
         let extent = |segment: &Segment| (segment.file, segment.end);
         let held = self.segments()[self.position_of(plan)..].iter().take(plan.inputs.len());
-        (plan.keeps_all || self.retention.is_some_and(|retention| retention.compact))
+        // A mend changes how far the log is clean, so no pass runs beside one.
+        !self.is_damaged()
+            && (plan.keeps_all || self.retention.is_some_and(|retention| retention.compact))
             && plan.horizon <= self.state.cleaning.purge_before
             && held.map(extent).eq(plan.inputs.iter().map(extent))
     }

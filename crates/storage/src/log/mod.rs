@@ -2,6 +2,7 @@
 
 mod arrivals;
 mod cleaning;
+mod damage;
 mod epochs;
 mod evicted;
 mod producer_ids;
@@ -16,7 +17,8 @@ use uuid::Uuid;
 
 use self::arrivals::Arrivals;
 use self::cleaning::Cleaning;
-pub(crate) use self::cleaning::Need;
+pub(crate) use self::cleaning::{Compacted, Need};
+use self::damage::Damage;
 use self::epochs::Epochs;
 use self::producers::Producers;
 pub use self::producers::{PastProducers, SequenceCheck};
@@ -41,6 +43,7 @@ pub struct Log {
     /// Only the leader's log is asked what has expired.
     pub(crate) leads: bool,
     trimming: Trimming,
+    damage: Damage,
 }
 
 /// Which topic a log is of. Its number does not say: metadata that has been rolled back gives that out again.
@@ -60,8 +63,8 @@ struct State {
     stamp: Option<LeaderEpoch>,
     /// An epoch whose leader found this log to be a prefix of its own.
     matched: Option<LeaderEpoch>,
-    /// Where the first known damage begins.
-    damage: Option<Offset>,
+    /// Set only in a checkpoint, and until recovery has read there again.
+    first_damage: Option<Offset>,
     arrivals: Arrivals,
     cleaning: Cleaning,
     epochs: Epochs,
@@ -140,10 +143,6 @@ impl Log {
         self.segments().iter().map(|segment| segment.max_timestamp).chain(unflushed).max()
     }
 
-    pub fn is_damaged(&self) -> bool {
-        self.state.damage.is_some()
-    }
-
     /// What a log that starts here must be told, to recognise the same retries as this one.
     pub fn producers_before(&self, start: Offset) -> PastProducers {
         self.state.producers.before(start)
@@ -183,15 +182,6 @@ impl Log {
 
     pub(crate) fn segments(&self) -> &[Segment] {
         &self.state.segments
-    }
-
-    /// Where the first known damage begins.
-    pub fn damage(&self) -> Option<Offset> {
-        self.state.damage
-    }
-
-    pub(crate) fn note_damage(&mut self, at: Offset) {
-        self.state.damage = Some(self.state.damage.map_or(at, |known| known.min(at)));
     }
 
     /// Returns whether it moved.
@@ -283,7 +273,6 @@ impl Log {
     fn truncate(&mut self, to: Offset) -> Vec<Segment> {
         let state = &mut self.state;
         (state.start, state.committed, state.end) = (state.start.min(to), state.committed.min(to), to);
-        state.damage = state.damage.filter(|&damage| damage.max(state.start) < to);
         state.epochs.truncate(to);
         state.arrivals.truncate(to);
         state.cleaning.truncate(to);
@@ -354,7 +343,7 @@ impl Log {
     /// `None` for a log that opening would make anew.
     pub(crate) fn save(&self) -> Option<SavedLog> {
         (self.end() > 0 || self.stamp().is_some() || self.label().is_some()).then(|| SavedLog {
-            state: self.state.clone(),
+            state: State { first_damage: self.damage().next().map(|it| it.start), ..self.state.clone() },
             unflushed: self.tail.unflushed().cloned().map(Stored).collect(),
         })
     }

@@ -13,7 +13,7 @@ use crate::journal::SharedFile;
 pub(crate) fn make_holes(disk: &dyn Disk, segment: Segment, offsets: Range<Offset>) {
     let part = Segment { end: segment.end.min(offsets.end), ..segment };
     let mut extents: Vec<(SharedFile, Range<u64>)> = Vec::new();
-    _ = Scan::new(disk, part, offsets.start, i64::MIN).and_then(|scan| {
+    if let Ok(scan) = Scan::new(disk, part, offsets.start, i64::MIN) {
         scan.visit_pointers(|spot, size| {
             let extent = spot.extent(size);
             // No other batch fits in a gap that is shorter than a batch's header.
@@ -23,8 +23,8 @@ pub(crate) fn make_holes(disk: &dyn Disk, segment: Segment, offsets: Range<Offse
                 Some((file, last)) if *file == spot.file && adjoins(last) => last.end = extent.end,
                 _ => extents.push((spot.file, extent)),
             }
-        })
-    });
+        });
+    }
     for (file, extent) in extents {
         let blocks = extent.start.next_multiple_of(BLOCK as u64)..extent.end / BLOCK as u64 * BLOCK as u64;
         if !blocks.is_empty() {

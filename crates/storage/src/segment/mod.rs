@@ -17,7 +17,7 @@ use shoal_disk::Disk;
 
 pub(crate) use self::holes::make_holes;
 use self::index::Point;
-pub(crate) use self::scan::{READ_AHEAD, Scan, ScanError};
+pub(crate) use self::scan::{Flaw, READ_AHEAD, Scan, ScanError, blames_the_file};
 use crate::journal::{SharedFile, Spot};
 use crate::trouble::Trouble;
 

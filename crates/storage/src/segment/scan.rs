@@ -1,12 +1,13 @@
-//! Walks a segment's batches, and lets none through that it has not verified.
+//! Walks a segment's batches, and lets none through that it has not verified. It finds its way past damage.
 
 use std::io::{self, ErrorKind};
 use std::num::NonZeroU32;
+use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::{Buf, Bytes, BytesMut};
 use shoal_base::{Batch, BatchHeader, Offset, Threshold, crc32c, threshold};
-use shoal_disk::{Disk, File};
+use shoal_disk::{BLOCK, Disk, File};
 
 use super::index::{self, Point};
 use super::{POINTED, POINTER, SEAL, Segment, seal};
@@ -16,19 +17,76 @@ pub(crate) const READ_AHEAD: Threshold<usize> =
     threshold!("storage: bytes that a scan reads ahead", 128 << 10, 128);
 
 pub(crate) enum ScanError {
-    /// The log is good up to this offset, as far as the scan saw.
-    Damaged(Offset),
+    /// The scan stands behind it, and can go on.
+    Damaged(Flaw),
     /// Not the file's fault, as when descriptors ran out.
     Passing(io::Error),
 }
 
-impl ScanError {
-    fn at(offset: Offset, error: io::Error) -> Self {
-        const EIO: i32 = 5;
-        match (error.kind(), error.raw_os_error()) {
-            (ErrorKind::NotFound | ErrorKind::UnexpectedEof, _) | (_, Some(EIO)) => Self::Damaged(offset),
+/// A stretch of a segment in which no batch could be verified.
+pub(crate) struct Flaw {
+    /// From the end of the last sound batch to the beginning of the next.
+    pub offsets: Range<Offset>,
+    /// In the segment's own file.
+    pub positions: Range<u64>,
+    /// The disk has refused a read, so the bytes there may be sound.
+    pub error: Option<io::Error>,
+}
+
+/// Whether an error of opening or reading says something about the file, and not about the process.
+pub(crate) fn blames_the_file(error: &io::Error) -> bool {
+    const OUT_OF_DESCRIPTORS: [i32; 2] = [23, 24];
+    match error.kind() {
+        ErrorKind::NotFound | ErrorKind::UnexpectedEof => true,
+        ErrorKind::Interrupted | ErrorKind::WouldBlock | ErrorKind::OutOfMemory => false,
+        _ => error.raw_os_error().is_some_and(|code| !OUT_OF_DESCRIPTORS.contains(&code)),
+    }
+}
+
+/// Why the next batch cannot be had.
+enum Fault {
+    /// Its bytes are wrong or missing.
+    Bad,
+    Refused(io::Error),
+    Passing(io::Error),
+}
+
+impl From<io::Error> for Fault {
+    fn from(error: io::Error) -> Self {
+        match error.kind() {
+            ErrorKind::NotFound | ErrorKind::UnexpectedEof => Self::Bad,
+            _ if blames_the_file(&error) => Self::Refused(error),
             _ => Self::Passing(error),
         }
+    }
+}
+
+impl Fault {
+    /// Keeps the first error with which the disk has refused a read.
+    fn note_in(self, refusal: &mut Option<io::Error>) -> Result<(), ScanError> {
+        match self {
+            Self::Bad => {}
+            Self::Refused(error) => _ = refusal.get_or_insert(error),
+            Self::Passing(error) => return Err(ScanError::Passing(error)),
+        }
+        Ok(())
+    }
+}
+
+/// What a sealed header says of its batch.
+#[derive(Clone, Copy)]
+struct Entry {
+    base: Offset,
+    end: Offset,
+    max_timestamp: i64,
+    size: usize,
+    is_pointer: bool,
+}
+
+impl Entry {
+    /// In the segment's own file.
+    fn len(self) -> usize {
+        if self.is_pointer { POINTER } else { SEAL + self.size }
     }
 }
 
@@ -55,7 +113,10 @@ impl<'a> Scan<'a> {
         from: Offset,
         min_timestamp: i64,
     ) -> Result<Self, ScanError> {
-        let trouble = |error| ScanError::at(segment.base, error);
+        let trouble = |error| {
+            let mut flaw = Flaw { offsets: segment.base..segment.end, positions: 0..0, error: None };
+            Fault::from(error).note_in(&mut flaw.error).err().unwrap_or(ScanError::Damaged(flaw))
+        };
         let file = disk.open_existing(&segment.file.log_name()).map_err(trouble)?;
         file.stop_reading_ahead();
         let file_size = file.size().map_err(trouble)?.min(segment.size);
@@ -80,57 +141,45 @@ impl<'a> Scan<'a> {
         self.offset
     }
 
-    /// May pass over batches that were not asked for.
+    /// May pass over batches that were not asked for, and over damage among them.
     pub fn next(&mut self) -> Result<Option<Batch>, ScanError> {
-        self.next_with(|scan, size| scan.follow_pointer(size).map(Some))
+        loop {
+            let fault = match self.next_with(|scan, size| scan.follow_pointer(size).map(Some)) {
+                Ok(next) => return Ok(next),
+                Err(fault) => fault,
+            };
+            let flaw = self.pass_damage(fault)?;
+            if flaw.offsets.end > self.from || flaw.offsets.end == self.segment.end {
+                return Err(ScanError::Damaged(flaw));
+            }
+        }
     }
 
-    /// Tells where each batch that is in a shared file lies, and its size, without reading it.
-    pub fn visit_pointers(mut self, mut visit: impl FnMut(Spot, usize)) -> Result<(), ScanError> {
+    /// Tells where each batch that is in a shared file lies, and its size, without reading it. It stops at damage.
+    pub fn visit_pointers(mut self, mut visit: impl FnMut(Spot, usize)) {
         let mut pass = |scan: &Self, size| {
             visit(scan.spot()?, size);
             Ok(None)
         };
-        while self.next_with(&mut pass)?.is_some() {}
-        Ok(())
+        while let Ok(Some(_)) = self.next_with(&mut pass) {}
     }
 
     fn next_with(
         &mut self,
-        mut follow: impl FnMut(&Self, usize) -> Result<Option<Batch>, ScanError>,
-    ) -> Result<Option<Batch>, ScanError> {
+        mut follow: impl FnMut(&Self, usize) -> Result<Option<Batch>, Fault>,
+    ) -> Result<Option<Batch>, Fault> {
         while self.offset < self.segment.end {
-            let damaged = ScanError::Damaged(self.offset);
-            self.fill(SEAL + BatchHeader::SIZE)?;
-            let mut rest = &self.ahead[..];
-            let (stored, expected) = (rest.get_u32_le(), seal(self.segment.file, self.position, rest));
-            let is_sealed = stored == expected || stored == !expected;
-            let Some(header) = BatchHeader::read(rest).ok().filter(|_| is_sealed) else {
-                return Err(damaged);
-            };
-            if header.base_offset() >= self.segment.end {
+            let entry = self.entry()?;
+            if entry.base >= self.segment.end {
                 // The segment was truncated in a gap that compaction left.
                 self.offset = self.segment.end;
                 break;
             }
-            let (end, size) = (header.end_offset(), header.size());
-            if header.base_offset() < self.offset || end > self.segment.end {
-                return Err(damaged);
-            }
-            let is_wanted = end > self.from && header.max_timestamp() >= self.min_timestamp;
-            let (batch, len) = if stored == expected {
-                self.fill(SEAL + size)?;
-                (Some(Batch::split_from(&mut self.ahead.slice(SEAL..)).map_err(|_| damaged)?), SEAL + size)
-            } else {
-                self.fill(POINTER)?;
-                let (header, checksum) = self.ahead[SEAL..POINTER].split_at(POINTED);
-                if checksum != crc32c(header).to_le_bytes() {
-                    return Err(damaged);
-                }
-                (if is_wanted { follow(self, size)? } else { None }, POINTER)
-            };
-            self.ahead.advance(len);
-            (self.offset, self.position) = (end, self.position + len as u64);
+            let is_wanted = entry.end > self.from && entry.max_timestamp >= self.min_timestamp;
+            let batch =
+                self.body(entry, |scan, size| if is_wanted { follow(scan, size) } else { Ok(None) })?;
+            self.advance(entry.len() as u64);
+            self.offset = entry.end;
             if batch.is_some() {
                 return Ok(batch);
             }
@@ -138,35 +187,114 @@ impl<'a> Scan<'a> {
         Ok(None)
     }
 
+    /// Moves on to the next batch that can be verified, or to the segment's end. A sealed header says where the next
+    /// begins. Without one, every byte is tried: the seal ties a header to its position, so no copy of one passes.
+    fn pass_damage(&mut self, fault: Fault) -> Result<Flaw, ScanError> {
+        let (from, from_position, mut error) = (self.offset, self.position, None);
+        fault.note_in(&mut error)?;
+        let (mut until, mut leap) = (self.segment.end, BLOCK as u64);
+        while self.position + (SEAL + BatchHeader::SIZE) as u64 <= self.file_size {
+            let step = match self.entry() {
+                Ok(entry) if entry.base >= self.segment.end => break,
+                Ok(entry) => match self.body(entry, |scan, size| scan.follow_pointer(size).map(Some)) {
+                    Ok(_) if entry.base > from => {
+                        until = entry.base;
+                        break;
+                    }
+                    outcome => {
+                        outcome.err().map_or(Ok(()), |fault| fault.note_in(&mut error))?;
+                        entry.len() as u64
+                    }
+                },
+                Err(Fault::Bad) if self.ahead.len() >= SEAL + BatchHeader::SIZE => 1,
+                Err(fault) => {
+                    fault.note_in(&mut error)?;
+                    // A disk may take seconds to refuse each read, so a long stretch is crossed in ever longer leaps.
+                    let step = (self.position + 1).next_multiple_of(leap) - self.position;
+                    leap = leap.saturating_mul(2).min(1 << 30);
+                    step
+                }
+            };
+            self.advance(step);
+        }
+        self.offset = until;
+        Ok(Flaw { offsets: from..until, positions: from_position..self.position, error })
+    }
+
+    fn advance(&mut self, bytes: u64) {
+        self.ahead.advance(self.ahead.len().min(bytes as usize));
+        self.position = self.file_size.min(self.position + bytes);
+    }
+
+    /// Reads the header that comes next.
+    fn entry(&mut self) -> Result<Entry, Fault> {
+        self.fill(SEAL + BatchHeader::SIZE)?;
+        let mut rest = &self.ahead[..];
+        let stored = rest.get_u32_le();
+        let header = BatchHeader::read(rest).map_err(|_| Fault::Bad)?;
+        let expected = seal(self.segment.file, self.position, rest);
+        if (stored != expected && stored != !expected) || header.base_offset() < self.offset {
+            return Err(Fault::Bad);
+        }
+        let (base, end, size) = (header.base_offset(), header.end_offset(), header.size());
+        Ok(Entry { base, end, max_timestamp: header.max_timestamp(), size, is_pointer: stored != expected })
+    }
+
+    /// Verifies what follows that header.
+    fn body(
+        &mut self,
+        entry: Entry,
+        follow: impl FnOnce(&Self, usize) -> Result<Option<Batch>, Fault>,
+    ) -> Result<Option<Batch>, Fault> {
+        if entry.end > self.segment.end {
+            return Err(Fault::Bad);
+        }
+        self.fill(entry.len())?;
+        if !entry.is_pointer {
+            return Batch::split_from(&mut self.ahead.slice(SEAL..)).map(Some).map_err(|_| Fault::Bad);
+        }
+        let (header, checksum) = self.ahead[SEAL..POINTER].split_at(POINTED);
+        if checksum != crc32c(header).to_le_bytes() {
+            return Err(Fault::Bad);
+        }
+        follow(self, entry.size)
+    }
+
     /// Of the pointer that comes next.
-    fn spot(&self) -> Result<Spot, ScanError> {
+    fn spot(&self) -> Result<Spot, Fault> {
         let mut rest = &self.ahead[SEAL + BatchHeader::SIZE..];
         let (file, position) = (SharedFile(rest.get_u32_le()), NonZeroU32::new(rest.get_u32_le()));
-        Ok(Spot { file, position: position.ok_or(ScanError::Damaged(self.offset))? })
+        Ok(Spot { file, position: position.ok_or(Fault::Bad)? })
     }
 
-    fn follow_pointer(&self, size: usize) -> Result<Batch, ScanError> {
-        let (damaged, trouble) =
-            (|| ScanError::Damaged(self.offset), |error| ScanError::at(self.offset, error));
+    fn follow_pointer(&self, size: usize) -> Result<Batch, Fault> {
         let (header, spot) = (&self.ahead[SEAL..][..BatchHeader::SIZE], self.spot()?);
-        let file = self.disk.open_existing(&spot.file.name()).map_err(trouble)?;
-        let mut bytes = Bytes::from(spot.read(&*file, size).map_err(trouble)?);
-        Batch::split_from(&mut bytes).ok().filter(|batch| batch.starts_with(header)).ok_or_else(damaged)
+        let file = self.disk.open_existing(&spot.file.name())?;
+        let mut bytes = Bytes::from(spot.read(&*file, size)?);
+        Batch::split_from(&mut bytes).ok().filter(|batch| batch.starts_with(header)).ok_or(Fault::Bad)
     }
 
-    fn fill(&mut self, wanted: usize) -> Result<(), ScanError> {
-        let (held, left) = (self.ahead.len(), (self.file_size - self.position) as usize);
-        if held >= wanted {
+    fn fill(&mut self, wanted: usize) -> Result<(), Fault> {
+        let left = (self.file_size - self.position) as usize;
+        if self.ahead.len() >= wanted {
             return Ok(());
         }
         if left < wanted {
-            return Err(ScanError::Damaged(self.offset));
+            return Err(Fault::Bad);
         }
         // Reading the next header too saves a small read before each large batch.
-        let mut bytes = BytesMut::zeroed((wanted + SEAL + BatchHeader::SIZE).max(READ_AHEAD.get()).min(left));
+        let ahead = (wanted + SEAL + BatchHeader::SIZE).max(READ_AHEAD.get()).min(left);
+        match self.read_up_to(ahead) {
+            // A bad block further on says nothing of this batch.
+            Err(Fault::Bad | Fault::Refused(_)) if ahead > wanted => self.read_up_to(wanted),
+            outcome => outcome,
+        }
+    }
+
+    fn read_up_to(&mut self, len: usize) -> Result<(), Fault> {
+        let (held, mut bytes) = (self.ahead.len(), BytesMut::zeroed(len));
         bytes[..held].copy_from_slice(&self.ahead);
-        let read = self.file.read_at(self.position + held as u64, &mut bytes[held..]);
-        read.map_err(|error| ScanError::at(self.offset, error))?;
+        self.file.read_at(self.position + held as u64, &mut bytes[held..])?;
         self.ahead = bytes.freeze();
         Ok(())
     }

@@ -46,6 +46,10 @@ impl Store {
         self.checkpoints.due.get_or_insert(now + self.limits.checkpoint_delay);
     }
 
+    pub(super) fn hasten_checkpoint(&mut self, now: Moment) {
+        self.checkpoints.due = Some(now);
+    }
+
     /// Gives the next round its part of a checkpoint, if one is due or running.
     pub(super) fn advance_checkpoint(&mut self, now: Moment) {
         self.checkpoints.rest_until.take_if(|until| *until <= now);

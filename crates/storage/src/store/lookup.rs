@@ -3,8 +3,7 @@
 use shoal_base::{Batch, Moment, Offset, PartitionId};
 
 use super::{Notice, Store};
-use crate::reads::{Load, Want};
-use crate::segment::FileId;
+use crate::reads::{Findings, Load, Want};
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Lookup<T> {
@@ -76,7 +75,7 @@ impl Store {
             let segment = later.iter().find(|segment| time.is_none_or(|time| segment.max_timestamp >= time));
             let Some(segment) = segment.filter(|segment| segment.base < log.tail.from()) else { break };
             let segment = segment.up_to(log.tail.from());
-            if log.damage().is_some_and(|damage| damage <= from.max(segment.base)) {
+            if log.damage_at(from.max(segment.base)).is_some() {
                 return Lookup::Damaged;
             }
             let want = Want { segment, from, time };
@@ -94,22 +93,11 @@ impl Store {
     }
 
     pub(super) fn finish_load(&mut self, now: Moment, load: Load) {
-        let Some((file, damage)) = self.reads.handle_done(now, load, &self.limits) else { return };
-        if let Some(at) = damage {
-            self.note_damage(file, at);
-        }
+        let Some(Findings { file, sound, flaw }) = self.reads.handle_done(now, load, &self.limits) else {
+            return;
+        };
+        flaw.into_iter().for_each(|flaw| self.note_damage(file, flaw));
+        sound.iter().for_each(|offsets| self.note_sound(now, file, offsets));
         self.notices.push_back(Notice::Loaded(file.partition));
-    }
-
-    pub(super) fn note_damage(&mut self, file: FileId, at: Offset) {
-        let Some(log) = self.logs.get_mut(&file.partition) else { return };
-        // Retention may have removed the file under its reader.
-        if log.segments().iter().any(|segment| segment.file == file) {
-            tracing::error!("{} is damaged or missing from offset {at} on", file.log_name());
-            if !log.is_damaged() {
-                self.notices.push_back(Notice::Damaged(file.partition));
-            }
-            log.note_damage(at);
-        }
     }
 }

@@ -4,6 +4,7 @@ mod checkpointing;
 mod deletion;
 mod flushing;
 mod lookup;
+mod mending;
 mod producer_budget;
 mod recovery;
 mod room;
@@ -24,6 +25,8 @@ use shoal_base::{
 use self::checkpointing::Checkpoints;
 use self::flushing::Tails;
 pub use self::lookup::Lookup;
+use self::mending::Mending;
+pub use self::mending::Unfitting;
 use self::producer_budget::ProducerBudget;
 pub use self::producer_budget::ProducerUsage;
 use self::room::Room;
@@ -49,7 +52,10 @@ use crate::trouble::Trouble;
 pub enum Notice {
     /// Whoever was told `Loading` should ask again.
     Loaded(PartitionId),
+    /// The log had no known damage until now.
     Damaged(PartitionId),
+    /// Some or all of its damage is gone.
+    Mended(PartitionId),
     /// Whoever asked for records to be set aside should ask again.
     SetAside(PartitionId),
     /// The store deletes and compacts nothing until it is told to, since its retention may be out of date.
@@ -85,6 +91,7 @@ pub struct Store {
     sweep: Sweep,
     sharing: Sharing,
     scrub: Scrub,
+    mending: Mending,
     producers: ProducerBudget,
     set_aside: SetAside,
     timers: Timers,
@@ -173,12 +180,12 @@ impl Store {
         }
     }
 
-    /// Cuts the log before its first known damage, and clears its stamp.
+    /// Cuts the log before its first known damage, and clears its stamp. It is for a log that cannot be mended.
     pub fn discard_damage(&mut self, id: PartitionId) {
         self.record(id, Change::Stamp(None));
-        let log = &self.logs[&id];
-        if let Some(damage) = log.damage() {
-            self.record(id, Change::Truncate { to: damage.max(log.start()) });
+        let first = self.logs[&id].damage().next();
+        if let Some(damage) = first {
+            self.record(id, Change::Truncate { to: damage.start });
         }
     }
 
@@ -221,6 +228,7 @@ impl Store {
             }
             Work::Background(round) => self.finish_round(now.at, *round),
             Work::Compaction(pass) => self.finish_slice(now, pass),
+            Work::Mend(slice) => self.finish_slice_to_mend(now.at, *slice),
             Work::SetAside(part) => self.finish_part_to_set_aside(now.at, *part),
             Work::Probe(probe) => probe.outcome(),
             Work::Read(load) => return self.finish_load(now.at, *load),
@@ -249,6 +257,7 @@ impl Store {
     fn hand_out(&mut self, now: Now, may_write_journal: bool, jobs: &mut Vec<Job>) {
         self.timers.note_congestion(now.at, self.is_congested());
         self.scrub(now);
+        self.test_damage_again(now.at);
         while let Some(load) = self.reads.poll(now.at, &self.limits) {
             jobs.push(self.begin(now, Work::Read(load)));
         }
@@ -264,6 +273,7 @@ impl Store {
             jobs.push(self.begin(now, Work::Probe(Probe::default())));
         }
         jobs.extend(self.next_slice(now).map(|pass| self.begin(now, Work::Compaction(pass))));
+        jobs.extend(self.next_slice_to_mend(now.at).map(|slice| self.begin(now, Work::Mend(slice))));
         jobs.extend(self.next_part_to_set_aside(now.at).map(|part| self.begin(now, Work::SetAside(part))));
         jobs.extend(self.next_round(now).map(|round| self.begin(now, Work::Background(round))));
     }
@@ -282,7 +292,8 @@ impl Store {
             self.sweep.due,
             self.set_aside.retry_at,
         ]);
-        earliest([self.reads.deadline(), self.timers.deadline(), writing.filter(|_| self.failed.is_none())])
+        let reading = earliest([self.reads.deadline(), self.mending_deadline()]);
+        earliest([reading, self.timers.deadline(), writing.filter(|_| self.failed.is_none())])
     }
 
     /// The last append of a quiet log carried an older high watermark. After a restart, only the newer one
@@ -323,7 +334,10 @@ impl Store {
             | Change::Uptime(_) => {
                 return Vec::new();
             }
-            Change::RaiseStart(_) => self.sweep.touched = true,
+            Change::RaiseStart(_) => {
+                self.sweep.touched = true;
+                self.forget_outdated_damage(id);
+            }
             Change::Truncate { .. } | Change::Restart { .. } => {
                 self.forget_past(id);
                 self.set_aside.give_up(id);
@@ -346,6 +360,7 @@ impl Store {
 
     /// Drops all work that rests on what the log's segments held.
     fn forget_past(&mut self, id: PartitionId) {
+        self.forget_outdated_damage(id);
         if self.reads.forget(id) {
             self.notices.push_back(Notice::Loaded(id));
         }

@@ -8,17 +8,20 @@
 //! | A sound frame or checkpoint that makes no sense | The store refuses to start: only a bug can write one |
 //! | One bad copy of the checkpoint | Repaired from the other |
 //! | Two bad copies | Segments are renamed to `.lost`, and the store starts empty, as another disk |
-//! | A short or missing segment | Its log is marked damaged from there |
-//! | A short or missing shared file | The same, for each log, once something reads there |
+//! | A short, missing or unreadable segment | The offsets that it lacks are marked damaged |
+//! | A short, missing or unreadable shared file | The same, for each log, once something reads there |
+//! | Damage that the last run knew of | Read again, and marked if it is still there |
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
-use std::io::{self, ErrorKind};
+use std::io;
 
 use shoal_base::{Moment, Offset, Timekeeper};
 use shoal_disk::Disk;
 
+use super::Store;
 use super::checkpointing::Checkpoints;
 use super::flushing::Tails;
+use super::mending::Mending;
 use super::producer_budget::ProducerBudget;
 use super::room::Room;
 use super::scrub::Scrub;
@@ -27,7 +30,6 @@ use super::sharing::Sharing;
 use super::sweep::Sweep;
 use super::timing::Timers;
 use super::upkeep::Upkeep;
-use super::{Notice, Store};
 use crate::background::{Background, Garbage};
 use crate::checkpoint::Checkpoint;
 use crate::identity::Identity;
@@ -35,7 +37,7 @@ use crate::journal::{Journal, Mark, Replay, SharedFile};
 use crate::limits::Limits;
 use crate::log::Log;
 use crate::reads::Reads;
-use crate::segment::{FileId, Scan, ScanError, Segment};
+use crate::segment::{FileId, Scan, ScanError, Segment, blames_the_file};
 use crate::set_aside::PARTIAL;
 use crate::trouble::Trouble;
 
@@ -71,6 +73,7 @@ impl Store {
                 bytes_written_once: 0,
             },
             scrub: Scrub::default(),
+            mending: Mending::default(),
             producers: ProducerBudget::new(producer_budget),
             set_aside: SetAside::among(&disk.list()?),
             timers: Timers::default(),
@@ -103,14 +106,17 @@ impl Store {
         }
         store.journal = replay.finish(limits)?;
         for file in disk.list()?.iter().filter_map(|name| SharedFile::parse(name)) {
-            store.sharing.sizes.insert(file, disk.open_existing(&file.name())?.size()?);
+            let size = disk.open_existing(&file.name()).and_then(|file| file.size());
+            store
+                .sharing
+                .sizes
+                .insert(file, size.or_else(|it| if blames_the_file(&it) { Ok(0) } else { Err(it) })?);
             store.sweep.touched = true;
         }
 
-        let damaged = store.logs.iter().filter(|(_, log)| log.is_damaged());
-        store.notices.extend(damaged.map(|(&id, _)| Notice::Damaged(id)));
-        for file in short {
-            store.inspect(disk, file)?;
+        let suspected: Vec<_> = store.logs.values_mut().filter_map(Log::take_suspicion).collect();
+        for (file, from) in suspected.into_iter().chain(short.into_iter().map(|file| (file, Offset::MAX))) {
+            store.inspect(disk, file, from)?;
         }
         store.room.note_free_bytes(Some(disk.free_bytes()?));
         Ok(store)
@@ -148,7 +154,7 @@ impl Store {
             match disk.open_existing(&segment.file.log_name()).and_then(|file| file.size()) {
                 Ok(size) if size > segment.size => ends.push(Garbage::End(segment.file, segment.size)),
                 Ok(size) if size == segment.size => {}
-                Err(error) if error.kind() != ErrorKind::NotFound => return Err(error),
+                Err(error) if !blames_the_file(&error) => return Err(error),
                 _ => short.push(segment.file),
             }
         }
@@ -169,17 +175,18 @@ impl Store {
         Ok(())
     }
 
-    /// A short file is no damage if the journal has since dropped all that it lacks.
-    fn inspect(&mut self, disk: &dyn Disk, file: FileId) -> io::Result<()> {
+    /// Reads the batch at this offset, or the segment's end. A short file is no damage if the journal has since
+    /// dropped all that it lacks.
+    fn inspect(&mut self, disk: &dyn Disk, file: FileId, from: Offset) -> io::Result<()> {
         let segments = self.logs.get(&file.partition).map_or(&[][..], Log::segments);
         let Some(&segment) = segments.iter().find(|segment| segment.file == file) else { return Ok(()) };
-        let scanned = Scan::new(disk, segment, Offset::MAX, i64::MIN).and_then(|mut scan| {
-            while scan.next()?.is_some() {}
+        let scanned = Scan::new(disk, segment, from, i64::MIN).and_then(|mut scan| {
+            while scan.next()?.is_some() && scan.offset() <= from {}
             Ok(())
         });
         match scanned {
             Ok(()) => {}
-            Err(ScanError::Damaged(at)) => self.note_damage(file, at),
+            Err(ScanError::Damaged(flaw)) => self.note_damage(file, flaw),
             Err(ScanError::Passing(error)) => return Err(error),
         }
         Ok(())

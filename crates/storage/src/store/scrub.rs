@@ -48,7 +48,11 @@ impl Store {
                 Lookup::Found(batches) if !batches.is_empty() => {
                     self.scrub.from = batches[batches.len() - 1].header().end_offset();
                 }
-                Lookup::Found(_) | Lookup::Damaged => {
+                Lookup::Damaged => {
+                    let next = self.logs[&id].damage().find(|damage| damage.end > self.scrub.from);
+                    self.scrub.from = next.map_or(in_memory_from, |damage| damage.end);
+                }
+                Lookup::Found(_) => {
                     self.scrub.logs.pop();
                     self.scrub.from = 0;
                 }

@@ -142,8 +142,8 @@ impl Store {
                 self.forget_past(id);
                 return Ok(());
             }
-            (Some(Stop::Damaged(file, at)), _) => {
-                self.note_damage(file, at);
+            (Some(Stop::Damaged(file, flaw)), _) => {
+                self.note_damage(file, flaw);
                 Ok(())
             }
             (Some(Stop::Trouble(trouble)), _) => Err(trouble),

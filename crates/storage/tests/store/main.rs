@@ -5,6 +5,7 @@ mod compaction;
 mod damage;
 mod deletion;
 mod faults;
+mod mending;
 mod producer_budget;
 mod rig;
 mod room;

@@ -62,7 +62,7 @@ fn a_copy_waits_for_room_and_is_listed_meanwhile() {
 }
 
 #[test]
-fn damage_costs_only_the_rest_of_its_segment() {
+fn damage_costs_only_its_own_batch_whose_bytes_are_kept() {
     let mut rig = Rig::new(keep_all());
     let written = rig.fill(60);
     rig.wait(5);
@@ -70,9 +70,26 @@ fn damage_costs_only_the_rest_of_its_segment() {
     rig.disk.flip_bit(&first, 8);
     assert!(!ask(&mut rig, 0));
     rig.wait(1);
-    let kept = batches_set_aside(&rig).unwrap();
-    assert!((45..60).contains(&kept.len()), "{}", kept.len());
-    assert!(kept.iter().all(|batch| written.contains(batch)) && kept.last() == written.last());
+    assert_eq!(batches_set_aside(&rig).unwrap(), written[1..]);
+    let (name, size) = rig.disk.files().into_iter().find(|(name, _)| name.ends_with(".damaged")).unwrap();
+    let mut bytes = vec![0; size as usize];
+    rig.disk.open_existing(&name).unwrap().read_at(0, &mut bytes).unwrap();
+    assert!(bytes.ends_with(&written[0]));
+}
+
+#[test]
+fn a_log_that_cannot_be_read_is_kept_until_it_can() {
+    let mut rig = Rig::new(keep_all());
+    let written = rig.fill(60);
+    rig.wait(5);
+    rig.disk.fail_reads(&rig.segment_files()[1].0, 500..501, 5);
+    assert!(!ask(&mut rig, 0));
+    rig.wait(60);
+    assert!(!ask(&mut rig, 0));
+    rig.disk.stop_failing_reads();
+    rig.wait(1);
+    assert!(ask(&mut rig, 0));
+    assert_eq!(batches_set_aside(&rig).unwrap(), written);
 }
 
 #[test]

@@ -141,7 +141,7 @@ fn a_dead_voter_whose_process_has_exited_and_a_copy_that_nobody_has_vouched_for(
         Failing. Writes may be refused on 1 of 3 partitions.
 
         - Writes depend on a restarted or damaged copy on 1 partition.
-          They wait while it catches up. A damaged copy takes writes, and is mended once another copy is back.
+          They wait while it catches up. A damaged copy takes writes, and is mended from any copy that is up.
         - Broker 2 is dead.
           Start what is down, and it catches up by itself. After 300 s its copies are rebuilt wherever racks allow.
         - Broker 1 is catching up.

@@ -1,0 +1,149 @@
+//! Bad reads and bad bits, on one disk or on all. They cost no record that any copy can read.
+
+use shoal_base::BrokerId;
+use shoal_metadata::Standing;
+use shoal_sim::{Drive, Producer, Sim, TopicPartition, secs};
+
+use crate::cast::*;
+
+const EIO: i32 = 5;
+const EUCLEAN: i32 = 117;
+/// Long enough for the scrub.
+const FOUND: std::time::Duration = secs(120);
+
+/// Most of its records have left memory.
+async fn on_disk(sim: &Sim, replicas: &[BrokerId]) -> (TopicPartition, Producer) {
+    let (partition, mut producer) = written(sim, "t", replicas).await;
+    producer.record_bytes = 100;
+    for _ in 0..100 {
+        producer.write().await;
+    }
+    sim.sleep(secs(5)).await;
+    (partition, producer)
+}
+
+fn flip(sim: &Sim, broker: BrokerId, byte: u64) {
+    let files = sim.files(broker, Drive::Logs);
+    let (segment, _) = files.iter().find(|(name, size)| name.ends_with(".log") && *size > byte).unwrap();
+    sim.flip_bit(broker, Drive::Logs, segment, 8 * byte);
+}
+
+async fn await_finding(sim: &Sim, partition: &TopicPartition, broker: BrokerId) {
+    sim.expect(FOUND, "the damage is found", || !sim.damage_of(broker, partition).is_empty()).await;
+}
+
+async fn await_mending(sim: &Sim, partition: &TopicPartition, brokers: &[BrokerId]) {
+    let is_well = |&it: &BrokerId| {
+        sim.damage_of(it, partition).is_empty() && standing(sim, partition, it) == Standing::Trusted
+    };
+    sim.expect(FAILOVER, "all are mended and trusted", || brokers.iter().all(is_well)).await;
+}
+
+#[test]
+fn copies_that_are_all_damaged_in_different_records_mend_each_other() {
+    for replicas in [&[A, B][..], &[A, B, C]] {
+        apart(async move |sim| {
+            let (partition, mut producer) = on_disk(sim, replicas).await;
+            replicas.iter().zip([100, 1000, 2000]).for_each(|(&broker, byte)| flip(sim, broker, byte));
+            await_finding(sim, &partition, A).await;
+            sim.sleep(FOUND).await;
+            await_mending(sim, &partition, replicas).await;
+            producer.write().await;
+        });
+    }
+}
+
+#[test]
+fn reads_that_fail_for_a_moment_on_every_disk_cost_nothing() {
+    for error in [EIO, EUCLEAN] {
+        apart(async move |sim| {
+            let (partition, _) = on_disk(sim, &[A, B, C]).await;
+            [A, B, C].into_iter().for_each(|broker| sim.fail_reads(broker, error));
+            await_finding(sim, &partition, A).await;
+            sim.sleep(secs(2)).await;
+            sim.heal();
+            await_mending(sim, &partition, &[A, B, C]).await;
+        });
+    }
+}
+
+#[test]
+fn a_file_that_its_file_system_calls_corrupt_is_replaced() {
+    apart(async |sim| {
+        let (partition, _) = on_disk(sim, &[A, B, C]).await;
+        sim.fail_reads(A, EUCLEAN);
+        await_finding(sim, &partition, A).await;
+        await_mending(sim, &partition, &[A, B, C]).await;
+    });
+}
+
+#[test]
+fn a_failed_read_does_not_cost_the_only_sound_copy() {
+    apart(async |sim| {
+        let (partition, _) = on_disk(sim, &[A, B]).await;
+        sim.fail_reads(A, EIO);
+        flip(sim, B, 1000);
+        await_finding(sim, &partition, A).await;
+        sim.sleep(secs(2)).await;
+        sim.heal();
+        sim.sleep(FOUND).await;
+        await_mending(sim, &partition, &[A, B]).await;
+    });
+}
+
+#[test]
+fn a_damaged_copy_is_mended_while_the_third_is_down_and_can_then_lead() {
+    apart(async |sim| {
+        let (partition, mut producer) = on_disk(sim, &[A, B, C]).await;
+        drop_follower(sim, &partition, C).await;
+        flip(sim, B, 1000);
+        await_finding(sim, &partition, B).await;
+        sim.sleep(secs(1)).await;
+        await_mending(sim, &partition, &[A, B]).await;
+        sim.crash(A);
+        sim.expect(FAILOVER, "B leads", || sim.leader_of(&partition) == Some(B)).await;
+        sim.start(C);
+        producer.write().await;
+    });
+}
+
+/// No alarm is raised either, since the copy that is down may have the record.
+#[test]
+fn a_damaged_copy_takes_writes_while_only_the_third_could_mend_it_and_nobody_vouches_for_it() {
+    apart(async |sim| {
+        let (partition, mut producer) = on_disk(sim, &[A, B, C]).await;
+        drop_follower(sim, &partition, C).await;
+        [A, B].into_iter().for_each(|broker| flip(sim, broker, 1000));
+        let suspect = || [A, B].into_iter().find(|&it| standing(sim, &partition, it) == Standing::Suspect);
+        sim.expect(FOUND, "it is found", || suspect().is_some()).await;
+        let suspect = suspect().unwrap();
+        let before = sim.log_of(suspect, &partition).unwrap().end;
+        for written in 1..=20 {
+            sim.within(FAILOVER, "a write is acknowledged", producer.write()).await;
+            assert_eq!(sim.log_of(suspect, &partition).unwrap().end, before + written);
+            let stays_suspect = || standing(sim, &partition, suspect) == Standing::Suspect;
+            sim.expect_throughout(secs(1), "nobody vouches for it", stays_suspect).await;
+        }
+        assert_eq!(sim.image().broker(suspect).unwrap().unreadable.copies, 1);
+        sim.start(C);
+        await_mending(sim, &partition, &[A, B, C]).await;
+    });
+}
+
+#[test]
+fn a_record_that_no_copy_can_read_raises_one_alarm() {
+    for replicas in [&[A][..], &[A, B, C]] {
+        apart(async move |sim| {
+            let (partition, mut producer) = on_disk(sim, replicas).await;
+            sim.allow_alarms();
+            replicas.iter().for_each(|&broker| flip(sim, broker, 1000));
+            let alarms = || sim.image().losses().raised;
+            sim.expect(FOUND, "there is an alarm", || alarms() > 0).await;
+            sim.within(FAILOVER, "a write is acknowledged", producer.write()).await;
+            sim.expect_throughout(FOR_GOOD, "there is no other", || alarms() == 1).await;
+            // The audit reads everything.
+            replicas.iter().filter(|&&it| it == A).for_each(|&broker| flip(sim, broker, 1000));
+            await_mending(sim, &partition, replicas).await;
+        });
+    }
+}

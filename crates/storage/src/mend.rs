@@ -1,0 +1,94 @@
+//! Mends one damaged segment: copies it to a new file, with another replica's batches in place of those that cannot
+//! be read. The old file is not touched, and stays until a checkpoint has synced the new one and named it.
+
+use std::ops::Range;
+
+use serde::{Deserialize, Serialize};
+use shoal_base::{Batch, Offset};
+use shoal_disk::Disk;
+
+use crate::change::Stored;
+use crate::limits::Limits;
+use crate::log::Compacted;
+use crate::segment::{Flaw, Scan, ScanError, Segment};
+use crate::trouble::Trouble;
+
+/// All that one replica holds of some offsets, for another that has the same history but cannot read them.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Patch {
+    pub(crate) offsets: Range<Offset>,
+    pub(crate) batches: Vec<Stored>,
+    pub(crate) compacted: Compacted,
+}
+
+impl Patch {
+    /// Whether its batches are in order, and within its offsets. The first may begin before them.
+    pub(crate) fn is_possible(&self) -> bool {
+        let headers = || self.batches.iter().map(|batch| batch.0.header());
+        headers().flat_map(|it| [it.base_offset(), it.end_offset()]).is_sorted()
+            && headers().all(|it| self.offsets.start < it.end_offset() && it.end_offset() <= self.offsets.end)
+    }
+}
+
+/// The job that adds one slice to the new segment.
+pub(crate) struct Slice {
+    pub input: Segment,
+    pub output: Segment,
+    /// The output has every batch that ends no later than this. Moves on only if the slice was written.
+    pub cursor: Offset,
+    /// Where the patch ends, or the input's next damage begins.
+    pub until: Offset,
+    /// Without one, the slice comes from the input.
+    pub patch: Option<Vec<Batch>>,
+    pub limits: Limits,
+    pub flaw: Option<Flaw>,
+    pub trouble: Option<Trouble>,
+    pub free_bytes: Option<u64>,
+}
+
+impl Slice {
+    pub fn run(&mut self, disk: &dyn Disk) {
+        self.trouble = self.write(disk).err();
+        self.free_bytes = disk.free_bytes().ok();
+    }
+
+    fn write(&mut self, disk: &dyn Disk) -> Result<(), Trouble> {
+        let (mut batches, mut reached) = (Vec::new(), self.cursor);
+        match self.patch.take() {
+            Some(patch) => (batches, reached) = (patch, self.until),
+            None => match self.read(disk, &mut batches, &mut reached) {
+                Ok(()) => {}
+                Err(ScanError::Damaged(flaw)) => self.flaw = Some(flaw),
+                Err(ScanError::Passing(error)) => return Err(Trouble::Passing(error)),
+            },
+        }
+        if let Some(first) = batches.first() {
+            if self.output.size == 0 {
+                self.output =
+                    Segment::new(self.output.file, first.header().base_offset(), self.input.created);
+            }
+            let mut piece = self.output.begin_piece();
+            batches.iter().for_each(|it| self.output.push(it, None, &mut piece, self.limits.index_interval));
+            self.output.arrived = self.input.arrived;
+            piece.write(disk, &mut Vec::new(), true)?;
+        }
+        self.cursor = reached;
+        Ok(())
+    }
+
+    fn read(&self, disk: &dyn Disk, batches: &mut Vec<Batch>, reached: &mut Offset) -> Result<(), ScanError> {
+        let (mut scan, mut bytes) =
+            (Scan::new(disk, self.input.up_to(self.until), self.cursor, i64::MIN)?, 0);
+        while let Some(batch) = scan.next()? {
+            if scan.offset() > self.cursor {
+                (*reached, bytes) = (scan.offset(), bytes + batch.len() as u64);
+                batches.push(batch);
+            }
+            if bytes >= self.limits.slice {
+                return Ok(());
+            }
+        }
+        *reached = self.until;
+        Ok(())
+    }
+}

@@ -1,0 +1,257 @@
+//! What the store does about damage: it reads there again now and then, and mends it with what other replicas supply.
+//!
+//! Neither costs a sound record, and the damaged bytes are kept until their replacement is synced.
+
+use std::collections::VecDeque;
+use std::ops::Range;
+use std::time::Duration;
+
+use shoal_base::{Batch, Moment, Offset, PartitionId, earliest, mark};
+
+use super::{Lookup, Notice, Store};
+use crate::background::Garbage;
+use crate::change::Stored;
+use crate::log::{Compacted, Log};
+use crate::mend::{Patch, Slice};
+use crate::reads::Want;
+use crate::segment::{FileId, Flaw, Segment};
+use crate::trouble::Trouble;
+
+/// Between two reads of what is damaged. It doubles while nothing changes, since a failing disk may take long to say so.
+const SHORTEST_PAUSE: Duration = Duration::from_millis(500);
+const LONGEST_PAUSE: Duration = Duration::from_secs(8);
+/// Each takes the room of a segment.
+const MOST_MENDS: usize = 4;
+/// A mend that has had no patch for so long gives its place to another.
+const PATIENCE: Duration = Duration::from_secs(30);
+
+#[derive(Default)]
+pub(super) struct Mending {
+    /// At most one for each log. They take turns.
+    mends: VecDeque<Mend>,
+    in_flight: bool,
+    /// `None` while no log is damaged.
+    test_at: Option<Moment>,
+    /// Zero after any change, which the next poll answers with the shortest pause.
+    pause: Duration,
+    tests: usize,
+}
+
+struct Mend {
+    input: Segment,
+    output: Segment,
+    cursor: Offset,
+    /// Has yet to be written, and begins no earlier than `cursor`.
+    patch: Option<Patch>,
+    /// What will hold of the log once it is mended.
+    compacted: Compacted,
+    last_step: Moment,
+}
+
+/// The two logs were purged of different tombstones, so a deleted key could come back.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Unfitting;
+
+impl Store {
+    /// For a replica that has this log's history and lacks these offsets. It may cover only the first of them.
+    /// The log must hold the first.
+    pub fn patch(&mut self, id: PartitionId, offsets: Range<Offset>) -> Lookup<Patch> {
+        let (from, before) = (offsets.start, offsets.end.min(self.logs[&id].end()));
+        match self.read(id, from, before, self.limits.slice as usize) {
+            Lookup::Found(batches) => Lookup::Found(Patch {
+                offsets: from..batches.last().map_or(before, |last| last.header().end_offset()),
+                batches: batches.into_iter().map(Stored).collect(),
+                compacted: self.logs[&id].compacted(),
+            }),
+            Lookup::Loading => Lookup::Loading,
+            Lookup::Damaged => Lookup::Damaged,
+        }
+    }
+
+    /// The offsets for which [`Store::mend`] would take a patch now.
+    pub fn wanted_patches(&self, id: PartitionId) -> Vec<Range<Offset>> {
+        let Some(log) = self.logs.get(&id) else { return Vec::new() };
+        if let Some(mend) = self.mending.mends.iter().find(|mend| mend.input.file.partition == id) {
+            let from = mend.cursor.max(log.start());
+            let next = log.damage_in(mend.input.file).find(|damage| damage.contains(&from));
+            return Vec::from_iter(next.filter(|_| mend.patch.is_none()).map(|damage| from..damage.end));
+        }
+        if self.mending.mends.len() == MOST_MENDS || !self.journal.has_begun() {
+            return Vec::new();
+        }
+        // Only once it has left memory is a segment sure to be on the disk.
+        let whole = log.segments().iter().filter(|segment| segment.end <= log.tail.from());
+        let fitting = whole.filter(|segment| self.has_room_to_copy(segment.bytes()));
+        fitting.filter_map(|segment| log.damage_in(segment.file).next()).collect()
+    }
+
+    /// The caller must know that the patch comes from a log with the same history. One that is not wanted is ignored.
+    pub fn mend(&mut self, now: Moment, id: PartitionId, patch: Patch) -> Result<(), Unfitting> {
+        let Range { start: from, end: until } = patch.offsets;
+        let covers = |wanted: &Range<Offset>| wanted.start == from && from < until && until <= wanted.end;
+        if !self.wanted_patches(id).iter().any(covers) || !patch.is_possible() {
+            return Ok(());
+        }
+        let (log, mends) = (&self.logs[&id], &mut self.mending.mends);
+        let begun = mends.iter_mut().find(|mend| mend.input.file.partition == id);
+        let ours = begun.as_ref().map_or(log.compacted(), |mend| mend.compacted);
+        let compacted = ours.with(patch.compacted, from..until).ok_or(Unfitting)?;
+        if let Some(mend) = begun {
+            (mend.patch, mend.compacted, mend.last_step) = (Some(patch), compacted, now);
+            return Ok(());
+        }
+        let input = *log.segments().iter().find(|it| it.end > from).expect("damage lies in a segment");
+        let output = Segment::new(self.upkeep.new_file(id), input.base, input.created);
+        let cursor = input.base.min(from);
+        mends.push_back(Mend { input, output, cursor, patch: Some(patch), compacted, last_step: now });
+        Ok(())
+    }
+
+    fn has_room_to_copy(&self, bytes: u64) -> bool {
+        !self.is_full() && self.has_room_for(bytes + 4 * self.limits.slice)
+    }
+
+    pub(super) fn note_damage(&mut self, file: FileId, flaw: Flaw) {
+        let Some(log) = self.logs.get_mut(&file.partition) else { return };
+        let (was_damaged, Range { start, end }) = (log.is_damaged(), flaw.offsets);
+        if log.note_damage(file, start..end) {
+            let why = flaw.error.map_or(String::new(), |error| format!(": {error}"));
+            tracing::error!("{} is damaged or missing from offset {start} until {end}{why}", file.log_name());
+            self.notices.extend((!was_damaged).then_some(Notice::Damaged(file.partition)));
+            (self.mending.test_at, self.mending.pause) = (Some(Moment::START), Duration::ZERO);
+        }
+    }
+
+    pub(super) fn note_sound(&mut self, now: Moment, file: FileId, offsets: &Range<Offset>) {
+        if self.logs.get_mut(&file.partition).is_some_and(|log| log.note_sound(file, offsets)) {
+            tracing::info!("{} can be read again from offset {} on", file.log_name(), offsets.start);
+            self.notices.push_back(Notice::Mended(file.partition));
+            // One read covers a megabyte or so, and the rest is likely to be sound too.
+            self.test_damage_at(file.partition, offsets.end);
+            (self.mending.test_at, self.mending.pause) = (Some(now), Duration::ZERO);
+        }
+    }
+
+    pub(super) fn forget_outdated_damage(&mut self, id: PartitionId) {
+        if self.logs.get_mut(&id).is_some_and(Log::forget_outdated_damage) {
+            self.notices.push_back(Notice::Mended(id));
+        }
+    }
+
+    pub(super) fn test_damage_again(&mut self, now: Moment) {
+        let mending = &mut self.mending;
+        if mending.test_at.take_if(|at| *at <= now).is_none() {
+            return;
+        }
+        let is_due = !mending.pause.is_zero();
+        mending.pause = (2 * mending.pause).clamp(SHORTEST_PAUSE, LONGEST_PAUSE);
+        mending.tests += usize::from(is_due);
+        let in_turn = |log: &Log| log.damage().nth(mending.tests.checked_rem(log.damage().count())?);
+        let places: Vec<_> = self.logs.iter().filter_map(|(&id, log)| Some((id, in_turn(log)?))).collect();
+        mending.test_at = (!places.is_empty()).then_some(now + mending.pause);
+        for (id, damage) in places.into_iter().filter(|_| is_due) {
+            self.test_damage_at(id, damage.start);
+        }
+    }
+
+    fn test_damage_at(&mut self, id: PartitionId, from: Offset) {
+        let log = &self.logs[&id];
+        let Some(damage) = log.damage_at(from) else { return };
+        let segment = log.segments().iter().find(|it| it.end > from).expect("damage lies in a segment");
+        self.reads.ask(Want { segment: segment.up_to(damage.end), from, time: None });
+    }
+
+    pub(super) fn mending_deadline(&self) -> Option<Moment> {
+        let gives_up = self.mending.mends.iter().map(|mend| mend.last_step + PATIENCE).min();
+        let is_idle = !self.mending.in_flight && self.failed.is_none();
+        earliest([self.mending.test_at, gives_up.filter(|_| is_idle)])
+    }
+
+    pub(super) fn next_slice_to_mend(&mut self, now: Moment) -> Option<Box<Slice>> {
+        if self.mending.in_flight {
+            return None;
+        }
+        for _ in 0..self.mending.mends.len() {
+            let mut mend = self.mending.mends.pop_front()?;
+            if !self.is_worth_going_on(&mend, now) {
+                self.remove_when_synced([Garbage::of(&mend.output)]);
+            } else if mend.cursor >= mend.input.end {
+                self.finish_mend(now, mend);
+            } else {
+                let slice = self.plan_slice(&mut mend);
+                self.mending.in_flight = slice.is_some();
+                self.mending.mends.push_back(mend);
+                if slice.is_some() {
+                    return slice;
+                }
+            }
+        }
+        None
+    }
+
+    fn is_worth_going_on(&self, mend: &Mend, now: Moment) -> bool {
+        let Some(log) = self.logs.get(&mend.input.file.partition) else { return false };
+        log.segment(mend.input.file).is_some_and(|held| held.end == mend.input.end)
+            && log.damage_in(mend.input.file).next().is_some()
+            && now < mend.last_step + PATIENCE
+            && self.has_room_to_copy(mend.input.bytes().saturating_sub(mend.output.bytes()))
+    }
+
+    /// `None` while it waits for a patch.
+    fn plan_slice(&self, mend: &mut Mend) -> Option<Box<Slice>> {
+        let log = &self.logs[&mend.input.file.partition];
+        mend.cursor = mend.cursor.max(log.start());
+        let cursor = mend.cursor;
+        mend.patch.take_if(|patch| patch.offsets.end <= cursor);
+        let (until, patch) = match mend.patch.take_if(|patch| patch.offsets.start <= cursor) {
+            Some(Patch { offsets, batches, .. }) => {
+                let is_new = |batch: &Batch| batch.header().end_offset() > cursor;
+                (offsets.end, Some(batches.into_iter().map(|batch| batch.0).filter(is_new).collect()))
+            }
+            None => {
+                let damage = log.damage_in(mend.input.file).find(|damage| damage.end > cursor);
+                let patch_from = mend.patch.as_ref().map_or(mend.input.end, |patch| patch.offsets.start);
+                (damage.map_or(patch_from, |damage| damage.start.min(patch_from)), None)
+            }
+        };
+        if until <= cursor {
+            // Damage has been found before the patch, which must be asked for again in its turn.
+            mend.patch = None;
+            return None;
+        }
+        let (input, output, limits) = (mend.input, mend.output, self.limits);
+        let (flaw, trouble, free_bytes) = (None, None, None);
+        Some(Box::new(Slice { input, output, cursor, until, patch, limits, flaw, trouble, free_bytes }))
+    }
+
+    pub(super) fn finish_slice_to_mend(&mut self, now: Moment, slice: Slice) -> Result<(), Trouble> {
+        self.mending.in_flight = false;
+        self.room.note_free_bytes(slice.free_bytes);
+        let mends = &mut self.mending.mends;
+        let at = mends.iter().position(|mend| mend.output.file == slice.output.file);
+        let at = at.expect("no mend ends while a slice is in flight");
+        if let Some(trouble) = slice.trouble {
+            mends.remove(at);
+            self.remove_when_synced([Garbage::of(&slice.output)]);
+            return Err(trouble);
+        }
+        let mend = &mut mends[at];
+        (mend.output, mend.cursor, mend.last_step) = (slice.output, slice.cursor, now);
+        slice.flaw.into_iter().for_each(|flaw| self.note_damage(slice.input.file, flaw));
+        Ok(())
+    }
+
+    fn finish_mend(&mut self, now: Moment, Mend { input, output, compacted, .. }: Mend) {
+        let id = input.file.partition;
+        let log = self.logs.get_mut(&id).expect("a mend ends with its log");
+        mark!("storage: a damaged segment is mended");
+        tracing::info!("{} is mended, as {}", input.file.log_name(), output.file.log_name());
+        let is_useful = output.size > 0 && output.end > log.start();
+        log.replace_segment(input.file, is_useful.then_some(output.closed()), compacted);
+        self.background.sync_with_checkpoint(output.file);
+        self.remove_after_checkpoint(now, [input].into_iter().chain((!is_useful).then_some(output)));
+        self.hasten_checkpoint(now);
+        self.sweep.touched = true;
+        self.forget_past(id);
+    }
+}

@@ -1,0 +1,133 @@
+//! Damage costs only the batches that it touches, and only until they can be read again or a peer supplies them.
+
+use shoal_base::{Batch, Offset};
+use shoal_disk::Disk;
+
+use crate::rig::{LANES, P, Rig, keep_all};
+
+const EIO: i32 = 5;
+const EUCLEAN: i32 = 117;
+
+/// Two stores with the same log, all of which has left memory.
+fn twins() -> (Rig, Rig, Vec<Batch>) {
+    let mut rig = Rig::new(keep_all());
+    let batches = rig.fill(60);
+    rig.wait(5);
+    (restarted(&rig), restarted(&rig), batches)
+}
+
+fn restarted(rig: &Rig) -> Rig {
+    let mut rig = rig.after_power_cut(0);
+    rig.store.open(P, keep_all());
+    rig
+}
+
+/// Asks for each offset by itself.
+fn unreadable(rig: &mut Rig, batches: &[Batch]) -> Vec<Offset> {
+    let is_unreadable = |&offset: &Offset| {
+        let found = rig.ask(|store| store.read(P, offset, Offset::MAX, 1));
+        found.inspect(|found| assert_eq!(found[0], batches[offset as usize])).is_none()
+    };
+    (0..batches.len() as Offset).filter(is_unreadable).collect()
+}
+
+fn pass_a_patch(from: &mut Rig, to: &mut Rig) {
+    for wanted in to.store.wanted_patches(P) {
+        if let Some(patch) = from.ask(|store| store.patch(P, wanted.clone())) {
+            to.store.mend(to.now.at, P, patch).unwrap();
+        }
+    }
+}
+
+#[test]
+fn any_flipped_byte_costs_only_its_own_batch() {
+    let (rig, _, batches) = twins();
+    let (name, size) = rig.segment_files().remove(0);
+    for at in 0..size {
+        let mut rig = restarted(&rig);
+        rig.disk.flip_bit(&name, at * 8 + at % 8);
+        assert_eq!(unreadable(&mut rig, &batches), [at as Offset / (4 + batches[0].len() as Offset)]);
+    }
+}
+
+#[test]
+fn a_bad_block_does_not_cost_the_batches_before_it() {
+    let (mut rig, _, batches) = twins();
+    rig.disk.fail_reads(&rig.segment_files()[0].0, 1900..1901, EIO);
+    assert_eq!(unreadable(&mut rig, &batches), [11]);
+}
+
+#[test]
+fn damage_is_forgotten_once_its_batches_can_be_read_again() {
+    for (error, restarts) in [(EIO, false), (EIO, true), (EUCLEAN, false)] {
+        let (mut rig, _, batches) = twins();
+        rig.segment_files().iter().for_each(|(name, _)| rig.disk.fail_reads(name, 0..u64::MAX, error));
+        assert!(unreadable(&mut rig, &batches).len() > 50);
+        rig.fill(60);
+        rig.wait(60);
+        assert!(restarted(&rig).log().is_damaged());
+        rig.disk.stop_failing_reads();
+        if restarts {
+            rig = restarted(&rig);
+        } else {
+            rig.wait(10);
+        }
+        assert!(!rig.log().is_damaged());
+        assert_eq!(unreadable(&mut rig, &batches), []);
+    }
+}
+
+#[test]
+fn damage_goes_with_the_records_that_are_deleted() {
+    let (mut rig, _, batches) = twins();
+    rig.disk.flip_bit(&rig.segment_files()[0].0, 800);
+    assert_eq!(unreadable(&mut rig, &batches), [0]);
+    rig.store.raise_start(P, 1);
+    assert!(!rig.log().is_damaged());
+    assert_eq!(rig.read_all(P), batches[1..]);
+}
+
+#[test]
+fn the_scrub_goes_on_behind_damage_of_any_kind() {
+    let (mut rig, ..) = twins();
+    let files = rig.segment_files();
+    rig.disk.fail_reads(&files[0].0, 0..u64::MAX, EUCLEAN);
+    rig.disk.flip_bit(&files[2].0, 800);
+    (0..60).for_each(|_| rig.wait(1));
+    assert_eq!(Vec::from_iter(rig.log().damage()), [0..12, 24..25]);
+}
+
+#[test]
+fn a_short_segment_that_cannot_be_read_does_not_stop_a_start() {
+    let (rig, _, batches) = twins();
+    let (name, size) = rig.segment_files().remove(0);
+    rig.disk.truncate(&name, size - 1);
+    rig.disk.fail_reads(&name, 0..u64::MAX, EUCLEAN);
+    assert_eq!(unreadable(&mut restarted(&rig), &batches), Vec::from_iter(0..12));
+}
+
+#[test]
+fn two_damaged_logs_mend_each_other_and_no_power_cut_costs_a_sound_batch() {
+    let (mut one, mut other, batches) = twins();
+    let files = one.segment_files();
+    [800, 8000].into_iter().for_each(|bit| one.disk.flip_bit(&files[0].0, bit));
+    one.disk.remove(&files[1].0).and_then(|()| one.disk.sync_names()).unwrap();
+    other.disk.flip_bit(&files[0].0, 4000);
+    let damaged = unreadable(&mut one, &batches);
+    assert_eq!((damaged.len(), unreadable(&mut other, &batches).len()), (14, 1));
+    for step in 0..300 {
+        pass_a_patch(&mut other, &mut one);
+        one.poll();
+        one.run_one(LANES[step % 3]);
+        one.report_one();
+        let lost = unreadable(&mut one.after_power_cut(step as u64), &batches);
+        assert!(lost.iter().all(|offset| damaged.contains(offset)));
+    }
+    pass_a_patch(&mut one, &mut other);
+    for mut rig in [one, other] {
+        rig.wait(1);
+        assert!(!rig.log().is_damaged());
+        assert_eq!(restarted(&rig).read_all(P), batches);
+        assert_eq!(rig.segment_files().len(), files.len());
+    }
+}

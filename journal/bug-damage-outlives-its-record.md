@@ -1,0 +1,8 @@
+# damage-outlives-its-record
+
+**Status:** fixed. **Kind:** A.
+
+After a damaged record was deleted, all that was written later stayed unreadable, because raising the start never cleared the mark.
+
+Now a log forgets the damage of whatever it no longer holds (`forget_outdated_damage`). Test: `damage_goes_with_the_records_that_are_deleted`.
+The case fails without the fix, and holds with it. It cost nothing.

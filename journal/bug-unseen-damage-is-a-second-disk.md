@@ -1,0 +1,10 @@
+# unseen-damage-is-a-second-disk
+
+**Status:** partly fixed. **Kind:** A.
+
+**What is left:** A record is lost if its other copies are wiped, or removed by a move to fewer replicas, while the last has unseen damage in it. The scrub needs about a day for 170 GB. An alarm follows, as the script `a_record_that_no_copy_can_read_raises_one_alarm` shows. Keep three copies.
+
+Damage that nobody had read used up the one forgetful disk that is allowed, because finding it later cost the whole rest of that copy.
+
+Now a copy loses only the batches that are damaged, and any number of damaged copies mend each other ([mending](mending.md)). Test: the script
+`copies_that_are_all_damaged_in_different_records_mend_each_other`. The seeds still flip bits on one disk at a time.
