@@ -1,7 +1,10 @@
-//! A broker with an empty folder: it joins the first cluster that it hears of, or founds one.
+//! A broker with an empty folder: it joins the cluster that its join list stands for, or founds one.
 //!
-//! Only the broker at the lowest join address founds, so there is no race to settle. The others join it as
-//! they would any member, and find themselves among the voters.
+//! Of the brokers on the list, only the one with the lowest advertised address founds, so there is no race to settle.
+//! The others join it as they would any member, and find themselves among the voters.
+//!
+//! An address is no identity. A cluster that calls ours may mean a broker that was here before, so we join it only if
+//! a broker on our list belongs to it, or if it has the same list. Otherwise we neither join nor found.
 
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
@@ -13,10 +16,16 @@ use shoal_base::{ClusterId, Moment, Sender};
 
 use crate::message::{Body, Message, News};
 use crate::state::{Seat, State};
-use crate::{Config, Output, listed};
+use crate::{Config, JoinList, Output, listed};
 
 /// Members call the join addresses more often than this, so wiped seeds hear of their cluster in time.
 pub const LISTEN: Duration = Duration::from_millis(1000);
+/// How often the driver looks up the names on a join list.
+pub const LOOK_UP_EVERY: Duration = Duration::from_secs(2);
+/// A seed may have come back at a new address, which members call only once they have looked its name up again.
+const LISTEN_WITH_NAMES: Duration = Duration::from_secs(5);
+/// A cluster that has not called for this long no longer keeps us from founding.
+const CALL_LASTS: Duration = Duration::from_secs(10);
 const ASK_EVERY: Duration = Duration::from_millis(100);
 const ANSWER_LASTS: Duration = Duration::from_millis(500);
 const MOST_VOTERS: usize = 5;
@@ -25,12 +34,22 @@ pub struct Founding {
     config: Config,
     /// Its folder or its pinned id says that a cluster exists.
     must_join: bool,
-    started: Moment,
+    listen_until: Moment,
+    /// Join names that have no address yet. A broker behind one of them might know of a cluster.
+    unresolved: Vec<String>,
     next_ask: Moment,
     /// From join addresses that know of no cluster.
     answers: BTreeMap<SocketAddr, Answer>,
     /// A cluster that we heard of, but are pinned against.
     shunned: Option<ClusterId>,
+    caller: Option<Caller>,
+}
+
+/// The last member of a cluster to speak to us, of which we cannot tell whether it is the one that we are meant for.
+struct Caller {
+    address: SocketAddr,
+    cluster: ClusterId,
+    at: Moment,
 }
 
 struct Answer {
@@ -42,20 +61,50 @@ struct Answer {
 impl Founding {
     pub fn new(config: Config, was_member: bool, now: Moment) -> Self {
         let must_join = was_member || config.pinned.or(config.logs_of).is_some();
-        Self { config, must_join, started: now, next_ask: now, answers: BTreeMap::new(), shunned: None }
+        Self {
+            listen_until: if config.join.is_empty() { now } else { now + LISTEN },
+            config,
+            must_join,
+            unresolved: Vec::new(),
+            next_ask: now,
+            answers: BTreeMap::new(),
+            shunned: None,
+            caller: None,
+        }
+    }
+
+    pub fn handle_join_list(&mut self, now: Moment, JoinList { addresses, unresolved }: JoinList) {
+        self.answers.retain(|dialed, _| addresses.contains(dialed));
+        (self.config.join, self.unresolved) = (addresses, unresolved);
+        self.listen_until = now + LISTEN_WITH_NAMES;
     }
 
     /// Whether to join this cluster, one of whose members has spoken to us.
-    pub fn accepts(&mut self, cluster: ClusterId) -> bool {
-        let mut ours = self.config.pinned.into_iter().chain(self.config.logs_of);
-        self.shunned = ours.any(|ours| ours != cluster).then_some(cluster);
-        self.shunned.is_none()
+    pub fn accepts(&mut self, now: Moment, from: Sender, cluster: ClusterId, body: &Body) -> bool {
+        let Config { pinned, logs_of, join: ours, .. } = &self.config;
+        if pinned.or(*logs_of).is_some() {
+            self.shunned = pinned.iter().chain(logs_of).any(|ours| *ours != cluster).then_some(cluster);
+            return self.shunned.is_none();
+        }
+        self.caller = Some(Caller { address: from.address, cluster, at: now });
+        ours.contains(&from.address)
+            || matches!(body, Body::Founded { dialed, join } if ours.contains(dialed) || *join == ours.iter().copied().collect())
+    }
+
+    /// Without a join list a broker is a cluster of one, whoever calls it.
+    fn caller(&self, now: Moment) -> Option<&Caller> {
+        self.caller.as_ref().filter(|caller| now - caller.at < CALL_LASTS && !self.config.join.is_empty())
+    }
+
+    /// Whether there may be a cluster that we belong to, so that we neither found one nor let another broker do so.
+    fn may_have_cluster(&self, now: Moment) -> bool {
+        self.must_join || self.caller(now).is_some() || !self.unresolved.is_empty()
     }
 
     /// A message from a broker that knows of no cluster either.
     pub fn handle(&mut self, now: Moment, from: Sender, body: Body, out: &mut Vec<Output>) {
         match body {
-            Body::Call { dialed } if !self.must_join => {
+            Body::Call { dialed } if !self.may_have_cluster(now) => {
                 out.push(send(from.address, Body::Unfounded { dialed, rack: self.config.rack.clone() }));
             }
             Body::Unfounded { dialed, rack } if self.config.join.contains(&dialed) => {
@@ -73,14 +122,14 @@ impl Founding {
         }
         if now >= self.next_ask {
             self.next_ask = now + ASK_EVERY;
-            let others = join.iter().filter(|address| **address != me.address);
+            let caller = self.caller(now).map(|caller| &caller.address);
+            let others = join.iter().chain(caller).filter(|address| **address != me.address);
             out.extend(others.map(|&dialed| send(dialed, Body::Call { dialed })));
         }
-        let is_first = self.answers.values().next().is_some_and(|first| first.from == *me);
-        let has_listened = join.is_empty() || now - self.started >= LISTEN;
-        if self.must_join
+        let is_first = self.founders().first().is_some_and(|first| first.from == *me);
+        if self.may_have_cluster(now)
             || !is_first
-            || !has_listened
+            || now < self.listen_until
             || self.silent(now).next().is_some()
             || self.twins().is_some()
         {
@@ -103,6 +152,13 @@ impl Founding {
         self.config.join.iter().filter(move |address| !has_answered(*address))
     }
 
+    /// In the same order on every broker, by whichever addresses each knows the others.
+    fn founders(&self) -> Vec<&Answer> {
+        let mut founders: Vec<_> = self.answers.values().collect();
+        founders.sort_by_key(|answer| answer.from.address);
+        founders
+    }
+
     /// Two founders that claim one id.
     fn twins(&self) -> Option<(Sender, Sender)> {
         let founders = || self.answers.values().map(|answer| answer.from);
@@ -113,7 +169,7 @@ impl Founding {
     fn first_voters(&self) -> Vec<Seat> {
         let mut seen_in_rack = BTreeMap::new();
         let mut founders: Vec<(u32, Seat)> = Vec::new();
-        for Answer { from, rack, .. } in self.answers.values() {
+        for Answer { from, rack, .. } in self.founders() {
             if founders.iter().all(|(_, seat)| seat.id != from.id) {
                 let turn = *seen_in_rack.entry(rack).and_modify(|seen| *seen += 1).or_insert(0);
                 founders.push((turn, Seat { id: from.id, address: from.address }));
@@ -134,6 +190,18 @@ impl Founding {
             )
         } else if let Some((pinned, other)) = self.config.pinned.zip(self.shunned) {
             format!("a member of the pinned cluster {pinned}, but the one that answers is of cluster {other}")
+        } else if let Some(pinned) = self.config.pinned {
+            format!(
+                "a member of the pinned cluster {pinned} to answer at {join}: a broker with --cluster-id or \
+                 SHOAL_CLUSTER_ID never founds a cluster, so remove that if a new one is wanted"
+            )
+        } else if let Some(Caller { address, cluster, .. }) = self.caller(now) {
+            format!(
+                "word of where it belongs: cluster {cluster} calls it from {address}, but has another --join list; to \
+                 join that cluster pass --cluster-id {cluster}, and to found a new one use another secret or address"
+            )
+        } else if !self.unresolved.is_empty() {
+            format!("a member to answer at {join}, or else for {} to resolve", listed(&self.unresolved))
         } else if self.must_join {
             format!("a member of its cluster to answer at {join}")
         } else if let Some((a, b)) = self.twins() {

@@ -23,6 +23,7 @@ use std::net::SocketAddr;
 
 use shoal_base::{ClusterId, Sender};
 
+pub use founding::LOOK_UP_EVERY;
 pub use message::Message;
 pub use quorum::{Quorum, Read};
 pub use store::{Done, Job, StartError};
@@ -41,6 +42,15 @@ pub struct Config {
     /// override work once, so a flag that is left in place does no harm.
     pub take_over: Option<u64>,
     pub seed: u64,
+}
+
+/// What a join list with host names stands for at present.
+#[derive(Clone, Debug, Default, PartialEq)]
+pub struct JoinList {
+    /// Never empty, since an empty list means a cluster of one.
+    pub addresses: Vec<SocketAddr>,
+    /// The names that have not resolved yet.
+    pub unresolved: Vec<String>,
 }
 
 #[derive(Debug)]

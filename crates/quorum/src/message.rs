@@ -1,5 +1,6 @@
 //! What brokers say to each other about the log. Any of it may be lost, late, doubled or reordered.
 
+use std::collections::BTreeSet;
 use std::net::SocketAddr;
 use std::time::Duration;
 
@@ -82,6 +83,11 @@ pub enum Body {
     Present {
         dialed: SocketAddr,
         to: Incarnation,
+    },
+    /// Answers the call of a broker that knows of no cluster, with the sender's own join list.
+    Founded {
+        dialed: SocketAddr,
+        join: BTreeSet<SocketAddr>,
     },
 }
 

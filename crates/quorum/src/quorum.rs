@@ -11,7 +11,7 @@ use crate::founding::Founding;
 use crate::member::Member;
 use crate::state::{Change, State};
 use crate::store::{self, Found, Identity, Stored, Writer};
-use crate::{Config, Done, Message, Output, StartError};
+use crate::{Config, Done, JoinList, Message, Output, StartError};
 
 pub struct Quorum {
     config: Config,
@@ -154,7 +154,7 @@ impl Quorum {
         if let Stage::Outside(founding) = &mut self.stage {
             match their_cluster {
                 None => founding.handle(now.at, from, message.body, &mut self.outbox),
-                Some(cluster) if founding.accepts(cluster) => {
+                Some(cluster) if founding.accepts(now.at, from, cluster, &message.body) => {
                     self.enter(now.at, State::blank(cluster), Some(from))
                 }
                 Some(_) => {}
@@ -165,6 +165,18 @@ impl Quorum {
             self.attempt(|member| member.handle_namesake(from, &message.body));
         } else if let Some(member) = self.input() {
             member.handle(now.at, from, message);
+        }
+    }
+
+    /// If the join list has host names, this comes before the first poll, and again whenever one of them changes.
+    pub fn handle_join_list(&mut self, now: Now, list: JoinList) {
+        assert!(!list.addresses.is_empty(), "names that have once resolved keep their last address");
+        self.has_input = true;
+        self.config.join.clone_from(&list.addresses);
+        match &mut self.stage {
+            Stage::Outside(founding) => founding.handle_join_list(now.at, list),
+            Stage::Storing(member) | Stage::Member(member) => member.handle_join_list(&list.addresses),
+            Stage::Failed(_) => {}
         }
     }
 

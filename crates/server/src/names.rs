@@ -1,41 +1,108 @@
-//! Host names, which are looked up once, at the start. Where machines start together, a name may
-//! appear only once its machine is up, so one that does not resolve is waited for.
+//! Host names. Where machines start together, a name may appear only once its machine is up, so one that does not
+//! resolve is waited for. A broker's own are looked up once. Those of `--join` are looked up for as long as it runs,
+//! since a machine that is replaced often keeps its name and not its address.
 
-use std::net::{SocketAddr, ToSocketAddrs};
-use std::thread;
+use std::net::{IpAddr, SocketAddr, ToSocketAddrs};
 use std::time::Duration;
+use std::{io, thread};
 
 use shoal_metadata::Endpoint;
+use shoal_node::ControlInput;
+use shoal_node::quorum::{JoinList, LOOK_UP_EVERY};
 
 use crate::clock;
 use crate::complaint::Complaint;
+use crate::events::Mailbox;
+use crate::mail::ControlMail;
 
 const RETRY_AFTER: Duration = Duration::from_millis(500);
-const MEMBER_WAITS: Duration = Duration::from_secs(3);
+/// A dead machine's name may vanish with it, so after this long a broker starts with the names that it has.
+const WAIT_FOR_ALL: Duration = Duration::from_secs(3);
 
 pub fn resolve(endpoint: &Endpoint) -> SocketAddr {
-    resolve_all(std::slice::from_ref(endpoint), || false)[0]
+    let mut complaint = Complaint::default();
+    loop {
+        match look_up(endpoint) {
+            Some(address) => return address,
+            None => wait_for(&endpoint.host, &mut complaint),
+        }
+    }
 }
 
-/// A dead machine's name may vanish with it, and that must not keep a member from restarting. Anyone
-/// else needs the whole list, or it might found a cluster that the missing one would have known better of.
-pub fn resolve_all(endpoints: &[Endpoint], is_member: impl FnOnce() -> bool) -> Vec<SocketAddr> {
-    let (started, mut complaint, mut is_member) = (clock::moment(), Complaint::default(), Some(is_member));
-    loop {
-        let found: Vec<_> = endpoints.iter().map(look_up).collect();
-        let addresses: Vec<_> = found.iter().flatten().copied().collect();
-        let Some(missing) = found.iter().position(Option::is_none) else { return addresses };
-        let host = &endpoints[missing].host;
-        let could_go_on = !addresses.is_empty() && clock::moment() - started >= MEMBER_WAITS;
-        if could_go_on && is_member.take().is_some_and(|ask| ask()) {
-            tracing::warn!("the name {host} does not resolve; going on with the rest of --join");
-            return addresses;
+pub struct JoinNames {
+    /// Each with the last address that it had, so that a resolver that fails takes nothing away.
+    entries: Vec<(Endpoint, Option<SocketAddr>)>,
+    advertised: SocketAddr,
+    own_port: u16,
+}
+
+impl JoinNames {
+    /// Returns once some name has an address. The quorum founds no cluster until all have.
+    pub fn resolve(join: Vec<Endpoint>, advertised: SocketAddr, own_port: u16) -> Self {
+        let mut names =
+            Self { entries: join.into_iter().map(|it| (it, None)).collect(), advertised, own_port };
+        let (started, mut complaint) = (clock::moment(), Complaint::default());
+        loop {
+            names.refresh(look_up);
+            let JoinList { addresses, unresolved } = names.list();
+            let Some(host) = unresolved.first() else { return names };
+            if !addresses.is_empty() && clock::moment() - started >= WAIT_FOR_ALL {
+                tracing::warn!("the name {host} does not resolve; going on with the rest of --join");
+                return names;
+            }
+            wait_for(host, &mut complaint);
         }
-        if complaint.is_due() {
-            tracing::warn!("waiting for the name {host} to resolve; check its spelling if this goes on");
-        }
-        thread::sleep(RETRY_AFTER);
     }
+
+    pub fn has_names(&self) -> bool {
+        self.entries.iter().any(|(endpoint, _)| is_name(endpoint))
+    }
+
+    pub fn list(&self) -> JoinList {
+        let unresolved = self.entries.iter().filter(|(_, address)| address.is_none());
+        JoinList {
+            addresses: self.entries.iter().filter_map(|(_, address)| *address).collect(),
+            unresolved: unresolved.map(|(endpoint, _)| endpoint.host.clone()).collect(),
+        }
+    }
+
+    /// Tells the control thread of each change. A resolver may block, so this has a thread of its own.
+    pub fn watch(mut self, control: Mailbox<ControlMail>) -> io::Result<()> {
+        let watch = move || {
+            loop {
+                thread::sleep(LOOK_UP_EVERY);
+                let before = self.list();
+                self.refresh(look_up);
+                if self.list() != before {
+                    tracing::info!(addresses = ?self.list().addresses, "the names of --join have changed");
+                    control.send(ControlMail::Input(ControlInput::JoinList(self.list())));
+                }
+            }
+        };
+        thread::Builder::new().name("names".into()).spawn(watch).map(drop)
+    }
+
+    fn refresh(&mut self, look_up: impl Fn(&Endpoint) -> Option<SocketAddr>) {
+        let Self { entries, advertised, own_port } = self;
+        for (endpoint, address) in entries {
+            let Some(found) = look_up(endpoint) else { continue };
+            // Debian gives a machine's own name a loopback address, where other machines find the advertised one.
+            let is_ours =
+                found.ip().is_loopback() && found.port() == *own_port && !advertised.ip().is_loopback();
+            *address = Some(if is_ours { *advertised } else { found });
+        }
+    }
+}
+
+fn is_name(endpoint: &Endpoint) -> bool {
+    endpoint.host != "localhost" && endpoint.host.parse::<IpAddr>().is_err()
+}
+
+fn wait_for(host: &str, complaint: &mut Complaint) {
+    if complaint.is_due() {
+        tracing::warn!("waiting for the name {host} to resolve; check its spelling if this goes on");
+    }
+    thread::sleep(RETRY_AFTER);
 }
 
 /// Every broker must pick the same one of several addresses, and IPv4 sorts first.
@@ -47,10 +114,37 @@ fn look_up(Endpoint { host, port }: &Endpoint) -> Option<SocketAddr> {
 mod tests {
     use super::*;
 
+    fn at(ip: [u8; 4]) -> SocketAddr {
+        (ip, 9093).into()
+    }
+
+    fn endpoint(host: &str) -> Endpoint {
+        Endpoint { host: host.into(), port: 9093 }
+    }
+
     #[test]
-    fn a_member_goes_on_without_a_name_that_is_gone() {
+    fn a_broker_goes_on_without_a_name_that_is_gone() {
         // No resolver is asked about a name with a zero byte in it.
-        let endpoints = ["gone\0", "localhost"].map(|host| Endpoint { host: host.into(), port: 9093 });
-        assert_eq!(resolve_all(&endpoints, || true), [([127, 0, 0, 1], 9093).into()]);
+        let names =
+            JoinNames::resolve(["gone\0", "localhost"].map(endpoint).into(), at([127, 0, 0, 2]), 9093);
+        assert_eq!(
+            names.list(),
+            JoinList { addresses: vec![at([127, 0, 0, 1])], unresolved: vec!["gone\0".into()] }
+        );
+    }
+
+    #[test]
+    fn a_name_follows_its_machine_and_keeps_its_last_address() {
+        let advertised = at([10, 0, 0, 9]);
+        let mut names = JoinNames { entries: vec![(endpoint("seed"), None)], advertised, own_port: 9093 };
+        for (found, kept) in [
+            (Some(at([10, 0, 0, 1])), at([10, 0, 0, 1])),
+            (Some(at([10, 0, 0, 2])), at([10, 0, 0, 2])),
+            (None, at([10, 0, 0, 2])),
+            (Some(at([127, 0, 1, 1])), advertised),
+        ] {
+            names.refresh(|_| found);
+            assert_eq!(names.list(), JoinList { addresses: vec![kept], unresolved: Vec::new() });
+        }
     }
 }

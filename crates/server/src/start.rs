@@ -11,7 +11,7 @@ use shoal_auth::Password;
 use shoal_base::{BrokerId, ClusterId, Incarnation};
 use shoal_metadata::{Endpoint, Registration};
 use shoal_node::storage::Identity;
-use shoal_node::{ControlPlane, DataPlane, Passwords, Policy};
+use shoal_node::{ControlInput, ControlPlane, DataPlane, Passwords, Policy};
 use signal_hook::consts::{SIGINT, SIGTERM};
 use signal_hook_mio::v1_0::Signals;
 
@@ -22,6 +22,7 @@ use crate::events::{Reactor, Source};
 use crate::floating::{FloatingIp, Mover};
 use crate::folder::{self, Folder};
 use crate::mail::ControlMail;
+use crate::names::JoinNames;
 use crate::net::Port;
 use crate::{Error, Secret, TlsFiles, clock, names, process};
 
@@ -87,10 +88,8 @@ pub fn run(config: Config, observe: impl FnOnce(Probe) -> io::Result<()>) -> Res
         policy,
         seed: clock::random(),
     };
-    node.join = names::resolve_all(&config.join, || {
-        let plane = ControlPlane::recover(&node, &*metadata, clock::now());
-        plane.is_ok_and(|plane| plane.cluster().is_some())
-    });
+    let join = JoinNames::resolve(config.join, peer_address, peer_port.tcp.address.port());
+    node.join = join.list().addresses;
 
     let reactor = Reactor::new().map_err(Error::System)?;
     let data_reactor = Reactor::new().map_err(Error::System)?;
@@ -111,8 +110,12 @@ pub fn run(config: Config, observe: impl FnOnce(Probe) -> io::Result<()>) -> Res
     .map_err(peer_trouble)?;
 
     // First, because it finds out whether the folder is another broker's or another cluster's.
-    let plane = ControlPlane::recover(&node, &*metadata, clock::now())
+    let mut plane = ControlPlane::recover(&node, &*metadata, clock::now())
         .map_err(|why| Error::Fatal(why.to_string()))?;
+    if join.has_names() {
+        plane.handle(clock::now(), ControlInput::JoinList(join.list()));
+        join.watch(reactor.mailbox()).map_err(Error::System)?;
+    }
     if let Some(found) = of_logs.broker.filter(|&owner| owner != id) {
         return Err(Error::OtherBrokersLogs { found, given: id });
     }

@@ -19,6 +19,8 @@ pub enum ControlInput {
     /// Our connection to this peer broke, or was refused.
     Disconnected(SocketAddr),
     Disk(shoal_quorum::Done),
+    /// The names on the join list were looked up, for the first time or with another result.
+    JoinList(shoal_quorum::JoinList),
     /// The job for this floating address has ended, or failed for this reason.
     Address(IpAddr, Result<(), String>),
     LookedForAddress {
@@ -60,6 +62,7 @@ impl ControlPlane {
             ControlInput::LookedForAddress { is_on_this_machine } => {
                 self.addresses.handle_look(now.at, is_on_this_machine)
             }
+            ControlInput::JoinList(list) => self.quorum.handle_join_list(now, list),
             ControlInput::Disk(done) => self.quorum.handle_done(now, done),
             ControlInput::Data(FromData::Ask(request)) => self.ask(now, request),
             ControlInput::Data(FromData::Admin(token, admin)) => self.errands.add(now.at, token, admin),

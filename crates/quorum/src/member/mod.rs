@@ -91,7 +91,9 @@ impl Member {
         body: Body,
     ) -> Result<(), String> {
         match (body, cluster) {
-            (Body::Call { .. }, None) => self.outbox.push((from.address, Body::Beacon)),
+            (Body::Call { dialed }, None) => {
+                self.outbox.push((from.address, Body::Founded { dialed, join: self.calling.whole_list() }))
+            }
             (Body::Call { dialed }, Some(_)) => self.outbox.push((from.address, Body::Foreign { dialed })),
             (Body::Foreign { dialed }, Some(theirs)) if self.calling.note_foreign(dialed) => {
                 return Err(format!(
@@ -132,7 +134,7 @@ impl Member {
         }
         let mut push = if self.consensus.is_voter() { Push::Due } else { self.push_by_hearsay() };
         match body {
-            Body::Beacon | Body::Unfounded { .. } | Body::Foreign { .. } => {}
+            Body::Beacon | Body::Unfounded { .. } | Body::Foreign { .. } | Body::Founded { .. } => {}
             Body::Nudge => push = if self.is_in_tree() { Push::Due } else { push },
             Body::Call { .. } => {
                 self.outbox.push((from.address, Body::Beacon));
@@ -194,6 +196,10 @@ impl Member {
         if news.seeds || self.state.index() > 0 {
             self.note_ahead(now, from, news.applied, push);
         }
+    }
+
+    pub fn handle_join_list(&mut self, join: &[SocketAddr]) {
+        self.calling.set_join(join);
     }
 
     pub fn handle_newer_index(&mut self, now: Moment, index: u64, at: Sender) {

@@ -25,6 +25,7 @@ pub struct Calling {
     me: Sender,
     /// Without our own address.
     join: BTreeSet<SocketAddr>,
+    is_listed: bool,
     asking_since: Option<Moment>,
     next_ask: Moment,
     next_reminder: Moment,
@@ -36,16 +37,30 @@ pub struct Calling {
 
 impl Calling {
     pub fn new(me: Sender, join: &[SocketAddr], seed: u64, now: Moment) -> Self {
-        Self {
+        let mut calling = Self {
             me,
-            join: join.iter().copied().filter(|address| *address != me.address).collect(),
+            join: BTreeSet::new(),
+            is_listed: false,
             asking_since: None,
             next_ask: now,
             next_reminder: now,
             has_met_member: false,
             foreign: BTreeSet::new(),
             rng: SmallRng::seed_from_u64(seed),
-        }
+        };
+        calling.set_join(join);
+        calling
+    }
+
+    pub fn set_join(&mut self, join: &[SocketAddr]) {
+        self.join = join.iter().copied().collect();
+        self.is_listed = self.join.remove(&self.me.address);
+        self.foreign.retain(|address| self.join.contains(address));
+    }
+
+    /// The join list with our own address, if that is on it.
+    pub fn whole_list(&self) -> BTreeSet<SocketAddr> {
+        self.join.iter().copied().chain(self.is_listed.then_some(self.me.address)).collect()
     }
 
     /// The voters, and the brokers whose ids follow ours: a choice that seldom changes, so is seldom written.

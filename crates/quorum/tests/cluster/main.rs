@@ -2,6 +2,7 @@
 //!
 //! Whatever a test does, `ledger` checks throughout that every broker applies a prefix of one order.
 
+mod addresses;
 mod anchors;
 mod chaos;
 mod failover;

@@ -10,7 +10,7 @@ use rand::{RngExt, SeedableRng};
 use shoal_base::{BrokerId, ClusterId, Incarnation, Moment, Now, Sender, decode, encode};
 use shoal_disk::MemoryDisk;
 use shoal_metadata::Record;
-use shoal_quorum::{Config, Output, Quorum, StartError};
+use shoal_quorum::{Config, JoinList, Output, Quorum, StartError};
 
 use crate::ledger::{Ledger, last_decision};
 use crate::process::{Process, rack_of};
@@ -21,6 +21,11 @@ pub const fn ms(millis: u64) -> Duration {
 
 pub fn address(n: usize) -> SocketAddr {
     SocketAddr::from(([127, 0, 0, 1], 10_000 + n as u16))
+}
+
+/// A second address of a machine, which is lower than every first one.
+fn alias(n: usize) -> SocketAddr {
+    SocketAddr::from(([127, 0, 0, 1], 9_999 - n as u16))
 }
 
 pub fn id(n: usize) -> BrokerId {
@@ -34,6 +39,7 @@ pub struct Machine {
     /// Its last process died with the power, so nothing refuses a knock.
     lost_power: bool,
     pub join: Vec<usize>,
+    pub calls_itself_by_alias: bool,
     /// Another machine whose broker id it was given by mistake.
     pub twin_of: Option<usize>,
     pub pinned: Option<ClusterId>,
@@ -110,13 +116,22 @@ impl World {
             address: address(n),
         };
         let (now, machine) = (self.time(), &mut self.machines[n]);
-        let join = machine.join.iter().copied().map(address).collect();
+        let dialed =
+            |&it: &usize| if it == n && machine.calls_itself_by_alias { alias(it) } else { address(it) };
+        let join = machine.join.iter().map(dialed).collect();
         let (pinned, take_over, seed) = (machine.pinned, machine.take_over, self.rng.random());
         let config = Config { me, rack: rack_of(me.id), join, pinned, logs_of: None, take_over, seed };
         machine.process = None;
         machine.process = Some(Process::new(me, Quorum::recover(config, &machine.disk, now)?));
         self.poll(n);
         Ok(())
+    }
+
+    /// Its join list has names, which now stand for these machines.
+    pub fn look_up(&mut self, n: usize, machines: &[usize], unresolved: &[&str]) {
+        let addresses = machines.iter().copied().map(address).collect();
+        let list = JoinList { addresses, unresolved: unresolved.iter().map(|&name| name.into()).collect() };
+        self.with(n, |process, now| process.quorum.handle_join_list(now, list));
     }
 
     /// Also restarts.
@@ -332,7 +347,7 @@ impl World {
     }
 
     fn transmit(&mut self, from: usize, to: SocketAddr, event: impl Fn() -> Event) {
-        let to = usize::from(to.port().wrapping_sub(10_000));
+        let to = usize::from(if to.port() < 10_000 { 9_999 - to.port() } else { to.port() - 10_000 });
         if to >= self.machines.len() || self.cuts.contains(&(from, to)) || self.rng.random_bool(self.mishaps)
         {
             return;

@@ -1,0 +1,15 @@
+# seed-is-replaced
+
+**Status:** partly fixed. **Kind:** B.
+
+**What is left:** If every seed is replaced by an empty machine at a new address, and the members' resolvers give the old addresses for more than about 2 s, the seeds found a second cluster. This is a form of `wiped-seeds-found-again`, whose test shows it. Pin the cluster's id with `SHOAL_CLUSTER_ID`.
+
+The only seed was replaced by an empty machine with the same name and a new address. It founded a second cluster, which told clients that their topic did not exist.
+Names were looked up once, at the start, so the members went on calling the old address.
+
+Every broker now looks the names of `--join` up every 2 s, on a thread of its own (`server/src/names.rs`), and tells the quorum of each change. A name that stops resolving keeps its last address.
+A founder whose list has names listens for 5 s, and begins again whenever one changes.
+
+`a_seed_that_is_replaced_under_its_name_rejoins`, in `crates/quorum/tests/cluster/addresses.rs`, failed with the short listening put back, and also with members that ignore the change. The case `seed-is-replaced` holds.
+
+**Cost.** A cluster whose list has names is founded 4 s later. Each broker asks its resolver once for each name every 2 s. A list of bare addresses costs nothing.

@@ -1,0 +1,9 @@
+# seed-name-is-gone
+
+**Status:** fixed. **Kind:** E.
+
+One seed of three died, and its name went with it. A new broker never joined, since one with an empty folder waited for every name before it called anybody.
+
+After 3 s every broker now starts with the names that it has, and goes on looking for the rest. While one is missing it may join, but it founds nothing and lets nobody else found.
+
+`a_name_without_an_address_stops_a_founding_but_no_joining`, in `crates/quorum/tests/cluster/addresses.rs`, failed when the missing name was ignored, and `a_broker_goes_on_without_a_name_that_is_gone` covers the start. The case failed before the fix, and holds. The fix costs nothing.
