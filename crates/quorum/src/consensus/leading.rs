@@ -43,6 +43,12 @@ impl Leadership {
         self.next_heartbeat
     }
 
+    /// Brings the next round of heartbeats forward, and returns its number.
+    pub fn beat_at_once(&mut self, now: Moment) -> u64 {
+        self.next_heartbeat = now;
+        self.round + 1
+    }
+
     pub fn excuse_silence(&mut self, now: Moment) {
         self.listening_since = now;
     }
@@ -97,12 +103,16 @@ impl Consensus {
 
     /// The last round that enough voters have answered. No later term had a leader when it was sent.
     pub fn confirmed_round(&self) -> u64 {
+        self.round_confirmed_by(&self.voters)
+    }
+
+    pub(super) fn round_confirmed_by(&self, voters: &[BrokerId]) -> u64 {
         let Some(leadership) = &self.leadership else { return 0 };
         let heard = |id| match id == self.me.id {
             true => u64::MAX,
             false => leadership.rounds_heard.get(&id).copied().unwrap_or(0),
         };
-        let rounds: Vec<_> = self.voters.iter().map(|&id| (id, heard(id), self.trusts(id))).collect();
+        let rounds: Vec<_> = voters.iter().map(|&id| (id, heard(id), self.trusts(id))).collect();
         held_by_enough(&self.anchors, &rounds)
     }
 

@@ -24,6 +24,8 @@ pub struct Seating {
     /// When each newcomer last said that it was ready.
     ready: BTreeMap<BrokerId, (Sender, Moment)>,
     next_invitation: Moment,
+    /// A voter that still answers and is to leave, with the first round of heartbeats since that was chosen.
+    leaver: Option<(BrokerId, u64)>,
 }
 
 enum Move {
@@ -84,6 +86,7 @@ impl Consensus {
         let mut seats = state.voters.clone();
         let mut relied_on = self.voters.clone();
         let may_move = self.is_amid_change() || !self.is_a_voter_leaving(now, state);
+        let asked = self.leadership.as_mut().and_then(|leadership| leadership.seating.leaver.take());
         match self.next_move(now, state).filter(|_| may_move) {
             None => return self.move_anchors(now, state, false),
             Some(_) if self.anchors != Anchors::None => return self.move_anchors(now, state, true),
@@ -91,6 +94,9 @@ impl Consensus {
             Some(Move::Leave(id)) => {
                 seats.retain(|seat| seat.id != id);
                 relied_on.retain(|voter| *voter != id);
+                if self.answers(now, id) && !self.can_spare(now, id, &relied_on, asked) {
+                    return;
+                }
             }
             Some(Move::Join(run)) => seats.push(Seat { id: run.id, address: run.address }),
         }
@@ -98,6 +104,23 @@ impl Consensus {
             tracing::info!(voters = listed(seats.iter().map(|seat| seat.id)), "changing the voters");
             self.propose(now, &Change::Voters(seats));
         }
+    }
+
+    /// Whether enough of the `rest` have answered since this leaver was chosen. Their earlier answers may be the last
+    /// words of the dead, and then the majority needs the leaver.
+    fn can_spare(
+        &mut self,
+        now: Moment,
+        id: BrokerId,
+        rest: &[BrokerId],
+        asked: Option<(BrokerId, u64)>,
+    ) -> bool {
+        let leadership = self.leadership.as_mut().expect("only the leader moves the voters");
+        let round =
+            asked.filter(|(leaver, _)| *leaver == id).map_or_else(|| leadership.beat_at_once(now), |it| it.1);
+        let is_confirmed = self.round_confirmed_by(rest) >= round;
+        self.leadership.as_mut().expect("we lead").seating.leaver = (!is_confirmed).then_some((id, round));
+        is_confirmed
     }
 
     /// There are four or six voters only between the two steps of a change.

@@ -120,3 +120,18 @@ fn a_second_process_with_a_voters_id_unseats_nobody() {
         }
     }
 }
+
+#[test]
+fn a_live_voter_is_not_unseated_on_the_last_answers_of_the_dead() {
+    for delay in (0..400).step_by(50) {
+        let mut world = World::formed(delay, 5, 5);
+        let leader = world.leader().unwrap();
+        let others: Vec<_> = (0..5).filter(|&n| n != leader).collect();
+        others[..2].iter().for_each(|&n| world.cut_power(n));
+        world.run(ms(delay));
+        let wanted = [leader, others[0], others[1], others[2]].map(id);
+        world.with(leader, |process, _| process.quorum.want_voters(wanted.into()));
+        world.run(ms(5000));
+        assert_eq!(world.leader(), Some(leader), "three live voters of five have lost their controller");
+    }
+}
