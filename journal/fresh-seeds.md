@@ -111,7 +111,7 @@ leave the disk almost 92.5% full and a batch is over an eightieth of the disk. T
 the [known limit](starved-voters.md#voters-whose-every-turn-is-late) of starved voters. But here it was the only one, its heartbeats came in time, and three voters that were well watched a dead leader for 15 s.
 Every voter already collects the reports. One whose own jury has found a live broker dead for 6 s, under one controller, now counts that controller as lost. The 6 s are twice the silence that a new controller is
 allowed for a large decision, and with the 3 s of the long wait they leave 6 s for the election. The rule causes elections by itself and has not run on real machines, so it is
-**off unless `starved.controller.replacement.enable` is set,** as it is in four seeds of five. The 15 s check has no excuse for the others, so such a seed can fail again.
+**off unless `starved.controller.replacement.enable` is set,** as it is in four seeds of five. The setting [has since gone](bug-starved-controller.md), and the rule always holds.
 
 | Option | Why not |
 |---|---|

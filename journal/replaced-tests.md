@@ -380,6 +380,12 @@ which is past the 10 s for which a removed replica is kept, and the loss was rep
 weaker in three ways: it overlooked copies on other replicas, could drop the demand for an alarm, and excused a deletion before the 10 s. The second replacement is only for a partition of one copy
 and always demands the alarm. **In that one case it still excuses an early deletion.**
 
+## The starved controller
+
+| Test | Change, and why | Verdict |
+|---|---|---|
+| The simulator's settings, and `a_controller_that_alone_is_too_starved_to_fence_is_replaced` | They no longer set `starved.controller.replacement.enable`, [which is gone](bug-starved-controller.md). | No demand changed, and every seed now runs the default. |
+
 ## What we learnt
 
 Four of the nine tests that were restored had not been touched. A new mechanism, the reserve, had quietly taken their fault away. So when the

@@ -100,7 +100,7 @@ impl Witness {
     }
 
     pub(super) fn announce_lost_voters(&mut self, now: Moment, outbox: &mut Outbox) {
-        let is_fence_overdue = self.image.settings().replace_starved_controller && self.is_fence_overdue(now);
+        let is_fence_overdue = self.is_fence_overdue(now);
         let is_lost = |id: BrokerId, dark: Duration| {
             self.watches.get(&id).is_some_and(|watch| {
                 let wait = dark + self.round_trip(id);

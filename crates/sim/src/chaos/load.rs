@@ -52,7 +52,6 @@ impl Load {
             (0.7, "gather.max.us", dice.scale(1000, 20_000).to_string()),
             (0.3, "gather.congested.max.us", dice.scale(1000, 20_000).to_string()),
             (0.8, "load.shedding.enable", true.to_string()),
-            (0.8, "starved.controller.replacement.enable", true.to_string()),
             (0.1, "auto.leader.rebalance.enable", false.to_string()),
             (0.1, "auto.replica.rebalance.enable", false.to_string()),
             (0.3, "placement.peers", dice.between(2, 4).to_string()),

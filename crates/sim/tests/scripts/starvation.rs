@@ -86,7 +86,6 @@ fn a_controller_that_alone_is_too_starved_to_fence_is_replaced() {
         script(Setup::of(8), async move |sim| {
             let [controller, ..] = voters::<5>(sim).await;
             let (partition, _) = written(sim, "t", &[A, B, C]).await;
-            sim.configure_cluster(&[("starved.controller.replacement.enable", "true".into())]).await;
             sim.starve(controller, Some(Starvation { wait, per_kilobyte: ms(400) }));
             sim.sleep(secs(10)).await;
             assert_eq!(sim.controller(), Some(controller));
