@@ -2,7 +2,7 @@
 
 **Status:** partly fixed. **Kind:** C.
 
-**What is left:** A voter that crashes in the milliseconds of a change of voters, while another is down, can leave no controller until one of them returns. Nothing is lost. Do not restart brokers while the voters change. No test is marked for this.
+**What is left:** A voter that crashes in the milliseconds of a change of voters, while another is down, can leave no controller until one of them returns. Nothing is lost. Do not restart brokers while the voters change. `open_bugs::anchors_window` shows the same wait without a change of voters.
 
 In seeds 7006366, 7311670 and 7316128 of `a6a1108`, one voter was down, another stopped cleanly while there were four, and no controller followed. There were three causes.
 

@@ -19,6 +19,7 @@ mod load;
 mod moves;
 mod old_age;
 mod old_settings;
+mod open_bugs;
 mod order;
 mod quotas;
 mod refusals;

@@ -1,0 +1,89 @@
+//! Bugs that are still open. Each story demands what the brief promises, and is expected to fail at that demand.
+//! When one passes, take its mark away, and bring its entry in the journal and the README's known issues up to date.
+
+use shoal_sim::{Drive, Setup, Sim, Starvation, TopicPartition, Trouble, ms, script, secs};
+
+use crate::cast::*;
+
+fn is_led(sim: &Sim, partition: &TopicPartition) -> bool {
+    sim.leader_of(partition).is_some_and(|leader| sim.is_up(leader))
+}
+
+#[test]
+#[should_panic(expected = "clocks that are wrong together delete nothing")]
+fn clocks_wrong_together() {
+    script(Setup::of(3), async |sim| {
+        sim.settle().await;
+        sim.configure_cluster(&[("retention.grace.ms", "0".to_owned())]).await;
+        let (partition, _) = written(sim, "t", &sim.brokers()).await;
+        sim.waive("t");
+        sim.brokers().into_iter().for_each(|broker| sim.set_wall_clock_error(broker, 20 * 86_400_000));
+        let is_kept = || sim.log_of(sim.brokers()[0], &partition).is_some_and(|log| log.start == 0);
+        sim.expect_throughout(secs(60), "clocks that are wrong together delete nothing", is_kept).await;
+    });
+}
+
+#[test]
+#[should_panic(expected = "two clean stops beside a silent voter leave a controller")]
+fn two_clean_stops() {
+    script(Setup::of(3), async |sim| {
+        let [first, second, silent] = voters::<3>(sim).await;
+        sim.cut_power(silent);
+        sim.sleep(secs(1)).await;
+        [first, second].into_iter().for_each(|voter| sim.terminate(voter));
+        sim.sleep(secs(5)).await;
+        [first, second].into_iter().for_each(|voter| sim.start(voter));
+        let what = "two clean stops beside a silent voter leave a controller";
+        sim.expect(FAILOVER, what, || sim.controller().is_some()).await;
+    });
+}
+
+#[test]
+#[should_panic(expected = "a crash in the instant of another voter's leaves a controller")]
+fn anchors_window() {
+    script(Setup::of(3), async |sim| {
+        let [first, second, _] = voters::<3>(sim).await;
+        [first, second].into_iter().for_each(|voter| sim.crash(voter));
+        sim.start(first);
+        let what = "a crash in the instant of another voter's leaves a controller";
+        sim.expect(FAILOVER, what, || sim.controller().is_some()).await;
+    });
+}
+
+#[test]
+#[should_panic(expected = "starved voters replace a dead leader")]
+fn slow_voters_demote_nobody() {
+    apart(async |sim| {
+        let (partition, _) = written(sim, "t", &[A, B, C]).await;
+        let starvation = Starvation { wait: ms(700), per_kilobyte: ms(400) };
+        sim.voters().into_iter().for_each(|voter| sim.starve(voter, Some(starvation)));
+        sim.sleep(secs(10)).await;
+        sim.cut_power(A);
+        sim.expect(FAILOVER, "starved voters replace a dead leader", || is_led(sim, &partition)).await;
+    });
+}
+
+#[test]
+#[should_panic(expected = "a stuck data thread gave no refusal")]
+fn stuck_thread_cannot_refuse() {
+    apart(async |sim| {
+        let (_, mut producer) = written(sim, "t", &[A, B, C]).await;
+        sim.pause_data(A);
+        producer.request_timeout = secs(5);
+        let outcome = producer.try_write_at(A).await;
+        assert!(matches!(outcome, Err(Trouble::Refused(_))), "a stuck data thread gave no refusal");
+    });
+}
+
+#[test]
+#[should_panic(expected = "the one sound replica leads")]
+fn wiped_plus_dead_stops() {
+    apart(async |sim| {
+        let (partition, _) = written(sim, "t", &[A, B, C]).await;
+        [A, B, C].into_iter().for_each(|broker| sim.cut_power(broker));
+        sim.wipe(B, &[Drive::Logs]);
+        [A, B].into_iter().for_each(|broker| sim.start(broker));
+        sim.sleep(secs(5)).await;
+        sim.expect(secs(10), "the one sound replica leads", || is_led(sim, &partition)).await;
+    });
+}

@@ -1,0 +1,7 @@
+# no-controller-unexplained
+
+**Status:** open, no time. **Kind:** C.
+
+**What is left:** In one run of 1,000 brokers on one machine, most had no word of a controller for 25 s. No test is marked for this.
+
+Two causes of such waits were found and mended afterwards ([starved-voters](starved-voters.md)). That run was not repeated, so we do not know that they were its causes. No fix was tried in this round.

@@ -1,0 +1,7 @@
+# stuck-thread-cannot-refuse
+
+**Status:** open, no time. **Kind:** C.
+
+**What is left:** A broker whose data thread is stuck refuses nothing, so its clients wait for their own time-outs. It is fenced after about 3 s. `open_bugs::stuck_thread_cannot_refuse` is expected to fail.
+
+The data thread owns the clients' sockets, so no other thread can answer on them. No fix was tried in this round.
