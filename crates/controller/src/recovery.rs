@@ -170,6 +170,11 @@ impl Reports {
         let candidates = live().filter_map(|member| Some((member.broker, report(member)?)));
         let (winner, furthest) = candidates.min_by_key(|(_, report)| Reverse(reach(report)))?;
 
+        // A log yields to one that held all it had committed, which a blank one has since lost.
+        if furthest.is_blank() && members().filter_map(report).any(|it| it.end == LogReport::YIELDS) {
+            return None;
+        }
+
         let covered = |member: &Replica| report(member).filter(|its| reach(its) <= reach(&furthest));
         let is_witness = |member: &&Replica| self.is_witness(image, id, member, &furthest);
         let wins = if members().all(|member| covered(member).is_some()) {

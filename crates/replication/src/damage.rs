@@ -23,12 +23,15 @@ const MOST_AWAITED: usize = 4;
 const ANSWER_WITHIN: Duration = Duration::from_secs(1);
 /// Before damage that nobody can mend raises an alarm. Storage has read there again several times by then.
 const LOST_AFTER: Duration = Duration::from_secs(10);
+/// Yielding stakes every record on another copy, so it is not done for a passing error, and not for long.
+const YIELDS_AFTER: Duration = Duration::from_secs(5);
+const YIELDS_FOR: Duration = Duration::from_secs(5);
 
 #[derive(Default)]
 pub struct Damage {
     asked: Asked,
-    /// We won an election with records that we cannot pass on, so we must lose the next.
-    pub yields: bool,
+    /// When we last led with records that we cannot pass on, so that we must lose the next election.
+    stranding_at: Option<Moment>,
     /// Says whom to ask next, and for what.
     turn: usize,
     next_want: Moment,
@@ -40,6 +43,10 @@ pub struct Damage {
 }
 
 impl Damage {
+    pub fn yields(&self, now: Moment) -> bool {
+        self.stranding_at.is_some_and(|at| now - at < YIELDS_FOR)
+    }
+
     fn is_old(&self, now: Moment) -> bool {
         self.unmended_since.is_some_and(|since| now - since >= LOST_AFTER)
     }
@@ -61,15 +68,21 @@ impl Replicas {
     pub(crate) fn review_damage(&mut self, to_report: &mut Vec<PartitionId>) {
         let cx = &self.cx;
         self.damaged.retain(|&id, _| cx.store.log(id).is_some_and(|log| log.is_damaged()));
-        for (&id, Damage { asked, yields, unmended_since, .. }) in &mut self.damaged {
-            unmended_since.get_or_insert(cx.now.at);
-            *yields |=
-                matches!(self.roles.get(&id), Some(Role::Leader(leader)) if leader.strands_a_suspect(cx));
+        for (&id, damage) in &mut self.damaged {
+            let has_lasted = cx.now.at - *damage.unmended_since.get_or_insert(cx.now.at) >= YIELDS_AFTER;
+            match self.roles.get(&id) {
+                Some(Role::Leader(leader)) if has_lasted && leader.strands_a_suspect(cx) => {
+                    damage.stranding_at = Some(cx.now.at);
+                }
+                Some(Role::Follower(_)) => damage.stranding_at = None,
+                _ => {}
+            }
             let replicas = cx.image.partition(id).into_iter().flat_map(|partition| &partition.replicas);
             let trusted = replicas.filter(|r| r.standing == Standing::Trusted && cx.image.is_live(r.broker));
             let (ours, others): (Vec<_>, Vec<_>) =
                 trusted.map(|r| r.broker).partition(|&broker| broker == cx.me.id);
-            if !ours.is_empty() && (*yields || !others.is_empty()) && asked.again(cx) {
+            if !ours.is_empty() && (damage.yields(cx.now.at) || !others.is_empty()) && damage.asked.again(cx)
+            {
                 to_report.push(id);
             }
         }

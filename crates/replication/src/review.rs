@@ -75,7 +75,7 @@ impl Replicas {
             Some(Role::Leaderless { epoch, written, asked }) => {
                 if cx.store.synced() >= *written && asked.again(cx) {
                     let log = cx.log(id);
-                    let yields = self.damaged.get(&id).is_some_and(|damage| damage.yields);
+                    let yields = self.damaged.get(&id).is_some_and(|damage| damage.yields(cx.now.at));
                     let (stamp, end) =
                         if yields { (None, LogReport::YIELDS) } else { (log.stamp(), log.end()) };
                     asks.reports.push(LogReport {

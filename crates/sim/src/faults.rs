@@ -278,6 +278,7 @@ impl Sim {
         }
         (device.slowness, device.delays, device.hung, device.failing, device.full) = Default::default();
         device.disk.fail_syncs(false);
+        device.unreadable = false;
         device.disk.stop_failing_reads();
         device.disk.set_capacity(device.size);
     }
@@ -302,9 +303,18 @@ impl Sim {
         info!("* b{broker}'s segments give the error {error}");
         let world = &mut *self.world();
         let device = world.machine_mut(broker).device_mut(Drive::Logs);
-        device.failing = true;
+        device.unreadable = true;
         let segments = device.disk.files().into_iter().filter(|(name, _)| name.ends_with(".log"));
         segments.for_each(|(name, _)| device.disk.fail_reads(&name, 0..u64::MAX, error));
+    }
+
+    pub fn stop_failing_reads(&self, broker: BrokerId) {
+        let world = &mut *self.world();
+        let device = world.machine_mut(broker).device_mut(Drive::Logs);
+        if std::mem::take(&mut device.unreadable) {
+            info!("* b{broker}'s segments can be read again");
+        }
+        device.disk.stop_failing_reads();
     }
 
     fn rot(&self, broker: BrokerId, drive: Drive) -> MemoryDisk {

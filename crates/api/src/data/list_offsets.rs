@@ -277,12 +277,25 @@ impl Question {
             time @ 0.. => time,
             _ => return Err(ErrorCode::UnsupportedVersion),
         };
-        let search = self.search.get_or_insert(Search { time, scan_from: None });
-        Ok(match search.resume(replicas, id, start..committed, searched_bytes)? {
-            // The record with the greatest time is still being replicated.
-            Some(Found { offset: -1, .. }) if self.time == MAX_TIMESTAMP && committed < end => None,
-            found => found,
-        })
+        let search =
+            self.search.get_or_insert(Search { time, scan_from: None, log_end: end, greatest: None });
+        loop {
+            let found = search.resume(replicas, id, start..committed, searched_bytes)?;
+            if self.time != MAX_TIMESTAMP || found.is_none_or(|found| found.offset >= 0) {
+                return Ok(found);
+            }
+            // The record with the greatest time may still be being replicated.
+            if committed < search.log_end {
+                return Ok(None);
+            }
+            if search.time == i64::MIN {
+                return Ok(Some(NOTHING));
+            }
+            // It has been deleted or compacted away. The greatest that is left is no earlier than another segment's.
+            let earlier = leading_in(replicas, id, self.epoch)?.log.max_timestamp_before(search.time);
+            (search.time, search.scan_from) = (earlier.unwrap_or(i64::MIN), Some(start));
+            search.greatest = Some(NOTHING);
+        }
     }
 }
 
@@ -291,6 +304,10 @@ struct Search {
     time: i64,
     /// Set if the batch that the index named had lost its match to deletion or compaction.
     scan_from: Option<Offset>,
+    /// When the search began.
+    log_end: Offset,
+    /// Set if it does not stop at the first match, but goes on for a later time. This is the best so far.
+    greatest: Option<Found>,
 }
 
 impl Search {
@@ -302,14 +319,17 @@ impl Search {
         searched_bytes: &mut usize,
     ) -> Result<Option<Found>, ErrorCode> {
         while *searched_bytes < SEARCH_BYTES_A_POLL {
-            let batches = match self.scan_from.map(|from| from.max(readable.start)) {
+            let log = replicas.leading(id).map_err(code_of)?.log;
+            let from = self.scan_from.map(|from| log.skip_earlier(from.max(readable.start), self.time));
+            let until = if self.greatest.is_some() { self.log_end.min(readable.end) } else { readable.end };
+            let batches = match from {
                 None => replicas.find_time(id, self.time).map(|loaded| loaded.map(Vec::from_iter)),
-                Some(from) if from < readable.end => replicas.read(id, from, SCAN_BYTES),
-                Some(_) => return Ok(Some(NOTHING)),
+                Some(from) if from < until => replicas.read(id, from, SCAN_BYTES),
+                Some(_) => Ok(Some(Vec::new())),
             };
             let Some(batches) = batches.map_err(code_of)? else { return Ok(None) };
             if batches.is_empty() {
-                return Ok(Some(NOTHING));
+                return Ok(Some(self.greatest.unwrap_or(NOTHING)));
             }
             for batch in &batches {
                 self.scan_from = Some(batch.header().end_offset());
@@ -324,7 +344,7 @@ impl Search {
         Ok(None)
     }
 
-    fn first_in(&self, batch: &Batch, start: Offset, searched_bytes: &mut usize) -> Option<Found> {
+    fn first_in(&mut self, batch: &Batch, start: Offset, searched_bytes: &mut usize) -> Option<Found> {
         *searched_bytes += batch.len();
         if batch.header().max_timestamp() < self.time {
             return None;
@@ -338,6 +358,9 @@ impl Search {
         {
             if record.timestamp >= self.time && record.offset >= start {
                 found = Some(Found { offset: record.offset, time: record.timestamp, epoch });
+                if self.greatest.is_some() {
+                    (self.greatest, self.time) = (found.take(), record.timestamp.saturating_add(1));
+                }
             }
         }
         if records.inflated() > 0 {

@@ -1,6 +1,7 @@
 //! OffsetForLeaderEpoch: where an epoch ended, which a consumer asks after a leader change to be sure
 //! that nothing it has read was cut off. Here nothing ever is, but clients insist.
 
+use shoal_base::LeaderEpoch;
 use shoal_metadata::Operation;
 use shoal_replication::{Leading, Replicas};
 use shoal_wire::ErrorCode;
@@ -43,9 +44,12 @@ fn look_up(
     Ok(match asked.leader_epoch {
         asked if asked == epoch.0 => (asked, log.end()),
         asked if !(0..epoch.0).contains(&asked) => (-1, -1),
-        asked => match log.end_of_epoch(shoal_base::LeaderEpoch(asked)) {
-            Some((found, end)) => (found.0, end),
-            None => (asked, log.start()),
-        },
+        asked => {
+            let end = log.first_batch_after(LeaderEpoch(asked));
+            match log.end_of_epoch(LeaderEpoch(asked)) {
+                Some((found, _)) => (found.0, end),
+                None => (asked, end.max(log.start())),
+            }
+        }
     })
 }

@@ -63,6 +63,21 @@ fn deleted_records_are_neither_found_nor_fetched() {
 }
 
 #[test]
+fn the_greatest_time_is_that_of_a_record_that_is_left() {
+    for (limits, fillers) in [(Limits::default as fn() -> Limits, 0), (Limits::tiny, 100)] {
+        let mut cluster = Cluster::with_limits(1, limits);
+        cluster.write(0, &batch(&[900, 100, 200, 200], 5, Codec::None, None));
+        (0..fillers).for_each(|time| _ = cluster.write(0, &batch(&[time], 100, Codec::None, None)));
+        cluster.write(0, &batch(&[150], 5, Codec::None, None));
+        let last = 4 + fillers;
+        for (offset, greatest) in [(1, (2, 200)), (4, (last, 150)), (last + 1, (-1, -1))] {
+            cluster.commit([Record::FloorRaised(partition(0), Floor { offset, epoch: LeaderEpoch(0) })]);
+            assert_eq!(look_up(&mut cluster, 0, 8, MAX_TIMESTAMP), Ok(greatest));
+        }
+    }
+}
+
+#[test]
 fn the_greatest_time_waits_for_its_record_to_be_safe() {
     let mut cluster = Cluster::new(1);
     let (producer, asker) = (cluster.connect(0), cluster.connect(0));

@@ -227,6 +227,20 @@ fn a_single_copy_vouches_for_itself_in_a_new_epoch() {
 }
 
 #[test]
+fn a_damaged_log_does_not_yield_to_a_blank_one() {
+    let mut world = world();
+    world.fence([3]);
+    world.restart([1, 2]);
+    for (broker, end) in [(1, LogReport::YIELDS), (2, 0)] {
+        let report = LogReport { partition: P, epoch: world.p().epoch, stamp: None, start: 0, end };
+        world.send(broker, Request::ReportLogs(vec![report]));
+    }
+    assert_eq!(world.show(), "1? 2? 3-");
+    world.report(1, 0, 5);
+    assert_eq!(world.show(), "1* 2? 3-");
+}
+
+#[test]
 fn damage_always_ends_the_epoch() {
     let mut world = world();
     for (broker, shown, epoch) in [(3, "1* 2 3-", 1), (3, "1* 2 3-", 2), (1, "1? 2* 3-", 3)] {

@@ -33,6 +33,7 @@ impl World {
                 continue;
             }
             let disk = device.disk.copy();
+            disk.stop_failing_reads();
             disk.cut_power(dice.seed());
             let store = Store::recover_with(&disk, self.setup.storage).expect("a sound disk recovers");
             let has = store.log(id).filter(|log| !log.is_damaged()).map_or(0, |log| log.end());

@@ -52,6 +52,7 @@ pub struct Device {
     pub delays: [Duration; 4],
     pub hung: bool,
     pub failing: bool,
+    pub unreadable: bool,
     pub full: bool,
     /// It was damaged, and its broker may not have noticed yet.
     pub rotten: bool,
@@ -63,6 +64,7 @@ impl Device {
             && self.delays.iter().all(Duration::is_zero)
             && !self.hung
             && !self.failing
+            && !self.unreadable
             && !self.full
     }
 }

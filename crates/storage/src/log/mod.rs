@@ -128,6 +128,12 @@ impl Log {
         self.state.epochs.end_of(epoch, self.end())
     }
 
+    /// No record of this epoch, or of an earlier one, ever lay at or after this offset. It exceeds the
+    /// [end of the epoch](Self::end_of_epoch) if the log was sent a gap there, in which a client may have read.
+    pub fn first_batch_after(&self, epoch: LeaderEpoch) -> Offset {
+        self.state.epochs.first_batch_after(epoch).unwrap_or(self.end())
+    }
+
     /// Known from the record just before the start to the last.
     pub fn epoch_at(&self, offset: Offset) -> Option<LeaderEpoch> {
         self.state.epochs.at(offset).filter(|_| offset < self.end())
@@ -141,6 +147,19 @@ impl Log {
     pub fn max_timestamp(&self) -> Option<i64> {
         let unflushed = self.tail.unflushed().map(|batch| batch.header().max_timestamp());
         self.segments().iter().map(|segment| segment.max_timestamp).chain(unflushed).max()
+    }
+
+    /// The greatest timestamp of a segment, or of the tail, among those that have nothing as late as this.
+    pub fn max_timestamp_before(&self, unix_ms: i64) -> Option<i64> {
+        let unflushed = self.tail.unflushed().map(|batch| batch.header().max_timestamp()).max();
+        let all = self.segments().iter().map(|segment| segment.max_timestamp).chain(unflushed);
+        all.filter(|&greatest| greatest < unix_ms).max()
+    }
+
+    /// Moves an offset past the segments that have no record as late as this.
+    pub fn skip_earlier(&self, from: Offset, unix_ms: i64) -> Offset {
+        let later = self.segments().iter().skip_while(|segment| segment.end <= from);
+        later.take_while(|segment| segment.max_timestamp < unix_ms).last().map_or(from, |last| last.end)
     }
 
     /// What a log that starts here must be told, to recognise the same retries as this one.
@@ -260,13 +279,13 @@ impl Log {
     fn append(&mut self, batch: &Batch, arrived: ClusterTime) {
         let (state, header) = (&mut self.state, batch.header());
         // A gap that compaction left counts as the new epoch's, since the old one may not have reached it.
-        state.epochs.note(header.leader_epoch(), state.end);
+        state.epochs.note(header.leader_epoch(), state.end, header.base_offset());
         if header.base_offset() > state.end {
             state.cleaning.gaps_before = header.base_offset();
         }
         state.end = header.end_offset();
         state.arrivals.note(state.end, arrived);
-        state.producers.note(header, state.committed);
+        state.producers.note(header, state.committed, state.cleaning.gaps_before);
         self.tail.push(batch);
     }
 
@@ -300,7 +319,7 @@ impl Log {
         let label = self.state.label.take();
         let mut empty = State { label, start, committed: start, end: start, producers, ..State::default() };
         if let Some(epoch) = epoch.filter(|_| start > 0) {
-            empty.epochs.note(epoch, start - 1);
+            empty.epochs.note(epoch, start - 1, start - 1);
         }
         self.tail = Tail::starting_at(start);
         std::mem::replace(&mut self.state, empty).segments

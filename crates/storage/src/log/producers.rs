@@ -73,6 +73,10 @@ impl Sent {
         self.base_offset.saturating_add(self.count.into())
     }
 
+    fn follows(&self, last: Option<&Self>) -> bool {
+        self.first == last.filter(|last| last.epoch == self.epoch).map_or(0, Self::next_sequence)
+    }
+
     fn next_sequence(&self) -> i32 {
         self.first.wrapping_add_unsigned(self.count) & i32::MAX
     }
@@ -87,7 +91,8 @@ struct Producer {
     latest_timestamp: i64,
     /// How many it has written, as far as this counts.
     batches: u8,
-    /// Whether the log has a batch of it that does not follow the one before, as after an eviction.
+    /// Whether the log has a batch of it that does not follow the one before, as after an eviction. A skip that
+    /// compaction can explain does not count.
     has_skipped: bool,
 }
 
@@ -115,11 +120,18 @@ impl Producer {
         self.sent.last().is_some_and(|newest| newest.epoch == sequence.epoch && is_earlier(newest))
     }
 
-    fn push(&mut self, batch: Sent, first_timestamp: i64) {
+    /// Whether it skipped so lately that it may still await a batch from before. Compaction spares the last five, so
+    /// it cannot explain that.
+    fn has_lately_skipped(&self) -> bool {
+        let mut newest = (0..self.sent.len()).rev().take(REMEMBERED - 1);
+        newest.any(|at| !self.sent[at].follows(self.sent[..at].last()))
+    }
+
+    /// Compaction may have removed batches of it that lay before `gaps_before`.
+    fn push(&mut self, batch: Sent, first_timestamp: i64, gaps_before: Offset) {
         let last = self.sent.last();
-        let due = last.filter(|last| last.epoch == batch.epoch).map_or(0, Sent::next_sequence);
         mark!("storage: a forgotten producer goes on writing", if last.is_none() && batch.first != 0);
-        self.has_skipped |= batch.first != due;
+        self.has_skipped |= !batch.follows(last) && gaps_before <= last.map_or(0, Sent::end_offset);
         self.latest_timestamp = last.map_or(first_timestamp, |_| self.latest_timestamp.max(first_timestamp));
         self.batches = self.batches.saturating_add(1);
         if self.sent.len() <= MOST_AWAITED {
@@ -204,7 +216,7 @@ impl Producers {
         match self.known.get(&sequence.producer) {
             None => self.evicted.may_hold(sequence, first_timestamp),
             Some(producer) => {
-                producer.has_skipped
+                (producer.has_skipped || producer.has_lately_skipped())
                     && producer.has_passed(sequence)
                     && self.check(sequence) == SequenceCheck::OutOfOrder
             }
@@ -244,8 +256,10 @@ impl Producers {
         }
     }
 
-    pub fn note(&mut self, header: BatchHeader<'_>, committed: Offset) {
+    pub fn note(&mut self, header: BatchHeader<'_>, committed: Offset, gaps_before: Offset) {
         let Some(Sequence { producer, epoch, first, .. }) = header.sequence() else { return };
+        let was_dropped = || self.evicted.covers(producer) || self.forgotten.covers(producer);
+        let gaps_before = if gaps_before > 0 && was_dropped() { 0 } else { gaps_before };
         let producer = Arc::make_mut(&mut self.known).entry(producer).or_default();
         if !producer.sent.is_empty() {
             self.bytes[producer.tier()] -= producer.bytes();
@@ -256,7 +270,7 @@ impl Producers {
         let before = producer.sent.last().filter(|last| last.leader_epoch == leader_epoch);
         let place = before.map_or(0, |before| before.place.saturating_add(1));
         let sent = Sent { epoch, first, count, leader_epoch, place, base_offset, max_timestamp };
-        producer.push(sent, header.base_timestamp());
+        producer.push(sent, header.base_timestamp(), gaps_before);
         self.bytes[producer.tier()] += producer.bytes();
     }
 
@@ -355,7 +369,7 @@ mod tests {
             let leader_epoch = LeaderEpoch(i32::from(n >= 20));
             let timestamp = i64::from(n) * apart_ms;
             let batch = NewBatch::wrap(b"", 1, timestamp, Some(sequence(n))).place(n.into(), leader_epoch);
-            producers.note(batch.header(), n.into());
+            producers.note(batch.header(), n.into(), 0);
         }
         let is_known = |n: &i32| matches!(producers.check(sequence(*n)), SequenceCheck::Duplicate { .. });
         (0..100).filter(is_known).collect()
@@ -372,7 +386,7 @@ mod tests {
         let mut producers = Producers::default();
         for n in 0..20 {
             let batch = NewBatch::wrap(b"", 1, 0, Some(sequence(n))).place(n.into(), LeaderEpoch(1));
-            producers.note(batch.header(), n.into());
+            producers.note(batch.header(), n.into(), 0);
             let is_known = |n: &i32| matches!(producers.check(sequence(*n)), SequenceCheck::Duplicate { .. });
             assert_eq!((0..=n).find(is_known), Some(if n < 10 { 0 } else { n - 4 }));
         }

@@ -5,9 +5,9 @@ use std::time::Duration;
 
 use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
-use shoal_base::{Batch, LeaderEpoch, Offset, Retention, Sequence};
+use shoal_base::{Batch, LeaderEpoch, NewBatch, Offset, Retention, Sequence};
 use shoal_records::{BatchBuilder, Codec, Records};
-use shoal_storage::SequenceCheck;
+use shoal_storage::{SequenceCheck, Unfitting};
 
 use crate::faults::for_seeds;
 use crate::rig::{LANES, P, Rig, keep_all};
@@ -232,4 +232,39 @@ fn old_records_are_not_kept_young_by_merging_them_with_new_ones() {
         rig.wait(1);
         assert!(rig.log().end() - rig.log().start() < 70, "the log still starts at {}", rig.log().start());
     }
+}
+
+#[test]
+fn a_gap_between_two_epochs_may_have_been_the_earlier_ones() {
+    let mut rig = Rig::new(keep_all());
+    for (offset, epoch) in [(40, 1), (100, 3)] {
+        let batch = NewBatch::wrap(&[0; 10], 1, 0, None).place(offset, LeaderEpoch(epoch));
+        rig.store.append(rig.now, P, batch);
+    }
+    let ends = [0, 1, 2, 3].map(|epoch| rig.log().first_batch_after(LeaderEpoch(epoch)));
+    assert_eq!(ends, [40, 100, 100, 101]);
+}
+
+/// One log compacts and purges, while its twin cannot, being damaged in the batch that has the tombstone.
+#[test]
+fn no_patch_is_taken_that_lacks_a_tombstone_whose_value_is_still_held() {
+    let mut sound = Rig::new(keep_all());
+    put(&mut sound, &[(1, Some(1))], Codec::None, None);
+    put(&mut sound, &[(1, None)], Codec::None, None);
+    for value in 0..200 {
+        put(&mut sound, &[(2, Some(value))], Codec::None, None);
+        sound.settle();
+    }
+    sound.commit_all();
+    sound.wait(5);
+    let mut damaged = sound.after_power_cut(0);
+    damaged.disk.flip_bit(&damaged.segment_files()[0].0, 8 * 100);
+    damaged.read_all(P);
+    sound.lead(P, compacted());
+    sound.wait(60);
+
+    let wanted = damaged.store.wanted_patches(P).remove(0);
+    assert!(wanted == (1..2) && sound.log().purged() >= 2);
+    let patch = sound.ask(|store| store.patch(P, wanted.clone())).unwrap();
+    assert_eq!(damaged.store.mend(damaged.now.at, P, patch), Err(Unfitting));
 }

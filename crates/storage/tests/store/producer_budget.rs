@@ -180,3 +180,13 @@ fn the_freight_networks_producers_fill_a_sixteenth_of_the_default_budget_on_twen
     }
     assert!(rig.store.producer_usage().bytes <= (256 << 20) / 16);
 }
+
+#[test]
+fn a_gap_that_compaction_left_is_not_taken_for_an_eviction() {
+    let mut rig = rig(1, keep_all());
+    for first in 25..30 {
+        rig.store.append(rig.now, P, batch(7, 0, first, 100).place(first.into(), LeaderEpoch(0)));
+        let expected = if first < 29 { Unknowable } else { OutOfOrder };
+        assert_eq!(check(&rig, P, batch(7, 0, 3, 100)), expected, "it may await five batches");
+    }
+}

@@ -75,6 +75,17 @@ impl Blow {
         self.sim.start(self.victim);
     }
 
+    /// If they failed everywhere for much longer, there would rightly be an alarm.
+    pub(super) async fn fail_reads(&mut self) {
+        const EIO_AND_EUCLEAN: [i32; 2] = [5, 117];
+        let error = self.dice.pick(&EIO_AND_EUCLEAN);
+        let victims = if self.dice.chance(0.5) { vec![self.victim] } else { self.sim.brokers() };
+        victims.iter().for_each(|&broker| self.sim.fail_reads(broker, error));
+        self.lasts = self.lasts.min(secs(4));
+        self.hold().await;
+        victims.iter().for_each(|&broker| self.sim.stop_failing_reads(broker));
+    }
+
     async fn trouble_disks(&mut self, begin: impl Fn(&Sim, BrokerId, Drive)) {
         let drives = self.drives();
         drives.iter().for_each(|&drive| begin(&self.sim, self.victim, drive));

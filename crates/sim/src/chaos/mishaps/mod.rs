@@ -65,6 +65,7 @@ pub const MISHAPS: &[Mishap] = mishaps![
     2 "one kind of disk work crawls or hangs" delay_jobs,
     2 "hung disk" hang_disk,
     2 "failed syncs" fail_syncs,
+    3 "failed reads, on one disk or on all" fail_reads,
     2 "full disk" fill_disk,
     2 "full disk, every machine" fill_every_disk,
     2 "flipped bit" flip_bit forgets true,
