@@ -1,5 +1,6 @@
 //! The project's chores, run as `cargo xtask`.
 
+mod fresh;
 mod fuzz;
 mod plant;
 mod tools;
@@ -14,6 +15,7 @@ const USAGE: &str = "\
 name a task:
   cargo xtask test [ARGS]      fetch what the tests need, then check format and lints, and run them all
   cargo xtask fetch            only fetch it
+  cargo xtask fresh [NUMBER]   try new inputs in the property tests, the simulator and the fuzzers, which CI never does
   cargo xtask fuzz [SECONDS]   fuzz every port and file format, or the targets named after the seconds
   cargo xtask plant [BUGS]     plant each bug of xtask/bugs in a scratch copy, and see it caught
                                (with `--share K/N` first, N runs divide the bugs among them)
@@ -42,6 +44,7 @@ fn perform(arguments: &[String]) -> Result<ExitCode> {
     match arguments.split_first() {
         Some((task, rest)) if task == "test" => test(rest).map(|()| ExitCode::SUCCESS),
         Some((task, [])) if task == "fetch" => fetch().map(|()| ExitCode::SUCCESS),
+        Some((task, rest)) if task == "fresh" => fresh::fresh(rest).map(|()| ExitCode::SUCCESS),
         Some((task, rest)) if task == "fuzz" => fuzz::fuzz(rest).map(|()| ExitCode::SUCCESS),
         Some((task, rest)) if task == "plant" => plant::plant(rest).map(|()| ExitCode::SUCCESS),
         Some((task, rest)) if task == "yardstick" => measure("yardstick/yardstick", rest),
@@ -65,8 +68,7 @@ fn test(arguments: &[String]) -> Result<()> {
     run(&mut cargo("fmt --all --check"))?;
     run(&mut cargo("clippy --workspace --all-targets --locked -- --deny warnings"))?;
     run(cargo("test --workspace --locked --no-fail-fast").args(arguments))?;
-    run(&mut cargo(&format!("run --locked --package shoal-sim --profile sim -- {SEEDS} --every-mark")))?;
-    fuzz::fuzz(&["15".into()])
+    run(&mut cargo(&format!("run --locked --package shoal-sim --profile sim -- {SEEDS} --every-mark")))
 }
 
 /// Builds `target/release/shoal` first, and ends with the script's own exit code.

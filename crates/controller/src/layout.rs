@@ -10,6 +10,16 @@ pub type Seat = usize;
 /// A partition's hosts, the preferred leader first.
 pub type Seats = SmallVec<[Seat; 4]>;
 
+/// A gap of one cannot be closed, and placement alone can leave one of two.
+const LEAST_GAP: u32 = 3;
+/// A host may be this fraction off the mean either way.
+pub const SLACK: u32 = 32;
+
+/// Whether two hosts differ by enough copies, or preferred leaders, to move one.
+pub fn is_worth_evening(more: u32, fewer: u32) -> bool {
+    more >= fewer + LEAST_GAP + 2 * (more / SLACK)
+}
+
 pub struct Host {
     pub id: BrokerId,
     pub rack: usize,

@@ -11,7 +11,7 @@ use shoal_base::BrokerId;
 use shoal_metadata::{Task, Topic};
 use smallvec::smallvec;
 
-use crate::layout::{Layout, Seat, Seats};
+use crate::layout::{Layout, Seat, Seats, is_worth_evening};
 
 /// What each host has of the topic that is being placed.
 #[derive(Clone, Copy, Default)]
@@ -44,9 +44,54 @@ pub fn place(layout: &mut Layout, growing: Option<&Topic>, count: u32, copies: u
         }
         layout.remove(&[leader]);
         layout.add(&group);
-        layout.brokers(&group)
+        group
     };
-    leaders.into_iter().map(place_one).collect()
+    let mut groups = Vec::from_iter(leaders.into_iter().map(place_one));
+    close_gaps(layout, &mut shares, &mut groups);
+    groups.iter().map(|group| layout.brokers(group)).collect()
+}
+
+/// The last partitions have little choice of followers, and can leave a gap that balancing would close by moving a
+/// copy. Here that costs nothing, since no copy exists yet.
+fn close_gaps(layout: &mut Layout, shares: &mut [Share], groups: &mut [Seats]) {
+    let open = layout.hosts.iter().filter(|host| !host.draining);
+    let Some(fewest) = open.map(|host| host.copies).min() else { return };
+    for group in groups.iter_mut().rev() {
+        for position in 1..group.len() {
+            let from = group[position];
+            if is_worth_closing(layout.hosts[from].copies, fewest)
+                && let Some(to) = emptier_follower(layout, shares, group, from)
+            {
+                layout.remove(group);
+                group[position] = to;
+                layout.add(group);
+                shares[from].copies -= 1;
+                shares[to].copies += 1;
+            }
+        }
+    }
+}
+
+/// The next topic may deal a leader to the fuller host, and so widen the gap by one.
+fn is_worth_closing(more: u32, fewer: u32) -> bool {
+    is_worth_evening(more + 1, fewer)
+}
+
+/// One that meets every other wish as well as `from` does, and leaves the topic itself no less even.
+fn emptier_follower(layout: &Layout, shares: &[Share], group: &[Seat], from: Seat) -> Option<Seat> {
+    let (giver, rest) =
+        (&layout.hosts[from], Seats::from_iter(group.iter().copied().filter(|&it| it != from)));
+    let is_better = |&seat: &Seat| {
+        let host = &layout.hosts[seat];
+        is_worth_closing(giver.copies, host.copies)
+            && shares[seat].copies < shares[from].copies
+            && !host.draining
+            && host.fitness >= giver.fitness
+            && !group.contains(&seat)
+            && layout.rack_mates(seat, &rest) <= layout.rack_mates(from, &rest)
+            && layout.needless_pairs(seat, &rest) == 0
+    };
+    (0..layout.hosts.len()).filter(is_better).min_by_key(|&seat| layout.hosts[seat].copies)
 }
 
 fn deal_leaders(layout: &Layout, shares: &mut [Share], count: u32) -> Vec<Seat> {

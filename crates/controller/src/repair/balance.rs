@@ -12,17 +12,9 @@ use shoal_metadata::{Partition, Standing};
 use super::load::Veto;
 use super::mover::{Mover, without};
 use crate::draft::Draft;
-use crate::layout::{Seat, Seats};
+use crate::layout::{SLACK, Seat, Seats, is_worth_evening};
 
-/// A gap of one cannot be closed, and placement alone can leave one of two.
-const LEAST_GAP: u32 = 3;
-/// A host may be this fraction off the mean either way.
-const SLACK: u32 = 32;
 const REORDERS_PER_STEP: usize = 1000;
-
-fn is_worth_evening(more: u32, fewer: u32) -> bool {
-    more >= fewer + LEAST_GAP + 2 * (more / SLACK)
-}
 
 pub fn step(mover: &mut Mover, draft: &mut Draft, veto: &mut Veto) {
     let image = draft.image().clone();

@@ -4,7 +4,6 @@
 use std::mem;
 
 use proptest::prelude::*;
-use proptest::test_runner::RngSeed;
 use rand::RngExt;
 use shoal_base::{BrokerId, PartitionId, Stall, TopicId, Verdict, Work};
 use shoal_controller::Controller;
@@ -319,8 +318,8 @@ fn brokers_that_are_added_while_only_replicas_are_being_evened_out_get_their_lea
 }
 
 proptest! {
-    // The goals are missed for one or two in a thousand of the coarsest loads, so CI tries the same ones each time.
-    #![proptest_config(ProptestConfig { rng_seed: RngSeed::Fixed(1), ..ProptestConfig::with_cases(32) })]
+    // The goals are missed for one or two in a thousand of the coarsest loads, which `cargo xtask fresh` may draw.
+    #![proptest_config(ProptestConfig::with_cases(32))]
 
     /// Every broker's share is at least two of the hot partitions. With fewer there may be no even layout.
     #[test]

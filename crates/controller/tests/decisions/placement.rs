@@ -39,6 +39,17 @@ proptest! {
     }
 }
 
+/// The property above once failed on each of these inputs.
+#[test]
+fn a_topic_whose_last_partitions_have_little_choice_leaves_no_gap_to_close() {
+    for topics in [&[64, 154][..], &[96, 2], &[101, 91, 1]] {
+        let mut world = World::new(24, 4);
+        topics.iter().for_each(|&partitions| world.create(1, partitions));
+        world.run_to_rest();
+        assert_eq!((world.leader_moves, world.copies_begun), (0, 0), "{topics:?}");
+    }
+}
+
 #[test]
 fn the_same_partition_of_many_topics_is_spread_over_all_brokers() {
     for partitions in [10, 30, 60] {

@@ -16,6 +16,8 @@ fn first_replicas(cluster: &Cluster) -> [Broker; 3] {
 /// after which all know who the voters are.
 fn black_out(cluster: &mut Cluster) {
     cluster.run(0, "topic create one-more --partitions 1");
+    // Otherwise a copy that lags for a moment could leave this topic waiting for a disk that the story never brings back.
+    cluster.run(0, "topic set one-more min.insync.replicas=3");
     cluster.produce(0, "one-more", &values("v", 1));
     cluster.cut_power(&cluster.running());
 }

@@ -83,6 +83,7 @@ fn a_leader_that_was_cut_off_and_replaced_acknowledges_nothing() {
 #[test]
 fn each_rack_in_turn_loses_power() {
     under_load(Setup::of(9), |cluster| {
+        cluster.await_voters(5);
         let controller = cluster.controller();
         for rack in [0, 1, 2].map(|next| cluster.rack_of(controller + next)) {
             cluster.assert_failover(&rack, FAILOVER, Cluster::cut_power);
@@ -95,6 +96,7 @@ fn each_rack_in_turn_loses_power() {
 #[test]
 fn the_controllers_rack_is_cut_off_while_clients_still_reach_it() {
     under_load(Setup::of(9), |cluster| {
+        cluster.await_voters(5);
         cluster.assert_failover(&cluster.rack_of(cluster.controller()), FAILOVER, Cluster::isolate);
         cluster.network.mend();
     });

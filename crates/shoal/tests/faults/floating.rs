@@ -105,8 +105,6 @@ fn thousands_of_dead_clients_keep_no_live_one_from_its_tickle() {
             doomed.extend((20..50).map(|host| connect(host + 30 * (turn % 2))));
             live.push(connect(201));
         }
-        // A connection that still waits in the kernel's queue is on no list.
-        wait_for("the owner has accepted them", || (cluster.waiting_at(owner) == 0).then_some(()));
         // A broker renews the list of its clients twice a second.
         std::thread::sleep(Duration::from_secs(2));
 

@@ -27,6 +27,7 @@ fn without_a_controller_majority_only_partitions_that_need_no_decision_take_writ
         let (lost, left) = (&voters[..3], cluster.all_but(&voters[..3]));
         let mut untouched = Probe::of_new_topic(cluster, "untouched", &left);
         let mut needy = Probe::of_new_topic(cluster, "needy", &[left[0], left[1], lost[0]]);
+        needy.await_all_in_sync(cluster);
         cluster.kill(lost);
         needy.assert_refused(cluster);
         cluster.await_log(left[0], "waiting for");

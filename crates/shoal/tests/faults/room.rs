@@ -50,14 +50,15 @@ fn a_rebuild_that_does_not_fit_is_foretold_and_stops_no_write() {
 fn all_that_was_acknowledged_is_read_from_disks_that_producers_have_filled() {
     without_load(3, |cluster| {
         let (probe, end) = fill_by_writing(cluster);
-        let assert_readable = |cluster: &Cluster| {
-            wait_for("all is read", || probe.at_leader(cluster)?.read_up_to(cluster, end).ok());
+        let assert_readable = |cluster: &Cluster, reach_leader: &dyn Fn() -> Option<Probe>| {
+            wait_for("all is read", || reach_leader()?.read_up_to(cluster, end).ok());
             assert!(cluster.block_on(cluster.patient_client().end_offset("bulk", 0)).unwrap() >= end);
         };
-        assert_readable(cluster);
+        assert_readable(cluster, &|| Some(probe.at(cluster, cluster.leader_of("bulk")?)));
         cluster.kill(ALL);
         cluster.start(ALL);
-        assert_readable(cluster);
+        // A broker that has just been started may be named before it listens.
+        assert_readable(cluster, &|| probe.at_leader(cluster));
     });
 }
 

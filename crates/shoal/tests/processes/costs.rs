@@ -5,7 +5,7 @@
 
 use std::io::{self, Read, Write};
 use std::net::{SocketAddr, TcpStream};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use bytes::{Bytes, BytesMut};
 use kafka_protocol::messages::create_topics_request::CreatableTopic;
@@ -90,13 +90,14 @@ fn writer_overtakes_bombs(connections: usize, bombs_each: usize) {
     let mut writer = send(cluster.layout().address(0), &[]);
     let write = produce_frame(batch(Codec::None, 1, 100), "trips");
     attackers.iter_mut().for_each(|socket| socket.write_all(&bombs).unwrap());
-    let answer_bytes = read_answer(&mut attackers[0]).unwrap();
+    let answer_bytes = read_first_answer(&mut attackers);
     for _ in 0..3 {
         writer.write_all(&write).unwrap();
         read_answer(&mut writer).unwrap();
     }
     let unread_bytes = attackers.iter().map(|socket| rustix::io::ioctl_fionread(socket).unwrap() as usize);
     let answered = 1 + unread_bytes.sum::<usize>() / answer_bytes;
+    println!("{answered} of {} bombs came first", connections * bombs_each);
     assert!(answered < connections * bombs_each / 2, "{answered} bombs came first");
 }
 
@@ -115,7 +116,7 @@ fn bombs_from_many_addresses_do_not_hold_up_a_cluster() {
     let data_thread_before = data_thread_cpu(&cluster);
     let all_threads = cpu_of(&cluster, || {
         attackers.iter_mut().for_each(|socket| socket.write_all(&bombs).unwrap());
-        let answer_bytes = read_answer(&mut attackers[0]).unwrap();
+        let answer_bytes = read_first_answer(&mut attackers);
         // The large batch needs the same threads as the bombs.
         assert_eq!(produce(&cluster, batch(Codec::Zstd, 2000, 10_000)), None);
         (0..10).for_each(|_| write_a_record(&cluster));
@@ -198,7 +199,7 @@ fn cpu_of(cluster: &Cluster, work: impl FnOnce()) -> Duration {
 }
 
 /// The CPU time that the first broker's data thread has used so far.
-fn data_thread_cpu(cluster: &Cluster) -> Duration {
+pub fn data_thread_cpu(cluster: &Cluster) -> Duration {
     let threads = std::fs::read_dir(format!("/proc/{}/task", cluster.process(0).id())).unwrap();
     let mut stats =
         threads.filter_map(|thread| std::fs::read_to_string(thread.ok()?.path().join("stat")).ok());
@@ -234,6 +235,21 @@ fn read_answer(socket: &mut TcpStream) -> io::Result<usize> {
     let mut answer = vec![0; u32::from_be_bytes(length) as usize];
     socket.read_exact(&mut answer)?;
     Ok(length.len() + answer.len())
+}
+
+/// Waits for an answer on any of the sockets, and returns its size. A broker reads them in an order of its own, so the
+/// first socket's answer may be among the last.
+fn read_first_answer(sockets: &mut [TcpStream]) -> usize {
+    let give_up = Instant::now() + PATIENCE;
+    loop {
+        if let Some(socket) =
+            sockets.iter_mut().find(|socket| rustix::io::ioctl_fionread(socket).unwrap() > 0)
+        {
+            return read_answer(socket).unwrap();
+        }
+        assert!(Instant::now() < give_up, "no bomb is ever answered");
+        std::thread::sleep(Duration::from_millis(1));
+    }
 }
 
 fn fetch_topic(name: String, partitions: i32) -> FetchTopic {

@@ -38,8 +38,13 @@ async fn unfold(sim: &Sim) {
     }
     lost.iter().for_each(|&broker| sim.cut_power(broker));
     sim.mend(&lost, &left);
+    // A broker that has just heard of a controller rightly declines to take over, however old the message was.
+    sim.expect(TIME_TO_MEND, "the lost voters' last messages arrive", || {
+        !sim.world().has_packets_from(&lost)
+    })
+    .await;
     let has_noticed = |&broker: &BrokerId| sim.belief_of(broker).quorum.controller.is_none();
-    sim.expect(TIME_TO_MEND, "the survivors miss the controller", || left.iter().all(has_noticed)).await;
+    sim.expect(secs(15), "the survivors miss the controller", || left.iter().all(has_noticed)).await;
 
     let known =
         left.iter().filter_map(|&broker| Some(sim.world().process(broker)?.control.image().index)).max();
@@ -57,7 +62,9 @@ async fn unfold(sim: &Sim) {
         sim.waive_lost_decisions();
     }
 
-    while !take_over(sim, heir).await {}
+    sim.restart_with_take_over(heir);
+    let has_taken_over = || sim.controller() == Some(heir) && take_overs(&sim.image()) == 1;
+    sim.expect(secs(5), "the survivor takes over, with an alarm", has_taken_over).await;
     // Two that returned together could elect each other, which is why the documents say that they must stay off.
     for broker in lost {
         sim.start(broker);
@@ -89,26 +96,6 @@ async fn unfold(sim: &Sim) {
     }
     sim.audit().await;
     mark!("operator: takes over, and nothing is lost");
-}
-
-/// A message that the lost voters sent long ago may still arrive. Then the broker rightly declines, and this is `false`.
-async fn take_over(sim: &Sim, heir: BrokerId) -> bool {
-    let (term, mut has_heard) = (sim.belief_of(heir).quorum.term, false);
-    sim.restart_with_take_over(heir);
-    let has_taken_over = || sim.controller() == Some(heir) && take_overs(&sim.image()) == 1;
-    let until = sim.now() + secs(5);
-    while sim.now() < until && !has_taken_over() {
-        let quorum = sim.belief_of(heir).quorum;
-        has_heard |= quorum.controller.is_some() || quorum.term > term;
-        sim.sleep(ms(20)).await;
-    }
-    if !has_taken_over() && !has_heard {
-        broken!(
-            Progress,
-            "broker {heir} has heard of no controller, and yet has not taken over with an alarm"
-        );
-    }
-    has_taken_over()
 }
 
 fn take_overs(image: &shoal_metadata::Image) -> usize {

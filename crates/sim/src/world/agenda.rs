@@ -27,6 +27,11 @@ impl<E> Agenda<E> {
         self.order.push(Reverse((at.as_nanos() as u64, self.added, slot)));
     }
 
+    /// In no order.
+    pub fn events(&self) -> impl Iterator<Item = &E> {
+        self.slots.iter().flatten()
+    }
+
     pub fn next(&mut self) -> Option<(Duration, E)> {
         let Reverse((at, _, slot)) = self.order.pop()?;
         self.free.push(slot);

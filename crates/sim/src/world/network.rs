@@ -80,6 +80,13 @@ pub enum Cargo {
 }
 
 impl World {
+    /// Whether anything that one of these brokers sent to any other may still arrive.
+    pub fn has_packets_from(&self, senders: &[BrokerId]) -> bool {
+        self.agenda.events().any(|event| {
+            matches!(event, Event::Packet(it) if senders.contains(&it.from) && !senders.contains(&it.to))
+        })
+    }
+
     pub(super) fn send_packet(&mut self, from: BrokerId, to: BrokerId, cargo: Cargo) {
         let weather = self.network.weather;
         let (mut lag, loss) = self.machines[from.0 as usize].uplink.pass_packet(self.now);

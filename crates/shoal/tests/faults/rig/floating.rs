@@ -108,15 +108,6 @@ impl Cluster {
         }
     }
 
-    /// How many connections to its floating address this broker has yet to accept.
-    pub fn waiting_at(&self, owner: Broker) -> u32 {
-        let address = self.floating_address(owner).to_string();
-        let show =
-            || Command::new("ss").args(["--no-header", "--listening", "--tcp", "src", &address]).output();
-        let listener = system::in_network(self.host(owner).expect("it has power"), show).unwrap().stdout;
-        String::from_utf8_lossy(&listener).split_whitespace().nth(1).expect("it listens").parse().unwrap()
-    }
-
     /// The machines that have power and have this broker's floating address, whether or not their brokers run.
     pub fn machines_with_address_of(&self, owner: Broker) -> Vec<Broker> {
         self.machines_with(&self.floating_address(owner).ip().to_string())

@@ -28,7 +28,7 @@ use std::path::Path;
 use std::time::Duration;
 use std::{env, panic, thread};
 
-pub use cluster::{Cluster, note};
+pub use cluster::Cluster;
 pub use commands::values;
 pub use disk::Disk;
 pub use floating::{Answer, Floating};
@@ -37,6 +37,7 @@ pub use load::Load;
 pub use members::Members;
 pub use network::Weather;
 pub use observer::wait_for;
+use own_process::Company;
 pub use probe::Probe;
 #[allow(unused_imports, reason = "its first tests are being written")]
 pub use shim::{DiskCalls, HANG};
@@ -92,16 +93,20 @@ pub fn with_disk(story: impl FnOnce(&Disk) + Send) {
     in_private(|| story(&Disk::new(cluster::scratch_folder().join("disk"), disk::USUAL_BYTES)));
 }
 
-/// For a story that another program tells. It is given a folder for its logs.
+/// For a story that another program tells. It is given a folder for its logs, and runs beside no other story.
 pub fn with_folder(story: impl FnOnce(&Path) + Send) {
-    in_private(|| story(&cluster::test_folder()));
+    in_private_beside(Company::NoOtherStory, || story(&cluster::test_folder()));
+}
+
+fn in_private(test: impl FnOnce() + Send) {
+    in_private_beside(Company::AnyStories, test);
 }
 
 /// Namespaces belong to a thread, so the test gets a new one.
-fn in_private(test: impl FnOnce() + Send) {
+fn in_private_beside(company: Company, test: impl FnOnce() + Send) {
     let name = thread::current().name().unwrap_or("test").to_owned();
     let run = || match system::enter_private_namespaces() {
-        Ok(()) => own_process::tell(&name, test),
+        Ok(()) => own_process::tell(&name, company, test),
         Err(why) if env::var("CI").is_ok_and(|ci| ci == "true") => panic!("CI skips nothing, but {why}"),
         // Past the test runner, which would hide it.
         Err(why) => io::stderr().write_all(format!("SKIPPED {name}: {why}\n").as_bytes()).unwrap(),

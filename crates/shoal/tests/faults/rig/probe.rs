@@ -1,5 +1,6 @@
 //! Single requests to one broker, for tests of the answer itself, which the load would retry and hide.
 
+use std::mem;
 use std::time::Duration;
 
 use kafka_protocol::ResponseError;
@@ -20,9 +21,16 @@ use super::observer::wait_for;
 use super::{Broker, Cluster};
 use crate::limits::REFUSAL;
 
-/// The last version of Fetch that names its topics. After a fence, a broker answers one fetch of each connection with an
-/// error on purpose, to send its consumer for metadata, but none of this version. So any error that a probe reads is meant.
+/// The last version of Fetch that names its topics. Later ones give their ids.
 const FETCH_BY_NAME: i16 = 12;
+
+/// After a fence, a broker answers one fetch by id on each connection with an error, to send its consumer for metadata.
+/// A fetch by name is never nudged.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Naming {
+    ById,
+    ByName,
+}
 
 /// A connection to one broker, about one partition.
 pub struct Probe {
@@ -114,13 +122,33 @@ impl Probe {
         wait_for("a write is acknowledged", || self.write(cluster).ok())
     }
 
-    /// Reads from the start up to `end` or a refusal. What is served must be sound, and without a gap.
+    pub fn await_all_in_sync(&self, cluster: &Cluster) {
+        let (client, name) = (cluster.client_of(cluster.running()[0]), self.topic.name.as_ref().unwrap());
+        wait_for("all its copies are in sync", || {
+            let topic = cluster.block_on(client.metadata(Some(&[name.to_string()]))).ok()?.topics.pop()?;
+            let partition = topic.partitions.get(self.partition as usize)?;
+            (partition.isr_nodes.len() == partition.replica_nodes.len()).then_some(())
+        });
+    }
+
+    /// Reads from the start up to `end` or a refusal, first by the topic's id and then by its name. What is served must
+    /// be sound, and without a gap.
     pub fn read_up_to(&mut self, cluster: &Cluster, end: i64) -> Result<(), ResponseError> {
-        let mut next = 0;
+        let [by_id, by_name] =
+            [Naming::ById, Naming::ByName].map(|naming| self.read_as(cluster, end, naming));
+        by_id.and(by_name)
+    }
+
+    fn read_as(&mut self, cluster: &Cluster, end: i64, naming: Naming) -> Result<(), ResponseError> {
+        let (mut next, mut may_be_nudged) = (0, naming == Naming::ById);
         while next < end {
-            self.send_fetch(next, 30_000);
+            self.send_fetch(next, 30_000, naming);
             let answer = self.receive::<FetchRequest>(cluster);
             let answer = &answer.responses[0].partitions[0];
+            if answer.error_code == ResponseError::NotLeaderOrFollower.code() && mem::take(&mut may_be_nudged)
+            {
+                continue;
+            }
             ResponseError::try_from_code(answer.error_code).map_or(Ok(()), Err)?;
             let mut records = answer.records.clone().unwrap_or_default();
             while !records.is_empty() {
@@ -135,19 +163,27 @@ impl Probe {
     /// Asks for the first records on a connection of its own, and does not wait long for them.
     pub fn begin_reading(&self, cluster: &Cluster, broker: Broker) {
         let mut reader = self.at(cluster, broker);
-        reader.send_fetch(0, 0);
+        reader.send_fetch(0, 0, Naming::ByName);
         cluster.block_on(async {
             _ = timeout(Duration::from_millis(200), reader.connection.receive::<FetchRequest>()).await
         });
     }
 
-    fn send_fetch(&mut self, from: i64, max_wait_ms: i32) {
+    fn send_fetch(&mut self, from: i64, max_wait_ms: i32, naming: Naming) {
         let partition = FetchPartition::default().with_partition(self.partition).with_fetch_offset(from);
         let partitions = vec![partition.with_partition_max_bytes(1 << 20)];
-        let topic =
-            FetchTopic::default().with_topic(self.topic.name.clone().unwrap()).with_partitions(partitions);
+        let topic = FetchTopic::default().with_partitions(partitions);
         let request = FetchRequest::default().with_min_bytes(1).with_max_wait_ms(max_wait_ms);
-        self.connection.send_as(&request.with_topics(vec![topic]), FETCH_BY_NAME).unwrap();
+        match naming {
+            Naming::ById => {
+                self.connection.send(&request.with_topics(vec![topic.with_topic_id(self.topic.topic_id)]))
+            }
+            Naming::ByName => {
+                let topic = topic.with_topic(self.topic.name.clone().unwrap());
+                self.connection.send_as(&request.with_topics(vec![topic]), FETCH_BY_NAME)
+            }
+        }
+        .unwrap();
     }
 
     fn open(
