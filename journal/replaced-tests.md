@@ -387,3 +387,13 @@ system learns to survive something, look at every test that relies on that thing
 
 The second check found another pattern. A new fault or command needs a new excuse, and the first one written is wider than the fault. Tie
 each excuse to what the run did, and not to what a broker says.
+
+## A single copy waits for its disk
+
+| Test | Change, and why | Verdict |
+|---|---|---|
+| `losses::a_single_copy_that_comes_back_blank_…` (faults) | It demanded that the copy goes on from offset 0 with an alarm, which is [the bug](bug-single-copy-unmounted.md). It now demands a wait, no alarm once the disk is back, and an alarm after `force-leader`. | |
+| `deletion::an_old_delete_records_spares_what_is_written_after_a_single_copy_lost_its_disk` (faults) | An operator forces the leader after the wipe. Its demands are the same. | |
+| The simulator's checks of a new leader and of progress | They no longer demand a leader from a blank single copy, or from one restarted copy of two in sync [while a partition is widened](bug-election-while-widening.md). Both elections lost records. | |
+| The simulator's check of survivors | It is stricter: what a single copy still held must now be served too. | |
+| The planted bug `loss-of-a-single-copy-is-silent` | Its alarm is gone with the election that raised it. `blank-single-copy-elects` plants that election. | |

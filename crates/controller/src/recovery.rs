@@ -5,7 +5,7 @@
 //! no log can grow once its owner has seen that epoch.
 //!
 //! A blank copy is no evidence, however many there are. With fewer than two others, the election waits until
-//! every member has reported. If all are blank it waits for a disk to return, or for an operator.
+//! every member has reported. If all are blank, even a single copy, it waits for a disk to return, or for an operator.
 //!
 //! A demoted broker may be unable to feed the others, so it wins only if they cannot do without it.
 
@@ -58,32 +58,22 @@ impl Reports {
     }
 
     pub fn hold_elections(&mut self, draft: &mut Draft) {
-        let (mut recovered, mut lost) = (Vec::new(), Vec::new());
+        let mut recovered = Vec::new();
         for id in mem::take(&mut self.stirred) {
             let before = draft.image().partition(id).filter(|it| it.epoch < LeaderEpoch::LAST);
             let Some(before) = before.cloned() else { continue };
             let Some((winner, report)) = self.winner(draft, id, &before) else { continue };
-            let (decided, doubtful_from) = match before.is_all_blank() {
-                true => (&mut lost, Some(0)),
-                false => (&mut recovered, self.doubtful_from(draft.image(), id, &before, &report)),
-            };
+            let doubtful_from = self.doubtful_from(draft.image(), id, &before, &report);
             let reports = Vec::from_iter(self.current(draft.image(), id).map(|heard| heard.report));
             floors::even_out(draft, id, &report, &reports);
             self.crown(draft, id, &before, before.clone(), winner, doubtful_from);
             self.heard.remove(&id);
-            decided.push(id);
+            recovered.push(id);
         }
         if !recovered.is_empty() {
             let decided = words::partitions(draft.image(), &recovered);
             draft.note(format!(
                 "no trusted replica was up for {decided}; the furthest reported log now leads"
-            ));
-        }
-        if !lost.is_empty() {
-            mark!("controller: a single copy has come back blank");
-            let lost = words::partitions(draft.image(), &lost);
-            draft.raise_loss(format!(
-                "the only copy of {lost} came back on an empty or a different disk; whatever only the old disk held is lost"
             ));
         }
     }
@@ -155,7 +145,7 @@ impl Reports {
     }
 
     /// The furthest log among the live members that are `allowed`, if the reports show that it holds every
-    /// acknowledged write. A single copy has nobody to wait for, so it wins even when blank.
+    /// acknowledged write.
     fn furthest(
         &self,
         draft: &Draft,
@@ -173,10 +163,10 @@ impl Reports {
         let covered = |member: &Replica| report(member).filter(|its| reach(its) <= reach(&furthest));
         let is_witness = |member: &&Replica| self.is_witness(image, id, member, &furthest);
         let wins = if members().all(|member| covered(member).is_some()) {
-            !partition.is_all_blank() || partition.least_in_sync() == 1
+            !partition.is_all_blank()
         } else {
             let has_waited = self.current(image, id).any(|heard| draft.now() - heard.since >= WAIT_FOR_ALL);
-            members().filter(is_witness).count() >= partition.least_in_sync()
+            members().filter(is_witness).count() >= Partition::WITNESSES
                 && (has_waited || live().all(|member| report(member).is_some()))
         };
         mark!("controller: an election waits because copies are blank", if !wins && partition.blank().count() > 1);

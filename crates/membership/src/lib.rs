@@ -51,6 +51,15 @@ pub enum Knock {
     Refused,
 }
 
+/// What the witnesses know of a run whose id another process claims.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Presence {
+    Heard,
+    /// It is being asked.
+    Unknown,
+    Gone,
+}
+
 #[derive(Clone, Debug)]
 pub enum Output {
     /// One datagram.

@@ -13,7 +13,7 @@ use crate::hints::Hints;
 use crate::message::{Body, COMPLAINTS_PER_MESSAGE, IDS_PER_MESSAGE, Outbox};
 use crate::timing::ms;
 use crate::witness::Witness;
-use crate::{Knock, Message, Output};
+use crate::{Knock, Message, Output, Presence};
 
 /// How soon we repeat that a peer is ahead of us.
 const NEWER_INDEX_REPEAT: Duration = ms(100);
@@ -210,6 +210,18 @@ impl Membership {
             return self.stall.is_none() || !self.image.is_live(id);
         }
         probation.is_zero() || self.witness.as_ref().is_some_and(|it| it.has_seen_well(now.at, id, probation))
+    }
+
+    /// At the controller: is the run on record still there, whose id a process at another address claims?
+    pub fn look_for(&mut self, now: Now, id: BrokerId) -> Presence {
+        if id == self.me.id {
+            return if self.image.is_current(id, self.me.incarnation) {
+                Presence::Heard
+            } else {
+                Presence::Gone
+            };
+        }
+        self.witness.as_mut().map_or(Presence::Unknown, |witness| witness.look_for(now.at, id))
     }
 
     /// Whether this broker should leave the controller's office to another, if there is one.

@@ -12,6 +12,7 @@ use shoal_metadata::{Broker, Duty};
 use crate::Knock;
 use crate::message::{Grade, Ordinal};
 use crate::timing::{BEAT, LONG_WAIT, STALL_OF_NOTE, TIME_TO_REGISTER, is_due, ms};
+use crate::witness::presence::Search;
 
 /// Silence that a few lost datagrams do not explain.
 const NOTABLE_SILENCE: Duration = ms(100);
@@ -23,6 +24,8 @@ pub struct Watch {
     pub ordinal: Ordinal,
     pub duty: Duty,
     pub is_voter: bool,
+    /// While a process at another address claims its id.
+    pub search: Option<Search>,
     pinged: Option<Moment>,
     answer: Option<Answer>,
     doubt: Option<Doubt>,
@@ -80,6 +83,7 @@ impl Watch {
             ordinal: broker.ordinal,
             duty: broker.health.duty,
             is_voter: false,
+            search: None,
             pinged: None,
             answer: None,
             doubt: None,
@@ -240,6 +244,11 @@ impl Watch {
 
     pub fn answered(&self) -> Option<Moment> {
         self.answer.map(|answer| answer.at)
+    }
+
+    /// Whether the run on record has answered, and not another process in its place.
+    pub fn has_run_answered(&self, now: Moment, within: Duration) -> bool {
+        self.answer.is_some_and(|answer| answer.replaced.is_none() && now - answer.at < within)
     }
 
     pub fn silence(&self, now: Moment) -> Duration {

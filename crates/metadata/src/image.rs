@@ -173,7 +173,8 @@ impl Image {
     }
 
     /// For when later decisions have been lost. Brokers, logs and producers may remember the leader epochs and the
-    /// registrations that those gave out, so each count moves on by more than they can have used.
+    /// registrations that those gave out, so each count moves on by more than they can have used. The in-sync sets on
+    /// record may be outdated too, so no log from before is cut without being set aside.
     pub fn leap_past_lost_decisions(&mut self) {
         /// Ten times the leap of a forced election, which may be among them.
         const LEAP: u32 = 100_000;
@@ -181,9 +182,12 @@ impl Image {
         let leap = |(id, partition): (PartitionId, &Partition)| {
             let epoch = LeaderEpoch(partition.epoch.0.saturating_add_unsigned(LEAP));
             let version = partition.version.wrapping_add(LEAP);
-            Record::PartitionChanged(id, Partition { epoch, version, ..partition.clone() })
+            let mut lineage = self.lineage(id).cloned().unwrap_or_default();
+            lineage.add_recovery(epoch, 0);
+            let changed = Record::PartitionChanged(id, Partition { epoch, version, ..partition.clone() });
+            [changed, Record::LineageChanged(id, Box::new(lineage))]
         };
-        let records = Vec::from_iter(self.partitions().map(leap));
+        let records = Vec::from_iter(self.partitions().flat_map(leap));
         records.into_iter().for_each(|record| self.apply(record, &mut Delta::default()));
     }
 

@@ -58,6 +58,10 @@ pub struct Partition {
 }
 
 impl Partition {
+    /// How many restarted copies must agree in an election that does not hear from every in-sync replica. It is not
+    /// the number that a write needs: one copy may be old, however few hold a write.
+    pub const WITNESSES: usize = 2;
+
     /// Every replica of an empty partition holds all of it.
     pub fn new(brokers: impl IntoIterator<Item = BrokerId>) -> Self {
         let replica = |broker| Replica::new(broker, Standing::Trusted, Motion::Staying);

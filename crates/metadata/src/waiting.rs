@@ -16,11 +16,11 @@ impl Image {
         let blank: Vec<_> = partition.blank().collect();
         let came_back = format!("{} came back with an empty or a different disk", list(&blank, "and"));
         let others_up = up.iter().filter(|broker| !blank.contains(broker)).count();
-        Some(if partition.is_all_blank() && partition.least_in_sync() > 1 {
+        Some(if partition.is_all_blank() {
             format!("waiting for a disk to be mounted again: {came_back}, and no other copy was in sync")
-        } else if !blank.is_empty() && !down.is_empty() && others_up < partition.least_in_sync() {
+        } else if !blank.is_empty() && !down.is_empty() && others_up < Partition::WITNESSES {
             format!("waiting for {} to return, which may hold more: {came_back}", list(&down, "or"))
-        } else if up.len() >= partition.least_in_sync() {
+        } else if up.len() >= Partition::WITNESSES || down.is_empty() {
             let hearing = format!("waiting to hear how far the log reaches on {}", list(&up, "and"));
             match down.is_empty() {
                 true => hearing,

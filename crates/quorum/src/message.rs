@@ -73,7 +73,7 @@ pub enum Body {
     Ready,
     /// From the neighbour of the receiver's parent, which is passing an entry on to its own children.
     Nudge,
-    /// From a run that is the only voter by its disk, and does not stand until it has an answer.
+    /// From a voter that could win an election on its own word, and does not until it has an answer.
     RollCall {
         dialed: SocketAddr,
         by: Incarnation,
@@ -83,6 +83,12 @@ pub enum Body {
         dialed: SocketAddr,
         to: Incarnation,
     },
+    /// From a broker that is about to take over.
+    AskTail {
+        log_end: Position,
+    },
+    /// Answers that, if the sender's log reaches further: the entries that it does not know to be committed.
+    Tail(Run),
 }
 
 /// A Raft message, with what it takes to count voters that may have forgotten.
@@ -116,7 +122,7 @@ impl Message {
     pub(crate) fn is_plausible(&self) -> bool {
         let fits = |run: &Run, term| run.after.index < LARGEST_COUNT && run.is_possible_in(term);
         let body = match &self.body {
-            Body::Committed(run) => fits(run, self.news.term),
+            Body::Committed(run) | Body::Tail(run) => fits(run, self.news.term),
             Body::Raft(RaftMessage { term, rpc, .. }) => {
                 (1..LARGEST_COUNT).contains(term)
                     && match rpc {

@@ -180,6 +180,12 @@ impl Sim {
         self.start(broker);
     }
 
+    /// The `--id` of the machine's later starts.
+    pub fn give_id(&self, machine: BrokerId, id: BrokerId) {
+        info!("* b{machine} is given --id {id}");
+        self.world().machine_mut(machine).twin_of = (id != machine).then_some(id);
+    }
+
     pub fn set_clock_rate(&self, broker: BrokerId, percent: u64) {
         info!("* b{broker}'s clock runs at {percent}%");
         let world = &mut *self.world();

@@ -78,7 +78,7 @@ pub fn elect_unvouched(draft: &mut Draft, reports: &Reports, id: PartitionId) ->
     if before.leader.is_some() {
         return refuse(RefusalKind::ElectionNotNeeded, "The partition has a leader.");
     }
-    let live = before.replicas.iter().filter(|replica| image.is_live(replica.broker));
+    let live = || before.replicas.iter().filter(|replica| image.is_live(replica.broker));
     let merit = |replica: &Replica| {
         let report = reports.of(image, id, replica.broker);
         let is_blank = replica.missing_disk.is_some() || report.is_some_and(|report| report.is_blank());
@@ -88,9 +88,17 @@ pub fn elect_unvouched(draft: &mut Draft, reports: &Reports, id: PartitionId) ->
             replica.is_in_sync(),
         )
     };
-    let Some(best) = live.min_by_key(|replica| Reverse(merit(replica))) else {
+    let Some(mut best) = live().min_by_key(|replica| Reverse(merit(replica))) else {
         return refuse(RefusalKind::PreferredUnavailable, "No replica of the partition is up; start one.");
     };
+    // The record says only what a copy once held. What it reports is what it holds, and so counts for more.
+    let reach =
+        |replica: &Replica| reports.of(image, id, replica.broker).map(|report| recovery::reach(&report));
+    for rival in live() {
+        if reach(best).is_some() && reach(rival) > reach(best) {
+            best = rival;
+        }
+    }
     // From here on the winner's log is the truth, and no other is known to match it.
     // Nor is it known which epochs the absent ones have seen.
     let mut after = Partition { epoch: recovery::leap_past(before.epoch), ..before.clone() };

@@ -5,6 +5,7 @@
 //! nobody else's late work against them: so a cause that most voters share, such as overload, demotes nobody.
 
 mod findings;
+pub mod presence;
 
 use std::collections::BTreeMap;
 use std::net::SocketAddr;

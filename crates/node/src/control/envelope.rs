@@ -1,6 +1,7 @@
 //! What control planes send each other. The driver proves that it came from a holder of the secret; the
 //! envelope says from whom, and of which cluster.
 
+use std::net::SocketAddr;
 use std::sync::Once;
 
 use bytes::Bytes;
@@ -44,6 +45,8 @@ pub enum Letter {
     Echo(Echo),
     /// Those to add to the sender's last list of `Clients`.
     NewClients(ClientList),
+    /// Answers a registration: the witnesses still hear the run on record, at this address.
+    IdInUse(SocketAddr),
 }
 
 /// Names an admin request. The incarnation keeps a late reply from reaching a later run's client.

@@ -4,7 +4,7 @@ use std::net::{IpAddr, SocketAddr};
 
 use bytes::Bytes;
 use shoal_base::{ClusterId, Now, Sender};
-use shoal_membership::Knock;
+use shoal_membership::{Knock, Presence};
 use shoal_metadata::Request;
 
 use super::echoes::Echo;
@@ -45,9 +45,7 @@ impl ControlPlane {
                 }
             }
             ControlInput::Knocked(address, knock) => {
-                if knock == Knock::Accepted {
-                    self.life.handle_knock_accepted(address);
-                } else if knock == Knock::Refused {
+                if knock == Knock::Refused {
                     self.quorum.handle_knock_refused(now, address);
                 }
                 self.membership.handle_knock(now, address, knock);
@@ -121,6 +119,7 @@ impl ControlPlane {
                     office.controller.handle_usage(now, self.quorum.image(), from, &report);
                 }
             }
+            Letter::IdInUse(address) => self.life.handle_id_in_use(now.at, address),
             Letter::Heard => self.detour.handle_heard(),
             Letter::Detour(origin, request) => match self.quorum.controller() {
                 Some(controller) if controller != self.me && from == origin => {
@@ -150,10 +149,27 @@ impl ControlPlane {
         if let (Request::Echo(number), Some(office)) = (&request, &mut self.office) {
             return office.echoes.hear(&self.quorum, from, via, *number);
         }
+        if self.office.is_some() && !self.may_take_id(now, from, &request) {
+            return;
+        }
         let too_soon = request.is_return() && !self.membership.vouches_for(now, from.id);
         if let Some(office) = self.office.as_mut().filter(|_| !too_soon) {
             office.controller.handle_request(now, from, request);
         }
+    }
+
+    /// A process takes the id of a run at another address only once the witnesses no longer hear that run.
+    fn may_take_id(&mut self, now: Now, from: Sender, request: &Request) -> bool {
+        let on_record = self.image().broker(from.id).map(|broker| broker.registration.peer_address);
+        let is_registration = matches!(request, Request::Register { .. } | Request::Claim(_));
+        let Some(address) = on_record.filter(|&address| is_registration && address != from.address) else {
+            return true;
+        };
+        let presence = self.membership.look_for(now, from.id);
+        if presence == Presence::Heard {
+            self.send(now, from, Letter::IdInUse(address));
+        }
+        presence == Presence::Gone
     }
 
     fn is_ours(&self, cluster: Option<ClusterId>) -> bool {

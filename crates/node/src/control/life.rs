@@ -10,10 +10,8 @@ use shoal_metadata::{Claim, Duty, Image, Registration, Request};
 use super::addresses::OwnAddress;
 
 const ASK_AGAIN: Duration = Duration::from_millis(200);
-/// A dead broker at another address would have been fenced by now, unless its witnesses have moved too, as
-/// when all the pods of a cluster are made anew. So we also knock there, and give up only if that is answered.
+/// How long a run at another address may keep our id before we give up. It may be stopping, as when a pod is made anew.
 const ID_IN_USE: Duration = Duration::from_secs(8);
-const KNOCK_AGAIN: Duration = Duration::from_secs(1);
 const HAND_OVER_LIMIT: Duration = Duration::from_secs(4);
 /// After the handover, for clients to be told the new leaders and for the quorum to pass its lead on.
 const LINGER: Duration = Duration::from_millis(300);
@@ -34,7 +32,6 @@ pub struct Circumstances<'a> {
 
 pub enum Step {
     Ask(Request),
-    Knock(SocketAddr),
     Exit(Result<(), String>),
 }
 
@@ -50,12 +47,11 @@ pub struct Life {
     asked: Option<(Request, BrokerId, Moment)>,
 }
 
-/// A broker that is live on record, with our id and another address.
+/// A run with our id and another address, which the controller's witnesses still hear.
 struct Twin {
     address: SocketAddr,
-    since: Moment,
-    knock_at: Moment,
-    answered: bool,
+    first_heard: Moment,
+    last_heard: Moment,
 }
 
 impl Life {
@@ -80,8 +76,12 @@ impl Life {
         self.me.disk = Some(disk);
     }
 
-    pub fn handle_knock_accepted(&mut self, address: SocketAddr) {
-        self.twin.iter_mut().filter(|twin| twin.address == address).for_each(|twin| twin.answered = true);
+    /// The controller has refused our registration. Only its word counts: a firewall may hide the twin from us, and
+    /// whatever accepts a connection at that address need not be it.
+    pub fn handle_id_in_use(&mut self, now: Moment, address: SocketAddr) {
+        let known = self.twin.as_ref().filter(|twin| twin.address == address);
+        let first_heard = known.map_or(now, |twin| twin.first_heard);
+        self.twin = Some(Twin { address, first_heard, last_heard: now });
     }
 
     pub fn terminate(&mut self, now: Moment) {
@@ -99,9 +99,7 @@ impl Life {
         };
         let Some((request, controller)) = wish else {
             self.asked = None;
-            let twin = self.twin.as_mut().filter(|twin| twin.knock_at <= now)?;
-            twin.knock_at = now + KNOCK_AGAIN;
-            return Some(Step::Knock(twin.address));
+            return None;
         };
         if matches!(&self.asked, Some((same, of, at)) if *same == request && *of == controller && now - *at < ASK_AGAIN)
         {
@@ -112,8 +110,7 @@ impl Life {
     }
 
     pub fn deadline(&self) -> Option<Moment> {
-        let twin = self.twin.as_ref().filter(|_| self.asked.is_none()).map(|twin| twin.knock_at);
-        earliest([self.exit_at, self.linger_until, twin, self.asked.as_ref().map(|&(.., at)| at + ASK_AGAIN)])
+        earliest([self.exit_at, self.linger_until, self.asked.as_ref().map(|&(.., at)| at + ASK_AGAIN)])
     }
 
     fn wish(&mut self, now: Moment, world: &Circumstances) -> Result<Option<Request>, String> {
@@ -121,7 +118,7 @@ impl Life {
         let entry = world.image.broker(id);
         let Some(ours) = entry.filter(|entry| entry.incarnation() == self.me.incarnation) else {
             return match entry {
-                _ if !self.registered => self.register(now, world),
+                _ if !self.registered => self.register(world),
                 Some(other) => Err(format!(
                     "another process at {} has taken over as broker {id}; give each broker its own --id",
                     other.registration.peer_address
@@ -164,25 +161,15 @@ impl Life {
         Some(Request::Claim(Box::new(Claim { registration, replaces, added_in })))
     }
 
-    fn register(&mut self, now: Moment, world: &Circumstances) -> Result<Option<Request>, String> {
-        let before = world.image.broker(self.me.id);
-        let address = before.filter(|it| it.is_live()).map(|it| it.registration.peer_address);
-        let address = address.filter(|&address| address != self.me.peer_address);
-        // Without a controller nobody could have fenced it.
-        self.twin = world.controller.and(address).map(|address| {
-            let known = self.twin.take().filter(|twin| twin.address == address);
-            known.unwrap_or(Twin { address, since: now, knock_at: now, answered: false })
-        });
-        match &self.twin {
-            Some(twin) if now - twin.since < ID_IN_USE => Ok(None),
-            Some(Twin { address, answered: true, .. }) => Err(format!(
-                "broker id {} is already in use by a live broker at {address}; choose another --id",
-                self.me.id
-            )),
-            _ => {
-                let replaces = before.map(|before| before.incarnation());
-                Ok(self.admission(replaces, world).filter(|_| !world.stalled))
-            }
+    fn register(&self, world: &Circumstances) -> Result<Option<Request>, String> {
+        if let Some(twin) = self.twin.as_ref().filter(|twin| twin.last_heard - twin.first_heard >= ID_IN_USE)
+        {
+            return Err(format!(
+                "broker id {} is already in use by a live broker at {}; choose another --id",
+                self.me.id, twin.address
+            ));
         }
+        let replaces = world.image.broker(self.me.id).map(|before| before.incarnation());
+        Ok(self.admission(replaces, world).filter(|_| !world.stalled))
     }
 }

@@ -371,7 +371,6 @@ impl ControlPlane {
         let world = Circumstances { image, controller, stalled, late, disk_full, awaits_anchors, address };
         match self.life.poll(now.at, &world) {
             Some(life::Step::Ask(request)) => self.ask(now, request),
-            Some(life::Step::Knock(address)) => self.outputs.push(ControlOutput::Knock(address)),
             Some(life::Step::Exit(outcome)) => self.outputs.push(ControlOutput::Exit(outcome)),
             None => {}
         }

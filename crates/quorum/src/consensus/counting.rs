@@ -7,8 +7,9 @@
 //! Anchors get the same overlap from a bare majority. Every quorum must include some of them, so a set that
 //! has them all shares with every other quorum either two voters, or one that has not restarted.
 //!
-//! All of this allows for one forgetful disk. A voter whose disk was empty knows that it has forgotten, so an
-//! election need not rest on that allowance twice: it counts at most one such voter, unless every voter agrees.
+//! All of this allows for one forgetful disk. A voter whose disk was empty or damaged knows that it has forgotten, so
+//! an election need not rest on that allowance twice: it counts at most one such voter, unless every voter agrees.
+//! Even then the voters may be outdated, which is why `member/roll_call.rs` asks everybody else too.
 
 use shoal_base::BrokerId;
 use smallvec::SmallVec;

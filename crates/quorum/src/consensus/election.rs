@@ -341,7 +341,8 @@ impl Consensus {
     fn close_ballot(&mut self, now: Moment) {
         let Some((term, trial)) = self.ballot() else { return };
         let votes = Vec::from_iter(self.election.votes.values().copied().chain([self.vote_of(self.me.id)]));
-        if can_elect(self.voters.len(), &self.anchors, &votes) && (trial || self.writer.is_clean()) {
+        let may_win = self.is_roll_complete && (trial || self.writer.is_clean());
+        if may_win && can_elect(self.voters.len(), &self.anchors, &votes) {
             for voter in mem::take(&mut self.election.votes).into_keys() {
                 self.step(now, voter, term, &Rpc::Vote { trial, granted: true });
             }
@@ -357,8 +358,12 @@ impl Consensus {
         Vote { from, trusted: self.trusts(from), blank }
     }
 
-    /// Why this voter sees no election succeed.
-    pub fn obstacle(&self, now: Moment) -> String {
+    pub fn has_several_blank_voters(&self) -> bool {
+        self.is_voter() && self.voters.iter().filter(|id| self.vote_of(**id).blank).count() > 1
+    }
+
+    /// Why this voter sees no election succeed. `None` if enough voters answer.
+    pub fn obstacle(&self, now: Moment) -> Option<String> {
         let is_near = |id: &BrokerId| {
             *id == self.me.id || self.peers.get(id).is_some_and(|it| now - it.heard < SILENCE)
         };
@@ -367,11 +372,11 @@ impl Consensus {
             |anchors| is_enough(self.voters.len(), anchors, near.iter().map(|id| (*id, self.trusts(*id))));
         let votes = Vec::from_iter(near.iter().map(|id| self.vote_of(*id)));
         if can_elect(self.voters.len(), &self.anchors, &votes) {
-            return format!("the voters (brokers {}) to elect a controller", listed(&self.voters));
+            return None;
         }
         let why = if are_enough(&self.anchors) {
             let blank = listed(votes.iter().filter(|vote| vote.blank).map(|vote| vote.from));
-            format!("some that answer ({blank}) came back with empty metadata folders")
+            format!("some that answer ({blank}) came back with empty metadata folders, or damaged ones")
         } else if are_enough(&Anchors::None) {
             let anchors = listed(self.anchors.ids());
             format!("the quorum has rested on voters {anchors} since the others went down")
@@ -383,11 +388,11 @@ impl Consensus {
         } else {
             format!("only {} of {} voters answer", near.len(), self.voters.len())
         };
-        format!(
+        Some(format!(
             "voters {} to return, because {why}; if they never will, restart one surviving voter with \
              --take-over {}, which loses any decision that only the missing ones hold",
             listed(missing),
             self.raft.term,
-        )
+        ))
     }
 }

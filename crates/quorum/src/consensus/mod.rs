@@ -52,8 +52,10 @@ pub struct Consensus {
     leaders_commit: u64,
     /// An index from which our log holds our committed registration, and the write that makes it durable.
     registered: Option<(u64, Ticket)>,
-    /// Whether this run began with no log, or with one that a blank run had left.
+    /// Whether this run began with no log, a damaged one, or one that a blank run had left.
     began_blank: bool,
+    /// Whether everybody that we know of has said that it knows of nothing newer, or need not be asked.
+    is_roll_complete: bool,
     aside: bool,
     election: Election,
     leadership: Option<Leadership>,
@@ -85,6 +87,7 @@ impl Consensus {
             leaders_commit: 0,
             registered: None,
             began_blank: promise.blank || state.index() == 0,
+            is_roll_complete: false,
             aside: false,
             election: Election::new(seed, now),
             leadership: None,
@@ -134,8 +137,17 @@ impl Consensus {
 
     /// Whether our log says nothing of what this voter once acknowledged. Our registration ends that, since it
     /// comes after all that was committed before this run.
-    fn is_blank(&self) -> bool {
+    pub fn is_blank(&self) -> bool {
         self.began_blank && self.registered.is_none()
+    }
+
+    /// An operator has said that our log is all that there is.
+    pub fn give_up_forgotten(&mut self) {
+        self.began_blank = false;
+    }
+
+    pub fn note_roll(&mut self, is_complete: bool) {
+        self.is_roll_complete = is_complete;
     }
 
     fn is_willing(&self, now: Moment) -> bool {

@@ -11,7 +11,7 @@ use std::time::Duration;
 use shoal_base::{BrokerId, ClusterId, Moment, Now, Sender, earliest};
 use shoal_metadata::Delta;
 
-use self::take_over::TAKE_OVER_AFTER;
+use self::take_over::TakeOver;
 use crate::consensus::Consensus;
 use crate::founding::LISTEN;
 use crate::message::{Body, LARGEST_COUNT, Message, News};
@@ -34,10 +34,13 @@ pub struct Member {
     calling: Calling,
     /// Whether this run has known of a controller. Until then its state may be of any age.
     has_had_controller: bool,
-    /// The addresses that have answered our roll call. `None` if this run made itself the only voter.
-    present: Option<BTreeSet<SocketAddr>>,
-    /// When, and up to which term.
-    take_over: Option<(Moment, u64)>,
+    /// Whether this run began on a folder that it found, and has not taken over since.
+    is_restart: bool,
+    /// The addresses that have answered our roll call.
+    present: BTreeSet<SocketAddr>,
+    /// The brokers that only the end of the log named at the start, until this run has registered.
+    once_known: BTreeSet<SocketAddr>,
+    take_over: Option<TakeOver>,
     outbox: Vec<(SocketAddr, Body)>,
 }
 
@@ -59,8 +62,10 @@ impl Member {
             pulses: Pulses::default(),
             calling: Calling::new(config.me, &config.join, !config.seed, now),
             has_had_controller: false,
-            present: is_restart.then(BTreeSet::new),
-            take_over: config.take_over.map(|term| (now + TAKE_OVER_AFTER, term)),
+            is_restart,
+            present: BTreeSet::new(),
+            once_known: BTreeSet::new(),
+            take_over: config.take_over.map(|term| TakeOver::new(now, term)),
             outbox: Vec::new(),
         }
     }
@@ -75,7 +80,9 @@ impl Member {
         if self.controller(now).is_some() {
             None
         } else if self.consensus.is_voter() {
-            self.awaited_by_roll_call().or_else(|| Some(self.consensus.obstacle(now)))
+            let obstacle = self.consensus.obstacle(now).or_else(|| self.awaited_by_roll_call());
+            let voters = listed(self.state.voter_ids());
+            obstacle.or_else(|| Some(format!("the voters (brokers {voters}) to elect a controller")))
         } else if self.state.voters.is_empty() {
             let contacts = listed(&self.consensus.writer.identity().contacts);
             Some(format!("a member of cluster {} to answer at {contacts}", self.state.image.cluster))
@@ -147,6 +154,8 @@ impl Member {
                 self.handle_present(from, dialed, news)
             }
             Body::Present { .. } => {}
+            Body::AskTail { log_end } => self.offer_tail(from, log_end),
+            Body::Tail(run) => self.handle_tail(now, run),
             Body::Pull if news.applied == 0 && !self.may_seed_blank_voters() => {}
             Body::Pull => {
                 let answer = self.relay.answer_pull(now, news.applied, &self.state, self.consensus.log());
@@ -248,6 +257,7 @@ impl Member {
     pub fn start(&mut self, now: Moment) -> Result<(), String> {
         if self.state.index() > 0 {
             self.apply(now)?;
+            self.remember_names();
             self.note_applied(now, Delta::everything(), true);
         }
         Ok(())
@@ -294,7 +304,11 @@ impl Member {
         self.apply(now)?;
         self.take_over(time)?;
         self.has_had_controller |= self.controller(now).is_some();
-        if self.controller(now).is_some_and(|it| it != self.me) || !self.absent().is_empty() {
+        self.review_roll();
+        if self.controller(now).is_some_and(|it| it != self.me)
+            || !self.absent().is_empty()
+            || self.consensus.is_blank()
+        {
             // If we take ourselves for the only voter, our disk may be old, or a process with our id has the seat.
             self.consensus.listen_if_alone(now + LISTEN);
         }
@@ -338,7 +352,7 @@ impl Member {
             self.catch_up.deadline(),
             self.calling.deadline(),
             expects_pulse.then(|| self.pulses.overdue_at()),
-            self.take_over.map(|(at, _)| at),
+            self.take_over.as_ref().map(TakeOver::deadline),
         ])
     }
 }

@@ -1,27 +1,75 @@
-//! A run that finds itself the only voter asks everybody it knows of before it stands.
+//! An election that rests on one voter's own word first hears from everybody that this voter knows of.
 //!
-//! It needs nobody's vote, so nothing else would stop one whose disk dates from before the cluster grew. Whoever was
-//! seated beside it has that entry on disk, and so never answers that it knows of nothing newer.
+//! Its disk may date from before the voters changed. A restarted only voter needs nobody's vote, and blank voters have
+//! copied their state from whoever asks for theirs, so nothing else would stop it. Whoever has been seated since has
+//! that entry on disk, and so never answers that it knows of nothing newer.
 
 use std::collections::BTreeSet;
 use std::net::SocketAddr;
 
 use shoal_base::{Sender, mark};
+use shoal_metadata::Delta;
 
 use super::Member;
 use crate::listed;
 use crate::message::{Body, News};
 
 impl Member {
-    /// Those that must answer before we stand: the join addresses, and every broker that our folder names.
-    pub(super) fn absent(&self) -> BTreeSet<SocketAddr> {
-        let is_alone = matches!(self.state.voters[..], [seat] if seat.id == self.me.id);
-        let is_in_doubt = is_alone && !self.consensus.is_trusted() && self.consensus.leading().is_none();
-        let Some(present) = self.present.as_ref().filter(|_| is_in_doubt) else { return BTreeSet::new() };
+    pub(super) fn is_only_voter(&self) -> bool {
+        matches!(self.state.voters[..], [seat] if seat.id == self.me.id)
+    }
+
+    /// Founders are blank too, but until a broker has registered there is nothing that they could lose.
+    fn is_in_doubt(&self) -> bool {
+        let is_unvouched = match self.is_only_voter() {
+            true => self.is_restart && !self.consensus.is_trusted(),
+            false => self.consensus.has_several_blank_voters() && self.state.image.brokers().next().is_some(),
+        };
+        is_unvouched && self.consensus.leading().is_none()
+    }
+
+    /// A voter learns that an entry has committed only after it has stored it, so the last broker that joined may be
+    /// named only by the end of the log.
+    pub(super) fn remember_names(&mut self) {
+        let (mut state, tail) = (self.state.clone(), self.tail());
+        _ = tail.entries.iter().try_for_each(|it| state.apply(it.term, &it.data, &mut Delta::default()));
+        let others = state.image.brokers().filter(|broker| broker.id() != self.me.id);
+        let newcomers = others.filter(|broker| self.state.image.broker(broker.id()).is_none());
+        self.once_known = newcomers.map(|broker| broker.registration.peer_address).collect();
+    }
+
+    /// The join addresses, and every other broker that our folder names.
+    pub(super) fn known(&self) -> impl Iterator<Item = SocketAddr> {
         let others = self.state.image.brokers().filter(|broker| broker.id() != self.me.id);
-        let named = self.calling.join().iter().chain(&self.consensus.writer.identity().contacts).copied();
+        let named = self
+            .calling
+            .join()
+            .iter()
+            .chain(&self.consensus.writer.identity().contacts)
+            .chain(&self.once_known)
+            .copied();
         let known = named.chain(others.map(|broker| broker.registration.peer_address));
-        known.filter(|address| *address != self.me.address && !present.contains(address)).collect()
+        known.filter(|address| *address != self.me.address)
+    }
+
+    /// Those that must answer before we win an election on our own word.
+    pub(super) fn absent(&self) -> BTreeSet<SocketAddr> {
+        match self.is_in_doubt() {
+            true => self.known().filter(|address| !self.present.contains(address)).collect(),
+            false => BTreeSet::new(),
+        }
+    }
+
+    /// An answer is good only for the doubt in which it was asked for.
+    pub(super) fn review_roll(&mut self) {
+        if self.is_in_tree() {
+            self.once_known.clear();
+        }
+        if !self.is_in_doubt() {
+            self.present.clear();
+        }
+        let is_roll_complete = self.absent().is_empty();
+        self.consensus.note_roll(is_roll_complete);
     }
 
     pub(super) fn call_roll(&mut self, addresses: impl IntoIterator<Item = SocketAddr>) {
@@ -34,19 +82,31 @@ impl Member {
         let knows_more = news.applied > self.state.index()
             || news.pulse.is_some_and(|(pulse, _)| pulse.controller.address != self.me.address);
         mark!("quorum: a lone voter hears that its disk is old", if knows_more);
-        if let Some(present) = self.present.as_mut().filter(|_| !knows_more) {
-            present.extend([dialed].into_iter().chain(self.state.address_of(from.id)));
+        if !knows_more {
+            self.present.extend([dialed].into_iter().chain(self.state.address_of(from.id)));
         }
     }
 
     pub(super) fn awaited_by_roll_call(&self) -> Option<String> {
-        let absent = Some(self.absent()).filter(|absent| !absent.is_empty())?;
+        let term = self.consensus.term();
+        if self.is_only_voter() && self.consensus.is_blank() {
+            return Some(format!(
+                "word of later voters, because this broker is the only voter by metadata that was damaged or lost; \
+                 if there are none, restore its folder, or else restart it with --take-over {term}, which loses the \
+                 decisions after entry {}",
+                self.consensus.log().end().index,
+            ));
+        }
+        let absent = listed(Some(self.absent()).filter(|absent| !absent.is_empty())?);
+        let why = match self.is_only_voter() {
+            true => "this broker is the only voter by a disk that may be old",
+            false => {
+                "several voters came back with empty or damaged metadata, and the rest may be out of date"
+            }
+        };
         Some(format!(
-            "an answer from {}, because this broker is the only voter by a disk that may be old; if they never will \
-             answer, take them off --join, or else restart this broker with --take-over {}, which loses any decision \
-             that only the missing ones hold",
-            listed(absent),
-            self.consensus.term(),
+            "an answer from {absent}, because {why}; if they never will answer, take them off --join, or else \
+             restart this broker with --take-over {term}, which loses any decision that only the missing ones hold"
         ))
     }
 }

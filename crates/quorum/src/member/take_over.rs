@@ -1,33 +1,95 @@
 //! The operator's override, for a majority that is lost for good or that nobody can vouch for.
+//!
+//! It goes on from the furthest log of any broker that answers, whichever broker was given the flag.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
-use shoal_base::Now;
+use shoal_base::{Moment, Now, Sender};
 use shoal_metadata::{Delta, Event, Record};
 
 use super::Member;
+use crate::log::{Position, Run};
+use crate::message::Body;
 use crate::state::{Anchors, Seat};
 
-/// Before taking over, a broker gathers what its peers have applied, and gives an election its chance.
-pub const TAKE_OVER_AFTER: Duration = Duration::from_secs(3);
+/// Before taking over, a broker gathers what its peers hold, and gives an election its chance.
+const TAKE_OVER_AFTER: Duration = Duration::from_secs(3);
+const ASK_EVERY: Duration = Duration::from_millis(250);
 /// A take-over leaps past any term or index that the lost voters can have reached. Whoever returns is then
 /// merely far behind, and is given a snapshot.
 const TERM_LEAP: u64 = 1_000_000;
 const INDEX_LEAP: u64 = 1_000_000_000;
 
+pub struct TakeOver {
+    /// The newest term in which it may happen.
+    term: u64,
+    at: Moment,
+    next_ask: Moment,
+    /// The end of the furthest log that a peer has offered, and when it last did.
+    offer: Option<(Run, Moment)>,
+}
+
+impl TakeOver {
+    pub fn new(now: Moment, term: u64) -> Self {
+        Self { term, at: now + TAKE_OVER_AFTER, next_ask: now, offer: None }
+    }
+
+    pub fn deadline(&self) -> Moment {
+        self.next_ask
+    }
+}
+
 impl Member {
+    /// The entries that we hold, and do not know to be committed. They may be, without our knowing.
+    pub(super) fn tail(&self) -> Run {
+        let log = self.consensus.log();
+        log.run(self.state.index(), log.end().index).expect("only applied entries are dropped")
+    }
+
+    pub(super) fn offer_tail(&mut self, to: Sender, their_end: Position) {
+        if self.consensus.log().end() > their_end {
+            self.outbox.push((to.address, Body::Tail(self.tail())));
+        }
+    }
+
+    pub(super) fn handle_tail(&mut self, now: Moment, run: Run) {
+        if let Some(TakeOver { offer, .. }) = &mut self.take_over
+            && offer.as_ref().is_none_or(|(best, _)| best.end() <= run.end())
+        {
+            *offer = Some((run, now));
+        }
+    }
+
+    /// Returns the take-over once its time has come, and no peer that still answers is left to pull from.
+    fn gather(&mut self, now: Moment) -> Option<TakeOver> {
+        let plan = self.take_over.as_mut().filter(|plan| plan.next_ask <= now)?;
+        plan.next_ask = now + ASK_EVERY;
+        let is_pulling = plan.offer.as_ref().is_some_and(|(run, at)| {
+            self.state.index() > 0 && run.after.index > self.state.index() && now - *at < TAKE_OVER_AFTER
+        });
+        if now >= plan.at && (!is_pulling || self.controller(now).is_some()) {
+            return self.take_over.take();
+        }
+        let (log_end, peers) = (self.consensus.log().end(), BTreeSet::from_iter(self.known()));
+        self.outbox.extend(peers.into_iter().map(|address| (address, Body::AskTail { log_end })));
+        None
+    }
+
     pub(super) fn take_over(&mut self, Now { at: now, unix_ms }: Now) -> Result<(), String> {
-        let Some((_, term)) = self.take_over.take_if(|(at, _)| *at <= now) else { return Ok(()) };
+        let Some(TakeOver { term, offer, .. }) = self.gather(now) else { return Ok(()) };
         if self.controller(now).is_some() || self.consensus.term() > term || self.state.index() == 0 {
             tracing::warn!(
                 "not taking over: the cluster has moved on, or this broker has none of its metadata"
             );
             return Ok(());
         }
-        // Our uncommitted tail may have been committed without our knowing, so it is kept.
-        let log = self.consensus.log();
-        let whole = log.run(self.state.index(), log.end().index).expect("only applied entries are dropped");
-        self.consensus.learn(now, whole);
+        // By Raft's order the furthest log holds every committed entry that any of them holds.
+        let ours = self.tail();
+        let theirs = offer.map(|(run, _)| run).filter(|run| run.end() > ours.end());
+        if !theirs.is_some_and(|run| self.consensus.learn(now, run)) {
+            self.consensus.learn(now, ours);
+        }
         self.apply(now)?;
         tracing::warn!(
             kept = self.state.index(),
@@ -46,7 +108,8 @@ impl Member {
         state.image.apply(Record::LossRaised(Event::of_trouble(unix_ms, text)), &mut Delta::default());
         state.seat(vec![Seat { id: self.me.id, address: self.me.address }]);
         state.anchors = Anchors::None;
-        self.present = None;
+        self.is_restart = false;
+        self.consensus.give_up_forgotten();
         self.consensus.enter_term(now, state.term);
         self.install(now, state);
         Ok(())

@@ -35,7 +35,8 @@ pub struct Identity {
 pub struct Promise {
     pub term: u64,
     pub vote: Option<BrokerId>,
-    /// The log was copied from peers onto an empty disk, and no controller has yet brought it up to date.
+    /// The log was copied from peers onto an empty disk, or cut at some damage, and no controller has yet brought it
+    /// up to date.
     pub blank: bool,
     pub committed: u64,
 }

@@ -1,15 +1,16 @@
 //! Reading the folder at a start.
 //!
 //! The log is kept up to its first unsound frame. If that is a torn tail, nothing was promised on it. If it
-//! is damage, what remains is an old disk, which every voter is suspected of having anyway.
+//! is damage, the voter knows that it has forgotten. It is then blank, and its log says so before anything is cut.
 
 use std::io;
 
-use shoal_base::{BrokerId, ClusterId, decode};
+use shoal_base::{BrokerId, ClusterId, decode, encode};
 use shoal_disk::Disk;
 
 use super::{IDENTITY, Identity, LOG, Step, Stored, Writer, frames};
 use crate::Config;
+use crate::log::Run;
 use crate::state::{State, unpack};
 
 #[derive(Debug, thiserror::Error)]
@@ -88,26 +89,35 @@ pub fn recover(config: &Config, disk: &dyn Disk) -> Result<Found, StartError> {
     let mut rest = log_file.as_slice();
     let snapshot = take_snapshot(&mut rest)?.filter(|state| state.image.cluster == identity.cluster);
     let snapshot_bytes = snapshot.as_ref().map_or(0, |_| log_file.len() - rest.len()) as u64;
-    let stored = snapshot.map(|state| replay(Stored::at(state), &mut rest)).transpose()?;
-    let sound_bytes = stored.as_ref().map_or(0, |_| log_file.len() - rest.len()) as u64;
+    let mut stored = snapshot.map(|state| replay(Stored::at(state), &mut rest)).transpose()?;
+    let mut sound_bytes = stored.as_ref().map_or(0, |_| log_file.len() - rest.len()) as u64;
     let is_alone = identity.contacts.iter().chain(&config.join).all(|address| *address == config.me.address);
-    match &stored {
+    match &mut stored {
         None if is_alone => return Err(StartError::Destroyed),
         None if log_file.is_empty() => {}
         None => tracing::warn!("the metadata log is destroyed; fetching it from peers"),
         Some(stored) => {
+            let mut steps = log_file[snapshot_bytes as usize..sound_bytes as usize].to_vec();
             if frames::find(rest).is_some() {
                 let (term, kept) = (stored.promise.term, stored.log.end().index);
                 if is_alone && config.take_over.is_none_or(|given| given < term) {
                     return Err(StartError::Damaged { term, kept });
                 }
                 tracing::warn!(kept, "the metadata log is damaged; keeping the entries before the damage");
+                stored.promise.blank = true;
+                let run = Run { after: stored.log.end(), entries: Vec::new() };
+                frames::push(&mut steps, &encode(&Step { promise: stored.promise, run }));
             }
             // The last run may have died between a write and its sync, and we are about to vouch for it.
             // If that sync failed, another would store nothing, so the steps are written again.
             let file = disk.open(LOG)?;
-            file.resize(sound_bytes)?;
-            file.write_at(snapshot_bytes, &log_file[snapshot_bytes as usize..sound_bytes as usize])?;
+            file.write_at(snapshot_bytes, &steps)?;
+            sound_bytes = snapshot_bytes + steps.len() as u64;
+            if sound_bytes < log_file.len() as u64 {
+                // What is cut is the only evidence of damage, until the steps say it.
+                file.sync()?;
+                file.resize(sound_bytes)?;
+            }
             file.sync()?;
             disk.sync_names()?;
         }

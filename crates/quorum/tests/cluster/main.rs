@@ -9,6 +9,7 @@ mod folders;
 mod forgetting;
 mod founding;
 mod ledger;
+mod own_word;
 mod process;
 mod spreading;
 mod voters;

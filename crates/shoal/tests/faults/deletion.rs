@@ -53,15 +53,23 @@ fn a_key_that_was_deleted_while_a_replica_was_away_or_since_its_backup_stays_del
 
 #[test]
 fn an_old_delete_records_spares_what_is_written_after_a_single_copy_lost_its_disk() {
-    delete_records_and_forget(|cluster, holder| cluster.disk(holder).wipe());
+    delete_records_and_forget(|cluster, holder| {
+        cluster.disk(holder).wipe();
+        cluster.start(&[holder]);
+        cluster.await_status(holder, &["waiting for a disk to be mounted again"]);
+        cluster.run(holder, "force-leader --yes");
+    });
 }
 
 #[test]
 fn an_old_delete_records_holds_for_a_restored_disk_and_spares_what_is_written_to_it() {
-    delete_records_and_forget(|cluster, holder| cluster.disk(holder).restore());
+    delete_records_and_forget(|cluster, holder| {
+        cluster.disk(holder).restore();
+        cluster.start(&[holder]);
+    });
 }
 
-fn delete_records_and_forget(forget: fn(&Cluster, Broker)) {
+fn delete_records_and_forget(forget_and_start: fn(&mut Cluster, Broker)) {
     without_load(3, |cluster| {
         let topic = OwnTopic::create(cluster, "t", 1, &[]);
         let [holder] = topic.replicas(cluster);
@@ -70,8 +78,7 @@ fn delete_records_and_forget(forget: fn(&Cluster, Broker)) {
         topic.write(cluster, &[("key", Some("old")); 500]);
         topic.delete_records(cluster, 1000);
         cluster.stop(holder);
-        forget(cluster, holder);
-        cluster.start(&[holder]);
+        forget_and_start(cluster, holder);
         let first = topic.write(cluster, &[("key", Some("new")); 50]);
 
         // Every broker looks at all its partitions again when a topic is made, and when it starts.

@@ -62,20 +62,27 @@ fn the_last_copy_is_set_aside_when_two_old_disks_have_outvoted_it() {
 }
 
 #[test]
-fn a_single_copy_that_comes_back_blank_goes_on_with_an_alarm_and_so_does_its_old_disk() {
+fn a_single_copy_that_comes_back_blank_waits_for_its_disk_or_for_an_operator() {
     without_load(3, |cluster| {
         create(cluster, &[1]);
-        cluster.stop(1);
-        cluster.disk(1).unmount("logs");
-        cluster.start(&[1]);
-        acknowledge(cluster, 0, "the only copy of t-0");
-        cluster.produce(0, "t", &values("meanwhile", 5));
-
+        let start_unmounted = |cluster: &mut Cluster| {
+            cluster.stop(1);
+            cluster.disk(1).unmount("logs");
+            cluster.start(&[1]);
+            cluster.await_status(0, &["Failing.", "waiting for a disk to be mounted again"]);
+        };
+        start_unmounted(cluster);
         cluster.stop(1);
         cluster.disk(1).mount_again("logs");
         cluster.start(&[1]);
-        acknowledge(cluster, 0, "the only copy of t-0");
+        cluster.run(0, "status --wait 60");
         assert_eq!(cluster.consume(0, "t"), ["probe"]);
+
+        start_unmounted(cluster);
+        assert!(cluster.run(0, "force-leader --yes").contains("every acknowledged write"));
+        acknowledge(cluster, 0, "operator's override");
+        cluster.produce(0, "t", &values("meanwhile", 5));
+        assert_eq!(cluster.consume(0, "t"), values("meanwhile", 5));
     });
 }
 

@@ -186,9 +186,9 @@ impl World {
         let has_its_disk =
             |it: &&Replica| it.missing_disk.is_none() || !self.checks.ever_forgetful.contains(&it.broker);
         let witnesses = members().filter(has_its_disk).filter(|it| is_stamped(it.broker));
-        let needs_no_override = members().any(|it| has_its_disk(&it)) || partition.least_in_sync() == 1;
+        let needs_no_override = members().any(|it| has_its_disk(&it));
         steady().any(|replica| replica.standing == Standing::Trusted && self.is_registered(replica.broker))
-            || witnesses.count() >= partition.least_in_sync()
+            || witnesses.count() >= Partition::WITNESSES
             || (members().count() == partition.in_sync().count() && needs_no_override)
     }
 

@@ -79,7 +79,11 @@ impl World {
     fn lack_of(&self, id: PartitionId, partition: &Partition, known_end: Offset) -> Option<String> {
         let runs = |broker: &BrokerId| self.process(*broker).is_some();
         let (up, down): (Vec<_>, Vec<_>) = partition.in_sync().partition(runs);
-        if up.len() < partition.least_in_sync() {
+        let is_trusted =
+            |it: &BrokerId| partition.replica(*it).is_some_and(|it| it.standing == Standing::Trusted);
+        let lacks_a_witness =
+            up.len() < Partition::WITNESSES && !down.is_empty() && !up.iter().any(is_trusted);
+        if up.len() < partition.least_in_sync() || lacks_a_witness {
             return None;
         }
         let Some(leader) = partition.leader.filter(runs) else {

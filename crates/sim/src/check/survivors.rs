@@ -96,7 +96,6 @@ impl Survivors {
             let leader = image.partition(id).and_then(|partition| partition.leader);
             let served = leader.map(|leader| in_log(sim, leader, id)).unwrap_or_default();
             let is_inherited = image.topic(id.topic).is_some_and(|topic| topic.uuid != self.topic.uuid);
-            let is_single = image.partition(id).is_some_and(|partition| partition.least_in_sync() == 1);
             for placed @ (offset, record) in acknowledged {
                 let what = format!("{record}, acknowledged at offset {offset} of {id},");
                 if served.contains_key(placed) {
@@ -111,7 +110,7 @@ impl Survivors {
                     broken!(NoSilentLoss, "{what} survived the disaster, and was then destroyed");
                 }
                 let holds = |broker: &BrokerId| self.held[broker].contains_key(placed);
-                if self.replicas[&id].iter().any(holds) && demands.serves_survivors && !is_single {
+                if self.replicas[&id].iter().any(holds) && demands.serves_survivors {
                     broken!(Durability, "{what} survived, but was outvoted by blank disks");
                 }
                 if image.losses().open() == 0

@@ -37,6 +37,8 @@ pub struct Machine {
     pub slowness: u32,
     /// The `--take-over` that its broker is started with.
     pub take_over: Option<u64>,
+    /// Another machine's broker, whose `--id` this one is given by mistake.
+    pub twin_of: Option<BrokerId>,
     pub(super) jobs: Vec<Job>,
     pub(super) jobs_given: u64,
 }
@@ -72,6 +74,7 @@ impl Machine {
             uplink: Uplink::default(),
             slowness: 1,
             take_over: None,
+            twin_of: None,
             jobs: Vec::new(),
             jobs_given: 0,
         }
@@ -150,7 +153,7 @@ impl World {
 
     fn config(&mut self, id: BrokerId) -> Config {
         let registration = Registration {
-            id,
+            id: self.machine(id).twin_of.unwrap_or(id),
             incarnation: Incarnation(self.dice.seed()),
             rack: format!("rack{}", self.rack_of(id)),
             client_endpoint: Endpoint { host: address_of(id).ip().to_string(), port: 9092 },
@@ -223,7 +226,9 @@ impl World {
             self.kill(broker);
             return self.start(broker);
         }
-        let has_cause = if outcome.is_ok() { process.terminating } else { process.saw_failing_disk };
+        let is_twin = says("already in use") && self.machine(broker).twin_of.is_some();
+        let has_cause =
+            if outcome.is_ok() { process.terminating } else { process.saw_failing_disk || is_twin };
         if !has_cause {
             broken!(Survival, "broker {broker} exited unasked: {outcome:?}");
         }

@@ -20,6 +20,7 @@ mod moves;
 mod old_age;
 mod old_settings;
 mod order;
+mod own_word;
 mod quotas;
 mod refusals;
 mod replicas;

@@ -1,0 +1,135 @@
+//! Disks that could win an election on their own word, and the take-over that ends their wait.
+
+use shoal_disk::{Disk, MemoryDisk};
+use shoal_quorum::StartError;
+
+use crate::world::{World, address, id, ms};
+
+fn term(world: &World, n: usize) -> u64 {
+    world.quorum(n).status(world.time()).term
+}
+
+/// Voter 0 is replaced by 3, whose registration is the last entry that it stored. After a blackout it starts beside two empty disks.
+fn a_former_voter_beside_two_empty_disks() -> (World, i64) {
+    let mut world = World::new(1, 4, 3);
+    for n in 0..4 {
+        world.start(n);
+        if n >= 2 {
+            world.settle();
+        }
+    }
+    world.cut_power(0);
+    world.move_voters(&[1, 2, 3]);
+    let decision = world.commit(vec![]);
+    world.settle();
+    (1..4).for_each(|n| world.cut_power(n));
+    world.run(ms(10));
+    world.start(0);
+    (1..3).for_each(|n| world.restart_with(n, MemoryDisk::new()));
+    world.run(ms(10_000));
+    (world, decision)
+}
+
+#[test]
+fn a_former_voter_and_two_empty_disks_wait_for_every_broker_that_they_know_of() {
+    let (mut world, decision) = a_former_voter_beside_two_empty_disks();
+    assert_eq!(world.leader(), None);
+    let advice = world.quorum(0).waiting_for().unwrap();
+    assert!(advice.contains(&format!("{}, because several voters", address(3))), "{advice}");
+    world.start(3);
+    world.settle();
+    assert!(world.has_applied(0, decision));
+}
+
+#[test]
+fn a_take_over_ends_the_wait_of_empty_voters_for_a_broker_that_is_gone() {
+    let (mut world, _) = a_former_voter_beside_two_empty_disks();
+    world.ledger = Default::default();
+    world.machines[0].take_over = Some(term(&world, 0));
+    world.start(0);
+    world.settle();
+    assert_eq!(world.quorum(1).image().losses().open(), 1);
+}
+
+/// Flips a bit in the first of two more decisions, and leaves the broker down.
+fn damage_a_decision(world: &mut World, n: usize) {
+    let size = world.machines[n].disk.open("log").unwrap().size().unwrap();
+    world.commit(vec![]);
+    world.commit(vec![]);
+    world.settle();
+    world.cut_power(n);
+    world.machines[n].disk.flip_bit("log", (size + 20) * 8);
+}
+
+/// The other broker has no seat, so after its restart it answers that it knows of nothing newer.
+#[test]
+fn the_only_voter_does_not_pass_over_damage_whoever_answers_and_however_often_it_restarts() {
+    let mut world = World::formed(1, 2, 1);
+    world.machines[0].join = vec![0, 1];
+    damage_a_decision(&mut world, 0);
+    world.start(1);
+    for _ in 0..2 {
+        world.start(0);
+        world.run(ms(10_000));
+        assert_eq!(world.leader(), None);
+        assert!(world.quorum(0).waiting_for().unwrap().contains("damaged or lost"));
+    }
+}
+
+#[test]
+fn the_only_voter_that_is_told_to_pass_over_damage_takes_over() {
+    let mut world = World::formed(1, 1, 0);
+    damage_a_decision(&mut world, 0);
+    let Err(StartError::Damaged { term, .. }) = world.try_start(0) else { panic!("it has started") };
+    world.ledger = Default::default();
+    world.machines[0].take_over = Some(term);
+    for _ in 0..2 {
+        world.start(0);
+        world.settle();
+        world.run(ms(5000));
+        assert_eq!(world.quorum(0).image().losses().raised, 1);
+    }
+}
+
+#[test]
+fn two_damaged_voters_and_two_that_lag_wait_for_the_fifth() {
+    let mut world = World::formed(1, 5, 5);
+    let [fifth, a, b, lagging @ ..]: [_; 5] = std::array::from_fn(|n| (world.leader().unwrap() + n) % 5);
+    let size = |world: &World, n: usize| world.machines[n].disk.open("log").unwrap().size().unwrap();
+    let sizes = [a, b].map(|n| (n, size(&world, n)));
+    world.isolate(&lagging);
+    let decision = world.commit(vec![]);
+    world.commit(vec![]);
+    (0..5).for_each(|n| world.cut_power(n));
+    world.run(ms(10));
+    world.cuts.clear();
+    sizes.iter().for_each(|&(n, size)| world.machines[n].disk.flip_bit("log", (size + 20) * 8));
+    (0..5).filter(|&n| n != fifth).for_each(|n| world.start(n));
+    world.run(ms(10_000));
+    assert_eq!(world.leader(), None);
+    world.start(fifth);
+    world.settle();
+    assert!(world.has_applied(a, decision));
+}
+
+/// The survivor that holds the last decision has restarted, and so does not know that it was committed.
+#[test]
+fn a_take_over_goes_on_from_the_furthest_log_that_answers() {
+    for missed in [1, 5] {
+        let mut world = World::formed(1, 5, 5);
+        let [.., ahead, heir]: [_; 5] = std::array::from_fn(|n| (world.leader().unwrap() + n) % 5);
+        world.cut_power(heir);
+        let last = (0..missed).map(|_| world.commit(vec![])).last().unwrap();
+        world.run(ms(20));
+        (0..5).for_each(|n| world.cut_power(n));
+        world.run(ms(10));
+        world.start(ahead);
+        assert!(!world.has_applied(ahead, last));
+
+        world.machines[heir].take_over = Some(term(&world, ahead));
+        world.start(heir);
+        world.settle();
+        assert_eq!(world.quorum(ahead).voters(), [id(heir)]);
+        assert!(world.has_applied(heir, last));
+    }
+}

@@ -1,0 +1,121 @@
+//! An old disk, a new one or a new process is not believed on its own word, and an override loses no more than it must.
+
+use shoal_base::BrokerId;
+use shoal_metadata::Standing;
+use shoal_sim::{Drive, Setup, ms, script_from_nothing, secs};
+
+use crate::cast::*;
+
+#[test]
+fn the_second_copy_of_a_partition_that_is_being_widened_does_not_lead_on_its_own_word() {
+    apart(async |sim| {
+        let (partition, mut producer) = written(sim, "t", &[A]).await;
+        sim.crash(C);
+        sim.reassign(&partition, Some(&[A, B, C])).await.unwrap();
+        let has_arrived = || sim.state_of(&partition).unwrap().in_sync().any(|broker| broker == B);
+        sim.expect(FAILOVER, "B is in sync", has_arrived).await;
+        sim.sleep(ms(200)).await;
+        let copy = sim.copy_disks(B);
+        let last = producer.write().await;
+        blackout(sim);
+        sim.restore(&copy, Drive::BOTH);
+        sim.all_but(&[A, C]).into_iter().for_each(|broker| sim.start(broker));
+        sim.expect(FAILOVER, "A is fenced", || !sim.image().is_live(A)).await;
+        sim.expect_throughout(FOR_GOOD, "nobody leads", || sim.leader_of(&partition).is_none()).await;
+        assert!(waiting_for(sim, &partition).starts_with("waiting for broker 5 to return"));
+
+        sim.start(A);
+        assert_eq!(sim.within(FAILOVER, "writes resume", producer.write()).await, last + 1);
+    });
+}
+
+#[test]
+fn a_single_copy_waits_for_its_disk_to_be_mounted() {
+    apart(async |sim| {
+        let (partition, mut producer) = written(sim, "t", &[A]).await;
+        sim.crash(A);
+        let unmounted = sim.copy_disks(A);
+        sim.wipe(A, &[Drive::Logs]);
+        sim.start(A);
+        sim.expect(FAILOVER, "it is blank", || sim.state_of(&partition).unwrap().is_all_blank()).await;
+        sim.expect_throughout(FOR_GOOD, "nobody leads", || sim.leader_of(&partition).is_none()).await;
+        assert!(waiting_for(sim, &partition).starts_with("waiting for a disk to be mounted again"));
+
+        sim.restore(&unmounted, &[Drive::Logs]);
+        sim.start(A);
+        assert_eq!(sim.within(FAILOVER, "writes resume", producer.write()).await, 1);
+        assert_eq!(sim.image().losses().raised, 0);
+    });
+}
+
+/// C is out of sync on record, and has more than B, which is in sync on record and was restored.
+#[test]
+fn a_forced_leader_is_the_copy_that_reports_most() {
+    apart(async |sim| {
+        let (partition, mut producer) = written(sim, "t", &[A, B, C]).await;
+        let copy = sim.copy_disks(B);
+        let last = producer.write().await;
+        drop_follower(sim, &partition, C).await;
+        sim.cut_power(A);
+        sim.restore(&copy, Drive::BOTH);
+        sim.sleep(secs(4)).await;
+        [B, C].into_iter().for_each(|broker| sim.start(broker));
+        sim.sleep(secs(4)).await;
+        assert_eq!((sim.leader_of(&partition), standing(sim, &partition, C)), (None, Standing::Behind));
+
+        while sim.leader_of(&partition).is_none() {
+            _ = sim.force_leader(&partition).await;
+        }
+        assert_eq!(sim.leader_of(&partition), Some(C));
+        sim.start(A);
+        assert_eq!(sim.within(FAILOVER, "writes resume", producer.write()).await, last + 1);
+    });
+}
+
+#[test]
+fn a_newcomer_does_not_take_the_id_of_a_live_broker_that_it_cannot_reach() {
+    script_from_nothing(Setup::of(4), async |sim| {
+        let (founders, newcomer) = ([0, 1, 2].map(BrokerId), BrokerId(3));
+        founders.iter().for_each(|&broker| sim.start(broker));
+        let are_registered = || founders.iter().all(|&broker| sim.image().is_live(broker));
+        sim.expect(FAILOVER, "the cluster forms", are_registered).await;
+        let victim = *founders.iter().find(|&&broker| Some(broker) != sim.controller()).unwrap();
+        let run = sim.image().broker(victim).unwrap().incarnation();
+
+        sim.cut(&[newcomer], &[victim]);
+        sim.give_id(newcomer, victim);
+        sim.start(newcomer);
+        sim.expect(FOR_GOOD, "the newcomer exits", || !sim.is_up(newcomer)).await;
+        assert!(sim.image().is_current(victim, run));
+        sim.give_id(newcomer, newcomer);
+        sim.wipe(newcomer, Drive::BOTH);
+    });
+}
+
+/// The lost voters had dropped A and C from the in-sync set. By the heir's metadata they are still trusted, and the
+/// record that they lack was acknowledged so late that no disk knows it to be committed.
+#[test]
+fn what_a_leader_lacks_after_a_take_over_is_set_aside() {
+    apart(async |sim| {
+        let [lost @ .., heir] = voters::<5>(sim).await;
+        let (partition, mut producer) = written(sim, "t", &[B, lost[1], A, C]).await;
+        sim.isolate(&[heir, A, C]);
+        let is_dropped = |&broker: &BrokerId| standing(sim, &partition, broker) == Standing::Behind;
+        sim.expect(FAILOVER, "they are dropped", || [A, C].iter().all(is_dropped)).await;
+        producer.write().await;
+        sim.cut_power(B);
+        lost.iter().for_each(|&broker| sim.cut_power(broker));
+        lost.iter().for_each(|&broker| sim.wipe(broker, Drive::BOTH));
+        sim.waive_all();
+        sim.waive_lost_decisions();
+        sim.sleep(secs(5)).await;
+        sim.restart_with_take_over(heir);
+        sim.expect(FAILOVER, "it takes over", || sim.controller() == Some(heir)).await;
+        let is_outvoted = || sim.leader_of(&partition).is_some_and(|leader| [A, C].contains(&leader));
+        sim.expect(FAILOVER, "a copy that lacks the record leads", is_outvoted).await;
+
+        sim.heal();
+        let files = || sim.image().broker(B).unwrap().set_aside.clone();
+        sim.expect(FAILOVER, "B sets the record aside", || files().unconfirmed_files == 1).await;
+    });
+}

@@ -1,0 +1,16 @@
+# lone-voter-passes-damage
+
+**Status:** fixed. **Kind:** A.
+
+A lone broker whose `--join` named a second address started past a flipped bit in its metadata, said Healthy, and deleted records by a retention that it had forgotten was lengthened.
+
+The case held at `a1e97be`, but only because that address never answers the roll call. If a broker without a seat answered there, the voter still went on. Its start had also cut
+the log at the damage, so the next start knew of none.
+
+A start that finds damage now writes into the log that it is blank, and syncs that before it cuts anything (`crates/quorum/src/store/recover.rs`). An only voter that is blank never stands.
+It follows later voters if there are any, and otherwise waits for `--take-over`. Among several voters a damaged one counts as an empty one does, so two of them no longer elect with two that lag.
+
+`the_only_voter_does_not_pass_over_damage_whoever_answers_and_however_often_it_restarts` and `two_damaged_voters_and_two_that_lag_wait_for_the_fifth` in `crates/quorum/tests/cluster/own_word.rs`
+fail with the planted bug `damaged-voter-is-only-old`.
+
+The cost: an only voter whose metadata was wiped also needs the override, even if another broker still has a copy. No format has changed. Damage in the very last frame still cannot be told from a torn write.

@@ -1,0 +1,6 @@
+# old-start-after-force
+
+**Status:** fixed. **Kind:** A.
+
+A log start from before `force-leader` deleted writes that were made after it. It was mended before this round: a start counts only in the history in which it was set.
+Its case holds at `a1e97be`, and the planted bug `start-outlives-a-forced-election` holds the rule.

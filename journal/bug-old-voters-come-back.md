@@ -1,0 +1,15 @@
+# old-voters-come-back
+
+**Status:** fixed. **Kind:** A.
+
+A voter that had been replaced while it was down started beside two empty disks. They copied its state and elected it. When the good copy returned,
+50 of 150 acknowledged records were gone, and brokers exited. A unanimous vote counted however many voters were blank, but it was a vote of outdated voters.
+
+The roll call of an only voter now covers this too (`crates/quorum/src/member/roll_call.rs`). While two voters are blank, nobody wins until every `--join` address and
+every broker on its disk has answered that it knows of nothing newer. Founders are exempt until a broker has registered.
+The first attempt went by the applied state alone, and the case still failed: the successor's registration was the last entry on the old disk, and so not known to be committed.
+
+`a_former_voter_and_two_empty_disks_wait_for_every_broker_that_they_know_of` in `crates/quorum/tests/cluster/own_word.rs` fails with the planted bug `empty-voters-call-no-roll`.
+
+The cost: with two empty voters, any dead broker holds up the election, until `--take-over`. The status says so. A later voter that neither the old disk nor `--join`
+names cannot be asked, as with [a lone voter](bug-lone-voter-forks.md).
