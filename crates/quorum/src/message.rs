@@ -1,5 +1,6 @@
 //! What brokers say to each other about the log. Any of it may be lost, late, doubled or reordered.
 
+use std::collections::BTreeSet;
 use std::net::SocketAddr;
 use std::time::Duration;
 
@@ -89,6 +90,11 @@ pub enum Body {
     },
     /// Answers that, if the sender's log reaches further: the entries that it does not know to be committed.
     Tail(Run),
+    /// Answers the call of a broker that knows of no cluster, with the sender's own join list.
+    Founded {
+        dialed: SocketAddr,
+        join: BTreeSet<SocketAddr>,
+    },
 }
 
 /// A Raft message, with what it takes to count voters that may have forgotten.
