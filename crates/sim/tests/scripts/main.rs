@@ -22,6 +22,7 @@ mod old_age;
 mod old_settings;
 mod open_bugs;
 mod order;
+mod own_word;
 mod quotas;
 mod refusals;
 mod replicas;
