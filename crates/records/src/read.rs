@@ -27,6 +27,13 @@ pub struct Record<'a> {
     pub(crate) encoded: &'a [u8],
 }
 
+impl Record<'_> {
+    /// Before any compression.
+    pub fn size(&self) -> usize {
+        self.encoded.len()
+    }
+}
+
 /// Not an `Iterator`, because each record may borrow from the reader itself.
 pub struct Records<'a> {
     header: BatchHeader<'a>,

@@ -17,8 +17,26 @@ use crate::limits::Limits;
 use crate::segment::{FileId, Piece, Scan, ScanError, Segment};
 use crate::trouble::Trouble;
 
-/// What a key costs in the map beyond its bytes.
-const KEY_OVERHEAD: u64 = 64;
+/// What a key costs in the map.
+const KEY_BYTES: u64 = 72;
+/// A slice also ends once its records, decompressed, and the keys that it adds come to this many times the bytes that it may read.
+const INFLATED_TO_READ: u64 = 8;
+
+/// What stands for a key in the map. A key may be megabytes long, so any but a short one is replaced by a strong hash.
+#[derive(PartialEq, Eq, Hash)]
+enum Key {
+    Short { len: u8, bytes: [u8; blake3::OUT_LEN] },
+    Hashed([u8; blake3::OUT_LEN]),
+}
+
+impl Key {
+    fn of(key: &[u8]) -> Self {
+        let mut bytes = [0; blake3::OUT_LEN];
+        let Some(start) = bytes.get_mut(..key.len()) else { return Self::Hashed(blake3::hash(key).into()) };
+        start.copy_from_slice(key);
+        Self::Short { len: key.len() as u8, bytes }
+    }
+}
 
 /// What the log says a pass may do.
 pub(crate) struct Plan {
@@ -58,8 +76,7 @@ pub(crate) struct Pass {
     pub plan: Plan,
     limits: Limits,
     /// Never iterated, and keyed by clients' bytes, so it wants the hash that resists collisions.
-    latest: HashMap<Box<[u8]>, Offset>,
-    latest_weight: u64,
+    latest: HashMap<Key, Offset>,
     /// Where the noting of keys stopped, once it has. The log is then clean up to here.
     pub noted_until: Option<Offset>,
     cursor: Offset,
@@ -80,7 +97,6 @@ impl Pass {
             plan,
             limits,
             latest: HashMap::new(),
-            latest_weight: 0,
             kept_new_tombstone: false,
             outputs: Vec::new(),
             spare_file: None,
@@ -105,14 +121,14 @@ impl Pass {
         let input = self.plan.inputs.iter().find(|input| input.end > self.cursor).copied();
         let batches = input.map_or(Ok(Vec::new()), |input| self.read_slice(disk, input))?;
         let end = self.plan.inputs.last().expect("a pass has inputs").end;
+        let kept = self.go_through(batches);
         if self.noted_until.is_some() {
             if let Some(input) = input {
-                self.copy(disk, &input, &batches, self.cursor >= end).map_err(Stop::Trouble)?;
+                self.copy(disk, &input, &kept, self.cursor >= end).map_err(Stop::Trouble)?;
             }
             return if self.cursor >= end { Err(Stop::Finished) } else { Ok(()) };
         }
-        batches.iter().for_each(|batch| self.note_keys(batch));
-        if self.cursor >= end || self.latest_weight >= self.limits.keys {
+        if self.cursor >= end || self.latest.len() as u64 * KEY_BYTES >= self.limits.keys {
             let needed = self.plan.inputs.partition_point(|input| input.end < self.cursor) + 1;
             self.plan.inputs.truncate(needed);
             self.plan.horizon = self.plan.horizon.min(self.cursor);
@@ -145,22 +161,48 @@ impl Pass {
         Ok(batches)
     }
 
-    fn note_keys(&mut self, batch: &Batch) {
-        let Ok(mut records) = Records::of(batch) else { return };
-        while let Ok(Some(record)) = records.next_record() {
-            let Some(key) = record.key else { continue };
-            if let Some(latest) = self.latest.get_mut(key) {
-                *latest = record.offset;
+    /// Notes the batches' keys, or else gives what is to be kept of them. If they are more than one job should take on, it
+    /// puts the cursor back before the rest.
+    fn go_through(&mut self, batches: Vec<Batch>) -> Vec<Batch> {
+        let (mut kept, mut inflated) = (Vec::new(), 0);
+        let (is_noting, count) = (self.noted_until.is_none(), batches.len());
+        for (at, batch) in batches.into_iter().enumerate() {
+            let end = batch.header().end_offset();
+            if is_noting {
+                inflated += self.note_keys(&batch);
+            } else if self.plan.keeps_all {
+                kept.push(batch);
             } else {
-                self.latest.insert(key.into(), record.offset);
-                self.latest_weight += key.len() as u64 + KEY_OVERHEAD;
+                let sifted = retain(&batch, |record| {
+                    inflated += record.size() as u64;
+                    self.keeps(record)
+                });
+                // Records that cannot be decoded cannot be judged, and so stay.
+                kept.push(sifted.unwrap_or(batch));
+            }
+            if inflated >= INFLATED_TO_READ * self.limits.slice && at + 1 < count {
+                self.cursor = end;
+                break;
             }
         }
+        kept
+    }
+
+    /// Returns the size of the records, and of the keys that are new.
+    fn note_keys(&mut self, batch: &Batch) -> u64 {
+        let (Ok(mut records), mut inflated) = (Records::of(batch), 0) else { return 0 };
+        while let Ok(Some(record)) = records.next_record() {
+            inflated += record.size() as u64;
+            if record.key.is_some_and(|key| self.latest.insert(Key::of(key), record.offset).is_none()) {
+                inflated += KEY_BYTES;
+            }
+        }
+        inflated
     }
 
     fn keeps(&mut self, record: &Record<'_>) -> bool {
         let Some(key) = record.key else { return true };
-        if self.latest.get(key).is_some_and(|&latest| latest > record.offset) {
+        if self.latest.get(&Key::of(key)).is_some_and(|&latest| latest > record.offset) {
             return false;
         }
         self.kept_new_tombstone |=
@@ -177,10 +219,6 @@ impl Pass {
     ) -> Result<(), Trouble> {
         let mut piece: Option<Piece> = None;
         for (at, batch) in batches.iter().enumerate() {
-            // Records that cannot be decoded cannot be judged, and so stay.
-            let kept =
-                (!self.plan.keeps_all).then(|| retain(batch, |record| self.keeps(record)).ok()).flatten();
-            let batch = kept.as_ref().unwrap_or(batch);
             let base = batch.header().base_offset();
             // Even when empty, the last batch is what brings readers and followers to the end.
             let is_last = is_last_slice && at + 1 == batches.len();
@@ -202,5 +240,57 @@ impl Pass {
             output.arrived = input.arrived;
         }
         piece.map_or(Ok(()), |piece| piece.write(disk, &mut Vec::new(), true))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use shoal_base::LeaderEpoch;
+    use shoal_records::{BatchBuilder, Codec};
+
+    use super::*;
+
+    fn pass(limits: Limits) -> Pass {
+        let (inputs, start, cleaned, horizon, pinned, evicted, segment_bytes, segment_age, keeps_all) =
+            Default::default();
+        let plan =
+            Plan { inputs, start, cleaned, horizon, pinned, evicted, segment_bytes, segment_age, keeps_all };
+        Pass { cursor: 20, ..Pass::new(plan, limits) }
+    }
+
+    /// Twenty batches of one record. Their keys differ only in the last byte.
+    fn slice(key_bytes: usize, value_bytes: usize) -> Vec<Batch> {
+        let batch = |n: u8| {
+            let mut builder = BatchBuilder::default();
+            builder.push(0, Some(&[vec![0; key_bytes - 1], vec![n]].concat()), Some(&vec![0; value_bytes]));
+            builder.finish(Codec::Zstd, None).place(n.into(), LeaderEpoch(0))
+        };
+        (0..20).map(batch).collect()
+    }
+
+    #[test]
+    fn a_slice_ends_with_the_batch_that_has_inflated_enough() {
+        for noted_until in [None, Some(20)] {
+            let mut pass = Pass { noted_until, ..pass(Limits::default()) };
+            let kept = pass.go_through(slice(1, 3 << 20));
+            assert_eq!((pass.cursor, kept.len()), (3, if noted_until.is_some() { 3 } else { 0 }));
+        }
+    }
+
+    #[test]
+    fn a_slice_ends_with_the_batch_that_has_added_enough_keys() {
+        let mut pass = pass(Limits { slice: KEY_BYTES, ..Limits::default() });
+        pass.go_through(slice(1, 1));
+        assert!(pass.latest.len() as u64 <= INFLATED_TO_READ && pass.cursor == pass.latest.len() as i64);
+    }
+
+    #[test]
+    fn a_long_key_takes_no_more_memory_than_a_short_one() {
+        for key_bytes in [1, 32, 33, 100_000] {
+            let mut pass = pass(Limits::default());
+            pass.go_through(slice(key_bytes, 1));
+            assert_eq!((pass.cursor, pass.latest.len()), (20, 20));
+        }
+        assert!(size_of::<(Key, Offset)>() <= KEY_BYTES as usize && Key::of(&[0]) != Key::of(&[0, 0]));
     }
 }

@@ -1,10 +1,11 @@
 //! What each idempotent producer last wrote, so that a retry is recognised and a gap is refused.
 
+use std::collections::BTreeMap;
+use std::iter;
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
-use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 use shoal_base::{BatchHeader, LeaderEpoch, Moment, Offset, Sequence, mark};
 
@@ -23,7 +24,7 @@ const AT_A_NEW_LEADER: usize = 2 * REMEMBERED;
 const MOST_AWAITED: usize = 4 * AT_A_NEW_LEADER;
 /// A silent producer is forgotten after one to two of these. Kafka's default is one.
 const LAP: Duration = Duration::from_secs(24 * 60 * 60);
-/// What a producer takes besides its batches: its entry in a hash table that is two-thirds full.
+/// What a producer takes besides its batches: its entry in a map whose nodes are two-thirds full.
 const PRODUCER_BYTES: u64 = 80;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -142,32 +143,41 @@ impl Producer {
             || epoch > LeaderEpoch(0) && of_its_leader().all(|sent| usize::from(sent.place) < AT_A_NEW_LEADER)
     }
 
-    /// The batches that it may send again, newest first.
+    /// The batches that it may send again, newest first. Any number may be uncommitted, so the rest of an epoch is
+    /// leapt over.
     fn awaited(&self) -> impl Iterator<Item = &Sent> {
-        let closing = (0..self.sent.len()).rev().filter(|&at| self.closes_an_epoch(at));
+        let closing_before = |end: usize| {
+            let at = end.checked_sub(1)?;
+            let of_earlier_leader = |sent: &Sent| sent.leader_epoch < self.sent[at].leader_epoch;
+            match self.closes_an_epoch(at) {
+                true => Some(at),
+                false => self.sent[..at].partition_point(of_earlier_leader).checked_sub(1),
+            }
+        };
+        let closing = iter::successors(closing_before(self.sent.len()), move |&at| closing_before(at));
         closing.take(MOST_AWAITED).map(|at| &self.sent[at])
     }
 
     /// Lets go of the batches that it can no longer send again.
     fn trim(&mut self, committed: Offset) {
-        let mut settled = self.sent.partition_point(|sent| sent.end_offset() <= committed);
-        let mut at = 0;
-        while at + REMEMBERED < settled {
+        let settled = self.sent.partition_point(|sent| sent.end_offset() <= committed);
+        let (old, mut kept) = (settled.saturating_sub(REMEMBERED), 0);
+        for at in 0..old {
             let may_be_awaited = self.closes_an_epoch(at) && settled - at <= MOST_AWAITED;
             if may_be_awaited {
-                at += 1;
-            } else {
-                self.sent.remove(at);
-                settled -= 1;
+                self.sent[kept] = self.sent[at];
+                kept += 1;
             }
         }
+        self.sent.drain(kept..old);
     }
 }
 
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub(super) struct Producers {
-    /// Shared with a checkpoint while that is encoded, which so takes none of the writers' time.
-    known: Arc<FxHashMap<i64, Producer>>,
+    /// Shared with a checkpoint while that is encoded, which so takes none of the writers' time. Clients
+    /// choose the keys, and could make them collide in any hash table that every run lays out alike.
+    known: Arc<BTreeMap<i64, Producer>>,
     /// Those that expired. A producer that is not known, expired or evicted has never written to the log.
     forgotten: ProducerIds,
     evicted: Evicted,
@@ -281,7 +291,6 @@ impl Producers {
                 self.bytes[tier] -= producer.bytes();
                 self.evicted.add(id, producer.bounds());
             }
-            known.shrink_to_fit();
         }
         self.bytes[Tier::IDS] = self.forgotten.bytes() + self.evicted.bytes();
         count as u64
@@ -311,9 +320,8 @@ impl Producers {
     /// Lets the producers expire that have written nothing beyond this offset.
     fn forget(&mut self, silent_from: Offset) {
         let known = Arc::make_mut(&mut self.known);
-        let expired = known.extract_if(|_, producer| producer.end_offset() <= silent_from);
+        let expired = known.extract_if(.., |_, producer| producer.end_offset() <= silent_from);
         expired.for_each(|(id, _)| self.forgotten.add(id));
-        known.shrink_to_fit();
         self.evicted.expire(silent_from, &mut self.forgotten);
         self.recount();
     }
@@ -381,5 +389,30 @@ mod tests {
     #[test]
     fn a_retry_is_recognised_whatever_the_timestamps_say() {
         assert_eq!(recognised(24 * 60 * 60 * 1000), recognised(0));
+    }
+
+    /// If each retry looked at every batch, or each batch were removed alone, this would take about an hour.
+    #[test]
+    fn a_million_uncommitted_batches_make_no_retry_and_no_commit_dear() {
+        const COUNT: i32 = 1 << 20;
+        let sequence = |first| Sequence { producer: 1, epoch: 0, first, last: first };
+        let batch = |n| NewBatch::wrap(b"", 1, 0, Some(sequence(n))).place(n.into(), LeaderEpoch(0));
+        let mut producers = Producers::default();
+        (0..COUNT).for_each(|n| producers.note(batch(n).header(), 0));
+        let is_known = |n: &i32| matches!(producers.check(sequence(*n)), SequenceCheck::Duplicate { .. });
+        assert!((0..COUNT).filter(is_known).eq(COUNT - 5..COUNT));
+        producers.note(batch(COUNT).header(), COUNT.into());
+        assert_eq!(producers.remembered_batches().len(), 6);
+    }
+
+    #[test]
+    fn no_hash_decides_where_a_producer_is_kept() {
+        let mut producers = Producers::default();
+        for producer in 0..100 {
+            let sequence = Sequence { producer, epoch: 0, first: 0, last: 0 };
+            producers
+                .note(NewBatch::wrap(b"", 1, 0, Some(sequence)).place(producer, LeaderEpoch(0)).header(), 0);
+        }
+        assert!(producers.known.keys().is_sorted());
     }
 }
