@@ -380,6 +380,14 @@ which is past the 10 s for which a removed replica is kept, and the loss was rep
 weaker in three ways: it overlooked copies on other replicas, could drop the demand for an alarm, and excused a deletion before the 10 s. The second replacement is only for a partition of one copy
 and always demands the alarm. **In that one case it still excuses an early deletion.**
 
+## Logins
+
+| Test | Change, and why | Verdict |
+|---|---|---|
+| `login::guessers_are_checked_slowly_and_do_not_keep_another_address_waiting` | It demanded that an honest address wait out a guesser's 50 ms, which is [the lock-out](bug-plain-lock-out.md). It now demands that it does not wait, and that the guesser still does. | |
+| The transcript `access.txt` | A new user is listed with one mechanism where it had two, since the second [kept an old password alive](bug-old-password-stays.md). Two more commands show both. | |
+| The planted bug `compaction-drops-the-last-value` | It follows the line that changed. | |
+
 ## What we learnt
 
 Four of the nine tests that were restored had not been touched. A new mechanism, the reserve, had quietly taken their fault away. So when the

@@ -174,6 +174,11 @@ impl Connections {
         self.outputs.push(Output::Welcome(id, user));
     }
 
+    /// It is still sent its answers, but is a stranger from now on, and cannot log in again.
+    pub fn revoke(&mut self, id: ConnectionId) {
+        self.open.get_mut(&id).into_iter().for_each(|connection| connection.rights = None);
+    }
+
     pub fn reply(&mut self, to: Responder, frame: Frame) {
         let Some(connection) = self.open.get_mut(&to.connection) else { return };
         connection.replies[(to.turn - connection.answered) as usize] = Some(frame);

@@ -161,6 +161,8 @@ impl Api {
             Some(refuse) => refuse(to, &mut self.connections),
             None => request.handler.handle(self, Call { now, replicas, to }),
         }
+        self.groups.answer_at_once(connection, replicas.image(), &mut self.connections);
+        self.errands.answer_at_once(connection, replicas.image(), &mut self.connections);
     }
 
     /// For how long a write that wants no answer must be held back for its quota. It is zero for any other request.
@@ -178,7 +180,7 @@ impl Api {
 
     /// To be called once `replicas` has the new image.
     pub fn handle_image(&mut self, now: Now, delta: &Delta, replicas: &Replicas) {
-        self.logins.handle_image(replicas.image());
+        self.logins.handle_image(replicas.image(), &mut self.connections, |it| self.errands.has(it));
         self.connections.throttles.handle_quotas(replicas.image().quotas());
         self.registered = true;
         self.metadata.invalidate(delta);
@@ -221,6 +223,7 @@ impl Api {
 
     pub fn poll(&mut self, now: Now, replicas: &mut Replicas, outputs: &mut Vec<Output>) {
         self.pace.note_turn();
+        self.groups.begin_poll();
         self.take_notices(now, replicas);
         // Reading can itself raise a notice, which must not wait for another poll.
         loop {
@@ -233,7 +236,7 @@ impl Api {
         }
         self.meter.at(now.unix_ms).bytes_out += std::mem::take(&mut self.connections.fetched_bytes);
         self.errands.poll(now, replicas.image(), &mut self.connections, outputs);
-        self.logins.poll(now, &mut self.connections, outputs);
+        self.logins.poll(now, replicas.image(), &mut self.connections, outputs);
         self.connections.poll(now.at);
         for output in self.connections.drain() {
             if let Output::Close(connection) = output {
@@ -251,7 +254,7 @@ impl Api {
             self.lookups.deadline(),
             self.errands.deadline(),
             self.logins.deadline(),
-            self.groups.coordinator.deadline(),
+            self.groups.deadline(),
         ])
     }
 

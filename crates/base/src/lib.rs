@@ -10,6 +10,8 @@ pub mod marks;
 mod retention;
 mod slowness;
 mod stall;
+mod strangers;
+mod suspects;
 pub mod thresholds;
 mod time;
 mod token_bucket;
@@ -24,6 +26,8 @@ pub use ids::{BrokerId, ClusterId, DiskId, Incarnation, LeaderEpoch, Offset, Par
 pub use retention::Retention;
 pub use slowness::{Complaint, Grievance, Lag};
 pub use stall::{JobTimer, Stall, Work};
+pub use strangers::{Network, Strangers};
+pub use suspects::Suspects;
 pub use thresholds::Threshold;
 pub use time::{Moment, Now, earliest};
 pub use token_bucket::TokenBucket;

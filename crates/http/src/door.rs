@@ -2,23 +2,20 @@
 //! describe the cluster. Both are checked anew at every request, so a revoked user is out at once.
 
 use std::net::IpAddr;
-use std::time::Duration;
 
 use base64::prelude::{BASE64_STANDARD, Engine};
 use hyper::StatusCode;
 use shoal_auth::{Hash, Password};
+use shoal_base::Network;
 use shoal_client::{Login, Mechanism};
 use shoal_metadata::{Image, Operation, ResourceKind};
 use shoal_node::Policy;
-use tokio::sync::Mutex;
-use tokio::time::sleep;
 
-/// Between two passwords that have not been seen to work, from whomever. It bounds both guessing and its cost.
-const PAUSE: Duration = Duration::from_millis(100);
+use crate::password_checks::PasswordChecks;
 
 pub struct Door {
     policy: Policy,
-    queue: Mutex<()>,
+    checks: PasswordChecks,
 }
 
 pub struct Visitor<'a> {
@@ -26,8 +23,6 @@ pub struct Visitor<'a> {
     pub encrypted: bool,
     /// The header, or nothing.
     pub authorization: &'a str,
-    /// These same words let someone in a moment ago.
-    pub familiar: bool,
 }
 
 pub type Refusal = (StatusCode, &'static str);
@@ -36,7 +31,7 @@ const LOG_IN: Refusal = (StatusCode::UNAUTHORIZED, "log in as a user of the clus
 
 impl Door {
     pub fn new(policy: Policy) -> Self {
-        Self { policy, queue: Mutex::default() }
+        Self { policy, checks: PasswordChecks::new() }
     }
 
     /// Gives the login with which to ask other brokers on the visitor's behalf, if one is needed.
@@ -56,11 +51,9 @@ impl Door {
             );
         }
         let (user, password) = credentials(visitor.authorization).ok_or(LOG_IN)?;
-        if !visitor.familiar {
-            let _turn = self.queue.lock().await;
-            sleep(PAUSE).await;
-        }
-        if !passwords.verify(image, &user, &password) {
+        let (network, fingerprint) =
+            (Network::of(visitor.address), passwords.fingerprint(image, &user, &password));
+        if !self.checks.check(network, fingerprint, || passwords.verify(image, &user, &password)).await {
             return Err(LOG_IN);
         }
         let (principal, cluster) = (format!("User:{user}"), ResourceKind::CLUSTER_NAME);
@@ -93,7 +86,8 @@ fn credentials(authorization: &str) -> Option<(String, Password)> {
 
 #[cfg(test)]
 mod tests {
-    use shoal_auth::Entropy;
+    use shoal_auth::{Credential, Entropy};
+    use shoal_metadata::{Delta, Record};
     use shoal_node::Passwords;
 
     use super::*;
@@ -109,8 +103,28 @@ mod tests {
             ([10, 0, 0, 1], true, None),
             ([127, 0, 0, 1], false, None),
         ] {
-            let visitor = Visitor { address: address.into(), encrypted, authorization, familiar: false };
+            let visitor = Visitor { address: address.into(), encrypted, authorization };
             assert_eq!(door.admit(visitor, &Image::default()).await.err().map(|(status, _)| status), refusal);
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_deleted_users_password_waits_like_any_guess() {
+        let passwords = Some(Passwords::new(Entropy([7; 32]), None));
+        let door =
+            Door::new(Policy { passwords, certificates: false, super_users: ["User:ann".into()].into() });
+        let (mut image, hash) = (Image::default(), Hash::Sha256);
+        let credential = Some(Box::new(Credential::of_password(hash, &Password::new("pencil"), b"salt")));
+        image
+            .apply(Record::CredentialChanged { user: "ann".into(), hash, credential }, &mut Delta::default());
+        let authorization = &format!("Basic {}", BASE64_STANDARD.encode("ann:pencil"));
+        for (image, gets_in, waits) in
+            [(&image, true, true), (&image, true, false), (&Image::default(), false, true)]
+        {
+            let began = tokio::time::Instant::now();
+            let visitor = Visitor { address: [10, 0, 0, 1].into(), encrypted: true, authorization };
+            let outcome = door.admit(visitor, image).await;
+            assert_eq!((outcome.is_ok(), !began.elapsed().is_zero()), (gets_in, waits));
         }
     }
 }

@@ -9,6 +9,7 @@ mod door;
 mod machine;
 mod metrics;
 mod overview;
+mod password_checks;
 mod places;
 mod routes;
 mod sampler;

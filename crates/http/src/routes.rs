@@ -118,8 +118,7 @@ impl Site {
     async fn dashboard(&self, request: &Request<Incoming>, address: IpAddr, snapshot: &Snapshot) -> Response {
         let authorization = request.headers().get(header::AUTHORIZATION).and_then(|it| it.to_str().ok());
         let authorization = authorization.unwrap_or_default();
-        let familiar = self.surveys.borrow().contains_key(authorization);
-        let visitor = Visitor { address, encrypted: self.tls.is_some(), authorization, familiar };
+        let visitor = Visitor { address, encrypted: self.tls.is_some(), authorization };
         let login = match self.door.admit(visitor, &snapshot.sample.image).await {
             Ok(login) => login,
             Err((status, why)) => return say(status, why),

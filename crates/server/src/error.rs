@@ -20,6 +20,10 @@ pub enum Error {
         "every broker in --join rejected this one; set SHOAL_CLUSTER_SECRET to the secret that they have"
     )]
     WrongSecret,
+    #[error(
+        "the cluster has users or ACLs, and this broker would let anyone do anything; give it --sasl or --tls-client-ca, or else --let-everyone-in"
+    )]
+    ClusterIsLocked,
     #[error("{0} is in use by another broker; stop that one, or give this one its own --data-dir")]
     FolderLocked(PathBuf),
     #[error("{path} was written by a newer Shoal (format {found}; this one knows {known}); run that version")]

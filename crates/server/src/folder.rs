@@ -13,13 +13,12 @@ use std::sync::Arc;
 use shoal_disk::{Disk, FolderDisk};
 
 use crate::Error;
+use crate::open_files::OpenFiles;
 
 /// Raised when anything that brokers store or send to each other changes in a way that older ones would misread.
 pub const FORMAT: u8 = 6;
 const FORMAT_PREFIX: &str = "Shoal data folder, format ";
 const MARK_PREFIX: &str = "format.";
-/// Kept open. Each log that is being written needs two.
-const MOST_LOG_FILES: usize = 2048;
 
 pub struct Folder {
     pub metadata: Arc<dyn Disk>,
@@ -27,14 +26,13 @@ pub struct Folder {
 }
 
 impl Folder {
-    pub fn open(path: &Path, open_files: usize) -> Result<Self, Error> {
+    pub fn open(path: &Path, open_files: OpenFiles) -> Result<Self, Error> {
         let noted = fs::read_to_string(path.join("format")).unwrap_or_default();
         let format = noted.trim_end().strip_prefix(FORMAT_PREFIX).and_then(|number| number.parse().ok());
         format.map_or(Ok(()), |found| check_format(path, found))?;
         let unusable = |why| Error::Folder { path: path.into(), why };
         let disk = |name| FolderDisk::new(path.join(name)).map_err(unusable);
-        let (metadata, logs) =
-            (disk("metadata")?, disk("logs")?.keeping_open(MOST_LOG_FILES.min(open_files / 8)));
+        let (metadata, logs) = (disk("metadata")?, disk("logs")?.keeping_open(open_files.logs()));
         check_mark(&path.join("metadata"), &metadata)?;
         check_mark(&path.join("logs"), &logs)?;
 

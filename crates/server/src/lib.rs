@@ -24,6 +24,7 @@ mod lobby;
 mod mail;
 mod names;
 mod net;
+mod open_files;
 #[doc(hidden)]
 pub mod peer;
 mod process;

@@ -9,23 +9,28 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::io::{self, ErrorKind};
 use std::mem;
 use std::net::SocketAddr;
+use std::sync::Arc;
 use std::time::Duration;
 
-use shoal_base::{Moment, earliest};
+use shoal_base::{Moment, Strangers, earliest};
 use shoal_node::line_of;
 
 use crate::certificates::Certificates;
 use crate::complaint::Complaint;
 use crate::events::{Reactor, Source};
 use crate::net::{Listener, Port, Stream};
+use crate::open_files::HANDED_OVER;
 use crate::{clock, process};
 
 const PATIENCE: Duration = Duration::from_secs(10);
-/// When they are taken the oldest goes, so squatters cannot keep a quick client out.
-const MAX_WAITING: usize = 4096;
+/// While the data thread has yet to take those that were handed to it.
+const LOOK_AGAIN: Duration = Duration::from_millis(1);
 /// For how long hands are shaken before more callers are taken in.
 const TURN: Duration = Duration::from_millis(2);
 const LONG_LINE: u64 = 64;
+
+/// Goes with a client to the data thread. Until it is dropped, the client's socket counts against the lobby.
+pub type Receipt = Arc<()>;
 
 struct Caller {
     stream: Stream,
@@ -75,7 +80,10 @@ pub struct Lobby {
     certificates: Certificates,
     /// Oldest first.
     waiting: BTreeMap<u64, Caller>,
+    /// The same callers.
+    strangers: Strangers<u64>,
     max_waiting: usize,
+    receipts: Receipt,
     lines: Lines,
     last_id: u64,
     failure: Complaint,
@@ -85,14 +93,27 @@ impl Lobby {
     pub fn listen(port: Port, certificates: Certificates) -> io::Result<Self> {
         let reactor = Reactor::new()?;
         let listener = port.listen(reactor.registry())?;
-        let (waiting, lines, failure) = Default::default();
-        // A quarter of the files that admitted clients leave for peers and logs.
-        let max_waiting = MAX_WAITING.min(process::raise_open_file_limit() / 16);
-        Ok(Self { reactor, listener, certificates, waiting, max_waiting, lines, last_id: 0, failure })
+        let (waiting, strangers, receipts, lines, last_id, failure) = Default::default();
+        let max_waiting = process::raise_open_file_limit().handshakes();
+        Ok(Self {
+            reactor,
+            listener,
+            certificates,
+            waiting,
+            strangers,
+            max_waiting,
+            receipts,
+            lines,
+            last_id,
+            failure,
+        })
     }
 
-    pub fn run(mut self, mut let_in: impl FnMut(Stream, SocketAddr)) {
+    pub fn run(mut self, mut let_in: impl FnMut(Stream, SocketAddr, Receipt)) {
         loop {
+            if !self.may_hand_over() {
+                std::thread::sleep(LOOK_AGAIN);
+            }
             let oldest = self.waiting.values().next().map(|caller| caller.expires);
             let unheard = (!self.lines.order.is_empty()).then_some(Moment::START);
             self.reactor.wait(earliest([oldest, unheard, self.listener.deadline()]), &mut Vec::new());
@@ -101,7 +122,7 @@ impl Lobby {
             while self.is_crowded()
                 && let Some(id) = self.lines.shed()
             {
-                self.waiting.remove(&id);
+                self.dismiss(id);
             }
             let now = clock::moment();
             if !self.is_crowded() {
@@ -109,12 +130,27 @@ impl Lobby {
                     _ = self.admit(Caller { stream, from, expires: now + PATIENCE, is_in_line: false });
                 }
             }
-            while self.waiting.len() > self.max_waiting
-                || self.waiting.values().next().is_some_and(|oldest| oldest.expires <= now)
-            {
-                self.waiting.pop_first();
+            while let Some(id) = self.overstayer(now) {
+                self.dismiss(id);
             }
         }
+    }
+
+    fn overstayer(&self, now: Moment) -> Option<u64> {
+        let (&oldest, caller) = self.waiting.first_key_value()?;
+        match caller.expires <= now {
+            true => Some(oldest),
+            false => self.strangers.next_to_go().filter(|_| self.waiting.len() > self.max_waiting),
+        }
+    }
+
+    fn dismiss(&mut self, id: u64) -> Option<Caller> {
+        self.strangers.remove(id);
+        self.waiting.remove(&id)
+    }
+
+    fn may_hand_over(&self) -> bool {
+        Arc::strong_count(&self.receipts) <= HANDED_OVER
     }
 
     fn is_crowded(&self) -> bool {
@@ -126,6 +162,7 @@ impl Lobby {
         caller.stream.tune(PATIENCE)?;
         caller.stream.register(self.reactor.registry(), Source::Handshake.token(self.last_id))?;
         caller.stream.start_tls(self.certificates.accept_client());
+        self.strangers.insert(self.last_id, caller.from.ip());
         self.waiting.insert(self.last_id, caller);
         Ok(())
     }
@@ -143,23 +180,27 @@ impl Lobby {
         }
     }
 
-    fn shake_hands(&mut self, let_in: &mut impl FnMut(Stream, SocketAddr)) {
+    fn shake_hands(&mut self, let_in: &mut impl FnMut(Stream, SocketAddr, Receipt)) {
         let until = clock::moment() + TURN;
         while clock::moment() < until
+            && self.may_hand_over()
             && let Some(id) = self.lines.pop()
         {
-            if let Some(mut caller) = self.waiting.remove(&id) {
-                caller.is_in_line = false;
-                match caller.stream.shake_hands() {
-                    Ok(false) => _ = self.waiting.insert(id, caller),
-                    Ok(true) if caller.stream.deregister(self.reactor.registry()).is_ok() => {
-                        let_in(caller.stream, caller.from);
-                    }
-                    Err(why) if why.kind() == ErrorKind::InvalidData && self.failure.is_due() => {
-                        tracing::warn!("client {} failed the TLS handshake: {why}", caller.from);
-                    }
-                    _ => {}
+            let Some(caller) = self.waiting.get_mut(&id) else { continue };
+            caller.is_in_line = false;
+            let outcome = caller.stream.shake_hands();
+            if matches!(outcome, Ok(false)) {
+                continue;
+            }
+            let Caller { mut stream, from, .. } = self.dismiss(id).expect("it was waiting");
+            match outcome {
+                Ok(_) if stream.deregister(self.reactor.registry()).is_ok() => {
+                    let_in(stream, from, self.receipts.clone());
                 }
+                Err(why) if why.kind() == ErrorKind::InvalidData && self.failure.is_due() => {
+                    tracing::warn!("client {from} failed the TLS handshake: {why}");
+                }
+                _ => {}
             }
         }
     }

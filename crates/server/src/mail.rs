@@ -9,6 +9,7 @@ use shoal_view::Sample;
 
 use crate::Error;
 use crate::data::Connection;
+use crate::lobby::Receipt;
 use crate::net::{Loan, Stream};
 use crate::peer::Channel;
 
@@ -32,7 +33,7 @@ pub enum DataMail {
     /// With the address that was dialled, unless it was accepted.
     Link(Box<Channel>, Option<SocketAddr>),
     /// From the lobby.
-    Client(Stream, SocketAddr),
+    Client(Stream, SocketAddr, Receipt),
     /// Back from a socket thread.
     LentClients(Loan<Connection>),
     LentLinks(Loan<Channel>),

@@ -45,6 +45,8 @@ pub struct Config {
     pub tls: Option<TlsFiles>,
     /// Clients must log in with a password, unless they show a certificate.
     pub sasl: bool,
+    /// It may start without authentication in a cluster that has users or ACLs.
+    pub lets_everyone_in: bool,
     pub admin_password: Option<Password>,
     pub super_users: Vec<String>,
 }
@@ -56,7 +58,10 @@ pub fn run(config: Config, observe: impl FnOnce(Probe) -> io::Result<()>) -> Res
     let open_files = process::raise_open_file_limit();
     let Folder { metadata, logs } = Folder::open(&config.data_dir, open_files)?;
     let certificates = config.tls.clone().map(|files| Certificates::watch(files, config.sasl)).transpose()?;
-    let (policy, limits) = (config.policy(), Limits { sasl: config.sasl, ..Limits::new(open_files) });
+    let lobbies = if config.tls.is_some() { 1 + usize::from(config.floating_ip.is_some()) } else { 0 };
+    let limits = Limits { sasl: config.sasl, ..Limits::new(open_files.clients(lobbies)) };
+    let policy = config.policy();
+    let is_open_unasked = !policy.authenticates() && !config.lets_everyone_in;
     let (client_port, client_endpoint) = config.bind_for_clients()?;
     let (peer_port, peer_address) = config.bind_for_peers()?;
     let peer_trouble = Error::port("--peer-listen", peer_port.tcp.address);
@@ -124,6 +129,7 @@ pub fn run(config: Config, observe: impl FnOnce(Probe) -> io::Result<()>) -> Res
             DataPlane::recover(&node, &*logs, Default::default()).map_err(Error::Logs).and_then(|plane| {
                 DataLoop::new(plane, data_reactor, control.clone(), logs, client_port, certificates, limits)
                     .with_floating_port(floating_port)
+                    .only_in_an_open_cluster(is_open_unasked)
                     .run()
             });
         control.send(ControlMail::DataEnded(result));

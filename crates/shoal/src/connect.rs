@@ -42,7 +42,7 @@ pub struct Connect {
     /// SCRAM-SHA-256, SCRAM-SHA-512 or PLAIN
     #[arg(long, global = true, help_heading = "Connection", env = "SHOAL_MECHANISM", value_name = "NAME")]
     #[arg(default_value = "SCRAM-SHA-256", value_parser = mechanism)]
-    mechanism: Mechanism,
+    pub mechanism: Mechanism,
 }
 
 impl Connect {

@@ -3,6 +3,7 @@
 
 mod files;
 mod peers;
+mod short_chains;
 
 use std::path::Path;
 use std::sync::Arc;
@@ -20,6 +21,7 @@ pub use files::{Authorities, Error, Identity};
 pub use rustls;
 
 use crate::peers::AnyName;
+use crate::short_chains::ShortChains;
 
 /// For a client. Without a file of authorities it trusts the system's.
 pub fn for_client(authorities: Option<&Path>, identity: Option<Identity>) -> Result<ClientConfig, Error> {
@@ -80,7 +82,7 @@ fn serve(
         Callers::MayShow(authorities) => signed_by(authorities).allow_unauthenticated().build(),
         Callers::MustShow(authorities) => signed_by(authorities).build(),
     };
-    let verifier = verifier.expect("there is at least one authority");
+    let verifier = Arc::new(ShortChains(verifier.expect("there is at least one authority")));
     let mut config = builder.with_client_cert_verifier(verifier).with_cert_resolver(identity.presenter());
     // Connections last for hours, so resuming would save little, and it would outlive a certificate.
     config.session_storage = Arc::new(NoServerSessionStorage {});

@@ -145,7 +145,23 @@ impl Errands {
         outputs: &mut Vec<Output>,
     ) {
         outputs.append(&mut self.unsent);
-        while let Some(connection) = self.next_visible(image).or_else(|| self.alarms.take_due(now.at)) {
+        self.finish(image, connections, |it| it.next_visible(image).or_else(|| it.alarms.take_due(now.at)));
+    }
+
+    /// Answers the request that has just been handled if it was refused outright, so that its user is charged for the time.
+    pub fn answer_at_once(&mut self, connection: ConnectionId, image: &Image, connections: &mut Connections) {
+        let is_refused =
+            |it: &Self| it.answered.last() == Some(&connection) && it.errands[&connection].index == 0;
+        self.finish(image, connections, |it| is_refused(it).then_some(connection));
+    }
+
+    fn finish(
+        &mut self,
+        image: &Image,
+        connections: &mut Connections,
+        next: impl Fn(&mut Self) -> Option<ConnectionId>,
+    ) {
+        while let Some(connection) = next(self) {
             let mut errand = self.errands.remove(&connection).expect("an errand ends once");
             self.memory -= errand.memory;
             self.answered.retain(|&other| other != connection);
@@ -158,6 +174,10 @@ impl Errands {
             }
             (errand.finish)(image, Outcomes(errand.outcomes.into_iter()), connections);
         }
+    }
+
+    pub fn has(&self, connection: ConnectionId) -> bool {
+        self.errands.contains_key(&connection)
     }
 
     pub fn deadline(&self) -> Option<Moment> {

@@ -1,14 +1,15 @@
 //! Requests that wait for the coordinator. One may name groups of several shards, which answer apart.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 
-use shoal_base::Now;
+use shoal_base::{Moment, Now, earliest};
 use shoal_groups::{Answer, Coordinator, Question, Refusal, Ticket};
 use shoal_metadata::{Image, Operation};
 use shoal_replication::Replicas;
 use shoal_wire::{Encodable, ErrorCode};
 use slab::Slab;
 
+use crate::ConnectionId;
 use crate::connections::{Connections, Responder};
 use crate::failure::Failure;
 use crate::handler::Call;
@@ -19,6 +20,8 @@ use crate::handler::Call;
 const MOST_BYTES_UNDER_WAY: usize = 64 << 20;
 /// A group up to this size is always answered, if it is the first that a request names.
 const SMALL_GROUP_BYTES: usize = 64 << 10;
+/// Of the requests that one poll answers, and of their answers. The one that passes this is finished.
+const BYTES_A_POLL: usize = 4 << 20;
 
 /// A question for a group, unless it has already been refused.
 pub(super) type Part<'a> = Result<(&'a str, Question), Failure>;
@@ -27,6 +30,9 @@ pub(super) type Answered = Result<Answer, Failure>;
 type Finish = Box<dyn FnOnce(&Image, Vec<Answered>, &mut Connections) + Send>;
 
 struct Inquiry {
+    connection: ConnectionId,
+    /// Its request's [memory](crate::Request::memory).
+    memory: usize,
     parts: usize,
     /// The size of the answers and records that it has made.
     bytes: usize,
@@ -39,15 +45,23 @@ pub(crate) struct Inquiries {
     pub coordinator: Coordinator,
     /// A ticket is a key of this, and a position.
     open: Slab<Inquiry>,
-    /// Those that had no need of the coordinator.
-    complete: Vec<usize>,
+    /// Those that have all their answers, oldest first.
+    complete: VecDeque<usize>,
+    /// What is left of [`BYTES_A_POLL`].
+    bytes_left: usize,
     /// The sum of the open inquiries' bytes.
     bytes: usize,
 }
 
 impl Inquiries {
     pub fn new(seed: u64) -> Self {
-        Self { coordinator: Coordinator::new(seed), open: Slab::new(), complete: Vec::new(), bytes: 0 }
+        Self {
+            coordinator: Coordinator::new(seed),
+            open: Slab::new(),
+            complete: VecDeque::new(),
+            bytes_left: 0,
+            bytes: 0,
+        }
     }
 
     pub(super) fn ask_one<R: Encodable>(
@@ -113,19 +127,46 @@ impl Inquiries {
         self.complete.extend(inquiry.is_complete().then_some(key));
     }
 
+    /// Answers the request that has just been handled if it need not wait, so that its user is charged for the time.
+    pub fn answer_at_once(&mut self, connection: ConnectionId, image: &Image, connections: &mut Connections) {
+        self.take_answers();
+        if let Some(key) = self.complete.pop_back_if(|key| self.open[*key].connection == connection) {
+            self.finish(key, image, connections);
+        }
+    }
+
+    pub fn begin_poll(&mut self) {
+        self.bytes_left = BYTES_A_POLL;
+    }
+
     pub fn poll(&mut self, now: Now, replicas: &mut Replicas, connections: &mut Connections) {
         self.coordinator.poll(now, replicas);
+        self.take_answers();
+        while self.bytes_left > 0
+            && let Some(key) = self.complete.pop_front()
+        {
+            self.bytes_left = self.bytes_left.saturating_sub(self.open[key].memory + self.open[key].bytes);
+            self.finish(key, replicas.image(), connections);
+        }
+    }
+
+    pub fn deadline(&self) -> Option<Moment> {
+        earliest([self.coordinator.deadline(), self.complete.front().map(|_| Moment::START)])
+    }
+
+    fn take_answers(&mut self) {
         while let Some((Ticket(ticket), outcome)) = self.coordinator.next_answer() {
             let (key, position) = ((ticket >> 32) as usize, ticket as u32);
             let inquiry = &mut self.open[key];
             inquiry.answers.insert(position, outcome.map_err(Failure::from));
             self.complete.extend(inquiry.is_complete().then_some(key));
         }
-        for key in self.complete.drain(..) {
-            let Inquiry { answers, finish, bytes, .. } = self.open.remove(key);
-            self.bytes -= bytes;
-            finish(replicas.image(), answers.into_values().collect(), connections);
-        }
+    }
+
+    fn finish(&mut self, key: usize, image: &Image, connections: &mut Connections) {
+        let Inquiry { answers, finish, bytes, .. } = self.open.remove(key);
+        self.bytes -= bytes;
+        finish(image, answers.into_values().collect(), connections);
     }
 
     fn begin<R: Encodable>(
@@ -133,9 +174,10 @@ impl Inquiries {
         to: Responder,
         response: impl FnOnce(&Image, Vec<Answered>) -> R + Send + 'static,
     ) -> usize {
+        let (connection, memory) = (to.connection, to.memory);
         let finish: Finish =
             Box::new(|image, answers, connections| connections.respond(to, &response(image, answers)));
-        self.open.insert(Inquiry { parts: 0, bytes: 0, answers: BTreeMap::new(), finish })
+        self.open.insert(Inquiry { connection, memory, parts: 0, bytes: 0, answers: BTreeMap::new(), finish })
     }
 }
 

@@ -1,11 +1,11 @@
 //! What those who have a quota owe. Bytes are paid for in time, and the debt stays with the user or the client id,
 //! so connecting again does not cancel it.
 
+use std::collections::BTreeMap;
 use std::num::NonZero;
 use std::sync::Arc;
 use std::time::Duration;
 
-use rustc_hash::FxHashMap;
 use shoal_base::{Moment, TokenBucket};
 use shoal_metadata::{EntityName, QuotaKey, Quotas};
 use shoal_view::{Debt, Throttling};
@@ -17,7 +17,7 @@ type Bucket = TokenBucket<1000>;
 const DEBTORS_NAMED: usize = 10;
 
 /// The clients that share one quota. `None` stands for all users, or all client ids.
-#[derive(PartialEq, Eq, Hash)]
+#[derive(PartialEq, Eq, PartialOrd, Ord)]
 struct Sharers {
     key: QuotaKey,
     user: Option<String>,
@@ -61,7 +61,8 @@ pub(crate) struct Throttles {
     quotas: Quotas,
     /// Grows whenever the quotas may have changed.
     version: u64,
-    buckets: FxHashMap<Arc<Sharers>, Bucket>,
+    /// Clients choose their ids, so these must not meet a hash that anyone can work out.
+    buckets: BTreeMap<Arc<Sharers>, Bucket>,
     /// When there are this many buckets, the full ones are forgotten.
     sweep_at: usize,
     pub counts: Throttling,

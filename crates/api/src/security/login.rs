@@ -1,4 +1,6 @@
 //! SaslHandshake and SaslAuthenticate: how a stranger becomes a caller. It has one try and a few seconds.
+//!
+//! A login lasts only as long as the credential that it was checked against.
 
 use std::collections::BTreeMap;
 use std::mem;
@@ -7,14 +9,15 @@ use std::time::Duration;
 use bytes::Bytes;
 use shoal_auth::scram::{Challenge, Opening};
 use shoal_auth::{Hash, Nonces, plain};
-use shoal_base::{Moment, Now, earliest};
-use shoal_metadata::Image;
+use shoal_base::{Moment, Now, Strangers, earliest};
+use shoal_metadata::{Access, Image};
 use shoal_wire::ErrorCode;
 use shoal_wire::messages::{
     ApiKey, SaslAuthenticateRequest, SaslAuthenticateResponse, SaslHandshakeRequest, SaslHandshakeResponse,
 };
 
 use super::password_checks::{CheckedPassword, PasswordChecks};
+use super::policy::Claim;
 use super::{Policy, Rights};
 use crate::alarms::Alarms;
 use crate::connections::{Connections, Responder};
@@ -22,7 +25,6 @@ use crate::handler::{Call, Handler};
 use crate::{Api, ConnectionId, Origin, Output};
 
 const PATIENCE: Duration = Duration::from_secs(10);
-/// When they are taken the oldest goes, so squatters cannot keep a quick client out.
 const MAX_STRANGERS: usize = 16_384;
 const WARN_EVERY: Duration = Duration::from_secs(10);
 
@@ -33,10 +35,10 @@ pub(crate) fn is_for_strangers(key: ApiKey) -> bool {
 enum Stage {
     Unannounced,
     Scram(Hash),
-    Challenged(Box<Challenge>),
+    Challenged(Box<Challenge>, Claim),
     Plain,
-    /// The password of this user is being checked.
-    Checking(Responder, String),
+    /// Its password is being checked.
+    Checking(Responder, Claim),
 }
 
 struct Login {
@@ -49,6 +51,12 @@ pub(crate) struct Logins {
     /// Present if passwords are taken.
     nonces: Option<Nonces>,
     unfinished: BTreeMap<ConnectionId, Login>,
+    /// The same connections.
+    strangers: Strangers<ConnectionId>,
+    /// Of those that have logged in.
+    proven: BTreeMap<ConnectionId, Claim>,
+    /// As of when those were last looked through.
+    access: Access,
     alarms: Alarms,
     checks: PasswordChecks,
     failures: u64,
@@ -60,8 +68,21 @@ pub(crate) struct Logins {
 impl Logins {
     pub fn new(policy: Policy) -> Self {
         let nonces = policy.passwords.as_ref().map(|passwords| Nonces::new(&passwords.entropy));
-        let (unfinished, alarms, checks, failures, quiet_until, has_warned) = Default::default();
-        Self { policy, nonces, unfinished, alarms, checks, failures, quiet_until, has_warned }
+        let (unfinished, strangers, proven, access, alarms, checks, failures, quiet_until, has_warned) =
+            Default::default();
+        Self {
+            policy,
+            nonces,
+            unfinished,
+            strangers,
+            proven,
+            access,
+            alarms,
+            checks,
+            failures,
+            quiet_until,
+            has_warned,
+        }
     }
 
     /// `None` for a stranger.
@@ -72,16 +93,34 @@ impl Logins {
         let certified =
             origin.certificate.as_ref().map(|name| Rights::new(&self.policy, name, origin.address.ip()));
         if certified.is_none() {
-            self.login_of(now, connection);
+            self.login_of(now, connection, origin);
         }
         certified
     }
 
     pub fn forget(&mut self, connection: ConnectionId) {
         self.end(connection);
+        self.proven.remove(&connection);
     }
 
-    pub fn handle_image(&mut self, image: &Image) {
+    /// Whoever awaits the controller may have changed its own password, and is told the outcome first.
+    pub fn handle_image(
+        &mut self,
+        image: &Image,
+        connections: &mut Connections,
+        awaits_controller: impl Fn(ConnectionId) -> bool,
+    ) {
+        if let Some(passwords) = &self.policy.passwords
+            && !mem::replace(&mut self.access, image.access().clone()).has_same_users(image.access())
+        {
+            for (connection, _) in self.proven.extract_if(.., |_, claim| !passwords.still_holds(image, claim))
+            {
+                match awaits_controller(connection) {
+                    true => connections.revoke(connection),
+                    false => connections.hang_up(connection, "its user's password was changed or deleted"),
+                }
+            }
+        }
         if !self.policy.authenticates()
             && image.access().has_acls()
             && !mem::replace(&mut self.has_warned, true)
@@ -94,19 +133,26 @@ impl Logins {
         self.checks.handle_checked(now.at, checked);
     }
 
-    pub fn poll(&mut self, now: Now, connections: &mut Connections, outputs: &mut Vec<Output>) {
-        while let Some(first) = self.alarms.next()
-            && let Some(oldest) =
-                self.alarms.take_due(if self.unfinished.len() > MAX_STRANGERS { first } else { now.at })
+    pub fn poll(
+        &mut self,
+        now: Now,
+        image: &Image,
+        connections: &mut Connections,
+        outputs: &mut Vec<Output>,
+    ) {
+        while let Some(late) = self
+            .alarms
+            .take_due(now.at)
+            .or_else(|| self.strangers.next_to_go().filter(|_| self.strangers.count() > MAX_STRANGERS))
         {
-            self.forget(oldest);
-            connections.hang_up(oldest, "it did not log in in time");
+            self.forget(late);
+            connections.hang_up(late, "it did not log in in time");
         }
         outputs.extend(self.checks.start_next(now.at).map(Output::CheckPassword));
         while let Some((connection, fits)) = self.checks.next_verdict() {
-            if let Some(Stage::Checking(to, user)) = self.end(connection) {
-                let outcome = fits.then(|| (user, String::new())).ok_or(shoal_auth::Error::Wrong);
-                self.conclude(now, to, outcome, connections);
+            if let Some(Stage::Checking(to, claim)) = self.end(connection) {
+                let outcome = fits.then(|| (claim, String::new())).ok_or(shoal_auth::Error::Wrong);
+                self.conclude(now, image, to, outcome, connections);
             }
         }
     }
@@ -115,8 +161,9 @@ impl Logins {
         earliest([self.alarms.next(), self.checks.deadline()])
     }
 
-    fn login_of(&mut self, now: Now, connection: ConnectionId) -> &mut Login {
+    fn login_of(&mut self, now: Now, connection: ConnectionId, origin: &Origin) -> &mut Login {
         self.unfinished.entry(connection).or_insert_with(|| {
+            self.strangers.insert(connection, origin.address.ip());
             self.alarms.set(now.at + PATIENCE, connection);
             Login { stage: Stage::Unannounced, expires: now.at + PATIENCE }
         })
@@ -125,24 +172,30 @@ impl Logins {
     fn end(&mut self, connection: ConnectionId) -> Option<Stage> {
         let Login { stage, expires } = self.unfinished.remove(&connection)?;
         self.alarms.cancel(expires, connection);
+        self.strangers.remove(connection);
         self.checks.forget(connection);
         Some(stage)
     }
 
-    /// With the user, and the last thing to tell it.
+    /// With what the client has proved, and the last thing to tell it.
     fn conclude(
         &mut self,
         now: Now,
+        image: &Image,
         to: Responder,
-        outcome: Result<(String, String), shoal_auth::Error>,
+        outcome: Result<(Claim, String), shoal_auth::Error>,
         connections: &mut Connections,
     ) {
         let Some(from) = connections.origin(to.connection).map(|origin| origin.address) else { return };
         self.forget(to.connection);
-        match outcome {
-            Ok((user, last_word)) => {
-                let rights = Rights::new(&self.policy, &user, from.ip());
-                connections.welcome(to.connection, user, rights);
+        let still_holds =
+            |claim| self.policy.passwords.as_ref().is_some_and(|it| it.still_holds(image, claim));
+        let is_stale = outcome.as_ref().is_ok_and(|(claim, _)| !still_holds(claim));
+        match if is_stale { Err(shoal_auth::Error::Wrong) } else { outcome } {
+            Ok((claim, last_word)) => {
+                let rights = Rights::new(&self.policy, &claim.user, from.ip());
+                connections.welcome(to.connection, claim.user.clone(), rights);
+                self.proven.insert(to.connection, claim);
                 connections.respond(to, &saying(last_word));
             }
             Err(why) => {
@@ -185,7 +238,7 @@ impl Handler for SaslHandshakeRequest {
             // What follows version 0 is not framed as requests are.
             Some(_) if to.header.version == 0 => ErrorCode::UnsupportedVersion,
             Some((_, stage)) => {
-                logins.login_of(now, connection).stage = stage;
+                logins.login_of(now, connection, origin).stage = stage;
                 return connections.respond(to, &response);
             }
         };
@@ -209,17 +262,28 @@ impl Handler for SaslAuthenticateRequest {
             Stage::Scram(hash) => match Opening::read(&self.auth_bytes) {
                 Ok(opening) => {
                     let credential = passwords.credential(image, &opening.user, hash);
+                    let claim = Claim { user: opening.user.clone(), credential: credential.clone() };
                     let (said, challenge) = opening.challenge(credential, &nonces.draw());
-                    login.stage = Stage::Challenged(Box::new(challenge));
+                    login.stage = Stage::Challenged(Box::new(challenge), claim);
                     return connections.respond(to, &saying(said));
                 }
                 Err(why) => Err(why),
             },
-            Stage::Challenged(challenge) => challenge.judge(&self.auth_bytes),
+            Stage::Challenged(challenge, claim) => {
+                challenge.judge(&self.auth_bytes).map(|(_, last_word)| (claim, last_word))
+            }
             Stage::Plain => match plain::read(&self.auth_bytes) {
                 Ok((user, password)) => {
-                    logins.checks.ask(to.connection, origin.address.ip(), passwords, image, user, password);
-                    login.stage = Stage::Checking(to, user.into());
+                    let credential = passwords.any_credential(image, user);
+                    logins.checks.ask(
+                        now.at,
+                        to.connection,
+                        origin.address.ip(),
+                        passwords,
+                        credential.clone(),
+                        password,
+                    );
+                    login.stage = Stage::Checking(to, Claim { user: user.into(), credential });
                     return;
                 }
                 Err(why) => Err(why),
@@ -229,7 +293,7 @@ impl Handler for SaslAuthenticateRequest {
                 return connections.respond_and_hang_up(to, &response);
             }
         };
-        logins.conclude(now, to, outcome, connections);
+        logins.conclude(now, image, to, outcome, connections);
     }
 }
 

@@ -1,8 +1,8 @@
 //! PLAIN leaves the slow part of checking a password to the broker, and any stranger may ask for it.
 //!
-//! So the driver does it on another thread, one at a time and with a rest after each wrong guess.
-//! Addresses take turns, so a guesser delays mostly itself. A password that fitted is recognised the next
-//! time at once, so a crowd that reconnects does not queue.
+//! So the driver does it on another thread, one at a time, and networks take turns. Those that are [`Suspects`] go last,
+//! and rest together after each wrong guess, so guessers delay only each other. A password that fitted is recognised the
+//! next time, so a crowd that reconnects does not queue. But a suspect learns even that only in its turn.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::IpAddr;
@@ -10,8 +10,7 @@ use std::ops::Bound::{Excluded, Unbounded};
 use std::time::Duration;
 
 use shoal_auth::{Credential, Fingerprint, Password};
-use shoal_base::Moment;
-use shoal_metadata::Image;
+use shoal_base::{Moment, Network, Suspects};
 
 use super::Passwords;
 use crate::ConnectionId;
@@ -42,12 +41,33 @@ impl PasswordCheck {
     }
 }
 
+/// Networks that wait for a turn. One may since have lost all its connections.
+#[derive(Default)]
+struct Turns {
+    networks: BTreeSet<Network>,
+    last_served: Option<Network>,
+}
+
+impl Turns {
+    fn pop(&mut self) -> Option<Network> {
+        let after_last = self.last_served.map_or(Unbounded, Excluded);
+        let &next = self.networks.range((after_last, Unbounded)).next().or(self.networks.first())?;
+        self.last_served = Some(next);
+        self.networks.take(&next)
+    }
+}
+
 #[derive(Default)]
 pub(super) struct PasswordChecks {
-    waiting: BTreeMap<ConnectionId, (IpAddr, PasswordCheck)>,
-    turns: BTreeSet<(IpAddr, ConnectionId)>,
-    last_served: Option<IpAddr>,
-    running: bool,
+    networks: BTreeMap<ConnectionId, Network>,
+    waiting: BTreeMap<(Network, ConnectionId), PasswordCheck>,
+    /// Every network that waits is in one of these two, and moves to the second when it is found to be a suspect.
+    turns: Turns,
+    turns_of_suspects: Turns,
+    suspects: Suspects,
+    /// Those from which somebody has just left without a verdict.
+    deserted: BTreeSet<Network>,
+    running: Option<Network>,
     rest_until: Moment,
     /// Of passwords together with the credentials that they fitted, so a changed password is not among them.
     recognised: BTreeSet<Fingerprint>,
@@ -57,31 +77,44 @@ pub(super) struct PasswordChecks {
 impl PasswordChecks {
     pub fn ask(
         &mut self,
+        now: Moment,
         connection: ConnectionId,
         from: IpAddr,
         passwords: &Passwords,
-        image: &Image,
-        user: &str,
+        credential: Credential,
         password: Password,
     ) {
-        let credential = passwords.any_credential(image, user);
-        let fingerprint = passwords.entropy.fingerprint(&credential, &password);
-        if self.recognised.contains(&fingerprint) {
+        self.suspect_deserters(now);
+        let (network, fingerprint) =
+            (Network::of(from), passwords.entropy.fingerprint(&credential, &password));
+        let is_in_doubt = self.suspects.contains(now, network)
+            || self.running == Some(network)
+            || self.first_of(network).is_some();
+        if !is_in_doubt && self.recognised.contains(&fingerprint) {
             return self.verdicts.push((connection, true));
         }
-        self.turns.insert((from, connection));
+        self.networks.insert(connection, network);
         self.waiting
-            .insert(connection, (from, PasswordCheck { connection, credential, password, fingerprint }));
+            .insert((network, connection), PasswordCheck { connection, credential, password, fingerprint });
+        self.turns.networks.insert(network);
     }
 
     pub fn forget(&mut self, connection: ConnectionId) {
-        self.take(connection);
+        if let Some(network) = self.networks.remove(&connection) {
+            self.waiting.remove(&(network, connection));
+            self.deserted.insert(network);
+            if self.first_of(network).is_none() {
+                self.turns.networks.remove(&network);
+                self.turns_of_suspects.networks.remove(&network);
+            }
+        }
     }
 
     pub fn handle_checked(&mut self, now: Moment, checked: CheckedPassword) {
-        self.running = false;
+        let network = self.running.take().expect("one check runs at a time");
         self.verdicts.push((checked.connection, checked.fits));
         if !checked.fits {
+            self.suspects.add(now, network);
             self.rest_until = now + REST_AFTER_WRONG;
             return;
         }
@@ -92,14 +125,15 @@ impl PasswordChecks {
     }
 
     pub fn start_next(&mut self, now: Moment) -> Option<PasswordCheck> {
-        while !self.running && now >= self.rest_until {
-            let after_last =
-                self.last_served.map_or(Unbounded, |last| Excluded((last, ConnectionId(u64::MAX))));
-            let &(from, connection) =
-                self.turns.range((after_last, Unbounded)).next().or(self.turns.first())?;
-            let check = self.take(connection).expect("every turn is of one that waits");
+        self.suspect_deserters(now);
+        while self.running.is_none() {
+            let network = self.next_turn(now)?;
+            let Some(connection) = self.first_of(network) else { continue };
+            self.networks.remove(&connection);
+            let check = self.waiting.remove(&(network, connection)).expect("it was just found");
+            self.turns.networks.extend(self.first_of(network).map(|_| network));
             if !self.recognised.contains(&check.fingerprint) {
-                (self.running, self.last_served) = (true, Some(from));
+                self.running = Some(network);
                 return Some(check);
             }
             self.verdicts.push((connection, true));
@@ -112,12 +146,27 @@ impl PasswordChecks {
     }
 
     pub fn deadline(&self) -> Option<Moment> {
-        (!self.running && !self.waiting.is_empty()).then_some(self.rest_until)
+        (self.running.is_none() && !self.waiting.is_empty()).then_some(self.rest_until)
     }
 
-    fn take(&mut self, connection: ConnectionId) -> Option<PasswordCheck> {
-        let (from, check) = self.waiting.remove(&connection)?;
-        self.turns.remove(&(from, connection));
-        Some(check)
+    fn next_turn(&mut self, now: Moment) -> Option<Network> {
+        while let Some(network) = self.turns.pop() {
+            if !self.suspects.contains(now, network) {
+                return Some(network);
+            }
+            self.turns_of_suspects.networks.insert(network);
+        }
+        if now < self.rest_until { None } else { self.turns_of_suspects.pop() }
+    }
+
+    fn suspect_deserters(&mut self, now: Moment) {
+        while let Some(network) = self.deserted.pop_first() {
+            self.suspects.add(now, network);
+        }
+    }
+
+    fn first_of(&self, network: Network) -> Option<ConnectionId> {
+        let (&(found, connection), _) = self.waiting.range((network, ConnectionId(0))..).next()?;
+        (found == network).then_some(connection)
     }
 }

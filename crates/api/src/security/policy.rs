@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use shoal_auth::{Credential, Entropy, Hash, Password};
+use shoal_auth::{Credential, Entropy, Fingerprint, Hash, Password};
 use shoal_metadata::Image;
 
 /// The default knows nobody, and lets everybody do everything.
@@ -20,6 +20,12 @@ impl Policy {
     pub fn authenticates(&self) -> bool {
         self.passwords.is_some() || self.certificates
     }
+}
+
+/// Who a client says that it is, and the credential against which that is checked.
+pub(crate) struct Claim {
+    pub user: String,
+    pub credential: Credential,
 }
 
 #[derive(Clone, Debug)]
@@ -45,6 +51,15 @@ impl Passwords {
     /// not the user exists, so it is not for an event loop.
     pub fn verify(&self, image: &Image, user: &str, password: &Password) -> bool {
         self.any_credential(image, user).fits(password)
+    }
+
+    /// Quick. It changes whenever the user's password does, so whoever remembers those that fitted need forget none.
+    pub fn fingerprint(&self, image: &Image, user: &str, password: &Password) -> Fingerprint {
+        self.entropy.fingerprint(&self.any_credential(image, user), password)
+    }
+
+    pub(super) fn still_holds(&self, image: &Image, Claim { user, credential }: &Claim) -> bool {
+        self.credentials(image, user).contains(credential)
     }
 
     pub(super) fn is_fixed(&self, user: &str) -> bool {

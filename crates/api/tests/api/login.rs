@@ -3,6 +3,7 @@
 use bytes::Bytes;
 use shoal_auth::scram::Opening;
 use shoal_auth::{Hash, Password, plain};
+use shoal_metadata::Record;
 use shoal_wire::ErrorCode;
 use shoal_wire::messages::*;
 
@@ -125,11 +126,87 @@ fn guessers_are_checked_slowly_and_do_not_keep_another_address_waiting() {
     (0..100).for_each(|guess| _ = cluster.offer_plain(1, "admin", &guess.to_string()));
     let honest = cluster.offer_plain(2, "admin", ADMIN_PASSWORD);
     cluster.check_one_password();
+    cluster.check_one_password();
+    assert_eq!(cluster.verdict(honest), Some(0));
     cluster.wait(40);
     assert!(cluster.password_checks.is_empty());
     cluster.wait(10);
     cluster.check_one_password();
+}
+
+#[test]
+fn guessers_at_many_addresses_rest_together_and_a_newcomer_waits_for_none_of_them() {
+    let mut cluster = Cluster::locked(1);
+    for host in 1..=20 {
+        (0..2).for_each(|_| _ = cluster.offer_plain(host, "admin", "wrong"));
+    }
+    (0..20).for_each(|_| cluster.check_one_password());
+    assert!(cluster.password_checks.is_empty());
+    let honest = cluster.offer_plain(99, "admin", ADMIN_PASSWORD);
+    cluster.check_one_password();
     assert_eq!(cluster.verdict(honest), Some(0));
+    cluster.wait(50);
+    cluster.check_one_password();
+    assert!(cluster.password_checks.is_empty());
+}
+
+#[test]
+fn a_guesser_cannot_tell_a_recognised_password_by_a_quick_answer_even_if_it_hangs_up_on_the_others() {
+    let mut cluster = Cluster::locked(1);
+    cluster.offer_plain(1, "admin", ADMIN_PASSWORD);
+    cluster.check_one_password();
+    cluster.offer_plain(2, "admin", "keeps the thread busy");
+    let given_up = cluster.offer_plain(3, "admin", "wrong");
+    cluster.brokers[0].api.handle_gone(given_up.id);
+    let clients = [1, 2, 3].map(|host| cluster.offer_plain(host, "admin", ADMIN_PASSWORD));
+    cluster.check_one_password();
+    assert_eq!(clients.map(|client| cluster.verdict(client)), [Some(0), None, None]);
+    cluster.wait(50);
+    assert_eq!(clients.map(|client| cluster.verdict(client)), [None, Some(0), Some(0)]);
+}
+
+#[test]
+fn a_login_that_has_begun_fails_if_the_password_changes() {
+    let mut cluster = Cluster::locked(1);
+    cluster.set_password("ann", Hash::Sha256, "leaked");
+    let by_plain = cluster.offer_plain(1, "ann", "leaked");
+    let (by_scram, opening) =
+        (cluster.connect_from(0, origin(1, false)), Opening::new("ann", "nonce".into()));
+    cluster.announce(by_scram, "SCRAM-SHA-256");
+    let challenge = cluster.call(by_scram, 2, &saying(opening.write())).auth_bytes;
+    cluster.set_password("ann", Hash::Sha256, "fresh");
+    cluster.check_one_password();
+    let stretch = |salt: &[u8], iterations| Hash::Sha256.stretch(&Password::new("leaked"), salt, iterations);
+    cluster.send(by_scram, 2, &saying(opening.prove(Hash::Sha256, &challenge, stretch).unwrap().0));
+    assert_eq!([by_plain, by_scram].map(|client| cluster.verdict(client)), [Some(FAILED); 2]);
+}
+
+#[test]
+fn a_connection_ends_with_the_password_by_which_it_logged_in() {
+    let mut cluster = Cluster::locked(1);
+    let clients = ["changed", "deleted", "kept"].map(|user| {
+        cluster.set_password(user, Hash::Sha256, "pencil");
+        cluster.scram(Hash::Sha256, user, "pencil").0
+    });
+    let admin = cluster.scram(Hash::Sha256, "admin", ADMIN_PASSWORD).0;
+    cluster.set_password("changed", Hash::Sha256, "ink");
+    cluster.set_password("kept", Hash::Sha512, "ink");
+    cluster.commit([Record::CredentialChanged {
+        user: "deleted".into(),
+        hash: Hash::Sha256,
+        credential: None,
+    }]);
+    assert_eq!(clients.map(|client| cluster.has_closed(client)), [true, true, false]);
+    assert!(!cluster.has_closed(admin));
+}
+
+#[test]
+fn a_crowd_of_strangers_pushes_out_only_its_own() {
+    let mut cluster = Cluster::locked(1);
+    let honest = cluster.connect_from(0, origin(2, false));
+    (0..17_000).for_each(|_| _ = cluster.connect_from(0, origin(1, false)));
+    cluster.settle();
+    assert!(!cluster.closed.is_empty() && !cluster.has_closed(honest));
 }
 
 #[test]

@@ -248,6 +248,21 @@ fn a_fetch_that_is_waiting_gets_no_records_once_its_right_is_gone() {
 }
 
 #[test]
+fn a_fetch_that_is_waiting_is_not_given_what_it_gathered_before_its_right_went() {
+    let mut cluster = Cluster::locked(1);
+    let (reader, admin, acl) =
+        (cluster.connect_as("ann"), cluster.connect_as("admin"), allowing("ann", Read, Topic, TOPIC));
+    cluster.commit([Record::AclAdded(acl.clone())]);
+    cluster.call(admin, 13, &produce(&[(0, &small())]));
+    cluster.send(reader, 18, &fetch(&[(0, 0)]).with_min_bytes(1 << 20).with_max_wait_ms(500));
+    assert!(cluster.frame(reader).is_none());
+    cluster.commit([Record::AclRemoved(acl)]);
+    cluster.wait(500);
+    let response = cluster.receive::<FetchRequest>(reader, 18).unwrap();
+    assert_eq!(fetched(&response), [(0, ErrorCode::TopicAuthorizationFailed.code(), vec![])]);
+}
+
+#[test]
 fn lists_of_all_topics_hold_only_those_that_the_user_may_describe() {
     let mut cluster = furnished();
     cluster.commit([Record::AclAdded(allowing("ann", Write, Topic, TOPIC))]);

@@ -35,6 +35,11 @@ impl Access {
         self.users.get(user).map_or(&[], Vec::as_slice)
     }
 
+    /// Cheap, and false only if the users may differ.
+    pub fn has_same_users(&self, other: &Self) -> bool {
+        self.users.ptr_eq(&other.users)
+    }
+
     pub fn acls(&self) -> impl Iterator<Item = Acl> {
         self.grants.iter().flat_map(|(principal, grants)| grants.acls(principal))
     }

@@ -21,7 +21,7 @@ impl<S: Socket> Scheduler<S> {
     /// The connection that must be closed to let the newcomer into a full broker, unless that must be turned away.
     ///
     /// It is one of the tenant that has the most, unless the newcomer would then have more. Strangers take at most an
-    /// eighth of the places from users, and then push out each other.
+    /// eighth of the places from users, and then push out each other, by address.
     pub fn displaced_by(&self, newcomer: &Tenant) -> Option<ConnectionId> {
         let own = self.tenants.find(newcomer);
         let has = own.map_or(0, |own| self.tenants[own].connections.len());
@@ -31,6 +31,9 @@ impl<S: Socket> Scheduler<S> {
             Tenant::Strangers => largest.filter(|_| has <= self.limits.connections / 8).or(own),
             _ => largest,
         }?;
+        if self.tenants[tenant].tenant == Tenant::Strangers {
+            return self.strangers.next_to_go();
+        }
         let quietest = self.connections_of(tenant).take(CANDIDATES).min_by_key(|it| it.socket.moved_at());
         quietest.map(|connection| connection.id)
     }

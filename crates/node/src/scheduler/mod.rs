@@ -33,7 +33,7 @@ use std::time::Duration;
 
 use rustc_hash::FxHashMap;
 use shoal_api::ConnectionId;
-use shoal_base::{Moment, Threshold, earliest, mark, threshold};
+use shoal_base::{Moment, Strangers, Threshold, earliest, mark, threshold};
 use shoal_view::{Load, Shedding};
 use slab::Slab;
 
@@ -101,6 +101,8 @@ pub struct Scheduler<S> {
     connections: Slab<Connection<S>>,
     slots: FxHashMap<ConnectionId, usize>,
     tenants: Tenants,
+    /// The connections of [`Tenant::Strangers`].
+    strangers: Strangers<ConnectionId>,
     queues: Queues,
     timers: BTreeSet<(Moment, Timer)>,
     closing: Vec<ConnectionId>,
@@ -121,6 +123,7 @@ impl<S: Socket> Scheduler<S> {
             connections: Slab::new(),
             slots: FxHashMap::default(),
             tenants: Tenants::default(),
+            strangers: Strangers::default(),
             queues: Queues(Resource::QUANTA.map(FairQueue::new)),
             timers: BTreeSet::new(),
             closing: Vec::new(),
@@ -136,6 +139,9 @@ impl<S: Socket> Scheduler<S> {
 
     /// If the broker [is full](Self::is_full), the driver first closes the connection that this one displaces.
     pub fn open(&mut self, now: Moment, id: ConnectionId, tenant: Tenant, socket: S) {
+        if tenant == Tenant::Strangers {
+            self.strangers.insert(id, socket.address());
+        }
         let tenant = self.tenants.join(tenant, id);
         let slot = self.connections.insert(Connection::new(now, id, tenant, socket));
         self.slots.insert(id, slot);
@@ -332,6 +338,7 @@ impl<S: Socket> Scheduler<S> {
         self.queues.0.iter_mut().for_each(|queue| queue.forget_connection(slot));
         let Connection { id, tenant, .. } = self.connections[slot];
         self.tenants[tenant].connections.remove(&id);
+        self.strangers.remove(id);
     }
 
     fn suspend(&mut self, tenant: TenantId, is_suspended: bool) {

@@ -1,20 +1,19 @@
 //! Those among whom a broker is shared. Opening another connection is free, so a limit for each connection would limit
 //! nobody.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 use std::net::IpAddr;
 use std::ops::{Index, IndexMut};
 use std::time::Duration;
 
-use rustc_hash::FxHashMap;
 use shoal_api::ConnectionId;
-use shoal_base::{Moment, TokenBucket};
+use shoal_base::{Moment, Network, TokenBucket};
 use shoal_view::Busiest;
 use slab::Slab;
 
 /// Whoever is behind a connection.
-#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Tenant {
     /// All who have yet to log in, where that is required.
     Strangers,
@@ -39,11 +38,7 @@ impl fmt::Display for Tenant {
 pub fn line_of(address: IpAddr, requests: u64) -> u64 {
     /// ApiVersions twice, the handshake, and the two steps of SCRAM.
     const LONGEST_LOGIN: u64 = 5;
-    match address.to_canonical() {
-        _ if requests > LONGEST_LOGIN => u64::MAX,
-        IpAddr::V4(address) => address.to_bits().into(),
-        IpAddr::V6(address) => (address.to_bits() >> 64) as u64,
-    }
+    if requests > LONGEST_LOGIN { u64::MAX } else { Network::of(address).0 }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -64,10 +59,10 @@ pub struct Usage {
 #[derive(Default)]
 pub struct Tenants {
     usage: Slab<Usage>,
-    ids: FxHashMap<Tenant, TenantId>,
+    ids: BTreeMap<Tenant, TenantId>,
     reviewed_at: Moment,
     pub busiest: Option<Busiest>,
-    /// The time of long visits and of strangers, since the last review and in the second before it.
+    /// The time of visits that peers may notice, and of strangers, since the last review and in the second before it.
     pub kept_busy: [Duration; 2],
 }
 

@@ -28,6 +28,9 @@ const OVERHEAD: Duration = Duration::from_micros(10);
 /// them is empty, until they are one part in so many of the time.
 pub const LONG_VISIT: Duration = Duration::from_millis(20);
 const TIME_TO_LONG_VISITS: u32 = 4;
+/// A visit that takes longer than this holds up the broker's answers to its peers, who are therefore told that it is
+/// busy. Shorter ones only use up the clients' part of the turn.
+const NOTICED_VISIT: Duration = Duration::from_millis(4);
 /// While others wait, they get this many times what all strangers together get.
 const OTHERS_TO_STRANGERS: u64 = 4;
 
@@ -146,7 +149,7 @@ impl<S: Socket> Scheduler<S> {
 
     fn charge(&mut self, now: Moment, key: Key, here: Duration, elsewhere: Duration) {
         self.turn_left = self.turn_left.saturating_sub(here);
-        if here > LONG_VISIT || self.tenants[key.tenant].tenant == Tenant::Strangers {
+        if here > NOTICED_VISIT || self.tenants[key.tenant].tenant == Tenant::Strangers {
             self.tenants.kept_busy[0] += here;
         }
         let (usage, queue) = (&mut self.tenants[key.tenant], &mut self.queues[Resource::Thread]);

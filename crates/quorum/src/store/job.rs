@@ -39,14 +39,15 @@ pub struct Done {
 
 #[derive(Debug)]
 pub(super) enum Failure {
-    /// The same job may be run again.
+    /// There was no room, or no file could be opened. The same job may be run again.
     Full,
     Broken(io::Error),
 }
 
 impl From<io::Error> for Failure {
     fn from(error: io::Error) -> Self {
-        if shoal_disk::is_full(&error) { Self::Full } else { Self::Broken(error) }
+        let may_pass = shoal_disk::is_full(&error) || shoal_disk::is_out_of_files(&error);
+        if may_pass { Self::Full } else { Self::Broken(error) }
     }
 }
 
@@ -103,4 +104,15 @@ fn replace(disk: &dyn Disk, name: &str, bytes: &[u8]) -> Result<(), Failure> {
     file.sync().map_err(Failure::Broken)?;
     disk.rename(&draft, name)?;
     disk.sync_names().map_err(Failure::Broken)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_write_that_could_open_no_file_is_tried_again() {
+        const EMFILE: i32 = 24;
+        assert!(matches!(io::Error::from_raw_os_error(EMFILE).into(), Failure::Full));
+    }
 }

@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use mio::Registry;
 use mio::event::Event;
-use shoal_base::{Incarnation, Moment};
+use shoal_base::{Incarnation, Moment, Strangers};
 
 use crate::certificates::Certificates;
 use crate::events::Source;
@@ -24,10 +24,6 @@ const CONNECT_WITHIN: Duration = Duration::from_millis(500);
 const LINK_WITHIN: Duration = Duration::from_secs(1);
 /// Outlasts a stall of the other process.
 const PROVE_WITHIN: Duration = Duration::from_secs(5);
-/// When they are taken the oldest goes, so squatters cannot keep a quick peer out.
-const MAX_STRANGERS: usize = 2048;
-/// They also get no more than one in this many open files, or they could keep the logs from being opened.
-const FILES_FOR_EACH_STRANGER: usize = 32;
 
 /// How long bytes may go unacknowledged. A stalled broker's kernel acknowledges until its window
 /// is full, which only data is likely to bring about; so data gets longer than a tolerated stall.
@@ -163,8 +159,8 @@ pub struct Doorway {
     me: Incarnation,
     visits: BTreeMap<u64, Visit>,
     last_id: u64,
-    /// The accepted ones among the visits, oldest first.
-    strangers: BTreeSet<u64>,
+    /// The accepted ones among the visits.
+    strangers: Strangers<u64>,
     max_strangers: usize,
     expiries: BTreeSet<(Moment, u64)>,
     outcomes: Vec<Outcome>,
@@ -173,7 +169,7 @@ pub struct Doorway {
 impl Doorway {
     pub fn new(secret: Secret, certificates: Option<Certificates>, me: Incarnation) -> Self {
         let (visits, strangers, expiries, outcomes) = Default::default();
-        let max_strangers = MAX_STRANGERS.min(process::raise_open_file_limit() / FILES_FOR_EACH_STRANGER);
+        let max_strangers = process::raise_open_file_limit().peer_strangers();
         Self { secret, certificates, me, visits, last_id: 0, strangers, max_strangers, expiries, outcomes }
     }
 
@@ -190,10 +186,10 @@ impl Doorway {
     }
 
     pub fn admit(&mut self, now: Moment, registry: &Registry, stream: Stream, from: SocketAddr) {
-        if self.strangers.len() >= self.max_strangers
-            && let Some(&oldest) = self.strangers.first()
+        if self.strangers.count() >= self.max_strangers
+            && let Some(displaced) = self.strangers.next_to_go()
         {
-            self.end(registry, oldest, Err(Trouble::Silence));
+            self.end(registry, displaced, Err(Trouble::Silence));
         }
         self.begin(now, registry, stream, from, None);
     }
@@ -256,7 +252,7 @@ impl Doorway {
             return self.outcomes.push(visit.end(registry, Err(error.into())));
         }
         if dialled.is_none() {
-            self.strangers.insert(id);
+            self.strangers.insert(id, address.ip());
         }
         self.expiries.insert((visit.expires(), id));
         self.visits.insert(id, visit);
@@ -264,7 +260,7 @@ impl Doorway {
 
     fn end(&mut self, registry: &Registry, id: u64, result: Result<Agreement, Trouble>) {
         let visit = self.visits.remove(&id).expect("only visits in progress are indexed");
-        self.strangers.remove(&id);
+        self.strangers.remove(id);
         self.expiries.remove(&(visit.expires(), id));
         if let Err(Trouble::Silence) = result {
             visit.stream.reset_on_close();

@@ -32,9 +32,8 @@ pub struct Limits {
 }
 
 impl Limits {
-    pub fn new(open_files: usize) -> Self {
-        // The other files are for peers and logs, which clients must not be able to starve.
-        let (connections, parsers) = (open_files / 4 * 3, ParsePool::threads());
+    pub fn new(connections: usize) -> Self {
+        let parsers = ParsePool::threads();
         Self { clients: ClientLimits { connections, parsers, ..ClientLimits::default() }, sasl: false }
     }
 }

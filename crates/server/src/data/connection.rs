@@ -76,7 +76,7 @@ impl Connection {
     }
 
     pub fn held_bytes(&self) -> usize {
-        self.ahead_bytes + self.framed.unread_bytes() + self.framed.unwritten_bytes()
+        self.ahead_bytes + self.framed.held_bytes()
     }
 
     fn parse_next(&mut self, allowance: Duration) -> io::Result<Option<Incoming>> {

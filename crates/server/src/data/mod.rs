@@ -51,6 +51,8 @@ pub struct DataLoop {
     floating_port: Option<Port>,
     /// With these, each port goes to a lobby instead.
     certificates: Option<Certificates>,
+    /// It checks nobody, and so must not begin to serve a cluster that has users or ACLs.
+    needs_open_cluster: bool,
     clients: Clients,
     busyness: Complaint,
     links: Channels,
@@ -81,6 +83,7 @@ impl DataLoop {
             listeners: Vec::new(),
             floating_port: None,
             certificates,
+            needs_open_cluster: false,
             clients: Clients::new(limits),
             busyness: Complaint::default(),
             links: Channels::new(shoal_node::LARGEST_FRAME),
@@ -91,6 +94,10 @@ impl DataLoop {
 
     pub fn with_floating_port(self, floating_port: Option<Port>) -> Self {
         Self { floating_port, ..self }
+    }
+
+    pub fn only_in_an_open_cluster(self, needs_open_cluster: bool) -> Self {
+        Self { needs_open_cluster, ..self }
     }
 
     pub fn run(mut self) -> Result<(), Error> {
@@ -153,7 +160,7 @@ impl DataLoop {
                 Ok(id) => inputs.push(DataInput::LinkUp { link: LinkId(id), dialed }),
                 Err(_) => inputs.extend(dialed.map(DataInput::DialFailed)),
             },
-            DataMail::Client(stream, from) => {
+            DataMail::Client(stream, from, _receipt) => {
                 inputs.extend(self.clients.admit(clock::moment(), self.reactor.registry(), stream, from));
             }
             DataMail::LentClients(loan) => self.clients.take_back(clock::moment(), loan),
@@ -257,7 +264,9 @@ impl DataLoop {
         if let Some(certificates) = self.certificates.clone() {
             let (lobby, inside) =
                 (Lobby::listen(port, certificates).map_err(trouble)?, self.reactor.mailbox());
-            let run = move || lobby.run(|stream, from| inside.send(DataMail::Client(stream, from)));
+            let run = move || {
+                lobby.run(|stream, from, receipt| inside.send(DataMail::Client(stream, from, receipt)))
+            };
             std::thread::Builder::new().name("lobby".into()).spawn(run).map_err(Error::System)?;
         } else {
             self.listeners.push(port.listen(self.reactor.registry()).map_err(trouble)?);
@@ -267,6 +276,10 @@ impl DataLoop {
     }
 
     fn serve(&mut self) -> Result<(), Error> {
+        let access = self.plane.replicas().image().access();
+        if self.needs_open_cluster && (access.has_acls() || access.users().next().is_some()) {
+            return Err(Error::ClusterIsLocked);
+        }
         self.listen()?;
         self.control.send(ControlMail::Serving);
         Ok(())

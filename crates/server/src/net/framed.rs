@@ -5,9 +5,9 @@ use std::io;
 use bytes::Bytes;
 use shoal_base::Frame;
 
+use super::Stream;
 use super::inbox::Inbox;
 use super::outbox::Outbox;
-use super::{Stream, length_prefix};
 
 /// Where all of a thread's sockets are read into, so that no connection needs a buffer of its own.
 /// Its size is what one read can take, and so also the measure of fairness.
@@ -47,8 +47,7 @@ impl Framed {
 
     /// Only queues the frame.
     pub fn send(&mut self, frame: Frame) {
-        self.outbox.copy(&length_prefix(frame.len()));
-        frame.into_pieces().for_each(|piece| self.outbox.push(piece));
+        self.outbox.push_frame(frame);
     }
 
     pub fn flush(&mut self) {
@@ -56,8 +55,12 @@ impl Framed {
         self.outbox.flush(&mut self.stream);
     }
 
-    pub fn unread_bytes(&self) -> usize {
-        self.inbox.len() + self.stream.unread_bytes()
+    /// The memory that its buffers keep alive, in either direction.
+    pub fn held_bytes(&self) -> usize {
+        self.inbox.len()
+            + self.stream.unread_bytes()
+            + self.outbox.held_bytes()
+            + self.stream.unwritten_bytes()
     }
 
     pub fn unwritten_bytes(&self) -> usize {

@@ -14,7 +14,7 @@ use crate::complaint::Complaint;
 use crate::events::Source;
 
 /// A crowd of newcomers must not hold up those who are already connected.
-const ACCEPTS_A_TURN: usize = 64;
+pub const ACCEPTS_A_TURN: usize = 64;
 const RETRY_AFTER: Duration = Duration::from_millis(50);
 
 /// Bound, but still refusing connections.

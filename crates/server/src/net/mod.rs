@@ -10,7 +10,7 @@ mod tls;
 
 pub use framed::{Framed, Scratch};
 pub use lending::{Lend, Lendable, Loan, Slot, Task};
-pub use listener::{Listener, Port};
+pub use listener::{ACCEPTS_A_TURN, Listener, Port};
 pub use stream::{Readiness, Stream};
 
 /// Kafka's four big-endian bytes, used between brokers too.

@@ -108,6 +108,9 @@ pub struct Args {
     /// Know clients by passwords. SHOAL_ADMIN_PASSWORD sets that of the first user, admin.
     #[arg(long, help_heading = "Security", env = "SHOAL_SASL")]
     sasl: bool,
+    /// Start without --sasl or --tls-client-ca although the cluster has users or ACLs. This broker then lets anyone do anything.
+    #[arg(long, help_heading = "Security", env = "SHOAL_LET_EVERYONE_IN", conflicts_with_all = ["sasl", "tls_client_ca"])]
+    let_everyone_in: bool,
     /// Those whom no ACL binds.
     #[arg(long, help_heading = "Security", env = "SHOAL_SUPER_USERS", value_name = "User:NAME;...")]
     #[arg(value_delimiter = ';', default_value = "User:admin", value_parser = principal)]
@@ -146,6 +149,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         take_over: args.take_over,
         secret: secret(),
         sasl: args.sasl,
+        lets_everyone_in: args.let_everyone_in,
         admin_password: admin_password.map(|words| Password::new(words.as_encoded_bytes())),
         super_users: args.super_users,
         tls: args.tls_cert.map(|certificate| TlsFiles {

@@ -3,9 +3,10 @@
 use std::net::TcpListener;
 use std::process::Command;
 
-use shoal_local::{Layout, private_address};
+use shoal_local::{Layout, Locks, private_address};
 
 use crate::harness::{Cluster, Expect, Folder, PATIENCE, shoal};
+use crate::logins::{ADMIN_PASSWORD, with_passwords};
 
 /// Runs `command`, and expects it to end by naming each of `culprits`. Gives all that it printed.
 fn refuses(command: &mut Command, culprits: &[&str]) -> String {
@@ -183,4 +184,15 @@ fn an_older_folder_that_does_not_say_so_is_not_taken_for_ours() {
         assert!(!said.contains("empty") && !folder.join("format").exists());
         assert_eq!(std::fs::read_dir(folder.join(part)).unwrap().count(), 1);
     }
+}
+
+#[test]
+fn a_broker_that_checks_nobody_in_a_cluster_that_has_acls() {
+    let cluster = Cluster::locked(3, Folder::new(), with_passwords(Locks::default()));
+    cluster.shell(&format!(
+        "SHOAL_USER=admin SHOAL_PASSWORD={ADMIN_PASSWORD} shoal acl allow ann read --topic trips"
+    ));
+    refuses(&mut newcomer(&cluster, 7).command(), &["--sasl", "--let-everyone-in"]);
+    let mut insisting = newcomer(&cluster, 8).command();
+    cluster.folder.start("insisting", insisting.arg("--let-everyone-in")).prints("does NOT enforce");
 }

@@ -3,7 +3,7 @@
 use std::mem;
 
 use shoal_base::{Batch, Now, Offset, PartitionId};
-use shoal_metadata::Operation;
+use shoal_metadata::{Image, Operation};
 use shoal_replication::{Refusal, Replicas, Waiter};
 use shoal_wire::ErrorCode;
 use shoal_wire::messages::fetch_request::FetchPartition;
@@ -65,6 +65,11 @@ pub(super) struct Part {
 impl Part {
     pub fn new(cursor: usize) -> Self {
         Self { cursor, error: None, bounds: Bounds::UNKNOWN, batches: Vec::new(), bytes: 0, expecting: false }
+    }
+
+    fn fail(&mut self, error: ErrorCode, quota: &mut Quota) {
+        quota.bytes -= self.bytes;
+        *self = Self { error: Some(error), ..Self::new(self.cursor) };
     }
 }
 
@@ -140,8 +145,7 @@ impl Cursor {
         // Asked each time, since a session outlives any change to the ACLs.
         let allowed = rights.on_topic_key(replicas.image(), Operation::Read, &self.topic);
         allowed.and_then(|()| self.try_gather(now, replicas, watch, part, quota)).unwrap_or_else(|error| {
-            quota.bytes -= part.bytes;
-            *part = Part { error: Some(error), ..Part::new(part.cursor) };
+            part.fail(error, quota);
             match error {
                 // The client has heard of an election before us, and was probably sent here by a hint.
                 // Waiting for our image is quicker than the client's back-off.
@@ -149,6 +153,19 @@ impl Cursor {
                 _ => Progress::Failed,
             }
         })
+    }
+
+    /// For what was gathered earlier, since the right may have been taken back while the fetch waited.
+    pub fn withhold_unless_allowed(
+        &self,
+        image: &Image,
+        rights: &Rights,
+        part: &mut Part,
+        quota: &mut Quota,
+    ) {
+        if let Err(error) = rights.on_topic_key(image, Operation::Read, &self.topic) {
+            part.fail(error, quota);
+        }
     }
 
     fn try_gather(

@@ -231,7 +231,15 @@ impl Session {
         let alarm =
             (!poll.urgent && poll.quota.bytes < poll.quota.min_bytes && now.at < until).then_some(until);
         poll.set_alarm(alarm, alarms);
-        let poll = self.poll.take_if(|poll| poll.alarm.is_none())?;
+        let mut poll = self.poll.take_if(|poll| poll.alarm.is_none())?;
+        for part in self.parts.iter_mut().filter(|part| !part.batches.is_empty()) {
+            self.cursors[part.cursor].withhold_unless_allowed(
+                replicas.image(),
+                &poll.to.rights,
+                part,
+                &mut poll.quota,
+            );
+        }
         self.trickled_at = (!poll.urgent && (1..TRICKLE_BYTES).contains(&poll.quota.bytes)).then_some(now.at);
         let frame = self.respond(&poll, charge(poll.quota.bytes), replicas);
         Some((poll.to, frame))

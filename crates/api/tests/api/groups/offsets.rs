@@ -2,13 +2,14 @@
 
 use std::time::Duration;
 
+use shoal_api::{Output, Request};
 use shoal_base::TopicId;
 use shoal_metadata::TopicConfig;
 use shoal_storage::Limits;
 use shoal_wire::messages::offset_fetch_request::{OffsetFetchRequestGroup, OffsetFetchRequestTopic};
 
 use super::*;
-use crate::cluster::UUID;
+use crate::cluster::{Broker, UUID, frame_of};
 
 fn fetch_all() -> OffsetFetchRequest {
     OffsetFetchRequest::default().with_group_id(group()).with_topics(None)
@@ -226,4 +227,36 @@ fn a_full_coordinator_takes_no_new_offsets_but_moves_those_it_has() {
     };
     let refusal = neighbours.iter().map(&mut code).find(|&code| code != OK);
     assert_eq!((refusal, code(&neighbours[0])), (Some(ErrorCode::InvalidCommitOffsetSize.code()), OK));
+}
+
+/// Three clients each ask this broker for half a million offsets. Returns how many answers each poll then gives.
+fn answers_to_large_questions(broker: usize) -> Vec<usize> {
+    let mut cluster = cluster(1);
+    cluster.ask(0, 9, &commit(&[(0, 5)]));
+    let named = OffsetFetchRequestTopic::default().with_name(TopicName(TOPIC.into()));
+    let request = fetch_all().with_topics(Some(vec![named.with_partition_indexes(vec![0; 500_000])]));
+    for _ in 0..3 {
+        let (client, request) = (cluster.connect(broker), Request::parse(frame_of(&request, 1)).unwrap());
+        let Broker { api, replicas, .. } = &mut cluster.brokers[broker];
+        api.handle_request(cluster.now, client.id, request, replicas);
+    }
+    if broker == 0 {
+        // Losing the partition refuses all three questions in one moment.
+        let mut delta = shoal_metadata::Delta::default();
+        cluster.image.apply(succession(&cluster, 1), &mut delta);
+        cluster.brokers[0].replicas.handle_image(cluster.now, cluster.image.clone(), &delta);
+    }
+    let Broker { api, replicas, .. } = &mut cluster.brokers[broker];
+    let poll = |_| {
+        let mut outputs = Vec::new();
+        api.poll(cluster.now, replicas, &mut outputs);
+        outputs.iter().filter(|output| matches!(output, Output::Reply(..))).count()
+    };
+    (0..3).map(poll).collect()
+}
+
+#[test]
+fn large_answers_that_had_to_wait_are_built_one_a_poll_and_others_with_their_requests() {
+    assert_eq!(answers_to_large_questions(0), [1, 1, 1]);
+    assert_eq!(answers_to_large_questions(2), [3, 0, 0]);
 }

@@ -1,5 +1,6 @@
 //! The scheduler over sockets that are queues, with a clock that the test moves.
 
+mod places;
 mod shedding;
 mod time;
 
@@ -34,6 +35,7 @@ struct Pipe {
     /// What each of its requests takes on the data thread.
     takes: Duration,
     is_costly: bool,
+    held_bytes: usize,
     unpaid: Duration,
 }
 
@@ -63,7 +65,7 @@ impl Socket for Pipe {
     }
 
     fn held_bytes(&self) -> usize {
-        0
+        self.held_bytes
     }
 
     fn moved_at(&self) -> Moment {

@@ -230,3 +230,15 @@ fn one_tenant_cannot_take_the_last_parser_and_a_light_one_overtakes_heavy_ones()
         running.extend(start(&mut broker));
     }
 }
+
+#[test]
+fn visits_that_are_too_short_to_be_throttled_are_still_no_fault_of_the_broker() {
+    for (takes, is_excused) in [(ms(16), true), (ms(5), true), (CHEAP, false)] {
+        let mut broker = Broker::new();
+        broker.add_greedy(user("greedy"), 10, takes);
+        broker.run(ms(3000));
+        let mut load = Load::default();
+        broker.scheduler.report(&mut load);
+        assert_eq!(load.kept_busy > Some(ms(900)), is_excused, "{takes:?}");
+    }
+}
