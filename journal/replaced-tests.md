@@ -388,6 +388,12 @@ and always demands the alarm. **In that one case it still excuses an early delet
 | The transcript `access.txt` | A new user is listed with one mechanism where it had two, since the second [kept an old password alive](bug-old-password-stays.md). Two more commands show both. | |
 | The planted bug `compaction-drops-the-last-value` | It follows the line that changed. | |
 
+## The starved controller
+
+| Test | Change, and why | Verdict |
+|---|---|---|
+| The simulator's settings, and `a_controller_that_alone_is_too_starved_to_fence_is_replaced` | They no longer set `starved.controller.replacement.enable`, [which is gone](bug-starved-controller.md). | No demand changed, and every seed now runs the default. |
+
 ## What we learnt
 
 Four of the nine tests that were restored had not been touched. A new mechanism, the reserve, had quietly taken their fault away. So when the
