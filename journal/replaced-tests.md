@@ -387,3 +387,11 @@ system learns to survive something, look at every test that relies on that thing
 
 The second check found another pattern. A new fault or command needs a new excuse, and the first one written is wider than the fault. Tie
 each excuse to what the run did, and not to what a broker says.
+
+## Held names
+
+| Test | Change, and why | Verdict |
+|---|---|---|
+| `admin::a_topic_made_again_is_another_topic` (controller) | A replica now reports the deletion before the topic is made again, since the name is held until then. It demands the same. | Not yet judged |
+| `format.rs` (metadata) | It has the new kind of record, and the image's new checksum. | Not yet judged |
+| The simulator's `settle` | It also waits until no name is held, within the same limit. | Not yet judged |

@@ -100,6 +100,8 @@ impl From<shoal_metadata::Refusal> for Failure {
             // NOT_CONTROLLER would promise that nothing happened.
             RefusalKind::NoController => ErrorCode::RequestTimedOut,
             RefusalKind::TopicExists => ErrorCode::TopicAlreadyExists,
+            // Applications take TOPIC_ALREADY_EXISTS for success. On this one they try again.
+            RefusalKind::NameHeld => ErrorCode::LeaderNotAvailable,
             RefusalKind::UnknownTopic => ErrorCode::UnknownTopicOrPartition,
             RefusalKind::UnknownUser => ErrorCode::ResourceNotFound,
             RefusalKind::UnknownBroker => ErrorCode::BrokerIdNotRegistered,

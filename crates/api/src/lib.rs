@@ -38,7 +38,7 @@ use shoal_replication::{Notice, Replicas};
 use shoal_view::{Load, Meter, Modes};
 use shoal_wire::messages::ApiKey;
 
-use crate::admin::Errands;
+use crate::admin::{Errands, RecordDeletions};
 use crate::cluster::MetadataCache;
 use crate::connections::Connections;
 use crate::data::{Fetches, Lookups, Pace, ProducerIds, Produces};
@@ -101,6 +101,7 @@ pub struct Api {
     lookups: Lookups,
     metadata: MetadataCache,
     errands: Errands,
+    record_deletions: RecordDeletions,
     groups: Inquiries,
 }
 
@@ -121,6 +122,7 @@ impl Api {
             lookups: Lookups::default(),
             metadata: MetadataCache::default(),
             errands: Errands::default(),
+            record_deletions: RecordDeletions::default(),
             groups: Inquiries::new(seed),
         }
     }
@@ -278,6 +280,9 @@ impl Api {
                 }
                 Notice::Confirmed(waiter, outcome) if Lookups::awaits(waiter) => {
                     self.lookups.handle_confirmed(waiter, outcome)
+                }
+                Notice::Confirmed(waiter, outcome) if RecordDeletions::awaits(waiter) => {
+                    self.handle_confirmed_for_deletion(now, waiter, outcome, replicas)
                 }
                 Notice::Confirmed(waiter, outcome) => self.fetches.handle_confirmed(waiter, outcome),
                 Notice::Readable(id) => self.wake(id),

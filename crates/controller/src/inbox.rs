@@ -92,6 +92,7 @@ impl Inbox {
             Request::Resign(led) | Request::RenewEpochs(led) => led.len(),
             Request::ReportLogs(reports) => reports.len(),
             Request::ReportDamage(damaged) => damaged.len(),
+            Request::ReportDeletions(report) => report.topics.len(),
             Request::ReleaseIps(removed) => removed.len(),
             Request::Register { .. }
             | Request::Claim(_)

@@ -21,6 +21,7 @@ mod inbox;
 mod layout;
 mod leadership;
 mod losses;
+mod names;
 mod placement;
 mod reassignment;
 mod recovery;
@@ -39,6 +40,7 @@ use crate::draft::Draft;
 use crate::floating::Floating;
 use crate::history::History;
 use crate::inbox::Inbox;
+use crate::names::Creations;
 use crate::recovery::Reports;
 pub use crate::repair::LoadMoves;
 use crate::repair::Repair;
@@ -57,6 +59,7 @@ pub struct Decision {
 
 pub struct Controller {
     inbox: Inbox,
+    creations: Creations,
     history: History,
     reports: Reports,
     resignations: Resignations,
@@ -74,6 +77,7 @@ impl Controller {
     pub fn new(me: BrokerId, seed: u64, now: Now, clock: AgeClock) -> Self {
         Self {
             inbox: Inbox::default(),
+            creations: Creations::default(),
             history: History::new(me, now.at, clock),
             reports: Reports::default(),
             resignations: Resignations::default(),
@@ -123,6 +127,7 @@ impl Controller {
     pub fn decide(&mut self, now: Now, image: &Image) -> Decision {
         let is_due = self.repair.is_due(now.at)
             || self.floating.is_due(now.at)
+            || self.creations.deadline().is_some_and(|at| at <= now.at)
             || self.refill_at.is_some_and(|at| at <= now.at);
         if !self.inbox.is_ripe(now.at, image) && !is_due {
             self.repair.review_load(now.at, image);
@@ -147,6 +152,7 @@ impl Controller {
         self.floating.hear(&mut draft, &mut requests);
         brokers::change_duties(&mut draft, &requests);
         clocks::record(&mut draft, &requests);
+        let mut deletions = Vec::new();
         for (from, request) in requests {
             if !draft.image().is_current(from.id, from.incarnation) {
                 continue;
@@ -159,6 +165,7 @@ impl Controller {
                 Request::RenewEpochs(led) => leadership::renew_epochs(&mut draft, from.id, &led),
                 Request::ReportLogs(reports) => self.reports.hear(&draft, from, &reports),
                 Request::ReportDamage(damaged) => in_sync::distrust(&mut draft, from.id, &damaged),
+                Request::ReportDeletions(report) => deletions.push((from.id, report)),
                 Request::ReportSetAside(files) => losses::hear_set_aside(&mut draft, from.id, files),
                 Request::ReportRefusals { is_refusing } => {
                     brokers::note_refusals(&mut draft, from.id, is_refusing)
@@ -175,12 +182,14 @@ impl Controller {
             }
         }
         self.reports.hold_elections(&mut draft);
+        names::hear(&mut draft, &deletions);
+        self.creations.review(now.at, draft.image());
 
         let mut replies = Vec::new();
         let mut desk = Desk::new(&self.reports, &self.repair.samples, &mut self.rng);
         while draft.len() < RECORDS_WORTH_A_COMMIT.get()
             && desk.effort < EFFORT_A_DECISION
-            && let Some((token, admin)) = self.inbox.next_admin(now.at)
+            && let Some((token, admin)) = self.creations.next_admin(now.at, draft.image(), &mut self.inbox)
         {
             let admitted = self.size_limit.admit(now.at, draft.image(), &admin);
             replies.push((token, admitted.and_then(|()| desk.answer(&mut draft, admin))));
@@ -226,6 +235,12 @@ impl Controller {
 
     /// When [`Self::decide`] next has work without being asked. It matters only while a proposal is possible.
     pub fn deadline(&self) -> Option<Moment> {
-        earliest([self.inbox.deadline(), self.repair.deadline(), self.floating.deadline(), self.refill_at])
+        earliest([
+            self.inbox.deadline(),
+            self.creations.deadline(),
+            self.repair.deadline(),
+            self.floating.deadline(),
+            self.refill_at,
+        ])
     }
 }

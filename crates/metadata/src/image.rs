@@ -15,8 +15,8 @@ use crate::event::Events;
 use crate::packed::Packed;
 use crate::partitions::PAGE;
 use crate::{
-    Access, Broker, BrokerHealth, Budget, ClockState, Delta, Event, FloatingIp, Lineage, Losses, Partition,
-    Quotas, Record, Settings, Topic,
+    Access, Broker, BrokerHealth, Budget, ClockState, DeletedNames, Delta, Event, FloatingIp, Lineage,
+    Losses, Partition, Quotas, Record, Settings, Topic,
 };
 
 const DELETED_TOPICS_KEPT: usize = 1000;
@@ -39,6 +39,7 @@ pub struct Image {
     /// Those with the highest ids.
     #[serde(deserialize_with = "crate::careful::map")]
     deleted_topics: OrdMap<TopicId, Uuid>,
+    deleted_names: DeletedNames,
     #[serde(deserialize_with = "crate::careful::map")]
     floating_ips: OrdMap<IpAddr, FloatingIp>,
     losses: Losses,
@@ -114,6 +115,10 @@ impl Image {
         id < self.next_topic
             && self.topic(id).is_none()
             && self.deleted_topics.get(&id).is_none_or(|deleted| *deleted == uuid)
+    }
+
+    pub fn deleted_names(&self) -> &DeletedNames {
+        &self.deleted_names
     }
 
     pub fn lineage(&self, id: PartitionId) -> Option<&Lineage> {
@@ -256,6 +261,7 @@ impl Image {
                 }
                 delta.topics.push(id);
             }
+            Record::NameHeld(name, hold) => self.deleted_names.set_hold(name, hold),
             Record::PartitionsAdded(id, partitions) => {
                 if self.topics.contains_key(&id) {
                     self.partition_count = self.partition_count.saturating_add(partitions.len());
@@ -338,6 +344,7 @@ impl Image {
     }
 
     fn remember_deletion(&mut self, topic: &Topic) {
+        self.deleted_names.remember(&topic.name);
         self.deleted_topics.insert(topic.id, topic.uuid);
         if self.deleted_topics.len() > DELETED_TOPICS_KEPT {
             self.deleted_topics = self.deleted_topics.without_min().1;

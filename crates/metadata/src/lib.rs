@@ -9,6 +9,7 @@ mod age;
 mod broker;
 mod careful;
 mod config;
+mod deleted_names;
 mod delta;
 mod event;
 mod floating;
@@ -31,6 +32,7 @@ pub use access::{Access, Acl, AclFilter, NameFilter, Operation, ResourceKind, Ru
 pub use age::AgeClock;
 pub use broker::{Broker, ClockState, Endpoint, Registration};
 pub use config::{ConfigKey, ConfigKind, Settings, TopicConfig};
+pub use deleted_names::{DeletedNames, DeletionReport, NameHold};
 pub use delta::Delta;
 pub use event::{Event, EventKind};
 pub use floating::{Claim, FloatingIp};

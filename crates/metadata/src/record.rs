@@ -11,8 +11,8 @@ use shoal_base::{BrokerId, PartitionId, TopicId};
 use uuid::Uuid;
 
 use crate::{
-    Acl, BrokerHealth, Budget, ClockState, Event, FloatingIp, Floor, Lineage, Partition, QuotaEntity, Rates,
-    Registration, SetAside, Settings, TopicConfig,
+    Acl, BrokerHealth, Budget, ClockState, Event, FloatingIp, Floor, Lineage, NameHold, Partition,
+    QuotaEntity, Rates, Registration, SetAside, Settings, TopicConfig,
 };
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -64,4 +64,6 @@ pub enum Record {
     RoomForecast(BrokerId, bool),
     /// The broker, which is down, no longer owns a floating address.
     AddressRetired(BrokerId),
+    /// Who has yet to confirm the deletion of the topic of this name. `None` frees the name.
+    NameHeld(String, Option<Box<NameHold>>),
 }

@@ -14,7 +14,8 @@ use shoal_base::{BrokerId, Incarnation, LeaderEpoch, Offset, PartitionId, TopicI
 use smallvec::SmallVec;
 
 use crate::{
-    Acl, AclFilter, Claim, ClockState, Floor, Image, QuotaEntity, QuotaKey, Registration, SetAside, Standing,
+    Acl, AclFilter, Claim, ClockState, DeletionReport, Floor, Image, QuotaEntity, QuotaKey, Registration,
+    SetAside, Standing,
 };
 
 /// All but `Register`, `Claim`, `Echo` and `ReleaseIps` count only from the sender's current incarnation.
@@ -54,6 +55,7 @@ pub enum Request {
     },
     /// The sender leads these in these epochs, and needs new ones in order to cut records that were never committed.
     RenewEpochs(Vec<(PartitionId, LeaderEpoch)>),
+    ReportDeletions(DeletionReport),
 }
 
 impl Request {
@@ -231,6 +233,8 @@ pub enum RefusalKind {
     ElectionNotNeeded,
     PreferredUnavailable,
     UnknownUser,
+    /// A broker may still answer for a deleted topic of that name. Nothing was done.
+    NameHeld,
 }
 
 /// The metadata quorum as one broker sees it.

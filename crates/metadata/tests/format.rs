@@ -11,8 +11,8 @@ use shoal_auth::{Credential, Hash};
 use shoal_base::{BrokerId, Incarnation, Lag, LeaderEpoch, PartitionId, TopicId, crc32c, decode, encode};
 use shoal_metadata::{
     Acl, BrokerHealth, Budget, ClockState, Delta, Duty, Endpoint, EntityName, Event, FloatingIp, Floor,
-    Image, Lineage, Operation, Partition, QuotaEntity, Record, Registration, ResourceKind, Rule, SetAside,
-    Settings, TopicConfig,
+    Image, Lineage, NameHold, Operation, Partition, QuotaEntity, Record, Registration, ResourceKind, Rule,
+    SetAside, Settings, TopicConfig,
 };
 use uuid::Uuid;
 
@@ -94,6 +94,12 @@ fn one_of_each_kind() -> Vec<Record> {
         Record::RefusalsReported(broker, true),
         Record::RoomForecast(broker, true),
         Record::AddressRetired(BrokerId(5)),
+        Record::NameHeld(
+            "fares".into(),
+            Some(
+                NameHold { topic, in_sync_sets: [vec![broker].into()].into(), coordinators: vec![28] }.into(),
+            ),
+        ),
     ]
 }
 
@@ -137,7 +143,8 @@ fn records_and_images_keep_their_bytes() {
         kind 26: b2d601d5
         kind 27: 179793ab
         kind 28: 76d80c0f
-        image: 2251cdad
+        kind 29: e08399bc
+        image: 42ca5dc7
     "#]]
     .assert_eq(&checksums);
 }

@@ -132,6 +132,11 @@ impl Replicas {
                     }
                     _ => {}
                 },
+                Message::TopicDeleted { partition, index } => {
+                    if let Some(role) = self.roles.get_mut(&partition).filter(|_| index > cx.image.index) {
+                        role.stop_leading(cx);
+                    }
+                }
                 Message::Dismissed(index) if index > cx.image.index => self.stop_leading(),
                 Message::Dismissed(_) => {}
                 Message::Ping => cx.links.send(from, &Message::Credit(0)),
@@ -165,16 +170,16 @@ impl Replicas {
 
     /// A fence ends the epoch of every partition that the broker led.
     fn stop_leading(&mut self) {
-        for role in self.roles.values_mut() {
-            if let Role::Leader(ours) = role {
-                let superseded = Role::Superseded { epoch: ours.epoch.next(), leader: None };
-                std::mem::replace(role, superseded).end(&mut self.cx);
-            }
-        }
+        self.roles.values_mut().for_each(|role| role.stop_leading(&mut self.cx));
     }
 
     fn refuse_if_ended(&mut self, from: BrokerId, partition: PartitionId, theirs: LeaderEpoch) -> bool {
-        let Some(ours) = self.cx.image.partition(partition).filter(|ours| ours.epoch > theirs) else {
+        let image = &self.cx.image;
+        if partition.topic < image.next_topic_id() && image.topic(partition.topic).is_none() {
+            self.cx.links.send(from, &Message::TopicDeleted { partition, index: image.index });
+            return true;
+        }
+        let Some(ours) = image.partition(partition).filter(|ours| ours.epoch > theirs) else {
             return false;
         };
         self.cx.links.send(from, &Message::Superseded { partition, epoch: ours.epoch, leader: ours.leader });

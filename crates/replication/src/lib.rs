@@ -15,6 +15,7 @@ mod catch_up;
 mod comparison;
 mod context;
 mod damage;
+mod deleted_topics;
 mod echo;
 mod expiry;
 mod follower;

@@ -43,6 +43,11 @@ pub enum Message {
     Probed,
     /// This broker seems slow to me. Time it too, if you are linked to it.
     Examine(BrokerId),
+    /// The answer to anything said about a topic that the metadata of this index no longer has.
+    TopicDeleted {
+        partition: PartitionId,
+        index: u64,
+    },
 }
 
 /// One attempt by a follower to follow one leader. What is said in any other session is ignored.

@@ -12,6 +12,7 @@ use crate::catch_up::Throttle;
 use crate::comparison::Comparison;
 use crate::context::{AfterSync, Context, Copying};
 use crate::damage::Damage;
+use crate::deleted_topics::DeletionReporter;
 use crate::echo::Echoes;
 use crate::expiry::Expiries;
 use crate::link::{LinkId, Links};
@@ -31,6 +32,7 @@ pub struct Replicas {
     /// Logs that are still kept though their replica was removed, and when we learnt of that.
     pub(crate) removed_at: BTreeMap<PartitionId, Moment>,
     pub(crate) echoes: Echoes,
+    pub(crate) deletion_reporter: DeletionReporter,
     pub(crate) throttle: Throttle,
     /// Neither a controller nor any peer has been heard for seconds.
     pub(crate) cut_off: bool,
@@ -82,6 +84,7 @@ impl Replicas {
             damaged: BTreeMap::new(),
             removed_at: BTreeMap::new(),
             echoes: Echoes::default(),
+            deletion_reporter: DeletionReporter::default(),
             throttle: Throttle::default(),
             cut_off: false,
             peers_just_fell_silent: false,

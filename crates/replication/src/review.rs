@@ -43,6 +43,7 @@ impl Replicas {
             || !self.damaged.is_empty()
             || (cx.controller.is_none() && !self.partners.is_empty())
             || cx.expiries.await_echo()
+            || self.deletion_reporter.needs_review()
             || self.cut_off
             || self.peers_just_fell_silent
             || cx.links.need_review()
@@ -64,6 +65,7 @@ impl Replicas {
         watched.retain(|&id| self.review_partition(id, &mut asks));
         self.cx.watched.append(&mut watched);
         self.review_damage(&mut asks.damage);
+        self.report_deletions(outputs);
         self.ask_for_echo(asks.needs_echo, outputs);
         outputs.extend(asks.into_requests().map(Output::Ask));
     }

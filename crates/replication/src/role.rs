@@ -8,6 +8,7 @@ use crate::Replicas;
 use crate::context::{Asked, Context};
 use crate::follower::Follower;
 use crate::leader::Leader;
+use crate::message::Message;
 use crate::safekeeping::{delete_before, is_of_another_topic};
 
 pub enum Role {
@@ -45,6 +46,14 @@ impl Role {
             Self::Follower(follower) => follower.session.epoch == recorded,
             Self::Leaderless { epoch, .. } => *epoch == recorded,
             Self::Superseded { epoch, .. } => *epoch > recorded,
+        }
+    }
+
+    /// A peer has told us that our epoch is over, and not who follows.
+    pub fn stop_leading(&mut self, cx: &mut Context) {
+        if let Self::Leader(ours) = self {
+            let superseded = Self::Superseded { epoch: ours.epoch.next(), leader: None };
+            std::mem::replace(self, superseded).end(cx);
         }
     }
 
@@ -94,6 +103,7 @@ impl Replicas {
         }
         self.retry_early_follows();
         self.accept_echo();
+        self.note_deletions();
     }
 
     pub(crate) fn assume_role(&mut self, image: &Image, id: PartitionId) {
@@ -107,6 +117,10 @@ impl Replicas {
         if !self.roles.get(&id).is_some_and(outlasts)
             && let Some(role) = self.roles.remove(&id)
         {
+            // Its leader may be far behind, and would go on serving reads.
+            if let (Role::Follower(follower), None) = (&role, image.topic(id.topic)) {
+                cx.links.send(follower.leader, &Message::TopicDeleted { partition: id, index: image.index });
+            }
             role.end(cx);
         }
         if is_leftover && !self.try_to_remove(id) {

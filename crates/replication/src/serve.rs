@@ -42,6 +42,28 @@ impl Replicas {
         batch: NewBatch,
         waiter: Waiter,
     ) -> Result<(), Refusal> {
+        let (leader, cx) = self.leader_for(now, id, &batch)?;
+        leader.append(cx, batch, waiter)
+    }
+
+    /// As [`Self::append`], for a producer that the log does not know, and that may begin with any sequence.
+    pub fn append_first(
+        &mut self,
+        now: Now,
+        id: PartitionId,
+        batch: NewBatch,
+        waiter: Waiter,
+    ) -> Result<(), Refusal> {
+        let (leader, cx) = self.leader_for(now, id, &batch)?;
+        leader.append_first(cx, batch, waiter)
+    }
+
+    fn leader_for(
+        &mut self,
+        now: Now,
+        id: PartitionId,
+        batch: &NewBatch,
+    ) -> Result<(&mut Leader, &mut Context), Refusal> {
         let (leader, cx) = self.leader(now, id)?;
         if cx.disk_full || cx.overwhelmed || !cx.store.can_store(batch.len()) {
             return Err(Refusal::DiskTrouble);
@@ -49,7 +71,7 @@ impl Replicas {
         if cx.controller.is_none() && cx.image.settings().writes_need_controller {
             return Err(Refusal::TooFewReplicas);
         }
-        leader.append(cx, batch, waiter)
+        Ok((leader, cx))
     }
 
     /// Asks the in-sync set whether we still lead. On `Ok`, exactly one [`Notice::Confirmed`] follows.

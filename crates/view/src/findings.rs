@@ -223,6 +223,14 @@ pub fn list(from: Viewpoint<'_>, partitions: Counts, brokers: &[BrokerStatus]) -
             ),
         );
     }
+    let is_stuck = |awaited: &[BrokerId]| awaited.iter().any(|&broker| !from.image.is_live(broker));
+    let mut holds = from.image.deleted_names().holds().map(|(name, hold)| (name, hold.awaited(from.image)));
+    if let Some((name, awaited)) = holds.find(|(_, awaited)| is_stuck(awaited)) {
+        found(
+            format!("the deleted topic {name} may live on at {}", words::brokers(&awaited)),
+            "Its name cannot be used again until they have heard of the deletion. If they are surely stopped, set unclean.topic.recreation.enable.",
+        );
+    }
     let keepers = from.image.brokers().filter(|broker| broker.set_aside != Default::default());
     let keepers: Vec<_> = keepers.map(|broker| broker.id()).collect();
     if !keepers.is_empty() {

@@ -19,6 +19,7 @@ use shoal_wire::ErrorCode;
 
 use crate::failure::Failure;
 
+pub(crate) use delete_records::RecordDeletions;
 pub(crate) use errands::Errands;
 
 fn rehearsed_if(validate_only: bool, admin: Admin) -> Admin {

@@ -6,7 +6,7 @@
 use std::mem;
 use std::time::Duration;
 
-use shoal_base::{Frame, Moment, Now, PartitionId};
+use shoal_base::{Frame, Moment, Now, PartitionId, Sequence};
 use shoal_metadata::Operation;
 use shoal_records::{Allowance, Codec, MAX_INFLATED_BYTES, RecordError, Validated, validate};
 use shoal_replication::{Refusal, Replicas, Waiter, Written};
@@ -14,6 +14,7 @@ use shoal_wire::{Decoded, ErrorCode, Header, Malformed, Writer};
 use slab::Slab;
 use smallvec::SmallVec;
 
+use super::Gaps;
 use super::leadership::Hints;
 use super::throttling::ProduceQuota;
 use super::timestamps;
@@ -50,6 +51,7 @@ struct Entry {
     topic: TopicKey,
     index: i32,
     id: Option<PartitionId>,
+    sequence: Option<Sequence>,
     stage: Stage,
 }
 
@@ -94,7 +96,7 @@ impl Produce {
                 body.skip_tags()?;
                 let stage = check(records, acks, header.version, &mut allowance);
                 let stage = stage.map_or_else(Stage::Failed, Stage::Checked);
-                request.entries.push(Entry { topic: topic.clone(), index, id: None, stage });
+                request.entries.push(Entry { topic: topic.clone(), index, id: None, sequence: None, stage });
             }
             body.skip_tags()?;
         }
@@ -135,10 +137,10 @@ impl Handler for Produce {
             sound.for_each(|entry| entry.stage = Stage::Failed(refusal.clone()));
         }
         let vacancy = api.produces.waiting.vacant_entry();
-        let mut unwritten = 0;
+        let (mut unwritten, gaps) = (0, api.connections.gaps(to.connection).map(|gaps| &*gaps));
         for (position, entry) in self.entries.iter_mut().enumerate() {
             let waiter = Waiter((vacancy.key() * MAX_ENTRIES + position) as u64);
-            match entry.append(now, replicas, &to.rights, waiter) {
+            match entry.append(now, replicas, &to.rights, gaps, waiter) {
                 Ok(()) => unwritten += 1,
                 Err(failure) => entry.stage = Stage::Failed(failure),
             }
@@ -165,6 +167,7 @@ impl Entry {
         now: Now,
         replicas: &mut Replicas,
         rights: &Rights,
+        gaps: Option<&Gaps>,
         waiter: Waiter,
     ) -> Result<(), Failure> {
         rights.on_topic_key(replicas.image(), Operation::Write, &self.topic)?;
@@ -188,6 +191,10 @@ impl Entry {
         timestamps::settle(&mut batch, timestamps, &topic.config, replicas.timekeeper(), now)?;
         let (records, bytes) = (batch.header().record_count() as u32, batch.len() as u32);
         self.stage = Stage::Appended { broker_time, records, bytes };
+        self.sequence = batch.header().sequence();
+        if gaps.zip(self.sequence).is_some_and(|(gaps, it)| gaps.lets_begin(now.at, replicas, id, it)) {
+            return Ok(replicas.append_first(now, id, batch, waiter)?);
+        }
         Ok(replicas.append(now, id, batch, waiter)?)
     }
 }
@@ -219,7 +226,7 @@ impl Api {
         self.produces.refused_after_eviction += u64::from(matches!(outcome, Err(Refusal::EvictedProducer)));
         let waiting = &mut self.produces.waiting[key];
         let Produce { entries, quota, .. } = &mut *waiting.request;
-        let stage = &mut entries[position].stage;
+        let Entry { id, sequence, stage, .. } = &mut entries[position];
         let Stage::Appended { broker_time, records, bytes } = *stage else {
             unreachable!("an append has one outcome")
         };
@@ -227,15 +234,19 @@ impl Api {
         if let (Some(quota), Err(Refusal::OutOfOrderSequence)) = (quota, &outcome) {
             quota.refund(&mut self.connections, bytes as usize);
         }
+        let gaps = id.zip(*sequence).and_then(|it| Some((self.connections.gaps(waiting.to.connection)?, it)));
         *stage = match outcome {
             Ok(Written { base_offset, max_timestamp }) => {
+                gaps.into_iter().for_each(|(gaps, (id, batch))| gaps.close(id, batch));
                 let traffic = self.meter.at(now.unix_ms);
                 traffic.records_in += u64::from(records);
                 traffic.bytes_in += u64::from(bytes);
                 Stage::Written { base_offset, broker_time: broker_time.then_some(max_timestamp) }
             }
-            Err(refusal) => Stage::Failed(match self.connections.gaps(waiting.to.connection) {
-                Some(gaps) if refusal == Refusal::OutOfOrderSequence => gaps.refuse(now.at),
+            Err(refusal) => Stage::Failed(match gaps {
+                Some((gaps, (id, batch))) if refusal == Refusal::OutOfOrderSequence => {
+                    gaps.refuse(now.at, replicas, id, batch)
+                }
                 _ => refusal.into(),
             }),
         };

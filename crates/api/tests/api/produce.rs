@@ -4,7 +4,7 @@ use shoal_records::Codec;
 use shoal_wire::ErrorCode;
 use shoal_wire::messages::{InitProducerIdRequest, ProduceRequest, ProduceResponse, TransactionalId};
 
-use crate::cluster::{Cluster, partition, registration};
+use crate::cluster::{Client, Cluster, TOPIC, partition, registration};
 use crate::requests::{batch, produce, small};
 
 fn outcomes(response: &ProduceResponse) -> Vec<(i16, i64)> {
@@ -105,6 +105,39 @@ fn a_gap_can_be_retried_until_it_has_lasted() {
         [0, 2500, 2500, 2500, 2500, 4000].map(write_after),
         [again, again, again, again, never, again]
     );
+}
+
+/// The outcome of the record of this number, on a connection that lasts.
+fn write_numbered(cluster: &mut Cluster, client: Client, number: i32) -> (i16, i64) {
+    let sequence = Sequence { producer: 1, epoch: 0, first: number, last: number };
+    outcomes(&cluster.call(client, 9, &produce(&[(0, &batch(&[1], 5, Codec::None, Some(sequence)))])))[0]
+}
+
+#[test]
+fn gaps_that_are_filled_do_not_add_up_to_one_that_has_lasted() {
+    let mut cluster = Cluster::new(1);
+    let client = cluster.connect(0);
+    for number in (0..30).step_by(2) {
+        let codes = [number + 1, number, number + 1].map(|it| write_numbered(&mut cluster, client, it).0);
+        assert_eq!(codes, [ErrorCode::RequestTimedOut.code(), 0, 0]);
+        cluster.wait(1000);
+    }
+}
+
+#[test]
+fn a_producer_that_has_outlived_its_topic_goes_on_in_the_next_from_its_earliest_batch() {
+    let mut cluster = Cluster::new(1);
+    let client = cluster.connect(0);
+    assert_eq!([0, 1].map(|number| write_numbered(&mut cluster, client, number)), [(0, 0), (0, 1)]);
+    cluster.commit([Record::TopicDeleted(partition(0).topic)]);
+    cluster.create(TOPIC, uuid::Uuid::from_u128(78), 1);
+    let gap = (ErrorCode::RequestTimedOut.code(), -1);
+    for _ in 0..2 {
+        assert_eq!([2, 3].map(|number| write_numbered(&mut cluster, client, number)), [gap, gap]);
+        cluster.wait(1000);
+    }
+    let outcomes = [3, 2, 3, 5].map(|number| write_numbered(&mut cluster, client, number));
+    assert_eq!(outcomes, [gap, (0, 0), (0, 1), gap]);
 }
 
 #[test]

@@ -10,7 +10,7 @@ use shoal_metadata::{Image, NewPartitions, Partition, Record, RefusalKind, Task,
 use super::{Answer, check_assignment, find_topic, refuse};
 use crate::draft::Draft;
 use crate::layout::Layout;
-use crate::{leadership, placement, words};
+use crate::{leadership, names, placement, words};
 
 const EPOCHS: Threshold<i32> =
     threshold!("controller: leader epochs that a partition has left", i32::MAX, 1 << 20);
@@ -39,6 +39,7 @@ pub fn create(
     let image = draft.image();
     check_name(image, &name)?;
     let config = TopicConfig::parse(config)?;
+    names::check_free(image, &name)?;
     let assignment = assign(image, layout, None, partitions)?;
 
     let id = image.next_topic_id();
@@ -57,6 +58,7 @@ pub fn create(
     let size = words::count(assignment.lists.len(), "partition");
     let note =
         format!("topic {name} created with {size} of {}", words::count(assignment.lists[0].len(), "copy"));
+    names::take(draft, &name);
     draft.push(Record::TopicCreated { id, uuid, name });
     if !config.given.is_empty() {
         draft.push(Record::TopicConfigured(id, Box::new(config)));
@@ -98,9 +100,10 @@ pub fn grow(
 }
 
 pub fn delete(draft: &mut Draft, id: TopicId) -> Answer {
-    let note = format!("topic {} deleted", find_topic(draft.image(), id)?.name);
+    let topic = find_topic(draft.image(), id)?.clone();
     draft.push(Record::TopicDeleted(id));
-    draft.note(note);
+    names::hold(draft, &topic);
+    draft.note(format!("topic {} deleted", topic.name));
     Ok(())
 }
 

@@ -224,6 +224,7 @@ impl Repair {
             let id = broker.id();
             if !broker.is_live() && alarm.has_lasted(draft, broker, FORGET_AFTER.get()) {
                 draft.push(Record::BrokerRemoved(id));
+                crate::names::excuse_removed(draft);
                 draft.note(format!("broker {id} removed: it is drained and down"));
             } else if broker.is_live() && !self.told_empty.contains(&id) {
                 draft.note(format!("broker {id} is drained, and can be stopped for good"));

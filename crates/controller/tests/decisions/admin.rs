@@ -1,7 +1,9 @@
 //! What clients and operators ask for.
 
 use shoal_base::{BrokerId, LeaderEpoch, TopicId};
-use shoal_metadata::{Acl, Admin, Floor, NewPartitions, Operation, RefusalKind, ResourceKind, Rule};
+use shoal_metadata::{
+    Acl, Admin, DeletionReport, Floor, NewPartitions, Operation, RefusalKind, Request, ResourceKind, Rule,
+};
 
 use crate::world::{P, World, ids};
 
@@ -108,6 +110,8 @@ fn a_topic_made_again_is_another_topic() {
     let mut world = World::with_one_partition(4);
     let old = world.image.topic_named("t").unwrap().clone();
     world.admin(Admin::DeleteTopic(old.id)).unwrap();
+    let report = DeletionReport { topics: vec![("t".to_owned(), old.id)], coordinators: Vec::new() };
+    world.send(old.partitions[0].replicas[1].broker.0, Request::ReportDeletions(report));
     world.admin(create("t", placed(1, 3))).unwrap();
     let new = world.image.topic_named("t").unwrap();
     assert!(new.id != old.id && new.uuid != old.uuid);

@@ -126,6 +126,25 @@ impl Leader {
     }
 
     pub fn append(&mut self, cx: &mut Context, batch: NewBatch, waiter: Waiter) -> Result<(), Refusal> {
+        let check = cx.log(self.id).check_batch(batch.header());
+        self.take(cx, batch, check, waiter)
+    }
+
+    pub fn append_first(&mut self, cx: &mut Context, batch: NewBatch, waiter: Waiter) -> Result<(), Refusal> {
+        let check = match cx.log(self.id).check_batch(batch.header()) {
+            SequenceCheck::OutOfOrder => SequenceCheck::Next,
+            check => check,
+        };
+        self.take(cx, batch, check, waiter)
+    }
+
+    fn take(
+        &mut self,
+        cx: &mut Context,
+        batch: NewBatch,
+        check: SequenceCheck,
+        waiter: Waiter,
+    ) -> Result<(), Refusal> {
         if self.lacks_replicas() {
             return Err(Refusal::TooFewReplicas);
         }
@@ -133,7 +152,7 @@ impl Leader {
             return Err(Refusal::Overdue);
         }
         self.watch(cx);
-        match cx.log(self.id).check_batch(batch.header()) {
+        match check {
             SequenceCheck::Next => self.push(cx, batch, waiter),
             SequenceCheck::Duplicate { base_offset, end_offset: end, max_timestamp } => {
                 let place = self.waiting.partition_point(|earlier| earlier.end <= end);

@@ -68,7 +68,12 @@ impl Links {
             Some(broker.registration.sender())
         };
         let gone: Vec<_> = self.peers.extract_if(.., |&id, peer| current(id) != Some(peer.who)).collect();
-        for (link, who) in gone.into_iter().filter_map(|(_, peer)| Some((peer.link()?, peer.who))) {
+        for (_, mut peer) in gone {
+            let (Some(link), who) = (peer.link(), peer.who) else { continue };
+            // We merely share nothing any more, and our last words may say why.
+            if image.is_live(who.id) {
+                self.outputs.extend(peer.take_frames());
+            }
             self.explain(link, who.id, who.incarnation, image);
             self.hang_up(link, clock);
         }

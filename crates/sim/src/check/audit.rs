@@ -120,6 +120,9 @@ impl World {
                 ));
             }
         }
+        if let Some((name, hold)) = image.deleted_names().holds().next() {
+            return Some(format!("the name {name} is still held for {:?}", hold.awaited(image)));
+        }
         image.partitions().find_map(|(id, partition)| {
             let whole = partition.replicas.iter().all(|replica| replica.standing == Standing::Trusted);
             let well = whole && partition.leader.is_some() && !partition.is_moving();

@@ -7,6 +7,7 @@ mod connection;
 mod consumer;
 mod flooder;
 mod member;
+mod namesake;
 mod producer;
 mod routing;
 #[path = "../../../api/tests/api/samples.rs"]
@@ -30,7 +31,7 @@ pub use producer::Producer;
 pub(crate) use samples::GROUP as FLOODERS_GROUP;
 pub use subscriber::Subscriber;
 
-/// A partition as clients name it. A run never gives one name to two topics.
+/// A partition as clients name it. The ledger follows only the first topic of a name.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct TopicPartition {
     pub topic: Rc<str>,

@@ -17,6 +17,7 @@ mod full_disks;
 mod going_on;
 mod load;
 mod moves;
+mod namesakes;
 mod old_age;
 mod old_settings;
 mod order;

@@ -167,6 +167,10 @@ impl Log {
         self.state.producers.check(sequence)
     }
 
+    pub fn knows_producer(&self, producer: i64) -> bool {
+        self.state.producers.knows(producer)
+    }
+
     /// A hint that this producer's batch will soon be appended. Hints that are given together wait for memory
     /// together, where the appends would wait one after another.
     pub fn expect_producer(&self, producer: i64) {

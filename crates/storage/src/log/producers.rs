@@ -237,6 +237,10 @@ impl Producers {
         })
     }
 
+    pub fn knows(&self, producer: i64) -> bool {
+        self.known.contains_key(&producer)
+    }
+
     /// Starts to bring the producer's state into the cache.
     pub fn prefetch(&self, producer: i64) {
         if let Some(Producer { sent, .. }) = self.known.get(&producer) {

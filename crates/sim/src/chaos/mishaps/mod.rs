@@ -76,6 +76,7 @@ pub const MISHAPS: &[Mishap] = mishaps![
     2 "flood of producers" flood_of_producers,
     5 "flood of requests" flood_of_requests,
     1 "topic created and deleted" pass_a_topic,
+    2 "topic deleted and created again behind a broker's back" replace_a_topic,
     2 "records deleted" delete_records,
     2 "reassignment" reassign,
     2 "drain of a voter" drain,

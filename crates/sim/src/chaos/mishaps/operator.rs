@@ -2,15 +2,55 @@
 
 use std::rc::Rc;
 
+use shoal_groups::home_of;
 use shoal_metadata::Topic;
 
 use super::Blow;
 use crate::chaos::load::{Crowd, draw_topic};
-use crate::{Bookmark, TopicPartition, ms, secs};
+use crate::{Bookmark, NewTopic, TopicPartition, ms, secs};
 
 impl Blow {
     pub(super) async fn pass_a_topic(&mut self) {
         self.with_brief_topic(async |blow, _| blow.hold().await).await;
+    }
+
+    /// Meanwhile all of its replicas are cut off, or the metadata of its leader or of a coordinator is late.
+    pub(super) async fn replace_a_topic(&mut self) {
+        let (sim, name) = (&self.sim.clone(), format!("twice{}", self.dice.seed() % 1_000_000_000));
+        let topic =
+            NewTopic { config: Vec::new(), ..draw_topic(&mut self.dice, name.clone(), self.least_copies) };
+        let partition = sim.create_topic(&topic).await.remove(0);
+        sim.sleep(ms(300)).await;
+        let (image, bookmark) = (sim.image(), Bookmark { group: name.as_str().into(), partition });
+        let Some((old, state)) = image.topic_named(&name).map(|topic| (topic.id, &topic.partitions[0]))
+        else {
+            return;
+        };
+        let coordinator = home_of(&image, &name).and_then(|home| image.partition(home)?.leader);
+        let late = self.dice.pick(&[state.leader, coordinator]).unwrap_or(self.victim);
+        let (replicas, is_cut) = (Vec::from_iter(state.brokers()), self.dice.chance(0.4));
+        if is_cut {
+            sim.cut(&replicas, &sim.all_but(&replicas));
+        } else {
+            sim.delay_metadata(late, secs(30));
+        }
+        let replace = async {
+            sim.delete_topic(&name).await;
+            while sim.create_again(sim.any_broker(), &name, self.least_copies).await.is_err() {
+                sim.sleep(ms(100)).await;
+            }
+        };
+        if sim.timeout(self.lasts, replace).await.is_some() {
+            self.count();
+            for broker in state.leader.into_iter().chain(coordinator) {
+                sim.ask_by_reused_name(broker, old, &bookmark).await;
+            }
+        }
+        if is_cut {
+            sim.mend(&replicas, &sim.all_but(&replicas));
+        } else {
+            sim.delay_metadata(late, ms(0));
+        }
     }
 
     async fn with_brief_topic(&mut self, meanwhile: impl AsyncFnOnce(&mut Self, &TopicPartition)) {

@@ -1,0 +1,125 @@
+//! Holding a deleted topic's name until nobody can answer for that topic. [`NameHold`] says who must know first.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use shoal_base::{BrokerId, Moment};
+use shoal_metadata::{Admin, DeletionReport, Image, NameHold, Record, Refusal, RefusalKind, Topic, words};
+
+use crate::draft::Draft;
+use crate::inbox::Inbox;
+
+/// Enough for a coordinator that has just died to be replaced, and less than a request may wait for the controller.
+const PATIENCE: Duration = Duration::from_secs(4);
+/// Beyond this a creation is refused at once.
+const MOST_WAITING: usize = 10_000;
+
+pub fn hold(draft: &mut Draft, topic: &Topic) {
+    let hold = NameHold::of(draft.image(), topic);
+    record(draft, topic.name.clone(), hold);
+}
+
+/// Each name gets one record, however many brokers speak of it.
+pub fn hear(draft: &mut Draft, reports: &[(BrokerId, DeletionReport)]) {
+    let (names, mut changed) = (draft.image().deleted_names().clone(), BTreeMap::new());
+    for (from, report) in reports {
+        for (name, topic) in &report.topics {
+            if let Some(hold) = names.hold_on(name).filter(|hold| hold.topic == *topic) {
+                let hold = changed.entry(name).or_insert_with(|| hold.clone());
+                hold.in_sync_sets.retain(|members| !members.contains(from));
+                hold.coordinators.retain(|index| !report.coordinators.contains(index));
+            }
+        }
+    }
+    for (name, hold) in changed.into_iter().filter(|(name, hold)| names.hold_on(name) != Some(hold)) {
+        record(draft, name.clone(), hold);
+    }
+}
+
+/// An operator has drained these brokers in order to be rid of them, so they will never speak.
+pub fn excuse_removed(draft: &mut Draft) {
+    let image = draft.image().clone();
+    for (name, before) in image.deleted_names().holds() {
+        let mut hold = before.clone();
+        hold.in_sync_sets.retain(|members| members.iter().any(|&member| image.broker(member).is_some()));
+        if hold != *before {
+            record(draft, name.to_owned(), hold);
+        }
+    }
+}
+
+pub fn check_free(image: &Image, name: &str) -> Result<(), Refusal> {
+    let Some(hold) = image.deleted_names().hold_on(name).filter(|_| !image.settings().reuse_held_names)
+    else {
+        return Ok(());
+    };
+    let message = format!(
+        "The deleted topic '{name}' may live on at {}; bring them back, or if they are surely stopped, set \
+         unclean.topic.recreation.enable.",
+        words::brokers(&hold.awaited(image))
+    );
+    Err(Refusal::new(RefusalKind::NameHeld, message))
+}
+
+/// For a new topic that [`check_free`] has let through.
+pub fn take(draft: &mut Draft, name: &str) {
+    if let Some(hold) = draft.image().deleted_names().hold_on(name) {
+        let awaited = words::brokers(&hold.awaited(draft.image()));
+        draft.push(Record::NameHeld(name.to_owned(), None));
+        draft.raise_loss(format!(
+            "topic {name} created again by an operator's override; what {awaited} may acknowledge for the old one is lost"
+        ));
+    }
+}
+
+fn record(draft: &mut Draft, name: String, hold: NameHold) {
+    draft.push(Record::NameHeld(name, (!hold.is_over()).then(|| Box::new(hold))));
+}
+
+/// Creations that came so soon after a deletion that its name was still held.
+#[derive(Default)]
+pub struct Creations {
+    /// Oldest first, each with the end of its wait.
+    waiting: VecDeque<(Moment, u64, Admin)>,
+    due: VecDeque<(u64, Admin)>,
+}
+
+impl Creations {
+    /// One whose wait is over, or else the first in the inbox that need not wait.
+    pub fn next_admin(&mut self, now: Moment, image: &Image, inbox: &mut Inbox) -> Option<(u64, Admin)> {
+        if let Some(due) = self.due.pop_front() {
+            return Some(due);
+        }
+        loop {
+            let (token, admin) = inbox.next_admin(now)?;
+            if !awaits_name(image, &admin) || self.waiting.len() >= MOST_WAITING {
+                return Some((token, admin));
+            }
+            self.waiting.push_back((now + PATIENCE, token, admin));
+        }
+    }
+
+    pub fn review(&mut self, now: Moment, image: &Image) {
+        for (until, token, admin) in std::mem::take(&mut self.waiting) {
+            if until > now && awaits_name(image, &admin) {
+                self.waiting.push_back((until, token, admin));
+            } else {
+                self.due.push_back((token, admin));
+            }
+        }
+    }
+
+    pub fn deadline(&self) -> Option<Moment> {
+        if self.due.is_empty() { self.waiting.front().map(|&(until, ..)| until) } else { Some(Moment::START) }
+    }
+}
+
+fn awaits_name(image: &Image, admin: &Admin) -> bool {
+    match admin {
+        Admin::CreateTopic { name, .. } => {
+            image.deleted_names().hold_on(name).is_some() && !image.settings().reuse_held_names
+        }
+        Admin::Rehearse(admin) => awaits_name(image, admin),
+        _ => false,
+    }
+}
