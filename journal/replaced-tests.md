@@ -420,3 +420,10 @@ The mark "a damaged copy goes on following" went, since only a log that cannot b
 | The simulator's checks of a new leader and of progress | They no longer demand a leader from a blank single copy, or from one restarted copy of two in sync [while a partition is widened](bug-election-while-widening.md). Both elections lost records. | |
 | The simulator's check of survivors | It is stricter: what a single copy still held must now be served too. | |
 | The planted bug `loss-of-a-single-copy-is-silent` | Its alarm is gone with the election that raised it. `blank-single-copy-elects` plants that election. | |
+## Held names
+
+| Test | Change, and why | Verdict |
+|---|---|---|
+| `admin::a_topic_made_again_is_another_topic` (controller) | A replica now reports the deletion before the topic is made again, since the name is held until then. It demands the same. | Not yet judged |
+| `format.rs` (metadata) | It has the new kind of record, and the image's new checksum. | Not yet judged |
+| The simulator's `settle` | It also waits until no name is held, within the same limit. | Not yet judged |

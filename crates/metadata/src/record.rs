@@ -11,8 +11,8 @@ use shoal_base::{BrokerId, PartitionId, TopicId};
 use uuid::Uuid;
 
 use crate::{
-    Acl, BrokerHealth, Budget, ClockState, Event, FloatingIp, Floor, Lineage, Partition, QuotaEntity, Rates,
-    Registration, SetAside, Settings, TopicConfig, Unreadable,
+    Acl, BrokerHealth, Budget, ClockState, Event, FloatingIp, Floor, Lineage, NameHold, Partition,
+    QuotaEntity, Rates, Registration, SetAside, Settings, TopicConfig, Unreadable,
 };
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -65,4 +65,6 @@ pub enum Record {
     /// The broker, which is down, no longer owns a floating address.
     AddressRetired(BrokerId),
     UnreadableChanged(BrokerId, Box<Unreadable>),
+    /// Who has yet to confirm the deletion of the topic of this name. `None` frees the name.
+    NameHeld(String, Option<Box<NameHold>>),
 }

@@ -14,8 +14,8 @@ use shoal_base::{BrokerId, Incarnation, LeaderEpoch, Offset, PartitionId, TopicI
 use smallvec::SmallVec;
 
 use crate::{
-    Acl, AclFilter, Claim, ClockState, Floor, Image, QuotaEntity, QuotaKey, Registration, SetAside, Standing,
-    Unreadable,
+    Acl, AclFilter, Claim, ClockState, DeletionReport, Floor, Image, QuotaEntity, QuotaKey, Registration,
+    SetAside, Standing, Unreadable,
 };
 
 /// All but `Register`, `Claim`, `Echo` and `ReleaseIps` count only from the sender's current incarnation.
@@ -56,6 +56,7 @@ pub enum Request {
     /// The sender leads these in these epochs, and needs new ones in order to cut records that were never committed.
     RenewEpochs(Vec<(PartitionId, LeaderEpoch)>),
     ReportUnreadable(Unreadable),
+    ReportDeletions(DeletionReport),
 }
 
 impl Request {
@@ -233,6 +234,8 @@ pub enum RefusalKind {
     ElectionNotNeeded,
     PreferredUnavailable,
     UnknownUser,
+    /// A broker may still answer for a deleted topic of that name. Nothing was done.
+    NameHeld,
 }
 
 /// The metadata quorum as one broker sees it.

@@ -18,6 +18,7 @@ mod full_disks;
 mod going_on;
 mod load;
 mod moves;
+mod namesakes;
 mod old_age;
 mod old_settings;
 mod open_bugs;
