@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use rustc_hash::FxHashMap;
 use shoal_base::{Frame, Moment};
-use shoal_metadata::QuotaKey;
+use shoal_metadata::{Issued, QuotaKey};
 use shoal_wire::{Encodable, Header, Writer};
 
 use crate::data::Gaps;
@@ -46,6 +46,8 @@ pub(crate) struct Responder {
     pub rights: Rights,
     /// The request's [`Request::memory`].
     pub memory: usize,
+    /// Present if the image has every decision from before the request was read. See [`crate::admin::Gate`].
+    pub echo: Option<Issued>,
     /// How many requests came before it on its connection.
     turn: u64,
 }
@@ -118,7 +120,7 @@ impl Connections {
     }
 
     /// `None` if we have closed the connection since the request was read, or do so now.
-    pub fn admit(&mut self, id: ConnectionId, request: &Request) -> Option<Responder> {
+    pub fn admit(&mut self, id: ConnectionId, request: &Request, echo: Option<Issued>) -> Option<Responder> {
         let header = request.header;
         let connection = self.open.get_mut(&id)?;
         let rights = match &connection.rights {
@@ -132,7 +134,7 @@ impl Connections {
         connection.look_up_quotas(&self.throttles, request);
         let turn = connection.answered + connection.replies.len() as u64;
         connection.replies.push_back(None);
-        Some(Responder { connection: id, header, rights, memory: request.memory(), turn })
+        Some(Responder { connection: id, header, rights, memory: request.memory(), echo, turn })
     }
 
     pub fn origin(&self, id: ConnectionId) -> Option<&Origin> {

@@ -103,6 +103,8 @@ impl From<shoal_metadata::Refusal> for Failure {
             RefusalKind::UnknownTopic => ErrorCode::UnknownTopicOrPartition,
             RefusalKind::UnknownUser => ErrorCode::ResourceNotFound,
             RefusalKind::UnknownBroker => ErrorCode::BrokerIdNotRegistered,
+            RefusalKind::ForbiddenOnTopic => ErrorCode::TopicAuthorizationFailed,
+            RefusalKind::ForbiddenOnCluster => ErrorCode::ClusterAuthorizationFailed,
             RefusalKind::InvalidName => ErrorCode::InvalidTopicException,
             RefusalKind::InvalidPartitions => ErrorCode::InvalidPartitions,
             RefusalKind::InvalidCopies => ErrorCode::InvalidReplicationFactor,

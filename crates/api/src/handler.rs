@@ -4,6 +4,7 @@ use shoal_base::Now;
 use shoal_replication::Replicas;
 
 use crate::Api;
+use crate::admin::EchoNeed;
 use crate::connections::Responder;
 use crate::security::Guarded;
 
@@ -14,6 +15,11 @@ pub(crate) trait Handler: Guarded + Send {
     /// Whether it is a write whose client waits for the answer.
     fn is_awaited_write(&self) -> bool {
         false
+    }
+
+    /// It is asked once, on the thread that parses. Whatever runs an errand requires an echo.
+    fn echo_need(&self) -> EchoNeed {
+        EchoNeed::None
     }
 }
 

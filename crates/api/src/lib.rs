@@ -33,12 +33,12 @@ use std::time::Duration;
 
 use shoal_base::{BrokerId, Frame, Moment, Now, PartitionId, earliest};
 use shoal_groups::Coordinator;
-use shoal_metadata::{Admin, Delta, QuorumStatus, Reply};
+use shoal_metadata::{Admin, Delta, Issued, QuorumStatus, Reply, Warrant};
 use shoal_replication::{Notice, Replicas};
 use shoal_view::{Load, Meter, Modes};
 use shoal_wire::messages::ApiKey;
 
-use crate::admin::Errands;
+use crate::admin::{Errands, Gate};
 use crate::cluster::MetadataCache;
 use crate::connections::Connections;
 use crate::data::{Fetches, Lookups, Pace, ProducerIds, Produces};
@@ -69,7 +69,9 @@ pub enum Output {
     /// Nothing more is said about this connection.
     Close(ConnectionId),
     /// For the controller. Each must get one [`Api::handle_admin_reply`] in bounded time.
-    Admin { token: u64, admin: Admin },
+    Admin { token: u64, admin: Admin, warrant: Option<Warrant> },
+    /// For the controller too. It may be lost.
+    Ask(shoal_metadata::Request),
     /// Slow work for another thread, one at a time. Each must get one [`Api::handle_checked_password`].
     CheckPassword(PasswordCheck),
 }
@@ -100,6 +102,7 @@ pub struct Api {
     fetches: Fetches,
     lookups: Lookups,
     metadata: MetadataCache,
+    gate: Gate,
     errands: Errands,
     groups: Inquiries,
 }
@@ -120,6 +123,7 @@ impl Api {
             fetches: Fetches::new(seed),
             lookups: Lookups::default(),
             metadata: MetadataCache::default(),
+            gate: Gate::default(),
             errands: Errands::default(),
             groups: Inquiries::new(seed),
         }
@@ -135,9 +139,11 @@ impl Api {
         self.logins.forget(connection);
         self.fetches.forget(connection);
         self.lookups.forget(connection);
+        self.gate.leave(connection);
     }
 
     /// A request that does not [pipeline](Request::pipelines) must be its connection's only unanswered one.
+    /// Its [delay](Self::delay) must have ended.
     pub fn handle_request(
         &mut self,
         now: Now,
@@ -145,7 +151,8 @@ impl Api {
         request: Request,
         replicas: &mut Replicas,
     ) {
-        let Some(to) = self.connections.admit(connection, &request) else { return };
+        let echo = request.awaits_echo().then(|| self.gate.leave(connection)).flatten();
+        let Some(to) = self.connections.admit(connection, &request, echo) else { return };
         // The first administrator needs no image to log in and ask what this broker is waiting for.
         if !self.registered
             && !matches!(to.header.key, ApiKey::Envelope | ApiKey::SaslHandshake | ApiKey::SaslAuthenticate)
@@ -163,10 +170,13 @@ impl Api {
         }
     }
 
-    /// For how long a write that wants no answer must be held back for its quota. It is zero for any other request.
-    pub fn quota_debt(&mut self, now: Moment, connection: ConnectionId, request: &Request) -> Duration {
+    /// For how long the connection's next request must be held back, before this is asked again. An operator's request
+    /// waits for an echo. A write that wants no answer waits for its quota, since it can be neither asked to pause nor refused.
+    pub fn delay(&mut self, now: Moment, connection: ConnectionId, request: &Request) -> Duration {
         if request.pipelines() && !request.is_awaited_write() {
             self.connections.producer_debt(now, connection, request)
+        } else if self.registered {
+            self.gate.delay(now, connection, request.echo_need, self.quorum.controller.is_some())
         } else {
             Duration::ZERO
         }
@@ -181,6 +191,7 @@ impl Api {
         self.logins.handle_image(replicas.image());
         self.connections.throttles.handle_quotas(replicas.image().quotas());
         self.registered = true;
+        self.gate.handle_image(replicas.image().index);
         self.metadata.invalidate(delta);
         self.fetches.handle_image(now, replicas.image(), delta);
         self.groups.coordinator.handle_image(delta);
@@ -215,6 +226,10 @@ impl Api {
         self.connections.addresses_if_changed()
     }
 
+    pub fn handle_echo(&mut self, number: u64, index: u64, issued: Issued, replicas: &Replicas) {
+        self.gate.handle_echo(number, index, issued, replicas.image().index);
+    }
+
     pub fn handle_admin_reply(&mut self, token: u64, reply: Reply) {
         self.errands.handle_reply(token, reply);
     }
@@ -232,6 +247,7 @@ impl Api {
             }
         }
         self.meter.at(now.unix_ms).bytes_out += std::mem::take(&mut self.connections.fetched_bytes);
+        self.gate.poll(outputs);
         self.errands.poll(now, replicas.image(), &mut self.connections, outputs);
         self.logins.poll(now, &mut self.connections, outputs);
         self.connections.poll(now.at);
@@ -239,6 +255,7 @@ impl Api {
             if let Output::Close(connection) = output {
                 self.logins.forget(connection);
                 self.fetches.forget(connection);
+                self.gate.leave(connection);
             }
             outputs.push(output);
         }

@@ -5,27 +5,33 @@
 
 use serde::Serialize;
 use shoal_base::{BrokerId, PartitionId};
-use shoal_metadata::{Admin, Operation};
+use shoal_metadata::{Admin, Image, Operation, QuorumStatus};
 use shoal_view::{Happening, Leaderless, Question, Status, Viewpoint};
 use shoal_wire::ErrorCode;
 use shoal_wire::messages::{EnvelopeRequest, EnvelopeResponse};
 
+use crate::admin::{EchoNeed, unconfirmed};
 use crate::failure::{Failure, Outcome};
 use crate::handler::{Call, Handler};
 use crate::{Api, topics};
 
+const UNCONFIRMED: &str = "waiting for the controller to confirm that its metadata is current";
+
 impl Handler for EnvelopeRequest {
+    fn echo_need(&self) -> EchoNeed {
+        match read(&self.request_data) {
+            Ok(Question::Status) => EchoNeed::Preferred,
+            Ok(Question::Events { .. } | Question::Traffic { .. } | Question::Greedy) | Err(_) => {
+                EchoNeed::None
+            }
+            Ok(_) => EchoNeed::Required,
+        }
+    }
+
     fn handle(self: Box<Self>, api: &mut Api, call: Call<'_>) {
         let image = call.replicas.image();
         let response = match read(&self.request_data) {
-            Ok(Question::Status) => answer(&Status::of(Viewpoint {
-                me: api.me,
-                registered: api.registered,
-                image,
-                quorum: &api.quorum,
-                waiting: api.troubles.waiting.as_deref(),
-                stall: api.troubles.stall,
-            })),
+            Ok(Question::Status) => answer(&status(api, image, call.to.echo.is_some())),
             Ok(_) if !api.registered => refuse(Failure::new(
                 ErrorCode::BrokerNotAvailable,
                 "This broker is not serving yet; `shoal status` says why.",
@@ -37,6 +43,7 @@ impl Handler for EnvelopeRequest {
                 let debtors = api.connections.throttles.report(call.now.at).debtors;
                 answer(&Vec::from_iter(busiest.chain(debtors.iter().map(ToString::to_string))))
             }
+            Ok(_) if call.to.echo.is_none() => refuse(unconfirmed()),
             Ok(Question::Leaderless) => answer(&Leaderless::all(image)),
             Ok(Question::Drain { broker, cancel }) => {
                 return change(api, call, vec![Admin::Drain { broker: BrokerId(broker), cancel }]);
@@ -57,6 +64,22 @@ impl Handler for EnvelopeRequest {
         };
         api.connections.respond(call.to, &response);
     }
+}
+
+/// A controller that has not confirmed our image is as good as none, whatever we believe of it.
+fn status(api: &Api, image: &Image, is_confirmed: bool) -> Status {
+    let is_doubtful = api.registered && api.quorum.controller.is_some() && !is_confirmed;
+    Status::of(Viewpoint {
+        me: api.me,
+        registered: api.registered,
+        image,
+        quorum: &QuorumStatus {
+            controller: api.quorum.controller.filter(|_| !is_doubtful),
+            ..api.quorum.clone()
+        },
+        waiting: api.troubles.waiting.as_deref().or(is_doubtful.then_some(UNCONFIRMED)),
+        stall: api.troubles.stall,
+    })
 }
 
 fn read(bytes: &[u8]) -> Result<Question, Failure> {

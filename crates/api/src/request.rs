@@ -7,6 +7,7 @@ use shoal_wire::messages::ApiKey;
 use shoal_wire::{Decoded, Header, Malformed, Reader};
 use smallvec::SmallVec;
 
+use crate::admin::EchoNeed;
 use crate::cluster::TooNew;
 use crate::handler::Handler;
 use crate::security::is_for_strangers;
@@ -20,6 +21,7 @@ pub struct Request {
     pub(crate) handler: Box<dyn Handler>,
     /// Kept in place if it is of an ordinary length, since nearly every request only drops it again.
     pub(crate) client_id: SmallVec<[u8; 32]>,
+    pub(crate) echo_need: EchoNeed,
     memory: usize,
 }
 
@@ -49,11 +51,24 @@ impl Request {
                 return Err(header.unsupported());
             }
             let header = Header { version: 0, ..header };
-            return Ok(Self { header, handler: Box::new(TooNew), client_id, memory: OVERHEAD_BYTES });
+            return Ok(Self {
+                header,
+                handler: Box::new(TooNew),
+                client_id,
+                echo_need: EchoNeed::None,
+                memory: OVERHEAD_BYTES,
+            });
         };
         let unparsed = Unparsed { header, body, frame: &frame, longest_field: api.longest_field, is_overdue };
         let Decoded { message, memory } = (api.parse)(unparsed)?;
-        Ok(Self { header, handler: message, client_id, memory: OVERHEAD_BYTES + frame.len() + memory })
+        let echo_need = message.echo_need();
+        Ok(Self {
+            header,
+            handler: message,
+            client_id,
+            echo_need,
+            memory: OVERHEAD_BYTES + frame.len() + memory,
+        })
     }
 
     /// An estimate of the bytes that it takes until it is answered. That can be forty times its frame.
@@ -86,6 +101,11 @@ impl Request {
     /// has given it up, so it need not be carried out.
     pub fn is_awaited_write(&self) -> bool {
         self.handler.is_awaited_write()
+    }
+
+    /// Whether it is an operator's request that waits for the controller. If its client has gone, it must be dropped.
+    pub fn awaits_echo(&self) -> bool {
+        self.echo_need != EchoNeed::None
     }
 }
 

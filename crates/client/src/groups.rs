@@ -2,19 +2,26 @@
 
 use std::collections::BTreeSet;
 
+use kafka_protocol::ResponseError::{
+    self, GroupAuthorizationFailed, GroupIdNotFound, TopicAuthorizationFailed,
+};
 use kafka_protocol::messages::offset_commit_request::{
     OffsetCommitRequestPartition, OffsetCommitRequestTopic,
 };
 use kafka_protocol::messages::offset_fetch_request::OffsetFetchRequestGroup;
 use kafka_protocol::messages::{
     BrokerId, ConsumerGroupDescribeRequest, DeleteGroupsRequest, DescribeGroupsRequest,
-    FindCoordinatorRequest, GroupId, ListGroupsRequest, OffsetCommitRequest, OffsetFetchRequest,
+    FindCoordinatorRequest, FindCoordinatorResponse, GroupId, ListGroupsRequest, OffsetCommitRequest,
+    OffsetFetchRequest,
 };
 use serde::Serialize;
+use shoal_view::{Question, Status};
 use tokio::task::JoinSet;
 
 use crate::admin::{only, topic_name};
-use crate::{Client, Edge, Offsets, Result, Target, check};
+use crate::{Client, Edge, Error, Offsets, Result, Target, check};
+
+const TOPIC: &str = "__consumer_offsets";
 
 #[derive(Debug, Default)]
 pub struct Groups {
@@ -22,6 +29,10 @@ pub struct Groups {
     pub found: Vec<Group>,
     /// Brokers whose groups are missing.
     pub unanswered: Vec<i32>,
+    /// Some groups may be missing, because no broker that answered coordinates them.
+    pub lacks_coordinator: bool,
+    /// Those that were listed, and that the caller may not describe.
+    pub forbidden: Vec<String>,
 }
 
 #[derive(Debug, Serialize)]
@@ -59,15 +70,24 @@ impl Client {
         let mut calls = JoinSet::new();
         for broker in self.metadata(Some(&[])).await?.brokers {
             let (client, named, id) = (self.clone(), named.map(str::to_owned), broker.node_id);
-            calls.spawn(async move { client.groups_at(id, named).await.map_err(|_| id.0) });
+            calls.spawn(async move { (id, client.groups_at(id, named).await) });
         }
-        let mut groups = Groups::default();
-        for answer in calls.join_all().await {
+        let (mut groups, mut asked) = (Groups::default(), BTreeSet::new());
+        for (broker, answer) in calls.join_all().await {
+            asked.insert(broker);
             match answer {
-                Ok(found) => groups.found.extend(found),
-                Err(broker) => groups.unanswered.push(broker),
+                Ok(Groups { found, forbidden, .. }) => {
+                    groups.found.extend(found);
+                    groups.forbidden.extend(forbidden);
+                }
+                Err(_) => groups.unanswered.push(broker.0),
             }
         }
+        groups.lacks_coordinator = match named {
+            Some(_) if !groups.found.is_empty() => false,
+            _ => !self.are_coordinators_among(&asked, named).await?,
+        };
+        groups.forbidden.sort();
         groups.found.sort_by(|a, b| a.name.cmp(&b.name));
         groups.unanswered.sort_unstable();
 
@@ -78,13 +98,44 @@ impl Client {
         Ok(groups)
     }
 
-    async fn groups_at(&self, broker: BrokerId, named: Option<String>) -> Result<Vec<Group>> {
+    /// A broker lists only its own groups, so the lists prove a group absent only if its coordinator gave one.
+    async fn are_coordinators_among(&self, asked: &BTreeSet<BrokerId>, named: Option<&str>) -> Result<bool> {
+        let topic = self
+            .metadata(Some(&[TOPIC.to_owned()]))
+            .await?
+            .topics
+            .pop()
+            .ok_or(Error::missing("the topic"))?;
+        match (ResponseError::try_from_code(topic.error_code), named) {
+            (Some(ResponseError::UnknownTopicOrPartition), _) => Ok(true),
+            (_, Some(name)) => {
+                match self.call_once(Target::Any, &find_coordinator(name)).await.and_then(found_coordinator) {
+                    Ok(broker) => Ok(asked.contains(&broker)),
+                    Err(error) if error.is_retriable() => Ok(false),
+                    Err(error) => Err(error),
+                }
+            }
+            // One who may describe neither that topic nor the cluster cannot find out, and is shown only some groups anyway.
+            (Some(TopicAuthorizationFailed), None) => {
+                let status = self.ask_once::<Status>(Target::Any, &Question::Status).await;
+                Ok(!status
+                    .iter()
+                    .flat_map(|it| &it.topics)
+                    .any(|it| it.name == TOPIC && it.partitions.offline > 0))
+            }
+            (error, None) => {
+                Ok(error.is_none() && topic.partitions.iter().all(|it| asked.contains(&it.leader_id)))
+            }
+        }
+    }
+
+    async fn groups_at(&self, broker: BrokerId, named: Option<String>) -> Result<Groups> {
         let there = Target::Broker(broker);
         let mut listed = self.call_once(there, &ListGroupsRequest::default()).await?;
         check(listed.error_code, None)?;
         listed.groups.retain(|group| named.as_ref().is_none_or(|name| **group.group_id == **name));
         if listed.groups.is_empty() {
-            return Ok(Vec::new());
+            return Ok(Groups::default());
         }
         let ids = Vec::from_iter(listed.groups.iter().map(|group| group.group_id.clone()));
         // Each of the two protocols has its own request, which finds only its own groups.
@@ -96,6 +147,20 @@ impl Client {
         let everything = |id| OffsetFetchRequestGroup::default().with_group_id(id).with_topics(None);
         let request = OffsetFetchRequest::default().with_groups(ids.into_iter().map(everything).collect());
         let committed = self.call_once(there, &request).await?;
+
+        let mut forbidden = BTreeSet::new();
+        let codes = classic.groups.iter().map(|it| (&it.group_id, it.error_code));
+        let codes = codes.chain(modern.groups.iter().map(|it| (&it.group_id, it.error_code)));
+        for (id, code) in codes.chain(committed.groups.iter().map(|it| (&it.group_id, it.error_code))) {
+            match ResponseError::try_from_code(code) {
+                Some(GroupIdNotFound) => {}
+                Some(GroupAuthorizationFailed | TopicAuthorizationFailed) => {
+                    _ = forbidden.insert(id.to_string())
+                }
+                _ => check(code, None)?,
+            }
+        }
+        listed.groups.retain(|group| !forbidden.contains(group.group_id.as_str()));
 
         let member = |id: &str, client: &str, host: &str| Member {
             id: id.into(),
@@ -129,7 +194,11 @@ impl Client {
                 positions: positions.collect(),
             }
         });
-        Ok(groups.collect())
+        Ok(Groups {
+            found: groups.collect(),
+            forbidden: forbidden.into_iter().collect(),
+            ..Groups::default()
+        })
     }
 
     /// Refused while the group has members.
@@ -159,13 +228,17 @@ impl Client {
     }
 
     async fn coordinator(&self, group: &str) -> Result<Target<'static>> {
-        let request = FindCoordinatorRequest::default().with_coordinator_keys(vec![group_id(group).0]);
-        self.call(Target::Any, &request, |response| {
-            let found = only(&response.coordinators)?;
-            check(found.error_code, found.error_message.as_deref()).map(|()| Target::Broker(found.node_id))
-        })
-        .await
+        self.call(Target::Any, &find_coordinator(group), found_coordinator).await.map(Target::Broker)
     }
+}
+
+fn find_coordinator(group: &str) -> FindCoordinatorRequest {
+    FindCoordinatorRequest::default().with_coordinator_keys(vec![group_id(group).0])
+}
+
+fn found_coordinator(response: FindCoordinatorResponse) -> Result<BrokerId> {
+    let found = only(&response.coordinators)?;
+    check(found.error_code, found.error_message.as_deref()).map(|()| found.node_id)
 }
 
 impl Group {

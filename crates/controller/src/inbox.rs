@@ -5,7 +5,7 @@ use std::mem;
 use std::time::Duration;
 
 use shoal_base::{BrokerId, Moment, Sender, Threshold, Verdict, earliest, mark, threshold};
-use shoal_metadata::{Admin, Image, Refusal, RefusalKind, Request};
+use shoal_metadata::{Admin, Image, Refusal, RefusalKind, Request, Warrant};
 
 use crate::in_sync;
 use crate::routine::{ROUTINE_WAIT, RoutineProposals};
@@ -30,7 +30,7 @@ pub struct Inbox {
     /// When the oldest request has waited long enough.
     deadline: Option<Moment>,
     pub proposals: RoutineProposals,
-    admins: VecDeque<(u64, Admin)>,
+    admins: VecDeque<(u64, Admin, Option<Warrant>)>,
     /// When the admin requests were first postponed, if some have waited ever since.
     backlog_since: Option<Moment>,
     postponed_until: Option<Moment>,
@@ -101,6 +101,7 @@ impl Inbox {
             | Request::DiskFull
             | Request::HandOver
             | Request::Echo(_)
+            | Request::EchoForAdmin(_)
             | Request::ReportClock(_)
             | Request::ReportSetAside(_) => 0,
         };
@@ -118,15 +119,15 @@ impl Inbox {
         mem::take(&mut self.requests)
     }
 
-    pub fn add_admin(&mut self, token: u64, admin: Admin) {
+    pub fn add_admin(&mut self, token: u64, admin: Admin, warrant: Option<Warrant>) {
         if self.admins.len() < MOST_ADMINS {
-            self.admins.push_back((token, admin));
+            self.admins.push_back((token, admin, warrant));
         } else if self.turned_away.len() < MOST_ADMINS {
             self.turned_away.push(token);
         }
     }
 
-    pub fn next_admin(&mut self, now: Moment) -> Option<(u64, Admin)> {
+    pub fn next_admin(&mut self, now: Moment) -> Option<(u64, Admin, Option<Warrant>)> {
         if self.postponed_until.is_some_and(|until| until > now) {
             return None;
         }
@@ -145,7 +146,7 @@ impl Inbox {
             self.postponed_until = Some(now + rest);
         } else {
             self.backlog_since = None;
-            self.turned_away.extend(self.admins.drain(..).map(|(token, _)| token));
+            self.turned_away.extend(self.admins.drain(..).map(|(token, ..)| token));
         }
     }
 

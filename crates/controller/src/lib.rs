@@ -29,12 +29,14 @@ mod resignation;
 mod routine;
 mod voters;
 
+use std::collections::BTreeMap;
+
 use rand::SeedableRng;
 use rand::rngs::SmallRng;
 use shoal_base::{BrokerId, Moment, Now, Sender, Threshold, Verdict, earliest, threshold};
-use shoal_metadata::{Admin, AgeClock, Image, Record, Refusal, Request, UsageReport, words};
+use shoal_metadata::{Acl, Admin, AgeClock, Image, Record, Refusal, Request, UsageReport, Warrant, words};
 
-use crate::admin::{Desk, EFFORT_A_DECISION, SizeLimit};
+use crate::admin::{Desk, EFFORT_A_DECISION, SizeLimit, Warrants};
 use crate::draft::Draft;
 use crate::floating::Floating;
 use crate::history::History;
@@ -53,6 +55,8 @@ pub struct Decision {
     pub records: Vec<Record>,
     /// By the tokens of [`Controller::handle_admin`]. To be sent once the records have committed.
     pub replies: Vec<(u64, Result<(), Refusal>)>,
+    /// What some of those requests have deleted.
+    pub deleted_acls: BTreeMap<u64, Vec<Acl>>,
 }
 
 pub struct Controller {
@@ -63,6 +67,7 @@ pub struct Controller {
     repair: Repair,
     floating: Floating,
     size_limit: SizeLimit,
+    warrants: Warrants,
     refill_at: Option<Moment>,
     /// The last answer of [`Self::choose_voters`] that called for a change, and the event that tells of it.
     wanted_voters: Vec<BrokerId>,
@@ -80,6 +85,7 @@ impl Controller {
             repair: Repair::new(now.at),
             floating: Floating::default(),
             size_limit: SizeLimit::default(),
+            warrants: Warrants::default(),
             refill_at: None,
             wanted_voters: Vec::new(),
             voters_note: None,
@@ -105,8 +111,14 @@ impl Controller {
         self.repair.load.moves
     }
 
+    /// A request that a broker makes for itself.
     pub fn handle_admin(&mut self, token: u64, admin: Admin) {
-        self.inbox.add_admin(token, admin);
+        self.inbox.add_admin(token, admin, None);
+    }
+
+    /// A client's request. Its warrant must be of this term.
+    pub fn handle_warranted(&mut self, token: u64, admin: Admin, warrant: Warrant) {
+        self.inbox.add_admin(token, admin, Some(warrant));
     }
 
     /// The verdict is dropped unless it is decided on while fresh.
@@ -140,7 +152,7 @@ impl Controller {
             self.floating.settle(&mut draft);
             self.inbox.forget_returns(&condemned);
             self.repair.wake(now.at);
-            return Decision { records: draft.into_records(), replies: Vec::new() };
+            return Decision { records: draft.into_records(), ..Decision::default() };
         }
 
         let mut requests = self.inbox.take_requests();
@@ -169,6 +181,7 @@ impl Controller {
                 | Request::ReleaseIps(_)
                 | Request::ReportHook { .. }
                 | Request::Echo(_)
+                | Request::EchoForAdmin(_)
                 | Request::Return
                 | Request::DiskFull
                 | Request::HandOver => {}
@@ -176,14 +189,19 @@ impl Controller {
         }
         self.reports.hold_elections(&mut draft);
 
-        let mut replies = Vec::new();
+        let (mut replies, mut deleted_acls) = (Vec::new(), BTreeMap::new());
         let mut desk = Desk::new(&self.reports, &self.repair.samples, &mut self.rng);
         while draft.len() < RECORDS_WORTH_A_COMMIT.get()
             && desk.effort < EFFORT_A_DECISION
-            && let Some((token, admin)) = self.inbox.next_admin(now.at)
+            && let Some((token, admin, warrant)) = self.inbox.next_admin(now.at)
         {
-            let admitted = self.size_limit.admit(now.at, draft.image(), &admin);
+            let admitted = warrant
+                .map_or(Ok(()), |warrant| self.warrants.check(now.at, image, &warrant, &admin))
+                .and_then(|()| self.size_limit.admit(now.at, draft.image(), &admin));
             replies.push((token, admitted.and_then(|()| desk.answer(&mut draft, admin))));
+            if !desk.deleted_acls.is_empty() {
+                deleted_acls.insert(token, std::mem::take(&mut desk.deleted_acls));
+            }
         }
         if desk.effort >= EFFORT_A_DECISION {
             self.inbox.postpone_admins(now.at, admin::rest_after(desk.effort));
@@ -208,7 +226,7 @@ impl Controller {
             self.repair.wake(now.at);
         }
         self.refill_at = budget::refill(&mut draft);
-        Decision { records: draft.into_records(), replies }
+        Decision { records: draft.into_records(), replies, deleted_acls }
     }
 
     /// The voters that the metadata quorum should move to, in order of id.

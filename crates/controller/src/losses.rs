@@ -9,8 +9,13 @@ use crate::words;
 pub fn hear_set_aside(draft: &mut Draft, broker: BrokerId, files: SetAside) {
     let before = draft.image().broker(broker).map(|it| it.set_aside.clone());
     let Some(before) = before.filter(|before| *before != files) else { return };
-    if let Some(name) =
-        files.newest_committed.as_ref().filter(|_| files.newest_committed != before.newest_committed)
+    // An operator has removed the newer files. Had that left as many as before, some of these would be new.
+    let is_old =
+        files.newest_number() < before.newest_number() && files.committed_files < before.committed_files;
+    if let Some(name) = files
+        .newest_committed
+        .as_ref()
+        .filter(|_| files.newest_committed != before.newest_committed && !is_old)
     {
         let more = match files.committed_files.saturating_sub(before.committed_files) {
             0 | 1 => String::new(),

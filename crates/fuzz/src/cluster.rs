@@ -136,7 +136,7 @@ impl<'a> Cluster<'a> {
         self.brokers.iter().flatten().map(|it| it.control.image().partition_count()).max().unwrap_or(0)
     }
 
-    /// Sends a request on a connection of its own. The answer, if one comes before any time has passed.
+    /// Sends a request on a connection of its own. The answer, if one comes as soon as the request has gone in.
     pub fn ask(&mut self, broker: usize, request: Bytes) -> Option<Bytes> {
         self.submit(broker, Request::parse(request).ok()?)
     }
@@ -148,6 +148,16 @@ impl<'a> Cluster<'a> {
         }
         let connection = ConnectionId(self.new_number());
         self.tell_data(broker, DataInput::ClientConnected(connection, address_of(99).into()));
+        self.deliver();
+        // As the scheduler does.
+        while request.awaits_echo() {
+            let delay = self.brokers[broker].as_mut()?.data.delay(self.now.at, connection, &request);
+            if delay.is_zero() {
+                break;
+            }
+            self.turn_data(broker);
+            self.pass(delay);
+        }
         self.tell_data(broker, DataInput::ClientRequest(connection, request));
         self.deliver();
         self.answers.remove(&connection.0)

@@ -19,7 +19,7 @@ pub fn render(snapshot: &Snapshot, survey: &Survey) -> Vec<u8> {
     let rates: BTreeMap<_, _> = current.map(|(broker, second)| (broker, second.traffic.records_in)).collect();
     let groups = found.groups.as_ref().map(|groups| match groups {
         Ok(groups) => {
-            json!({"list": Vec::from_iter(groups.found.iter().map(group)), "unanswered": groups.unanswered})
+            json!({"list": Vec::from_iter(groups.found.iter().map(group)), "unanswered": groups.unanswered, "is_partial": groups.lacks_coordinator || !groups.forbidden.is_empty()})
         }
         Err(trouble) => json!({"trouble": trouble}),
     });

@@ -25,6 +25,7 @@ mod request;
 mod topic;
 mod usage;
 mod waiting;
+mod warrant;
 pub mod words;
 
 pub use access::{Access, Acl, AclFilter, NameFilter, Operation, ResourceKind, Rule};
@@ -43,8 +44,9 @@ pub use partitions::Partitions;
 pub use quotas::{EntityName, QuotaEntity, QuotaKey, Quotas, Rates};
 pub use record::Record;
 pub use request::{
-    Admin, InSyncProposal, LogReport, NewPartitions, QuorumStatus, Refusal, RefusalKind, Reply, Request,
-    VoterStatus,
+    Admin, Done, InSyncProposal, ListEdit, LogReport, NewPartitions, QuorumStatus, Refusal, RefusalKind,
+    Reply, Request, VoterStatus,
 };
 pub use topic::{Floor, Topic};
 pub use usage::{DiskUsage, Usage, UsageReport};
+pub use warrant::{Caller, Issued, Warrant};

@@ -48,6 +48,13 @@ pub struct SetAside {
     pub committed_files: u32,
     /// Their records lay above the high watermark that the broker knew of.
     pub unconfirmed_files: u32,
-    /// The name of the last file of committed records. A new name raises an alarm.
+    /// The name of the last file of committed records. A new name raises an alarm, unless its number is lower.
     pub newest_committed: Option<String>,
+}
+
+impl SetAside {
+    /// The number in that name, as in `set-aside.7.orders-0.100-250.committed`. The broker's next file has a higher one.
+    pub fn newest_number(&self) -> Option<u32> {
+        self.newest_committed.as_ref()?.split('.').nth(1)?.parse().ok()
+    }
 }

@@ -2,7 +2,7 @@
 //!
 //! A broker's own requests get no reply: it repeats them until its image shows the outcome, so a lost
 //! message or a new controller needs no special case. Only [`Admin`] requests, which a client waits for,
-//! are answered, and [`Request::Echo`], which changes nothing.
+//! are answered, and the two requests for an echo, which change nothing.
 
 use std::collections::BTreeMap;
 use std::net::IpAddr;
@@ -17,7 +17,7 @@ use crate::{
     Acl, AclFilter, Claim, ClockState, Floor, Image, QuotaEntity, QuotaKey, Registration, SetAside, Standing,
 };
 
-/// All but `Register`, `Claim`, `Echo` and `ReleaseIps` count only from the sender's current incarnation.
+/// All but `Register`, `Claim`, the echoes and `ReleaseIps` count only from the sender's current incarnation.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Request {
     /// `replaces` keeps a delayed request of a dead process from unseating its successor.
@@ -54,6 +54,8 @@ pub enum Request {
     },
     /// The sender leads these in these epochs, and needs new ones in order to cut records that were never committed.
     RenewEpochs(Vec<(PartitionId, LeaderEpoch)>),
+    /// Like `Echo`, but an operator waits for it, and the answer says when it was [issued](crate::Issued).
+    EchoForAdmin(u64),
 }
 
 impl Request {
@@ -195,10 +197,35 @@ pub enum Admin {
     },
     /// Takes a floating address from its owner, which must be down, and so from its heir.
     RetireAddress(IpAddr),
+    /// Like `ConfigureTopic`, and it also edits lists, as they are when the controller decides.
+    EditTopicLists {
+        topic: TopicId,
+        changes: BTreeMap<String, Option<String>>,
+        edits: BTreeMap<String, ListEdit>,
+    },
 }
 
-/// On success, the log index from which images show the outcome.
-pub type Reply = Result<u64, Refusal>;
+/// The items are separated by commas.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum ListEdit {
+    Append(String),
+    Subtract(String),
+}
+
+pub type Reply = Result<Done, Refusal>;
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Done {
+    /// The log index from which images show the outcome.
+    pub index: u64,
+    pub deleted_acls: Vec<Acl>,
+}
+
+impl Done {
+    pub fn at(index: u64) -> Self {
+        Self { index, deleted_acls: Vec::new() }
+    }
+}
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
 #[error("{message}")]
@@ -231,6 +258,8 @@ pub enum RefusalKind {
     ElectionNotNeeded,
     PreferredUnavailable,
     UnknownUser,
+    ForbiddenOnTopic,
+    ForbiddenOnCluster,
 }
 
 /// The metadata quorum as one broker sees it.

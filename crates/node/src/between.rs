@@ -4,7 +4,7 @@ use std::net::SocketAddr;
 
 use shoal_api::Troubles;
 use shoal_base::{BrokerId, Complaint, Date, DiskId};
-use shoal_metadata::{Admin, Delta, Image, QuorumStatus, Reply, Request, UsageReport};
+use shoal_metadata::{Admin, Delta, Image, Issued, QuorumStatus, Reply, Request, UsageReport, Warrant};
 use shoal_storage::Health;
 use shoal_view::Load;
 
@@ -18,6 +18,12 @@ pub enum ToData {
         number: u64,
         index: u64,
     },
+    /// Answers [`Request::EchoForAdmin`].
+    EchoForAdmin {
+        number: u64,
+        index: u64,
+        issued: Issued,
+    },
     /// Comes before the first image, and at least with every checkup.
     Date(Date),
     /// Asks whether the data thread and its disk still work, and tells it what the control thread knows.
@@ -28,7 +34,7 @@ pub enum FromData {
     /// Comes first: the logs on this disk have been recovered.
     Recovered(DiskId),
     Ask(Request),
-    Admin(u64, Admin),
+    Admin(u64, Admin, Option<Warrant>),
     Suspect(BrokerId),
     /// All who are connected now. Only a broker with a floating address says so, and only after a change.
     Clients(Vec<SocketAddr>),

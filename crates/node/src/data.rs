@@ -129,6 +129,9 @@ impl DataPlane {
             }
             DataInput::Control(ToData::AdminReply(token, reply)) => api.handle_admin_reply(token, reply),
             DataInput::Control(ToData::Echo { number, index }) => replicas.handle_echo(now, number, index),
+            DataInput::Control(ToData::EchoForAdmin { number, index, issued }) => {
+                api.handle_echo(number, index, issued, replicas)
+            }
             DataInput::Control(ToData::Date(date)) => replicas.handle_date(date),
             DataInput::Control(ToData::Checkup(troubles)) => {
                 replicas.sound(now);
@@ -189,7 +192,10 @@ impl DataPlane {
             api::Output::CheckPassword(check) => DataOutput::CheckPassword(check),
             api::Output::Mute(connection, until) => DataOutput::Mute(connection, until),
             api::Output::Close(connection) => DataOutput::Close(connection),
-            api::Output::Admin { token, admin } => DataOutput::Control(FromData::Admin(token, admin)),
+            api::Output::Admin { token, admin, warrant } => {
+                DataOutput::Control(FromData::Admin(token, admin, warrant))
+            }
+            api::Output::Ask(request) => DataOutput::Control(FromData::Ask(request)),
         }));
     }
 
@@ -217,10 +223,9 @@ impl DataPlane {
         Pressure { is_congested: self.congested, may_shed: self.replicas.image().settings().shed_load }
     }
 
-    /// For how long the request must be held back. That is done only to a write that wants no answer, which can
-    /// be neither asked to pause nor refused.
-    pub fn quota_debt(&mut self, now: Moment, connection: ConnectionId, request: &api::Request) -> Duration {
-        self.api.quota_debt(now, connection, request)
+    /// For how long the request must be held back, before this is asked again. See [`Api::delay`].
+    pub fn delay(&mut self, now: Moment, connection: ConnectionId, request: &api::Request) -> Duration {
+        self.api.delay(now, connection, request)
     }
 
     /// The driver has given socket work to another thread. This is only counted.

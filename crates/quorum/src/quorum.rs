@@ -213,6 +213,13 @@ impl Quorum {
         Read(self.member().map_or(u64::MAX, |member| member.consensus.next_round()))
     }
 
+    /// Somebody waits for the reads that have begun, so the heartbeats that end them go out early.
+    pub fn hurry_reads(&mut self) {
+        if let Some(member) = self.input() {
+            member.consensus.hurry_next_round();
+        }
+    }
+
     /// Whether [`Self::image`] holds all that had been committed when the read began, in this same term. It does not
     /// wait for an entry in flight, which may itself be waiting for the room that a deletion will make.
     pub fn has_read(&self, read: Read) -> bool {

@@ -35,4 +35,5 @@ pub use control::Probe;
 pub use error::Error;
 pub use floating::FloatingIp;
 pub use peer::Secret;
+pub use process::exit_soon;
 pub use start::{Config, run};

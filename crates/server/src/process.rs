@@ -1,17 +1,36 @@
 //! What a broker asks of its process as a whole.
 
-use std::panic;
+use std::time::Duration;
+use std::{panic, process, thread};
 
 use rustix::process::{
     Resource, Rlimit, getpid, getpriority_process, getrlimit, setpriority_process, setrlimit,
 };
 
+/// How long last words may take. They wait for ever if nobody reads the pipe that takes them.
+const LAST_WORDS: Duration = Duration::from_secs(2);
+
+/// Ends the process with this code, unless it has soon ended by itself.
+pub fn exit_soon(code: i32) {
+    after_last_words(move || process::exit(code));
+}
+
+fn after_last_words(end: impl FnOnce() + Send + 'static) {
+    let timer = thread::Builder::new().name("last-words".into()).spawn(move || {
+        thread::sleep(LAST_WORDS);
+        end()
+    });
+    // Without a thread to spare, the words are tried all the same, since they may say why.
+    drop(timer);
+}
+
 /// A broker with a dead thread would look alive and do nothing. A dead one is replaced at once.
 pub fn die_on_panic() {
     let report = panic::take_hook();
     panic::set_hook(Box::new(move |panic| {
+        after_last_words(|| process::abort());
         report(panic);
-        std::process::abort();
+        process::abort();
     }));
 }
 

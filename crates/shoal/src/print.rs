@@ -4,6 +4,7 @@ use std::fmt::{self, Display};
 use std::io::{self, IsTerminal, Write};
 
 use anyhow::{Result, ensure};
+use base64::prelude::{BASE64_STANDARD, Engine};
 use console::{Alignment, measure_text_width, pad_str, style};
 use serde::Serialize;
 use serde_json::json;
@@ -40,8 +41,16 @@ impl RecordFormat {
     pub fn write(self, out: &mut impl Write, partition: Option<i32>, record: Record<'_>) -> io::Result<()> {
         let Record { offset, timestamp, key, value, .. } = record;
         if self.format.json {
-            let (key, value) = (key.map(String::from_utf8_lossy), value.map(String::from_utf8_lossy));
-            let record = json!({"partition": partition, "offset": offset, "unix_ms": timestamp, "key": key, "value": value});
+            let mut record = json!({"partition": partition, "offset": offset, "unix_ms": timestamp});
+            for (name, bytes) in [("key", key), ("value", value)] {
+                // Under another name, so that no script takes the one for the other.
+                match bytes.map(str::from_utf8).transpose() {
+                    Ok(text) => record[name] = json!(text),
+                    Err(_) => {
+                        record[format!("{name}_base64")] = json!(bytes.map(|it| BASE64_STANDARD.encode(it)))
+                    }
+                }
+            }
             return writeln!(out, "{record}");
         }
         if let Some(separator) = self.key_separator {

@@ -5,10 +5,15 @@ use shoal_wire::messages::{AlterConfigsRequest, AlterConfigsResponse};
 
 use super::{configuring, rehearsed_if};
 use crate::Api;
+use crate::admin::EchoNeed;
 use crate::failure::Outcome;
 use crate::handler::{Call, Handler};
 
 impl Handler for AlterConfigsRequest {
+    fn echo_need(&self) -> EchoNeed {
+        EchoNeed::Required
+    }
+
     fn handle(self: Box<Self>, api: &mut Api, call: Call<'_>) {
         let steps = configuring::steps(
             &call,

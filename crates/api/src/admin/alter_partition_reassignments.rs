@@ -8,11 +8,16 @@ use shoal_wire::messages::alter_partition_reassignments_response::{
 };
 use shoal_wire::messages::{AlterPartitionReassignmentsRequest, AlterPartitionReassignmentsResponse};
 
+use crate::admin::EchoNeed;
 use crate::failure::{Failure, Outcome};
 use crate::handler::{Call, Handler};
 use crate::{Api, topics};
 
 impl Handler for AlterPartitionReassignmentsRequest {
+    fn echo_need(&self) -> EchoNeed {
+        EchoNeed::Required
+    }
+
     fn handle(self: Box<Self>, api: &mut Api, call: Call<'_>) {
         let (image, may_resize) = (call.replicas.image(), self.allow_replication_factor_change);
         let steps = self.topics.iter().flat_map(|topic| {

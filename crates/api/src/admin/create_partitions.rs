@@ -5,11 +5,16 @@ use shoal_wire::messages::create_partitions_response::CreatePartitionsTopicResul
 use shoal_wire::messages::{CreatePartitionsRequest, CreatePartitionsResponse};
 
 use super::{named_twice, rehearsed_if, repeated};
+use crate::admin::EchoNeed;
 use crate::failure::Outcome;
 use crate::handler::{Call, Handler};
 use crate::{Api, topics};
 
 impl Handler for CreatePartitionsRequest {
+    fn echo_need(&self) -> EchoNeed {
+        EchoNeed::Required
+    }
+
     fn handle(self: Box<Self>, api: &mut Api, call: Call<'_>) {
         let repeated = repeated(self.topics.iter().map(|topic| &topic.name));
         let steps = self.topics.iter().map(|asked| {

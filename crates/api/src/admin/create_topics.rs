@@ -9,6 +9,7 @@ use shoal_wire::messages::create_topics_response::{CreatableTopicConfigs, Creata
 use shoal_wire::messages::{CreateTopicsRequest, CreateTopicsResponse};
 
 use super::{named_twice, rehearsed_if, repeated};
+use crate::admin::EchoNeed;
 use crate::configs::Resource;
 use crate::failure::{Failure, Outcome};
 use crate::handler::{Call, Handler};
@@ -19,6 +20,10 @@ use crate::{Api, topics};
 const DEFAULT: i32 = -1;
 
 impl Handler for CreateTopicsRequest {
+    fn echo_need(&self) -> EchoNeed {
+        EchoNeed::Required
+    }
+
     fn handle(mut self: Box<Self>, api: &mut Api, call: Call<'_>) {
         let repeated = repeated(self.topics.iter().map(|topic| topic.name.clone()));
         let mut seen = BTreeSet::new();

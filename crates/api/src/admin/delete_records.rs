@@ -9,6 +9,7 @@ use shoal_wire::messages::delete_records_request::DeleteRecordsPartition;
 use shoal_wire::messages::delete_records_response::{DeleteRecordsPartitionResult, DeleteRecordsTopicResult};
 use shoal_wire::messages::{DeleteRecordsRequest, DeleteRecordsResponse};
 
+use crate::admin::EchoNeed;
 use crate::failure::{Failure, Outcome};
 use crate::handler::{Call, Handler};
 use crate::security::Rights;
@@ -17,6 +18,10 @@ use crate::{Api, topics};
 const HIGH_WATERMARK: Offset = -1;
 
 impl Handler for DeleteRecordsRequest {
+    fn echo_need(&self) -> EchoNeed {
+        EchoNeed::Required
+    }
+
     fn handle(self: Box<Self>, api: &mut Api, call: Call<'_>) {
         let (mut steps, mut results) = (Vec::new(), Vec::new());
         for topic in self.topics {

@@ -9,12 +9,17 @@ use shoal_wire::messages::delete_topics_response::DeletableTopicResult;
 use shoal_wire::messages::{DeleteTopicsRequest, DeleteTopicsResponse};
 
 use super::{named_twice, repeated};
+use crate::admin::EchoNeed;
 use crate::failure::{Failure, Outcome};
 use crate::handler::{Call, Handler};
 use crate::security::Rights;
 use crate::{Api, topics};
 
 impl Handler for DeleteTopicsRequest {
+    fn echo_need(&self) -> EchoNeed {
+        EchoNeed::Required
+    }
+
     fn handle(self: Box<Self>, api: &mut Api, call: Call<'_>) {
         let by_name =
             self.topic_names.into_iter().map(|name| DeleteTopicState::default().with_name(Some(name)));

@@ -6,6 +6,7 @@ use shoal_wire::messages::elect_leaders_request::TopicPartitions;
 use shoal_wire::messages::elect_leaders_response::{PartitionResult, ReplicaElectionResult};
 use shoal_wire::messages::{ElectLeadersRequest, ElectLeadersResponse};
 
+use crate::admin::EchoNeed;
 use crate::failure::{Failure, Outcome};
 use crate::handler::{Call, Handler};
 use crate::{Api, topics};
@@ -14,6 +15,10 @@ const PREFERRED: i8 = 0;
 const UNCLEAN: i8 = 1;
 
 impl Handler for ElectLeadersRequest {
+    fn echo_need(&self) -> EchoNeed {
+        EchoNeed::Required
+    }
+
     fn handle(self: Box<Self>, api: &mut Api, call: Call<'_>) {
         let (image, kind) = (call.replicas.image(), self.election_type);
         let asked = self.topic_partitions.unwrap_or_else(|| all_in_need(image, kind));

@@ -6,17 +6,17 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use shoal_base::{Moment, Now};
-use shoal_metadata::{Admin, Image, NewPartitions, Reply, Topic};
+use shoal_metadata::{Acl, Admin, Done, Image, NewPartitions, Reply, Topic, Warrant};
 use shoal_wire::{Encodable, ErrorCode};
 
-use super::named_twice;
+use super::{named_twice, unconfirmed};
 use crate::alarms::Alarms;
 use crate::connections::{Connections, Responder};
 use crate::failure::Failure;
 use crate::{ConnectionId, Output, topics};
 
-/// Less than clients wait by default, so that they hear why.
-const PATIENCE: Duration = Duration::from_secs(25);
+/// With the wait at the gate, less than clients wait by default, so that they hear why.
+const PATIENCE: Duration = Duration::from_secs(20);
 /// Steps that the controller has yet to answer. A client that hangs up does not take its own back.
 const MAX_STEPS: usize = 250_000;
 /// While the requests that wait take more memory than this, no other is passed on.
@@ -25,11 +25,15 @@ const MAX_MEMORY: usize = 64 << 20;
 const MAX_FIRST_USES: usize = 256;
 
 /// What became of each step of an errand, in order.
-pub(crate) struct Outcomes(std::vec::IntoIter<Result<(), Failure>>);
+pub(crate) struct Outcomes {
+    steps: std::vec::IntoIter<Result<(), Failure>>,
+    /// By all the steps together.
+    pub deleted_acls: Vec<Acl>,
+}
 
 impl Outcomes {
     pub fn take(&mut self) -> Result<(), Failure> {
-        self.0.next().expect("a response has an entry for each step")
+        self.steps.next().expect("a response has an entry for each step")
     }
 }
 
@@ -38,6 +42,7 @@ type Finish = Box<dyn FnOnce(&Image, Outcomes, &mut Connections) + Send>;
 struct Errand {
     /// A step that the controller has not answered shows a time-out.
     outcomes: Vec<Result<(), Failure>>,
+    deleted_acls: Vec<Acl>,
     /// The tokens of its steps start here.
     first_token: u64,
     unanswered: usize,
@@ -73,6 +78,11 @@ impl Errands {
         response: impl FnOnce(&Image, Outcomes) -> R + Send + 'static,
     ) {
         refuse_repeats(&mut steps);
+        let warrant = to.echo.map(|issued| Warrant { issued, caller: to.rights.caller() });
+        if warrant.is_none() {
+            // Refusals too were worked out from an image that may be old.
+            steps.fill(Err(unconfirmed()));
+        }
         let room = if self.memory > MAX_MEMORY { 0 } else { MAX_STEPS - self.tokens.len() };
         for step in steps.iter_mut().filter(|step| step.is_ok()).skip(room) {
             *step = Err(Failure::new(ErrorCode::ThrottlingQuotaExceeded, "Too many changes are under way."));
@@ -84,7 +94,7 @@ impl Errands {
         let memory = if unanswered > 0 { to.memory } else { 0 };
         self.memory += memory;
         let outcomes = (first_token..).zip(steps).map(|(token, step)| {
-            self.unsent.push(Output::Admin { token, admin: step? });
+            self.unsent.push(Output::Admin { token, admin: step?, warrant: warrant.clone() });
             self.tokens.insert(token, connection);
             Err(timed_out())
         });
@@ -93,7 +103,16 @@ impl Errands {
             Box::new(|image, outcomes, connections| connections.respond(to, &response(image, outcomes)));
         self.errands.insert(
             connection,
-            Errand { outcomes, first_token, unanswered, index: 0, expires, memory, finish },
+            Errand {
+                outcomes,
+                deleted_acls: Vec::new(),
+                first_token,
+                unanswered,
+                index: 0,
+                expires,
+                memory,
+                finish,
+            },
         );
         self.alarms.set(expires, connection);
         if unanswered == 0 {
@@ -120,7 +139,7 @@ impl Errands {
     pub fn create_unasked(&mut self, name: &str, creation: impl FnOnce() -> Admin) {
         if self.first_uses.len() < MAX_FIRST_USES && !self.first_uses.values().any(|other| **other == *name) {
             self.first_uses.insert(self.next_token, name.into());
-            self.unsent.push(Output::Admin { token: self.next_token, admin: creation() });
+            self.unsent.push(Output::Admin { token: self.next_token, admin: creation(), warrant: None });
             self.next_token += 1;
         }
     }
@@ -129,8 +148,12 @@ impl Errands {
         self.first_uses.remove(&token);
         let Some(connection) = self.tokens.remove(&token) else { return };
         let errand = self.errands.get_mut(&connection).expect("an errand takes its tokens with it");
-        errand.outcomes[(token - errand.first_token) as usize] =
-            reply.map(|index| errand.index = errand.index.max(index)).map_err(Failure::from);
+        errand.outcomes[(token - errand.first_token) as usize] = reply
+            .map(|Done { index, deleted_acls }| {
+                errand.index = errand.index.max(index);
+                errand.deleted_acls.extend(deleted_acls);
+            })
+            .map_err(Failure::from);
         errand.unanswered -= 1;
         if errand.unanswered == 0 {
             self.answered.push(connection);
@@ -156,7 +179,8 @@ impl Errands {
                     *outcome = Err(timed_out());
                 }
             }
-            (errand.finish)(image, Outcomes(errand.outcomes.into_iter()), connections);
+            let outcomes = Outcomes { steps: errand.outcomes.into_iter(), deleted_acls: errand.deleted_acls };
+            (errand.finish)(image, outcomes, connections);
         }
     }
 

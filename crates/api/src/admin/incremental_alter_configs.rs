@@ -1,8 +1,8 @@
 //! IncrementalAlterConfigs, which changes only the configs that it names.
 
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 
-use shoal_metadata::{ConfigKind, Image};
+use shoal_metadata::{Admin, ListEdit};
 use shoal_wire::ErrorCode;
 use shoal_wire::messages::incremental_alter_configs_request::AlterableConfig;
 use shoal_wire::messages::incremental_alter_configs_response::AlterConfigsResourceResponse;
@@ -10,6 +10,7 @@ use shoal_wire::messages::{IncrementalAlterConfigsRequest, IncrementalAlterConfi
 
 use super::{configuring, rehearsed_if};
 use crate::Api;
+use crate::admin::EchoNeed;
 use crate::configs::Resource;
 use crate::failure::{Failure, Outcome};
 use crate::handler::{Call, Handler};
@@ -20,16 +21,16 @@ const APPEND: i8 = 2;
 const SUBTRACT: i8 = 3;
 
 impl Handler for IncrementalAlterConfigsRequest {
+    fn echo_need(&self) -> EchoNeed {
+        EchoNeed::Required
+    }
+
     fn handle(self: Box<Self>, api: &mut Api, call: Call<'_>) {
-        let image = call.replicas.image();
         let steps = configuring::steps(
             &call,
             &self.resources,
             |it| (it.resource_type, &it.resource_name),
-            |asked, resource| {
-                let changes = asked.configs.iter().map(|it| Ok((&it.name, new_value(image, resource, it)?)));
-                Ok(rehearsed_if(self.validate_only, configuring::change(resource, changes, false)?))
-            },
+            |asked, resource| Ok(rehearsed_if(self.validate_only, change(resource, &asked.configs)?)),
         );
         api.errands.run(call.now, call.to, steps, move |_, mut outcomes| {
             let results = self.resources.into_iter().map(|asked| {
@@ -45,33 +46,37 @@ impl Handler for IncrementalAlterConfigsRequest {
     }
 }
 
-fn new_value(
-    image: &Image,
-    resource: Resource<'_>,
-    change: &AlterableConfig,
-) -> Result<Option<String>, Failure> {
-    match (change.config_operation, change.value.as_deref()) {
-        (DELETE, _) => Ok(None),
-        (SET, Some(value)) => Ok(Some(value.into())),
-        (operation @ (APPEND | SUBTRACT), Some(named)) => {
-            let mut configs = resource.configs(image).into_iter();
-            let Some(list) =
-                configs.find(|config| change.name == *config.name && config.kind == ConfigKind::List)
-            else {
+/// A list is edited by the controller, since another request may change it first.
+fn change(resource: Resource<'_>, asked: &[AlterableConfig]) -> Result<Admin, Failure> {
+    let mut edits = BTreeMap::new();
+    let changes = asked.iter().map(|change| {
+        let value = change.value.as_deref().map(String::from);
+        let edit = match (change.config_operation, value) {
+            (DELETE, _) => return Ok((&change.name, None)),
+            (SET, Some(value)) => return Ok((&change.name, Some(value))),
+            (APPEND, Some(items)) => ListEdit::Append(items),
+            (SUBTRACT, Some(items)) => ListEdit::Subtract(items),
+            _ => {
                 return Err(Failure::new(
-                    ErrorCode::InvalidConfig,
-                    format!("{:.100} is not a list.", &*change.name),
+                    ErrorCode::InvalidRequest,
+                    "The operation is unknown, or has no value.",
                 ));
-            };
-            let mentioned = BTreeSet::from_iter(items(named));
-            let kept = items(&list.value).filter(|item| !mentioned.contains(item));
-            let added = items(named).filter(|_| operation == APPEND);
-            Ok(Some(Vec::from_iter(kept.chain(added)).join(",")))
+            }
+        };
+        if !matches!(resource, Resource::Topic(_)) {
+            return Err(Failure::new(
+                ErrorCode::InvalidConfig,
+                format!("{:.100} is not a list.", &*change.name),
+            ));
         }
-        _ => Err(Failure::new(ErrorCode::InvalidRequest, "The operation is unknown, or has no value.")),
-    }
-}
-
-fn items(list: &str) -> impl Iterator<Item = &str> {
-    list.split(',').map(str::trim).filter(|item| !item.is_empty())
+        edits.insert(change.name.to_string(), edit);
+        // It keeps the name's place, so that naming it twice is noticed.
+        Ok((&change.name, None))
+    });
+    Ok(match configuring::change(resource, changes, false)? {
+        Admin::ConfigureTopic { topic, changes, .. } if !edits.is_empty() => {
+            Admin::EditTopicLists { topic, changes, edits }
+        }
+        admin => admin,
+    })
 }

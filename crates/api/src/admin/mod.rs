@@ -9,6 +9,7 @@ mod delete_records;
 mod delete_topics;
 mod elect_leaders;
 mod errands;
+mod gate;
 mod incremental_alter_configs;
 mod unregister_broker;
 
@@ -20,6 +21,7 @@ use shoal_wire::ErrorCode;
 use crate::failure::Failure;
 
 pub(crate) use errands::Errands;
+pub(crate) use gate::{EchoNeed, Gate};
 
 fn rehearsed_if(validate_only: bool, admin: Admin) -> Admin {
     if validate_only { Admin::Rehearse(Box::new(admin)) } else { admin }
@@ -29,6 +31,14 @@ fn rehearsed_if(validate_only: bool, admin: Admin) -> Admin {
 pub(crate) fn repeated<T: Ord + Clone>(named: impl Iterator<Item = T>) -> BTreeSet<T> {
     let mut seen = BTreeSet::new();
     named.filter(|name| !seen.insert(name.clone())).collect()
+}
+
+/// For a request that passed the [`Gate`] without its echo.
+pub(crate) fn unconfirmed() -> Failure {
+    Failure::new(
+        ErrorCode::RequestTimedOut,
+        "No controller answered this broker, and the request did nothing: try again.",
+    )
 }
 
 fn named_twice() -> Failure {

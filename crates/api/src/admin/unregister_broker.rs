@@ -6,10 +6,15 @@ use shoal_metadata::Admin;
 use shoal_wire::messages::{UnregisterBrokerRequest, UnregisterBrokerResponse};
 
 use crate::Api;
+use crate::admin::EchoNeed;
 use crate::failure::Outcome;
 use crate::handler::{Call, Handler};
 
 impl Handler for UnregisterBrokerRequest {
+    fn echo_need(&self) -> EchoNeed {
+        EchoNeed::Required
+    }
+
     fn handle(self: Box<Self>, api: &mut Api, call: Call<'_>) {
         let drain = Admin::Drain { broker: BrokerId(self.broker_id.0), cancel: false };
         api.errands.run(call.now, call.to, vec![Ok(drain)], |_, mut outcomes| {

@@ -9,11 +9,23 @@ use shoal_wire::messages::list_partition_reassignments_response::{
 };
 use shoal_wire::messages::{ListPartitionReassignmentsRequest, ListPartitionReassignmentsResponse};
 
+use crate::admin::{EchoNeed, unconfirmed};
+use crate::failure::Outcome;
 use crate::handler::{Call, Handler};
 use crate::{Api, topics};
 
 impl Handler for ListPartitionReassignmentsRequest {
+    fn echo_need(&self) -> EchoNeed {
+        EchoNeed::Required
+    }
+
     fn handle(self: Box<Self>, api: &mut Api, call: Call<'_>) {
+        // Whoever hears that nothing moves goes on to retire the old brokers.
+        if call.to.echo.is_none() {
+            let outcome = Err::<(), _>(unconfirmed());
+            let response = ListPartitionReassignmentsResponse::default().with_error_code(outcome.code());
+            return api.connections.respond(call.to, &response.with_error_message(outcome.message()));
+        }
         let image = call.replicas.image();
         let asked: Option<BTreeSet<PartitionId>> = self.topics.map(|asked| {
             topics::find_all(image, asked.iter().map(|topic| (&topic.name, &topic.partition_indexes)))

@@ -12,10 +12,15 @@ use shoal_wire::messages::{
 
 use super::{CLIENT_ID, USER};
 use crate::Api;
+use crate::admin::EchoNeed;
 use crate::failure::{Failure, Outcome};
 use crate::handler::{Call, Handler};
 
 impl Handler for AlterClientQuotasRequest {
+    fn echo_need(&self) -> EchoNeed {
+        EchoNeed::Required
+    }
+
     fn handle(self: Box<Self>, api: &mut Api, call: Call<'_>) {
         let step = |entry: &EntryData| {
             let change =

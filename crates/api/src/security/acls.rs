@@ -13,6 +13,7 @@ use shoal_wire::messages::{
 };
 
 use crate::Api;
+use crate::admin::EchoNeed;
 use crate::failure::{Failure, Outcome};
 use crate::handler::{Call, Handler};
 
@@ -49,6 +50,10 @@ impl Handler for DescribeAclsRequest {
 }
 
 impl Handler for CreateAclsRequest {
+    fn echo_need(&self) -> EchoNeed {
+        EchoNeed::Required
+    }
+
     fn handle(self: Box<Self>, api: &mut Api, call: Call<'_>) {
         let step = |asked| enforced(api).and_then(|()| creation(asked)).map(Admin::CreateAcl);
         let steps = self.creations.iter().map(step).collect();
@@ -64,6 +69,10 @@ impl Handler for CreateAclsRequest {
 }
 
 impl Handler for DeleteAclsRequest {
+    fn echo_need(&self) -> EchoNeed {
+        EchoNeed::Required
+    }
+
     fn handle(self: Box<Self>, api: &mut Api, call: Call<'_>) {
         let most_filters = MOST_TRIES.div_ceil(call.replicas.image().access().acls().count().max(1));
         let filters = Vec::from_iter(self.filters.iter().enumerate().map(|(position, asked)| {
@@ -74,15 +83,19 @@ impl Handler for DeleteAclsRequest {
             }
             filter(asked)
         }));
-        let doomed = Vec::from_iter(filters.iter().map(|filter| matching(call.replicas.image(), filter)));
-        let steps = filters.into_iter().map(|filter| filter.map(Admin::DeleteAcls)).collect();
+        let steps = filters.iter().map(|filter| filter.clone().map(Admin::DeleteAcls)).collect();
         api.errands.run(call.now, call.to, steps, move |_, mut outcomes| {
-            let results = doomed.into_iter().map(|acls| {
-                let outcome = outcomes.take();
+            outcomes.deleted_acls.sort();
+            let results = filters.into_iter().map(|filter| {
+                let outcome = outcomes.take().and(filter);
+                // As in Kafka, an ACL is listed under each filter that matches it.
+                let acls = outcome
+                    .iter()
+                    .flat_map(|filter| outcomes.deleted_acls.iter().filter(|acl| filter.matches(acl)));
                 DeleteAclsFilterResult::default()
                     .with_error_code(outcome.code())
                     .with_error_message(outcome.message())
-                    .with_matching_acls(acls.into_iter().filter(|_| outcome.is_ok()).map(deleted).collect())
+                    .with_matching_acls(acls.cloned().map(deleted).collect())
             });
             DeleteAclsResponse::default().with_filter_results(results.collect())
         });

@@ -4,7 +4,7 @@ use std::net::IpAddr;
 use std::sync::Arc;
 
 use shoal_base::PartitionId;
-use shoal_metadata::{Image, Operation, ResourceKind, Topic};
+use shoal_metadata::{Caller, Image, Operation, ResourceKind, Topic};
 use shoal_wire::ErrorCode;
 
 use super::Policy;
@@ -12,19 +12,19 @@ use crate::topics::{self, TopicKey};
 
 /// `None` is one whom no ACL binds, and for whom every check is one branch.
 #[derive(Clone)]
-pub(crate) struct Rights(Option<Arc<Bound>>);
-
-struct Bound {
-    principal: String,
-    host: IpAddr,
-}
+pub(crate) struct Rights(Option<Arc<Caller>>);
 
 impl Rights {
     pub const UNBOUND: Self = Self(None);
 
     pub(super) fn new(policy: &Policy, name: &str, host: IpAddr) -> Self {
         let principal = format!("User:{name}");
-        Self((!policy.super_users.contains(&principal)).then(|| Arc::new(Bound { principal, host })))
+        Self((!policy.super_users.contains(&principal)).then(|| Arc::new(Caller { principal, host })))
+    }
+
+    /// For the controller, which checks again.
+    pub fn caller(&self) -> Option<Caller> {
+        self.0.as_deref().cloned()
     }
 
     pub fn is_unbound(&self) -> bool {
@@ -91,7 +91,7 @@ impl Rights {
     }
 
     pub fn writes_somewhere(&self, image: &Image) -> bool {
-        self.0.as_deref().is_none_or(|Bound { principal, host }| {
+        self.0.as_deref().is_none_or(|Caller { principal, host }| {
             image.access().allows_some(principal, *host, Operation::Write, ResourceKind::Topic)
         })
     }

@@ -18,6 +18,7 @@ use shoal_wire::messages::{
 use shoal_wire::{ErrorCode, StrBytes};
 
 use crate::Api;
+use crate::admin::EchoNeed;
 use crate::failure::{Failure, Outcome};
 use crate::handler::{Call, Handler};
 
@@ -55,6 +56,10 @@ fn describe(credential: &Credential) -> CredentialInfo {
 }
 
 impl Handler for AlterUserScramCredentialsRequest {
+    fn echo_need(&self) -> EchoNeed {
+        EchoNeed::Required
+    }
+
     fn handle(self: Box<Self>, api: &mut Api, call: Call<'_>) {
         let mentions = named_in(&self);
         let deletions = self.deletions.iter().map(|asked| (&asked.name, (asked.mechanism, None)));

@@ -1,5 +1,5 @@
 use shoal_base::{LeaderEpoch, TopicId};
-use shoal_metadata::{Admin, Floor, NewPartitions, Refusal, RefusalKind};
+use shoal_metadata::{Admin, Done, Floor, ListEdit, NewPartitions, Refusal, RefusalKind};
 use shoal_wire::ErrorCode;
 use shoal_wire::messages::create_topics_request::CreatableTopic;
 use shoal_wire::messages::delete_records_request::{DeleteRecordsPartition, DeleteRecordsTopic};
@@ -48,7 +48,7 @@ fn a_creation_is_answered_only_once_this_broker_knows_the_topic() {
         let placed = NewPartitions::Placed { count: Some(4), copies: None };
         assert!(matches!(admin, Admin::CreateTopic { partitions, .. } if *partitions == placed));
         cluster.brokers[0].api.handle_admin_reply(*existing, Err(Refusal::new(RefusalKind::TopicExists, "")));
-        cluster.brokers[0].api.handle_admin_reply(*new, Ok(cluster.image.index + 1));
+        cluster.brokers[0].api.handle_admin_reply(*new, Ok(Done::at(cluster.image.index + 1)));
         cluster.settle();
         assert!(cluster.frame(client).is_none());
 
@@ -69,7 +69,7 @@ fn a_broker_whose_image_never_catches_up_says_so_in_time() {
     let client = cluster.connect(0);
     cluster.send(client, 7, &create(&[("new", 1)]));
     let (token, _) = cluster.asked.pop_front().unwrap();
-    cluster.brokers[0].api.handle_admin_reply(token, Ok(99));
+    cluster.brokers[0].api.handle_admin_reply(token, Ok(Done::at(99)));
     cluster.wait(30_000);
     let response = cluster.receive::<CreateTopicsRequest>(client, 7).unwrap();
     assert_eq!(errors(&response), [ErrorCode::RequestTimedOut.code()]);
@@ -104,17 +104,19 @@ fn only_the_leader_deletes_records_and_only_safe_ones() {
 #[test]
 fn a_list_config_is_appended_to_and_subtracted_from() {
     let mut cluster = Cluster::new(1);
-    for (operation, item, expected) in
-        [(2, "compact", "delete,compact"), (2, "delete", "delete"), (3, "delete", "")]
-    {
+    for (operation, item, expected) in [
+        (2, "compact", ListEdit::Append("compact".into())),
+        (3, "delete", ListEdit::Subtract("delete".into())),
+    ] {
         let change =
             AlterableConfig::default().with_name("cleanup.policy".into()).with_config_operation(operation);
         let resource = AlterConfigsResource::default().with_resource_type(2).with_resource_name(TOPIC.into());
         let resource = resource.with_configs(vec![change.with_value(Some(item.into()))]);
         let asked =
             asks(&mut cluster, 1, &IncrementalAlterConfigsRequest::default().with_resources(vec![resource]));
-        let changes = [("cleanup.policy".into(), Some(expected.into()))].into();
-        assert_eq!(asked, [Admin::ConfigureTopic { topic: TopicId(0), changes, replace: false }]);
+        let (changes, edits) =
+            ([("cleanup.policy".into(), None)].into(), [("cleanup.policy".into(), expected)].into());
+        assert_eq!(asked, [Admin::EditTopicLists { topic: TopicId(0), changes, edits }]);
     }
 }
 

@@ -8,7 +8,7 @@ use bytes::{Bytes, BytesMut};
 use shoal_api::{Api, ConnectionId, Origin, Output, PasswordCheck, Policy, Request};
 use shoal_base::{BrokerId, Date, Frame, Incarnation, Now, PartitionId, TopicId};
 use shoal_disk::MemoryDisk;
-use shoal_metadata::{Admin, Delta, Endpoint, Image, Partition, Record, Registration, TopicConfig};
+use shoal_metadata::{Admin, Delta, Endpoint, Image, Issued, Partition, Record, Registration, TopicConfig};
 use shoal_replication::{self as replication, LinkId, Replicas};
 use shoal_storage::{Limits, Store};
 use shoal_wire::messages::{ApiKey, RequestHeader, ResponseHeader};
@@ -181,7 +181,12 @@ impl Cluster {
                 Output::Close(connection) => self.closed.push(connection),
                 Output::Welcome(..) | Output::Mute(..) => {}
                 Output::CheckPassword(check) => self.password_checks.push_back(check),
-                Output::Admin { token, admin } => self.asked.push_back((token, admin)),
+                Output::Admin { token, admin, .. } => self.asked.push_back((token, admin)),
+                Output::Ask(shoal_metadata::Request::EchoForAdmin(number)) if !self.silent => {
+                    let Broker { api, replicas, .. } = &mut self.brokers[me];
+                    api.handle_echo(number, self.image.index, Issued::default(), replicas);
+                }
+                Output::Ask(_) => {}
             }
         }
         work.into_iter().for_each(|output| self.carry_out(me, output));
@@ -239,6 +244,13 @@ impl Cluster {
     }
 
     pub fn submit(&mut self, client: Client, request: Request) {
+        let delay = |cluster: &mut Self| {
+            cluster.brokers[client.broker].api.delay(cluster.now.at, client.id, &request)
+        };
+        while request.awaits_echo() && !delay(self).is_zero() {
+            self.settle();
+            self.now.at = self.now.at + delay(self);
+        }
         let Broker { api, replicas, .. } = &mut self.brokers[client.broker];
         api.handle_request(self.now, client.id, request, replicas);
         self.settle();

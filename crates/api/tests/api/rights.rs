@@ -5,7 +5,7 @@ use std::fmt::Debug;
 use shoal_api::{Malformed, Request, supported_versions};
 use shoal_metadata::Operation::{self, *};
 use shoal_metadata::ResourceKind::{self, Group, Topic};
-use shoal_metadata::{Partition, Record};
+use shoal_metadata::{Done, Partition, Record};
 use shoal_view::Question;
 use shoal_wire::ErrorCode;
 use shoal_wire::messages::*;
@@ -97,7 +97,7 @@ impl Visitor for Attempt<'_> {
         self.cluster.send(self.client, self.version, &request);
         while let Some((token, _)) = self.cluster.asked.pop_front() {
             self.outcome.reached_controller = true;
-            self.cluster.brokers[0].api.handle_admin_reply(token, Ok(0));
+            self.cluster.brokers[0].api.handle_admin_reply(token, Ok(Done::at(0)));
         }
         self.cluster.settle();
         let answer =

@@ -95,7 +95,7 @@ fn survives(cluster: &mut Cluster, frame: Bytes) -> bool {
     let (may_wait, may_close) = (described.starts_with("Fetch"), request.pipelines());
     cluster.submit(client, request);
     while let Some((token, _)) = cluster.asked.pop_front() {
-        cluster.brokers[0].api.handle_admin_reply(token, Ok(0));
+        cluster.brokers[0].api.handle_admin_reply(token, Ok(shoal_metadata::Done::at(0)));
     }
     cluster.settle();
     let closed = cluster.closed.pop().is_some();

@@ -1,7 +1,7 @@
 //! Users and ACLs. Events say that they changed, and never hold a credential.
 
 use shoal_auth::{Credential, Hash};
-use shoal_metadata::{AclFilter, Record, Refusal, RefusalKind};
+use shoal_metadata::{Acl, AclFilter, Record, Refusal, RefusalKind};
 
 use super::Answer;
 use crate::draft::Draft;
@@ -25,10 +25,8 @@ pub fn set_credential(draft: &mut Draft, user: String, hash: Hash, credential: O
 }
 
 /// Matched here and not at the broker, whose image may lack the very ACL that is to be taken back.
-/// Says how many there were.
-pub fn delete_acls(draft: &mut Draft, filter: &AclFilter) -> usize {
+pub fn delete_acls(draft: &mut Draft, filter: &AclFilter) -> Vec<Acl> {
     let doomed = Vec::from_iter(draft.image().access().acls().filter(|acl| filter.matches(acl)));
-    let count = doomed.len();
-    doomed.into_iter().for_each(|acl| draft.push(Record::AclRemoved(Box::new(acl))));
-    count
+    doomed.iter().for_each(|acl| draft.push(Record::AclRemoved(Box::new(acl.clone()))));
+    doomed
 }

@@ -1,11 +1,11 @@
 //! Changing a topic's configs and the cluster's settings.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use shoal_base::TopicId;
-use shoal_metadata::{Record, Settings, TopicConfig};
+use shoal_metadata::{ConfigKind, ListEdit, Record, RefusalKind, Settings, TopicConfig};
 
-use super::{Answer, find_topic};
+use super::{Answer, find_topic, refuse};
 use crate::draft::Draft;
 
 type Given = BTreeMap<String, String>;
@@ -20,6 +20,35 @@ pub fn topic(draft: &mut Draft, id: TopicId, changes: Changes, replace: bool) ->
         draft.note(note);
     }
     Ok(())
+}
+
+pub fn topic_lists(
+    draft: &mut Draft,
+    id: TopicId,
+    mut changes: Changes,
+    edits: BTreeMap<String, ListEdit>,
+) -> Answer {
+    let given = &find_topic(draft.image(), id)?.config.given;
+    for (name, edit) in edits {
+        let Some(key) = TopicConfig::KEYS.iter().find(|key| key.name == name && key.kind == ConfigKind::List)
+        else {
+            return refuse(RefusalKind::InvalidConfig, format!("{name:.100} is not a list."));
+        };
+        let list = edited(given.get(&name).map_or(key.default, String::as_str), &edit);
+        changes.insert(name, Some(list));
+    }
+    topic(draft, id, changes, false)
+}
+
+fn edited(list: &str, edit: &ListEdit) -> String {
+    fn items(list: &str) -> impl Iterator<Item = &str> {
+        list.split(',').map(str::trim).filter(|item| !item.is_empty())
+    }
+    let (ListEdit::Append(named) | ListEdit::Subtract(named)) = edit;
+    let mentioned = BTreeSet::from_iter(items(named));
+    let kept = items(list).filter(|item| !mentioned.contains(item));
+    let added = items(named).filter(|_| matches!(edit, ListEdit::Append(_)));
+    Vec::from_iter(kept.chain(added)).join(",")
 }
 
 pub fn cluster(draft: &mut Draft, changes: Changes, replace: bool) -> Answer {

@@ -8,15 +8,17 @@ mod partitions;
 mod quotas;
 mod size_limit;
 mod topics;
+mod warrants;
 
 use std::net::IpAddr;
 
 use rand::rngs::SmallRng;
 use shoal_base::{BrokerId, PartitionId, TopicId, mark};
-use shoal_metadata::{Admin, Image, Partition, Record, Refusal, RefusalKind, Topic};
+use shoal_metadata::{Acl, Admin, Image, Partition, Record, Refusal, RefusalKind, Topic};
 
 pub use self::effort::{EFFORT_A_DECISION, rest_after};
 pub use self::size_limit::SizeLimit;
+pub use self::warrants::Warrants;
 use crate::draft::Draft;
 use crate::layout::Layout;
 use crate::recovery::Reports;
@@ -40,6 +42,8 @@ pub struct Desk<'a> {
     overridden: Vec<PartitionId>,
     acls_added: usize,
     acls_removed: usize,
+    /// By the last request, until they are taken.
+    pub deleted_acls: Vec<Acl>,
     /// What the requests so far have taken.
     pub effort: usize,
 }
@@ -58,6 +62,7 @@ impl<'a> Desk<'a> {
             overridden,
             acls_added: 0,
             acls_removed: 0,
+            deleted_acls: Vec::new(),
             effort: 0,
         }
     }
@@ -77,6 +82,9 @@ impl<'a> Desk<'a> {
             Admin::DeleteTopic(topic) => topics::delete(draft, topic),
             Admin::ConfigureTopic { topic, changes, replace } => {
                 configs::topic(draft, topic, changes, replace)
+            }
+            Admin::EditTopicLists { topic, changes, edits } => {
+                configs::topic_lists(draft, topic, changes, edits)
             }
             Admin::ConfigureCluster { changes, replace } => configs::cluster(draft, changes, replace),
             Admin::DeleteRecords { partition, floor } => partitions::raise_floor(draft, partition, floor),
@@ -102,7 +110,8 @@ impl<'a> Desk<'a> {
                 Ok(())
             }
             Admin::DeleteAcls(filter) => {
-                self.acls_removed += access::delete_acls(draft, &filter);
+                self.deleted_acls = access::delete_acls(draft, &filter);
+                self.acls_removed += self.deleted_acls.len();
                 Ok(())
             }
             Admin::AcknowledgeLosses(through) => {

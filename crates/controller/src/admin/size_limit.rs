@@ -45,7 +45,7 @@ impl SizeLimit {
 fn may_add_much(admin: &Admin) -> bool {
     let is_retention = |name: &str, value: &str| name.starts_with("retention.") && value.len() <= 20;
     match admin {
-        Admin::CreateTopic { .. } | Admin::CreateAcl(_) => true,
+        Admin::CreateTopic { .. } | Admin::CreateAcl(_) | Admin::EditTopicLists { .. } => true,
         Admin::SetCredential { credential, .. } => credential.is_some(),
         Admin::ChangeQuotas { changes, .. } => changes.values().any(Option::is_some),
         Admin::ConfigureTopic { changes, .. } => {

@@ -209,3 +209,16 @@ fn the_metadata_stops_growing_at_its_limit_and_can_still_be_made_smaller() {
     assert_eq!(world.admin(configure("retention.ms", Some("1000"), false)), Ok(()));
     assert_eq!(world.admin(Admin::DeleteTopic(P.topic)), Ok(()));
 }
+
+#[test]
+fn removing_the_newer_set_aside_file_raises_no_alarm_for_the_older() {
+    let mut world = World::with_one_partition(4);
+    let from = world.image.broker(BrokerId(1)).unwrap().registration.sender();
+    for (committed_files, newest, alarms) in [(2, 2, 1), (1, 1, 1), (2, 3, 2), (1, 4, 3)] {
+        let newest_committed = Some(format!("set-aside.{newest}.t-0.0-1.committed"));
+        let files = shoal_metadata::SetAside { committed_files, unconfirmed_files: 0, newest_committed };
+        world.controller.handle_request(world.now, from, shoal_metadata::Request::ReportSetAside(files));
+        world.commit();
+        assert_eq!(world.image.losses().raised, alarms);
+    }
+}

@@ -12,4 +12,5 @@ mod room;
 mod scale;
 mod traffic;
 mod voters;
+mod warrants;
 mod world;

@@ -7,7 +7,7 @@ use bytes::Bytes;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use shoal_base::{ClusterId, Sender};
-use shoal_metadata::{Admin, Reply, Request, UsageReport};
+use shoal_metadata::{Admin, Reply, Request, UsageReport, Warrant};
 
 use super::echoes::Echo;
 use super::tickles::ClientList;
@@ -29,7 +29,7 @@ pub struct Envelope<T> {
 pub enum Letter {
     Quorum(shoal_quorum::Message),
     Request(Request),
-    Admin(Errand, Admin),
+    Admin(Errand, Admin, Option<Warrant>),
     /// `None` if the receiver was not the controller, and has done nothing.
     AdminReply(Errand, Option<Reply>),
     /// The controller got a `Request`.

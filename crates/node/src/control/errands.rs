@@ -6,7 +6,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use shoal_base::{Moment, Sender};
-use shoal_metadata::{Admin, Refusal, RefusalKind, Reply};
+use shoal_metadata::{Admin, Refusal, RefusalKind, Reply, Warrant};
 
 const TIME_LIMIT: Duration = Duration::from_secs(8);
 const AFTER_WRONG_ADDRESS: Duration = Duration::from_millis(50);
@@ -18,6 +18,7 @@ pub struct Errands {
 
 struct Open {
     admin: Admin,
+    warrant: Option<Warrant>,
     expires: Moment,
     state: State,
 }
@@ -28,13 +29,14 @@ enum State {
 }
 
 pub enum Step {
-    Send(Sender, u64, Admin),
+    Send(Sender, u64, Admin, Option<Warrant>),
     Fail(u64, Reply),
 }
 
 impl Errands {
-    pub fn add(&mut self, now: Moment, token: u64, admin: Admin) {
-        self.open.insert(token, Open { admin, expires: now + TIME_LIMIT, state: State::SendAt(now) });
+    pub fn add(&mut self, now: Moment, token: u64, admin: Admin, warrant: Option<Warrant>) {
+        self.open
+            .insert(token, Open { admin, warrant, expires: now + TIME_LIMIT, state: State::SendAt(now) });
     }
 
     /// Returns the reply if a client still waits for it.
@@ -61,7 +63,7 @@ impl Errands {
                 && *at <= now
             {
                 open.state = State::SentTo(controller);
-                steps.push(Step::Send(controller, token, open.admin.clone()));
+                steps.push(Step::Send(controller, token, open.admin.clone(), open.warrant.clone()));
             }
             true
         });

@@ -62,7 +62,9 @@ impl ControlPlane {
             }
             ControlInput::Disk(done) => self.quorum.handle_done(now, done),
             ControlInput::Data(FromData::Ask(request)) => self.ask(now, request),
-            ControlInput::Data(FromData::Admin(token, admin)) => self.errands.add(now.at, token, admin),
+            ControlInput::Data(FromData::Admin(token, admin, warrant)) => {
+                self.errands.add(now.at, token, admin, warrant)
+            }
             ControlInput::Data(FromData::Suspect(broker)) => self.membership.handle_hint(now, broker),
             ControlInput::Data(FromData::Clients(clients)) => {
                 self.tickles.handle_clients(clients);
@@ -128,8 +130,12 @@ impl ControlPlane {
                 }
                 _ => self.take_request(now, origin, from, request),
             },
-            Letter::Admin(errand, admin) => match &mut self.office {
-                Some(office) => office.handle_admin(errand, admin),
+            Letter::Admin(errand, admin, warrant) => match &mut self.office {
+                Some(office) => {
+                    if let Err(refusal) = office.handle_admin(errand, admin, warrant) {
+                        self.send(now, from, Letter::AdminReply(errand, Some(Err(refusal))));
+                    }
+                }
                 None => self.send(now, from, Letter::AdminReply(errand, None)),
             },
             Letter::AdminReply(errand, reply) if errand.origin == self.me => {
@@ -138,8 +144,11 @@ impl ControlPlane {
                 }
             }
             Letter::AdminReply(..) => {}
-            Letter::Echo(Echo { to, number, index }) if to == self.me => {
-                self.outputs.push(ControlOutput::Data(ToData::Echo { number, index }));
+            Letter::Echo(Echo { to, number, index, issued }) if to == self.me => {
+                self.outputs.push(ControlOutput::Data(match issued {
+                    Some(issued) => ToData::EchoForAdmin { number, index, issued },
+                    None => ToData::Echo { number, index },
+                }));
             }
             Letter::Echo(echo) if echo.to.address != self.me.address => self.post(echo.to.address, &letter),
             Letter::Echo(_) => {}
@@ -148,7 +157,12 @@ impl ControlPlane {
 
     fn take_request(&mut self, now: Now, from: Sender, via: Sender, request: Request) {
         if let (Request::Echo(number), Some(office)) = (&request, &mut self.office) {
-            return office.echoes.hear(&self.quorum, from, via, *number);
+            return office.echoes.hear(&self.quorum, from, via, *number, false);
+        }
+        if let (Request::EchoForAdmin(number), Some(office)) = (&request, &mut self.office) {
+            office.echoes.hear(&self.quorum, from, via, *number, true);
+            self.stirred = true;
+            return self.quorum.hurry_reads();
         }
         let too_soon = request.is_return() && !self.membership.vouches_for(now, from.id);
         if let Some(office) = self.office.as_mut().filter(|_| !too_soon) {

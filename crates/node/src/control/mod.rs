@@ -23,7 +23,7 @@ use shoal_api::Troubles;
 use shoal_base::{BrokerId, ClusterId, Moment, Now, Sender, Stall, Work, earliest};
 use shoal_disk::Disk;
 use shoal_membership::{self as membership, Membership};
-use shoal_metadata::{AgeClock, Delta, Duty, Image, QuorumStatus, Request};
+use shoal_metadata::{AgeClock, Delta, Duty, Image, Issued, QuorumStatus, Request};
 use shoal_quorum::{self as quorum, Quorum, StartError};
 use shoal_view::Sample;
 
@@ -380,8 +380,8 @@ impl ControlPlane {
     fn poll_errands(&mut self, now: Now) {
         for step in self.errands.poll(now.at, self.quorum.controller()) {
             match step {
-                errands::Step::Send(to, token, admin) => {
-                    self.send(now, to, Letter::Admin(Errand { origin: self.me, token }, admin));
+                errands::Step::Send(to, token, admin, warrant) => {
+                    self.send(now, to, Letter::Admin(Errand { origin: self.me, token }, admin, warrant));
                 }
                 errands::Step::Fail(token, reply) => {
                     self.outputs.push(ControlOutput::Data(ToData::AdminReply(token, reply)));
@@ -396,7 +396,7 @@ impl ControlPlane {
             office.controller.expect_verdict(now);
         }
         let could_propose = self.quorum.can_propose();
-        let echoes = office.echoes.take_due(&self.quorum);
+        let echoes = office.echoes.take_due(&self.quorum, Issued { term: office.term, at: now.at });
         let replies = office.poll(self.clock.correct(now), &mut self.quorum);
         self.stirred |= could_propose && !self.quorum.can_propose();
         for (via, echo) in echoes {

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use shoal_base::{BrokerId, Moment, Now, earliest};
 use shoal_controller::Controller;
-use shoal_metadata::{Admin, AgeClock, Refusal, Reply};
+use shoal_metadata::{Acl, Admin, AgeClock, Done, Refusal, RefusalKind, Reply, Warrant};
 use shoal_quorum::{Quorum, Read};
 
 use super::chronicle::Chronicle;
@@ -29,6 +29,7 @@ pub struct Office {
     /// Those that needed no entry. A deposed controller would give them wrongly, and say that a setting is in force
     /// which its successor has changed.
     unconfirmed: VecDeque<(Read, Outcomes)>,
+    deleted_acls: BTreeMap<u64, Vec<Acl>>,
     choose_voters_at: Moment,
     /// While other voters are wanted, the index of the image that called for them. A later one may not.
     change_chosen_by: Option<u64>,
@@ -45,15 +46,30 @@ impl Office {
             next_token: 0,
             undelivered: Vec::new(),
             unconfirmed: VecDeque::new(),
+            deleted_acls: BTreeMap::new(),
             choose_voters_at: now.at,
             change_chosen_by: None,
         }
     }
 
-    pub fn handle_admin(&mut self, errand: Errand, admin: Admin) {
+    pub fn handle_admin(
+        &mut self,
+        errand: Errand,
+        admin: Admin,
+        warrant: Option<Warrant>,
+    ) -> Result<(), Refusal> {
+        // Nobody knows what our predecessor decided after it issued this.
+        if warrant.as_ref().is_some_and(|warrant| warrant.issued.term != self.term) {
+            let message = "The controller has changed, and the request did nothing; try again.";
+            return Err(Refusal::new(RefusalKind::NoController, message));
+        }
         self.next_token += 1;
         self.errands.insert(self.next_token, errand);
-        self.controller.handle_admin(self.next_token, admin);
+        match warrant {
+            Some(warrant) => self.controller.handle_warranted(self.next_token, admin, warrant),
+            None => self.controller.handle_admin(self.next_token, admin),
+        }
+        Ok(())
     }
 
     /// Returns the replies that are now due.
@@ -64,6 +80,7 @@ impl Office {
         let mut due = std::mem::take(&mut self.undelivered);
         self.chronicle.handle_commit(now.at, quorum.image());
         let mut decision = self.controller.decide(now, quorum.image());
+        self.deleted_acls.append(&mut decision.deleted_acls);
         let records = self.chronicle.annotate(now.at, quorum.image(), decision.records);
         if records.is_empty() && !decision.replies.is_empty() {
             self.unconfirmed.push_back((quorum.begin_read(), std::mem::take(&mut decision.replies)));
@@ -85,7 +102,8 @@ impl Office {
             quorum.want_voters(wanted);
         }
         let address = |(token, outcome): (_, Result<(), _>)| {
-            Some((self.errands.remove(&token)?, outcome.map(|()| index)))
+            let deleted_acls = self.deleted_acls.remove(&token).unwrap_or_default();
+            Some((self.errands.remove(&token)?, outcome.map(|()| Done { index, deleted_acls })))
         };
         due.into_iter().filter_map(address).collect()
     }

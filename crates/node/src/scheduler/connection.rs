@@ -68,9 +68,10 @@ pub struct Connection<S> {
     pub last_cost: usize,
     /// How many of its requests have gone in.
     pub requests: u64,
-    /// Its last request was a write that wanted an answer, so what is unread probably is too.
+    /// Its last request was a write that wanted an answer, so what is unread probably is too. An admin request
+    /// counts as one, since it must not be carried out for a client that has given up.
     awaits_writes: bool,
-    /// Its quota lets nothing more be read until then.
+    /// Its quota, or the wait for an echo, lets nothing more be read until then.
     pub muted_until: Moment,
     /// What it adds to the scheduler's sum of [`Self::held_bytes`].
     pub counted_bytes: usize,
@@ -124,7 +125,8 @@ impl<S: Socket> Connection<S> {
     /// Takes over what was next in the socket.
     pub fn hold(&mut self, incoming: Incoming) {
         if let Incoming::Request(request) = &incoming {
-            (self.last_cost, self.awaits_writes) = (request.memory(), request.is_awaited_write());
+            (self.last_cost, self.awaits_writes) =
+                (request.memory(), request.is_awaited_write() || request.awaits_echo());
         }
         assert!(self.next.replace(Ok(incoming)).is_none(), "requests leave the socket one at a time");
     }

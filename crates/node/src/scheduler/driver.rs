@@ -55,8 +55,8 @@ pub trait Driver<S> {
     fn read(&mut self, id: ConnectionId, socket: &mut S, is_stranger: bool) -> io::Result<()>;
     /// The oldest request that has been read whole.
     fn take(&mut self, socket: &mut S, is_stranger: bool) -> io::Result<Option<Incoming>>;
-    /// See [`DataPlane::quota_debt`](crate::DataPlane::quota_debt).
-    fn quota_debt(&mut self, id: ConnectionId, request: &Request) -> Duration;
+    /// See [`DataPlane::delay`](crate::DataPlane::delay).
+    fn delay(&mut self, id: ConnectionId, request: &Request) -> Duration;
     /// Does the request's work at once, so that its time is charged to the right tenant.
     fn handle(&mut self, id: ConnectionId, request: Request);
     /// The scheduler has closed the connection, and the data plane must be told.

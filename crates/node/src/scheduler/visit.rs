@@ -85,15 +85,15 @@ impl<S: Socket> Scheduler<S> {
             {
                 Some(_) if connection.is_abandoned() => return Err(ErrorKind::UnexpectedEof.into()),
                 Some(Incoming::Request(request)) => {
-                    let debt = driver.quota_debt(connection.id, &request);
-                    connection.muted_until = now + debt;
-                    if debt.is_zero() && self.admit(now, key, &request, is_called) {
+                    let delay = driver.delay(connection.id, &request);
+                    connection.muted_until = now + delay;
+                    if delay.is_zero() && self.admit(now, key, &request, is_called) {
                         bytes_left = bytes_left.saturating_sub(request.memory());
                         driver.handle(self.connections[key.slot].id, request);
                         continue;
                     }
                     self.connections[key.slot].next = Some(Ok(Incoming::Request(request)));
-                    if debt.is_zero() {
+                    if delay.is_zero() {
                         self.counts.held += 1;
                         self.enqueue(now, key.slot, Resource::Room, self.priority(now, key.slot));
                         return Ok(());

@@ -21,11 +21,14 @@ const ABANDONED: Duration = Duration::from_millis(2300);
 /// Proposals pause this long for each attempt to hand over, so that the successor's log stays whole.
 const HANDOVER_PAUSE: Duration = Duration::from_millis(200);
 const HANDOVER_RETRY: Duration = Duration::from_millis(500);
+/// However many reads are in a hurry, heartbeats are this far apart.
+const HURRIED_HEARTBEAT: Duration = Duration::from_millis(5);
 
 #[derive(Default)]
 pub struct Leadership {
     /// Silence from before this is held against nobody.
     listening_since: Moment,
+    last_heartbeat: Moment,
     next_heartbeat: Moment,
     answered: BTreeMap<BrokerId, Moment>,
     /// Numbers the heartbeats. With it, an answer shows that a voter still followed us after a given moment.
@@ -93,6 +96,13 @@ impl Consensus {
     /// The first round of heartbeats that has yet to be sent.
     pub fn next_round(&self) -> u64 {
         self.leadership.as_ref().map_or(0, |leadership| leadership.round) + 1
+    }
+
+    pub fn hurry_next_round(&mut self) {
+        if let Some(leadership) = &mut self.leadership {
+            leadership.next_heartbeat =
+                leadership.next_heartbeat.min(leadership.last_heartbeat + HURRIED_HEARTBEAT);
+        }
     }
 
     /// The last round that enough voters have answered. No later term had a leader when it was sent.
@@ -177,7 +187,7 @@ impl Consensus {
         leadership.paused_until.take_if(|until| *until <= now);
         let is_beat = now >= leadership.next_heartbeat;
         if is_beat {
-            leadership.next_heartbeat = now + HEARTBEAT;
+            (leadership.last_heartbeat, leadership.next_heartbeat) = (now, now + HEARTBEAT);
             leadership.round += 1;
         }
         if is_beat && !self.has_gone_unanswered(now, IGNORED) {

@@ -42,7 +42,7 @@ impl Limits {
 /// Where requests go. Tests take the data plane's place.
 pub trait Plane {
     fn handle(&mut self, now: Now, input: DataInput);
-    fn quota_debt(&mut self, now: Moment, id: ConnectionId, request: &Request) -> Duration;
+    fn delay(&mut self, now: Moment, id: ConnectionId, request: &Request) -> Duration;
 }
 
 impl Plane for DataPlane {
@@ -50,8 +50,8 @@ impl Plane for DataPlane {
         DataPlane::handle(self, now, input);
     }
 
-    fn quota_debt(&mut self, now: Moment, id: ConnectionId, request: &Request) -> Duration {
-        DataPlane::quota_debt(self, now, id, request)
+    fn delay(&mut self, now: Moment, id: ConnectionId, request: &Request) -> Duration {
+        DataPlane::delay(self, now, id, request)
     }
 }
 
@@ -267,8 +267,8 @@ impl<P: Plane> Driver<Client> for Visitor<'_, P> {
         connection.take(is_stranger, was_costly)
     }
 
-    fn quota_debt(&mut self, id: ConnectionId, request: &Request) -> Duration {
-        self.plane.quota_debt(self.now.at, id, request)
+    fn delay(&mut self, id: ConnectionId, request: &Request) -> Duration {
+        self.plane.delay(self.now.at, id, request)
     }
 
     fn handle(&mut self, id: ConnectionId, request: Request) {

@@ -43,7 +43,7 @@ impl Plane for Vec<DataInput> {
         self.push(input);
     }
 
-    fn quota_debt(&mut self, _: Moment, _: ConnectionId, _: &Request) -> Duration {
+    fn delay(&mut self, _: Moment, _: ConnectionId, _: &Request) -> Duration {
         Duration::ZERO
     }
 }

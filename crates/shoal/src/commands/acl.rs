@@ -1,9 +1,12 @@
 //! `shoal acl`: what each user may do. Something must allow a request, and nothing deny it.
 
+use std::collections::BTreeSet;
+
 use anyhow::{Result, ensure};
 use clap::ValueEnum;
 use kafka_protocol::messages::create_acls_request::AclCreation;
 use kafka_protocol::messages::delete_acls_request::DeleteAclsFilter;
+use kafka_protocol::messages::describe_acls_response::DescribeAclsResource;
 use kafka_protocol::messages::{CreateAclsRequest, DeleteAclsRequest, DescribeAclsRequest};
 use serde::Serialize;
 use shoal_client::{Client, Target, check};
@@ -38,7 +41,19 @@ pub enum Action {
     /// Forbid it, whatever else allows it
     Deny(Grant),
     /// Take back an `allow` or a `deny`
-    Remove(Grant),
+    Remove {
+        #[command(flatten)]
+        grant: Grant,
+        /// Which of the two, if both are written just so
+        #[arg(long)]
+        only: Option<Permission>,
+    },
+}
+
+#[derive(Clone, Copy, ValueEnum)]
+pub enum Permission {
+    Allow = ALLOW as isize,
+    Deny = DENY as isize,
 }
 
 #[derive(clap::Args)]
@@ -103,7 +118,13 @@ pub fn run(Args { action, format, connect }: Args) -> Result<()> {
         }),
         Action::Allow(grant) => format.done(add(&client, grant.acls(ALLOW)).await?),
         Action::Deny(grant) => format.done(add(&client, grant.acls(DENY)).await?),
-        Action::Remove(grant) => format.done(remove(&client, grant.acls(ANY)).await?),
+        Action::Remove { grant, only } => {
+            let permission = match only {
+                Some(permission) => permission as i8,
+                None => only_permission(&client, grant.acls(ANY)).await?,
+            };
+            format.done(remove(&client, grant.acls(permission)).await?)
+        }
     })
 }
 
@@ -143,6 +164,32 @@ async fn add(client: &Client, acls: Vec<AclCreation>) -> Result<String> {
     Ok(format!("Added {}.", count(request.creations.len(), "ACL")))
 }
 
+/// Whoever takes an allow back must not lose a deny with it unawares, nor the other way round.
+async fn only_permission(client: &Client, acls: Vec<AclCreation>) -> Result<i8> {
+    let mut found = BTreeSet::new();
+    for acl in acls {
+        let request = DescribeAclsRequest::default()
+            .with_principal_filter(Some(acl.principal))
+            .with_host_filter(Some(acl.host))
+            .with_operation(acl.operation)
+            .with_permission_type(acl.permission_type)
+            .with_resource_type_filter(acl.resource_type)
+            .with_resource_name_filter(Some(acl.resource_name))
+            .with_pattern_type_filter(acl.resource_pattern_type);
+        let resources = describe(client, &request).await?;
+        found.extend(resources.iter().flat_map(|it| &it.acls).map(|it| it.permission_type));
+    }
+    ensure!(found.len() < 2, "both an allow and a deny are written so; add --only allow, or --only deny");
+    Ok(found.pop_first().unwrap_or(ALLOW))
+}
+
+async fn describe(client: &Client, request: &DescribeAclsRequest) -> Result<Vec<DescribeAclsResource>> {
+    let listing = client.call(Target::Any, request, |it| {
+        check(it.error_code, it.error_message.as_deref()).map(|()| it.resources)
+    });
+    Ok(listing.await?)
+}
+
 async fn remove(client: &Client, acls: Vec<AclCreation>) -> Result<String> {
     let filters = acls.into_iter().map(|acl| {
         DeleteAclsFilter::default()
@@ -175,11 +222,8 @@ async fn list(client: &Client, user: Option<String>) -> Result<Vec<Entry>> {
         .with_resource_type_filter(ANY)
         .with_resource_name_filter(None)
         .with_pattern_type_filter(ANY);
-    let listing = client.call(Target::Any, &request, |it| {
-        check(it.error_code, it.error_message.as_deref()).map(|()| it.resources)
-    });
     let mut entries = Vec::new();
-    for resource in listing.await? {
+    for resource in describe(client, &request).await? {
         entries.extend(resource.acls.iter().map(|acl| Entry {
             user: acl.principal.strip_prefix("User:").unwrap_or(&acl.principal).to_owned(),
             kind: as_typed(ResourceKind::numbered(resource.resource_type)),

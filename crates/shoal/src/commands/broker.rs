@@ -159,7 +159,9 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         Some(http) => shoal_http::start(http, probe.policy.clone(), move |delivery| probe.request(delivery)),
         None => Ok(()),
     };
-    Ok(shoal_server::run(config, observe)?)
+    let outcome = shoal_server::run(config, observe);
+    shoal_server::exit_soon(outcome.is_err().into());
+    Ok(outcome?)
 }
 
 impl Args {

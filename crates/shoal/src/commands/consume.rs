@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::io::{self, BufWriter, Write};
+use std::ops::Range;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
@@ -14,6 +15,7 @@ use shoal_client::{BrokerId, Client, Edge, Target, Topic, check};
 use shoal_records::Records;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep};
+use uuid::Uuid;
 
 use crate::connect::{Connect, find_topic};
 use crate::print::RecordFormat;
@@ -22,6 +24,8 @@ use crate::print::RecordFormat;
 const POLL: Duration = Duration::from_millis(100);
 /// A new leader tells no end until a second copy has confirmed it. Unless none is up, that takes less than this.
 const TIME_TO_SETTLE: Duration = Duration::from_secs(2);
+/// For new partitions, and for ends that were not told.
+const LOOK_AGAIN: Duration = Duration::from_secs(2);
 const UNKNOWN: Offset = Offset::MAX;
 
 #[derive(clap::Args)]
@@ -61,71 +65,102 @@ fn position(text: &str) -> Result<Position, &'static str> {
     }
 }
 
-/// What is left to read, by partition.
-type Ranges = BTreeMap<i32, std::ops::Range<Offset>>;
+/// What is left to read of one partition.
+struct Part {
+    /// Where to fetch.
+    next: Offset,
+    /// Its end is [`UNKNOWN`] unless a leader has confirmed it. A fetch's high watermark is no such thing.
+    wanted: Range<Offset>,
+}
+
+type Parts = BTreeMap<i32, Part>;
 
 pub fn run(Args { topic: name, from, follow, count, partition, format, connect }: Args) -> Result<()> {
     connect.run(async |client| {
-        let mut ranges = bounds(&client, &name, partition).await?;
-        for range in ranges.values_mut() {
-            let wanted = match from {
-                Position::At(offset) => offset,
-                Position::BeforeEnd(_) if range.end == UNKNOWN => bail!(lacks_end(&name)),
-                Position::BeforeEnd(back) => range.end - back,
+        let (id, ranges) = bounds(&client, &name, partition).await?;
+        let mut parts = Parts::new();
+        for (at, Range { start, end }) in ranges {
+            let first = match from {
+                Position::At(offset) => offset.max(start),
+                Position::BeforeEnd(_) if end == UNKNOWN => bail!(lacks_end(&name)),
+                Position::BeforeEnd(back) => (end - back).max(start),
             };
-            *range = wanted.clamp(range.start, range.end)..if follow { UNKNOWN } else { range.end };
+            parts
+                .insert(at, Part { next: first.min(end), wanted: first..if follow { UNKNOWN } else { end } });
         }
         let mut printer =
             Printer { out: BufWriter::new(io::stdout()), left: count.unwrap_or(u64::MAX), format };
-        let (topic, mut last_whole_round) = (client.topic(&name).await?, Instant::now());
-        let mut cut_short = false;
+        let mut topic = client.topic(&name).await?;
+        let (mut moved_at, mut looked_at) = (Instant::now(), Instant::now());
         loop {
-            ranges.retain(|_, range| !range.is_empty());
-            if ranges.is_empty() || printer.left == 0 {
-                ensure!(!cut_short, lacks_end(&name));
+            ensure!(topic.id == id, "{name} has been deleted and made again");
+            parts.retain(|_, part| part.next.max(part.wanted.start) < part.wanted.end);
+            if parts.is_empty() || printer.left == 0 {
                 return Ok(());
             }
-            let (asked, mut answered) = (ranges.len(), 0);
-            for part in fetch(&client, &topic, &ranges).await {
-                let Some(range) = ranges.get_mut(&part.partition_index) else { continue };
-                match check(part.error_code, None) {
+            let (mut answered, mut has_moved) = (0, false);
+            for answer in fetch(&client, &topic, &parts).await {
+                let Some(part) = parts.get_mut(&answer.partition_index) else { continue };
+                match check(answer.error_code, None) {
                     Ok(()) => {
-                        if !follow
-                            && range.end == UNKNOWN
-                            && part.records.as_ref().is_none_or(|it| it.is_empty())
-                        {
-                            cut_short |= part.high_watermark < 0;
-                            range.end = range.start;
-                        }
-                        printer.print(part, range)?;
+                        has_moved |= printer.print(answer, part)?;
                         answered += 1;
                     }
                     Err(error) if error.is_retriable() => {}
                     Err(error) if error.code() == Some(ResponseError::OffsetOutOfRange) => {
-                        return Err(error).context("retention has deleted the next records; run it again");
+                        return Err(error)
+                            .context("the next records have been deleted, or do not exist; run it again");
                     }
                     Err(error) => return Err(error.into()),
                 }
             }
-            if answered == asked {
-                last_whole_round = Instant::now();
+            let is_whole = answered == parts.len();
+            if has_moved {
+                moved_at = Instant::now();
+            } else if !follow && moved_at.elapsed() >= client.config().patience {
+                bail!(if is_whole { lacks_end(&name) } else { unreadable(&name) });
+            } else if !is_whole {
+                sleep(POLL).await;
+            }
+            if is_whole && looked_at.elapsed() < LOOK_AGAIN {
                 continue;
             }
-            let is_patient = follow || last_whole_round.elapsed() < client.config().patience;
-            ensure!(is_patient, "some partitions of {name} cannot be read; see `shoal status`");
-            sleep(POLL).await;
-            find_topic(&client, &name).await?;
+            let mut found = [find_topic(&client, &name).await?];
+            topic = client.topic(&name).await?;
+            if !follow {
+                let lacks_end = |at| parts.get(&at).is_some_and(|part| part.wanted.end == UNKNOWN);
+                found[0].partitions.retain(|it| lacks_end(it.partition_index));
+                for (at, end) in client.offsets(&found, Edge::End).await.remove(&name).unwrap_or_default() {
+                    parts.entry(at).and_modify(|part| part.wanted.end = end);
+                }
+            } else if partition.is_none() {
+                found[0].partitions.retain(|it| !parts.contains_key(&it.partition_index));
+                for (at, start) in client.offsets(&found, Edge::Start).await.remove(&name).unwrap_or_default()
+                {
+                    parts.insert(at, Part { next: start, wanted: start..UNKNOWN });
+                }
+            }
+            looked_at = Instant::now();
         }
     })
 }
 
+fn unreadable(topic: &str) -> String {
+    format!("some partitions of {topic} cannot be read; see `shoal status`")
+}
+
 fn lacks_end(topic: &str) -> String {
     format!(
-        "some partitions of {topic} need a second copy before their last records can be read; see `shoal status`"
+        "some partitions of {topic} need a second copy, or a controller, before their last records can be read; see `shoal status`"
     )
 }
 
-async fn bounds(client: &Client, name: &str, only: Option<i32>) -> Result<Ranges> {
+/// The id of the topic, and where its partitions start and end.
+async fn bounds(
+    client: &Client,
+    name: &str,
+    only: Option<i32>,
+) -> Result<(Uuid, BTreeMap<i32, Range<Offset>>)> {
     let began = Instant::now();
     loop {
         let mut topics = [find_topic(client, name).await?];
@@ -135,23 +170,21 @@ async fn bounds(client: &Client, name: &str, only: Option<i32>) -> Result<Ranges
         let starts = client.offsets(&topics, Edge::Start).await.remove(name).unwrap_or_default();
         let ends = client.offsets(&topics, Edge::End).await.remove(name).unwrap_or_default();
         let end = |at| ends.get(&at).copied().or((began.elapsed() >= TIME_TO_SETTLE).then_some(UNKNOWN));
-        let ranges: Ranges = starts.iter().filter_map(|(&at, &start)| Some((at, start..end(at)?))).collect();
+        let ranges: BTreeMap<_, _> =
+            starts.iter().filter_map(|(&at, &start)| Some((at, start..end(at)?))).collect();
         if ranges.len() == topics[0].partitions.len() {
-            return Ok(ranges);
+            return Ok((topics[0].topic_id, ranges));
         }
-        ensure!(
-            began.elapsed() < client.config().patience,
-            "some partitions of {name} cannot be read; see `shoal status`"
-        );
+        ensure!(began.elapsed() < client.config().patience, unreadable(name));
         sleep(POLL).await;
     }
 }
 
 /// One request to each leader. What fails is left out.
-async fn fetch(client: &Client, topic: &Topic, ranges: &Ranges) -> Vec<PartitionData> {
+async fn fetch(client: &Client, topic: &Topic, parts: &Parts) -> Vec<PartitionData> {
     let mut by_leader = BTreeMap::<BrokerId, Vec<_>>::new();
-    for (&at, range) in ranges {
-        let wanted = FetchPartition::default().with_partition(at).with_fetch_offset(range.start);
+    for (&at, part) in parts {
+        let wanted = FetchPartition::default().with_partition(at).with_fetch_offset(part.next);
         let Some(leader) = topic.leader(at) else { continue };
         by_leader.entry(leader).or_default().push(wanted.with_partition_max_bytes(1 << 20));
     }
@@ -166,9 +199,9 @@ async fn fetch(client: &Client, topic: &Topic, ranges: &Ranges) -> Vec<Partition
         calls.spawn(async move { client.call_once(Target::Broker(leader), &request).await });
     }
     let responses = calls.join_all().await.into_iter().flatten();
-    let mut parts: Vec<_> = responses.flat_map(|it| it.responses).flat_map(|it| it.partitions).collect();
-    parts.sort_by_key(|part| part.partition_index);
-    parts
+    let mut answers: Vec<_> = responses.flat_map(|it| it.responses).flat_map(|it| it.partitions).collect();
+    answers.sort_by_key(|answer| answer.partition_index);
+    answers
 }
 
 struct Printer {
@@ -178,20 +211,21 @@ struct Printer {
 }
 
 impl Printer {
-    /// Prints what lies in `range`, and moves its start past that.
-    fn print(&mut self, part: PartitionData, range: &mut std::ops::Range<Offset>) -> Result<()> {
-        let mut bytes = part.records.unwrap_or_default();
+    /// Prints what is wanted of the answer, and moves past it. Returns whether there was anything new.
+    fn print(&mut self, answer: PartitionData, part: &mut Part) -> Result<bool> {
+        let (mut bytes, from) = (answer.records.unwrap_or_default(), part.next);
         while !bytes.is_empty() {
             let batch = Batch::split_from(&mut bytes)?;
             let mut records = Records::of(&batch)?;
             while let Some(record) = records.next_record()? {
-                if range.contains(&record.offset) && self.left > 0 {
+                if record.offset >= from && part.wanted.contains(&record.offset) && self.left > 0 {
                     self.left -= 1;
-                    self.format.write(&mut self.out, Some(part.partition_index), record)?;
+                    self.format.write(&mut self.out, Some(answer.partition_index), record)?;
                 }
             }
-            range.start = batch.header().end_offset();
+            part.next = part.next.max(batch.header().end_offset());
         }
-        Ok(self.out.flush()?)
+        self.out.flush()?;
+        Ok(part.next > from)
     }
 }

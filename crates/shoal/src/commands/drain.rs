@@ -47,13 +47,15 @@ async fn watch(client: &Client, id: i32) -> Result<()> {
     let bar = ProgressBar::new(0).with_style(ProgressStyle::with_template(look)?.progress_chars("=> "));
     // The broker being drained may be the only one of --bootstrap.
     client.metadata(Some(&[])).await?;
-    let mut seen_draining = false;
     loop {
         tokio::time::sleep(Duration::from_millis(500)).await;
         let status: Status = client.ask(&Question::Status).await?;
+        if status.controller.is_none() {
+            bar.set_message("; waiting for a controller");
+            continue;
+        }
         let Some(broker) = status.brokers.iter().find(|broker| broker.id == id) else { break };
-        ensure!(broker.draining || !seen_draining, "someone has cancelled the draining of broker {id}");
-        seen_draining = broker.draining;
+        ensure!(broker.draining, "someone has cancelled the draining of broker {id}");
         let is_voter = status.voters.contains(&id);
         if broker.copies == 0 && !is_voter {
             break;

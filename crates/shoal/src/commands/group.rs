@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use anyhow::{Context, Result, ensure};
-use shoal_client::{Client, Edge, Group};
+use shoal_client::{Client, Edge, Group, Groups};
 use shoal_metadata::words::{count, number};
 
 use crate::connect::find_topic;
@@ -34,7 +34,7 @@ pub fn run(Args { action, format, connect }: Args) -> Result<()> {
         Action::List => {
             let groups = client.groups(None).await?;
             format.show(&groups.found, |groups| list(groups))?;
-            complete(&groups.unanswered)
+            complete(&groups)
         }
         Action::Describe { group } => {
             format.show(&find(&client, &group).await?.context(missing(&group))?, describe)
@@ -63,7 +63,7 @@ pub fn run(Args { action, format, connect }: Args) -> Result<()> {
 async fn find(client: &Client, name: &str) -> Result<Option<Group>> {
     let mut groups = client.groups(Some(name)).await?;
     if groups.found.is_empty() {
-        complete(&groups.unanswered)?;
+        complete(&groups)?;
     }
     Ok(groups.found.pop())
 }
@@ -72,11 +72,20 @@ fn missing(name: &str) -> String {
     format!("there is no group {name}; see `shoal group list`")
 }
 
-fn complete(unanswered: &[i32]) -> Result<()> {
+fn complete(Groups { unanswered, lacks_coordinator, forbidden, .. }: &Groups) -> Result<()> {
     ensure!(
         unanswered.is_empty(),
         "no list of groups came from broker {}; try again",
         print::list(unanswered)
+    );
+    ensure!(
+        forbidden.is_empty(),
+        "this user may not describe group {}, or its topics; an admin can allow it with `shoal acl`",
+        print::list(forbidden)
+    );
+    ensure!(
+        !lacks_coordinator,
+        "some groups cannot be seen, because their coordinator is down; see `shoal status`"
     );
     Ok(())
 }

@@ -4,7 +4,7 @@ use std::fs::File;
 use std::io::{self, BufRead, BufReader, BufWriter, Read, Write};
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, bail};
 use shoal_base::{Batch, BatchHeader};
 use shoal_metadata::words::count;
 use shoal_records::Records;
@@ -39,7 +39,11 @@ pub fn run(Family { action, format, connect }: Args) -> Result<()> {
             .try_for_each(|it| read(it, format).with_context(|| format!("in {}", it.display())));
     }
     connect.run(async |client| {
-        let Status { losses, .. } = client.ask(&Question::Status).await?;
+        let Status { losses, controller, .. } = super::status::best_informed(&client).await?;
+        if controller.is_none() {
+            format.show(&losses, describe)?;
+            bail!("no controller confirms this, so it is only what was last known; see `shoal status`");
+        }
         if let Some(Action::Acknowledge) = action {
             client.ask::<()>(&Question::AcknowledgeLosses { through: losses.raised }).await?;
             return format.done(format!("{}\n\nAcknowledged.", describe(&losses)));

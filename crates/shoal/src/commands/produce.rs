@@ -3,12 +3,14 @@
 
 use std::collections::BTreeMap;
 use std::io::{self, BufRead, BufReader, IsTerminal, Stdin};
+use std::sync::Arc;
 use std::time::{SystemTime, UNIX_EPOCH};
 
 use anyhow::{Context, Result, ensure};
+use kafka_protocol::ResponseError;
 use kafka_protocol::messages::ProduceRequest;
 use kafka_protocol::messages::produce_request::{PartitionProduceData, TopicProduceData};
-use shoal_base::{LeaderEpoch, Sequence};
+use shoal_base::{Batch, LeaderEpoch, Sequence};
 use shoal_client::{Client, Error, Target, Topic, check};
 use shoal_metadata::words::count;
 use shoal_records::{BatchBuilder, Codec};
@@ -52,27 +54,21 @@ pub fn run(Args { topic: name, key, key_separator, partition, connect }: Args) -
 
         let mut input = BufReader::with_capacity(ROUND_BYTES, io::stdin());
         let (mut sequences, mut written) = (BTreeMap::<u32, i32>::new(), 0);
-        while let lines @ [_, ..] = &next_lines(&mut input)?[..] {
+        while let lines @ [_, ..] = &next_lines(&mut input, key.as_ref().map_or(0, String::len))?[..] {
             let now = SystemTime::now().duration_since(UNIX_EPOCH)?.as_millis() as i64;
-            let mut batches = BTreeMap::<u32, BatchBuilder>::new();
+            let mut records = BTreeMap::<u32, Vec<_>>::new();
             for line in lines {
                 let (own_key, value) = split(line, separator.as_deref());
                 let key = own_key.or(key.as_deref().map(str::as_bytes));
                 let at = partition.or(key.map(|key| partition_of(key, partitions))).unwrap_or(keyless);
-                batches.entry(at).or_default().push(now, key, Some(value));
+                records.entry(at).or_default().push((key.map(<[u8]>::to_vec), value.to_vec()));
             }
             let mut writes = JoinSet::new();
-            for (at, batch) in batches {
+            for (at, records) in records {
                 let next = sequences.entry(at).or_default();
                 let sequence = Sequence { producer: producer.0, epoch, first: *next, last: *next };
-                let batch = batch.finish(Codec::None, Some(sequence));
-                *next = next.wrapping_add(batch.header().record_count()) & i32::MAX;
-                writes.spawn(write(
-                    client.clone(),
-                    topic.clone(),
-                    at as i32,
-                    batch.place(0, LeaderEpoch(-1)),
-                ));
+                *next = advance(*next, records.len());
+                writes.spawn(write_all(client.clone(), topic.clone(), at as i32, now, sequence, records));
             }
             let outcome: Result<(), Error> = writes.join_all().await.into_iter().collect();
             outcome.with_context(|| {
@@ -90,14 +86,14 @@ pub fn run(Args { topic: name, key, key_separator, partition, connect }: Args) -
 }
 
 /// Waits for one line, and takes those that have arrived with it.
-fn next_lines(input: &mut BufReader<Stdin>) -> io::Result<Vec<Vec<u8>>> {
+fn next_lines(input: &mut BufReader<Stdin>, key_bytes: usize) -> io::Result<Vec<Vec<u8>>> {
     let (mut lines, mut bytes) = (Vec::new(), 0);
     loop {
         let mut line = Vec::new();
         if input.read_until(b'\n', &mut line)? == 0 {
             return Ok(lines);
         }
-        bytes += line.len() + RECORD_OVERHEAD;
+        bytes += key_bytes + line.len() + RECORD_OVERHEAD;
         line.pop_if(|last| *last == b'\n');
         lines.push(line);
         if bytes >= ROUND_BYTES || !input.buffer().contains(&b'\n') {
@@ -118,12 +114,37 @@ fn partition_of(key: &[u8], partitions: u32) -> u32 {
     (murmur2::murmur2(key, murmur2::KAFKA_SEED) & i32::MAX as u32) % partitions
 }
 
-async fn write(
+fn advance(sequence: i32, records: usize) -> i32 {
+    sequence.wrapping_add(records as i32) & i32::MAX
+}
+
+/// In one batch, or in smaller ones if the topic refuses that as too large.
+async fn write_all(
     client: Client,
-    topic: std::sync::Arc<Topic>,
+    topic: Arc<Topic>,
     at: i32,
-    batch: shoal_base::Batch,
+    unix_ms: i64,
+    mut sequence: Sequence,
+    records: Vec<(Option<Vec<u8>>, Vec<u8>)>,
 ) -> Result<(), Error> {
+    let (mut rest, mut most) = (&records[..], records.len());
+    while !rest.is_empty() {
+        let (some, others) = rest.split_at(most.min(rest.len()));
+        let mut batch = BatchBuilder::default();
+        some.iter().for_each(|(key, value)| batch.push(unix_ms, key.as_deref(), Some(value)));
+        let batch = batch.finish(Codec::None, Some(sequence)).place(0, LeaderEpoch(-1));
+        match write(&client, &topic, at, batch).await {
+            Ok(()) => (rest, sequence.first) = (others, advance(sequence.first, some.len())),
+            Err(error) if error.code() == Some(ResponseError::MessageTooLarge) && some.len() > 1 => {
+                most = some.len() / 2
+            }
+            Err(error) => return Err(error),
+        }
+    }
+    Ok(())
+}
+
+async fn write(client: &Client, topic: &Topic, at: i32, batch: Batch) -> Result<(), Error> {
     let records = PartitionProduceData::default().with_index(at).with_records(Some(batch.bytes().clone()));
     let data = TopicProduceData::default().with_name(topic.name.clone()).with_topic_id(topic.id);
     let request = ProduceRequest::default()

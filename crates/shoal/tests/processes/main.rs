@@ -8,6 +8,7 @@ mod bench;
 mod browser;
 mod certificates;
 mod clients;
+mod commands;
 mod commits;
 mod costs;
 mod demo;

@@ -20,6 +20,7 @@ use kafka_protocol::messages::{
 use kafka_protocol::protocol::Request;
 use shoal_base::{BrokerId, Offset};
 use shoal_records::{BatchBuilder, Codec};
+use shoal_view::Status;
 use tracing::info;
 
 use super::{TopicPartition, Trouble, outcome, text, topic_name};
@@ -244,6 +245,14 @@ impl Sim {
     pub async fn ask_as_shoal(&self, at: BrokerId, fields: &str) -> Result<(), Trouble> {
         let request = EnvelopeRequest::default().with_request_data(format!("{{{fields}}}").into());
         outcome(self.connect(at).call(&request, 0, secs(2)).await?.error_code)
+    }
+
+    /// Asks this broker, once, as `shoal status` does.
+    pub async fn status_at(&self, at: BrokerId) -> Result<Status, Trouble> {
+        let request = EnvelopeRequest::default().with_request_data(r#"{"ask":"status"}"#.into());
+        let answer = self.connect(at).call(&request, 0, secs(3)).await?;
+        outcome(answer.error_code)?;
+        Ok(serde_json::from_slice(&answer.response_data.unwrap_or_default()).expect("it is a status"))
     }
 
     /// Asks any broker, once.

@@ -151,8 +151,8 @@ impl Driver<Port> for Visitor<'_> {
         }))
     }
 
-    fn quota_debt(&mut self, id: ConnectionId, request: &Request) -> Duration {
-        self.plane.quota_debt(self.now.at, id, request)
+    fn delay(&mut self, id: ConnectionId, request: &Request) -> Duration {
+        self.plane.delay(self.now.at, id, request)
     }
 
     fn handle(&mut self, id: ConnectionId, request: Request) {

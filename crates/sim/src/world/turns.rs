@@ -221,7 +221,7 @@ impl World {
                 DataOutput::Disk(job) => self.submit_job(broker, Work::Logs(job)),
                 DataOutput::Control(mut word) => {
                     match (&mut word, self.process(broker)) {
-                        (FromData::Admin(_, admin), _) => note_command(admin),
+                        (FromData::Admin(_, admin, _), _) => note_command(admin),
                         (FromData::Checkup(_, load), Some(process)) => {
                             check_debts(broker, load);
                             process.clients.scheduler.report(load)

@@ -43,7 +43,12 @@ fn a_deletion_does_not_make_a_deposed_leaders_tail_pass_for_written() {
         // A hears of the deletion, and then meets a leader that has not.
         let leader = sim.leader_of(&partition).unwrap();
         let knows = |broker| !sim.image_of(broker).unwrap().topic_named("t").unwrap().floors.is_empty();
-        sim.delay_metadata(leader, secs(10));
+        // Its echo is already on its way when its metadata begins to be late.
+        sim.delay_metadata(leader, ms(150));
+        sim.spawn(async move |sim| {
+            sim.sleep(ms(100)).await;
+            sim.delay_metadata(leader, secs(10));
+        });
         assert!(sim.delete_records(leader, &partition, 2).await.is_err(), "the answer is late too");
         sim.mend(&[A], &[B, C]);
         sim.sleep(secs(5)).await;

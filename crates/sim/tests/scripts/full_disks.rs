@@ -163,7 +163,8 @@ fn if_both_restart_too_soon_the_follower_skips_the_write_once_it_has_expired() {
         write_in_vain(sim, &partition, producer, 8).await;
         assert_eq!(sim.log_of(B, &partition).unwrap().end, WRITTEN + 8);
         sim.cut(&[A], &[B]);
-        write_in_vain(sim, &partition, sim.producer(&partition).await, 50).await;
+        // Records are of random sizes, and fifty often fit.
+        write_in_vain(sim, &partition, sim.producer(&partition).await, 200).await;
         sim.sleep(secs(3)).await;
         [A, B].into_iter().for_each(|broker| sim.crash(broker));
         sim.mend(&[A], &[B]);

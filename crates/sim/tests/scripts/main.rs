@@ -19,6 +19,7 @@ mod load;
 mod moves;
 mod old_age;
 mod old_settings;
+mod operators;
 mod order;
 mod quotas;
 mod refusals;

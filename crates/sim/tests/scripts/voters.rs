@@ -1,5 +1,6 @@
 //! Voters that forget, and blackouts that catch the metadata log half written.
 
+use kafka_protocol::messages::FindCoordinatorRequest;
 use shoal_base::BrokerId;
 use shoal_sim::{Drive, Setup, Sim, ms, script, script_from_nothing, secs};
 
@@ -70,7 +71,10 @@ fn a_tail_that_only_a_dead_controller_held_blocks_no_election_after_a_blackout()
     script(Setup::of(5), async |sim| {
         let [old, rest @ ..] = voters::<5>(sim).await;
         sim.isolate(&[old]);
-        assert!(!try_create(sim, old, "lost", ms(100)).await);
+        // A broker asks for the topic of groups by itself, and so without an echo.
+        let first_use = FindCoordinatorRequest::default().with_key("any".into());
+        sim.connect(old).call(&first_use, 3, ms(100)).await.unwrap();
+        sim.sleep(ms(100)).await;
         blackout(sim);
 
         sim.heal();
@@ -82,7 +86,7 @@ fn a_tail_that_only_a_dead_controller_held_blocks_no_election_after_a_blackout()
         sim.within(FAILOVER, "the rest decide again", sim.create_partition("t", &rest[..3])).await;
         sim.heal();
         sim.settle().await;
-        assert!(sim.belief_of(old).image.topic_named("lost").is_none());
+        assert!(sim.belief_of(old).image.topic_named("__consumer_offsets").is_none());
     });
 }
 

@@ -77,6 +77,11 @@ impl Store {
         false
     }
 
+    /// Files that are set aside from now on get higher numbers than this, though its own file may have been removed.
+    pub fn skip_set_aside_numbers(&mut self, through: u32) {
+        self.set_aside.last_number = self.set_aside.last_number.max(through);
+    }
+
     /// The files that were there at the start or have been written since, and those that wait for room.
     pub fn set_aside_files(&self) -> impl Iterator<Item = &SetAsideFile> {
         let waiting = self.set_aside.tasks.iter().filter(|task| task.was_postponed);

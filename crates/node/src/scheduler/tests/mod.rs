@@ -103,7 +103,7 @@ impl Driver<Pipe> for Turn {
         }))
     }
 
-    fn quota_debt(&mut self, _: ConnectionId, _: &Request) -> Duration {
+    fn delay(&mut self, _: ConnectionId, _: &Request) -> Duration {
         Duration::ZERO
     }
 

@@ -1,5 +1,6 @@
 //! `shoal status`: is it taking writes, what failed, and must I act?
 
+mod knock;
 mod load;
 
 use std::collections::BTreeMap;
@@ -47,7 +48,10 @@ pub fn run(Args { brokers, load, wait, expect, format, connect }: Args) -> Resul
     connect.run_unchecked(async |client| {
         let give_up = Instant::now() + Duration::from_secs(wait.into());
         let status = loop {
-            let status = best_informed(&client).await.map(|status| status.expecting(expect));
+            let mut status = best_informed(&client).await.map(|status| status.expecting(expect));
+            if let Ok(status @ Status { health: Health::Healthy, .. }) = &mut status {
+                knock::try_leaders(status).await;
+            }
             if status.as_ref().is_ok_and(|it| it.health == Health::Healthy) || Instant::now() >= give_up {
                 break status?;
             }
@@ -66,8 +70,8 @@ pub fn run(Args { brokers, load, wait, expect, format, connect }: Args) -> Resul
     })
 }
 
-/// The word of any broker that has a controller, or else of a voter, which knows best why there is none.
-async fn best_informed(client: &Client) -> Result<Status> {
+/// The word of any broker whose metadata a controller has just confirmed, or else of a voter, which knows best why there is none.
+pub async fn best_informed(client: &Client) -> Result<Status> {
     let mut asking = JoinSet::new();
     for address in client.config().bootstrap.clone() {
         let client = client.clone();

@@ -1,0 +1,104 @@
+//! Which admin requests may still be obeyed.
+//!
+//! A request can be held up anywhere on its way here, while its client gives up, asks elsewhere and changes its mind. So
+//! a warrant runs out, and until then it is a fencing token: a request is not obeyed after one that was issued later
+//! and that it would undo. Whatever a client sends after it has given up is issued later.
+
+use std::collections::BTreeMap;
+use std::mem;
+use std::time::Duration;
+
+use shoal_base::{BrokerId, Moment, PartitionId, TopicId};
+use shoal_metadata::{Admin, Image, QuotaEntity, RefusalKind, ResourceKind, Warrant};
+
+use super::{Answer, refuse};
+
+/// No longer than a broker waits for the answer, so nothing is decided after a client was told of that time-out.
+const LIFE: Duration = Duration::from_secs(8);
+
+/// What a request decides about. Requests whose order makes no difference have none in common.
+#[derive(PartialEq, Eq, PartialOrd, Ord)]
+enum Subject {
+    Settings,
+    Configs(TopicId),
+    DeletedTopic(String),
+    Replicas(PartitionId),
+    Draining(BrokerId),
+    User(String),
+    Quota(QuotaEntity),
+    /// By principal. `None` stands for any.
+    Granted(Option<String>),
+    Revoked(Option<String>),
+}
+
+#[derive(Default)]
+pub struct Warrants {
+    /// The latest warrant that was obeyed for each subject, in this period of [`LIFE`] and in the one before.
+    obeyed: [BTreeMap<Subject, Moment>; 2],
+    period_began: Moment,
+}
+
+impl Warrants {
+    /// `image` is the committed one, so that a request which takes its own caller's right away is still obeyed whole.
+    pub fn check(&mut self, now: Moment, image: &Image, warrant: &Warrant, admin: &Admin) -> Answer {
+        if now - self.period_began > LIFE {
+            (self.obeyed, self.period_began) = ([BTreeMap::new(), mem::take(&mut self.obeyed[0])], now);
+        }
+        let issued = warrant.issued.at;
+        if now - issued >= LIFE {
+            return refuse(
+                RefusalKind::NoController,
+                "The request took too long to reach the controller; try again.",
+            );
+        }
+        match warrant.caller.as_ref().and_then(|caller| caller.lacks_right(image, admin)) {
+            Some(ResourceKind::Topic) => {
+                return refuse(RefusalKind::ForbiddenOnTopic, "The right has been taken away.");
+            }
+            Some(_) => return refuse(RefusalKind::ForbiddenOnCluster, "The right has been taken away."),
+            None => {}
+        }
+        let (decides, undoes) = subjects(image, admin);
+        let is_later =
+            |subject| self.obeyed.iter().any(|period| period.get(subject).is_some_and(|&at| at > issued));
+        if undoes.iter().any(is_later) {
+            return refuse(
+                RefusalKind::NoController,
+                "A later request has overtaken this one, which did nothing; try again.",
+            );
+        }
+        for subject in decides {
+            let latest = self.obeyed[0].entry(subject).or_insert(issued);
+            *latest = issued.max(*latest);
+        }
+        Ok(())
+    }
+}
+
+/// What it decides about, and which decisions it would undo.
+fn subjects(image: &Image, admin: &Admin) -> (Vec<Subject>, Vec<Subject>) {
+    use Subject::*;
+    let both = |subject: &dyn Fn() -> Subject| (vec![subject()], vec![subject()]);
+    match admin {
+        Admin::ConfigureCluster { .. } => both(&|| Settings),
+        Admin::ConfigureTopic { topic, .. } | Admin::EditTopicLists { topic, .. } => {
+            both(&|| Configs(*topic))
+        }
+        Admin::Reassign { partition, .. } => both(&|| Replicas(*partition)),
+        Admin::Drain { broker, .. } => both(&|| Draining(*broker)),
+        Admin::SetCredential { user, .. } => both(&|| User(user.clone())),
+        Admin::ChangeQuotas { entity, .. } => both(&|| Quota(entity.clone())),
+        Admin::CreateTopic { name, .. } => (vec![], vec![DeletedTopic(name.clone())]),
+        Admin::DeleteTopic(id) => {
+            (Vec::from_iter(image.topic(*id).map(|it| DeletedTopic(it.name.clone()))), vec![])
+        }
+        Admin::CreateAcl(acl) => {
+            let principal = || Some(acl.principal.clone());
+            (vec![Granted(principal()), Granted(None)], vec![Revoked(principal()), Revoked(None)])
+        }
+        Admin::DeleteAcls(filter) => {
+            (vec![Revoked(filter.principal.clone())], vec![Granted(filter.principal.clone())])
+        }
+        _ => Default::default(),
+    }
+}

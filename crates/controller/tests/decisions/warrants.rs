@@ -1,0 +1,109 @@
+//! Requests that are decided later than they were checked.
+
+use std::time::Duration;
+
+use shoal_base::Moment;
+use shoal_metadata::{
+    Acl, AclFilter, Admin, Caller, Issued, ListEdit, NameFilter, Operation, RefusalKind, ResourceKind, Rule,
+    Warrant,
+};
+
+use crate::world::{P, World};
+
+fn ask(world: &mut World, at: Moment, user: Option<&str>, admin: Admin) -> Result<(), RefusalKind> {
+    let caller = user.map(|user| Caller { principal: format!("User:{user}"), host: [10, 0, 0, 1].into() });
+    world.controller.handle_warranted(0, admin, Warrant { issued: Issued { term: 1, at }, caller });
+    world.commit().remove(0)
+}
+
+fn retention(value: &str) -> Admin {
+    let changes = [("retention.ms".to_owned(), Some(value.to_owned()))].into();
+    Admin::ConfigureTopic { topic: P.topic, changes, replace: false }
+}
+
+fn right(operation: Operation) -> Acl {
+    let (name, principal) = (ResourceKind::CLUSTER_NAME.into(), "User:ann".into());
+    let rule = Rule { host: "*".into(), operation, allow: true };
+    Acl { kind: ResourceKind::Cluster, name, prefixed: false, principal, rule }
+}
+
+fn revocation() -> Admin {
+    let (kind, name, principal, host, operation, allow) = Default::default();
+    Admin::DeleteAcls(AclFilter {
+        kind,
+        name,
+        name_filter: NameFilter::Bearing,
+        principal,
+        host,
+        operation,
+        allow,
+    })
+}
+
+#[test]
+fn a_warrant_runs_out() {
+    let mut world = World::with_one_partition(4);
+    let issued = world.now.at;
+    world.now.at = issued + Duration::from_secs(8);
+    assert_eq!(ask(&mut world, issued, None, retention("1")), Err(RefusalKind::NoController));
+}
+
+#[test]
+fn a_request_does_not_undo_one_that_was_issued_later() {
+    let mut world = World::with_one_partition(4);
+    let (early, late) = (world.now.at, world.now.at + Duration::from_millis(1));
+    world.now.at = late;
+    for (first, second) in
+        [(retention("1"), retention("-1")), (Admin::CreateAcl(right(Operation::All)), revocation())]
+    {
+        assert_eq!(ask(&mut world, late, None, second), Ok(()));
+        assert_eq!(ask(&mut world, early, None, first), Err(RefusalKind::NoController));
+    }
+    let unrelated = Admin::AddPartitions { topic: P.topic, total: 2, assigned: None };
+    assert_eq!(ask(&mut world, early, None, unrelated), Ok(()));
+}
+
+#[test]
+fn rights_are_checked_when_the_request_is_decided() {
+    let mut world = World::with_one_partition(4);
+    let issued = world.now.at;
+    world.admin(Admin::CreateAcl(right(Operation::Alter))).unwrap();
+    let grab = || Admin::CreateAcl(right(Operation::All));
+    assert_eq!(ask(&mut world, issued, Some("ann"), Admin::Rehearse(Box::new(grab()))), Ok(()));
+    assert_eq!(ask(&mut world, issued, Some("ann"), retention("1")), Err(RefusalKind::ForbiddenOnTopic));
+    world.admin(revocation()).unwrap();
+    assert_eq!(ask(&mut world, issued, Some("ann"), grab()), Err(RefusalKind::ForbiddenOnCluster));
+}
+
+#[test]
+fn the_answer_lists_the_acls_that_were_deleted() {
+    let mut world = World::with_one_partition(4);
+    world.controller.handle_admin(1, Admin::CreateAcl(right(Operation::Alter)));
+    world.controller.handle_admin(2, revocation());
+    world.controller.handle_admin(3, revocation());
+    let decision = world.controller.decide(world.now, &world.image);
+    assert_eq!(decision.deleted_acls, [(2, vec![right(Operation::Alter)])].into());
+}
+
+#[test]
+fn a_list_is_edited_as_it_is_when_the_request_is_decided() {
+    let mut world = World::with_one_partition(4);
+    let edit = |name: &str, edit| Admin::EditTopicLists {
+        topic: P.topic,
+        changes: [].into(),
+        edits: [(name.to_owned(), edit)].into(),
+    };
+    for (change, expected) in [
+        (ListEdit::Append("delete".into()), "delete"),
+        (ListEdit::Append("compact".into()), "delete,compact"),
+        (ListEdit::Subtract("delete".into()), "compact"),
+        (ListEdit::Append("compact".into()), "compact"),
+    ] {
+        world.admin(edit("cleanup.policy", change)).unwrap();
+        assert_eq!(world.image.topic(P.topic).unwrap().config.given["cleanup.policy"], expected);
+    }
+    assert_eq!(
+        world.admin(edit("retention.ms", ListEdit::Append("1".into()))),
+        Err(RefusalKind::InvalidConfig)
+    );
+}

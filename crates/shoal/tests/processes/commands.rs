@@ -1,0 +1,49 @@
+//! The command line leaves nothing out without saying so.
+
+use crate::harness::{Cluster, Expect, shoal};
+
+fn one_broker() -> Cluster {
+    let mut cluster = Cluster::of(1);
+    cluster.create_topic("t", 1);
+    cluster
+}
+
+#[test]
+fn json_tells_binary_values_apart() {
+    let printed = one_broker().shell(r"printf '\x80\n\x81\nok\n' | shoal produce t; shoal consume t --json");
+    for field in [r#""value_base64":"gA==""#, r#""value_base64":"gQ==""#, r#""value":"ok""#] {
+        assert!(printed.contains(field), "{printed}");
+    }
+}
+
+#[test]
+fn produce_splits_what_is_too_large_and_keeps_the_order() {
+    let cluster = one_broker();
+    let (lines, key) = (cluster.folder.join("lines").display().to_string(), "k".repeat(100));
+    cluster.shell(&format!(
+        "shoal topic set t max.message.bytes=10000 && seq 20000 > {lines} && shoal produce t --key {key} < {lines} \
+         && shoal consume t | cmp - {lines}"
+    ));
+}
+
+#[test]
+fn following_takes_in_new_partitions_and_ends_with_its_topic() {
+    let cluster = one_broker();
+    let mut follow = shoal(&format!("consume t --follow --bootstrap {}", cluster.bootstrap()));
+    let mut follower = cluster.folder.start("follower", &mut follow);
+    cluster.shell("echo before | shoal produce t");
+    follower.prints("before");
+    cluster.shell("shoal topic grow t --partitions 2 && echo after | shoal produce t -p 1");
+    follower.prints("after");
+    cluster.shell("shoal topic delete t --yes && shoal topic create t --partitions 1");
+    follower.fails();
+}
+
+#[test]
+fn following_from_beyond_the_end_prints_nothing_earlier() {
+    let cluster = one_broker();
+    let mut follow = shoal(&format!("consume t --follow --from 5 -n 1 --bootstrap {}", cluster.bootstrap()));
+    let mut follower = cluster.folder.start("follower", &mut follow);
+    cluster.shell("for offset in 0 1 2 3 4 5; do echo $offset | shoal produce t; done");
+    assert_eq!(follower.succeeds(), "5\n");
+}

@@ -1,0 +1,76 @@
+//! An operator asks a broker that is behind, or a request is held up on its way. Nothing is answered or done from the past.
+
+use shoal_base::BrokerId;
+use shoal_sim::{Sim, Trouble, ms, secs};
+use shoal_view::Health;
+
+use crate::cast::*;
+
+async fn set_retention(sim: &Sim, at: BrokerId, value: &str) -> Result<(), Trouble> {
+    sim.configure_at(at, Some("t"), &[("retention.ms", Some(value.to_owned()))]).await
+}
+
+fn retention(sim: &Sim) -> String {
+    sim.image().topic_named("t").unwrap().config.given["retention.ms"].clone()
+}
+
+#[test]
+fn a_broker_whose_metadata_is_late_does_not_say_healthy() {
+    apart(async |sim| {
+        written(sim, "t", &[B, C]).await;
+        assert_eq!(sim.status_at(A).await.unwrap().health, Health::Healthy);
+        sim.delay_metadata(A, secs(4));
+        sim.terminate(C);
+        sim.expect(secs(1), "C has stopped", || !sim.image().is_live(C)).await;
+        assert!(sim.image_of(A).unwrap().is_live(C) && sim.belief_of(A).quorum.controller.is_some());
+
+        let status = sim.status_at(A).await.unwrap();
+        assert_eq!((status.health, status.controller), (Health::Failing, None));
+        assert!(sim.status_at(B).await.unwrap().controller.is_some());
+    });
+}
+
+#[test]
+fn a_request_whose_client_gave_up_while_its_broker_was_frozen_is_dropped() {
+    apart(async |sim| {
+        sim.create_partition_with("t", &[B, C], &[("retention.ms", "-1")]).await;
+        sim.sleep(ms(100)).await;
+        sim.pause(A);
+        assert!(set_retention(sim, A, "1000").await.is_err());
+        sim.resume(A);
+        sim.expect_throughout(FOR_GOOD, "the retention stays", || retention(sim) == "-1").await;
+    });
+}
+
+/// The later request changes nothing, so no entry tells of it.
+#[test]
+fn a_request_that_is_held_up_on_its_way_to_the_controller_does_not_undo_a_later_one() {
+    apart(async |sim| {
+        sim.create_partition_with("t", &[B, C], &[("retention.ms", "-1")]).await;
+        sim.sleep(ms(100)).await;
+        let controller = sim.controller().unwrap();
+        // A gets its echo after 150 ms. By then, what it sends the controller takes three seconds.
+        sim.delay_metadata(A, ms(150));
+        sim.spawn(async |sim| _ = set_retention(&sim, A, "1000").await);
+        sim.sleep(ms(145)).await;
+        sim.delay_metadata(controller, secs(3));
+        sim.sleep(ms(25)).await;
+        sim.delay_metadata(controller, ms(0));
+        sim.sleep(secs(2)).await;
+
+        set_retention(sim, B, "-1").await.unwrap();
+        assert_eq!(sim.controller(), Some(controller));
+        sim.expect_throughout(FOR_GOOD, "the retention stays", || retention(sim) == "-1").await;
+    });
+}
+
+#[test]
+fn a_broker_that_has_not_heard_of_a_topic_does_not_say_that_there_is_none() {
+    apart(async |sim| {
+        sim.delay_metadata(A, ms(500));
+        sim.create_partition_with("t", &[B, C], &[("retention.ms", "-1")]).await;
+        assert!(sim.image_of(A).unwrap().topic_named("t").is_none());
+        set_retention(sim, A, "600000").await.unwrap();
+        assert_eq!(retention(sim), "600000");
+    });
+}
