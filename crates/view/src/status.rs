@@ -132,6 +132,11 @@ impl BrokerState {
 }
 
 impl Status {
+    /// Whether an answer to [`Question::Status`](crate::Question::Status) has every decision from before the question.
+    pub fn is_current(&self) -> bool {
+        self.registered && self.controller.is_some()
+    }
+
     /// The one that answered, once it has registered.
     pub fn own_broker(&self) -> Option<&BrokerStatus> {
         self.brokers.iter().find(|broker| broker.id == self.seen_by && self.registered)

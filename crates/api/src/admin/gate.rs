@@ -23,7 +23,7 @@ const LONGEST_DELAY: Duration = Duration::from_millis(50);
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum EchoNeed {
     None,
-    /// The answer can say that it is only what was last known.
+    /// What was last known is better than no answer.
     Preferred,
     Required,
 }

@@ -9,11 +9,16 @@ use shoal_wire::messages::describe_configs_response::{
 use shoal_wire::messages::{DescribeConfigsRequest, DescribeConfigsResponse};
 
 use crate::Api;
+use crate::admin::EchoNeed;
 use crate::configs::{Config, Resource, Source};
 use crate::failure::Outcome;
 use crate::handler::{Call, Handler};
 
 impl Handler for DescribeConfigsRequest {
+    fn echo_need(&self) -> EchoNeed {
+        EchoNeed::Preferred
+    }
+
     fn handle(self: Box<Self>, api: &mut Api, call: Call<'_>) {
         let image = call.replicas.image();
         // A few bytes ask for a few kilobytes, so they may do it only once.

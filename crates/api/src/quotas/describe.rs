@@ -8,6 +8,7 @@ use shoal_wire::messages::{DescribeClientQuotasRequest, DescribeClientQuotasResp
 
 use super::{CLIENT_ID, IP, USER};
 use crate::Api;
+use crate::admin::EchoNeed;
 use crate::failure::{Failure, Outcome};
 use crate::handler::{Call, Handler};
 
@@ -16,6 +17,10 @@ const MATCH_DEFAULT: i8 = 1;
 const MATCH_SPECIFIED: i8 = 2;
 
 impl Handler for DescribeClientQuotasRequest {
+    fn echo_need(&self) -> EchoNeed {
+        EchoNeed::Preferred
+    }
+
     fn handle(self: Box<Self>, api: &mut Api, call: Call<'_>) {
         let entries = check(&self.components).map(|()| {
             let matching = call.replicas.image().quotas().iter().filter(|(entity, _)| matches(&self, entity));

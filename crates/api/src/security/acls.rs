@@ -29,6 +29,10 @@ const ALLOW: i8 = 3;
 const MOST_TRIES: usize = 250_000;
 
 impl Handler for DescribeAclsRequest {
+    fn echo_need(&self) -> EchoNeed {
+        EchoNeed::Preferred
+    }
+
     fn handle(self: Box<Self>, api: &mut Api, call: Call<'_>) {
         let asked = DeleteAclsFilter::default()
             .with_resource_type_filter(self.resource_type_filter)

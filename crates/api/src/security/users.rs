@@ -26,6 +26,10 @@ use crate::handler::{Call, Handler};
 const MAX_FIELD_BYTES: usize = 1024;
 
 impl Handler for DescribeUserScramCredentialsRequest {
+    fn echo_need(&self) -> EchoNeed {
+        EchoNeed::Preferred
+    }
+
     fn handle(self: Box<Self>, api: &mut Api, call: Call<'_>) {
         let access = call.replicas.image().access();
         let asked = match self.users.filter(|users| !users.is_empty()) {

@@ -50,7 +50,7 @@ async fn watch(client: &Client, id: i32) -> Result<()> {
     loop {
         tokio::time::sleep(Duration::from_millis(500)).await;
         let status: Status = client.ask(&Question::Status).await?;
-        if status.controller.is_none() {
+        if !status.is_current() {
             bar.set_message("; waiting for a controller");
             continue;
         }

@@ -8,7 +8,7 @@ use anyhow::{Context, Result, bail};
 use shoal_base::{Batch, BatchHeader};
 use shoal_metadata::words::count;
 use shoal_records::Records;
-use shoal_view::{Losses, Question, Status};
+use shoal_view::{Losses, Question};
 
 use super::Family;
 use crate::print::{RecordFormat, Table};
@@ -39,16 +39,17 @@ pub fn run(Family { action, format, connect }: Args) -> Result<()> {
             .try_for_each(|it| read(it, format).with_context(|| format!("in {}", it.display())));
     }
     connect.run(async |client| {
-        let Status { losses, controller, .. } = super::status::best_informed(&client).await?;
-        if controller.is_none() {
-            format.show(&losses, describe)?;
+        let status = super::status::best_informed(&client).await?;
+        let losses = &status.losses;
+        if !status.is_current() {
+            format.show(losses, describe)?;
             bail!("no controller confirms this, so it is only what was last known; see `shoal status`");
         }
         if let Some(Action::Acknowledge) = action {
             client.ask::<()>(&Question::AcknowledgeLosses { through: losses.raised }).await?;
-            return format.done(format!("{}\n\nAcknowledged.", describe(&losses)));
+            return format.done(format!("{}\n\nAcknowledged.", describe(losses)));
         }
-        format.show(&losses, describe)
+        format.show(losses, describe)
     })
 }
 

@@ -1,8 +1,27 @@
 //! That the operator uses every command which changes the cluster. A new kind does not compile until it has a mark
-//! here, and CI then fails until some seed reaches that.
+//! here, and CI then fails until some seed reaches that. And that the operator is not answered from the past.
 
 use shoal_base::mark;
-use shoal_metadata::Admin;
+use shoal_metadata::{Admin, Image};
+use shoal_view::Status;
+
+use crate::Sim;
+use crate::promise::broken;
+
+impl Sim {
+    /// A status that names a controller is no older than the question. `before` was the newest metadata then. If no
+    /// decision has been made since, they must tell the same.
+    pub(crate) fn check_is_current(&self, before: &Image, status: &Status) {
+        if !status.is_current() || self.image() != *before || self.world().checks.may_have_lost {
+            return;
+        }
+        let told = status.brokers.iter().map(|it| (it.id, it.since_unix_ms, it.draining));
+        let decided = before.brokers().map(|it| (it.id().0, it.health.since_unix_ms, it.draining));
+        if !told.eq(decided) || status.topics.len() != before.topics().count() {
+            broken!(OneOrder, "broker {} has given an old status for a current one", status.seen_by);
+        }
+    }
+}
 
 /// To be called for each that a broker passes on to the controller.
 pub fn note_command(admin: &Admin) {

@@ -250,9 +250,13 @@ impl Sim {
     /// Asks this broker, once, as `shoal status` does.
     pub async fn status_at(&self, at: BrokerId) -> Result<Status, Trouble> {
         let request = EnvelopeRequest::default().with_request_data(r#"{"ask":"status"}"#.into());
+        let before = self.image();
         let answer = self.connect(at).call(&request, 0, secs(3)).await?;
         outcome(answer.error_code)?;
-        Ok(serde_json::from_slice(&answer.response_data.unwrap_or_default()).expect("it is a status"))
+        let status =
+            serde_json::from_slice(&answer.response_data.unwrap_or_default()).expect("it is a status");
+        self.check_is_current(&before, &status);
+        Ok(status)
     }
 
     /// Asks any broker, once.

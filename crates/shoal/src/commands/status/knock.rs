@@ -1,4 +1,5 @@
-//! The brokers watch each other's peer ports. Only from outside does it show whether clients can reach a leader.
+//! The brokers watch each other's peer ports. Only from outside does it show whether clients can reach a broker.
+//! It also shows that one has just been killed, which the cluster needs a moment to find out.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -15,21 +16,20 @@ const PATIENCE: Duration = Duration::from_millis(2500);
 /// Well within the usual limit on open files.
 const AT_ONCE: usize = 200;
 
-/// Takes Healthy back if a leader's advertised address accepts no connection.
-pub async fn try_leaders(status: &mut Status) {
-    let tried = Vec::from_iter(status.brokers.iter().filter(|it| it.leaders > 0 || it.id == status.seen_by));
+/// Takes Healthy back if the advertised address of a broker with copies accepts no connection.
+pub async fn try_brokers(status: &mut Status) {
+    let tried = Vec::from_iter(status.brokers.iter().filter(|it| it.copies > 0 || it.id == status.seen_by));
     let (mut closed, mut is_any_open) = (BTreeSet::new(), false);
     for brokers in tried.chunks(AT_ONCE) {
-        let knocks =
-            JoinSet::from_iter(brokers.iter().map(|broker| {
-                let (id, leads, address) = (broker.id, broker.leaders > 0, broker.address.clone());
-                async move {
-                    (id, leads, matches!(timeout(PATIENCE, TcpStream::connect(address)).await, Ok(Ok(_))))
-                }
-            }));
-        for (id, leads, is_open) in knocks.join_all().await {
+        let knocks = JoinSet::from_iter(brokers.iter().map(|broker| {
+            let (id, has_copies, address) = (broker.id, broker.copies > 0, broker.address.clone());
+            async move {
+                (id, has_copies, matches!(timeout(PATIENCE, TcpStream::connect(address)).await, Ok(Ok(_))))
+            }
+        }));
+        for (id, has_copies, is_open) in knocks.join_all().await {
             is_any_open |= is_open;
-            closed.extend((leads && !is_open).then_some(BrokerId(id)));
+            closed.extend((has_copies && !is_open).then_some(BrokerId(id)));
         }
     }
     if !closed.is_empty() {
@@ -43,7 +43,7 @@ fn report(status: &mut Status, closed: &[BrokerId], is_any_open: bool) {
     if is_any_open {
         status.health = Health::Degraded;
         status.headline =
-            "Every partition has all its copies, but some leaders cannot be reached from here.".to_owned();
+            "The cluster knows of nothing wrong, but some brokers cannot be reached from here.".to_owned();
     }
     status.findings.push(Finding {
         what: format!("The advertised address of {} accepts no connection from here.", words::brokers(closed)),

@@ -50,7 +50,7 @@ pub fn run(Args { brokers, load, wait, expect, format, connect }: Args) -> Resul
         let status = loop {
             let mut status = best_informed(&client).await.map(|status| status.expecting(expect));
             if let Ok(status @ Status { health: Health::Healthy, .. }) = &mut status {
-                knock::try_leaders(status).await;
+                knock::try_brokers(status).await;
             }
             if status.as_ref().is_ok_and(|it| it.health == Health::Healthy) || Instant::now() >= give_up {
                 break status?;
@@ -82,7 +82,7 @@ pub async fn best_informed(client: &Client) -> Result<Status> {
     let mut answers = Vec::new();
     while let Some(answer) = asking.join_next().await {
         match answer? {
-            Ok(status) if status.registered && status.controller.is_some() => return Ok(status),
+            Ok(status) if status.is_current() => return Ok(status),
             answer => answers.push(answer),
         }
     }

@@ -45,6 +45,9 @@ impl Blow {
         }
         let at = self.dice.pick_any(sim.all_but(&deaf)).unwrap_or(self.victim);
         _ = sim.configure_at(at, Some(&partition.topic), &[(name, Some(lenient.to_owned()))]).await;
+        for &broker in deaf.iter().chain([&at]) {
+            sim.spawn(async move |sim| _ = sim.status_at(broker).await);
+        }
         self.lasts += secs(2);
         self.hold().await;
         match way {

@@ -1,0 +1,11 @@
+# consume-skips-partitions
+
+**Status:** fixed. **Kind:** B.
+
+With three of five brokers dead, `shoal consume` printed 6,131 of 18,000 records and exited with 0. Where no end had been told, it took an
+empty answer for the end, but an answer is also empty when other partitions fill it.
+
+Only an end that ListOffsets has confirmed is now the end. The command reads on without one, and asks again every 2 s. When nothing new has come
+for 15 s, it fails and says why. So it takes that long to fail, after printing all that can be read.
+
+The case failed before the fix, and holds with it.

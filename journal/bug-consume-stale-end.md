@@ -1,0 +1,6 @@
+# consume-stale-end
+
+**Status:** fixed. **Kind:** B.
+
+Given a replaced leader, `shoal consume` believed a fetch's high watermark, printed 100 of 150 records, and exited with 0.
+The rule of [consume-skips-partitions](bug-consume-skips-partitions.md) mends it. The case failed before the fix, and holds with it.

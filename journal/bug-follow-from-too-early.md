@@ -1,0 +1,7 @@
+# follow-from-too-early
+
+**Status:** fixed. **Kind:** B.
+
+Seen by reading: `shoal consume --follow --from 15` began at 10 if the log ended there. It still fetches from there, but prints nothing before 15.
+
+The test is `commands::following_from_beyond_the_end_prints_nothing_earlier`. It was not run without the fix.
