@@ -4,7 +4,9 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use shoal_base::{BrokerId, Moment};
-use shoal_metadata::{Admin, DeletionReport, Image, NameHold, Record, Refusal, RefusalKind, Topic, words};
+use shoal_metadata::{
+    Admin, DeletionReport, Image, NameHold, Record, Refusal, RefusalKind, Topic, Warrant, words,
+};
 
 use crate::draft::Draft;
 use crate::inbox::Inbox;
@@ -76,35 +78,38 @@ fn record(draft: &mut Draft, name: String, hold: NameHold) {
     draft.push(Record::NameHeld(name, (!hold.is_over()).then(|| Box::new(hold))));
 }
 
+/// A request, between its token and its warrant.
+type Asked = (u64, Admin, Option<Warrant>);
+
 /// Creations that came so soon after a deletion that its name was still held.
 #[derive(Default)]
 pub struct Creations {
     /// Oldest first, each with the end of its wait.
-    waiting: VecDeque<(Moment, u64, Admin)>,
-    due: VecDeque<(u64, Admin)>,
+    waiting: VecDeque<(Moment, Asked)>,
+    due: VecDeque<Asked>,
 }
 
 impl Creations {
     /// One whose wait is over, or else the first in the inbox that need not wait.
-    pub fn next_admin(&mut self, now: Moment, image: &Image, inbox: &mut Inbox) -> Option<(u64, Admin)> {
+    pub fn next_admin(&mut self, now: Moment, image: &Image, inbox: &mut Inbox) -> Option<Asked> {
         if let Some(due) = self.due.pop_front() {
             return Some(due);
         }
         loop {
-            let (token, admin) = inbox.next_admin(now)?;
-            if !awaits_name(image, &admin) || self.waiting.len() >= MOST_WAITING {
-                return Some((token, admin));
+            let asked = inbox.next_admin(now)?;
+            if !awaits_name(image, &asked.1) || self.waiting.len() >= MOST_WAITING {
+                return Some(asked);
             }
-            self.waiting.push_back((now + PATIENCE, token, admin));
+            self.waiting.push_back((now + PATIENCE, asked));
         }
     }
 
     pub fn review(&mut self, now: Moment, image: &Image) {
-        for (until, token, admin) in std::mem::take(&mut self.waiting) {
-            if until > now && awaits_name(image, &admin) {
-                self.waiting.push_back((until, token, admin));
+        for (until, asked) in std::mem::take(&mut self.waiting) {
+            if until > now && awaits_name(image, &asked.1) {
+                self.waiting.push_back((until, asked));
             } else {
-                self.due.push_back((token, admin));
+                self.due.push_back(asked);
             }
         }
     }

@@ -145,9 +145,8 @@ fn records_and_images_keep_their_bytes() {
         kind 27: 179793ab
         kind 28: 76d80c0f
         kind 29: e0742df1
-        image: 1ea5a024
-        kind 29: e08399bc
-        image: 42ca5dc7
+        kind 30: 1c8a6676
+        image: 02e1430b
     "#]]
     .assert_eq(&checksums);
 }

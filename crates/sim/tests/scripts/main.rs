@@ -22,6 +22,7 @@ mod namesakes;
 mod old_age;
 mod old_settings;
 mod open_bugs;
+mod operators;
 mod order;
 mod own_word;
 mod quotas;
