@@ -380,6 +380,14 @@ which is past the 10 s for which a removed replica is kept, and the loss was rep
 weaker in three ways: it overlooked copies on other replicas, could drop the demand for an alarm, and excused a deletion before the 10 s. The second replacement is only for a partition of one copy
 and always demands the alarm. **In that one case it still excuses an early deletion.**
 
+## Logins
+
+| Test | Change, and why | Verdict |
+|---|---|---|
+| `login::guessers_are_checked_slowly_and_do_not_keep_another_address_waiting` | It demanded that an honest address wait out a guesser's 50 ms, which is [the lock-out](bug-plain-lock-out.md). It now demands that it does not wait, and that the guesser still does. | |
+| The transcript `access.txt` | A new user is listed with one mechanism where it had two, since the second [kept an old password alive](bug-old-password-stays.md). Two more commands show both. | |
+| The planted bug `compaction-drops-the-last-value` | It follows the line that changed. | |
+
 ## The starved controller
 
 | Test | Change, and why | Verdict |
@@ -403,3 +411,29 @@ each excuse to what the run did, and not to what a broker says.
 | `set_aside::damage_costs_only_the_rest_of_its_segment` | It allowed the loss of [sound batches](bug-set-aside-stops-at-damage.md). | Every sound batch is in the file, and the damaged bytes are kept. |
 
 The mark "a damaged copy goes on following" went, since only a log that cannot be mended still gets there.
+## A single copy waits for its disk
+
+| Test | Change, and why | Verdict |
+|---|---|---|
+| `losses::a_single_copy_that_comes_back_blank_…` (faults) | It demanded that the copy goes on from offset 0 with an alarm, which is [the bug](bug-single-copy-unmounted.md). It now demands a wait, no alarm once the disk is back, and an alarm after `force-leader`. | |
+| `deletion::an_old_delete_records_spares_what_is_written_after_a_single_copy_lost_its_disk` (faults) | An operator forces the leader after the wipe. Its demands are the same. | |
+| The simulator's checks of a new leader and of progress | They no longer demand a leader from a blank single copy, or from one restarted copy of two in sync [while a partition is widened](bug-election-while-widening.md). Both elections lost records. | |
+| The simulator's check of survivors | It is stricter: what a single copy still held must now be served too. | |
+| The planted bug `loss-of-a-single-copy-is-silent` | Its alarm is gone with the election that raised it. `blank-single-copy-elects` plants that election. | |
+## Held names
+
+| Test | Change, and why | Verdict |
+|---|---|---|
+| `admin::a_topic_made_again_is_another_topic` (controller) | A replica now reports the deletion before the topic is made again, since the name is held until then. It demands the same. | Not yet judged |
+| `format.rs` (metadata) | It has the new kind of record, and the image's new checksum. | Not yet judged |
+| The simulator's `settle` | It also waits until no name is held, within the same limit. | Not yet judged |
+## Admin requests wait for an echo
+
+A broker that is cut off or behind no longer passes an admin request on, so two scripts must reach their danger another way.
+
+| Test | Change, and why | Verdict |
+|---|---|---|
+| `cleanup::a_deletion_does_not_make_a_deposed_leaders_tail_pass_for_written` | The leader's metadata begins to be late only when its echo is on its way. The assertions are the same. | |
+| `voters::a_tail_that_only_a_dead_controller_held_…` | The entry that only the cut-off controller holds is the creation of the groups' topic, which needs no echo. The assertions are the same. | |
+| `full_disks::if_both_restart_too_soon_the_follower_skips_…` | The write that must not fit has 200 records, not 50. Their sizes are random, and the script failed to reach its danger with 3 of 8 seeds. It now does with 16 of 16. | |
+| `admin::a_list_config_is_appended_to_and_subtracted_from` | It demands that the edit is passed on. The resulting lists are demanded of the controller, in `warrants::a_list_is_edited_…`. | |

@@ -21,6 +21,7 @@ mod inbox;
 mod layout;
 mod leadership;
 mod losses;
+mod names;
 mod placement;
 mod reassignment;
 mod recovery;
@@ -29,16 +30,19 @@ mod resignation;
 mod routine;
 mod voters;
 
+use std::collections::BTreeMap;
+
 use rand::SeedableRng;
 use rand::rngs::SmallRng;
 use shoal_base::{BrokerId, Moment, Now, Sender, Threshold, Verdict, earliest, threshold};
-use shoal_metadata::{Admin, AgeClock, Image, Record, Refusal, Request, UsageReport, words};
+use shoal_metadata::{Acl, Admin, AgeClock, Image, Record, Refusal, Request, UsageReport, Warrant, words};
 
-use crate::admin::{Desk, EFFORT_A_DECISION, SizeLimit};
+use crate::admin::{Desk, EFFORT_A_DECISION, SizeLimit, Warrants};
 use crate::draft::Draft;
 use crate::floating::Floating;
 use crate::history::History;
 use crate::inbox::Inbox;
+use crate::names::Creations;
 use crate::recovery::Reports;
 pub use crate::repair::LoadMoves;
 use crate::repair::Repair;
@@ -53,16 +57,20 @@ pub struct Decision {
     pub records: Vec<Record>,
     /// By the tokens of [`Controller::handle_admin`]. To be sent once the records have committed.
     pub replies: Vec<(u64, Result<(), Refusal>)>,
+    /// What some of those requests have deleted.
+    pub deleted_acls: BTreeMap<u64, Vec<Acl>>,
 }
 
 pub struct Controller {
     inbox: Inbox,
+    creations: Creations,
     history: History,
     reports: Reports,
     resignations: Resignations,
     repair: Repair,
     floating: Floating,
     size_limit: SizeLimit,
+    warrants: Warrants,
     refill_at: Option<Moment>,
     /// The last answer of [`Self::choose_voters`] that called for a change, and the event that tells of it.
     wanted_voters: Vec<BrokerId>,
@@ -74,12 +82,14 @@ impl Controller {
     pub fn new(me: BrokerId, seed: u64, now: Now, clock: AgeClock) -> Self {
         Self {
             inbox: Inbox::default(),
+            creations: Creations::default(),
             history: History::new(me, now.at, clock),
             reports: Reports::default(),
             resignations: Resignations::default(),
             repair: Repair::new(now.at),
             floating: Floating::default(),
             size_limit: SizeLimit::default(),
+            warrants: Warrants::default(),
             refill_at: None,
             wanted_voters: Vec::new(),
             voters_note: None,
@@ -105,8 +115,14 @@ impl Controller {
         self.repair.load.moves
     }
 
+    /// A request that a broker makes for itself.
     pub fn handle_admin(&mut self, token: u64, admin: Admin) {
-        self.inbox.add_admin(token, admin);
+        self.inbox.add_admin(token, admin, None);
+    }
+
+    /// A client's request. Its warrant must be of this term.
+    pub fn handle_warranted(&mut self, token: u64, admin: Admin, warrant: Warrant) {
+        self.inbox.add_admin(token, admin, Some(warrant));
     }
 
     /// The verdict is dropped unless it is decided on while fresh.
@@ -123,6 +139,7 @@ impl Controller {
     pub fn decide(&mut self, now: Now, image: &Image) -> Decision {
         let is_due = self.repair.is_due(now.at)
             || self.floating.is_due(now.at)
+            || self.creations.deadline().is_some_and(|at| at <= now.at)
             || self.refill_at.is_some_and(|at| at <= now.at);
         if !self.inbox.is_ripe(now.at, image) && !is_due {
             self.repair.review_load(now.at, image);
@@ -140,13 +157,14 @@ impl Controller {
             self.floating.settle(&mut draft);
             self.inbox.forget_returns(&condemned);
             self.repair.wake(now.at);
-            return Decision { records: draft.into_records(), replies: Vec::new() };
+            return Decision { records: draft.into_records(), ..Decision::default() };
         }
 
         let mut requests = self.inbox.take_requests();
         self.floating.hear(&mut draft, &mut requests);
         brokers::change_duties(&mut draft, &requests);
         clocks::record(&mut draft, &requests);
+        let mut deletions = Vec::new();
         for (from, request) in requests {
             if !draft.image().is_current(from.id, from.incarnation) {
                 continue;
@@ -160,6 +178,7 @@ impl Controller {
                 Request::ReportLogs(reports) => self.reports.hear(&draft, from, &reports),
                 Request::ReportDamage(damaged) => in_sync::distrust(&mut draft, from.id, &damaged),
                 Request::ReportUnreadable(found) => losses::hear_unreadable(&mut draft, from.id, found),
+                Request::ReportDeletions(report) => deletions.push((from.id, report)),
                 Request::ReportSetAside(files) => losses::hear_set_aside(&mut draft, from.id, files),
                 Request::ReportRefusals { is_refusing } => {
                     brokers::note_refusals(&mut draft, from.id, is_refusing)
@@ -170,21 +189,30 @@ impl Controller {
                 | Request::ReleaseIps(_)
                 | Request::ReportHook { .. }
                 | Request::Echo(_)
+                | Request::EchoForAdmin(_)
                 | Request::Return
                 | Request::DiskFull
                 | Request::HandOver => {}
             }
         }
         self.reports.hold_elections(&mut draft);
+        names::hear(&mut draft, &deletions);
+        self.creations.review(now.at, draft.image());
 
-        let mut replies = Vec::new();
+        let (mut replies, mut deleted_acls) = (Vec::new(), BTreeMap::new());
         let mut desk = Desk::new(&self.reports, &self.repair.samples, &mut self.rng);
         while draft.len() < RECORDS_WORTH_A_COMMIT.get()
             && desk.effort < EFFORT_A_DECISION
-            && let Some((token, admin)) = self.inbox.next_admin(now.at)
+            && let Some((token, admin, warrant)) =
+                self.creations.next_admin(now.at, draft.image(), &mut self.inbox)
         {
-            let admitted = self.size_limit.admit(now.at, draft.image(), &admin);
+            let admitted = warrant
+                .map_or(Ok(()), |warrant| self.warrants.check(now.at, image, &warrant, &admin))
+                .and_then(|()| self.size_limit.admit(now.at, draft.image(), &admin));
             replies.push((token, admitted.and_then(|()| desk.answer(&mut draft, admin))));
+            if !desk.deleted_acls.is_empty() {
+                deleted_acls.insert(token, std::mem::take(&mut desk.deleted_acls));
+            }
         }
         if desk.effort >= EFFORT_A_DECISION {
             self.inbox.postpone_admins(now.at, admin::rest_after(desk.effort));
@@ -209,7 +237,7 @@ impl Controller {
             self.repair.wake(now.at);
         }
         self.refill_at = budget::refill(&mut draft);
-        Decision { records: draft.into_records(), replies }
+        Decision { records: draft.into_records(), replies, deleted_acls }
     }
 
     /// The voters that the metadata quorum should move to, in order of id.
@@ -227,6 +255,12 @@ impl Controller {
 
     /// When [`Self::decide`] next has work without being asked. It matters only while a proposal is possible.
     pub fn deadline(&self) -> Option<Moment> {
-        earliest([self.inbox.deadline(), self.repair.deadline(), self.floating.deadline(), self.refill_at])
+        earliest([
+            self.inbox.deadline(),
+            self.creations.deadline(),
+            self.repair.deadline(),
+            self.floating.deadline(),
+            self.refill_at,
+        ])
     }
 }

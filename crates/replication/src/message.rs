@@ -47,6 +47,11 @@ pub enum Message {
     Examine(BrokerId),
     /// Either side of a session may ask, once the leader has said `Begin`.
     Mending(Session, Mending),
+    /// The answer to anything said about a topic that the metadata of this index no longer has.
+    TopicDeleted {
+        partition: PartitionId,
+        index: u64,
+    },
 }
 
 #[derive(Debug, Serialize, Deserialize)]

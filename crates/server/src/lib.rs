@@ -24,6 +24,7 @@ mod lobby;
 mod mail;
 mod names;
 mod net;
+mod open_files;
 #[doc(hidden)]
 pub mod peer;
 mod process;
@@ -35,4 +36,5 @@ pub use control::Probe;
 pub use error::Error;
 pub use floating::FloatingIp;
 pub use peer::Secret;
+pub use process::exit_soon;
 pub use start::{Config, run};

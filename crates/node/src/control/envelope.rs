@@ -1,13 +1,14 @@
 //! What control planes send each other. The driver proves that it came from a holder of the secret; the
 //! envelope says from whom, and of which cluster.
 
+use std::net::SocketAddr;
 use std::sync::Once;
 
 use bytes::Bytes;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use shoal_base::{ClusterId, Sender};
-use shoal_metadata::{Admin, Reply, Request, UsageReport};
+use shoal_metadata::{Admin, Reply, Request, UsageReport, Warrant};
 
 use super::echoes::Echo;
 use super::tickles::ClientList;
@@ -29,7 +30,7 @@ pub struct Envelope<T> {
 pub enum Letter {
     Quorum(shoal_quorum::Message),
     Request(Request),
-    Admin(Errand, Admin),
+    Admin(Errand, Admin, Option<Warrant>),
     /// `None` if the receiver was not the controller, and has done nothing.
     AdminReply(Errand, Option<Reply>),
     /// The controller got a `Request`.
@@ -44,6 +45,8 @@ pub enum Letter {
     Echo(Echo),
     /// Those to add to the sender's last list of `Clients`.
     NewClients(ClientList),
+    /// Answers a registration: the witnesses still hear the run on record, at this address.
+    IdInUse(SocketAddr),
 }
 
 /// Names an admin request. The incarnation keeps a late reply from reaching a later run's client.

@@ -4,7 +4,7 @@ use std::net::{IpAddr, SocketAddr};
 
 use bytes::Bytes;
 use shoal_base::{ClusterId, Now, Sender};
-use shoal_membership::Knock;
+use shoal_membership::{Knock, Presence};
 use shoal_metadata::Request;
 
 use super::echoes::Echo;
@@ -47,9 +47,7 @@ impl ControlPlane {
                 }
             }
             ControlInput::Knocked(address, knock) => {
-                if knock == Knock::Accepted {
-                    self.life.handle_knock_accepted(address);
-                } else if knock == Knock::Refused {
+                if knock == Knock::Refused {
                     self.quorum.handle_knock_refused(now, address);
                 }
                 self.membership.handle_knock(now, address, knock);
@@ -65,7 +63,9 @@ impl ControlPlane {
             ControlInput::JoinList(list) => self.quorum.handle_join_list(now, list),
             ControlInput::Disk(done) => self.quorum.handle_done(now, done),
             ControlInput::Data(FromData::Ask(request)) => self.ask(now, request),
-            ControlInput::Data(FromData::Admin(token, admin)) => self.errands.add(now.at, token, admin),
+            ControlInput::Data(FromData::Admin(token, admin, warrant)) => {
+                self.errands.add(now.at, token, admin, warrant)
+            }
             ControlInput::Data(FromData::Suspect(broker)) => self.membership.handle_hint(now, broker),
             ControlInput::Data(FromData::Clients(clients)) => {
                 self.tickles.handle_clients(clients);
@@ -124,6 +124,7 @@ impl ControlPlane {
                     office.controller.handle_usage(now, self.quorum.image(), from, &report);
                 }
             }
+            Letter::IdInUse(address) => self.life.handle_id_in_use(now.at, address),
             Letter::Heard => self.detour.handle_heard(),
             Letter::Detour(origin, request) => match self.quorum.controller() {
                 Some(controller) if controller != self.me && from == origin => {
@@ -131,8 +132,12 @@ impl ControlPlane {
                 }
                 _ => self.take_request(now, origin, from, request),
             },
-            Letter::Admin(errand, admin) => match &mut self.office {
-                Some(office) => office.handle_admin(errand, admin),
+            Letter::Admin(errand, admin, warrant) => match &mut self.office {
+                Some(office) => {
+                    if let Err(refusal) = office.handle_admin(errand, admin, warrant) {
+                        self.send(now, from, Letter::AdminReply(errand, Some(Err(refusal))));
+                    }
+                }
                 None => self.send(now, from, Letter::AdminReply(errand, None)),
             },
             Letter::AdminReply(errand, reply) if errand.origin == self.me => {
@@ -141,8 +146,11 @@ impl ControlPlane {
                 }
             }
             Letter::AdminReply(..) => {}
-            Letter::Echo(Echo { to, number, index }) if to == self.me => {
-                self.outputs.push(ControlOutput::Data(ToData::Echo { number, index }));
+            Letter::Echo(Echo { to, number, index, issued }) if to == self.me => {
+                self.outputs.push(ControlOutput::Data(match issued {
+                    Some(issued) => ToData::EchoForAdmin { number, index, issued },
+                    None => ToData::Echo { number, index },
+                }));
             }
             Letter::Echo(echo) if echo.to.address != self.me.address => self.post(echo.to.address, &letter),
             Letter::Echo(_) => {}
@@ -151,12 +159,34 @@ impl ControlPlane {
 
     fn take_request(&mut self, now: Now, from: Sender, via: Sender, request: Request) {
         if let (Request::Echo(number), Some(office)) = (&request, &mut self.office) {
-            return office.echoes.hear(&self.quorum, from, via, *number);
+            return office.echoes.hear(&self.quorum, from, via, *number, false);
+        }
+        if let (Request::EchoForAdmin(number), Some(office)) = (&request, &mut self.office) {
+            office.echoes.hear(&self.quorum, from, via, *number, true);
+            self.stirred = true;
+            return self.quorum.hurry_reads();
+        }
+        if self.office.is_some() && !self.may_take_id(now, from, &request) {
+            return;
         }
         let too_soon = request.is_return() && !self.membership.vouches_for(now, from.id);
         if let Some(office) = self.office.as_mut().filter(|_| !too_soon) {
             office.controller.handle_request(now, from, request);
         }
+    }
+
+    /// A process takes the id of a run at another address only once the witnesses no longer hear that run.
+    fn may_take_id(&mut self, now: Now, from: Sender, request: &Request) -> bool {
+        let on_record = self.image().broker(from.id).map(|broker| broker.registration.peer_address);
+        let is_registration = matches!(request, Request::Register { .. } | Request::Claim(_));
+        let Some(address) = on_record.filter(|&address| is_registration && address != from.address) else {
+            return true;
+        };
+        let presence = self.membership.look_for(now, from.id);
+        if presence == Presence::Heard {
+            self.send(now, from, Letter::IdInUse(address));
+        }
+        presence == Presence::Gone
     }
 
     fn is_ours(&self, cluster: Option<ClusterId>) -> bool {
