@@ -25,8 +25,9 @@ an acknowledged record are kept until a verified copy is synced. A range that no
 ## Limits
 
 - A mend needs room for its segment, where a cut freed room. On a full disk it waits.
-- A range that no copy can supply keeps its segment from being mended, also of other damage. It keeps new replicas from being built, and its
-  copies from being vouched for, until it is deleted.
+- A range that no copy can supply keeps its segment from being mended, also of other damage. It keeps new replicas from being built, and the
+  log from being compacted, until it is deleted. A broker lists at most 16 such ranges.
+- Behind a long stretch that the disk refuses, or behind more than 16 MB without a header, the search may leap over some sound batches. A peer supplies those too.
 - Of several ranges, a restart remembers only the first. The others are found again by readers or by the scrub.
 - A writer who guesses the file and the position of its batch could put a sealed batch inside a record. That would be served only if
   the header of that very batch were damaged.

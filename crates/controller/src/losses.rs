@@ -37,11 +37,12 @@ pub fn hear_set_aside(draft: &mut Draft, broker: BrokerId, files: SetAside) {
 }
 
 pub fn hear_unreadable(draft: &mut Draft, broker: BrokerId, found: Unreadable) {
-    let before = draft.image().broker(broker).map(|it| it.unreadable.clone());
-    let Some(before) = before.filter(|before| *before != found) else { return };
+    if draft.image().broker(broker).is_none_or(|before| before.unreadable == found) {
+        return;
+    }
     for (id, offsets) in found.lost.iter().take(Unreadable::MOST_LISTED) {
-        let is_known = before.lost.iter().any(|(of, known)| of == id && known.end == offsets.end);
-        if !is_known && draft.image().partition(*id).is_some() {
+        let is_known = draft.image().lost_offsets(*id).any(|known| known.end == offsets.end);
+        if !is_known && draft.image().partition(*id).is_some_and(|it| it.replica(broker).is_some()) {
             let name = words::partitions(draft.image(), &[*id]);
             draft.raise_loss(format!(
                 "broker {broker} cannot read {name} from offset {} until {}, and no other copy has those records",

@@ -6,6 +6,8 @@ use imbl::Vector;
 use serde::{Deserialize, Serialize};
 use shoal_base::{Offset, PartitionId};
 
+use crate::Image;
+
 const LOSSES_KEPT: usize = 100;
 
 /// The alarms that no operator has acknowledged yet. While there is one, the cluster is not healthy.
@@ -68,6 +70,15 @@ pub struct Unreadable {
     pub copies: u32,
     /// Committed offsets that no other replica could supply. A new entry raises an alarm.
     pub lost: Vec<(PartitionId, Range<Offset>)>,
+}
+
+impl Image {
+    /// The offsets that a replica of this partition has reported as lost.
+    pub fn lost_offsets(&self, id: PartitionId) -> impl Iterator<Item = &Range<Offset>> {
+        let holders = self.partition(id).into_iter().flat_map(|partition| partition.brokers());
+        let lost = holders.filter_map(|holder| self.broker(holder)).flat_map(|it| &it.unreadable.lost);
+        lost.filter(move |(of, _)| *of == id).map(|(_, offsets)| offsets)
+    }
 }
 
 impl Unreadable {

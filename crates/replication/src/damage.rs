@@ -52,6 +52,16 @@ impl Damage {
     }
 }
 
+impl Context {
+    /// Whether the log lacks anything that another copy may have. What has raised an alarm does not count against it.
+    pub fn needs_mending(&self, id: PartitionId) -> bool {
+        let is_lost = |ours: &Range<Offset>| {
+            self.image.lost_offsets(id).any(|lost| lost.start <= ours.start && ours.end <= lost.end)
+        };
+        self.log(id).damage().any(|ours| !is_lost(&ours))
+    }
+}
+
 impl Role {
     /// The sessions in which one log has proved to be a prefix of the other.
     fn matched_sessions(&self) -> Vec<(BrokerId, Session)> {
@@ -66,22 +76,28 @@ impl Role {
 impl Replicas {
     /// Adds the partitions whose damage the controller should hear of now.
     pub(crate) fn review_damage(&mut self, to_report: &mut Vec<PartitionId>) {
-        let cx = &self.cx;
+        let cx = &mut self.cx;
         self.damaged.retain(|&id, _| cx.store.log(id).is_some_and(|log| log.is_damaged()));
         for (&id, damage) in &mut self.damaged {
             let has_lasted = cx.now.at - *damage.unmended_since.get_or_insert(cx.now.at) >= YIELDS_AFTER;
-            match self.roles.get(&id) {
+            match self.roles.get_mut(&id) {
                 Some(Role::Leader(leader)) if has_lasted && leader.strands_a_suspect(cx) => {
                     damage.stranding_at = Some(cx.now.at);
                 }
-                Some(Role::Follower(_)) => damage.stranding_at = None,
+                Some(Role::Follower(follower)) => {
+                    damage.stranding_at = None;
+                    follower.review_damage(cx);
+                }
                 _ => {}
             }
             let replicas = cx.image.partition(id).into_iter().flat_map(|partition| &partition.replicas);
             let trusted = replicas.filter(|r| r.standing == Standing::Trusted && cx.image.is_live(r.broker));
             let (ours, others): (Vec<_>, Vec<_>) =
                 trusted.map(|r| r.broker).partition(|&broker| broker == cx.me.id);
-            if !ours.is_empty() && (damage.yields(cx.now.at) || !others.is_empty()) && damage.asked.again(cx)
+            if !ours.is_empty()
+                && cx.needs_mending(id)
+                && (damage.yields(cx.now.at) || !others.is_empty())
+                && damage.asked.again(cx)
             {
                 to_report.push(id);
             }
@@ -150,7 +166,7 @@ impl Replicas {
     pub(crate) fn handle_mended(&mut self, id: PartitionId) {
         match self.roles.get_mut(&id) {
             Some(Role::Leader(leader)) => leader.feed_the_stranded(&mut self.cx),
-            Some(Role::Follower(follower)) => follower.handle_mended(&mut self.cx),
+            Some(Role::Follower(follower)) => follower.review_damage(&mut self.cx),
             _ => {}
         }
     }

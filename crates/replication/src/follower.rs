@@ -18,7 +18,7 @@ pub struct Follower {
     is_setting_aside: bool,
     /// It has left its session, because a batch of this size did not fit.
     unfit_bytes: Option<usize>,
-    /// The log was damaged when the session was opened.
+    /// The log needed mending when the session was opened.
     was_damaged: bool,
     /// The leader's batches do not fit the damage, so the log must be cut and fetched again.
     is_beyond_mending: bool,
@@ -53,14 +53,14 @@ impl Follower {
     }
 
     pub fn give_up_mending(&mut self, cx: &mut Context) {
-        if !std::mem::replace(&mut self.is_beyond_mending, true) {
+        if self.was_damaged && !std::mem::replace(&mut self.is_beyond_mending, true) {
             self.open_session(cx);
         }
     }
 
-    /// Only a new session tells the leader that it may vouch for us again.
-    pub fn handle_mended(&mut self, cx: &mut Context) {
-        if self.was_damaged && !cx.log(self.session.partition).is_damaged() {
+    /// Only a new session tells the leader whether it may vouch for us.
+    pub fn review_damage(&mut self, cx: &mut Context) {
+        if self.was_damaged != cx.needs_mending(self.session.partition) {
             self.open_session(cx);
         }
     }
@@ -68,7 +68,7 @@ impl Follower {
     /// Ends any earlier session, and tells the leader where we stand.
     pub fn open_session(&mut self, cx: &mut Context) {
         self.end_session(cx);
-        self.was_damaged = cx.log(self.session.partition).is_damaged();
+        self.was_damaged = cx.needs_mending(self.session.partition);
         self.is_beyond_mending &= self.was_damaged;
         if self.is_beyond_mending {
             cx.links.send(self.leader, &Message::ToLeader(self.session, FromFollower::Damaged));
@@ -105,7 +105,7 @@ impl Follower {
             committed,
             purged,
             is_full,
-            is_damaged: log.is_damaged(),
+            is_damaged: self.was_damaged,
         }
     }
 

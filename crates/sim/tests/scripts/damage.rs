@@ -2,7 +2,7 @@
 
 use shoal_base::BrokerId;
 use shoal_metadata::Standing;
-use shoal_sim::{Drive, Producer, Sim, TopicPartition, secs};
+use shoal_sim::{Drive, HANG, JobKind, Producer, Sim, TopicPartition, secs};
 
 use crate::cast::*;
 
@@ -141,9 +141,36 @@ fn a_record_that_no_copy_can_read_raises_one_alarm() {
             sim.expect(FOUND, "there is an alarm", || alarms() > 0).await;
             sim.within(FAILOVER, "a write is acknowledged", producer.write()).await;
             sim.expect_throughout(FOR_GOOD, "there is no other", || alarms() == 1).await;
+            assert!(replicas.iter().all(|&it| standing(sim, &partition, it) == Standing::Trusted));
             // The audit reads everything.
             replicas.iter().filter(|&&it| it == A).for_each(|&broker| flip(sim, broker, 1000));
             await_mending(sim, &partition, replicas).await;
         });
     }
+}
+
+#[test]
+fn a_copy_that_finds_damage_only_after_the_others_have_purged_is_set_aside_and_fetched_again() {
+    apart(async |sim| {
+        let config = [("segment.ms", "200"), ("delete.retention.ms", "500")];
+        let partition = sim.create_partition_with("t", &[A, B, C], &config).await;
+        let mut producer = sim.producer(&partition).await;
+        producer.record_bytes = 100;
+        for written in 0..100 {
+            producer.tombstone_share = if written < 50 { 0.0 } else { 1.0 };
+            producer.write().await;
+        }
+        sim.sleep(secs(5)).await;
+        [JobKind::Segments, JobKind::Reads].into_iter().for_each(|kind| sim.delay_jobs(B, kind, HANG));
+        flip(sim, B, 1000);
+        sim.configure_topic("t", &[("cleanup.policy", "compact".to_owned())]).await;
+        let is_purged = |broker| sim.log_of(broker, &partition).unwrap().purged == 100;
+        sim.expect(secs(20), "the others purge", || is_purged(A) && is_purged(C)).await;
+        sim.heal();
+        let files = || sim.image().broker(B).unwrap().set_aside.unconfirmed_files;
+        sim.expect(FOUND, "it is set aside", || files() == 1).await;
+        sim.settle().await;
+        await_mending(sim, &partition, &[A, B, C]).await;
+        assert!(is_purged(B));
+    });
 }

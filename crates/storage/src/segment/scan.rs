@@ -16,6 +16,9 @@ use crate::journal::{SharedFile, Spot};
 pub(crate) const READ_AHEAD: Threshold<usize> =
     threshold!("storage: bytes that a scan reads ahead", 128 << 10, 128);
 
+/// After so many bytes without a header, a search goes on at points of the index, which may pass sound batches.
+const LONGEST_SEARCH: u64 = 16 << 20;
+
 pub(crate) enum ScanError {
     /// The scan stands behind it, and can go on.
     Damaged(Flaw),
@@ -103,6 +106,8 @@ pub(crate) struct Scan<'a> {
     /// Of the next batch, which `ahead` starts with.
     position: u64,
     ahead: Bytes,
+    /// The disk has refused a read. It may take seconds to refuse another, so no further block is read ahead.
+    is_wary: bool,
 }
 
 impl<'a> Scan<'a> {
@@ -134,6 +139,7 @@ impl<'a> Scan<'a> {
             offset,
             position,
             ahead: Bytes::new(),
+            is_wary: false,
         })
     }
 
@@ -193,6 +199,7 @@ impl<'a> Scan<'a> {
         let (from, from_position, mut error) = (self.offset, self.position, None);
         fault.note_in(&mut error)?;
         let (mut until, mut leap) = (self.segment.end, BLOCK as u64);
+        let mut searched = 0;
         while self.position + (SEAL + BatchHeader::SIZE) as u64 <= self.file_size {
             let step = match self.entry() {
                 Ok(entry) if entry.base >= self.segment.end => break,
@@ -206,7 +213,11 @@ impl<'a> Scan<'a> {
                         entry.len() as u64
                     }
                 },
-                Err(Fault::Bad) if self.ahead.len() >= SEAL + BatchHeader::SIZE => 1,
+                Err(Fault::Bad) if self.ahead.len() >= SEAL + BatchHeader::SIZE => {
+                    let step = self.step_to_next_candidate(searched);
+                    searched += step;
+                    step
+                }
                 Err(fault) => {
                     fault.note_in(&mut error)?;
                     // A disk may take seconds to refuse each read, so a long stretch is crossed in ever longer leaps.
@@ -219,6 +230,21 @@ impl<'a> Scan<'a> {
         }
         self.offset = until;
         Ok(Flaw { offsets: from..until, positions: from_position..self.position, error })
+    }
+
+    /// From a place without a header to the next that may have one.
+    fn step_to_next_candidate(&self, searched: u64) -> u64 {
+        if searched >= LONGEST_SEARCH {
+            let limit = self.file_size.min(self.position + searched / 4);
+            let fits = |point: Point| point.position <= limit && point.offset <= self.segment.end;
+            let step = index::search(self.disk, &self.segment, fits).position.saturating_sub(self.position);
+            if step > 0 {
+                return step;
+            }
+        }
+        let mut headers = self.ahead[SEAL + 1..].windows(BatchHeader::SIZE);
+        let count = headers.len();
+        1 + headers.position(|header| BatchHeader::read(header).is_ok()).unwrap_or(count) as u64
     }
 
     fn advance(&mut self, bytes: u64) {
@@ -282,13 +308,16 @@ impl<'a> Scan<'a> {
         if left < wanted {
             return Err(Fault::Bad);
         }
-        // Reading the next header too saves a small read before each large batch.
-        let ahead = (wanted + SEAL + BatchHeader::SIZE).max(READ_AHEAD.get()).min(left);
-        match self.read_up_to(ahead) {
-            // A bad block further on says nothing of this batch.
-            Err(Fault::Bad | Fault::Refused(_)) if ahead > wanted => self.read_up_to(wanted),
-            outcome => outcome,
+        if !self.is_wary {
+            // Reading the next header too saves a small read before each large batch.
+            match self.read_up_to((wanted + SEAL + BatchHeader::SIZE).max(READ_AHEAD.get()).min(left)) {
+                // A bad block further on says nothing of this batch.
+                Err(Fault::Bad | Fault::Refused(_)) => self.is_wary = true,
+                outcome => return outcome,
+            }
         }
+        let block_end = (self.position + wanted as u64).next_multiple_of(BLOCK as u64);
+        self.read_up_to(left.min((block_end - self.position) as usize))
     }
 
     fn read_up_to(&mut self, len: usize) -> Result<(), Fault> {

@@ -1,6 +1,6 @@
 //! Damage costs only the batches that it touches, and only until they can be read again or a peer supplies them.
 
-use shoal_base::{Batch, Offset};
+use shoal_base::{Batch, Offset, Retention};
 use shoal_disk::Disk;
 
 use crate::rig::{LANES, P, Rig, keep_all};
@@ -50,11 +50,28 @@ fn any_flipped_byte_costs_only_its_own_batch() {
     }
 }
 
+/// One segment, all of which has left memory.
+fn large() -> (Rig, Vec<Batch>) {
+    let mut rig = Rig::new(Retention { segment_bytes: 1 << 30, ..keep_all() });
+    let batches = rig.fill(100);
+    rig.wait(5);
+    (restarted(&rig), batches)
+}
+
 #[test]
-fn a_bad_block_does_not_cost_the_batches_before_it() {
-    let (mut rig, _, batches) = twins();
-    rig.disk.fail_reads(&rig.segment_files()[0].0, 1900..1901, EIO);
-    assert_eq!(unreadable(&mut rig, &batches), [11]);
+fn a_bad_block_costs_only_the_batches_that_touch_it() {
+    let (mut rig, batches) = large();
+    rig.disk.fail_reads(&rig.segment_files()[0].0, 4096..8192, EIO);
+    let stored = 4 + batches[0].len() as Offset;
+    assert_eq!(unreadable(&mut rig, &batches), Vec::from_iter(4096 / stored..=8191 / stored));
+}
+
+#[test]
+fn a_stretch_of_zeros_costs_only_the_batches_that_touch_it() {
+    let (mut rig, batches) = large();
+    rig.disk.open_existing(&rig.segment_files()[0].0).unwrap().write_at(1000, &[0; 5000]).unwrap();
+    let stored = 4 + batches[0].len() as Offset;
+    assert_eq!(unreadable(&mut rig, &batches), Vec::from_iter(1000 / stored..=5999 / stored));
 }
 
 #[test]
