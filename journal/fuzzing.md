@@ -1,7 +1,7 @@
 # Fuzzing
 
-`cargo xtask fuzz [SECONDS] [TARGETS]` runs libFuzzer on the stable compiler, and `cargo xtask test` ends with 15 s
-of it. The targets are in `crates/fuzz`.
+`cargo xtask fuzz [SECONDS] [TARGETS]` runs libFuzzer on the stable compiler, and `cargo xtask fresh` ends with a minute
+of it. CI runs only [fixed inputs](steady-tests.md#fixed-inputs). The targets are in `crates/fuzz`.
 
 ## Getting past the first check
 

@@ -386,6 +386,27 @@ and always demands the alarm. **In that one case it still excuses an early delet
 |---|---|---|
 | The simulator's settings, and `a_controller_that_alone_is_too_starved_to_fence_is_replaced` | They no longer set `starved.controller.replacement.enable`, [which is gone](bug-starved-controller.md). | No demand changed, and every seed now runs the default. |
 
+## Steady tests
+
+[steady-tests](steady-tests.md) has the causes and the runs. The verdicts here are the author's, until the last column says otherwise.
+
+| Test | Change, and why | Verdict |
+|---|---|---|
+| `nor_do_bombs_on_many_connections`, and the two other tests of bombs | The writer began after the first connection's answer, which may be the 70th of all. It now begins after the first answer on any. | As strict: the limit is the same. It catches the planted bug `bombs-are-parsed-on-the-data-thread`. |
+| Every read of the probe | It reads by topic id again, where it allows one nudge, and then by name, where it allows none. | **Restored.** |
+| `the_last_replica_serves_reads…` | It reads again and again for 3 s, so that it meets the nudge in every run. | Stricter. It catches the planted bug `every-fetch-is-nudged`. |
+| `without_a_controller_majority…` | Before the kill it waits until the voter that it kills is in the topic's ISR. | As strict: that was the story's premise. |
+| The two tests of racks in `failover` | They first wait for five voters. Of four, one rack has two, and then nothing is promised. | As strict |
+| The blackouts of `blank_disks` | The side topic `one-more` gets `min.insync.replicas=3`, as the load's has. | As strict: no demand changed. |
+| `thousands_of_dead_clients…` | It no longer waits for the broker to accept the connections. | **Restored** to its form at `a6a1108`. |
+| `a_broker_that_leads_all_the_traffic…` | The 60 s for relief no longer pause. The load still lasts as long as the story. | **Restored** |
+| `all_that_was_acknowledged_is_read_from_disks…` | A leader that cannot be reached is forgiven only after the restart. | **Restored** |
+| `strangers_at_thousands_of_addresses_do_not_hold_up_a_login` | It is no longer ignored. The 1 s is now of the data thread's CPU time, and the clock's limit is the 4 s of the other floods. | **Mostly restored.** A login that waits 1 to 4 s while that thread rests would pass. |
+| The operator's take-over, in the simulator | The run waits until no packet of the lost voters is under way. The survivors then have 15 s to miss the controller, and one try of 5 s must succeed. | **Restored:** no belief of a broker excuses anything. |
+| The three tests of `stock_clients` | Each runs beside no other story. Their limit times some 170 clients of other people's libraries, which wait for cores too. | Limits and loads are the same. They no longer show those clients on a saturated machine, where [they do miss the limit](steady-tests.md#runs). |
+| Property tests | Their seed is fixed, unless `cargo xtask fresh` gives another. | CI tries as many inputs, but always the same. |
+| Fuzzing in CI | 15 s of libFuzzer gave way to 29,300 fixed variations of the seeds. | **CI explores less,** on purpose. `cargo xtask fresh` fuzzes for a minute. |
+
 ## What we learnt
 
 Four of the nine tests that were restored had not been touched. A new mechanism, the reserve, had quietly taken their fault away. So when the

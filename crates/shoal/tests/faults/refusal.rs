@@ -1,8 +1,14 @@
 //! When a write cannot be made safe it is refused promptly, and when it can again, nobody need step in.
 
+use std::thread::sleep;
+use std::time::{Duration, Instant};
+
 use kafka_protocol::ResponseError;
 
 use crate::rig::{Probe, Setup, under_load};
+
+/// Consumers are nudged for up to this long after a fence, and each must be served all the same.
+const NUDGES_END: Duration = Duration::from_secs(3);
 
 #[test]
 fn the_last_replica_serves_reads_and_refuses_writes_until_a_second_returns() {
@@ -12,7 +18,11 @@ fn the_last_replica_serves_reads_and_refuses_writes_until_a_second_returns() {
         let last = probe.await_acknowledgement(cluster);
         cluster.kill(&[1, 2]);
         assert_eq!(probe.assert_refused(cluster), ResponseError::NotEnoughReplicas);
-        assert_eq!(probe.read_up_to(cluster, last + 1), Ok(()));
+        let began = Instant::now();
+        while began.elapsed() < NUDGES_END {
+            assert_eq!(probe.read_up_to(cluster, last + 1), Ok(()));
+            sleep(Duration::from_millis(50));
+        }
 
         cluster.start(&[1]);
         probe.await_acknowledgement(cluster);

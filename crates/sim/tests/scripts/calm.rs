@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use shoal_base::BrokerId;
 use shoal_metadata::EventKind;
-use shoal_sim::{BadLink, Drive, Setup, Sim, ms, script, secs};
+use shoal_sim::{BadLink, Drive, Setup, Sim, Weather, ms, script, secs};
 use shoal_storage::Limits;
 
 use crate::slow_brokers::Load;
@@ -98,6 +98,24 @@ fn a_zone_that_is_further_away_keeps_its_copies() {
         expect_nothing_for(sim, secs(20)).await;
         load.stop(sim);
     });
+}
+
+/// A follower was once dropped at a fixed 250 ms, although the other one took nearly as long.
+#[test]
+fn a_network_that_is_slow_for_all_costs_no_copy_and_lets_a_restarted_broker_back_in() {
+    for latency in [100, 120, 150].map(ms) {
+        script(quick_disks(6), async move |sim| {
+            let load = Load::placed(sim).await;
+            sim.set_weather(Weather { latency, ..Weather::default() });
+            sim.set_uplink(BrokerId(4), BadLink { delay: ms(70), ..BadLink::default() });
+            sim.expect_throughout(secs(15), "every copy stays in sync", || is_whole(sim)).await;
+            sim.crash(LAST);
+            sim.expect(secs(15), "its copies leave the in-sync sets", || !is_whole(sim)).await;
+            sim.start(LAST);
+            sim.expect(secs(60), "its copies are in sync again", || is_whole(sim)).await;
+            load.stop(sim);
+        });
+    }
 }
 
 /// Every answer may take 25 ms or so.

@@ -1,0 +1,19 @@
+# placement-leaves-a-gap
+
+**Status:** fixed. **Kind:** E.
+
+**How it showed.** `placement::topics_on_even_racks_are_balanced_and_need_no_repair` drew fresh inputs, and failed in 16 of 620 runs. On 24 brokers in four racks,
+topics of 64 and 154 partitions were placed so that balancing at once moved a copy.
+
+**The cause.** Followers are chosen greedily, and a topic's last partitions have little choice of rack and peers. They could leave one broker three copies above another.
+
+**The fix.** After placing a topic, `close_gaps` gives a follower's place to an emptier broker if racks, fitness and peers allow it and the topic gets no less even.
+No copy exists yet, so nothing is moved.
+
+**An attempt that failed.** Closing only the gaps that balancing would close was not enough. The next topic could deal a leader to the fuller broker, and six runs of 40,000 inputs
+each found such a case. Gaps that are one smaller are now closed too.
+
+**The test.** `a_topic_whose_last_partitions_have_little_choice_leaves_no_gap_to_close` keeps three inputs, and we saw it fail without the fix. The property then held for 150,000 inputs.
+That is no proof: the rule is still greedy.
+
+**The cost.** One more pass over the new partitions. At 1,000 brokers the fullest has 611 copies where it had 615, with the same 20 to 24 peers.
