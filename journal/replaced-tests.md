@@ -380,6 +380,12 @@ which is past the 10 s for which a removed replica is kept, and the loss was rep
 weaker in three ways: it overlooked copies on other replicas, could drop the demand for an alarm, and excused a deletion before the 10 s. The second replacement is only for a partition of one copy
 and always demands the alarm. **In that one case it still excuses an early deletion.**
 
+## A start that keeps what it cannot use
+
+| Check | Change | Why |
+|---|---|---|
+| The simulator: a broker must start (`world/machine.rs`) | It may fail to, if the run has damaged its logs and the error is a lack of room. | A start [no longer erases](bug-damage-destroys-the-rest.md) what it has no room to keep. Healing starts it again, and then it must. |
+
 ## What we learnt
 
 Four of the nine tests that were restored had not been touched. A new mechanism, the reserve, had quietly taken their fault away. So when the

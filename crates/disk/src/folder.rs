@@ -47,6 +47,13 @@ impl FolderDisk {
         Self { most_open, ..self }
     }
 
+    /// Keeps every other process of this machine from locking the same folder, by whatever path, until ours ends.
+    pub fn lock(&self) -> Result<(), fs::TryLockError> {
+        self.folder.try_lock()?;
+        // Never released, since a worker may be writing until the very end.
+        self.folder.try_clone().map(std::mem::forget).map_err(fs::TryLockError::Error)
+    }
+
     fn open_files(&self) -> MutexGuard<'_, OpenFiles> {
         self.open.lock().expect("nothing panics under this lock")
     }

@@ -3,8 +3,10 @@
 //! Every broker asks the voters for their wall clocks every few seconds, or less often in a large cluster. The date is *agreed* while a majority of
 //! them, and at least two, are within [`TOLERANCE_MS`] of each other. A minority of wrong clocks can then move it
 //! by no more than that, and a single one never forward. No controller, log entry or disk is involved.
+//!
+//! Of the brokers at one IP address only one is asked, and brokers on other machines take the places of the rest.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use shoal_base::{BrokerId, Date, Moment, Now, Sender, mark};
@@ -77,8 +79,8 @@ impl Clocks {
     pub fn handle_roster(&mut self, now: Moment, image: &Image, voters: &[BrokerId]) {
         let others = image.brokers().filter(|broker| !voters.contains(&broker.id()));
         let voting = voters.iter().filter_map(|&id| image.broker(id));
-        let members = voting.chain(others).take(voters.len().max(FEWEST_ASKED));
-        let panel: Vec<_> = members.map(|broker| broker.registration.sender()).collect();
+        let candidates = voting.chain(others).map(|broker| broker.registration.sender());
+        let panel = one_for_each_machine(candidates, voters.len().max(FEWEST_ASKED));
         if panel != self.panel {
             self.answers.retain(|id, _| panel.iter().any(|member| member.id == *id));
             self.pause = SHORTEST_PAUSE.max(PAUSE_PER_BROKER * image.brokers().count() as u32);
@@ -205,6 +207,12 @@ impl Clocks {
     }
 }
 
+/// Brokers that share a machine share its clock, and must not bear each other out.
+fn one_for_each_machine(candidates: impl Iterator<Item = Sender>, most: usize) -> Vec<Sender> {
+    let mut machines = BTreeSet::new();
+    candidates.filter(|broker| machines.insert(broker.address.ip())).take(most).collect()
+}
+
 /// The most readings that lie within the tolerance of each other. Of equally many, the earliest.
 fn largest_agreement(sorted: &[i64]) -> Option<&[i64]> {
     let from_each = (0..sorted.len()).rev().map(|first| {
@@ -277,6 +285,22 @@ mod tests {
                 assert!(date.agreed || right < (size as usize / 2 + 1), "{panel:?}");
             }
         }
+    }
+
+    #[test]
+    fn brokers_on_one_machine_have_one_clock_between_them() {
+        let panel = |machines: &[u8]| {
+            let brokers = machines.iter().enumerate().map(|(id, &machine)| Sender {
+                id: BrokerId(id as i32),
+                incarnation: Incarnation(1),
+                address: ([10, 0, 0, machine], 9000 + id as u16).into(),
+            });
+            Vec::from_iter(one_for_each_machine(brokers, 3).iter().map(|broker| broker.id.0))
+        };
+        assert_eq!(panel(&[1, 2, 3, 4]), [0, 1, 2]);
+        assert_eq!(panel(&[1, 2, 1, 2, 3, 4]), [0, 1, 4]);
+        assert_eq!(panel(&[1, 2, 1, 2]), [0, 1]);
+        assert_eq!(panel(&[1, 1, 1]), [0]);
     }
 
     #[test]

@@ -22,6 +22,8 @@ pub enum Error {
     WrongSecret,
     #[error("{0} is in use by another broker; stop that one, or give this one its own --data-dir")]
     FolderLocked(PathBuf),
+    #[error("{0} is in use by another broker; check what is mounted where")]
+    InnerFolderLocked(PathBuf),
     #[error("{path} was written by a newer Shoal (format {found}; this one knows {known}); run that version")]
     FolderTooNew { path: PathBuf, found: u32, known: u32 },
     #[error(
@@ -38,6 +40,8 @@ pub enum Error {
         "cannot read the logs ({0}); repair the disk, or empty --data-dir to rebuild from the other copies"
     )]
     Logs(io::Error),
+    #[error("there is no room to recover the logs ({0}); free some on their disk, and start again")]
+    LogsFull(io::Error),
     #[error("the logs folder belongs to broker {found}, not {given}; check what is mounted where")]
     OtherBrokersLogs { found: BrokerId, given: BrokerId },
     #[error(transparent)]
@@ -52,6 +56,10 @@ pub enum Error {
 }
 
 impl Error {
+    pub(crate) fn logs(why: io::Error) -> Self {
+        if shoal_disk::is_full(&why) { Self::LogsFull(why) } else { Self::Logs(why) }
+    }
+
     pub(crate) fn port(flag: &'static str, address: SocketAddr) -> impl Fn(io::Error) -> Self {
         move |why| match why.kind() {
             ErrorKind::AddrInUse => Self::PortTaken { flag, address },

@@ -1,8 +1,8 @@
 //! A broker's data folder: `metadata/` for Raft, `logs/` for partitions, a note of their format, and a
 //! lock that the kernel holds for as long as the process lives.
 //!
-//! The two inner folders can be mounted, copied and lost apart from the note, so each names its format as well. It
-//! does so in the name of an empty file, which cannot be torn and needs no room on a full disk.
+//! The two inner folders can be mounted, copied and lost apart from the note, so each is locked and names its format
+//! as well. It does so in the name of an empty file, which cannot be torn and needs no room on a full disk.
 
 use std::cmp::Ordering;
 use std::fs::{self, File, TryLockError};
@@ -45,6 +45,12 @@ impl Folder {
         })?;
         // Never released, since a worker may be writing until the very end.
         std::mem::forget(lock);
+        for (name, disk) in [("metadata", &metadata), ("logs", &logs)] {
+            // A file system that cannot lock a folder still has the lock above, and the check of the owner.
+            if let Err(TryLockError::WouldBlock) = disk.lock() {
+                return Err(Error::InnerFolderLocked(path.join(name)));
+            }
+        }
         if format.is_none() {
             // The marks say the same, so a full disk need not keep the broker from starting.
             _ = fs::write(path.join("format"), format!("{FORMAT_PREFIX}{FORMAT}\n"));

@@ -121,7 +121,7 @@ pub fn run(config: Config, observe: impl FnOnce(Probe) -> io::Result<()>) -> Res
     }
     let data_thread = move || {
         let result =
-            DataPlane::recover(&node, &*logs, Default::default()).map_err(Error::Logs).and_then(|plane| {
+            DataPlane::recover(&node, &*logs, Default::default()).map_err(Error::logs).and_then(|plane| {
                 DataLoop::new(plane, data_reactor, control.clone(), logs, client_port, certificates, limits)
                     .with_floating_port(floating_port)
                     .run()

@@ -7,14 +7,15 @@ use std::io;
 
 use serde::{Deserialize, Serialize};
 use shoal_base::{PartitionId, crc32c};
-use shoal_disk::Disk;
+use shoal_disk::{Disk, File};
 
 use crate::journal::Mark;
 use crate::log::SavedLog;
+use crate::lost;
 use crate::trouble::Trouble;
 
 const COPIES: [&str; 2] = ["checkpoint-0", "checkpoint-1"];
-const FORMAT: u8 = 5;
+const FORMAT: u8 = 6;
 
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Checkpoint {
@@ -56,7 +57,24 @@ impl Checkpoint {
     /// Finds the newest whole copy, makes it durable, and repairs the other from it. Also returns which
     /// copy to overwrite first, which is never the only whole one.
     pub fn recover(disk: &dyn Disk) -> io::Result<(Option<Self>, usize)> {
-        let copies = [read_copy(disk, 0)?, read_copy(disk, 1)?];
+        let (mut copies, mut unreadable) = ([None, None], None);
+        for (copy, name) in COPIES.into_iter().enumerate() {
+            match read_all(&*disk.open(name)?) {
+                Ok(bytes) => copies[copy] = decode_copy(copy, bytes)?,
+                Err(error) => unreadable = Some((copy, error)),
+            }
+        }
+        if let Some((copy, error)) = unreadable {
+            if copies[1 - copy].is_none() {
+                return Err(error);
+            }
+            // A new file, since even a write to part of a bad sector may fail.
+            tracing::error!(
+                "{} cannot be read ({error}), and is made anew from the other copy",
+                COPIES[copy]
+            );
+            disk.remove(COPIES[copy])?;
+        }
         let number = |copy: usize| copies[copy].as_ref().map(|(checkpoint, _)| checkpoint.number);
         let best = usize::from(number(1) > number(0));
         let Some((checkpoint, bytes)) = copies.into_iter().nth(best).flatten() else { return Ok((None, 0)) };
@@ -64,6 +82,17 @@ impl Checkpoint {
             write_copy(disk, copy, &bytes).or_else(Trouble::unless_full)?;
         }
         Ok((Some(checkpoint), 1 - best))
+    }
+
+    /// For when no copy is whole, and something was lost with them. A copy holds the last batches of every log.
+    pub fn keep_damaged_copies(disk: &dyn Disk) -> io::Result<()> {
+        for name in COPIES {
+            if disk.open(name)?.size()? > 0 {
+                lost::keep_whole(disk, name)?;
+                disk.open(name)?;
+            }
+        }
+        Ok(())
     }
 }
 
@@ -73,10 +102,13 @@ pub(crate) fn write_copy(disk: &dyn Disk, copy: usize, bytes: &[u8]) -> Result<(
     file.sync().map_err(Trouble::Fatal)
 }
 
-fn read_copy(disk: &dyn Disk, copy: usize) -> io::Result<Option<(Checkpoint, Vec<u8>)>> {
-    let file = disk.open(COPIES[copy])?;
+fn read_all(file: &dyn File) -> io::Result<Vec<u8>> {
     let mut bytes = vec![0; file.size()? as usize];
     file.read_at(0, &mut bytes)?;
+    Ok(bytes)
+}
+
+fn decode_copy(copy: usize, mut bytes: Vec<u8>) -> io::Result<Option<(Checkpoint, Vec<u8>)>> {
     let Some(len) = verified_len(&bytes) else {
         if !bytes.is_empty() {
             tracing::error!("{} is torn or damaged", COPIES[copy]);

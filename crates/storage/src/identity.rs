@@ -44,7 +44,15 @@ impl Identity {
             disk.open(&name).map(drop).map_err(Trouble::Passing).or_else(Trouble::unless_full)?;
         }
         disk.sync_names()?;
-        Ok(id)
+        // No lock reaches another machine that has mounted the same folder. Of two such brokers, the later sees both names.
+        let is_anothers =
+            |name: &&String| name.strip_prefix(BROKER).is_some_and(|it| it != broker.to_string());
+        match disk.list()?.iter().find(is_anothers) {
+            Some(name) => {
+                Err(io::Error::other(format!("another broker has claimed this folder too, with {name}")))
+            }
+            None => Ok(id),
+        }
     }
 
     /// For a disk that is known to have lost what it had synced. From now on it counts as another disk.

@@ -23,6 +23,7 @@ mod job;
 mod journal;
 mod limits;
 mod log;
+pub mod lost;
 mod prefetch;
 mod probe;
 mod reads;

@@ -27,6 +27,11 @@ impl DiskLanes {
         Self { disk, done, journal, background, read: Workers::new("read", READERS) }
     }
 
+    /// Only for a broker that is stopping, since every call blocks.
+    pub fn folder(&self) -> &dyn Disk {
+        &*self.disk
+    }
+
     pub fn run(&self, job: Job) {
         let workers = match job.lane() {
             Lane::Journal => &self.journal,

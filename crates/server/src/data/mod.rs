@@ -281,6 +281,9 @@ impl DataLoop {
     fn wind_down(&mut self, until: Moment) {
         self.listeners.clear();
         self.flush(clock::moment());
+        if let Err(why) = self.plane.replicas().store().note_stop(self.disk.folder()) {
+            tracing::warn!("cannot note how far the write-ahead log reaches: {why}");
+        }
         while !(self.links.is_flushed() && self.clients.is_flushed()) && clock::moment() < until {
             let mut mail = Vec::new();
             self.reactor.wait(Some(until), &mut mail);

@@ -184,3 +184,15 @@ fn an_older_folder_that_does_not_say_so_is_not_taken_for_ours() {
         assert_eq!(std::fs::read_dir(folder.join(part)).unwrap().count(), 1);
     }
 }
+
+#[test]
+fn a_volume_that_another_broker_has_under_another_path() {
+    for part in ["metadata", "logs"] {
+        let (volume, folder) = (Folder::new(), Folder::new());
+        let in_use = shoal_disk::FolderDisk::new(volume.join("")).unwrap();
+        in_use.lock().unwrap();
+        std::os::unix::fs::symlink(volume.join(""), folder.join(part)).unwrap();
+        refuses(shoal("broker --id 0 --data-dir").arg(folder.join("")), &[part, "in use by another broker"]);
+        assert_eq!(std::fs::read_dir(volume.join("")).unwrap().count(), 0);
+    }
+}

@@ -105,7 +105,14 @@ impl World {
         let [metadata, logs] = &machine.devices;
         let saw_failing_disk = metadata.failing || logs.failing;
         let control = ControlPlane::recover(&config, &metadata.disk, machine.clock.read(now));
+        let disk_id = || Identity::read(&logs.disk.copy()).ok().and_then(|it| it.disk);
+        let id_before = disk_id();
         let data = DataPlane::recover(&config, &logs.disk, limits);
+        if !logs.rotten && id_before.is_some_and(|id| disk_id() != Some(id)) {
+            broken!(NoSilentLoss, "broker {broker} has disowned a disk that has lost nothing");
+        }
+        // What lies behind damage is kept before it is erased, and that takes room.
+        let waits_for_room = logs.rotten && data.as_ref().is_err_and(shoal_disk::is_full);
         let planes = control
             .map_err(|why| why.to_string())
             .and_then(|control| Ok((control, data.map_err(|why| why.to_string())?)));
@@ -131,7 +138,7 @@ impl World {
                 self.nudge(broker, Plane::Data);
                 self.give_cue(Cue::BrokerStarted);
             }
-            Err(why) if saw_failing_disk => info!("cannot start: {why}"),
+            Err(why) if saw_failing_disk || waits_for_room => info!("cannot start: {why}"),
             Err(why) => broken!(Survival, "broker {broker} cannot start: {why}"),
         }
         Stamp { at: now, broker: None }.set();
@@ -227,6 +234,7 @@ impl World {
         if !has_cause {
             broken!(Survival, "broker {broker} exited unasked: {outcome:?}");
         }
+        _ = process.data.replicas().store().note_stop(&self.machine(broker).device(Drive::Logs).disk);
         self.kill(broker);
     }
 }

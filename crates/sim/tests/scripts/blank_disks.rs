@@ -184,3 +184,26 @@ fn one_empty_voter_and_three_that_restarted_do_not_wait_for_the_fifth() {
         assert_eq!(sim.within(FAILOVER, "writes resume", producer.write()).await, 1);
     });
 }
+
+/// Each disk has gone back, so an election among them would lose an acknowledged record without a word.
+#[test]
+fn copies_whose_write_ahead_logs_were_all_emptied_do_not_pass_for_whole() {
+    apart(async |sim| {
+        let (partition, mut producer) = written(sim, "t", &[A, B, C]).await;
+        producer.write().await;
+        blackout(sim);
+        sim.waive(&partition.topic);
+        for broker in [A, B, C] {
+            ["journal-0", "journal-1"]
+                .iter()
+                .for_each(|file| sim.truncate_file(broker, Drive::Logs, file, 0));
+        }
+        let disks = || [A, B, C].map(|broker| sim.image().broker(broker).unwrap().registration.disk);
+        let before = disks();
+        sim.heal();
+        let are_others = || disks().iter().zip(before).all(|(now, before)| *now != before);
+        sim.expect(FAILOVER, "each counts as another disk", are_others).await;
+        sim.expect_throughout(FOR_GOOD, "nobody leads", || sim.leader_of(&partition).is_none()).await;
+        sim.delete_topic("t").await;
+    });
+}

@@ -89,6 +89,34 @@ fn a_follower_compacts_nothing_that_was_written_after_the_topic_ceased_to_be_com
     });
 }
 
+/// The topic that is left alone shows that the old settings would have been acted on.
+#[test]
+fn replicas_that_are_cut_off_together_go_by_no_old_compaction_lag_or_life_of_tombstones() {
+    for name in ["min.compaction.lag.ms", "delete.retention.ms"] {
+        apart(async move |sim| {
+            let mut partitions = Vec::new();
+            for topic in ["lengthened", "unchanged"] {
+                let mut config = vec![("cleanup.policy", "compact"), ("segment.ms", "200"), (name, "10000")];
+                config.extend((name != "delete.retention.ms").then_some(("delete.retention.ms", "100")));
+                let partition = sim.create_partition_with(topic, &[A, B], &config).await;
+                let mut producer = sim.producer(&partition).await;
+                producer.tombstone_share = 0.5;
+                producer.enqueue(60).await;
+                producer.flush().await;
+                partitions.push(partition);
+            }
+            sim.sleep(secs(4)).await;
+            sim.isolate(&[A, B]);
+            sim.configure_topic("lengthened", &setting(name, "3600000")).await;
+            sim.sleep(FOR_GOOD).await;
+            sim.heal();
+            sim.sleep(secs(10)).await;
+            let purged = |at: usize| [A, B].map(|it| sim.log_of(it, &partitions[at]).unwrap().purged > 0);
+            assert_eq!([purged(0), purged(1)], [[false; 2], [true; 2]], "{name}");
+        });
+    }
+}
+
 #[test]
 fn a_coordinator_that_is_cut_off_with_its_followers_expires_no_offsets() {
     apart(async |sim| {

@@ -71,6 +71,10 @@ pub(super) fn encode(number: u64, payload: &[u8], blocks: &mut Blocks) {
     }
 }
 
+pub(super) fn payload_of(block: &[u8]) -> &[u8] {
+    &block[HEADER..]
+}
+
 /// The payload, if the frame is whole.
 pub(super) fn decode(frame: &[u8]) -> Option<Vec<u8>> {
     let header = Header::read(frame);

@@ -5,20 +5,26 @@
 //! changes no file size costs a third as much. A frame full of large batches goes to a [`shared`] file instead.
 
 mod frame;
+mod reach;
+mod reader;
 mod replay;
+mod salvage;
 mod shared;
 mod write;
 
 use std::collections::VecDeque;
+use std::io;
 use std::mem;
 use std::time::Duration;
 
 use postcard::experimental::serialized_size;
 use serde::{Deserialize, Serialize};
 use shoal_base::{Moment, Threshold, mark, threshold};
-use shoal_disk::{BLOCK, Reserve};
+use shoal_disk::{BLOCK, Disk, Reserve};
 
+use self::reach::Reach;
 pub(crate) use self::replay::Replay;
+pub(crate) use self::salvage::salvage;
 use self::shared::Cursor;
 pub(crate) use self::shared::{SharedFile, Spot, Written};
 use self::write::Buffers;
@@ -61,7 +67,7 @@ impl Mark {
             && is_a_position(self.position)
             && is_a_position(self.shared.position)
             && self.shared.file.0 < 1 << 31
-            && self.number < 1 << 62
+            && (1..1 << 62).contains(&self.number)
     }
 
     /// A replay from here reads no earlier shared file.
@@ -105,8 +111,10 @@ pub(crate) struct Journal {
     other_is_free: bool,
     /// The size to which the checkpoint in progress cuts that file.
     shrinking: Option<u64>,
-    /// Whether a frame has ever been synced on this disk.
-    has_begun: bool,
+    /// Whether each file was cut while the present write was in flight, which then takes it for longer than it is.
+    cut_meanwhile: [bool; 2],
+    /// The number of the last frame that was synced on this disk, or zero.
+    last_synced: u64,
     /// Bytes of frames since the last checkpoint began.
     length: u64,
     gathering: Vec<Entry>,
@@ -132,7 +140,8 @@ impl Journal {
             named: None,
             other_is_free,
             shrinking: None,
-            has_begun: next.number > Mark::FIRST.number,
+            cut_meanwhile: [false; 2],
+            last_synced: next.number - 1,
             length,
             gathering: Vec::new(),
             gathered_weight: 0,
@@ -177,7 +186,13 @@ impl Journal {
     /// Until then no segment may be written. Recovery would take a segment with neither a frame nor a checkpoint
     /// for all that is left of a store that has lost both.
     pub fn has_begun(&self) -> bool {
-        self.has_begun
+        self.last_synced > 0
+    }
+
+    /// Blocks. After this, a start knows that the last synced frame was whole.
+    pub fn note_reach(&self, disk: &dyn Disk) -> io::Result<()> {
+        let noted = Reach::among(&disk.list()?);
+        Reach::replace(disk, noted, noted.map(|_| Reach(self.last_synced)))
     }
 
     /// Whether whole frames are queueing for a shared file.
@@ -223,7 +238,9 @@ impl Journal {
     pub fn finish_checkpoint(&mut self, covered: Ticket) {
         self.other_is_free = true;
         if let Some(size) = self.shrinking.take() {
-            self.prepared[1 - self.next.file] = size;
+            let other = 1 - self.next.file;
+            self.prepared[other] = size;
+            self.cut_meanwhile[other] = self.in_flight;
         }
         self.synced = self.synced.max(covered);
     }
@@ -267,7 +284,9 @@ impl Journal {
 
     pub fn handle_done(&mut self, now: Moment, write: Write) -> Result<Written, Trouble> {
         self.in_flight = false;
-        self.prepared[write.frame.mark.file] = write.prepared;
+        if !mem::take(&mut self.cut_meanwhile)[write.frame.mark.file] {
+            self.prepared[write.frame.mark.file] = write.prepared;
+        }
         self.named = write.named;
         if write.buffers.capacity() <= LARGEST_KEPT_BUFFER {
             self.buffers = write.buffers;
@@ -277,7 +296,7 @@ impl Journal {
             self.retry_at = Some(now + RETRY);
             return Err(trouble);
         }
-        (self.retry_at, self.has_begun) = (None, true);
+        (self.retry_at, self.last_synced) = (None, write.frame.mark.number);
         let Frame { mark, size, is_shared, entries, weight, last } = write.frame;
         self.weight -= weight;
         self.synced = self.synced.max(last);

@@ -1,23 +1,27 @@
 //! Reads the journal back, up to the first frame that is missing or not whole.
+//!
+//! What lies beyond must be erased, since its numbers will be used again. But it is also the evidence of a loss, and
+//! may be the last copy of some records. So [`Replay::survey`] only looks, and [`Replay::finish`] erases only once
+//! the loss is on record and the blocks are kept elsewhere.
 
 use std::io::{self, ErrorKind};
 use std::sync::Arc;
 
-use shoal_base::{Threshold, threshold};
 use shoal_disk::{BLOCK, Blocks, Disk, File};
 
-use super::frame::{self, Header};
+use super::reach::Reach;
+use super::reader::Reader;
 use super::{FILES, Journal, Mark, SharedFile, Written};
-use crate::identity::Identity;
 use crate::limits::Limits;
-
-const READ_AHEAD: Threshold<u64> = threshold!("storage: bytes that a replay reads ahead", 1 << 20, 4 << 10);
+use crate::lost::{self, LostFile};
+use crate::trouble::Trouble;
 
 pub(crate) struct Replay<'a> {
     disk: &'a dyn Disk,
     files: [Reader; 2],
     /// The shared file that was last looked into.
     shared: Option<(SharedFile, Reader)>,
+    reach: Option<Reach>,
     first: Mark,
     next: Mark,
     /// Where the frames of `first`'s file ended, once they have gone on in the other.
@@ -25,27 +29,56 @@ pub(crate) struct Replay<'a> {
     /// Its file, position and size.
     last_frame: Option<(Arc<dyn File>, u64, u64)>,
     length: u64,
+    /// One of the two files has lost its end.
+    is_cut: bool,
+}
+
+/// What lies beyond the last whole frame.
+pub(crate) struct Remains {
+    /// Why the store must have synced more than it has replayed, if it must.
+    pub shortfall: Option<String>,
+    files: Vec<Leftovers>,
+}
+
+/// The blocks of one file that must not outlast the start.
+struct Leftovers {
+    name: String,
+    /// Those whose numbers will be used again.
+    numbered: Vec<u64>,
+    unreadable: Vec<u64>,
 }
 
 impl<'a> Replay<'a> {
-    /// Creates the two files if they are missing.
-    pub fn open(disk: &'a dyn Disk, first: Mark) -> io::Result<Self> {
-        let files = [Reader::new(disk.open(FILES[0])?)?, Reader::new(disk.open(FILES[1])?)?];
-        Ok(Self { disk, files, shared: None, first, next: first, left_at: None, last_frame: None, length: 0 })
+    pub fn is_missing_from(names: &[String]) -> bool {
+        FILES.iter().any(|file| names.iter().all(|name| name != file))
     }
 
+    /// Creates the two files if they are missing.
+    pub fn open(disk: &'a dyn Disk, first: Mark) -> io::Result<Self> {
+        let reach = Reach::among(&disk.list()?);
+        let files = [Reader::new(disk.open(FILES[0])?)?, Reader::new(disk.open(FILES[1])?)?];
+        let is_cut = files.iter().any(|reader| reader.size == 0);
+        let (shared, left_at, last_frame) = (None, None, None);
+        Ok(Self { disk, files, shared, reach, first, next: first, left_at, last_frame, length: 0, is_cut })
+    }
+
+    /// Fails if the frame may lie in a place that cannot be read.
     pub fn next_frame(&mut self) -> io::Result<Option<Written>> {
         let next = self.next;
         let places = [(next, false), (next, true), (next.in_next_shared_file(), true)];
         let other_file = (next.file == self.first.file).then_some((next.in_other_file(), false));
+        let mut not_found = Ok(None);
         for (mark, is_shared) in places.into_iter().chain(other_file) {
             let (reader, position) = match is_shared {
                 true => (self.shared_reader(mark.shared.file)?, mark.shared.position),
                 false => (Some(&mut self.files[mark.file]), mark.position),
             };
             let Some(reader) = reader else { continue };
-            let Some((payload, size)) = reader.frame_at(position, mark.number)? else { continue };
-            self.last_frame = Some((reader.file.clone(), position, size));
+            let found = reader.frame_at(position, mark.number).map_err(|error| not_found = Err(error));
+            let Ok(Some((payload, size))) = found else { continue };
+            let (file, ends_its_file) = (reader.file.clone(), position + size == reader.size);
+            self.is_cut |= ends_its_file && !is_shared;
+            self.last_frame = Some((file, position, size));
             self.left_at = self.left_at.or((mark.file != next.file).then_some(next.position));
             self.next = mark.after(size, is_shared);
             self.length += size;
@@ -53,7 +86,7 @@ impl<'a> Replay<'a> {
                 .map_err(|_| io::Error::other("the journal was written by another version of Shoal"))?;
             return Ok(Some(Written { entries, shared_at: is_shared.then_some((mark.shared, size)) }));
         }
-        Ok(None)
+        not_found
     }
 
     fn shared_reader(&mut self, file: SharedFile) -> io::Result<Option<&mut Reader>> {
@@ -67,8 +100,60 @@ impl<'a> Replay<'a> {
         Ok(self.shared.as_mut().map(|(_, reader)| reader))
     }
 
-    /// Makes what was replayed durable, and all that lies beyond it impossible to replay.
-    pub fn finish(mut self, limits: Limits) -> io::Result<Journal> {
+    /// Where the replayed frames end in one of the two files.
+    fn end_in(&self, file: usize) -> u64 {
+        if file == self.next.file { self.next.position } else { self.left_at.unwrap_or(0) }
+    }
+
+    /// To be called after the last frame. It changes nothing.
+    pub fn survey(&mut self) -> io::Result<Remains> {
+        let Mark { file, shared, number, .. } = self.next;
+        let mut rests = Vec::from([1 - file, file].map(|file| (FILES[file].to_owned(), self.end_in(file))));
+        let mut later = Vec::from_iter(self.disk.list()?.iter().filter_map(|name| SharedFile::parse(name)));
+        later.retain(|&file| file >= shared.file);
+        later.sort_unstable();
+        rests
+            .extend(later.iter().map(|&it| (it.name(), if it == shared.file { shared.position } else { 0 })));
+
+        let (mut files, mut highest, mut last_error) = (Vec::new(), 0, None);
+        for (name, from) in rests {
+            let mut reader = Reader::new(self.disk.open_existing(&name)?)?;
+            let (mut numbered, mut unreadable) = (Vec::new(), Vec::new());
+            for at in (from..reader.size).step_by(BLOCK) {
+                match reader.header_at(at) {
+                    Ok(Some(header)) if header.number >= number => {
+                        highest = highest.max(header.number);
+                        numbered.push(at);
+                    }
+                    Ok(_) => {}
+                    Err(error) => {
+                        unreadable.push(at);
+                        last_error = Some(error);
+                    }
+                }
+            }
+            // Room is found before a frame is written, so not even a torn one ends its file.
+            self.is_cut |=
+                FILES.contains(&&*name) && numbered.last().is_some_and(|at| at + BLOCK as u64 == reader.size);
+            files.push(Leftovers { name, numbered, unreadable });
+        }
+
+        let shortfall = match self.reach {
+            _ if highest > number => Some(format!("frame {number} of the journal is damaged or missing")),
+            Some(Reach(last)) if last >= number => Some(format!("the journal ends before frame {last}")),
+            Some(_) if self.is_cut => Some("a file of the journal has been cut short".to_owned()),
+            _ => None,
+        };
+        // Behind a journal that ends as it should, blocks hold nothing. Behind another, they may hold records.
+        match last_error.filter(|_| shortfall.is_some()) {
+            Some(error) => Err(error),
+            None => Ok(Remains { shortfall, files }),
+        }
+    }
+
+    /// Makes what was replayed durable, and all that lies beyond it impossible to replay. If the remains show a
+    /// shortfall, the disk must have been disowned.
+    pub fn finish(mut self, remains: Remains, limits: Limits) -> io::Result<Journal> {
         // A killed process may have left its last frame in the page cache only. If that frame's sync had
         // failed, another sync would store nothing, so it is written again.
         if let Some((file, position, size)) = self.last_frame.take() {
@@ -76,77 +161,77 @@ impl<'a> Replay<'a> {
             file.read_at(position, &mut blocks)?;
             file.write_through(position, &blocks)?;
         }
-        let Mark { file, position, shared, number } = self.next;
-        let mut highest = self.files[file].erase_from(position, number)?;
-        highest = highest.max(self.files[1 - file].erase_from(self.left_at.unwrap_or(0), number)?);
-        for file in self.disk.list()?.iter().filter_map(|name| SharedFile::parse(name)) {
-            if file >= shared.file
-                && let Some(reader) = self.shared_reader(file)?
-            {
-                let from = if file == shared.file { shared.position } else { 0 };
-                highest = highest.max(reader.erase_from(from, number)?);
-            }
+        remains.keep(self.disk)?;
+        if remains.shortfall.is_some() {
+            Reach::replace(self.disk, self.reach.take(), None)?;
         }
-        if highest > number {
-            tracing::error!(
-                "frame {number} of the journal is damaged: the synced changes after it are lost here, and must \
-                 come back from other replicas"
-            );
-            Identity::disown_disk(self.disk)?;
-        }
+        remains.erase(self.disk)?;
+        let are_prepared = self.prepare(0)? && self.prepare(1)?;
+        let reach = (are_prepared || self.reach.is_some()).then_some(Reach(self.next.number - 1));
+        Reach::replace(self.disk, self.reach, reach)?;
         let prepared = self.files.map(|reader| reader.size);
         Ok(Journal::new(limits, self.next, prepared, self.left_at.is_none(), self.length))
     }
+
+    /// Makes sure of a block behind the file's frames, unless there is no room. A last block that is there already
+    /// is written again, since the sync that was to store it may have failed.
+    fn prepare(&mut self, file: usize) -> io::Result<bool> {
+        let (end, reader) = (self.end_in(file), &mut self.files[file]);
+        let last = reader.size.saturating_sub(BLOCK as u64).max(end.min(reader.size));
+        match reader.file.write_through(last, &Blocks::zeroed(BLOCK)) {
+            Ok(()) => reader.size = last + BLOCK as u64,
+            Err(error) => return Trouble::of_write(error).unless_full().map(|()| false),
+        }
+        Ok(true)
+    }
 }
 
-struct Reader {
-    file: Arc<dyn File>,
-    /// Of its whole blocks.
-    size: u64,
-    window: Vec<u8>,
-    window_at: u64,
-}
-
-impl Reader {
-    fn new(file: Arc<dyn File>) -> io::Result<Self> {
-        let size = file.size()? / BLOCK as u64 * BLOCK as u64;
-        Ok(Self { file, size, window: Vec::new(), window_at: 0 })
+impl Remains {
+    /// These files have been kept whole, under other names.
+    pub fn forget_files(&mut self, names: &[String]) {
+        self.files.retain(|file| !names.contains(&file.name));
     }
 
-    /// The frame's payload and size, if it is there and whole.
-    fn frame_at(&mut self, position: u64, number: u64) -> io::Result<Option<(Vec<u8>, u64)>> {
-        let header = self.read(position, BLOCK as u64)?.map(Header::read);
-        let Some(header) = header.filter(|header| header.number == number) else { return Ok(None) };
-        let size = header.frame_size();
-        Ok(self.read(position, size)?.and_then(frame::decode).map(|payload| (payload, size)))
-    }
-
-    /// `None` if the file ends first.
-    fn read(&mut self, at: u64, len: u64) -> io::Result<Option<&[u8]>> {
-        if at + len > self.size {
-            return Ok(None);
+    /// Without a shortfall there is at most one frame, which a power cut has most likely torn. It is kept if there is
+    /// room, until the next such frame takes its place.
+    fn keep(&self, disk: &dyn Disk) -> io::Result<()> {
+        if self.files.iter().all(|file| file.numbered.is_empty()) {
+            return Ok(());
         }
-        if at < self.window_at || at + len > self.window_at + self.window.len() as u64 {
-            self.window.resize(len.max(READ_AHEAD.get()).min(self.size - at) as usize, 0);
-            self.file.read_at(at, &mut self.window)?;
-            self.window_at = at;
-        }
-        Ok(Some(&self.window[(at - self.window_at) as usize..][..len as usize]))
-    }
-
-    /// Zeroes every block from `at` on whose number is about to be used again, and returns the highest.
-    fn erase_from(&mut self, mut at: u64, reused: u64) -> io::Result<u64> {
-        let mut highest = 0;
-        while let Some(Header { number, .. }) = self.read(at, BLOCK as u64)?.map(Header::read) {
-            if number >= reused {
-                highest = highest.max(number);
-                self.file.write_at(at, &[0; BLOCK])?;
+        let is_loss = self.shortfall.is_some();
+        let name = if is_loss { lost::free_name(disk, lost::FRAMES)? } else { lost::TORN_FRAME.to_owned() };
+        let mut kept = LostFile::new(disk, is_loss);
+        let copied = self.files.iter().try_for_each(|file| {
+            let from = disk.open_existing(&file.name)?;
+            let runs = file.numbered.chunk_by(|one, next| one + BLOCK as u64 == *next);
+            runs.into_iter()
+                .try_for_each(|run| kept.copy(&*from, run[0]..run[0] + (run.len() * BLOCK) as u64))
+        });
+        match kept.finish(copied, &name) {
+            Ok(()) if is_loss => tracing::error!("the frames that cannot be replayed are kept in {name}"),
+            Ok(()) => {
+                tracing::warn!("the journal's last frame is not whole, as after a power cut: see {name}")
             }
-            at += BLOCK as u64;
+            Err(error) if is_loss || !shoal_disk::is_full(&error) => return Err(error),
+            Err(_) => tracing::warn!("the journal's last frame is not whole, as after a power cut"),
         }
-        if self.size > 0 {
-            self.file.sync()?;
+        Ok(())
+    }
+
+    fn erase(&self, disk: &dyn Disk) -> io::Result<()> {
+        for Leftovers { name, numbered, unreadable } in &self.files {
+            let file = disk.open_existing(name)?;
+            if !unreadable.is_empty() {
+                tracing::error!(
+                    "{} unused blocks of {name} cannot be read, and are overwritten",
+                    unreadable.len()
+                );
+            }
+            numbered.iter().chain(unreadable).try_for_each(|&at| file.write_at(at, &[0; BLOCK]))?;
+            if file.size()? > 0 {
+                file.sync()?;
+            }
         }
-        Ok(highest)
+        Ok(())
     }
 }

@@ -1,6 +1,6 @@
 //! The job that stores one frame.
 
-use shoal_disk::{Blocks, Disk, Reserve};
+use shoal_disk::{BLOCK, Blocks, Disk, Reserve};
 
 use super::{FILES, Frame, Mark, SharedFile, frame};
 use crate::trouble::Trouble;
@@ -58,9 +58,10 @@ impl Write {
         let Mark { file, position, .. } = self.frame.mark;
         let file = disk.open_existing(FILES[file]).map_err(Trouble::Passing)?;
         let end = position + self.frame.size;
-        if end > self.prepared {
+        // A file that ends with a frame has been cut short, as a start can then tell.
+        if end >= self.prepared {
             // Finding room is a step of its own, so that a full disk seldom leaves half a frame.
-            let ahead = self.prepared.clamp(self.growth / 4, self.growth);
+            let ahead = self.prepared.clamp(self.growth / 4, self.growth).max(BLOCK as u64);
             let zeros = Blocks::zeroed((end + ahead - self.prepared) as usize);
             file.write_through(self.prepared, &zeros).map_err(Trouble::of_write)?;
             self.prepared += zeros.len() as u64;

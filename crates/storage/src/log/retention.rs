@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 use shoal_base::{ClusterTime, Offset, Retention};
 
 use super::{Log, State};
-use crate::segment::{FileId, Segment};
+use crate::segment::{FileId, Segment, is_undated};
 
 /// How much of a log is to go. The partition's leader decides this for all replicas.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -39,12 +39,14 @@ pub struct Expiry {
 pub(super) struct Vintage {
     /// A client chose this, and it is negative if the client gave none.
     timestamp: i64,
+    /// Some have no timestamp, and those age only from their arrival, however old the others are.
+    has_undated: bool,
     arrived: ClusterTime,
 }
 
 impl Vintage {
     pub fn of(segment: &Segment) -> Self {
-        Self { timestamp: segment.max_timestamp, arrived: segment.arrived }
+        Self { timestamp: segment.max_timestamp, has_undated: segment.has_undated, arrived: segment.arrived }
     }
 
     /// How long it is until the records are of this age. It is never zero too early, whatever one clock says.
@@ -54,7 +56,8 @@ impl Vintage {
     /// the future lengthens it only by as much as the topic allows a timestamp to be ahead.
     pub fn time_until(self, age: Duration, retention: &Retention, time: ClusterTime) -> Duration {
         let is_dated = self.timestamp >= 0;
-        let shortest_stay = if is_dated && time.agreed { age.min(retention.grace) } else { age };
+        let shortest_stay =
+            if is_dated && !self.has_undated && time.agreed { age.min(retention.grace) } else { age };
         let longest_stay = age.saturating_add(retention.timestamp_lead);
         let by_timestamp = match is_dated {
             true => {
@@ -112,7 +115,8 @@ impl Log {
             .map(|segment| (segment.end, segment.least_batch_bytes, Vintage::of(segment)));
         let batches = self.tail.unflushed().map(|batch| {
             let (end, timestamp) = (batch.header().end_offset(), batch.header().max_timestamp());
-            (end, batch.len() as u64, Vintage { timestamp, arrived: self.state.arrivals.of(end) })
+            let (has_undated, arrived) = (is_undated(batch.header()), self.state.arrivals.of(end));
+            (end, batch.len() as u64, Vintage { timestamp, has_undated, arrived })
         });
         for (end, size, vintage) in segments.chain(batches) {
             let time_left = retention.max_age.map(|age| vintage.time_until(age, retention, time));

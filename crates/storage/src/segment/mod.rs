@@ -88,6 +88,8 @@ pub(crate) struct Segment {
     pub least_batch_bytes: u64,
     /// Hidden batches count too.
     pub max_timestamp: i64,
+    /// Whether a batch [`is_undated`], so that `max_timestamp` does not say how old it is.
+    pub has_undated: bool,
     /// When its first batch was appended to this replica, and when its last was.
     pub created: ClusterTime,
     pub arrived: ClusterTime,
@@ -109,6 +111,7 @@ impl Segment {
             shared: None,
             least_batch_bytes: 0,
             max_timestamp: i64::MIN,
+            has_undated: false,
             created,
             arrived: created,
             index_points: 0,
@@ -153,6 +156,7 @@ impl Segment {
         self.end = header.end_offset();
         self.least_batch_bytes += batch.len() as u64;
         self.max_timestamp = self.max_timestamp.max(header.max_timestamp());
+        self.has_undated |= is_undated(header);
         if let Some(Spot { file, .. }) = spot {
             let Shared { first, last, bytes } =
                 self.shared.unwrap_or(Shared { first: file, last: file, bytes: 0 });
@@ -162,6 +166,11 @@ impl Segment {
         self.size += stored_len(batch, spot) as u64;
         piece.items.push((batch.clone(), spot));
     }
+}
+
+/// Whether its client gave no timestamp to its first record, or to any.
+pub(crate) fn is_undated(header: BatchHeader<'_>) -> bool {
+    header.record_count() > 0 && header.base_timestamp().min(header.max_timestamp()) < 0
 }
 
 fn stored_len(batch: &Batch, spot: Option<Spot>) -> usize {

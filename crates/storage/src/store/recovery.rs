@@ -1,13 +1,17 @@
 //! Starting from whatever a crash, a power cut or a bad disk left.
 //!
+//! A start first looks, and changes nothing that shows a loss. It then records any loss, by giving up the disk's id, so
+//! that it *counts as another disk*. It then keeps in [`lost`] files what it cannot use, and only then erases.
+//!
 //! | What is found | What is done |
 //! |---|---|
 //! | Segment files or ends that the checkpoint does not name | Removed: the journal has their batches |
-//! | A torn last frame | Dropped: it was never reported synced |
-//! | Damage earlier in the journal | The store goes back to just before it, and counts as another disk |
+//! | A last frame that is not whole, after a crash | Dropped as torn, and so never reported synced; its bytes are kept |
+//! | Any other damage in the journal, or a short or missing file of it | The store goes back to just before it, as another disk |
+//! | A block of the journal that cannot be read | Overwritten if it is unused; otherwise the store refuses to start |
 //! | A sound frame or checkpoint that makes no sense | The store refuses to start: only a bug can write one |
-//! | One bad copy of the checkpoint | Repaired from the other |
-//! | Two bad copies | Segments are renamed to `.lost`, and the store starts empty, as another disk |
+//! | One bad or unreadable copy of the checkpoint | Repaired from the other |
+//! | Two bad copies | The store starts empty, as another disk; it refuses to start if one could not be read |
 //! | A short or missing segment | Its log is marked damaged from there |
 //! | A short or missing shared file | The same, for each log, once something reads there |
 
@@ -34,6 +38,7 @@ use crate::identity::Identity;
 use crate::journal::{Journal, Mark, Replay, SharedFile};
 use crate::limits::Limits;
 use crate::log::Log;
+use crate::lost::{self, LostFile};
 use crate::reads::Reads;
 use crate::segment::{FileId, Scan, ScanError, Segment};
 use crate::set_aside::PARTIAL;
@@ -84,10 +89,19 @@ impl Store {
         store.recount_producers();
         store.producers.most_saved = store.producers.used.total();
 
+        let was_used = has_checkpoint || Identity::read(disk)?.disk.is_some();
+        let has_lost_journal = was_used && Replay::is_missing_from(&disk.list()?);
+        if has_lost_journal {
+            // Opening the journal makes its files anew, and so takes this evidence away.
+            Identity::disown_disk(disk)?;
+        }
         let mut replay = Replay::open(disk, replay_from)?;
         let mut frame = replay.next_frame()?;
-        store.clear_strays(disk, has_checkpoint || frame.is_some())?;
-        let short = store.trim_segments(disk)?;
+        let known = has_checkpoint || frame.is_some();
+        let strays = store.find_strays(disk, known)?;
+        let (grown, short) = store.measure_segments(disk)?;
+        // Freeing blocks would take most of a start, so it is done later.
+        store.remove_when_synced(grown.iter().map(|segment| Garbage::End(segment.file, segment.size)));
         while let Some(written) = frame {
             for (id, change) in &written.entries {
                 if !store.logs.get(id).unwrap_or(&Log::default()).admits(change) {
@@ -101,7 +115,26 @@ impl Store {
             store.flush_now(disk)?;
             frame = replay.next_frame()?;
         }
-        store.journal = replay.finish(limits)?;
+        let mut remains = replay.survey()?;
+        if has_lost_journal {
+            remains.shortfall = Some("a file of the journal is missing".to_owned());
+        } else if !known && !strays.is_empty() {
+            remains.shortfall = Some("no checkpoint is left".to_owned());
+        }
+        if let Some(shortfall) = &remains.shortfall {
+            tracing::error!(
+                "{shortfall}: synced changes are lost here, and must come back from other replicas"
+            );
+            Identity::disown_disk(disk)?;
+            if !has_checkpoint {
+                Checkpoint::keep_damaged_copies(disk)?;
+            }
+            keep_unnamed(disk, &strays, &grown)?;
+            remains.forget_files(&strays);
+        } else {
+            store.remove_when_synced(strays.into_iter().map(Garbage::File));
+        }
+        store.journal = replay.finish(remains, limits)?;
         for file in disk.list()?.iter().filter_map(|name| SharedFile::parse(name)) {
             store.sharing.sizes.insert(file, disk.open_existing(&file.name())?.size()?);
             store.sweep.touched = true;
@@ -116,44 +149,43 @@ impl Store {
         Ok(store)
     }
 
-    /// Has the segments that no log names removed later, since freeing blocks would take most of a start. If
-    /// the state is not `known`, they may be all that is left of it.
-    fn clear_strays(&mut self, disk: &dyn Disk, known: bool) -> io::Result<()> {
+    /// Blocks. It is for a clean stop, after which damage to the last write cannot pass for a write that was torn.
+    pub fn note_stop(&self, disk: &dyn Disk) -> io::Result<()> {
+        self.journal.note_reach(disk)
+    }
+
+    /// Finds the segments that no log names. If the state is not `known`, they may be all that is left of it, and so
+    /// may the shared files.
+    fn find_strays(&mut self, disk: &dyn Disk, known: bool) -> io::Result<Vec<String>> {
         let names = |segment: &Segment| [segment.file.log_name(), segment.file.index_name()];
         let named: BTreeSet<String> = self.segments().flat_map(names).collect();
-        let strays: Vec<_> = disk.list()?.into_iter().filter(|name| !named.contains(name)).collect();
-        let is_lost =
-            |name: &str| !known && (FileId::number_in(name).is_some() || SharedFile::parse(name).is_some());
-        if strays.iter().any(|name| is_lost(name)) {
-            Identity::disown_disk(disk)?;
-        }
-        for name in strays {
-            if is_lost(&name) {
-                tracing::error!("no checkpoint is left to say what {name} holds: it is now {name}.lost");
-                disk.rename(&name, &format!("{name}.lost"))?;
-            } else if name == PARTIAL {
+        let mut strays = Vec::new();
+        for name in disk.list()?.into_iter().filter(|name| !named.contains(name)) {
+            if name == PARTIAL {
                 disk.remove(&name)?;
             } else if let Some(number) = FileId::number_in(&name) {
                 self.upkeep.next_file = self.upkeep.next_file.max(number);
-                self.remove_when_synced([Garbage::File(name)]);
+                strays.push(name);
+            } else if !known && SharedFile::parse(&name).is_some() {
+                strays.push(name);
             }
         }
-        disk.sync_names()
+        disk.sync_names()?;
+        Ok(strays)
     }
 
-    /// Has what was written after the checkpoint cut off later, and returns the files that lack some of the rest.
-    fn trim_segments(&mut self, disk: &dyn Disk) -> io::Result<Vec<FileId>> {
-        let (mut short, mut ends) = (Vec::new(), Vec::new());
+    /// Returns the segments whose files have grown since the checkpoint, and the files that lack some of what it names.
+    fn measure_segments(&self, disk: &dyn Disk) -> io::Result<(Vec<Segment>, Vec<FileId>)> {
+        let (mut grown, mut short) = (Vec::new(), Vec::new());
         for segment in self.segments() {
             match disk.open_existing(&segment.file.log_name()).and_then(|file| file.size()) {
-                Ok(size) if size > segment.size => ends.push(Garbage::End(segment.file, segment.size)),
+                Ok(size) if size > segment.size => grown.push(*segment),
                 Ok(size) if size == segment.size => {}
                 Err(error) if error.kind() != ErrorKind::NotFound => return Err(error),
                 _ => short.push(segment.file),
             }
         }
-        self.remove_when_synced(ends);
-        Ok(short)
+        Ok((grown, short))
     }
 
     /// Keeps a long journal from filling memory. On a full disk there is no such choice.
@@ -184,4 +216,18 @@ impl Store {
         }
         Ok(())
     }
+}
+
+/// Keeps what was written to segments after the checkpoint, when the journal may no longer have its batches.
+fn keep_unnamed(disk: &dyn Disk, strays: &[String], grown: &[Segment]) -> io::Result<()> {
+    for name in strays {
+        if name.ends_with(".index") { disk.remove(name)? } else { lost::keep_whole(disk, name)? }
+    }
+    for segment in grown {
+        let name = segment.file.log_name();
+        let (file, mut end) = (disk.open_existing(&name)?, LostFile::new(disk, true));
+        let copied = end.copy(&*file, segment.size..file.size()?);
+        end.finish(copied, &lost::free_name(disk, &format!("{name}.end"))?)?;
+    }
+    disk.sync_names()
 }

@@ -34,6 +34,27 @@ fn age_goes_by_the_timestamp_within_bounds_that_go_by_the_arrival() {
 }
 
 #[test]
+fn records_without_a_timestamp_stay_their_time_beside_one_from_a_backfill() {
+    let mut rig = Rig::new(Retention { delete: true, max_age: Some(Duration::from_hours(2)), ..keep_all() });
+    rig.now.unix_ms = NOW_MS;
+    rig.settle();
+    for offset in 0..200 {
+        let timestamp = if offset == 1 { NOW_MS - 100 * HOUR_MS } else { -1 };
+        let batch = NewBatch::wrap(&[0; 100], 1, timestamp, None).place(offset, LeaderEpoch(0));
+        rig.store.append(rig.now, P, batch);
+        rig.settle();
+    }
+    rig.wait(60);
+    let mut rig = rig.after_power_cut(0);
+    rig.lead(P, Retention { delete: true, max_age: Some(Duration::from_hours(2)), ..keep_all() });
+    rig.commit_all();
+    rig.wait(110 * 60);
+    assert_eq!(rig.log().start(), 0);
+    rig.wait(20 * 60);
+    assert_eq!(rig.log().start(), 200);
+}
+
+#[test]
 fn a_log_that_does_not_lead_deletes_nothing_by_itself() {
     let (max_age, max_bytes) = (Some(Duration::from_secs(1)), Some(1));
     let mut rig = Rig::new(Retention { delete: true, max_age, max_bytes, ..keep_all() });

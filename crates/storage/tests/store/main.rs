@@ -10,4 +10,5 @@ mod rig;
 mod room;
 mod set_aside;
 mod sharing;
+mod starts;
 mod twin;

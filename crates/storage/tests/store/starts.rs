@@ -1,0 +1,322 @@
+//! A start notices what its folder has lost, records that before all else, and erases nothing that it has not kept.
+
+use std::collections::BTreeSet;
+use std::io;
+use std::ops::Range;
+use std::sync::{Arc, Mutex};
+
+use rand::rngs::SmallRng;
+use rand::{RngExt, SeedableRng};
+use shoal_base::{Batch, BrokerId, NewBatch};
+use shoal_disk::{BLOCK, Disk, File, MemoryDisk};
+use shoal_storage::{Identity, Limits, Store, lost};
+
+use crate::faults::{for_seeds, scripted};
+use crate::rig::{P, Rig, keep_all};
+use crate::twin::observe;
+
+/// A store on a disk that has an id. Each of its batches is a frame of one block.
+fn written(batches: usize) -> (Rig, Vec<Batch>) {
+    let mut rig = Rig::new(keep_all());
+    Identity::claim(&rig.disk, BrokerId(1), 1).unwrap();
+    let batches = rig.fill(batches);
+    (rig, batches)
+}
+
+fn is_disowned(disk: &MemoryDisk) -> bool {
+    Identity::read(disk).unwrap().disk.is_none()
+}
+
+fn offsets_kept(disk: &MemoryDisk) -> BTreeSet<i64> {
+    let files = disk.files().into_iter().filter(|(name, _)| name.ends_with(lost::ENDING));
+    let batches = files.flat_map(|(name, size)| {
+        let mut bytes = vec![0; size as usize];
+        disk.open_existing(&name).unwrap().read_at(0, &mut bytes).unwrap();
+        lost::records_in(&name, &bytes)
+    });
+    batches.map(|(_, batch)| batch.header().base_offset()).collect()
+}
+
+/// Spoils the batch in the first frame but so many.
+fn damage_frame(disk: &MemoryDisk, frame: u64) {
+    disk.flip_bit("journal-0", (frame * BLOCK as u64 + 150) * 8);
+}
+
+#[test]
+fn wherever_a_start_is_cut_short_the_loss_is_known_and_the_sound_records_are_kept() {
+    let (rig, _) = written(5);
+    damage_frame(&rig.disk, 1);
+    for (call, cuts_power) in (0..).flat_map(|call| [(call, false), (call, true)]) {
+        let disk = rig.disk.copy();
+        disk.fail_calls(disk.calls() + call..u64::MAX);
+        let finished = Store::recover_with(&disk, Limits::tiny()).is_ok();
+        disk.fail_calls(0..0);
+        if cuts_power {
+            disk.cut_power(call);
+        }
+        let after = Rig::on(disk);
+        assert!(is_disowned(&after.disk), "cut short at call {call}");
+        assert_eq!((after.log().end(), offsets_kept(&after.disk)), (1, [2, 3, 4].into()));
+        if finished && cuts_power {
+            break;
+        }
+    }
+}
+
+#[test]
+fn the_sound_batches_of_a_damaged_frame_are_kept() {
+    let (mut rig, _) = written(1);
+    for offset in 1..4 {
+        rig.store.append(rig.now, P, NewBatch::wrap(&[7; 100], 1, 0, None).place(offset, Default::default()));
+    }
+    rig.settle();
+    rig.append(None);
+    damage_frame(&rig.disk, 1);
+    assert_eq!(offsets_kept(&rig.after_power_cut(0).disk), [2, 3, 4].into());
+}
+
+#[test]
+fn a_start_that_has_no_room_to_keep_records_waits_for_some() {
+    let (rig, _) = written(5);
+    damage_frame(&rig.disk, 1);
+    rig.disk.fill_despite_reserve(0);
+    assert!(Store::recover_with(&rig.disk, Limits::tiny()).is_err_and(|error| shoal_disk::is_full(&error)));
+    rig.disk.set_capacity(None);
+    assert_eq!(offsets_kept(&rig.after_power_cut(0).disk), [2, 3, 4].into());
+}
+
+#[test]
+fn a_journal_that_is_removed_or_cut_anywhere_is_missed_once() {
+    for batches in [3, 61, 62, 63] {
+        let (rig, _) = written(batches);
+        let files =
+            rig.disk.files().into_iter().filter(|(name, _)| name == "journal-0" || name == "journal-1");
+        for (name, size) in files {
+            for cut in (0..size).step_by(BLOCK / 2).map(Some).chain([None]) {
+                let disk = rig.disk.copy();
+                match cut {
+                    Some(size) => disk.truncate(&name, size),
+                    None => disk.remove(&name).unwrap(),
+                }
+                let after = Rig::on(disk);
+                let is_whole = after.store.log(P).is_some_and(|log| log.end() == batches as i64);
+                assert!(is_whole || is_disowned(&after.disk), "{name} is cut to {cut:?}");
+                Identity::claim(&after.disk, BrokerId(1), 2).unwrap();
+                assert!(!is_disowned(&after.after_power_cut(0).disk));
+            }
+        }
+    }
+}
+
+#[test]
+fn what_segments_hold_beyond_the_checkpoint_is_kept_when_the_journal_is_gone() {
+    let mut ever_kept = 0;
+    for batches in 20..80 {
+        let (rig, batches) = written(batches);
+        let disk = rig.disk.copy();
+        let in_segments = rig.segment_files().into_iter().flat_map(|(name, size)| {
+            let mut bytes = vec![0; size as usize];
+            disk.open_existing(&name).unwrap().read_at(0, &mut bytes).unwrap();
+            lost::records_in(&name, &bytes)
+        });
+        let in_segments = Vec::from_iter(in_segments.map(|(_, batch)| batch.header().base_offset()));
+        ["journal-0", "journal-1"].into_iter().for_each(|name| disk.remove(name).unwrap());
+        let mut after = Rig::on(disk);
+        after.wait(5);
+        let (end, kept) = (after.store.log(P).map_or(0, |log| log.end()), offsets_kept(&after.disk));
+        assert!(in_segments.iter().all(|offset| *offset < end || kept.contains(offset)), "{}", batches.len());
+        ever_kept += kept.len();
+    }
+    assert!(ever_kept > 0);
+}
+
+#[test]
+fn a_damaged_last_write_is_a_loss_after_a_clean_stop_and_is_kept_after_a_crash() {
+    for is_clean in [true, false] {
+        let (rig, _) = written(3);
+        if is_clean {
+            rig.store.note_stop(&rig.disk).unwrap();
+        }
+        damage_frame(&rig.disk, 2);
+        let after = rig.after_power_cut(0);
+        assert_eq!((after.log().end(), is_disowned(&after.disk)), (2, is_clean));
+        assert!(
+            after.disk.files().iter().any(|(name, size)| name.ends_with(".lost") && *size == BLOCK as u64)
+        );
+    }
+}
+
+#[test]
+fn after_a_clean_stop_no_harm_to_the_journal_loses_anything_unnoticed() {
+    for_seeds(500, |seed| {
+        let (mut rig, script) = scripted(seed, 600, 0..0);
+        rig.settle();
+        Identity::claim(&rig.disk, BrokerId(1), 1).unwrap();
+        rig.store.note_stop(&rig.disk).unwrap();
+        let mut rng = SmallRng::seed_from_u64(seed);
+        let files = Vec::from_iter(rig.disk.files().into_iter().filter(|it| it.0.starts_with("journal-")));
+        let (name, size) = &files[rng.random_range(0..files.len())];
+        let at = rng.random_range(0..*size) / 4096 * 4096 + rng.random_range(0..100);
+        match rng.random_range(0..3) {
+            0 => rig.disk.truncate(name, at),
+            1 => rig.disk.remove(name).and_then(|()| rig.disk.sync_names()).unwrap(),
+            _ => rig.disk.flip_bit(name, at * 8),
+        }
+        let mut after = rig.after_power_cut(seed);
+        let seen = observe(&mut after);
+        let is_damaged = after.store.partitions().any(|id| after.store.log(id).unwrap().is_damaged());
+        let is_whole = script.states_since(rig.store.synced()).any(|state| *state == seen);
+        assert!(is_whole || is_damaged || is_disowned(&after.disk), "{name}");
+    });
+}
+
+#[test]
+fn no_power_cut_makes_a_sound_disk_count_as_another() {
+    for_seeds(2, |seed| {
+        for call in 0..scripted(seed, 600, 0..0).0.disk.calls() {
+            let (rig, _) = scripted(seed, 600, call..u64::MAX);
+            rig.disk.cut_power(call);
+            Identity::claim(&rig.disk, BrokerId(1), 1).unwrap();
+            assert!(!is_disowned(&Rig::on(rig.disk.copy()).disk), "call {call}");
+        }
+    });
+}
+
+#[test]
+fn the_records_of_a_store_that_has_lost_both_checkpoints_can_be_read_even_if_it_loses_them_again() {
+    let (mut rig, _) = written(60);
+    let mut kept_files = 0;
+    for accidents in 1..=2 {
+        rig.wait(5);
+        ["checkpoint-0", "checkpoint-1"].into_iter().for_each(|copy| rig.disk.flip_bit(copy, 1));
+        let segments = rig.segment_files().len();
+        rig = rig.after_power_cut(0);
+        kept_files += segments;
+        let is_segment = |name: &str| name.contains(".log.") && name.ends_with(".lost");
+        assert_eq!(rig.disk.files().iter().filter(|(name, _)| is_segment(name)).count(), kept_files);
+        let is_copy = |name: &str| name.starts_with("checkpoint") && name.ends_with(".lost");
+        assert_eq!(rig.disk.files().iter().filter(|(name, _)| is_copy(name)).count(), 2 * accidents);
+        assert_eq!(offsets_kept(&rig.disk), (0..60).collect());
+        rig.lead(P, keep_all());
+        rig.fill(60);
+    }
+}
+
+#[test]
+fn of_two_brokers_that_claim_one_folder_the_later_is_refused() {
+    let disk = MemoryDisk::new();
+    Identity::claim(&disk, BrokerId(1), 1).unwrap();
+    assert!(Identity::claim(&disk, BrokerId(2), 2).is_err());
+}
+
+/// A disk on which these bytes of one file cannot be read until they are overwritten.
+#[derive(Clone)]
+struct BadSector(MemoryDisk, &'static str, Arc<Mutex<Range<u64>>>);
+
+struct BadFile(Arc<dyn File>, Arc<Mutex<Range<u64>>>);
+
+impl BadSector {
+    fn recover(rig: &Rig, name: &'static str, bytes: Range<u64>) -> io::Result<Rig> {
+        let disk = Self(rig.disk.copy(), name, Arc::new(Mutex::new(bytes)));
+        Ok(Rig::with(Store::recover_with(&disk, Limits::tiny())?, disk.0))
+    }
+
+    fn wrap(&self, name: &str, file: Arc<dyn File>) -> Arc<dyn File> {
+        if name == self.1 { Arc::new(BadFile(file, self.2.clone())) } else { file }
+    }
+}
+
+impl Disk for BadSector {
+    fn open(&self, name: &str) -> io::Result<Arc<dyn File>> {
+        Ok(self.wrap(name, self.0.open(name)?))
+    }
+
+    fn open_existing(&self, name: &str) -> io::Result<Arc<dyn File>> {
+        Ok(self.wrap(name, self.0.open_existing(name)?))
+    }
+
+    fn list(&self) -> io::Result<Vec<String>> {
+        self.0.list()
+    }
+
+    fn rename(&self, from: &str, to: &str) -> io::Result<()> {
+        self.0.rename(from, to)
+    }
+
+    fn remove(&self, name: &str) -> io::Result<()> {
+        self.0.remove(name)
+    }
+
+    fn sync_names(&self) -> io::Result<()> {
+        self.0.sync_names()
+    }
+
+    fn free_bytes(&self) -> io::Result<u64> {
+        self.0.free_bytes()
+    }
+}
+
+impl File for BadFile {
+    fn size(&self) -> io::Result<u64> {
+        self.0.size()
+    }
+
+    fn read_at(&self, position: u64, into: &mut [u8]) -> io::Result<()> {
+        let bad = self.1.lock().unwrap();
+        match position.max(bad.start) < bad.end.min(position + into.len() as u64) {
+            true => Err(io::Error::from_raw_os_error(5)),
+            false => self.0.read_at(position, into),
+        }
+    }
+
+    fn write_at(&self, position: u64, bytes: &[u8]) -> io::Result<()> {
+        let mut bad = self.1.lock().unwrap();
+        if position <= bad.start && bad.end <= position + bytes.len() as u64 {
+            *bad = 0..0;
+        }
+        self.0.write_at(position, bytes)
+    }
+
+    fn resize(&self, size: u64) -> io::Result<()> {
+        self.0.resize(size)
+    }
+
+    fn sync(&self) -> io::Result<()> {
+        self.0.sync()
+    }
+
+    fn allocate(&self, size: u64) -> io::Result<()> {
+        self.0.allocate(size)
+    }
+
+    fn punch_hole(&self, blocks: Range<u64>) -> io::Result<()> {
+        self.0.punch_hole(blocks)
+    }
+}
+
+#[test]
+fn a_copy_of_the_checkpoint_that_cannot_be_read_is_made_anew_unless_it_is_the_last() {
+    let (mut rig, batches) = written(60);
+    rig.wait(5);
+    for (bad, other) in [("checkpoint-0", "checkpoint-1"), ("checkpoint-1", "checkpoint-0")] {
+        let after = BadSector::recover(&rig, bad, 0..10).unwrap();
+        after.disk.flip_bit(other, 99);
+        let mut after = after.after_power_cut(0);
+        assert_eq!((after.read_all(P), is_disowned(&after.disk)), (batches.clone(), false));
+        after.disk.flip_bit(other, 99);
+        assert!(BadSector::recover(&after, bad, 0..10).is_err());
+    }
+}
+
+#[test]
+fn a_block_of_the_journal_that_cannot_be_read_stops_a_start_only_if_it_may_hold_a_frame() {
+    let (rig, batches) = written(3);
+    rig.disk.open("journal-0").unwrap().resize(8 * BLOCK as u64).unwrap();
+    for block in 0..8 {
+        let after = BadSector::recover(&rig, "journal-0", block * BLOCK as u64..block * BLOCK as u64 + 512);
+        assert_eq!(after.is_ok(), block > 3, "block {block}");
+        if let Ok(mut after) = after {
+            assert_eq!((after.read_all(P), is_disowned(&after.disk)), (batches.clone(), false));
+        }
+    }
+}

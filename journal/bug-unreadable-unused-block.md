@@ -1,0 +1,12 @@
+# unreadable-unused-block
+
+**Status:** fixed. **Kind:** C.
+
+This was found by reading. A start reads every block of the write-ahead log, a megabyte at a time, so one bad sector anywhere in its files stopped the broker.
+
+A read that fails is now tried again for only the blocks that are needed (`storage/src/journal/reader.rs`). Unreadable blocks behind a journal that ends as it should are
+overwritten, so that they can never be replayed. The start is still refused if the block is in a frame, or is where the next frame would begin, or if the journal is damaged as well.
+Such a block may hold acknowledged records, and the error may pass.
+
+`a_block_of_the_journal_that_cannot_be_read_stops_a_start_only_if_it_may_hold_a_frame` (`storage/tests/store/starts.rs`) makes each block unreadable in turn, and fails without the fix.
+It has not been tried on real processes.
