@@ -386,6 +386,12 @@ and always demands the alarm. **In that one case it still excuses an early delet
 |---|---|---|
 | The simulator: a broker must start (`world/machine.rs`) | It may fail to, if the run has damaged its logs and the error is a lack of room. | A start [no longer erases](bug-damage-destroys-the-rest.md) what it has no room to keep. Healing starts it again, and then it must. |
 
+## The starved controller
+
+| Test | Change, and why | Verdict |
+|---|---|---|
+| The simulator's settings, and `a_controller_that_alone_is_too_starved_to_fence_is_replaced` | They no longer set `starved.controller.replacement.enable`, [which is gone](bug-starved-controller.md). | No demand changed, and every seed now runs the default. |
+
 ## What we learnt
 
 Four of the nine tests that were restored had not been touched. A new mechanism, the reserve, had quietly taken their fault away. So when the
