@@ -385,6 +385,7 @@ and always demands the alarm. **In that one case it still excuses an early delet
 | Check | Change | Why |
 |---|---|---|
 | The simulator: a broker must start (`world/machine.rs`) | It may fail to, if the run has damaged its logs and the error is a lack of room. | A start [no longer erases](bug-damage-destroys-the-rest.md) what it has no room to keep. Healing starts it again, and then it must. |
+| The simulator's clients (`clients/routing.rs`), and so `a_stall_moves_no_leader_and_the_partitions_that_it_follows_soon_do_without_it` | After a broker has not answered who leads, a client asks another. No limit or seed has changed. | The script allows a producer one question to the stalled broker, but its client drew each broker at random and could draw that one twice. With other dice a write so waited 1.99 s, though its partition had done without that broker after 1.04 s. |
 
 ## The starved controller
 

@@ -6,7 +6,7 @@ use kafka_protocol::messages::MetadataRequest;
 use kafka_protocol::messages::metadata_request::MetadataRequestTopic;
 use shoal_base::BrokerId;
 
-use super::{Connection, TopicPartition};
+use super::{Connection, Lost, TopicPartition};
 use crate::{Sim, ms};
 
 const METADATA_TIMEOUT: Duration = ms(500);
@@ -22,6 +22,8 @@ pub struct Route {
     hint: Option<BrokerId>,
     past_leaders: Vec<BrokerId>,
     backoff: Duration,
+    /// It did not answer the last question for the leader. The next goes to another broker.
+    silent: Option<BrokerId>,
 }
 
 impl Route {
@@ -35,6 +37,7 @@ impl Route {
             hint: None,
             past_leaders: Vec::new(),
             backoff,
+            silent: None,
         }
     }
 
@@ -57,12 +60,17 @@ impl Route {
         self.connection.as_mut().expect("the loop ends with one")
     }
 
-    async fn ask_any_broker(&self) -> Option<BrokerId> {
+    async fn ask_any_broker(&mut self) -> Option<BrokerId> {
         let topic = MetadataRequestTopic::default().with_name(Some(self.partition.topic_name()));
         let request =
             MetadataRequest::default().with_topics(Some(vec![topic])).with_allow_auto_topic_creation(false);
-        let answer =
-            self.sim.connect(self.sim.any_broker()).call(&request, 12, METADATA_TIMEOUT).await.ok()?;
+        let mut asked = self.sim.any_broker();
+        if self.silent == Some(asked) {
+            asked = BrokerId((asked.0 + 1) % self.sim.brokers().len() as i32);
+        }
+        let answer = self.sim.connect(asked).call(&request, 12, METADATA_TIMEOUT).await;
+        self.silent = answer.as_ref().is_err_and(|lost| matches!(lost, Lost::TimedOut)).then_some(asked);
+        let answer = answer.ok()?;
         let partition =
             answer.topics.first()?.partitions.iter().find(|it| it.partition_index == self.partition.index)?;
         (partition.leader_id.0 >= 0).then_some(BrokerId(partition.leader_id.0))
