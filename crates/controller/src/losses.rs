@@ -1,7 +1,7 @@
-//! Alarms about records that brokers have set aside, and an operator's acknowledgement of any loss.
+//! Alarms about records that brokers have set aside or cannot read, and an operator's acknowledgement of any loss.
 
 use shoal_base::BrokerId;
-use shoal_metadata::{Record, SetAside};
+use shoal_metadata::{Record, SetAside, Unreadable};
 
 use crate::draft::Draft;
 use crate::words;
@@ -9,8 +9,13 @@ use crate::words;
 pub fn hear_set_aside(draft: &mut Draft, broker: BrokerId, files: SetAside) {
     let before = draft.image().broker(broker).map(|it| it.set_aside.clone());
     let Some(before) = before.filter(|before| *before != files) else { return };
-    if let Some(name) =
-        files.newest_committed.as_ref().filter(|_| files.newest_committed != before.newest_committed)
+    // An operator has removed the newer files. Had that left as many as before, some of these would be new.
+    let is_old =
+        files.newest_number() < before.newest_number() && files.committed_files < before.committed_files;
+    if let Some(name) = files
+        .newest_committed
+        .as_ref()
+        .filter(|_| files.newest_committed != before.newest_committed && !is_old)
     {
         let more = match files.committed_files.saturating_sub(before.committed_files) {
             0 | 1 => String::new(),
@@ -29,6 +34,22 @@ pub fn hear_set_aside(draft: &mut Draft, broker: BrokerId, files: SetAside) {
         ));
     }
     draft.push(Record::SetAsideChanged(broker, Box::new(files)));
+}
+
+pub fn hear_unreadable(draft: &mut Draft, broker: BrokerId, found: Unreadable) {
+    let before = draft.image().broker(broker).map(|it| it.unreadable.clone());
+    let Some(before) = before.filter(|before| *before != found) else { return };
+    for (id, offsets) in found.lost.iter().take(Unreadable::MOST_LISTED) {
+        let is_known = before.lost.iter().any(|(of, known)| of == id && known.end == offsets.end);
+        if !is_known && draft.image().partition(*id).is_some() {
+            let name = words::partitions(draft.image(), &[*id]);
+            draft.raise_loss(format!(
+                "broker {broker} cannot read {name} from offset {} until {}, and no other copy has those records",
+                offsets.start, offsets.end
+            ));
+        }
+    }
+    draft.push(Record::UnreadableChanged(broker, Box::new(found)));
 }
 
 pub fn acknowledge(draft: &mut Draft, through: u64) {

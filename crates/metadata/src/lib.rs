@@ -9,6 +9,7 @@ mod age;
 mod broker;
 mod careful;
 mod config;
+mod deleted_names;
 mod delta;
 mod event;
 mod floating;
@@ -25,26 +26,29 @@ mod request;
 mod topic;
 mod usage;
 mod waiting;
+mod warrant;
 pub mod words;
 
 pub use access::{Access, Acl, AclFilter, NameFilter, Operation, ResourceKind, Rule};
 pub use age::AgeClock;
 pub use broker::{Broker, ClockState, Endpoint, Registration};
 pub use config::{ConfigKey, ConfigKind, Settings, TopicConfig};
+pub use deleted_names::{DeletedNames, DeletionReport, NameHold};
 pub use delta::Delta;
 pub use event::{Event, EventKind};
 pub use floating::{Claim, FloatingIp};
 pub use health::{BrokerHealth, Budget, Duty, Fitness, Task};
 pub use image::Image;
 pub use lineage::Lineage;
-pub use loss::{Losses, SetAside};
+pub use loss::{Losses, SetAside, Unreadable};
 pub use partition::{Motion, Partition, Replica, Standing};
 pub use partitions::Partitions;
 pub use quotas::{EntityName, QuotaEntity, QuotaKey, Quotas, Rates};
 pub use record::Record;
 pub use request::{
-    Admin, InSyncProposal, LogReport, NewPartitions, QuorumStatus, Refusal, RefusalKind, Reply, Request,
-    VoterStatus,
+    Admin, Done, InSyncProposal, ListEdit, LogReport, NewPartitions, QuorumStatus, Refusal, RefusalKind,
+    Reply, Request, VoterStatus,
 };
 pub use topic::{Floor, Topic};
 pub use usage::{DiskUsage, Usage, UsageReport};
+pub use warrant::{Caller, Issued, Warrant};

@@ -18,6 +18,7 @@ use shoal_wire::messages::{
 use shoal_wire::{ErrorCode, StrBytes};
 
 use crate::Api;
+use crate::admin::EchoNeed;
 use crate::failure::{Failure, Outcome};
 use crate::handler::{Call, Handler};
 
@@ -25,6 +26,10 @@ use crate::handler::{Call, Handler};
 const MAX_FIELD_BYTES: usize = 1024;
 
 impl Handler for DescribeUserScramCredentialsRequest {
+    fn echo_need(&self) -> EchoNeed {
+        EchoNeed::Preferred
+    }
+
     fn handle(self: Box<Self>, api: &mut Api, call: Call<'_>) {
         let access = call.replicas.image().access();
         let asked = match self.users.filter(|users| !users.is_empty()) {
@@ -55,6 +60,10 @@ fn describe(credential: &Credential) -> CredentialInfo {
 }
 
 impl Handler for AlterUserScramCredentialsRequest {
+    fn echo_need(&self) -> EchoNeed {
+        EchoNeed::Required
+    }
+
     fn handle(self: Box<Self>, api: &mut Api, call: Call<'_>) {
         let mentions = named_in(&self);
         let deletions = self.deletions.iter().map(|asked| (&asked.name, (asked.mechanism, None)));

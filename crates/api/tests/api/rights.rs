@@ -5,7 +5,7 @@ use std::fmt::Debug;
 use shoal_api::{Malformed, Request, supported_versions};
 use shoal_metadata::Operation::{self, *};
 use shoal_metadata::ResourceKind::{self, Group, Topic};
-use shoal_metadata::{Partition, Record};
+use shoal_metadata::{Done, Partition, Record};
 use shoal_view::Question;
 use shoal_wire::ErrorCode;
 use shoal_wire::messages::*;
@@ -97,7 +97,7 @@ impl Visitor for Attempt<'_> {
         self.cluster.send(self.client, self.version, &request);
         while let Some((token, _)) = self.cluster.asked.pop_front() {
             self.outcome.reached_controller = true;
-            self.cluster.brokers[0].api.handle_admin_reply(token, Ok(0));
+            self.cluster.brokers[0].api.handle_admin_reply(token, Ok(Done::at(0)));
         }
         self.cluster.settle();
         let answer =
@@ -243,6 +243,21 @@ fn a_fetch_that_is_waiting_gets_no_records_once_its_right_is_gone() {
     assert!(cluster.frame(reader).is_none());
     cluster.commit([Record::AclRemoved(acl)]);
     cluster.call(admin, 13, &produce(&[(0, &small())]));
+    let response = cluster.receive::<FetchRequest>(reader, 18).unwrap();
+    assert_eq!(fetched(&response), [(0, ErrorCode::TopicAuthorizationFailed.code(), vec![])]);
+}
+
+#[test]
+fn a_fetch_that_is_waiting_is_not_given_what_it_gathered_before_its_right_went() {
+    let mut cluster = Cluster::locked(1);
+    let (reader, admin, acl) =
+        (cluster.connect_as("ann"), cluster.connect_as("admin"), allowing("ann", Read, Topic, TOPIC));
+    cluster.commit([Record::AclAdded(acl.clone())]);
+    cluster.call(admin, 13, &produce(&[(0, &small())]));
+    cluster.send(reader, 18, &fetch(&[(0, 0)]).with_min_bytes(1 << 20).with_max_wait_ms(500));
+    assert!(cluster.frame(reader).is_none());
+    cluster.commit([Record::AclRemoved(acl)]);
+    cluster.wait(500);
     let response = cluster.receive::<FetchRequest>(reader, 18).unwrap();
     assert_eq!(fetched(&response), [(0, ErrorCode::TopicAuthorizationFailed.code(), vec![])]);
 }

@@ -3,12 +3,11 @@
 use std::collections::BTreeSet;
 use std::io;
 use std::ops::Range;
-use std::sync::{Arc, Mutex};
 
 use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
 use shoal_base::{Batch, BrokerId, NewBatch};
-use shoal_disk::{BLOCK, Disk, File, MemoryDisk};
+use shoal_disk::{BLOCK, Disk, MemoryDisk};
 use shoal_storage::{Identity, Limits, Store, lost};
 
 use crate::faults::{for_seeds, scripted};
@@ -209,89 +208,11 @@ fn of_two_brokers_that_claim_one_folder_the_later_is_refused() {
     assert!(Identity::claim(&disk, BrokerId(2), 2).is_err());
 }
 
-/// A disk on which these bytes of one file cannot be read until they are overwritten.
-#[derive(Clone)]
-struct BadSector(MemoryDisk, &'static str, Arc<Mutex<Range<u64>>>);
-
-struct BadFile(Arc<dyn File>, Arc<Mutex<Range<u64>>>);
-
-impl BadSector {
-    fn recover(rig: &Rig, name: &'static str, bytes: Range<u64>) -> io::Result<Rig> {
-        let disk = Self(rig.disk.copy(), name, Arc::new(Mutex::new(bytes)));
-        Ok(Rig::with(Store::recover_with(&disk, Limits::tiny())?, disk.0))
-    }
-
-    fn wrap(&self, name: &str, file: Arc<dyn File>) -> Arc<dyn File> {
-        if name == self.1 { Arc::new(BadFile(file, self.2.clone())) } else { file }
-    }
-}
-
-impl Disk for BadSector {
-    fn open(&self, name: &str) -> io::Result<Arc<dyn File>> {
-        Ok(self.wrap(name, self.0.open(name)?))
-    }
-
-    fn open_existing(&self, name: &str) -> io::Result<Arc<dyn File>> {
-        Ok(self.wrap(name, self.0.open_existing(name)?))
-    }
-
-    fn list(&self) -> io::Result<Vec<String>> {
-        self.0.list()
-    }
-
-    fn rename(&self, from: &str, to: &str) -> io::Result<()> {
-        self.0.rename(from, to)
-    }
-
-    fn remove(&self, name: &str) -> io::Result<()> {
-        self.0.remove(name)
-    }
-
-    fn sync_names(&self) -> io::Result<()> {
-        self.0.sync_names()
-    }
-
-    fn free_bytes(&self) -> io::Result<u64> {
-        self.0.free_bytes()
-    }
-}
-
-impl File for BadFile {
-    fn size(&self) -> io::Result<u64> {
-        self.0.size()
-    }
-
-    fn read_at(&self, position: u64, into: &mut [u8]) -> io::Result<()> {
-        let bad = self.1.lock().unwrap();
-        match position.max(bad.start) < bad.end.min(position + into.len() as u64) {
-            true => Err(io::Error::from_raw_os_error(5)),
-            false => self.0.read_at(position, into),
-        }
-    }
-
-    fn write_at(&self, position: u64, bytes: &[u8]) -> io::Result<()> {
-        let mut bad = self.1.lock().unwrap();
-        if position <= bad.start && bad.end <= position + bytes.len() as u64 {
-            *bad = 0..0;
-        }
-        self.0.write_at(position, bytes)
-    }
-
-    fn resize(&self, size: u64) -> io::Result<()> {
-        self.0.resize(size)
-    }
-
-    fn sync(&self) -> io::Result<()> {
-        self.0.sync()
-    }
-
-    fn allocate(&self, size: u64) -> io::Result<()> {
-        self.0.allocate(size)
-    }
-
-    fn punch_hole(&self, blocks: Range<u64>) -> io::Result<()> {
-        self.0.punch_hole(blocks)
-    }
+/// Another store, on a copy of the disk where these bytes of one file give EIO.
+fn with_bad_sector(rig: &Rig, name: &str, bytes: Range<u64>) -> io::Result<Rig> {
+    let disk = rig.disk.copy();
+    disk.fail_reads(name, bytes, 5);
+    Ok(Rig::with(Store::recover_with(&disk, Limits::tiny())?, disk))
 }
 
 #[test]
@@ -299,12 +220,12 @@ fn a_copy_of_the_checkpoint_that_cannot_be_read_is_made_anew_unless_it_is_the_la
     let (mut rig, batches) = written(60);
     rig.wait(5);
     for (bad, other) in [("checkpoint-0", "checkpoint-1"), ("checkpoint-1", "checkpoint-0")] {
-        let after = BadSector::recover(&rig, bad, 0..10).unwrap();
+        let after = with_bad_sector(&rig, bad, 0..10).unwrap();
         after.disk.flip_bit(other, 99);
         let mut after = after.after_power_cut(0);
         assert_eq!((after.read_all(P), is_disowned(&after.disk)), (batches.clone(), false));
         after.disk.flip_bit(other, 99);
-        assert!(BadSector::recover(&after, bad, 0..10).is_err());
+        assert!(with_bad_sector(&after, bad, 0..10).is_err());
     }
 }
 
@@ -313,7 +234,7 @@ fn a_block_of_the_journal_that_cannot_be_read_stops_a_start_only_if_it_may_hold_
     let (rig, batches) = written(3);
     rig.disk.open("journal-0").unwrap().resize(8 * BLOCK as u64).unwrap();
     for block in 0..8 {
-        let after = BadSector::recover(&rig, "journal-0", block * BLOCK as u64..block * BLOCK as u64 + 512);
+        let after = with_bad_sector(&rig, "journal-0", block * BLOCK as u64..block * BLOCK as u64 + 512);
         assert_eq!(after.is_ok(), block > 3, "block {block}");
         if let Ok(mut after) = after {
             assert_eq!((after.read_all(P), is_disowned(&after.disk)), (batches.clone(), false));
