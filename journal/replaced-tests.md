@@ -380,6 +380,14 @@ which is past the 10 s for which a removed replica is kept, and the loss was rep
 weaker in three ways: it overlooked copies on other replicas, could drop the demand for an alarm, and excused a deletion before the 10 s. The second replacement is only for a partition of one copy
 and always demands the alarm. **In that one case it still excuses an early deletion.**
 
+## Logins
+
+| Test | Change, and why | Verdict |
+|---|---|---|
+| `login::guessers_are_checked_slowly_and_do_not_keep_another_address_waiting` | It demanded that an honest address wait out a guesser's 50 ms, which is [the lock-out](bug-plain-lock-out.md). It now demands that it does not wait, and that the guesser still does. | |
+| The transcript `access.txt` | A new user is listed with one mechanism where it had two, since the second [kept an old password alive](bug-old-password-stays.md). Two more commands show both. | |
+| The planted bug `compaction-drops-the-last-value` | It follows the line that changed. | |
+
 ## The starved controller
 
 | Test | Change, and why | Verdict |
@@ -394,6 +402,31 @@ system learns to survive something, look at every test that relies on that thing
 The second check found another pattern. A new fault or command needs a new excuse, and the first one written is wider than the fault. Tie
 each excuse to what the run did, and not to what a broker says.
 
+## Damage is mended in place
+
+| Test | Why it was wrong | What it demands now |
+|---|---|---|
+| `going_on::a_damaged_copy_takes_writes_while_the_third_is_down…` | It demanded that a damaged copy stay suspect while the third is down, which was [the bug](bug-damaged-copy-cannot-lead.md). | It is two scripts in `damage.rs`. One damages the same record on the leader too, and makes the old demands for ten times as long. The other demands the mend. |
+| `damage::a_bit_flips_while_another_broker_is_down` (faults) | It waited for `shoal status` to show a state that now lasts a moment. | It waits for the broker's log to name the damage, demands writes within the same time, and also a mend before the third returns. |
+| `set_aside::damage_costs_only_the_rest_of_its_segment` | It allowed the loss of [sound batches](bug-set-aside-stops-at-damage.md). | Every sound batch is in the file, and the damaged bytes are kept. |
+
+The mark "a damaged copy goes on following" went, since only a log that cannot be mended still gets there.
+## A single copy waits for its disk
+
+| Test | Change, and why | Verdict |
+|---|---|---|
+| `losses::a_single_copy_that_comes_back_blank_…` (faults) | It demanded that the copy goes on from offset 0 with an alarm, which is [the bug](bug-single-copy-unmounted.md). It now demands a wait, no alarm once the disk is back, and an alarm after `force-leader`. | |
+| `deletion::an_old_delete_records_spares_what_is_written_after_a_single_copy_lost_its_disk` (faults) | An operator forces the leader after the wipe. Its demands are the same. | |
+| The simulator's checks of a new leader and of progress | They no longer demand a leader from a blank single copy, or from one restarted copy of two in sync [while a partition is widened](bug-election-while-widening.md). Both elections lost records. | |
+| The simulator's check of survivors | It is stricter: what a single copy still held must now be served too. | |
+| The planted bug `loss-of-a-single-copy-is-silent` | Its alarm is gone with the election that raised it. `blank-single-copy-elects` plants that election. | |
+## Held names
+
+| Test | Change, and why | Verdict |
+|---|---|---|
+| `admin::a_topic_made_again_is_another_topic` (controller) | A replica now reports the deletion before the topic is made again, since the name is held until then. It demands the same. | Not yet judged |
+| `format.rs` (metadata) | It has the new kind of record, and the image's new checksum. | Not yet judged |
+| The simulator's `settle` | It also waits until no name is held, within the same limit. | Not yet judged |
 ## Admin requests wait for an echo
 
 A broker that is cut off or behind no longer passes an admin request on, so two scripts must reach their danger another way.

@@ -38,7 +38,7 @@ use shoal_replication::{Notice, Replicas};
 use shoal_view::{Load, Meter, Modes};
 use shoal_wire::messages::ApiKey;
 
-use crate::admin::{Errands, Gate};
+use crate::admin::{Errands, Gate, RecordDeletions};
 use crate::cluster::MetadataCache;
 use crate::connections::Connections;
 use crate::data::{Fetches, Lookups, Pace, ProducerIds, Produces};
@@ -104,6 +104,7 @@ pub struct Api {
     metadata: MetadataCache,
     gate: Gate,
     errands: Errands,
+    record_deletions: RecordDeletions,
     groups: Inquiries,
 }
 
@@ -125,6 +126,7 @@ impl Api {
             metadata: MetadataCache::default(),
             gate: Gate::default(),
             errands: Errands::default(),
+            record_deletions: RecordDeletions::default(),
             groups: Inquiries::new(seed),
         }
     }
@@ -168,6 +170,8 @@ impl Api {
             Some(refuse) => refuse(to, &mut self.connections),
             None => request.handler.handle(self, Call { now, replicas, to }),
         }
+        self.groups.answer_at_once(connection, replicas.image(), &mut self.connections);
+        self.errands.answer_at_once(connection, replicas.image(), &mut self.connections);
     }
 
     /// For how long the connection's next request must be held back, before this is asked again. An operator's request
@@ -188,7 +192,7 @@ impl Api {
 
     /// To be called once `replicas` has the new image.
     pub fn handle_image(&mut self, now: Now, delta: &Delta, replicas: &Replicas) {
-        self.logins.handle_image(replicas.image());
+        self.logins.handle_image(replicas.image(), &mut self.connections, |it| self.errands.has(it));
         self.connections.throttles.handle_quotas(replicas.image().quotas());
         self.registered = true;
         self.gate.handle_image(replicas.image().index);
@@ -236,6 +240,7 @@ impl Api {
 
     pub fn poll(&mut self, now: Now, replicas: &mut Replicas, outputs: &mut Vec<Output>) {
         self.pace.note_turn();
+        self.groups.begin_poll();
         self.take_notices(now, replicas);
         // Reading can itself raise a notice, which must not wait for another poll.
         loop {
@@ -249,7 +254,7 @@ impl Api {
         self.meter.at(now.unix_ms).bytes_out += std::mem::take(&mut self.connections.fetched_bytes);
         self.gate.poll(outputs);
         self.errands.poll(now, replicas.image(), &mut self.connections, outputs);
-        self.logins.poll(now, &mut self.connections, outputs);
+        self.logins.poll(now, replicas.image(), &mut self.connections, outputs);
         self.connections.poll(now.at);
         for output in self.connections.drain() {
             if let Output::Close(connection) = output {
@@ -268,7 +273,7 @@ impl Api {
             self.lookups.deadline(),
             self.errands.deadline(),
             self.logins.deadline(),
-            self.groups.coordinator.deadline(),
+            self.groups.deadline(),
         ])
     }
 
@@ -295,6 +300,9 @@ impl Api {
                 }
                 Notice::Confirmed(waiter, outcome) if Lookups::awaits(waiter) => {
                     self.lookups.handle_confirmed(waiter, outcome)
+                }
+                Notice::Confirmed(waiter, outcome) if RecordDeletions::awaits(waiter) => {
+                    self.handle_confirmed_for_deletion(now, waiter, outcome, replicas)
                 }
                 Notice::Confirmed(waiter, outcome) => self.fetches.handle_confirmed(waiter, outcome),
                 Notice::Readable(id) => self.wake(id),

@@ -92,6 +92,7 @@ impl Inbox {
             Request::Resign(led) | Request::RenewEpochs(led) => led.len(),
             Request::ReportLogs(reports) => reports.len(),
             Request::ReportDamage(damaged) => damaged.len(),
+            Request::ReportDeletions(report) => report.topics.len(),
             Request::ReleaseIps(removed) => removed.len(),
             Request::Register { .. }
             | Request::Claim(_)
@@ -103,6 +104,7 @@ impl Inbox {
             | Request::Echo(_)
             | Request::EchoForAdmin(_)
             | Request::ReportClock(_)
+            | Request::ReportUnreadable(_)
             | Request::ReportSetAside(_) => 0,
         };
         self.deadline.get_or_insert(now + ROUTINE_WAIT);

@@ -15,8 +15,8 @@ use crate::event::Events;
 use crate::packed::Packed;
 use crate::partitions::PAGE;
 use crate::{
-    Access, Broker, BrokerHealth, Budget, ClockState, Delta, Event, FloatingIp, Lineage, Losses, Partition,
-    Quotas, Record, Settings, Topic,
+    Access, Broker, BrokerHealth, Budget, ClockState, DeletedNames, Delta, Event, FloatingIp, Lineage,
+    Losses, Partition, Quotas, Record, Settings, Topic,
 };
 
 const DELETED_TOPICS_KEPT: usize = 1000;
@@ -39,6 +39,7 @@ pub struct Image {
     /// Those with the highest ids.
     #[serde(deserialize_with = "crate::careful::map")]
     deleted_topics: OrdMap<TopicId, Uuid>,
+    deleted_names: DeletedNames,
     #[serde(deserialize_with = "crate::careful::map")]
     floating_ips: OrdMap<IpAddr, FloatingIp>,
     losses: Losses,
@@ -116,6 +117,10 @@ impl Image {
             && self.deleted_topics.get(&id).is_none_or(|deleted| *deleted == uuid)
     }
 
+    pub fn deleted_names(&self) -> &DeletedNames {
+        &self.deleted_names
+    }
+
     pub fn lineage(&self, id: PartitionId) -> Option<&Lineage> {
         self.topic(id.topic)?.lineages.get(&id.index)
     }
@@ -173,7 +178,8 @@ impl Image {
     }
 
     /// For when later decisions have been lost. Brokers, logs and producers may remember the leader epochs and the
-    /// registrations that those gave out, so each count moves on by more than they can have used.
+    /// registrations that those gave out, so each count moves on by more than they can have used. The in-sync sets on
+    /// record may be outdated too, so no log from before is cut without being set aside.
     pub fn leap_past_lost_decisions(&mut self) {
         /// Ten times the leap of a forced election, which may be among them.
         const LEAP: u32 = 100_000;
@@ -181,9 +187,12 @@ impl Image {
         let leap = |(id, partition): (PartitionId, &Partition)| {
             let epoch = LeaderEpoch(partition.epoch.0.saturating_add_unsigned(LEAP));
             let version = partition.version.wrapping_add(LEAP);
-            Record::PartitionChanged(id, Partition { epoch, version, ..partition.clone() })
+            let mut lineage = self.lineage(id).cloned().unwrap_or_default();
+            lineage.add_recovery(epoch, 0);
+            let changed = Record::PartitionChanged(id, Partition { epoch, version, ..partition.clone() });
+            [changed, Record::LineageChanged(id, Box::new(lineage))]
         };
-        let records = Vec::from_iter(self.partitions().map(leap));
+        let records = Vec::from_iter(self.partitions().flat_map(leap));
         records.into_iter().for_each(|record| self.apply(record, &mut Delta::default()));
     }
 
@@ -202,6 +211,7 @@ impl Image {
                     health: BrokerHealth { since: self.age, ..BrokerHealth::default() },
                     draining,
                     set_aside,
+                    unreadable: self.broker(id).map(|before| before.unreadable.clone()).unwrap_or_default(),
                     clock: ClockState::Right,
                     hook_fails: false,
                     refuses_evicted: false,
@@ -256,6 +266,7 @@ impl Image {
                 }
                 delta.topics.push(id);
             }
+            Record::NameHeld(name, hold) => self.deleted_names.set_hold(name, hold),
             Record::PartitionsAdded(id, partitions) => {
                 if self.topics.contains_key(&id) {
                     self.partition_count = self.partition_count.saturating_add(partitions.len());
@@ -297,6 +308,7 @@ impl Image {
                 self.edit_topic(id.topic, |topic| _ = topic.lineages.insert(id.index, *lineage));
             }
             Record::SetAsideChanged(id, files) => self.edit_broker(id, |broker| broker.set_aside = *files),
+            Record::UnreadableChanged(id, found) => self.edit_broker(id, |broker| broker.unreadable = *found),
             Record::LossRaised(event) => {
                 self.losses.raise(event.text.clone());
                 self.events.add(event);
@@ -338,6 +350,7 @@ impl Image {
     }
 
     fn remember_deletion(&mut self, topic: &Topic) {
+        self.deleted_names.remember(&topic.name);
         self.deleted_topics.insert(topic.id, topic.uuid);
         if self.deleted_topics.len() > DELETED_TOPICS_KEPT {
             self.deleted_topics = self.deleted_topics.without_min().1;

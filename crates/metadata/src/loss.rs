@@ -1,7 +1,10 @@
 //! Acknowledged records that are gone or may be, and records that brokers have set aside.
 
+use std::ops::Range;
+
 use imbl::Vector;
 use serde::{Deserialize, Serialize};
+use shoal_base::{Offset, PartitionId};
 
 const LOSSES_KEPT: usize = 100;
 
@@ -57,4 +60,16 @@ impl SetAside {
     pub fn newest_number(&self) -> Option<u32> {
         self.newest_committed.as_ref()?.split('.').nth(1)?.parse().ok()
     }
+}
+
+/// What one broker has found damaged, and has yet to mend.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Unreadable {
+    pub copies: u32,
+    /// Committed offsets that no other replica could supply. A new entry raises an alarm.
+    pub lost: Vec<(PartitionId, Range<Offset>)>,
+}
+
+impl Unreadable {
+    pub const MOST_LISTED: usize = 16;
 }

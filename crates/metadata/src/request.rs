@@ -14,7 +14,8 @@ use shoal_base::{BrokerId, Incarnation, LeaderEpoch, Offset, PartitionId, TopicI
 use smallvec::SmallVec;
 
 use crate::{
-    Acl, AclFilter, Claim, ClockState, Floor, Image, QuotaEntity, QuotaKey, Registration, SetAside, Standing,
+    Acl, AclFilter, Claim, ClockState, DeletionReport, Floor, Image, QuotaEntity, QuotaKey, Registration,
+    SetAside, Standing, Unreadable,
 };
 
 /// All but `Register`, `Claim`, the echoes and `ReleaseIps` count only from the sender's current incarnation.
@@ -54,6 +55,8 @@ pub enum Request {
     },
     /// The sender leads these in these epochs, and needs new ones in order to cut records that were never committed.
     RenewEpochs(Vec<(PartitionId, LeaderEpoch)>),
+    ReportUnreadable(Unreadable),
+    ReportDeletions(DeletionReport),
     /// Like `Echo`, but an operator waits for it, and the answer says when it was [issued](crate::Issued).
     EchoForAdmin(u64),
 }
@@ -258,6 +261,8 @@ pub enum RefusalKind {
     ElectionNotNeeded,
     PreferredUnavailable,
     UnknownUser,
+    /// A broker may still answer for a deleted topic of that name. Nothing was done.
+    NameHeld,
     ForbiddenOnTopic,
     ForbiddenOnCluster,
 }

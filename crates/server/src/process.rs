@@ -7,6 +7,8 @@ use rustix::process::{
     Resource, Rlimit, getpid, getpriority_process, getrlimit, setpriority_process, setrlimit,
 };
 
+use crate::open_files::OpenFiles;
+
 /// How long last words may take. They wait for ever if nobody reads the pipe that takes them.
 const LAST_WORDS: Duration = Duration::from_secs(2);
 
@@ -35,10 +37,10 @@ pub fn die_on_panic() {
 }
 
 /// As far as allowed. Returns the limit that now holds.
-pub fn raise_open_file_limit() -> usize {
+pub fn raise_open_file_limit() -> OpenFiles {
     let maximum = getrlimit(Resource::Nofile).maximum;
     _ = setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum });
-    getrlimit(Resource::Nofile).current.map_or(usize::MAX, |limit| limit as usize)
+    OpenFiles(getrlimit(Resource::Nofile).current.map_or(usize::MAX, |limit| limit as usize))
 }
 
 /// Leaves this thread a third of the weight that the broker's others have. Only on Linux has each thread its own.

@@ -20,6 +20,7 @@ use shoal_wire::ErrorCode;
 
 use crate::failure::Failure;
 
+pub(crate) use delete_records::RecordDeletions;
 pub(crate) use errands::Errands;
 pub(crate) use gate::{EchoNeed, Gate};
 
