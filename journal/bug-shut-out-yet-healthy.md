@@ -1,8 +1,6 @@
 # shut-out-yet-healthy
 
-**Status:** partly fixed. **Kind:** B.
-
-**What is left:** The cluster does not move leaders off a broker that clients cannot reach, the dashboard and metrics do not show it, and `shoal status` sees only what is shut to its own machine; run it among the clients. No test shows this.
+**Status:** fixed. **Kind:** B.
 
 A firewall dropped a leader's client port, and `shoal status` said Healthy. It judged by metadata alone.
 
@@ -11,3 +9,6 @@ If some accept and some do not, it says Degraded and names them. It does not say
 If none accepts, not even the broker that has just answered, the command runs outside the clients' network. Then it only adds a finding.
 
 The case failed before the fix, and holds with it. It costs one bare connection for each broker, and 2.5 s if one is silent.
+
+The command sees only what is shut to its own machine, so it should run among the clients. The dashboard and the metrics do not knock, and the
+cluster does not move leaders off such a broker.

@@ -28,6 +28,8 @@ const OVERHEAD: Duration = Duration::from_micros(10);
 /// them is empty, until they are one part in so many of the time.
 pub const LONG_VISIT: Duration = Duration::from_millis(20);
 const TIME_TO_LONG_VISITS: u32 = 4;
+/// Even while its bucket lasts, it pauses for the few turns that a write needs. Otherwise each of those would wait for a visit.
+const AFTER_A_LONG_VISIT: Duration = Duration::from_millis(5);
 /// A visit that takes longer than this holds up the broker's answers to its peers, who are therefore told that it is
 /// busy. Shorter ones only use up the clients' part of the turn.
 const NOTICED_VISIT: Duration = Duration::from_millis(4);
@@ -164,12 +166,10 @@ impl<S: Socket> Scheduler<S> {
         }
         if here > LONG_VISIT {
             usage.long_visits.take(now, TIME_TO_LONG_VISITS * here);
-            let until = now + usage.long_visits.debt(now);
-            if until > now + here {
-                mark!("node: a tenant is throttled for its long visits");
-                self.timers.insert((until, Timer::Tenant(key.tenant)));
-                self.suspend(key.tenant, true);
-            }
+            let (debt, least) = (usage.long_visits.debt(now), here + AFTER_A_LONG_VISIT);
+            mark!("node: a tenant is throttled for its long visits", if debt > least);
+            self.timers.insert((now + debt.max(least), Timer::Tenant(key.tenant)));
+            self.suspend(key.tenant, true);
         }
     }
 }
