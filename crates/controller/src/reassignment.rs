@@ -2,7 +2,7 @@
 //! [`leadership::settle`] notices when that is.
 
 use shoal_base::{BrokerId, PartitionId};
-use shoal_metadata::{Motion, Partition, Replica, Standing};
+use shoal_metadata::{Image, Motion, Partition, Replica, Standing};
 
 use crate::draft::Draft;
 use crate::leadership;
@@ -25,6 +25,12 @@ pub fn begin(draft: &mut Draft, id: PartitionId, before: &Partition, destination
         start_from_the_arrival(&mut after);
     }
     leadership::settle(draft, &mut after);
+    let began = original_assignment(draft.image(), id, before);
+    let shows_it = |shown: Vec<_>| shown.len() == began.len() && shown.iter().all(|it| began.contains(it));
+    let hidden = (after.is_moving() && !shows_it(origin(&after))).then_some(began);
+    if hidden != draft.image().lineage(id).and_then(|lineage| lineage.origin.clone()) {
+        draft.edit_lineage(id, |lineage| lineage.origin = hidden);
+    }
     if after != *before {
         draft.change(id, before, after);
     }
@@ -37,6 +43,14 @@ fn start_from_the_arrival(partition: &mut Partition) {
     for replica in partition.replicas.iter_mut().filter(|replica| !replica.is_in_sync()) {
         replica.motion = Motion::Arriving;
     }
+}
+
+/// What a cancellation returns to. Unlike [`origin`], it has no arrival that got in sync and was then not wanted.
+pub fn original_assignment(image: &Image, id: PartitionId, partition: &Partition) -> Vec<BrokerId> {
+    let recorded = image.lineage(id).and_then(|lineage| lineage.origin.clone());
+    let is_current =
+        |brokers: &Vec<_>| partition.is_moving() && brokers.iter().all(|&it| partition.replica(it).is_some());
+    recorded.filter(is_current).unwrap_or_else(|| origin(partition))
 }
 
 pub fn origin(partition: &Partition) -> Vec<BrokerId> {

@@ -19,7 +19,7 @@ pub struct World<'a> {
     /// Set by a group that has something which has expired since then.
     pub wants_time_confirmed: bool,
     pub image: &'a Image,
-    /// Grows when a topic is created, grown or deleted.
+    /// Grows when a topic is created, grown or deleted, and when an ACL changes.
     pub topics_version: u64,
     pub rng: &'a mut SmallRng,
 }

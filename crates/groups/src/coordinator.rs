@@ -131,7 +131,7 @@ impl Coordinator {
     }
 
     pub fn handle_image(&mut self, delta: &Delta) {
-        self.topics_version += u64::from(delta.everything || !delta.topics.is_empty());
+        self.topics_version += u64::from(delta.everything || delta.acls || !delta.topics.is_empty());
     }
 
     pub fn handle_elected(&mut self, image: &Image, id: PartitionId) {

@@ -70,6 +70,7 @@ impl Group {
             Question::Leave(callers) if callers.len() > MOST_MEMBERS => {
                 Err(Refusal::Invalid("No group has that many members."))
             }
+            Question::Leave(callers) if !self.consumer.is_empty() => Ok(self.consumer.remove(cx, &callers)),
             Question::Leave(callers) => Ok(self.classic.leave(cx, &callers)),
             Question::Beat(_) if !self.classic.is_empty() => Err(Refusal::OtherKind),
             Question::Beat(beat) => self.consumer.beat(cx, beat),

@@ -1,11 +1,13 @@
 //! What clients ask of a group.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::net::IpAddr;
 use std::time::Duration;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use shoal_base::{Offset, PartitionId};
+use shoal_metadata::{Image, Operation, ResourceKind, Topic};
 
 use crate::Assignor;
 
@@ -51,6 +53,25 @@ pub struct Client {
     pub host: String,
 }
 
+/// One whom the ACLs bind.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct User {
+    pub principal: String,
+    pub host: IpAddr,
+}
+
+impl User {
+    pub(crate) fn sees(&self, image: &Image, topic: &Topic) -> bool {
+        image.access().allows(
+            &self.principal,
+            self.host,
+            Operation::Describe,
+            ResourceKind::Topic,
+            &topic.name,
+        )
+    }
+}
+
 #[derive(Clone, Debug)]
 pub struct Join {
     pub caller: Caller,
@@ -82,6 +103,8 @@ pub struct Beat {
     pub member: String,
     pub instance: Option<String>,
     pub client: Client,
+    /// `None` if no ACL binds it, and never "as before".
+    pub user: Option<User>,
     pub rack: Option<String>,
     pub rebalance_timeout: Option<Duration>,
     pub topics: Option<BTreeSet<String>>,

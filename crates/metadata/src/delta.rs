@@ -7,6 +7,7 @@ use shoal_base::{BrokerId, PartitionId, TopicId};
 pub struct Delta {
     /// The image was replaced by a snapshot: anything may differ.
     pub everything: bool,
+    pub acls: bool,
     pub brokers: Vec<BrokerId>,
     /// Created, configured, grown or deleted.
     pub topics: Vec<TopicId>,
@@ -38,6 +39,7 @@ impl Delta {
 
     pub fn extend(&mut self, later: Self) {
         self.everything |= later.everything;
+        self.acls |= later.acls;
         self.brokers.extend(later.brokers);
         self.topics.extend(later.topics);
         self.partitions.extend(later.partitions);

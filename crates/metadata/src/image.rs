@@ -295,8 +295,14 @@ impl Image {
             Record::CredentialChanged { user, hash, credential } => {
                 self.access.set_credential(user, hash, credential.map(|new| *new))
             }
-            Record::AclAdded(acl) => self.access.add(*acl),
-            Record::AclRemoved(acl) => self.access.remove(&acl),
+            Record::AclAdded(acl) => {
+                self.access.add(*acl);
+                delta.acls = true;
+            }
+            Record::AclRemoved(acl) => {
+                self.access.remove(&acl);
+                delta.acls = true;
+            }
             Record::QuotasChanged(entity, rates) => self.quotas.set(*entity, rates),
             Record::Noted(event) => self.events.add(event),
             Record::LineageChanged(id, lineage) => {

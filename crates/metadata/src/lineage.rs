@@ -13,6 +13,8 @@ pub struct Lineage {
     recoveries: Vec<(LeaderEpoch, Offset)>,
     /// The brokers whose replica was removed, and the first epoch without it, oldest first.
     removals: Vec<(BrokerId, LeaderEpoch)>,
+    /// Where the latest move began, if it has been redirected so that its replicas no longer show that.
+    pub origin: Option<Vec<BrokerId>>,
 }
 
 impl Lineage {

@@ -131,7 +131,7 @@ fn records_and_images_keep_their_bytes() {
         kind 14: 17ed6828
         kind 15: dfa27fca
         kind 16: 8eecfd8d
-        kind 17: 091dfffb
+        kind 17: 38938ae0
         kind 18: 1e6ff861
         kind 19: 8ce5ba37
         kind 20: 802ee78f
@@ -144,7 +144,7 @@ fn records_and_images_keep_their_bytes() {
         kind 27: 179793ab
         kind 28: 76d80c0f
         kind 29: e08399bc
-        image: 42ca5dc7
+        image: fa484eb2
     "#]]
     .assert_eq(&checksums);
 }

@@ -4,6 +4,7 @@
 mod allowance;
 mod build;
 mod codec;
+mod lz4;
 mod read;
 mod validate;
 mod varint;

@@ -98,7 +98,7 @@ impl<'a> Records<'a> {
 fn decode<'a>(header: BatchHeader<'_>, encoded: &'a [u8]) -> Result<Record<'a>, RecordError> {
     const MALFORMED: RecordError = RecordError::Invalid("a record is malformed");
     let (_attributes, mut rest) = encoded.split_first().ok_or(MALFORMED)?;
-    let created = header.base_timestamp().wrapping_add(varint::take(&mut rest)?);
+    let created = header.base_timestamp().wrapping_add(varint::take_long(&mut rest)?);
     let offset = header.base_offset().checked_add(varint::take(&mut rest)?).ok_or(MALFORMED)?;
     let key = varint::take_bytes(&mut rest)?;
     let value = varint::take_bytes(&mut rest)?;

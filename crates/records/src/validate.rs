@@ -5,7 +5,7 @@ use std::ops::RangeInclusive;
 
 use shoal_base::{BatchError, BatchHeader, NewBatch};
 
-use crate::{Allowance, Codec, RecordError, Records};
+use crate::{Allowance, Codec, RecordError, Records, lz4};
 
 const NO_TIMESTAMP: i64 = -1;
 
@@ -25,6 +25,9 @@ pub fn validate(bytes: &[u8], allowance: &mut Allowance<'_>) -> Result<Validated
         return Err(RecordError::Invalid("a request may hold only one batch for each partition"));
     }
     check_header(batch.header())?;
+    if Codec::of(batch.header())? == Codec::Lz4 && !lz4::is_one_plain_frame(&bytes[BatchHeader::SIZE..]) {
+        return Err(RecordError::Invalid("a batch in LZ4 must be one whole frame of independent blocks"));
+    }
     let mut records = Records::within(bytes, *allowance)?;
     let survey = survey(batch.header(), &mut records);
     allowance.bytes = allowance.bytes.saturating_sub(records.inflated());

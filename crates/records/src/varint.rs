@@ -2,18 +2,29 @@
 
 use crate::RecordError;
 
-pub const MAX_SIZE: usize = 10;
+/// Java's consumer cannot get past a longer one, even if that is only padded.
+pub const MAX_SIZE: usize = 5;
+const MAX_SIZE_OF_LONG: usize = 10;
 
 pub fn take(bytes: &mut &[u8]) -> Result<i64, RecordError> {
+    take_up_to(MAX_SIZE, bytes)
+}
+
+/// Only a timestamp is one.
+pub fn take_long(bytes: &mut &[u8]) -> Result<i64, RecordError> {
+    take_up_to(MAX_SIZE_OF_LONG, bytes)
+}
+
+fn take_up_to(size: usize, bytes: &mut &[u8]) -> Result<i64, RecordError> {
     let mut zigzag = 0u64;
-    for (at, &byte) in bytes.iter().take(MAX_SIZE).enumerate() {
+    for (at, &byte) in bytes.iter().take(size).enumerate() {
         zigzag |= u64::from(byte & 0x7f) << (7 * at);
         if byte < 0x80 {
             *bytes = &bytes[at + 1..];
             return Ok((zigzag >> 1) as i64 ^ -((zigzag & 1) as i64));
         }
     }
-    Err(RecordError::Invalid("a number in a record is cut short"))
+    Err(RecordError::Invalid("a number in a record is cut short, or too long"))
 }
 
 pub fn put(out: &mut Vec<u8>, value: i64) {

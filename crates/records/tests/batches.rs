@@ -1,5 +1,8 @@
 //! Batches as honest and as hostile producers make them.
 
+use std::io::Write;
+
+use lz4_flex::frame::{BlockMode, FrameEncoder, FrameInfo};
 use shoal_base::{BatchError, BatchHeader, LeaderEpoch, NewBatch, crc32c};
 use shoal_records::{
     Allowance, BatchBuilder, Codec, MAX_INFLATED_BYTES, RecordError, Records, retain, validate,
@@ -126,5 +129,56 @@ fn a_sifted_batch_keeps_its_offsets() {
         assert_eq!(offsets_and_keys(&odd), [(11, 1), (13, 3)]);
         let none = retain(&odd, |_| false).unwrap();
         assert_eq!((offsets_and_keys(&none), none.header().end_offset()), (vec![], 14));
+    }
+}
+
+/// A batch of these records, which are given as they are to be stored.
+fn around(codec: Codec, count: u8, body: &[u8]) -> Vec<u8> {
+    forged(&sample(Codec::None, count, 0), |bytes| {
+        bytes.truncate(BatchHeader::SIZE);
+        bytes.extend(body);
+        bytes[22] = codec as u8;
+    })
+}
+
+#[test]
+fn only_the_lz4_that_stock_consumers_read_is_taken() {
+    let both = [12, 0, 0, 0, 1, 0, 0, 12, 0, 0, 2, 1, 0, 0];
+    let (one, two) = both.split_at(both.len() / 2);
+    let frame = |info: FrameInfo, plain: &[u8]| {
+        let mut encoder = FrameEncoder::with_frame_info(info, Vec::new());
+        encoder.write_all(plain).unwrap();
+        encoder.finish().unwrap()
+    };
+    let (plain, size) = (FrameInfo::new, Some(both.len() as u64));
+    let whole = frame(plain(), &both);
+    let with_all = plain().content_size(size).block_checksums(true).content_checksum(true);
+    let block = [&[(both.len() as u8) << 4][..], &both].concat();
+    for (what, body, is_taken) in [
+        ("a plain frame", whole.clone(), true),
+        ("a size and checksums", frame(with_all, &both), true),
+        ("linked blocks", frame(plain().block_mode(BlockMode::Linked), &both), false),
+        ("two frames", [frame(plain(), one), frame(plain(), two)].concat(), false),
+        ("a legacy frame", [&[2, 0x21, 0x4c, 0x18, block.len() as u8, 0, 0, 0], &block[..]].concat(), false),
+        ("no end", whole[..whole.len() - 4].to_vec(), false),
+    ] {
+        assert_eq!(check(&around(Codec::Lz4, 2, &body)).is_ok(), is_taken, "{what}");
+    }
+}
+
+#[test]
+fn only_a_timestamp_may_take_more_than_five_bytes() {
+    let padded = |zigzag: u8, size: usize| [&[zigzag | 0x80][..], &vec![0x80; size - 2], &[0]].concat();
+    // The timestamp, the offset, the lengths of the key and the value, and the number of headers.
+    for (field, longest) in [10, 5, 5, 5, 5].into_iter().enumerate() {
+        for size in [longest, longest + 1] {
+            let fields = [vec![0; 1 + field], padded(0, size), vec![0; 4 - field]].concat();
+            let record = [&[2 * fields.len() as u8][..], &fields].concat();
+            assert_eq!(check(&around(Codec::None, 1, &record)).is_ok(), size == longest, "field {field}");
+        }
+    }
+    for size in [5, 6] {
+        let record = [padded(12, size), vec![0; 6]].concat();
+        assert_eq!(check(&around(Codec::None, 1, &record)).is_ok(), size == 5);
     }
 }

@@ -20,7 +20,7 @@ impl Handler for Signed<ConsumerGroupHeartbeatRequest> {
         let (image, rights) = (call.replicas.image(), call.to.rights.clone());
         let beat = allowed(image, &rights, &request)
             .and_then(|()| named(&request, call.to.header.version))
-            .and_then(|()| beat(image, &request, api.client(&call, client)));
+            .and_then(|()| beat(image, &rights, &request, api.client(&call, client)));
         let part = beat.map(|beat| (request.group_id.as_str(), Question::Beat(beat)));
         let (member, epoch) = (request.member_id.clone(), request.member_epoch);
         api.groups.ask_one(call, part, move |image, answer| {
@@ -30,7 +30,7 @@ impl Handler for Signed<ConsumerGroupHeartbeatRequest> {
                     .with_member_id(Some(member.into()))
                     .with_member_epoch(epoch)
                     .with_heartbeat_interval_ms(interval.as_millis() as i32)
-                    .with_assignment(assignment.map(|partitions| to_wire(image, &rights, partitions))),
+                    .with_assignment(assignment.map(|partitions| to_wire(image, partitions))),
                 Ok(_left) => response.with_member_id(Some(member)).with_member_epoch(epoch),
                 refused => response.with_error_code(refused.code()).with_error_message(refused.message()),
             }
@@ -54,7 +54,12 @@ fn named(request: &ConsumerGroupHeartbeatRequest, version: i16) -> Result<(), Fa
     }
 }
 
-fn beat(image: &Image, request: &ConsumerGroupHeartbeatRequest, client: Client) -> Result<Beat, Failure> {
+fn beat(
+    image: &Image,
+    rights: &Rights,
+    request: &ConsumerGroupHeartbeatRequest,
+    client: Client,
+) -> Result<Beat, Failure> {
     let step = match request.member_epoch {
         0 => Step::Join,
         epoch @ 1.. => Step::Stay(epoch),
@@ -78,6 +83,7 @@ fn beat(image: &Image, request: &ConsumerGroupHeartbeatRequest, client: Client) 
         member: request.member_id.to_string(),
         instance: owned(&request.instance_id),
         client,
+        user: rights.user(),
         rack: owned(&request.rack_id),
         rebalance_timeout: millis(request.rebalance_timeout_ms),
         topics: request
@@ -90,10 +96,9 @@ fn beat(image: &Image, request: &ConsumerGroupHeartbeatRequest, client: Client) 
     })
 }
 
-/// A pattern matches topics that the member may not know of, and it is not told of those.
-fn to_wire(image: &Image, rights: &Rights, partitions: Partitions) -> Assignment {
-    let topics = by_topic(image, partitions).into_iter().filter(|(topic, _)| rights.sees(image, topic));
-    let topics = topics.map(|(topic, indexes)| {
+/// Nothing is hidden here, since the group counts all of it as the member's.
+fn to_wire(image: &Image, partitions: Partitions) -> Assignment {
+    let topics = by_topic(image, partitions).into_iter().map(|(topic, indexes)| {
         TopicPartitions::default().with_topic_id(topic.uuid).with_partitions(indexes)
     });
     Assignment::default().with_topic_partitions(topics.collect())

@@ -82,6 +82,10 @@ impl Handler for SyncGroupRequest {
                 .with_protocol_type(Some(protocol_type.into()))
                 .with_protocol_name(Some(protocol.into()))
                 .with_assignment(assignment),
+            // Java's `poll` throws on that code here. On this one it joins again, where it may be told to wait.
+            Err(failure) if failure.code == ErrorCode::CoordinatorLoadInProgress => {
+                SyncGroupResponse::default().with_error_code(ErrorCode::RebalanceInProgress.code())
+            }
             refused => SyncGroupResponse::default().with_error_code(refused.code()),
         });
     }

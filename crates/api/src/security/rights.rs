@@ -4,6 +4,7 @@ use std::net::IpAddr;
 use std::sync::Arc;
 
 use shoal_base::PartitionId;
+use shoal_groups::User;
 use shoal_metadata::{Image, Operation, ResourceKind, Topic};
 use shoal_wire::ErrorCode;
 
@@ -29,6 +30,10 @@ impl Rights {
 
     pub fn is_unbound(&self) -> bool {
         self.0.is_none()
+    }
+
+    pub fn user(&self) -> Option<User> {
+        self.0.as_deref().map(|Bound { principal, host }| User { principal: principal.clone(), host: *host })
     }
 
     /// Whether it is bound by ACLs, and none of them is about it.

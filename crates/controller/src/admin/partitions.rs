@@ -35,7 +35,7 @@ pub fn reassign(
             }
             brokers
         }
-        None if before.is_moving() => reassignment::origin(&before),
+        None if before.is_moving() => reassignment::original_assignment(draft.image(), id, &before),
         None => return refuse(RefusalKind::NoReassignment, "The partition is not being reassigned."),
     };
     reassignment::begin(draft, id, &before, &destination);

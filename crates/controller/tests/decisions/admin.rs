@@ -213,3 +213,17 @@ fn the_metadata_stops_growing_at_its_limit_and_can_still_be_made_smaller() {
     assert_eq!(world.admin(configure("retention.ms", Some("1000"), false)), Ok(()));
     assert_eq!(world.admin(Admin::DeleteTopic(P.topic)), Ok(()));
 }
+
+#[test]
+fn a_move_that_was_changed_is_cancelled_to_where_it_began() {
+    let mut world = World::with_one_partition(6);
+    let began = Vec::from_iter(world.p().brokers().map(|broker| broker.0));
+    let [arrived, absent, _] = Vec::from_iter((0..6).filter(|it| !began.contains(it)))[..] else { panic!() };
+    world.admin(reassign(&[began[0], arrived, absent])).unwrap();
+    world.propose(began[0], began.iter().copied().chain([arrived]));
+    assert_eq!(world.p().in_sync().count(), 4);
+    world.admin(reassign(&[began[0], began[1], absent])).unwrap();
+    world.replace_controller();
+    world.admin(CANCEL).unwrap();
+    assert_eq!(Vec::from_iter(world.p().brokers()), ids(began));
+}

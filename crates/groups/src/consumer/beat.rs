@@ -50,16 +50,8 @@ impl Consumer {
     }
 
     fn member(&mut self, beat: &Beat) -> Result<&mut Member, Refusal> {
-        let is_caller = |member: &Member| beat.instance.is_none() || member.profile.instance == beat.instance;
-        if !self.members.get(&beat.member).is_some_and(is_caller) {
-            return Err(self.holder_of(beat).map_or(Refusal::UnknownMember, |_| Refusal::FencedInstance));
-        }
+        self.check_member(&beat.member, &beat.instance)?;
         self.members.get_mut(&beat.member).ok_or(Refusal::UnknownMember)
-    }
-
-    fn holder_of(&self, beat: &Beat) -> Option<(&String, &Member)> {
-        beat.instance.as_ref()?;
-        self.members.iter().find(|(_, member)| member.profile.instance == beat.instance)
     }
 
     /// A member that joins again, or a static one that returns, keeps its assignment.
@@ -73,7 +65,7 @@ impl Consumer {
         if beat.member.is_empty() {
             beat.member = cx.new_member_id(&beat.client.name);
         }
-        let former_id = match self.holder_of(beat) {
+        let former_id = match self.holder_of(&beat.instance) {
             Some((id, _)) if *id == beat.member => id.clone(),
             Some((id, holder)) if holder.stepped_out && !self.members.contains_key(&beat.member) => {
                 id.clone()

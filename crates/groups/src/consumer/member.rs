@@ -8,13 +8,15 @@ use shoal_base::{Moment, PartitionId, mark};
 
 use crate::context::Context;
 use crate::limits::CONSUMER_SESSION;
-use crate::{Assignor, Beat, Client, ConsumerMember, Partitions, Refusal};
+use crate::{Assignor, Beat, Client, ConsumerMember, Partitions, Refusal, User};
 
 /// What a member says of itself.
 #[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
 pub struct Profile {
     pub instance: Option<String>,
     client: Client,
+    /// Kept only with a pattern.
+    pub user: Option<User>,
     rack: Option<String>,
     rebalance_timeout: Duration,
     pub topics: BTreeSet<String>,
@@ -51,20 +53,19 @@ impl Profile {
             && topics.is_none()
             && pattern.is_none()
             && assignor.is_none()
+            && (self.pattern.is_none() || self.user == beat.user)
         {
             return None;
         }
+        let pattern = pattern.as_ref().or(self.pattern.as_ref()).filter(|pattern| !pattern.is_empty());
         let updated = Self {
+            user: pattern.and(beat.user.clone()),
             instance: self.instance.clone().or_else(|| beat.instance.clone()),
             client: beat.client.clone(),
             rack: rack.as_ref().or(self.rack.as_ref()).cloned(),
             rebalance_timeout: rebalance_timeout.unwrap_or(self.rebalance_timeout),
             topics: topics.as_ref().unwrap_or(&self.topics).clone(),
-            pattern: pattern
-                .as_ref()
-                .or(self.pattern.as_ref())
-                .filter(|pattern| !pattern.is_empty())
-                .cloned(),
+            pattern: pattern.cloned(),
             assignor: assignor.or(self.assignor),
         };
         Some(updated).filter(|updated| updated != self)
@@ -76,6 +77,7 @@ impl Profile {
 
     pub fn bytes(&self) -> usize {
         let texts = self.topics.iter().chain(&self.pattern).chain(&self.rack).chain([&self.client.name]);
+        let texts = texts.chain(self.user.iter().map(|user| &user.principal));
         1024 + texts.map(|text| 48 + text.len()).sum::<usize>()
     }
 }
@@ -126,6 +128,9 @@ impl Member {
         let mut moved = self.release(owned, taken);
         if self.revoking.is_empty() && self.epoch != group_epoch {
             self.revoking.extend(self.assigned.extract_if(.., |id, _| !self.target.contains(id)));
+            // It may never have heard of a topic that has gone, and would then not say that it has let go.
+            let gone = self.revoking.extract_if(.., |id, _| cx.world.image.topic(id.topic).is_none());
+            gone.for_each(|(id, _)| _ = taken.remove(&id));
             self.release(owned, taken);
             if self.revoking.is_empty() {
                 (self.previous_epoch, self.epoch) = (self.epoch, group_epoch);

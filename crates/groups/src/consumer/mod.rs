@@ -18,7 +18,7 @@ use self::member::Member;
 use self::patterns::Patterns;
 use crate::context::Context;
 use crate::record::Key;
-use crate::{Caller, Kind, Members, Partitions, Refusal, State, Summary};
+use crate::{Answer, Caller, Kind, Members, Partitions, Refusal, State, Summary};
 
 #[derive(Default)]
 pub struct Consumer {
@@ -107,6 +107,35 @@ impl Consumer {
         Members::Consumer { epoch: self.epoch, assignor: self.assignor(), members }
     }
 
+    /// LeaveGroup, by which an operator removes members, and a static one by its lasting name alone.
+    pub fn remove(&mut self, cx: &mut Context, callers: &[Caller]) -> Answer {
+        let outcomes = Vec::from_iter(callers.iter().map(|Caller { member, instance, .. }| {
+            let id = match self.holder_of(instance) {
+                Some((id, _)) if member.is_empty() => id.clone(),
+                _ => self.check_member(member, instance).map(|()| member.clone())?,
+            };
+            self.expel(cx, &id);
+            Ok(())
+        }));
+        if outcomes.iter().any(Result::is_ok) {
+            self.assign(cx);
+        }
+        Answer::Left(outcomes)
+    }
+
+    fn check_member(&self, id: &str, instance: &Option<String>) -> Result<(), Refusal> {
+        let is_caller = |member: &Member| instance.is_none() || member.profile.instance == *instance;
+        if self.members.get(id).is_some_and(is_caller) {
+            return Ok(());
+        }
+        Err(self.holder_of(instance).map_or(Refusal::UnknownMember, |_| Refusal::FencedInstance))
+    }
+
+    fn holder_of(&self, instance: &Option<String>) -> Option<(&String, &Member)> {
+        instance.as_ref()?;
+        self.members.iter().find(|(_, member)| member.profile.instance == *instance)
+    }
+
     fn expel(&mut self, cx: &mut Context, id: &str) {
         if let Some(member) = self.members.remove(id) {
             member.holdings().for_each(|id| _ = self.taken.remove(id));
@@ -128,11 +157,12 @@ impl Consumer {
         self.patterns.update(image, in_use.collect())
     }
 
-    /// It may name a topic twice.
+    /// It may name a topic twice. A pattern matches only what the member may know of.
     fn subscriptions<'a>(&'a self, image: &'a Image, member: &'a Member) -> impl Iterator<Item = &'a Topic> {
         let matched = member.profile.pattern.iter().flat_map(|pattern| self.patterns.matches(pattern));
         let named = member.profile.topics.iter().filter_map(|name| image.topic_named(name));
-        named.chain(matched.filter_map(|&id| image.topic(id)))
+        let is_seen = |topic: &&Topic| member.profile.user.as_ref().is_none_or(|it| it.sees(image, topic));
+        named.chain(matched.filter_map(|&id| image.topic(id)).filter(is_seen))
     }
 
     /// Makes the targets anew, and starts an epoch if any differs.

@@ -66,6 +66,10 @@ pub struct Connection<S> {
     pub allowance: Allowance,
     /// The cost of its last request, which is the best guess for the next.
     pub last_cost: usize,
+    /// It has sent a write that wanted no answer, so more of them may lie behind whatever is unanswered.
+    writes_blindly: bool,
+    /// The request that went in alone has outlasted a turn since the client hung up.
+    pub has_lingered: bool,
     /// How many of its requests have gone in.
     pub requests: u64,
     /// Its last request was a write that wanted an answer, so what is unread probably is too.
@@ -91,6 +95,8 @@ impl<S: Socket> Connection<S> {
             next: None,
             allowance: Allowance::new(now),
             last_cost: super::SMALL_REQUEST,
+            writes_blindly: false,
+            has_lingered: false,
             requests: 0,
             awaits_writes: false,
             muted_until: now,
@@ -103,7 +109,12 @@ impl<S: Socket> Connection<S> {
 
     /// Nobody is left to hear the answers. Produce requests that want none still go in.
     pub fn is_abandoned(&self) -> bool {
-        self.socket.has_hung_up() && (self.socket.is_broken() || self.alone.is_some() || self.awaits_writes)
+        self.socket.has_hung_up() && (self.socket.is_broken() || self.has_lingered || self.awaits_writes)
+    }
+
+    /// Whether it is to be given up unless its answer comes in this turn, as that to a producer's Metadata does.
+    pub fn lingers(&self) -> bool {
+        self.alone.is_some() && !self.writes_blindly && self.socket.has_hung_up()
     }
 
     /// Whether its next request, whatever that is, must wait for an answer or for the client to read.
@@ -132,6 +143,7 @@ impl<S: Socket> Connection<S> {
     pub fn begin(&mut self, request: &Request) {
         self.requests += 1;
         if request.pipelines() {
+            self.writes_blindly |= !request.is_awaited_write();
             self.producing.push_back(request.memory());
             self.producing_bytes += request.memory();
         } else {

@@ -104,6 +104,8 @@ pub struct Scheduler<S> {
     queues: Queues,
     timers: BTreeSet<(Moment, Timer)>,
     closing: Vec<ConnectionId>,
+    /// Those whose client has hung up on a request that may yet be answered in this turn.
+    lingering: Vec<ConnectionId>,
     light: LightRate,
     room: Room,
     room_is_next: bool,
@@ -124,6 +126,7 @@ impl<S: Socket> Scheduler<S> {
             queues: Queues(Resource::QUANTA.map(FairQueue::new)),
             timers: BTreeSet::new(),
             closing: Vec::new(),
+            lingering: Vec::new(),
             light: LightRate::default(),
             room: Room::new(limits.producing_bytes),
             room_is_next: false,
@@ -205,6 +208,12 @@ impl<S: Socket> Scheduler<S> {
     /// To be called once a turn, before [`Self::serve`].
     pub fn begin_turn(&mut self, now: Moment) {
         self.turn_left = visit::TURN.get();
+        for id in std::mem::take(&mut self.lingering) {
+            if let Some(&slot) = self.slots.get(&id) {
+                self.connections[slot].has_lingered |= self.connections[slot].lingers();
+                self.settle(now, slot);
+            }
+        }
         self.light.advance(now);
         self.room.advance(now, self.light.has_light_producers(now), !self.queues[Resource::Room].is_empty());
         while let Some(&(until, timer)) = self.timers.first()
@@ -224,7 +233,11 @@ impl<S: Socket> Scheduler<S> {
 
     /// When the driver must next take a turn.
     pub fn deadline(&self) -> Option<Moment> {
-        if self.is_behind() || !self.closing.is_empty() || self.held_bytes > self.limits.held_bytes {
+        if self.is_behind()
+            || !self.closing.is_empty()
+            || !self.lingering.is_empty()
+            || self.held_bytes > self.limits.held_bytes
+        {
             return Some(Moment::START);
         }
         earliest([
@@ -275,6 +288,7 @@ impl<S: Socket> Scheduler<S> {
                 self.withdraw(slot);
                 self.connections[slot].state = State::Closing;
             }
+            _ if connection.lingers() => self.lingering.push(connection.id),
             State::Idle if connection.wants_visit() => {
                 self.enqueue(now, slot, Resource::Thread, self.priority(now, slot));
             }

@@ -3,9 +3,12 @@
 use std::collections::BTreeSet;
 
 use shoal_base::TopicId;
+use shoal_metadata::{Operation, ResourceKind};
 use shoal_wire::messages::consumer_group_heartbeat_request::TopicPartitions;
+use shoal_wire::messages::leave_group_request::MemberIdentity;
 
 use super::*;
+use crate::locked::allowing;
 
 const REBALANCE_MS: u64 = 3_000;
 const SESSION_MS: u64 = 45_000;
@@ -178,4 +181,87 @@ fn no_partition_has_two_owners_whatever_is_lost_and_the_group_always_settles() {
         let shares = shares(&mut cluster, &mut Vec::from_iter(&mut members));
         assert_eq!(shares.iter().sum::<usize>(), 12);
     }
+}
+
+#[test]
+fn an_operator_removes_a_static_member_by_its_lasting_name() {
+    let mut cluster = cluster(4);
+    let mut a = Member::join(&mut cluster, join_request("a").with_instance_id(Some("dock-1".into())));
+    let mut b = Member::join(&mut cluster, join_request("b"));
+    shares(&mut cluster, &mut [&mut a, &mut b]);
+    a.send(&mut cluster, -2);
+    let named = [("b", "dock-1"), ("", "dock-2"), ("", "dock-1")].map(|(member, instance)| {
+        MemberIdentity::default().with_member_id(member.into()).with_group_instance_id(Some(instance.into()))
+    });
+    let left =
+        cluster.ask(0, 5, &LeaveGroupRequest::default().with_group_id(group()).with_members(named.into()));
+    let codes = Vec::from_iter(left.members.iter().map(|member| member.error_code));
+    assert_eq!(codes, [ErrorCode::FencedInstanceId.code(), ErrorCode::UnknownMemberId.code(), OK]);
+    assert_eq!(shares(&mut cluster, &mut [&mut b]), [4]);
+}
+
+/// A member that is bound by ACLs and, like a stock client, says only what has changed.
+struct Terse {
+    epoch: i32,
+    owned: Vec<TopicPartitions>,
+    has_news: bool,
+}
+
+impl Terse {
+    fn join_by_pattern() -> (Cluster, Self) {
+        let mut cluster = with_groups(Cluster::locked(1));
+        cluster.commit([
+            Record::AclAdded(allowing("ann", Operation::Read, ResourceKind::Group, &group())),
+            Record::AclAdded(allowing("ann", Operation::Read, ResourceKind::Topic, TOPIC)),
+        ]);
+        cluster.create("freight-secret", Uuid::from_u128(7), 2);
+        let mut member = Self { epoch: 0, owned: Vec::new(), has_news: false };
+        let join = join_request("a").with_subscribed_topic_names(None);
+        member.send(&mut cluster, join.with_subscribed_topic_regex(Some("freight.*".into())));
+        (cluster, member)
+    }
+
+    fn send(&mut self, cluster: &mut Cluster, request: ConsumerGroupHeartbeatRequest) {
+        let client = cluster.connect_as("ann");
+        let response = cluster.call(client, 1, &request);
+        assert_eq!(response.error_code, OK);
+        self.epoch = response.member_epoch;
+        if let Some(assignment) = response.assignment {
+            let owned = Vec::from_iter(assignment.topic_partitions.into_iter().map(|it| {
+                TopicPartitions::default().with_topic_id(it.topic_id).with_partitions(it.partitions)
+            }));
+            self.has_news |= std::mem::replace(&mut self.owned, owned) != self.owned;
+        }
+    }
+
+    /// How many partitions it has after a while.
+    fn share(&mut self, cluster: &mut Cluster) -> usize {
+        for _ in 0..3 {
+            let news = std::mem::take(&mut self.has_news).then(|| self.owned.clone());
+            let beat =
+                ConsumerGroupHeartbeatRequest::default().with_group_id(group()).with_member_id("a".into());
+            self.send(cluster, beat.with_member_epoch(self.epoch).with_topic_partitions(news));
+            cluster.wait(REBALANCE_MS - 500);
+        }
+        self.owned.iter().map(|topic| topic.partitions.len()).sum()
+    }
+}
+
+#[test]
+fn a_pattern_follows_the_rights_of_its_member() {
+    let (mut cluster, mut member) = Terse::join_by_pattern();
+    assert_eq!(member.share(&mut cluster), 1);
+    let right = allowing("ann", Operation::Read, ResourceKind::Topic, "freight-secret");
+    cluster.commit([Record::AclAdded(right.clone())]);
+    assert_eq!(member.share(&mut cluster), 3);
+    cluster.commit([Record::AclRemoved(right)]);
+    assert_eq!(member.share(&mut cluster), 1);
+}
+
+#[test]
+fn a_member_need_not_give_up_a_topic_that_it_was_never_told_of() {
+    let (mut cluster, mut member) = Terse::join_by_pattern();
+    assert_eq!(member.share(&mut cluster), 1);
+    cluster.commit([Record::TopicDeleted(cluster.image.topic_named("freight-secret").unwrap().id)]);
+    assert_eq!(member.share(&mut cluster), 1);
 }

@@ -1,5 +1,6 @@
 //! The scheduler over sockets that are queues, with a clock that the test moves.
 
+mod hang_ups;
 mod shedding;
 mod time;
 
@@ -34,6 +35,7 @@ struct Pipe {
     /// What each of its requests takes on the data thread.
     takes: Duration,
     is_costly: bool,
+    has_hung_up: bool,
     unpaid: Duration,
 }
 
@@ -51,7 +53,7 @@ impl Socket for Pipe {
     }
 
     fn has_hung_up(&self) -> bool {
-        false
+        self.has_hung_up
     }
 
     fn is_broken(&self) -> bool {
