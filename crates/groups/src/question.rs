@@ -1,13 +1,12 @@
 //! What clients ask of a group.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::net::IpAddr;
 use std::time::Duration;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use shoal_base::{Offset, PartitionId};
-use shoal_metadata::{Image, Operation, ResourceKind, Topic};
+use shoal_metadata::Caller as User;
 
 use crate::Assignor;
 
@@ -51,25 +50,6 @@ pub struct Caller {
 pub struct Client {
     pub name: String,
     pub host: String,
-}
-
-/// One whom the ACLs bind.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct User {
-    pub principal: String,
-    pub host: IpAddr,
-}
-
-impl User {
-    pub(crate) fn sees(&self, image: &Image, topic: &Topic) -> bool {
-        image.access().allows(
-            &self.principal,
-            self.host,
-            Operation::Describe,
-            ResourceKind::Topic,
-            &topic.name,
-        )
-    }
 }
 
 #[derive(Clone, Debug)]

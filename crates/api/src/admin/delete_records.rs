@@ -15,6 +15,7 @@ use shoal_wire::messages::{DeleteRecordsRequest, DeleteRecordsResponse};
 use slab::Slab;
 
 use super::Errands;
+use crate::admin::EchoNeed;
 use crate::connections::Responder;
 use crate::failure::{Failure, Outcome};
 use crate::handler::{Call, Handler};
@@ -26,6 +27,10 @@ const HIGH_WATERMARK: Offset = -1;
 const WAITER_MARK: u64 = 1 << 60;
 
 impl Handler for DeleteRecordsRequest {
+    fn echo_need(&self) -> EchoNeed {
+        EchoNeed::Required
+    }
+
     fn handle(self: Box<Self>, api: &mut Api, Call { now, replicas, to }: Call<'_>) {
         let (vacancy, mut confirmations) = (api.record_deletions.waiting.vacant_entry(), BTreeMap::new());
         let mut unanswered = BTreeMap::new();

@@ -83,7 +83,7 @@ fn beat(
         member: request.member_id.to_string(),
         instance: owned(&request.instance_id),
         client,
-        user: rights.user(),
+        user: rights.caller(),
         rack: owned(&request.rack_id),
         rebalance_timeout: millis(request.rebalance_timeout_ms),
         topics: request

@@ -5,10 +5,11 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use shoal_base::{Moment, PartitionId, mark};
+use shoal_metadata::{Caller as User, Image, Operation, ResourceKind, Topic};
 
 use crate::context::Context;
 use crate::limits::CONSUMER_SESSION;
-use crate::{Assignor, Beat, Client, ConsumerMember, Partitions, Refusal, User};
+use crate::{Assignor, Beat, Client, ConsumerMember, Partitions, Refusal};
 
 /// What a member says of itself.
 #[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
@@ -16,7 +17,7 @@ pub struct Profile {
     pub instance: Option<String>,
     client: Client,
     /// Kept only with a pattern.
-    pub user: Option<User>,
+    user: Option<User>,
     rack: Option<String>,
     rebalance_timeout: Duration,
     pub topics: BTreeSet<String>,
@@ -69,6 +70,12 @@ impl Profile {
             assignor: assignor.or(self.assignor),
         };
         Some(updated).filter(|updated| updated != self)
+    }
+
+    pub fn sees(&self, image: &Image, topic: &Topic) -> bool {
+        self.user.as_ref().is_none_or(|User { principal, host }| {
+            image.access().allows(principal, *host, Operation::Describe, ResourceKind::Topic, &topic.name)
+        })
     }
 
     pub fn wants_more_than(&self, before: &Self) -> bool {

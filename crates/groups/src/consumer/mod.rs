@@ -161,8 +161,7 @@ impl Consumer {
     fn subscriptions<'a>(&'a self, image: &'a Image, member: &'a Member) -> impl Iterator<Item = &'a Topic> {
         let matched = member.profile.pattern.iter().flat_map(|pattern| self.patterns.matches(pattern));
         let named = member.profile.topics.iter().filter_map(|name| image.topic_named(name));
-        let is_seen = |topic: &&Topic| member.profile.user.as_ref().is_none_or(|it| it.sees(image, topic));
-        named.chain(matched.filter_map(|&id| image.topic(id)).filter(is_seen))
+        named.chain(matched.filter_map(|&id| image.topic(id)).filter(|it| member.profile.sees(image, it)))
     }
 
     /// Makes the targets anew, and starts an epoch if any differs.

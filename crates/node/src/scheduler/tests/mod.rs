@@ -1,6 +1,7 @@
 //! The scheduler over sockets that are queues, with a clock that the test moves.
 
 mod hang_ups;
+mod places;
 mod shedding;
 mod time;
 
@@ -36,6 +37,7 @@ struct Pipe {
     takes: Duration,
     is_costly: bool,
     has_hung_up: bool,
+    held_bytes: usize,
     unpaid: Duration,
 }
 
@@ -65,7 +67,7 @@ impl Socket for Pipe {
     }
 
     fn held_bytes(&self) -> usize {
-        0
+        self.held_bytes
     }
 
     fn moved_at(&self) -> Moment {
@@ -105,7 +107,7 @@ impl Driver<Pipe> for Turn {
         }))
     }
 
-    fn quota_debt(&mut self, _: ConnectionId, _: &Request) -> Duration {
+    fn delay(&mut self, _: ConnectionId, _: &Request) -> Duration {
         Duration::ZERO
     }
 
