@@ -6,6 +6,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use shoal_base::{Offset, PartitionId};
+use shoal_metadata::Caller as User;
 
 use crate::Assignor;
 
@@ -82,6 +83,8 @@ pub struct Beat {
     pub member: String,
     pub instance: Option<String>,
     pub client: Client,
+    /// `None` if no ACL binds it, and never "as before".
+    pub user: Option<User>,
     pub rack: Option<String>,
     pub rebalance_timeout: Option<Duration>,
     pub topics: Option<BTreeSet<String>>,

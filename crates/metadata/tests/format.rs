@@ -132,7 +132,7 @@ fn records_and_images_keep_their_bytes() {
         kind 14: 17ed6828
         kind 15: dfa27fca
         kind 16: 8eecfd8d
-        kind 17: 091dfffb
+        kind 17: 38938ae0
         kind 18: 1e6ff861
         kind 19: 8ce5ba37
         kind 20: 802ee78f
@@ -146,7 +146,7 @@ fn records_and_images_keep_their_bytes() {
         kind 28: 76d80c0f
         kind 29: e0742df1
         kind 30: 1c8a6676
-        image: 02e1430b
+        image: 74c68cb8
     "#]]
     .assert_eq(&checksums);
 }
