@@ -16,6 +16,8 @@ use crate::{Output, Request};
 
 /// How long a client that meant another broker may stay, in order to learn where that one is.
 const MISROUTED_MAY_STAY: Duration = Duration::from_secs(1);
+/// Of a request and its answer together. Below this, building the answer takes about a millisecond at most.
+const LARGE_ANSWER_BYTES: usize = 32 << 10;
 /// Kafka's name for the user of a client that does not authenticate.
 const ANONYMOUS: &str = "ANONYMOUS";
 
@@ -87,6 +89,8 @@ pub(crate) struct Connections {
     /// Sent in answer to fetches, and not yet metered.
     pub fetched_bytes: u64,
     pub throttles: Throttles,
+    /// See [`Api::large_answers`](crate::Api::large_answers).
+    pub large_answers: Vec<ConnectionId>,
 }
 
 impl Connections {
@@ -195,7 +199,12 @@ impl Connections {
     pub fn respond(&mut self, to: Responder, response: &impl Encodable) {
         let mut writer = Writer::responding(to.header, 128);
         match writer.message(response) {
-            Ok(()) => self.reply(to, writer.finish()),
+            Ok(()) => {
+                let frame = writer.finish();
+                self.large_answers
+                    .extend((to.memory + frame.len() >= LARGE_ANSWER_BYTES).then_some(to.connection));
+                self.reply(to, frame);
+            }
             Err(why) => self.close(to, &why),
         }
     }

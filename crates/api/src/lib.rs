@@ -241,6 +241,7 @@ impl Api {
     pub fn poll(&mut self, now: Now, replicas: &mut Replicas, outputs: &mut Vec<Output>) {
         self.pace.note_turn();
         self.groups.begin_poll();
+        self.connections.large_answers.clear();
         self.take_notices(now, replicas);
         // Reading can itself raise a notice, which must not wait for another poll.
         loop {
@@ -264,6 +265,11 @@ impl Api {
             }
             outputs.push(output);
         }
+    }
+
+    /// Those for which the last poll built a large answer, and whose users should pay for its time.
+    pub fn large_answers(&self) -> &[ConnectionId] {
+        &self.connections.large_answers
     }
 
     pub fn deadline(&self) -> Option<Moment> {

@@ -203,6 +203,11 @@ impl DataPlane {
         earliest([self.api.deadline(), self.replicas.deadline(), self.new_clients_due()])
     }
 
+    /// See [`Api::large_answers`].
+    pub fn large_answers(&self) -> &[ConnectionId] {
+        self.api.large_answers()
+    }
+
     fn new_clients_due(&self) -> Option<Moment> {
         let (clients, at) = &self.new_clients;
         (!clients.is_empty()).then_some(*at)

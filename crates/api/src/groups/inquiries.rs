@@ -164,9 +164,12 @@ impl Inquiries {
     }
 
     fn finish(&mut self, key: usize, image: &Image, connections: &mut Connections) {
-        let Inquiry { answers, finish, bytes, .. } = self.open.remove(key);
+        let Inquiry { connection, answers, finish, bytes, .. } = self.open.remove(key);
         self.bytes -= bytes;
-        finish(image, answers.into_values().collect(), connections);
+        // Nobody could be charged for an answer to a client that has gone.
+        if connections.origin(connection).is_some() {
+            finish(image, answers.into_values().collect(), connections);
+        }
     }
 
     fn begin<R: Encodable>(

@@ -52,6 +52,8 @@ pub struct Usage {
     pub time: Duration,
     /// Pays for its visits that took long.
     pub long_visits: TokenBucket<800>,
+    /// When its last throttling for those ends, or ended.
+    pub throttled_until: Moment,
     /// The threads of the parse pool that work for it.
     pub parsers: usize,
 }
@@ -82,6 +84,7 @@ impl Tenants {
                 connections: BTreeSet::new(),
                 time: Duration::ZERO,
                 long_visits: TokenBucket::default(),
+                throttled_until: Moment::START,
                 parsers: 0,
             }))
         });

@@ -7,10 +7,12 @@
 //! The time is measured rather than predicted, so it covers whatever a parser or a handler does, including what nobody
 //! thought of.
 
+use std::collections::BTreeMap;
 use std::io::{self, ErrorKind};
+use std::mem;
 use std::time::Duration;
 
-use shoal_api::Request;
+use shoal_api::{ConnectionId, Request};
 use shoal_base::{Moment, Threshold, mark, threshold};
 
 use super::connection::{Resource, State};
@@ -57,6 +59,15 @@ impl<S: Socket> Scheduler<S> {
         }
         mark!("node: clients are left for the next turn", if self.is_behind());
         self.evict_hoarders(now, driver);
+    }
+
+    /// A poll that took so long has built large answers for these connections. Each pays its part as if for a visit.
+    pub fn charge_for_answers(&mut self, now: Moment, connections: &[ConnectionId], took: Duration) {
+        let mut parts = BTreeMap::new();
+        for key in connections.iter().filter_map(|id| self.slots.get(id)).map(|&slot| self.key(slot)) {
+            parts.entry(key.tenant).or_insert((key, Duration::ZERO)).1 += took / connections.len() as u32;
+        }
+        parts.into_values().for_each(|(key, part)| self.charge(now, key, part, Duration::ZERO));
     }
 
     /// Reads at most once, and hands over a few requests. `is_called` says that it has waited for room.
@@ -167,6 +178,8 @@ impl<S: Socket> Scheduler<S> {
             let until = now + usage.long_visits.debt(now);
             if until > now + here {
                 mark!("node: a tenant is throttled for its long visits");
+                let before = mem::replace(&mut usage.throttled_until, until);
+                self.timers.remove(&(before, Timer::Tenant(key.tenant)));
                 self.timers.insert((until, Timer::Tenant(key.tenant)));
                 self.suspend(key.tenant, true);
             }

@@ -55,6 +55,7 @@ pub struct DataLoop {
     needs_open_cluster: bool,
     clients: Clients,
     busyness: Complaint,
+    stopwatch: clock::Stopwatch,
     links: Channels,
     scratch: Scratch,
     socket_threads: SocketThreads,
@@ -86,6 +87,7 @@ impl DataLoop {
             needs_open_cluster: false,
             clients: Clients::new(limits),
             busyness: Complaint::default(),
+            stopwatch: clock::Stopwatch::default(),
             links: Channels::new(shoal_node::LARGEST_FRAME),
             scratch: Scratch::default(),
             stop_by: None,
@@ -115,7 +117,7 @@ impl DataLoop {
             inputs.drain(..).for_each(|input| self.plane.handle(now, input));
             self.serve_clients(now);
             self.plane.set_shedding(self.clients.scheduler.is_shedding());
-            self.plane.poll(now, &mut outputs);
+            self.poll(now, &mut outputs);
             self.clients.scheduler.set_pressure(self.plane.pressure());
 
             outputs.drain(..).try_for_each(|output| self.carry_out(now.at, output))?;
@@ -131,6 +133,18 @@ impl DataLoop {
             if unread.is_none_or(|due| due > now.at) {
                 self.rest_until(began + self.plane.pace(now.at));
             }
+        }
+    }
+
+    fn poll(&mut self, now: Now, outputs: &mut Vec<DataOutput>) {
+        self.stopwatch.restart(clock::moment());
+        self.plane.poll(now, outputs);
+        if !self.plane.large_answers().is_empty() {
+            self.clients.scheduler.charge_for_answers(
+                now.at,
+                self.plane.large_answers(),
+                self.stopwatch.lap(),
+            );
         }
     }
 

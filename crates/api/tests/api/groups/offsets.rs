@@ -229,8 +229,9 @@ fn a_full_coordinator_takes_no_new_offsets_but_moves_those_it_has() {
     assert_eq!((refusal, code(&neighbours[0])), (Some(ErrorCode::InvalidCommitOffsetSize.code()), OK));
 }
 
-/// Three clients each ask this broker for half a million offsets. Returns how many answers each poll then gives.
-fn answers_to_large_questions(broker: usize) -> Vec<usize> {
+/// Three clients each ask this broker for half a million offsets. Returns how many answers each poll then gives, and for how
+/// many it has their users charged.
+fn answers_to_large_questions(broker: usize) -> Vec<(usize, usize)> {
     let mut cluster = cluster(1);
     cluster.ask(0, 9, &commit(&[(0, 5)]));
     let named = OffsetFetchRequestTopic::default().with_name(TopicName(TOPIC.into()));
@@ -250,13 +251,16 @@ fn answers_to_large_questions(broker: usize) -> Vec<usize> {
     let poll = |_| {
         let mut outputs = Vec::new();
         api.poll(cluster.now, replicas, &mut outputs);
-        outputs.iter().filter(|output| matches!(output, Output::Reply(..))).count()
+        (
+            outputs.iter().filter(|output| matches!(output, Output::Reply(..))).count(),
+            api.large_answers().len(),
+        )
     };
     (0..3).map(poll).collect()
 }
 
 #[test]
 fn large_answers_that_had_to_wait_are_built_one_a_poll_and_others_with_their_requests() {
-    assert_eq!(answers_to_large_questions(0), [1, 1, 1]);
-    assert_eq!(answers_to_large_questions(2), [3, 0, 0]);
+    assert_eq!(answers_to_large_questions(0), [(1, 1); 3]);
+    assert_eq!(answers_to_large_questions(2), [(3, 0), (0, 0), (0, 0)]);
 }

@@ -242,3 +242,14 @@ fn visits_that_are_too_short_to_be_throttled_are_still_no_fault_of_the_broker() 
         assert_eq!(load.kept_busy > Some(ms(900)), is_excused, "{takes:?}");
     }
 }
+
+#[test]
+fn a_tenant_pays_for_large_answers_that_are_built_after_its_visits() {
+    let mut broker = Broker::new();
+    let ids = [(); 100].map(|()| ConnectionId(broker.connect(user("greedy"), Pipe::default())));
+    ids.chunks(50).for_each(|ids| broker.scheduler.charge_for_answers(broker.now, ids, ms(500)));
+    let mut load = Load::default();
+    broker.scheduler.report(&mut load);
+    broker.overtaken(ids[0].0);
+    assert_eq!((load.kept_busy, broker.now - Moment::START > ms(3000)), (Some(ms(1000)), true));
+}
