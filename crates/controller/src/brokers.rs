@@ -156,7 +156,7 @@ pub fn sweep(
                 replica.missing_disk = missing_disk(&image, replica, last_disk);
             }
         }
-        leadership::settle(draft, &mut after);
+        leadership::settle(draft, id.topic, &mut after);
         health::make_way_for_restarted(draft, &mut after);
         if after != *before {
             tally.add(draft.change(id, before, after));

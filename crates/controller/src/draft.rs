@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use rustc_hash::FxHashMap;
-use shoal_base::{BrokerId, LeaderEpoch, Moment, Now, PartitionId, mark};
+use shoal_base::{BrokerId, LeaderEpoch, Moment, Now, PartitionId, TopicId, mark};
 use shoal_metadata::{
     BrokerHealth, Delta, Duty, Event, Fitness, Image, Lineage, Partition, Record, Replica, Standing, Task,
 };
@@ -80,6 +80,12 @@ impl<'a> Draft<'a> {
 
     pub fn can_lead(&self, replica: &Replica) -> bool {
         replica.standing == Standing::Trusted && self.live.contains_key(&replica.broker)
+    }
+
+    /// The smallest in-sync set with which the partition takes writes.
+    pub fn min_in_sync(&self, topic: TopicId, partition: &Partition) -> usize {
+        let of_topic = self.image.topic(topic).map_or(0, |topic| topic.config.min_in_sync);
+        of_topic.max(partition.least_in_sync())
     }
 
     pub fn push(&mut self, record: Record) {

@@ -149,12 +149,17 @@ fn readmit(draft: &mut Draft, id: BrokerId) {
 /// may be unable to vouch for them. If two of them have their disks, the partition gets a leaderless epoch instead,
 /// in which they can vouch for each other, just as they would if the leader were dead.
 pub fn make_way_for_restarted(draft: &Draft, partition: &mut Partition) {
-    let can_vouch =
-        |it: &&Replica| it.is_in_sync() && it.missing_disk.is_none() && draft.is_serving(it.broker);
-    if partition.leader.is_some_and(|leader| draft.is_demoted(leader))
-        && partition.replicas.iter().filter(can_vouch).count() >= 2
+    if partition.leader.is_some_and(|leader| draft.is_demoted(leader)) && can_elect_another(draft, partition)
     {
         mark!("controller: a demoted leader makes way for restarted replicas");
         partition.leader = None;
     }
+}
+
+/// Whether two members besides the leader serve, and have their disks.
+pub fn can_elect_another(draft: &Draft, partition: &Partition) -> bool {
+    let followers = partition.replicas.iter().filter(|it| Some(it.broker) != partition.leader);
+    let can_vouch =
+        |it: &&Replica| it.is_in_sync() && it.missing_disk.is_none() && draft.is_serving(it.broker);
+    followers.filter(can_vouch).count() >= 2
 }

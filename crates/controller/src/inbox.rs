@@ -89,7 +89,7 @@ impl Inbox {
         }
         self.requested += 1 + match &request {
             Request::ChangeInSync(proposals) => proposals.len(),
-            Request::Resign(led) | Request::RenewEpochs(led) => led.len(),
+            Request::Resign(led) | Request::RenewEpochs(led) | Request::ReportLostLeaders(led) => led.len(),
             Request::ReportLogs(reports) => reports.len(),
             Request::ReportDamage(damaged) => damaged.len(),
             Request::ReleaseIps(removed) => removed.len(),

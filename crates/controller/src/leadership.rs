@@ -3,21 +3,26 @@
 use std::cmp::Reverse;
 use std::fmt;
 
-use shoal_base::{BrokerId, LeaderEpoch, PartitionId};
-use shoal_metadata::{Fitness, Motion, Partition, Standing, Task};
+use shoal_base::{BrokerId, LeaderEpoch, PartitionId, TopicId};
+use shoal_metadata::{Duty, Fitness, Motion, Partition, Replica, Standing, Task};
 
 use crate::draft::{Candidate, Draft, Lead};
 use crate::words;
 
 /// Restores the rule that a leader is live and trusted, then lets go of whatever replicas it safely can.
-pub fn settle(draft: &Draft, partition: &mut Partition) {
-    complete_move(draft, partition);
-    elect(draft, partition);
+pub fn settle(draft: &Draft, topic: TopicId, partition: &mut Partition) {
+    advance_move(draft, topic, partition);
     // After a blackout the members that would remain only look live. If one of them never came back, the
     // member dropped here would be missed as the second witness. Leaders, who hear them, may still shrink.
     if !draft.history.is_after_blackout(draft.now()) {
-        shrink(draft, partition);
+        shrink(draft, topic, partition);
     }
+}
+
+/// As [`settle`], but it drops nobody from the in-sync set.
+pub fn advance_move(draft: &Draft, topic: TopicId, partition: &mut Partition) {
+    complete_move(draft, topic, partition);
+    elect(draft, partition);
 }
 
 /// The best leader among the `allowed` brokers. Counting what each has gained spreads a dead broker's load.
@@ -47,14 +52,21 @@ pub fn renew_epochs(draft: &mut Draft, leader: BrokerId, led: &[(PartitionId, Le
 }
 
 /// Ends a move whose arrivals are trusted and whose destination can take writes. The leader may have left.
-fn complete_move(draft: &Draft, partition: &mut Partition) {
+fn complete_move(draft: &Draft, topic: TopicId, partition: &mut Partition) {
     if !partition.is_moving() {
         return;
     }
     let remaining = || partition.replicas.iter().filter(|replica| replica.motion != Motion::Leaving);
-    let arrived = remaining().all(|it| it.motion == Motion::Staying || it.standing == Standing::Trusted);
+    // One that is about to be dropped from the in-sync set takes nobody's place.
+    let has_arrived =
+        |it: &Replica| it.standing == Standing::Trusted && draft.fitness(it.broker).may(Task::StoreWrites);
+    let arrived = remaining().all(|it| it.motion == Motion::Staying || has_arrived(it));
     let able = remaining().filter(|replica| draft.can_lead(replica)).count();
-    if arrived && able >= remaining().count().min(2) {
+    // Replicas that leave may be what keeps the partition at its topic's minimum.
+    let with_leavers = partition.replicas.iter().filter(|replica| draft.can_lead(replica)).count();
+    let minimum = draft.min_in_sync(topic, partition);
+    let needed = if with_leavers >= minimum { minimum.max(2) } else { 2 };
+    if arrived && able >= remaining().count().min(needed) {
         partition.replicas.retain(|replica| replica.motion != Motion::Leaving);
         partition.replicas.iter_mut().for_each(|replica| replica.motion = Motion::Staying);
         partition.replicas.shrink_to_fit();
@@ -76,14 +88,28 @@ fn elect(draft: &Draft, partition: &mut Partition) {
 }
 
 /// Drops the members that writes would wait for in vain, while enough live and trusted ones remain. A member
-/// that is only slow, or a suspect that serves, is left to its leader, who sees how the others are doing.
-fn shrink(draft: &Draft, partition: &mut Partition) {
+/// that is only slow, or a suspect that serves, is left to its leader, who sees how the others are doing. So is one
+/// that is demoted for work that no write waits for, if the topic's minimum needs it.
+fn shrink(draft: &Draft, topic: TopicId, partition: &mut Partition) {
     let able = partition.replicas.iter().filter(|replica| draft.can_lead(replica)).count();
     let Some(mut spare) = able.checked_sub(partition.least_in_sync()) else { return };
-    for replica in &mut partition.replicas {
+    let stores_writes = |replica: &Replica| {
+        draft.can_lead(replica)
+            && match draft.fitness(replica.broker) {
+                Fitness::Stalled => draft.image().duty(replica.broker).is_some_and(Duty::can_store_writes),
+                fitness => fitness.may(Task::StoreWrites),
+            }
+    };
+    for at in 0..partition.replicas.len() {
+        let replica = &partition.replicas[at];
+        let is_needed = || {
+            partition.replicas.iter().filter(|it| stores_writes(it)).count()
+                == draft.min_in_sync(topic, partition)
+        };
         if !replica.is_in_sync()
             || partition.leader == Some(replica.broker)
             || draft.fitness(replica.broker).may(Task::StoreWrites)
+            || stores_writes(replica) && is_needed()
         {
             continue;
         }
@@ -91,7 +117,7 @@ fn shrink(draft: &Draft, partition: &mut Partition) {
             let Some(fewer) = spare.checked_sub(1) else { continue };
             spare = fewer;
         }
-        replica.standing = Standing::Behind;
+        partition.replicas[at].standing = Standing::Behind;
     }
 }
 

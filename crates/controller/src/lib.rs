@@ -156,6 +156,9 @@ impl Controller {
                     proposals.iter().for_each(|proposal| in_sync::change(&mut draft, from, proposal))
                 }
                 Request::Resign(led) => self.resignations.hear(&mut draft, from.id, &led),
+                Request::ReportLostLeaders(lost) => {
+                    self.resignations.hear_follower(&mut draft, from.id, &lost)
+                }
                 Request::RenewEpochs(led) => leadership::renew_epochs(&mut draft, from.id, &led),
                 Request::ReportLogs(reports) => self.reports.hear(&draft, from, &reports),
                 Request::ReportDamage(damaged) => in_sync::distrust(&mut draft, from.id, &damaged),
@@ -174,7 +177,7 @@ impl Controller {
                 | Request::HandOver => {}
             }
         }
-        self.reports.hold_elections(&mut draft);
+        self.reports.hold_elections(&mut draft, &self.resignations);
 
         let mut replies = Vec::new();
         let mut desk = Desk::new(&self.reports, &self.repair.samples, &mut self.rng);

@@ -24,7 +24,7 @@ pub fn begin(draft: &mut Draft, id: PartitionId, before: &Partition, destination
     if after.in_sync().count() < after.least_in_sync() {
         start_from_the_arrival(&mut after);
     }
-    leadership::settle(draft, &mut after);
+    leadership::settle(draft, id.topic, &mut after);
     if after != *before {
         draft.change(id, before, after);
     }

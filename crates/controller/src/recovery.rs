@@ -7,7 +7,8 @@
 //! A blank copy is no evidence, however many there are. With fewer than two others, the election waits until
 //! every member has reported. If all are blank it waits for a disk to return, or for an operator.
 //!
-//! A demoted broker may be unable to feed the others, so it wins only if they cannot do without it.
+//! A demoted broker may be unable to feed the others, so it wins only if they cannot do without it. The same goes for
+//! one that has just had to give the partition up.
 
 use std::cmp::Reverse;
 use std::mem;
@@ -19,6 +20,7 @@ use shoal_metadata::{Image, Lineage, LogReport, Partition, Replica, Standing};
 use smallvec::SmallVec;
 
 use crate::draft::Draft;
+use crate::resignation::Resignations;
 use crate::{floors, leadership, words};
 
 /// How long two reports wait for that of a third member that is up. If both came from old disks, it saves a loss.
@@ -57,12 +59,14 @@ impl Reports {
         self.heard.retain(|&id, _| image.partition(id).is_some_and(|partition| partition.leader.is_none()));
     }
 
-    pub fn hold_elections(&mut self, draft: &mut Draft) {
+    pub fn hold_elections(&mut self, draft: &mut Draft, resignations: &Resignations) {
         let (mut recovered, mut lost) = (Vec::new(), Vec::new());
         for id in mem::take(&mut self.stirred) {
             let before = draft.image().partition(id).filter(|it| it.epoch < LeaderEpoch::LAST);
             let Some(before) = before.cloned() else { continue };
-            let Some((winner, report)) = self.winner(draft, id, &before) else { continue };
+            let is_shunned =
+                |broker| draft.is_demoted(broker) || resignations.has_given_up(draft.now(), id, broker);
+            let Some((winner, report)) = self.winner(draft, id, &before, is_shunned) else { continue };
             let (decided, doubtful_from) = match before.is_all_blank() {
                 true => (&mut lost, Some(0)),
                 false => (&mut recovered, self.doubtful_from(draft.image(), id, &before, &report)),
@@ -115,7 +119,7 @@ impl Reports {
         if let Some(offset) = doubtful_from {
             draft.edit_lineage(id, |lineage| lineage.add_recovery(after.epoch, offset));
         }
-        leadership::settle(draft, &mut after);
+        leadership::settle(draft, id.topic, &mut after);
         draft.change(id, before, after);
     }
 
@@ -143,14 +147,20 @@ impl Reports {
         self.heard.get(&id).into_iter().flatten().filter(|heard| counts(image, heard.from, &heard.report))
     }
 
-    fn winner(&self, draft: &Draft, id: PartitionId, partition: &Partition) -> Option<(BrokerId, LogReport)> {
+    fn winner(
+        &self,
+        draft: &Draft,
+        id: PartitionId,
+        partition: &Partition,
+        is_shunned: impl Fn(BrokerId) -> bool,
+    ) -> Option<(BrokerId, LogReport)> {
         let (best, report) = self.furthest(draft, id, partition, |_| true)?;
-        if !draft.is_demoted(best) {
+        if !is_shunned(best) {
             return Some((best, report));
         }
         let mut serving = partition.in_sync().filter(|&broker| draft.is_serving(broker));
         let have_reported = serving.all(|broker| self.of(draft.image(), id, broker).is_some());
-        self.furthest(draft, id, partition, |broker| !draft.is_demoted(broker))
+        self.furthest(draft, id, partition, |broker| !is_shunned(broker))
             .or(have_reported.then_some((best, report)))
     }
 

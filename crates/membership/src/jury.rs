@@ -44,16 +44,16 @@ impl Testimony {
 /// The fresh reports, our own among them, each with its witness's rack.
 pub struct Jury<'a> {
     pub reports: Vec<(&'a str, &'a Report)>,
-    /// The runs in whose place another process has reported. No witness watches itself, but that is word against
-    /// its last run, and of two voters there is no other second.
-    pub disowned: Vec<Ordinal>,
+    /// The voters that are witnesses against themselves, where there may be no other second. No witness watches itself,
+    /// but a report from a later process is word against its last run, and so is its own word of a stall.
+    pub admitted: Vec<Ordinal>,
     pub majority: usize,
 }
 
 impl Jury<'_> {
     pub fn witnesses_against(&self, ordinal: Ordinal) -> usize {
         let against = self.reports.iter().filter(|(_, it)| it.grade(ordinal).is_some_and(Grade::condemns));
-        against.count() + usize::from(self.disowned.contains(&ordinal))
+        against.count() + usize::from(self.admitted.contains(&ordinal))
     }
 
     pub fn witnesses_against_rack(&self, members: &[BrokerId]) -> usize {

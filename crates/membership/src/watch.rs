@@ -17,6 +17,8 @@ use crate::timing::{BEAT, LONG_WAIT, STALL_OF_NOTE, TIME_TO_REGISTER, is_due, ms
 const NOTABLE_SILENCE: Duration = ms(100);
 /// How often a broker is pinged that answers, but is stalled, demoted, fenced or doubted by others.
 const FOLLOW_UP: Duration = ms(100);
+/// One pong speaks for a broker that others doubt for this long. It is asked several times meanwhile.
+const VETO_LASTS: Duration = ms(2000);
 
 pub struct Watch {
     pub broker: Sender,
@@ -292,7 +294,9 @@ impl Watch {
         } else if silence >= NOTABLE_SILENCE || stall.is_some() || replaced_for.is_some() {
             Some(Grade::Doubted)
         } else {
-            (self.answered()? > self.rumour_began(now)?).then_some(Grade::Well)
+            // A blind witness's clocks stand still, and its veto must not.
+            let answered = self.answered().filter(|&at| now - at < VETO_LASTS + round_trip)?;
+            (answered > self.rumour_began(now)?).then_some(Grade::Well)
         }
     }
 

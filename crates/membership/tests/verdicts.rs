@@ -18,6 +18,16 @@ fn worlds(layout: Layout, seeds: u64) -> impl Iterator<Item = World<Graded>> {
     worlds_with(Settings::default(), layout, seeds)
 }
 
+/// With the short wait for one machine.
+fn hasty_worlds(layout: Layout, seeds: u64) -> impl Iterator<Item = World<Graded>> {
+    worlds_with(with_machine_shortcut(), layout, seeds)
+}
+
+/// With that wait and without it.
+fn all_worlds(layout: Layout, seeds: u64) -> impl Iterator<Item = World<Graded>> {
+    worlds(layout, seeds).chain(hasty_worlds(layout, seeds))
+}
+
 fn worlds_with(settings: Settings, layout: Layout, seeds: u64) -> impl Iterator<Item = World<Graded>> {
     (0..seeds).map(move |seed| {
         println!("seed {seed}");
@@ -25,8 +35,8 @@ fn worlds_with(settings: Settings, layout: Layout, seeds: u64) -> impl Iterator<
     })
 }
 
-fn without_machine_shortcut() -> Settings {
-    Settings { machine_shortcut: false, ..Settings::default() }
+fn with_machine_shortcut() -> Settings {
+    Settings { machine_shortcut: true, ..Settings::default() }
 }
 
 /// They are condemned within these many milliseconds, and nobody else is, then or later.
@@ -127,7 +137,7 @@ fn the_rack_shortcut_needs_the_setting_several_machines_and_two_other_racks() {
     for (layout, settings, rack) in [
         (NINE, off, 1),
         (Layout { one_machine: true, ..NINE }, Settings::default(), 1),
-        (Layout::of(3, 3), without_machine_shortcut(), 1),
+        (Layout::of(3, 3), Settings::default(), 1),
         (Layout::of(8, 2), Settings::default(), 1),
     ] {
         let mut world = Graded::world(layout, settings, 0);
@@ -161,12 +171,12 @@ fn anything_less_certain_is_fenced_after_the_long_wait() {
         [(NINE, [0, 1, 8]), (Layout::of(3, 1), [0, 1, 2]), (Layout::of(300, 3), [0, 1, 200])]
     {
         for (fault, victim) in faults.iter().flat_map(|fault| victims.map(|victim| (fault, victim))) {
-            for mut world in worlds_with(without_machine_shortcut(), layout, 2) {
+            for mut world in worlds(layout, 2) {
                 fault(&mut world, victim);
                 expect_fence(&mut world, &[victim], 2900..5500);
             }
             // With the short wait some go sooner, but none later, and still nobody else.
-            for mut world in worlds(layout, 2) {
+            for mut world in hasty_worlds(layout, 2) {
                 fault(&mut world, victim);
                 expect_fence(&mut world, &[victim], 390..5500);
             }
@@ -177,11 +187,11 @@ fn anything_less_certain_is_fenced_after_the_long_wait() {
 #[test]
 fn a_stalled_process_or_disk_gets_the_long_wait_whatever_the_settings() {
     for victim in [0, 1, 8] {
-        for mut world in worlds(NINE, 2) {
+        for mut world in all_worlds(NINE, 2) {
             world.pause(&[victim], ms(60_000));
             expect_fence(&mut world, &[victim], 2900..5500);
         }
-        for mut world in worlds(NINE, 2) {
+        for mut world in all_worlds(NINE, 2) {
             world.detector.brokers[victim].disk_hung = Some((world.now, ms(60_000)));
             expect_fence(&mut world, &[victim], 2900..5500);
         }
@@ -189,9 +199,22 @@ fn a_stalled_process_or_disk_gets_the_long_wait_whatever_the_settings() {
 }
 
 #[test]
+fn a_machine_that_is_frozen_for_two_seconds_is_not_fenced_by_default() {
+    for (layout, victim) in [(NINE, 0), (NINE, 8), (Layout::of(3, 3), 0), (Layout::of(3, 3), 2)] {
+        for mut world in worlds(layout, 10) {
+            world.pause(&[victim], ms(2000));
+            world.isolate(&[victim]);
+            expect_calm(&mut world, ms(2000));
+            world.heal();
+            expect_calm(&mut world, ms(5000));
+        }
+    }
+}
+
+#[test]
 fn one_or_two_silent_machines_get_the_short_wait() {
     for (layout, victims) in [(NINE, &[0][..]), (NINE, &[8]), (NINE, &[1, 8]), (Layout::of(3, 3), &[0])] {
-        for mut world in worlds(layout, 10) {
+        for mut world in hasty_worlds(layout, 10) {
             world.cut_power(victims);
             expect_fence(&mut world, victims, 390..550);
         }
@@ -200,7 +223,7 @@ fn one_or_two_silent_machines_get_the_short_wait() {
 
 #[test]
 fn three_silent_machines_at_once_get_the_long_wait() {
-    for mut world in worlds(NINE, 10) {
+    for mut world in hasty_worlds(NINE, 10) {
         world.cut_power(&[4, 6, 8]);
         expect_fence(&mut world, &[4, 6, 8], 2900..4000);
     }
@@ -209,7 +232,7 @@ fn three_silent_machines_at_once_get_the_long_wait() {
 /// As when a host freezes one virtual machine after another, or the same one again and again.
 #[test]
 fn freezes_that_go_round_the_cluster_fence_two_machines_a_minute_and_none_twice() {
-    for mut world in worlds(NINE, 5) {
+    for mut world in hasty_worlds(NINE, 5) {
         let began = world.now;
         for victim in (0..9).cycle().take(60) {
             world.isolate(&[victim]);
@@ -237,7 +260,7 @@ fn overlapping_stalls_of_two_seconds_condemn_nobody() {
     for (layout, seeds) in
         [(NINE, 40), (Layout::of(6, 3), 20), (Layout::of(3, 3), 10), (Layout::of(120, 3), 2)]
     {
-        for (number, mut world) in worlds(layout, seeds).enumerate() {
+        for (number, mut world) in all_worlds(layout, seeds).enumerate() {
             world.weather = [Weather::CALM, Weather::LOSSY][number % 2];
             // A broker's process and its disk each get half a second between their own stalls.
             let mut free = vec![[Moment::START; 2]; layout.brokers];
@@ -269,7 +292,7 @@ fn overlapping_stalls_of_two_seconds_condemn_nobody() {
 fn loss_jitter_and_starvation_condemn_nobody() {
     for weather in [Weather::LOSSY, Weather::STARVED] {
         for (layout, seeds) in [(Layout::of(6, 3), 10), (Layout::of(300, 3), 1)] {
-            for mut world in worlds(layout, seeds) {
+            for mut world in all_worlds(layout, seeds) {
                 world.weather = weather;
                 expect_calm(&mut world, ms(120_000));
             }
@@ -289,7 +312,7 @@ fn a_stall_draws_too_few_knocks_to_fill_an_accept_queue() {
 #[test]
 fn a_cut_between_two_racks_fences_neither() {
     for (one, other) in [(0, 1), (0, 2), (1, 2)] {
-        for mut world in worlds(NINE, 10) {
+        for mut world in all_worlds(NINE, 10) {
             world.cut(&NINE.rack(one), &NINE.rack(other));
             expect_calm(&mut world, ms(10_000));
             world.heal();
@@ -300,7 +323,7 @@ fn a_cut_between_two_racks_fences_neither() {
 
 #[test]
 fn one_witness_that_hears_a_broker_outweighs_four_that_do_not() {
-    for mut world in worlds(NINE, 10) {
+    for mut world in all_worlds(NINE, 10) {
         world.cut(&[0, 1, 2, 3], &[8]);
         expect_calm(&mut world, ms(10_000));
         world.cut(&[4], &[8]);
@@ -311,7 +334,7 @@ fn one_witness_that_hears_a_broker_outweighs_four_that_do_not() {
 #[test]
 fn one_witness_that_hears_a_rack_outweighs_three_that_do_not() {
     let layout = Layout::of(20, 5);
-    for mut world in worlds(layout, 5) {
+    for mut world in all_worlds(layout, 5) {
         world.cut(&[0, 1, 2], &layout.rack(4));
         expect_calm(&mut world, ms(10_000));
     }
@@ -319,7 +342,7 @@ fn one_witness_that_hears_a_rack_outweighs_three_that_do_not() {
 
 #[test]
 fn an_isolated_controller_condemns_nobody_even_as_the_cut_heals() {
-    for mut world in worlds(NINE, 100) {
+    for mut world in all_worlds(NINE, 100) {
         world.detector.holds_elections = false;
         world.isolate(&NINE.rack(0));
         if world.rng.random() {

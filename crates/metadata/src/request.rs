@@ -54,6 +54,8 @@ pub enum Request {
     },
     /// The sender leads these in these epochs, and needs new ones in order to cut records that were never committed.
     RenewEpochs(Vec<(PartitionId, LeaderEpoch)>),
+    /// The sender is in sync for these in these epochs, and has for seconds had no working link to their leaders.
+    ReportLostLeaders(Vec<(PartitionId, LeaderEpoch)>),
 }
 
 impl Request {

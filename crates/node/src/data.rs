@@ -32,6 +32,8 @@ pub enum DataInput {
         dialed: Option<SocketAddr>,
     },
     LinkFrame(LinkId, Bytes),
+    /// More of a frame has come, but not all.
+    LinkProgress(LinkId),
     LinkDown(LinkId),
     DialFailed(SocketAddr),
     Disk(Done),
@@ -113,6 +115,7 @@ impl DataPlane {
             DataInput::CheckedPassword(checked) => api.handle_checked_password(now, checked),
             DataInput::LinkUp { link, dialed } => replicas.handle_link_up(now, link, dialed),
             DataInput::LinkFrame(link, frame) => replicas.handle_frame(now, link, frame),
+            DataInput::LinkProgress(link) => replicas.handle_link_progress(now, link),
             DataInput::LinkDown(link) => replicas.handle_link_down(now, link),
             DataInput::DialFailed(address) => replicas.handle_dial_failed(now, address),
             DataInput::Disk(done) => replicas.handle_disk(now, done),
@@ -132,6 +135,8 @@ impl DataPlane {
             DataInput::Control(ToData::Date(date)) => replicas.handle_date(date),
             DataInput::Control(ToData::Checkup(troubles)) => {
                 replicas.sound(now);
+                self.outputs
+                    .extend(replicas.report_lost_leaders().map(FromData::Ask).map(DataOutput::Control));
                 replicas.review_removed(now);
                 api.handle_troubles(troubles);
                 let modes = Modes {

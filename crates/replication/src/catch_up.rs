@@ -19,22 +19,26 @@ const ROUNDS_OF_A_SIZE: usize = 16;
 const READS_IN_FLIGHT: Threshold<usize> = threshold!("replication: reads for one follower", 4, 1);
 
 /// Spaces out what is sent to replicas that are being rebuilt or moved.
+/// The debt is kept in bytes, so a new rate applies to it at once.
 #[derive(Default)]
 pub struct Throttle {
-    paid_until: Moment,
+    owed_bytes: f64,
+    paid_at: Moment,
 }
 
 impl Throttle {
     /// Time saved up while idle, so that the rate holds although reviews are some way apart.
     const BURST: Duration = Duration::from_millis(50);
 
-    fn allows(&self, now: Moment) -> bool {
-        self.paid_until <= now + Self::BURST
+    fn allows(&mut self, now: Moment, per_second: u64) -> bool {
+        let worth = |time: Duration| time.as_secs_f64() * per_second.max(1) as f64;
+        let paid = worth(now - std::mem::replace(&mut self.paid_at, now));
+        self.owed_bytes = (self.owed_bytes - paid).max(0.0);
+        self.owed_bytes <= worth(Self::BURST)
     }
 
-    fn charge(&mut self, now: Moment, bytes: usize, per_second: u64) {
-        let takes = Duration::from_secs_f64(bytes as f64 / per_second.max(1) as f64);
-        self.paid_until = self.paid_until.max(now) + takes;
+    fn charge(&mut self, bytes: usize) {
+        self.owed_bytes += bytes as f64;
     }
 }
 
@@ -51,16 +55,17 @@ impl Replicas {
         let mut backlog = std::mem::take(&mut link.backlog);
         let size = ROUND_BYTES.get().saturating_mul(1 + backlog.rounds / ROUNDS_OF_A_SIZE).min(LARGEST_ROUND);
         let (now, mut left) = (self.cx.now.at, size);
+        let rate = self.cx.image.settings().rebuild_bytes_per_second;
 
         for _ in 0..backlog.queue.len() {
             let has_room = left > 0 && backlog.loading.len() < READS_IN_FLIGHT.get();
             let Some(id) = backlog.queue.pop_front_if(|_| has_room) else { break };
             let Some(Role::Leader(leader)) = self.roles.get_mut(&id) else { continue };
-            match leader.feed(&mut self.cx, to, left, self.throttle.allows(now)) {
+            match leader.feed(&mut self.cx, to, left, self.throttle.allows(now, rate)) {
                 Fed::Piece { batches, bytes, rebuilding, more } => {
                     left = left.saturating_sub(bytes + batches * BATCH_OVERHEAD);
                     if rebuilding {
-                        self.throttle.charge(now, bytes, self.cx.image.settings().rebuild_bytes_per_second);
+                        self.throttle.charge(bytes);
                     }
                     backlog.queue.extend(more.then_some(id));
                 }

@@ -32,6 +32,14 @@ impl Replicas {
         self.cx.links.dial_failed(address, &self.cx.clock);
     }
 
+    /// A frame may take longer on a slow link than either end waits in silence, and would then begin again for ever.
+    pub fn handle_link_progress(&mut self, now: Now, link: LinkId) {
+        self.set_time(now);
+        if let Some(peer) = self.cx.links.owner(link).and_then(|owner| self.cx.links.peer(owner)) {
+            peer.heard_part(now.at);
+        }
+    }
+
     pub fn handle_frame(&mut self, now: Now, link: LinkId, frame: Bytes) {
         self.set_time(now);
         if !self.cx.links.is_open(link) {

@@ -9,7 +9,8 @@ pub enum Message {
     /// The first message each way.
     Hello(ClusterId, BrokerId, Incarnation),
     Ping,
-    /// This many more bytes of batches and producer state are off the receiver's hands. Zero answers a `Ping`.
+    /// This many more bytes of batches and producer state are off the receiver's hands. Zero answers a `Ping`, or
+    /// says that a long frame is still arriving.
     Credit(usize),
     /// A batch follows in the frame.
     Append {

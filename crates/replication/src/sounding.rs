@@ -1,11 +1,13 @@
 //! Finding out, while nothing is being written, whether a write could succeed.
 //!
 //! A hung disk or a cut link shows only to what waits for it. So every few seconds a broker that holds any
-//! partition makes one small write, and one that leads any pings each peer, however many partitions it has.
+//! partition makes one small write and pings each peer, however many partitions it has. A leader then stops waiting
+//! for a follower that it has lost, and a follower tells the controller of a leader that it has lost.
 
 use std::time::Duration;
 
 use shoal_base::{BrokerId, Now};
+use shoal_metadata::Request;
 
 use crate::Replicas;
 use crate::patience::UNREACHABLE;
@@ -25,9 +27,9 @@ impl Replicas {
             if let Some(&id) = self.roles.keys().next() {
                 cx.store.touch(id);
             }
-            if self.roles.values().any(|role| matches!(role, Role::Leader(_))) {
-                cx.links.peers().for_each(|peer| peer.ping(now.at));
-            }
+            cx.links.peers().for_each(|peer| peer.ping(now.at));
+        } else {
+            cx.links.peers().filter(|peer| peer.is_on_trial()).for_each(|peer| peer.ping(now.at));
         }
 
         let lost =
@@ -41,5 +43,26 @@ impl Replicas {
                 leader.handle_lost_links(cx, &lost);
             }
         }
+    }
+
+    /// To be called after [`Self::sound`]. The leader may be unable to say that it is cut off, or not know it.
+    pub fn report_lost_leaders(&mut self) -> Option<Request> {
+        let cx = &mut self.cx;
+        // What cost the cluster its controller may have silenced every link.
+        if cx.now.at - cx.controller_since <= UNREACHABLE {
+            return None;
+        }
+        let lost = cx.links.peers().filter(|peer| peer.is_lost(&cx.clock));
+        let lost: Vec<BrokerId> = lost.map(|peer| peer.who.id).collect();
+        if lost.is_empty() {
+            return None;
+        }
+        let is_in_sync = |id| cx.image.partition(id).is_some_and(|it| it.in_sync().any(|it| it == cx.me.id));
+        let followed = self.roles.iter().filter_map(|(&id, role)| match role {
+            Role::Follower(it) if lost.contains(&it.leader) && is_in_sync(id) => Some((id, it.session.epoch)),
+            _ => None,
+        });
+        let followed = Vec::from_iter(followed);
+        (!followed.is_empty()).then_some(Request::ReportLostLeaders(followed))
     }
 }

@@ -9,7 +9,7 @@ use shoal_node::ControlInput;
 use tracing::info;
 
 use crate::world::{Plane, floating_ip_of};
-use crate::{Backup, BadLink, Drive, HookFault, JobKind, Sim, Starvation, Weather};
+use crate::{Backup, BadLink, Cut, Drive, HookFault, JobKind, Sim, Starvation, Weather};
 
 impl Sim {
     /// Powers the machine and starts its broker, unless that runs already or its disk hangs.
@@ -100,13 +100,19 @@ impl Sim {
     /// Nothing that `from` sends reaches `to`. Clients still reach both.
     pub fn cut_one_way(&self, from: &[BrokerId], to: &[BrokerId]) {
         info!("* cut from {} to {}", names(from), names(to));
-        self.set_cut(from, to, true);
+        self.set_cut(from, to, Some(Cut::Everything));
     }
 
     pub fn cut(&self, one: &[BrokerId], other: &[BrokerId]) {
         info!("* cut between {} and {}", names(one), names(other));
-        self.set_cut(one, other, true);
-        self.set_cut(other, one, true);
+        self.set_cut(one, other, Some(Cut::Everything));
+        self.set_cut(other, one, Some(Cut::Everything));
+    }
+
+    /// As a firewall would, in one direction.
+    pub fn filter(&self, from: &[BrokerId], to: &[BrokerId], cut: Cut) {
+        info!("* cut of {cut:?} from {} to {}", names(from), names(to));
+        self.set_cut(from, to, Some(cut));
     }
 
     pub fn isolate(&self, brokers: &[BrokerId]) {
@@ -115,11 +121,11 @@ impl Sim {
 
     pub fn mend(&self, one: &[BrokerId], other: &[BrokerId]) {
         info!("* mended between {} and {}", names(one), names(other));
-        self.set_cut(one, other, false);
-        self.set_cut(other, one, false);
+        self.set_cut(one, other, None);
+        self.set_cut(other, one, None);
     }
 
-    fn set_cut(&self, from: &[BrokerId], to: &[BrokerId], cut: bool) {
+    fn set_cut(&self, from: &[BrokerId], to: &[BrokerId], cut: Option<Cut>) {
         let network = &mut self.world().network;
         from.iter().for_each(|&from| to.iter().for_each(|&to| network.set_cut(from, to, cut)));
     }
@@ -347,7 +353,7 @@ impl Sim {
     pub fn heal(&self) {
         let all = self.brokers();
         info!("* everything is healed");
-        self.set_cut(&all, &all, false);
+        self.set_cut(&all, &all, None);
         self.world().network.weather = Weather::default();
         let is_wrong = |&broker: &BrokerId| self.world().machine(broker).clock.wall_error_ms != 0;
         let wrong: Vec<_> = all.iter().copied().filter(is_wrong).collect();

@@ -47,5 +47,6 @@ pub use tally::Tally;
 pub use tasks::{Sim, Task};
 pub use trace::traced;
 pub use world::{
-    Backup, BadLink, Drive, Floating, HANG, HookFault, JobKind, ROUTER, Report, Setup, Starvation, Weather,
+    Backup, BadLink, Cut, Drive, Floating, HANG, HookFault, JobKind, ROUTER, Report, Setup, Starvation,
+    Weather,
 };

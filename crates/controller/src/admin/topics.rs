@@ -209,7 +209,7 @@ fn add(draft: &mut Draft, id: TopicId, assignment: Assignment) {
     let settled = |brokers| {
         let (epoch, version) = (LeaderEpoch(i32::MAX - EPOCHS.get()), u32::MAX - VERSIONS.get());
         let mut partition = Partition { epoch, version, ..Partition::new(brokers) };
-        leadership::settle(draft, &mut partition);
+        leadership::settle(draft, id, &mut partition);
         partition
     };
     let partitions: Vec<_> = assignment.lists.into_iter().map(settled).collect();

@@ -159,19 +159,19 @@ impl Witness {
     }
 
     pub(super) fn announce_stalled(&mut self, now: Moment, outbox: &mut Outbox) {
-        let mut accused = self
-            .watches
-            .values()
-            .filter(|it| self.report.grade(it.ordinal) == Some(Grade::Stalled))
-            .peekable();
+        let watched =
+            self.watches.values().filter(|it| self.report.grade(it.ordinal) == Some(Grade::Stalled));
+        let watched = watched.filter_map(|it| Some((it.ordinal, it.broker, it.stall()?)));
+        let mut accused =
+            watched.chain(self.own_admission().map(|(ordinal, stall)| (ordinal, self.me, stall))).peekable();
         let may_announce =
             self.controller == Some(self.me.id) && is_due(self.announced.stalled, VERDICT_REPEAT, now);
         if !may_announce || accused.peek().is_none() {
             return;
         }
         let jury = self.jury(now);
-        let condemned = accused.filter(|watch| jury.condemns_broker(watch.ordinal));
-        let verdicts = condemned.filter_map(|watch| Some(Verdict::Stalled(watch.broker, watch.stall()?)));
+        let condemned = accused.filter(|&(ordinal, ..)| jury.condemns_broker(ordinal));
+        let verdicts = condemned.map(|(_, broker, stall)| Verdict::Stalled(broker, stall));
         for verdict in verdicts.collect::<Vec<_>>() {
             self.announced.stalled = Some(now);
             outbox.push(Output::Verdict(verdict));
@@ -184,7 +184,32 @@ impl Witness {
         let disowned = self.testimony.fresh(now).filter_map(|(witness, run, _)| {
             self.watches.get(&witness).filter(|it| it.broker.incarnation != run).map(|it| it.ordinal)
         });
-        Jury { reports, disowned: disowned.collect(), majority: self.majority() }
+        Jury {
+            reports,
+            admitted: disowned.chain(self.stalled_voters_of_a_bare_majority()).collect(),
+            majority: self.majority(),
+        }
+    }
+
+    /// The other live voters are then too few for a verdict on one of them, or to elect another controller.
+    fn is_bare_majority(&self) -> bool {
+        let live = self.voters.iter().filter(|&&id| self.image.is_live(id)).count();
+        live == self.majority() && live < self.voters.len()
+    }
+
+    /// The voters whose own word of a stall must count as that of a witness.
+    fn stalled_voters_of_a_bare_majority(&self) -> impl Iterator<Item = Ordinal> {
+        let is_bare = self.is_bare_majority();
+        let others = self.voters.iter().filter(move |_| is_bare).filter_map(|id| self.watches.get(id));
+        let is_stalled = |&it: &Ordinal| matches!(self.report.grade(it), Some(Grade::Stalled | Grade::Hung));
+        others.map(|it| it.ordinal).filter(is_stalled).chain(self.own_admission().map(|(ordinal, _)| ordinal))
+    }
+
+    fn own_admission(&self) -> Option<(Ordinal, Stall)> {
+        let stall =
+            self.own_stall.filter(|it| it.is_serious() && !it.is_total() && self.is_bare_majority())?;
+        let me = self.image.broker(self.me.id).filter(|it| it.incarnation() == self.me.incarnation)?;
+        me.health.duty.can_be_demoted_for(stall.work).then_some((me.ordinal, stall))
     }
 
     /// The runs that are of no use by their own broker's word, which needs no jury. The controller's may be among them,

@@ -46,7 +46,7 @@ impl Default for Settings {
             writes_need_controller: false,
             rack_shortcut: true,
             rack_silence: Duration::from_millis(200),
-            machine_shortcut: true,
+            machine_shortcut: false,
             machine_silence: Duration::from_millis(400),
             replace_starved_controller: false,
             sideline_slow_brokers: true,
@@ -197,8 +197,8 @@ impl Settings {
         ConfigKey {
             name: "machine.shortcut.enable",
             kind: Boolean,
-            default: "true",
-            doc: "Fence a machine that falls silent, even to TCP, after machine.silence.ms instead of 3 s. Two machines a minute at most get this.",
+            default: "false",
+            doc: "Fence a machine that falls silent, even to TCP, after machine.silence.ms instead of 3 s. Two machines a minute at most get this. A virtual machine that is frozen for that long then loses its leaders.",
             set: |settings, value| boolean(value).map(|on| settings.machine_shortcut = on),
         },
         ConfigKey {

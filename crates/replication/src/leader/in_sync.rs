@@ -36,9 +36,9 @@ impl Leader {
         self.give_up_if_stuck(cx, &lags);
         asks.needs_echo |= self.needs_echo();
 
-        let mut followers = self.followers.iter().zip(&lags);
-        let alone =
-            self.stuck && followers.all(|(follower, &lag)| lag > UNREACHABLE && !is_fed(cx, follower));
+        // An arriving copy that still answers confirms no write.
+        let mut awaited = self.followers.iter().zip(&lags).filter(|(follower, _)| follower.counts());
+        let alone = self.stuck && awaited.all(|(follower, &lag)| lag > UNREACHABLE && !is_fed(cx, follower));
         // What cost the cluster its controller may have silenced every link, and a successor's too.
         let is_our_fault = alone && cx.now.at - cx.controller_since > UNREACHABLE;
         if is_our_fault && self.has_successor() && self.asked.again(cx) {
@@ -162,6 +162,8 @@ impl Leader {
         match follower.standing {
             Standing::Trusted => Fitness::Fit,
             Standing::Suspect => fit_or_nearly,
+            // Writes wait for whoever has been proposed until a controller has answered.
+            Standing::Behind if cx.controller.is_none() => Fitness::Unfit,
             Standing::Behind if follower.joining => fit_or_nearly,
             Standing::Behind => {
                 let serving = cx.may(follower.broker, Task::StayInSync);
@@ -226,7 +228,10 @@ fn lag(cx: &mut Context, follower: &Progress) -> Duration {
 fn is_fed(cx: &mut Context, follower: &Progress) -> bool {
     matches!(follower.feed, Feed::Streaming { .. })
         && follower.stranded_at.is_none()
-        && cx.links.peer(follower.broker).is_some_and(|peer| peer.silence(&cx.clock) < UNREACHABLE / 2)
+        && cx
+            .links
+            .peer(follower.broker)
+            .is_some_and(|peer| peer.silence(&cx.clock) < UNREACHABLE / 2 && !peer.is_lost(&cx.clock))
 }
 
 fn put_on_probation(cx: &mut Context, follower: &Progress) {

@@ -114,7 +114,7 @@ impl Links {
             self.hang_up(replaced, clock);
         }
         self.ends.insert(link, FarEnd::Peer(id));
-        self.peers.entry(id).and_modify(|peer| peer.connected(link));
+        self.peers.entry(id).and_modify(|peer| peer.connected(link, clock.now()));
         true
     }
 

@@ -23,6 +23,15 @@ const LAST_REDIAL: Duration = Duration::from_millis(400);
 const SECOND_TO_DIAL: Duration = Duration::from_millis(700);
 const DIAL_TIMEOUT: Duration = Duration::from_secs(3);
 
+/// After a link has ended, the next must still answer at this age before we believe in it. One that loses only
+/// large packets carries its greetings, and then hangs as the last did.
+const TRIAL: Duration = Duration::from_secs(1);
+/// A link on trial has failed once it has been silent for this long.
+const SILENCE_ON_TRIAL: Duration = Duration::from_millis(500);
+
+/// How often the sender of a long frame hears that it is still arriving.
+const STILL_RECEIVING: Duration = Duration::from_millis(250);
+
 /// How long a follower that we have dropped stays out, so that one which flaps does not stall writes again and again.
 const PROBATION: HoldDown = HoldDown::of_millis(500, 16_000);
 
@@ -36,6 +45,8 @@ pub struct Peer {
     /// Since when it has owed us an answer, or a link.
     silent_since: Option<Moment>,
     suspected: bool,
+    /// When the last link that worked fell silent, if it has ended and no other has stood its trial.
+    on_trial_since: Option<Moment>,
     /// When it was last dropped for being slow, and its relapses until then.
     dropped: Option<(Moment, u32)>,
     pub harm: Harm,
@@ -44,6 +55,9 @@ pub struct Peer {
 /// All that ends with a connection.
 pub struct Link {
     id: LinkId,
+    since: Moment,
+    /// While a frame is arriving: when its sender was last told so, or else when it began.
+    receiving: Option<Moment>,
     outbox: FrameWriter,
     /// Totals of batch bytes.
     pub sent: u64,
@@ -65,6 +79,7 @@ impl Peer {
             redial: FIRST_REDIAL,
             silent_since: Some(now),
             suspected: true,
+            on_trial_since: None,
             dropped: None,
             harm: Harm::default(),
         };
@@ -148,15 +163,38 @@ impl Peer {
         }
     }
 
+    pub fn heard_part(&mut self, now: Moment) {
+        let Some(link) = &mut self.link else { return };
+        let mut told = link.receiving.unwrap_or(now);
+        if now - told >= STILL_RECEIVING {
+            link.outbox.message(&Message::Credit(0));
+            told = now;
+        }
+        self.heard(now);
+        self.link.iter_mut().for_each(|link| link.receiving = Some(told));
+    }
+
     pub fn heard(&mut self, now: Moment) {
-        let Some(link) = &self.link else { return };
+        let Some(link) = &mut self.link else { return };
+        link.receiving = None;
         self.silent_since = (link.credited < link.sent).then_some(now);
+        self.on_trial_since.take_if(|_| now - link.since >= TRIAL);
         self.suspected = false;
         self.redial = FIRST_REDIAL;
     }
 
     pub fn silence(&self, clock: &Stopwatch) -> Duration {
         self.silent_since.map_or(Duration::ZERO, |since| clock.since(since))
+    }
+
+    pub fn is_on_trial(&self) -> bool {
+        self.on_trial_since.is_some()
+    }
+
+    /// Whether we have had no working link to it for seconds, however many have been opened meanwhile.
+    pub fn is_lost(&self, clock: &Stopwatch) -> bool {
+        let has_long_failed = self.on_trial_since.is_some_and(|since| clock.since(since) > UNREACHABLE);
+        self.silence(clock) > if has_long_failed { SILENCE_ON_TRIAL } else { UNREACHABLE }
     }
 
     pub fn put_on_probation(&mut self, now: Moment) {
@@ -172,14 +210,24 @@ impl Peer {
         self.dropped.is_some_and(|(at, relapses)| now - at < PROBATION.after(relapses))
     }
 
-    pub(super) fn connected(&mut self, id: LinkId) {
+    pub(super) fn connected(&mut self, id: LinkId, now: Moment) {
         let (outbox, backlog, answer_times, early) = Default::default();
-        self.link = Some(Link { id, outbox, sent: 0, credited: 0, backlog, answer_times, early });
+        self.link = Some(Link {
+            id,
+            since: now,
+            receiving: None,
+            outbox,
+            sent: 0,
+            credited: 0,
+            backlog,
+            answer_times,
+            early,
+        });
     }
 
     pub(super) fn disconnected(&mut self, now: Moment) {
         self.link = None;
-        self.silent_since.get_or_insert(now);
+        self.on_trial_since.get_or_insert(*self.silent_since.get_or_insert(now));
         // A peer whose metadata lags ours greets us and hangs up, which must not become a tight loop.
         self.dial_after(now, self.dialed_at.map_or(Duration::ZERO, |at| (at + FIRST_REDIAL) - now));
     }

@@ -194,6 +194,7 @@ impl DataLoop {
                 Arrival::End => DataInput::LinkDown(LinkId(id)),
             });
         });
+        self.links.take_progress(|id| inputs.push(DataInput::LinkProgress(LinkId(id))));
     }
 
     fn serve_clients(&mut self, now: Now) {

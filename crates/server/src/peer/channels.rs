@@ -27,6 +27,8 @@ pub struct Channel {
     /// This turn's frames in, and how reading them ended.
     arrived: Vec<Bytes>,
     outcome: Option<io::Result<()>>,
+    /// Whether its last read brought bytes, and completed no frame.
+    has_progressed: bool,
     /// This turn's frames out.
     unsealed: Vec<Frame>,
     max_frame_bytes: usize,
@@ -36,9 +38,20 @@ pub struct Channel {
 
 impl Channel {
     pub fn new(stream: Stream, address: SocketAddr, agreement: Agreement) -> Self {
-        let (framed, (arrived, outcome, unsealed)) = (Framed::new(stream), Default::default());
+        let (framed, (arrived, outcome, has_progressed, unsealed)) =
+            (Framed::new(stream), Default::default());
         let seals = agreement.seals;
-        Self { framed, address, seals, arrived, outcome, unsealed, max_frame_bytes: 0, last_read: 0 }
+        Self {
+            framed,
+            address,
+            seals,
+            arrived,
+            outcome,
+            has_progressed,
+            unsealed,
+            max_frame_bytes: 0,
+            last_read: 0,
+        }
     }
 
     pub fn is_encrypted(&self) -> bool {
@@ -77,6 +90,7 @@ impl Channel {
                     None => frame,
                 });
             }
+            self.has_progressed = self.arrived.is_empty();
         }
         Ok(())
     }
@@ -184,6 +198,16 @@ impl Channels {
                 }
                 self.open.remove(&id);
                 take(id, Arrival::End);
+            }
+        }
+    }
+
+    /// After [`Self::read`]: those on which more of a frame has come, but not all.
+    pub fn take_progress(&mut self, mut take: impl FnMut(u64)) {
+        for &id in &self.active {
+            let channel = self.open.get_mut(&id).and_then(|open| open.channel.get_mut());
+            if channel.is_some_and(|channel| mem::take(&mut channel.has_progressed)) {
+                take(id);
             }
         }
     }

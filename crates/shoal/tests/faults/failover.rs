@@ -39,6 +39,9 @@ fn a_machine_without_power_gets_the_short_wait_but_not_twice_in_a_row() {
     under_load(Setup::of(6), |cluster| {
         let victim = [cluster.not_the_controller()];
         let witness = cluster.all_but(&victim)[0];
+        assert!(
+            cluster.shoal(witness, &["settings", "set", "machine.shortcut.enable=true"]).status.success()
+        );
         for evidence in ["its machine has fallen silent", "no answer for 3 s"] {
             cluster.assert_failover(&victim, FAILOVER, Cluster::cut_power);
             cluster.await_log(witness, &format!("broker {} fenced: {evidence}", victim[0]));

@@ -47,7 +47,7 @@ impl Load {
             (0.1, "writes.need.controller", true.to_string()),
             (0.1, "rack.shortcut.enable", false.to_string()),
             (0.1, "rack.silence.ms", dice.scale(50, 2000).to_string()),
-            (0.3, "machine.shortcut.enable", false.to_string()),
+            (0.7, "machine.shortcut.enable", true.to_string()),
             (0.1, "machine.silence.ms", dice.scale(100, 2000).to_string()),
             (0.7, "gather.max.us", dice.scale(1000, 20_000).to_string()),
             (0.3, "gather.congested.max.us", dice.scale(1000, 20_000).to_string()),

@@ -139,7 +139,7 @@ impl World {
             || self.machine(leader).device(Drive::Logs).hung
             || self.is_useless(leader)
             || self.has_lost_its_address(leader)
-            || peers.all(|peer| !self.network.joins(leader, peer))
+            || peers.all(|peer| !self.network.connects(leader, peer))
     }
 
     /// Whether a broker is too slow to acknowledge a write within a second, sits on a job that will never end, or

@@ -24,7 +24,7 @@ use tracing::info;
 
 use super::{TopicPartition, Trouble, outcome, text, topic_name};
 use crate::world::floating_ip_of;
-use crate::{Sim, ms, secs};
+use crate::{Lost, Sim, ms, secs};
 
 const TIMEOUT_MS: i32 = 2000;
 const TOPIC_RESOURCE: i8 = 2;
@@ -231,7 +231,9 @@ impl Sim {
     ) -> Result<(), Trouble> {
         info!("* a leader is forced for {topic}-{index}");
         let fields = format!(r#""ask":"force_leaders","topic":"{topic}","partitions":[{index}]"#);
-        self.ask_as_shoal(self.any_broker(), &fields).await
+        let running = Vec::from_iter(self.brokers().into_iter().filter(|&broker| self.is_up(broker)));
+        let at = self.roll(|dice| dice.pick_any(running)).ok_or(Trouble::Lost(Lost::Closed))?;
+        self.ask_as_shoal(at, &fields).await
     }
 
     pub async fn cancel_drain(&self, broker: BrokerId) -> Result<(), Trouble> {

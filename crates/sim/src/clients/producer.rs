@@ -32,6 +32,7 @@ pub struct Producer {
     pub codec: Codec,
     /// Of each record's value, at most.
     pub record_bytes: u64,
+    pub least_record_bytes: u64,
     /// Whether it goes on writing to a new leader while the old one still owes it answers, as Java's does.
     pub moves_on: bool,
     pub tombstone_share: f64,
@@ -92,6 +93,7 @@ impl Sim {
             acks: -1,
             codec: Codec::None,
             record_bytes: 100,
+            least_record_bytes: 1,
             moves_on: false,
             tombstone_share: 0.0,
             backdates: false,
@@ -159,7 +161,7 @@ impl Producer {
         let (first, mut builder) = (self.next, BatchBuilder::default());
         for _ in 0..count {
             let world = &mut *self.sim.world();
-            let size = world.dice.scale(1, self.record_bytes) as usize;
+            let size = world.dice.scale(self.least_record_bytes, self.record_bytes) as usize;
             let (timestamp, ledger) = (world.unix_ms(), &mut world.checks.ledger);
             let value = if self.tombstone_share > 0.0 && world.dice.chance(self.tombstone_share) {
                 ledger.add_tombstone(&self.partition, self.next);

@@ -27,27 +27,59 @@ pub struct Weather {
     pub latency: Duration,
 }
 
+/// What a cut keeps from passing.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Cut {
+    Everything,
+    Tcp,
+    Udp,
+    /// Packets of more than [`SMALL_PACKET`] bytes, as after a change of MTU. A stream hangs at the first.
+    LargePackets,
+}
+
+const SMALL_PACKET: usize = 1400;
+
+#[derive(Clone, Copy)]
+pub enum Traffic {
+    Datagram,
+    Tcp { bytes: usize },
+}
+
 pub struct Network {
     pub weather: Weather,
     /// By sender, then receiver.
-    cuts: Vec<Vec<bool>>,
+    cuts: Vec<Vec<Option<Cut>>>,
 }
 
 impl Network {
     pub fn new(brokers: usize) -> Self {
-        Self { weather: Weather::default(), cuts: vec![vec![false; brokers]; brokers] }
+        Self { weather: Weather::default(), cuts: vec![vec![None; brokers]; brokers] }
     }
 
-    pub fn set_cut(&mut self, from: BrokerId, to: BrokerId, cut: bool) {
-        self.cuts[from.0 as usize][to.0 as usize] = cut && from != to;
+    pub fn set_cut(&mut self, from: BrokerId, to: BrokerId, cut: Option<Cut>) {
+        self.cuts[from.0 as usize][to.0 as usize] = cut.filter(|_| from != to);
     }
 
-    pub fn passes(&self, from: BrokerId, to: BrokerId) -> bool {
-        !self.cuts[from.0 as usize][to.0 as usize]
+    pub fn passes(&self, from: BrokerId, to: BrokerId, traffic: Traffic) -> bool {
+        match (self.cuts[from.0 as usize][to.0 as usize], traffic) {
+            (Some(Cut::Everything), _)
+            | (Some(Cut::Tcp), Traffic::Tcp { .. })
+            | (Some(Cut::Udp), Traffic::Datagram) => false,
+            (Some(Cut::LargePackets), Traffic::Tcp { bytes }) => bytes <= SMALL_PACKET,
+            _ => true,
+        }
     }
 
+    /// Whether all traffic passes, both ways.
     pub fn joins(&self, one: BrokerId, other: BrokerId) -> bool {
-        self.passes(one, other) && self.passes(other, one)
+        let is_whole = |from: BrokerId, to: BrokerId| self.cuts[from.0 as usize][to.0 as usize].is_none();
+        is_whole(one, other) && is_whole(other, one)
+    }
+
+    /// Whether the two can open a connection.
+    pub fn connects(&self, one: BrokerId, other: BrokerId) -> bool {
+        let greeting = Traffic::Tcp { bytes: 0 };
+        self.passes(one, other, greeting) && self.passes(other, one, greeting)
     }
 }
 
@@ -116,7 +148,12 @@ impl World {
 
     pub(super) fn deliver_packet(&mut self, packet: Packet) {
         let Packet { from, to, .. } = packet;
-        if !self.network.passes(from, to) || !self.machine(to).powered {
+        let traffic = match &packet.cargo {
+            Cargo::Datagram(_) => Traffic::Datagram,
+            Cargo::Message(_, bytes) => Traffic::Tcp { bytes: bytes.len() },
+            _ => Traffic::Tcp { bytes: 0 },
+        };
+        if !self.network.passes(from, to, traffic) || !self.machine(to).powered {
             // Control messages travel by TCP, so some outlast a cut and arrive long out of date.
             if matches!(packet.cargo, Cargo::Message(..)) && self.dice.chance(0.5) {
                 let retry = self.dice.span(ms(200), secs(4));

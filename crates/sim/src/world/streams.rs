@@ -6,14 +6,17 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use shoal_base::BrokerId;
-use shoal_node::Tenant;
+use shoal_node::{DataInput, LinkId, Tenant};
 
+use super::network::Traffic;
 use super::ports::Owner;
 use super::{Event, World};
 use crate::{ms, secs};
 
 const FIRST_RETRANSMISSION: Duration = ms(200);
 const LAST_RETRANSMISSION: Duration = secs(3);
+/// How often a broker reads a part of a frame that comes through a capped link.
+const TRICKLE: Duration = ms(100);
 
 pub type StreamId = u64;
 
@@ -44,6 +47,12 @@ pub enum Segment {
     Accepted,
     Data(Bytes),
     Close,
+}
+
+impl Segment {
+    fn len(&self) -> usize {
+        if let Self::Data(bytes) = self { bytes.len() } else { 0 }
+    }
 }
 
 pub struct End {
@@ -142,7 +151,7 @@ impl World {
     }
 
     pub(super) fn send_segment(&mut self, from: Socket, segment: Segment) {
-        let bytes = if let Segment::Data(bytes) = &segment { bytes.len() } else { 0 };
+        let bytes = segment.len();
         let host = self.streams.end(from).and_then(|end| end.host);
         let uplink = host.map(|host| &mut self.machines[host.0 as usize].uplink);
         let (delay, loss) =
@@ -152,21 +161,41 @@ impl World {
         let Some(far) = self.streams.end(from.other()) else { return };
         far.coming.push_back((arrival, segment));
         if far.coming.len() == 1 {
-            self.agenda.add(arrival, Event::Segment(from.other()));
+            self.await_segment(from.other(), host, arrival);
         }
+    }
+
+    fn await_segment(&mut self, socket: Socket, from: Option<BrokerId>, arrival: Duration) {
+        let next = if self.is_capped(from) { arrival.min(self.now + TRICKLE) } else { arrival };
+        self.agenda.add(next, Event::Segment(socket));
+    }
+
+    fn is_capped(&self, host: Option<BrokerId>) -> bool {
+        host.is_some_and(|host| self.machine(host).uplink.fault.bytes_per_second.is_some())
     }
 
     pub(super) fn deliver_segments(&mut self, socket: Socket) {
         let from = self.streams.end(socket.other()).and_then(|far| far.host);
         while let Some(end) = self.streams.end(socket)
-            && let Some(&(arrival, _)) = end.coming.front()
+            && let Some(&(arrival, ref segment)) = end.coming.front()
         {
+            let traffic = Traffic::Tcp { bytes: segment.len() };
+            let is_cut = from.zip(end.host).is_some_and(|(from, to)| !self.network.passes(from, to, traffic));
             if arrival > self.now {
-                return self.agenda.add(arrival, Event::Segment(socket));
+                let reader = end.host.filter(|_| matches!(end.owner, Owner::Link) && !is_cut);
+                if let Some(reader) = reader.filter(|_| self.is_capped(from)) {
+                    self.tell_data(reader, DataInput::LinkProgress(LinkId(socket.number())));
+                }
+                return self.await_segment(socket, from, arrival);
             }
-            let is_cut = from.zip(end.host).is_some_and(|(from, to)| !self.network.passes(from, to));
             if is_cut || end.host.is_some_and(|to| !self.machines[to.0 as usize].powered) {
                 let wait = end.retransmit_after;
+                // The sender's kernel gives up on bytes that are never acknowledged, and here its reset gets through.
+                let passes_a_reset = |(from, to)| self.network.passes(from, to, Traffic::Tcp { bytes: 0 });
+                if is_cut && wait == LAST_RETRANSMISSION && from.zip(end.host).is_some_and(passes_a_reset) {
+                    end.coming.clear();
+                    return self.reset(socket);
+                }
                 end.retransmit_after = LAST_RETRANSMISSION.min(2 * wait);
                 return self.after(wait, Event::Segment(socket));
             }

@@ -26,6 +26,10 @@ async fn stock_up(sim: &Sim, replicas: &[BrokerId]) -> (TopicPartition, Producer
 async fn write_in_vain(sim: &Sim, partition: &TopicPartition, mut producer: Producer, records: u32) {
     let end = sim.log_of(A, partition).unwrap().end;
     producer.record_bytes = 8000;
+    if records >= 50 {
+        // Fifty must never fit into the room that B has left.
+        producer.least_record_bytes = Limits::tiny().margin().div_ceil(50);
+    }
     producer.enqueue(records).await;
     producer.request_timeout = ms(50);
     assert!(producer.try_write_at(A).await.is_err());

@@ -16,6 +16,7 @@ mod floods;
 mod full_disks;
 mod going_on;
 mod load;
+mod lost_leaders;
 mod moves;
 mod old_age;
 mod old_settings;

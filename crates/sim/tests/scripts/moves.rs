@@ -1,8 +1,12 @@
-//! A copy arrives on a disk that has no room for it, and the controller's word comes too late.
+//! Copies on their way: to a disk without room, at a set pace, or through a slow link.
 
-use shoal_sim::{Sim, TopicPartition, secs};
+use shoal_base::BrokerId;
+use shoal_metadata::Standing;
+use shoal_sim::{BadLink, HANG, JobKind, Sim, TopicPartition, secs};
 
-use crate::cast::{A, B, C, FAILOVER, apart};
+use crate::cast::*;
+
+const D: BrokerId = BrokerId(0);
 
 /// Each is of about 64 KB.
 async fn write_batches(sim: &Sim, partition: &TopicPartition, count: u32) {
@@ -14,7 +18,7 @@ async fn write_batches(sim: &Sim, partition: &TopicPartition, count: u32) {
     }
 }
 
-/// Seed 15000996 of 69e32b3.
+/// The controller's word comes too late. Seed 15000996 of 69e32b3.
 #[test]
 fn the_last_batch_that_it_takes_leaves_a_twentieth_of_the_disk_to_new_writes() {
     for room in (600_000..680_000).step_by(20_000) {
@@ -41,4 +45,71 @@ fn the_last_batch_that_it_takes_leaves_a_twentieth_of_the_disk_to_new_writes() {
             sim.grow_disks();
         });
     }
+}
+
+#[test]
+fn a_higher_rate_of_rebuilding_applies_at_once() {
+    apart(async |sim| {
+        let partition = sim.create_partition("t", &[A, B]).await;
+        write_batches(sim, &partition, 40).await;
+        sim.configure_cluster(&[("rebuild.bytes.per.second", 1024.to_string())]).await;
+        sim.reassign(&partition, Some(&[A, C])).await.unwrap();
+        let is_moving = || sim.state_of(&partition).unwrap().is_moving();
+        sim.sleep(secs(5)).await;
+        assert!(is_moving());
+        sim.configure_cluster(&[("rebuild.bytes.per.second", 100_000_000.to_string())]).await;
+        sim.expect(secs(2), "the move ends", || !is_moving()).await;
+    });
+}
+
+#[test]
+fn a_batch_that_takes_longer_on_a_link_than_a_link_may_be_silent_arrives() {
+    apart(async |sim| {
+        let partition = sim.create_partition("t", &[A, B, C]).await;
+        sim.configure_cluster(&[("slow.broker.detection.enable", false.to_string())]).await;
+        drop_follower(sim, &partition, C).await;
+        write_batches(sim, &partition, 1).await;
+        sim.set_uplink(A, BadLink { bytes_per_second: Some(8000), ..BadLink::default() });
+        sim.start(C);
+        let has_it = || standing(sim, &partition, C) == Standing::Trusted;
+        sim.expect_throughout(secs(5), "the batch is on its way", || !has_it()).await;
+        sim.expect(FOR_GOOD, "it has arrived", has_it).await;
+    });
+}
+
+#[test]
+fn a_move_does_not_end_while_the_topics_minimum_needs_the_replica_that_leaves() {
+    apart(async |sim| {
+        let partition = sim.create_partition_with("t", &[A, B, C], &[("min.insync.replicas", "3")]).await;
+        let mut producer = sim.producer(&partition).await;
+        producer.write().await;
+        drop_follower(sim, &partition, B).await;
+        while sim.reassign(&partition, Some(&[A, B, D])).await.is_err() {}
+        sim.expect(FAILOVER, "D has arrived", || standing(sim, &partition, D) == Standing::Trusted).await;
+        sim.within(secs(2), "A, C and D take writes", producer.write()).await;
+        sim.start(B);
+        sim.expect(FAILOVER, "the move ends", || !sim.state_of(&partition).unwrap().is_moving()).await;
+    });
+}
+
+#[test]
+fn a_demoted_follower_that_the_topics_minimum_needs_stays_in_sync_while_it_is_replaced() {
+    apart(async |sim| {
+        let partition = sim.create_partition_with("t", &[A, B, C], &[("min.insync.replicas", "3")]).await;
+        let mut producer = sim.producer(&partition).await;
+        write_batches(sim, &partition, 20).await;
+        sim.configure_cluster(&[("rebuild.bytes.per.second", 1024.to_string())]).await;
+        sim.delay_jobs(C, JobKind::Segments, HANG);
+        while !sim.image().duty(C).unwrap().is_demoted() {
+            write_batches(sim, &partition, 1).await;
+            sim.sleep(secs(1)).await;
+        }
+        sim.reassign(&partition, Some(&[A, B, D])).await.unwrap();
+        for _ in 0..10 {
+            sim.within(secs(1), "writes go on", producer.write()).await;
+            sim.sleep(secs(1)).await;
+        }
+        assert!(sim.state_of(&partition).unwrap().is_moving());
+        sim.reassign(&partition, None).await.unwrap();
+    });
 }

@@ -73,7 +73,9 @@ fn retries_are_recognised_while_a_producers_sequence_wraps() {
             }
             // All four batches are committed, but their producer never hears so.
             producer.request_timeout = ms(1) / 10;
-            producer.work_for(ms(50)).await;
+            while sim.log_of(A, &partition).unwrap().end < 7 {
+                producer.work_for(ms(50)).await;
+            }
             sim.consumer(&partition).read_to(7).await;
             sim.crash(A);
             producer.request_timeout = secs(1);
