@@ -11,8 +11,8 @@ use shoal_auth::{Credential, Hash};
 use shoal_base::{BrokerId, Incarnation, Lag, LeaderEpoch, PartitionId, TopicId, crc32c, decode, encode};
 use shoal_metadata::{
     Acl, BrokerHealth, Budget, ClockState, Delta, Duty, Endpoint, EntityName, Event, FloatingIp, Floor,
-    Image, Lineage, Operation, Partition, QuotaEntity, Record, Registration, ResourceKind, Rule, SetAside,
-    Settings, TopicConfig,
+    Image, Lineage, NameHold, Operation, Partition, QuotaEntity, Record, Registration, ResourceKind, Rule,
+    SetAside, Settings, TopicConfig, Unreadable,
 };
 use uuid::Uuid;
 
@@ -94,6 +94,13 @@ fn one_of_each_kind() -> Vec<Record> {
         Record::RefusalsReported(broker, true),
         Record::RoomForecast(broker, true),
         Record::AddressRetired(BrokerId(5)),
+        Record::UnreadableChanged(broker, Unreadable { copies: 28, lost: vec![(id, 29..30)] }.into()),
+        Record::NameHeld(
+            "fares".into(),
+            Some(
+                NameHold { topic, in_sync_sets: [vec![broker].into()].into(), coordinators: vec![28] }.into(),
+            ),
+        ),
     ]
 }
 
@@ -137,7 +144,9 @@ fn records_and_images_keep_their_bytes() {
         kind 26: b2d601d5
         kind 27: 179793ab
         kind 28: 76d80c0f
-        image: 2251cdad
+        kind 29: e0742df1
+        kind 30: 1c8a6676
+        image: 02e1430b
     "#]]
     .assert_eq(&checksums);
 }

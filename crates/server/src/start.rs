@@ -11,7 +11,7 @@ use shoal_auth::Password;
 use shoal_base::{BrokerId, ClusterId, Incarnation};
 use shoal_metadata::{Endpoint, Registration};
 use shoal_node::storage::Identity;
-use shoal_node::{ControlPlane, DataPlane, Passwords, Policy};
+use shoal_node::{ControlInput, ControlPlane, DataPlane, Passwords, Policy};
 use signal_hook::consts::{SIGINT, SIGTERM};
 use signal_hook_mio::v1_0::Signals;
 
@@ -22,6 +22,7 @@ use crate::events::{Reactor, Source};
 use crate::floating::{FloatingIp, Mover};
 use crate::folder::{self, Folder};
 use crate::mail::ControlMail;
+use crate::names::JoinNames;
 use crate::net::Port;
 use crate::{Error, Secret, TlsFiles, clock, names, process};
 
@@ -45,6 +46,8 @@ pub struct Config {
     pub tls: Option<TlsFiles>,
     /// Clients must log in with a password, unless they show a certificate.
     pub sasl: bool,
+    /// It may start without authentication in a cluster that has users or ACLs.
+    pub lets_everyone_in: bool,
     pub admin_password: Option<Password>,
     pub super_users: Vec<String>,
 }
@@ -56,7 +59,10 @@ pub fn run(config: Config, observe: impl FnOnce(Probe) -> io::Result<()>) -> Res
     let open_files = process::raise_open_file_limit();
     let Folder { metadata, logs } = Folder::open(&config.data_dir, open_files)?;
     let certificates = config.tls.clone().map(|files| Certificates::watch(files, config.sasl)).transpose()?;
-    let (policy, limits) = (config.policy(), Limits { sasl: config.sasl, ..Limits::new(open_files) });
+    let lobbies = if config.tls.is_some() { 1 + usize::from(config.floating_ip.is_some()) } else { 0 };
+    let limits = Limits { sasl: config.sasl, ..Limits::new(open_files.clients(lobbies)) };
+    let policy = config.policy();
+    let is_open_unasked = !policy.authenticates() && !config.lets_everyone_in;
     let (client_port, client_endpoint) = config.bind_for_clients()?;
     let (peer_port, peer_address) = config.bind_for_peers()?;
     let peer_trouble = Error::port("--peer-listen", peer_port.tcp.address);
@@ -87,10 +93,8 @@ pub fn run(config: Config, observe: impl FnOnce(Probe) -> io::Result<()>) -> Res
         policy,
         seed: clock::random(),
     };
-    node.join = names::resolve_all(&config.join, || {
-        let plane = ControlPlane::recover(&node, &*metadata, clock::now());
-        plane.is_ok_and(|plane| plane.cluster().is_some())
-    });
+    let join = JoinNames::resolve(config.join, peer_address, peer_port.tcp.address.port());
+    node.join = join.list().addresses;
 
     let reactor = Reactor::new().map_err(Error::System)?;
     let data_reactor = Reactor::new().map_err(Error::System)?;
@@ -111,8 +115,12 @@ pub fn run(config: Config, observe: impl FnOnce(Probe) -> io::Result<()>) -> Res
     .map_err(peer_trouble)?;
 
     // First, because it finds out whether the folder is another broker's or another cluster's.
-    let plane = ControlPlane::recover(&node, &*metadata, clock::now())
+    let mut plane = ControlPlane::recover(&node, &*metadata, clock::now())
         .map_err(|why| Error::Fatal(why.to_string()))?;
+    if join.has_names() {
+        plane.handle(clock::now(), ControlInput::JoinList(join.list()));
+        join.watch(reactor.mailbox()).map_err(Error::System)?;
+    }
     if let Some(found) = of_logs.broker.filter(|&owner| owner != id) {
         return Err(Error::OtherBrokersLogs { found, given: id });
     }
@@ -124,6 +132,7 @@ pub fn run(config: Config, observe: impl FnOnce(Probe) -> io::Result<()>) -> Res
             DataPlane::recover(&node, &*logs, Default::default()).map_err(Error::Logs).and_then(|plane| {
                 DataLoop::new(plane, data_reactor, control.clone(), logs, client_port, certificates, limits)
                     .with_floating_port(floating_port)
+                    .only_in_an_open_cluster(is_open_unasked)
                     .run()
             });
         control.send(ControlMail::DataEnded(result));

@@ -1,7 +1,9 @@
 //! What clients and operators ask for.
 
 use shoal_base::{BrokerId, LeaderEpoch, TopicId};
-use shoal_metadata::{Acl, Admin, Floor, NewPartitions, Operation, RefusalKind, ResourceKind, Rule};
+use shoal_metadata::{
+    Acl, Admin, DeletionReport, Floor, NewPartitions, Operation, RefusalKind, Request, ResourceKind, Rule,
+};
 
 use crate::world::{P, World, ids};
 
@@ -108,6 +110,8 @@ fn a_topic_made_again_is_another_topic() {
     let mut world = World::with_one_partition(4);
     let old = world.image.topic_named("t").unwrap().clone();
     world.admin(Admin::DeleteTopic(old.id)).unwrap();
+    let report = DeletionReport { topics: vec![("t".to_owned(), old.id)], coordinators: Vec::new() };
+    world.send(old.partitions[0].replicas[1].broker.0, Request::ReportDeletions(report));
     world.admin(create("t", placed(1, 3))).unwrap();
     let new = world.image.topic_named("t").unwrap();
     assert!(new.id != old.id && new.uuid != old.uuid);
@@ -208,4 +212,17 @@ fn the_metadata_stops_growing_at_its_limit_and_can_still_be_made_smaller() {
     assert_eq!(world.admin(acl(2000)), Err(RefusalKind::InvalidRequest));
     assert_eq!(world.admin(configure("retention.ms", Some("1000"), false)), Ok(()));
     assert_eq!(world.admin(Admin::DeleteTopic(P.topic)), Ok(()));
+}
+
+#[test]
+fn removing_the_newer_set_aside_file_raises_no_alarm_for_the_older() {
+    let mut world = World::with_one_partition(4);
+    let from = world.image.broker(BrokerId(1)).unwrap().registration.sender();
+    for (committed_files, newest, alarms) in [(2, 2, 1), (1, 1, 1), (2, 3, 2), (1, 4, 3)] {
+        let newest_committed = Some(format!("set-aside.{newest}.t-0.0-1.committed"));
+        let files = shoal_metadata::SetAside { committed_files, unconfirmed_files: 0, newest_committed };
+        world.controller.handle_request(world.now, from, shoal_metadata::Request::ReportSetAside(files));
+        world.commit();
+        assert_eq!(world.image.losses().raised, alarms);
+    }
 }

@@ -2,6 +2,7 @@
 //!
 //! Whatever a test does, `ledger` checks throughout that every broker applies a prefix of one order.
 
+mod addresses;
 mod anchors;
 mod chaos;
 mod failover;
@@ -9,6 +10,7 @@ mod folders;
 mod forgetting;
 mod founding;
 mod ledger;
+mod own_word;
 mod process;
 mod spreading;
 mod voters;

@@ -1,8 +1,27 @@
 //! That the operator uses every command which changes the cluster. A new kind does not compile until it has a mark
-//! here, and CI then fails until some seed reaches that.
+//! here, and CI then fails until some seed reaches that. And that the operator is not answered from the past.
 
 use shoal_base::mark;
-use shoal_metadata::Admin;
+use shoal_metadata::{Admin, Image};
+use shoal_view::Status;
+
+use crate::Sim;
+use crate::promise::broken;
+
+impl Sim {
+    /// A status that names a controller is no older than the question. `before` was the newest metadata then. If no
+    /// decision has been made since, they must tell the same.
+    pub(crate) fn check_is_current(&self, before: &Image, status: &Status) {
+        if !status.is_current() || self.image() != *before || self.world().checks.may_have_lost {
+            return;
+        }
+        let told = status.brokers.iter().map(|it| (it.id, it.since_unix_ms, it.draining));
+        let decided = before.brokers().map(|it| (it.id().0, it.health.since_unix_ms, it.draining));
+        if !told.eq(decided) || status.topics.len() != before.topics().count() {
+            broken!(OneOrder, "broker {} has given an old status for a current one", status.seen_by);
+        }
+    }
+}
 
 /// To be called for each that a broker passes on to the controller.
 pub fn note_command(admin: &Admin) {
@@ -10,7 +29,7 @@ pub fn note_command(admin: &Admin) {
         Admin::CreateTopic { .. } => mark!("operator: creates a topic"),
         Admin::DeleteTopic(_) => mark!("operator: deletes a topic"),
         Admin::AddPartitions { .. } => mark!("operator: grows a topic"),
-        Admin::ConfigureTopic { .. } => mark!("operator: configures a topic"),
+        Admin::ConfigureTopic { .. } | Admin::EditTopicLists { .. } => mark!("operator: configures a topic"),
         Admin::ConfigureCluster { .. } => mark!("operator: changes the settings"),
         Admin::DeleteRecords { .. } => mark!("operator: deletes records"),
         Admin::Reassign { replicas: Some(_), .. } => mark!("operator: reassigns a partition"),
