@@ -24,7 +24,7 @@ pub fn begin(draft: &mut Draft, id: PartitionId, before: &Partition, destination
     if after.in_sync().count() < after.least_in_sync() {
         start_from_the_arrival(&mut after);
     }
-    leadership::settle(draft, &mut after);
+    leadership::settle(draft, id.topic, &mut after);
     let began = original_assignment(draft.image(), id, before);
     let shows_it = |shown: Vec<_>| shown.len() == began.len() && shown.iter().all(|it| began.contains(it));
     let hidden = (after.is_moving() && !shows_it(origin(&after))).then_some(began);
