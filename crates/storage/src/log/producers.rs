@@ -416,10 +416,10 @@ mod tests {
         let sequence = |first| Sequence { producer: 1, epoch: 0, first, last: first };
         let batch = |n| NewBatch::wrap(b"", 1, 0, Some(sequence(n))).place(n.into(), LeaderEpoch(0));
         let mut producers = Producers::default();
-        (0..COUNT).for_each(|n| producers.note(batch(n).header(), 0));
+        (0..COUNT).for_each(|n| producers.note(batch(n).header(), 0, 0));
         let is_known = |n: &i32| matches!(producers.check(sequence(*n)), SequenceCheck::Duplicate { .. });
         assert!((0..COUNT).filter(is_known).eq(COUNT - 5..COUNT));
-        producers.note(batch(COUNT).header(), COUNT.into());
+        producers.note(batch(COUNT).header(), COUNT.into(), 0);
         assert_eq!(producers.remembered_batches().len(), 6);
     }
 
@@ -428,8 +428,11 @@ mod tests {
         let mut producers = Producers::default();
         for producer in 0..100 {
             let sequence = Sequence { producer, epoch: 0, first: 0, last: 0 };
-            producers
-                .note(NewBatch::wrap(b"", 1, 0, Some(sequence)).place(producer, LeaderEpoch(0)).header(), 0);
+            producers.note(
+                NewBatch::wrap(b"", 1, 0, Some(sequence)).place(producer, LeaderEpoch(0)).header(),
+                0,
+                0,
+            );
         }
         assert!(producers.known.keys().is_sorted());
     }
