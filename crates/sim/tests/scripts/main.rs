@@ -17,6 +17,7 @@ mod floods;
 mod full_disks;
 mod going_on;
 mod load;
+mod lost_leaders;
 mod moves;
 mod namesakes;
 mod old_age;
