@@ -114,9 +114,11 @@ fn a_damaged_copy_takes_writes_while_only_the_third_could_mend_it_and_nobody_vou
         let (partition, mut producer) = on_disk(sim, &[A, B, C]).await;
         drop_follower(sim, &partition, C).await;
         [A, B].into_iter().for_each(|broker| flip(sim, broker, 1000));
-        let suspect = || [A, B].into_iter().find(|&it| standing(sim, &partition, it) == Standing::Suspect);
-        sim.expect(FOUND, "it is found", || suspect().is_some()).await;
-        let suspect = suspect().unwrap();
+        await_finding(sim, &partition, A).await;
+        await_finding(sim, &partition, B).await;
+        // If both report at once, an election says which of them leads.
+        sim.sleep(secs(1)).await;
+        let suspect = if sim.leader_of(&partition) == Some(A) { B } else { A };
         let before = sim.log_of(suspect, &partition).unwrap().end;
         for written in 1..=20 {
             sim.within(FAILOVER, "a write is acknowledged", producer.write()).await;
