@@ -54,9 +54,10 @@ fn a_request_that_is_held_up_on_its_way_to_the_controller_does_not_undo_a_later_
         sim.spawn(async |sim| _ = set_retention(&sim, A, "1000").await);
         sim.sleep(ms(145)).await;
         sim.delay_metadata(controller, secs(3));
-        sim.sleep(ms(25)).await;
+        sim.sleep(ms(60)).await;
         sim.delay_metadata(controller, ms(0));
         sim.sleep(secs(2)).await;
+        assert_eq!(retention(sim), "-1", "it is still on its way");
 
         set_retention(sim, B, "-1").await.unwrap();
         assert_eq!(sim.controller(), Some(controller));
