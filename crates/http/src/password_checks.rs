@@ -1,5 +1,5 @@
-//! Whose password is checked next. The rules are those of PLAIN at the client port: networks take turns, [`Suspects`] go
-//! last, and a password that has fitted is recognised at once unless it comes from a suspect.
+//! Whose password is checked next. The rules are those of PLAIN at the client port: networks take turns, [`Guessers`] go
+//! last, and a password that has fitted is recognised at once unless it comes from a guesser.
 
 use std::cell::RefCell;
 use std::collections::{BTreeMap, BTreeSet};
@@ -7,7 +7,7 @@ use std::rc::{Rc, Weak};
 use std::time::Duration;
 
 use shoal_auth::Fingerprint;
-use shoal_base::{Moment, Network, Suspects};
+use shoal_base::{Guessers, Moment, Network};
 use tokio::sync::Mutex;
 use tokio::time::{Instant, sleep};
 
@@ -18,14 +18,14 @@ const MAX_RECOGNISED: usize = 1 << 12;
 pub struct PasswordChecks {
     began: Instant,
     recognised: RefCell<BTreeSet<Fingerprint>>,
-    suspects: RefCell<Suspects>,
-    /// A caller passes its network's line, then that of suspects if it is one, and then the queue.
+    guessers: RefCell<Guessers>,
+    /// A caller passes its network's line, then that of guessers if it is one, and then the queue.
     lines: RefCell<BTreeMap<Network, Weak<Mutex<()>>>>,
-    line_of_suspects: Mutex<()>,
+    line_of_guessers: Mutex<()>,
     queue: Mutex<()>,
 }
 
-/// Makes a suspect of its network if it is dropped unproved, as it also is when the caller hangs up.
+/// Makes a guesser of its network if it is dropped unproved, as it also is when the caller hangs up.
 struct Guess<'a> {
     checks: &'a PasswordChecks,
     network: Network,
@@ -35,15 +35,15 @@ struct Guess<'a> {
 impl Drop for Guess<'_> {
     fn drop(&mut self) {
         if !self.is_proved {
-            self.checks.suspects.borrow_mut().add(self.checks.now(), self.network);
+            self.checks.guessers.borrow_mut().add(self.checks.now(), self.network);
         }
     }
 }
 
 impl PasswordChecks {
     pub fn new() -> Self {
-        let (recognised, suspects, lines, line_of_suspects, queue) = Default::default();
-        Self { began: Instant::now(), recognised, suspects, lines, line_of_suspects, queue }
+        let (recognised, guessers, lines, line_of_guessers, queue) = Default::default();
+        Self { began: Instant::now(), recognised, guessers, lines, line_of_guessers, queue }
     }
 
     /// `fits` is the slow part.
@@ -56,12 +56,12 @@ impl PasswordChecks {
         let line = self.line_of(network);
         let _first_of_its_network = line.lock().await;
         let is_recognised = || self.recognised.borrow().contains(&fingerprint);
-        let is_suspect = self.suspects.borrow().contains(self.now(), network);
-        if !is_suspect && is_recognised() {
+        let is_guesser = self.guessers.borrow().contains(self.now(), network);
+        if !is_guesser && is_recognised() {
             return true;
         }
         let mut guess = Guess { checks: self, network, is_proved: false };
-        let _first_suspect = if is_suspect { Some(self.line_of_suspects.lock().await) } else { None };
+        let _first_guesser = if is_guesser { Some(self.line_of_guessers.lock().await) } else { None };
         let _turn = self.queue.lock().await;
         sleep(PAUSE).await;
         guess.is_proved = is_recognised() || fits();

@@ -1,8 +1,8 @@
 //! PLAIN leaves the slow part of checking a password to the broker, and any stranger may ask for it.
 //!
-//! So the driver does it on another thread, one at a time, and networks take turns. Those that are [`Suspects`] go last,
-//! and rest together after each wrong guess, so guessers delay only each other. A password that fitted is recognised the
-//! next time, so a crowd that reconnects does not queue. But a suspect learns even that only in its turn.
+//! So the driver does it on another thread, one at a time, and networks take turns. Those that are [`Guessers`] go last,
+//! and rest together after each wrong guess, so they delay only each other. A password that fitted is recognised the
+//! next time, so a crowd that reconnects does not queue. But a guesser learns even that only in its turn.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::IpAddr;
@@ -10,7 +10,7 @@ use std::ops::Bound::{Excluded, Unbounded};
 use std::time::Duration;
 
 use shoal_auth::{Credential, Fingerprint, Password};
-use shoal_base::{Moment, Network, Suspects};
+use shoal_base::{Guessers, Moment, Network};
 
 use super::Passwords;
 use crate::ConnectionId;
@@ -61,10 +61,10 @@ impl Turns {
 pub(super) struct PasswordChecks {
     networks: BTreeMap<ConnectionId, Network>,
     waiting: BTreeMap<(Network, ConnectionId), PasswordCheck>,
-    /// Every network that waits is in one of these two, and moves to the second when it is found to be a suspect.
+    /// Every network that waits is in one of these two, and moves to the second when it is found to be a guesser.
     turns: Turns,
-    turns_of_suspects: Turns,
-    suspects: Suspects,
+    turns_of_guessers: Turns,
+    guessers: Guessers,
     /// Those from which somebody has just left without a verdict.
     deserted: BTreeSet<Network>,
     running: Option<Network>,
@@ -84,10 +84,10 @@ impl PasswordChecks {
         credential: Credential,
         password: Password,
     ) {
-        self.suspect_deserters(now);
+        self.note_deserters(now);
         let (network, fingerprint) =
             (Network::of(from), passwords.entropy.fingerprint(&credential, &password));
-        let is_in_doubt = self.suspects.contains(now, network)
+        let is_in_doubt = self.guessers.contains(now, network)
             || self.running == Some(network)
             || self.first_of(network).is_some();
         if !is_in_doubt && self.recognised.contains(&fingerprint) {
@@ -105,7 +105,7 @@ impl PasswordChecks {
             self.deserted.insert(network);
             if self.first_of(network).is_none() {
                 self.turns.networks.remove(&network);
-                self.turns_of_suspects.networks.remove(&network);
+                self.turns_of_guessers.networks.remove(&network);
             }
         }
     }
@@ -114,7 +114,7 @@ impl PasswordChecks {
         let network = self.running.take().expect("one check runs at a time");
         self.verdicts.push((checked.connection, checked.fits));
         if !checked.fits {
-            self.suspects.add(now, network);
+            self.guessers.add(now, network);
             self.rest_until = now + REST_AFTER_WRONG;
             return;
         }
@@ -125,7 +125,7 @@ impl PasswordChecks {
     }
 
     pub fn start_next(&mut self, now: Moment) -> Option<PasswordCheck> {
-        self.suspect_deserters(now);
+        self.note_deserters(now);
         while self.running.is_none() {
             let network = self.next_turn(now)?;
             let Some(connection) = self.first_of(network) else { continue };
@@ -151,17 +151,17 @@ impl PasswordChecks {
 
     fn next_turn(&mut self, now: Moment) -> Option<Network> {
         while let Some(network) = self.turns.pop() {
-            if !self.suspects.contains(now, network) {
+            if !self.guessers.contains(now, network) {
                 return Some(network);
             }
-            self.turns_of_suspects.networks.insert(network);
+            self.turns_of_guessers.networks.insert(network);
         }
-        if now < self.rest_until { None } else { self.turns_of_suspects.pop() }
+        if now < self.rest_until { None } else { self.turns_of_guessers.pop() }
     }
 
-    fn suspect_deserters(&mut self, now: Moment) {
+    fn note_deserters(&mut self, now: Moment) {
         while let Some(network) = self.deserted.pop_first() {
-            self.suspects.add(now, network);
+            self.guessers.add(now, network);
         }
     }
 

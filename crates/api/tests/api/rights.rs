@@ -277,3 +277,17 @@ fn lists_of_all_topics_hold_only_those_that_the_user_may_describe() {
         matches!(&topics[..], [only] if only.topic_id == UUID && only.topic_authorized_operations == operations)
     );
 }
+
+#[test]
+fn a_large_admin_request_that_is_refused_outright_is_answered_as_it_is_handled() {
+    let mut cluster = Cluster::locked(1);
+    let topic = |number: u32| {
+        create_topics_request::CreatableTopic::default().with_name(TopicName(number.to_string().into()))
+    };
+    let request = CreateTopicsRequest::default().with_topics((0..2000).map(topic).collect());
+    let (client, request) =
+        (cluster.connect_as("nobody"), shoal_api::Request::parse(frame_of(&request, 7)).unwrap());
+    let broker = &mut cluster.brokers[0];
+    broker.api.handle_request(cluster.now, client.id, request, &mut broker.replicas);
+    assert_eq!(broker.api.large_answers(), [client.id]);
+}

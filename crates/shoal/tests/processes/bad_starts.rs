@@ -5,7 +5,7 @@ use std::process::Command;
 
 use shoal_local::{Layout, Locks, private_address};
 
-use crate::harness::{Cluster, Expect, Folder, PATIENCE, shoal};
+use crate::harness::{Cluster, Expect, Folder, PATIENCE, eventually, shoal};
 use crate::logins::{ADMIN_PASSWORD, with_passwords};
 
 /// Runs `command`, and expects it to end by naming each of `culprits`. Gives all that it printed.
@@ -195,4 +195,19 @@ fn a_broker_that_checks_nobody_in_a_cluster_that_has_acls() {
     refuses(&mut newcomer(&cluster, 7).command(), &["--sasl", "--let-everyone-in"]);
     let mut insisting = newcomer(&cluster, 8).command();
     cluster.folder.start("insisting", insisting.arg("--let-everyone-in")).prints("does NOT enforce");
+}
+
+/// See `journal/bug-one-open-broker.md`.
+#[test]
+#[should_panic(expected = "an open broker serves a locked cluster")]
+fn a_broker_that_checks_nobody_in_a_cluster_whose_only_user_is_the_first_administrator() {
+    let is_served = {
+        let cluster = Cluster::locked(3, Folder::new(), with_passwords(Locks::default()));
+        let mut open = cluster.folder.start("open", &mut newcomer(&cluster, 7).command());
+        eventually("its start or end", || {
+            open.exit_status().is_some() || open.output().contains("listening for clients")
+        });
+        open.exit_status().is_none()
+    };
+    assert!(!is_served, "an open broker serves a locked cluster");
 }

@@ -7,28 +7,28 @@ use std::time::Duration;
 
 use crate::{Moment, Network};
 
-const SUSPECT_FOR: Duration = Duration::from_secs(60);
-const MOST_SUSPECTS: usize = 1 << 16;
+const REMEMBERED_FOR: Duration = Duration::from_secs(60);
+const MOST_GUESSERS: usize = 1 << 16;
 
 #[derive(Default)]
-pub struct Suspects {
+pub struct Guessers {
     until: BTreeMap<Network, Moment>,
     /// The same, soonest first.
     order: BTreeSet<(Moment, Network)>,
 }
 
-impl Suspects {
+impl Guessers {
     pub fn contains(&self, now: Moment, network: Network) -> bool {
         self.until.get(&network).is_some_and(|&until| now < until)
     }
 
     pub fn add(&mut self, now: Moment, network: Network) {
-        if let Some(before) = self.until.insert(network, now + SUSPECT_FOR) {
+        if let Some(before) = self.until.insert(network, now + REMEMBERED_FOR) {
             self.order.remove(&(before, network));
         }
-        self.order.insert((now + SUSPECT_FOR, network));
+        self.order.insert((now + REMEMBERED_FOR, network));
         while let Some(&(until, oldest)) = self.order.first()
-            && (until <= now || self.order.len() > MOST_SUSPECTS)
+            && (until <= now || self.order.len() > MOST_GUESSERS)
         {
             self.order.pop_first();
             self.until.remove(&oldest);

@@ -1,0 +1,9 @@
+# reset-handshake
+
+**Status:** fixed. **Kind:** C, D.
+
+A stranger reset its connection just after a TLS 1.2 handshake, and the broker panicked. The handshake's last message stayed unwritten, and was taken off a total
+of held bytes to which it had never been added.
+
+[The scheduler](scheduler.md) removed the cause: `Scheduler::open` counts a connection by the same code as every later change does. The test is
+`places::a_connection_that_arrives_with_unwritten_bytes_is_counted_from_the_start`, which failed with that count taken out. The case holds. It cost nothing.

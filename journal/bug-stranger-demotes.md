@@ -1,0 +1,8 @@
+# stranger-demotes
+
+**Status:** fixed. **Kind:** D.
+
+A stranger's costly ApiVersions got a healthy broker demoted, since work before a login was on nobody's account.
+
+In [the scheduler](scheduler.md) all strangers are one tenant, and a broker tells its peers how long they have kept it busy. The tests are `time::strangers_together_get_a_fifth_beside_any_number_of_users` and
+`hostile::a_broker_that_strangers_keep_busy_names_them_and_is_not_taken_for_ill`. The case holds.
