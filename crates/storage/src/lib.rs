@@ -25,6 +25,7 @@ mod job;
 mod journal;
 mod limits;
 mod log;
+pub mod lost;
 mod mend;
 mod prefetch;
 mod probe;

@@ -1,5 +1,6 @@
 //! The scheduler over sockets that are queues, with a clock that the test moves.
 
+mod hang_ups;
 mod places;
 mod shedding;
 mod time;
@@ -35,6 +36,7 @@ struct Pipe {
     /// What each of its requests takes on the data thread.
     takes: Duration,
     is_costly: bool,
+    has_hung_up: bool,
     held_bytes: usize,
     unpaid: Duration,
 }
@@ -53,7 +55,7 @@ impl Socket for Pipe {
     }
 
     fn has_hung_up(&self) -> bool {
-        false
+        self.has_hung_up
     }
 
     fn is_broken(&self) -> bool {
