@@ -1,12 +1,11 @@
 # one-open-broker
 
-**Status:** partly fixed. **Kind:** D.
-
-**What is left:** An open broker still serves if it started before the cluster had any user or ACL, as when `admin` is the only user. Anyone who reaches it can do anything. Make one ACL, and give all brokers the same flags. `bad_starts::a_broker_that_checks_nobody_in_a_cluster_whose_only_user_is_the_first_administrator` shows it.
+**Status:** fixed. **Kind:** D.
 
 One broker that was started without `--sasl` let everyone into a locked cluster, and only warned.
 
-Such a broker now exits before it serves anyone if the cluster has users or ACLs, and says why. `--let-everyone-in` overrides that. The test is `bad_starts::a_broker_that_checks_nobody_in_a_cluster_that_has_acls`.
-It has registered by then, so it shows as a dead broker. An open cluster that has users or ACLs needs the flag at its next restart.
+A broker's greeting now says whether it checks clients. One that does not exits, and says why, if before it serves it meets a peer that does, or finds that the cluster has users or ACLs. `--let-everyone-in` overrides that.
+The tests are `bad_starts::a_broker_that_checks_nobody_among_brokers_that_do` and the one after it. A first fix went only by users and ACLs, and an open broker still served a cluster whose only user was `admin`.
 
-Brokers that are already running are not stopped, or no cluster could be locked one restart at a time. To close the rest, a registration would have to say whether its broker checks clients.
+A broker that already serves is not stopped, or no cluster could be locked one restart at a time: the cluster is open until the last one has been restarted.
+An open broker that crashes during that roll must be given its new flags at once, and unlocking a cluster needs the override. The greeting has one more flag.

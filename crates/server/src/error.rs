@@ -21,7 +21,7 @@ pub enum Error {
     )]
     WrongSecret,
     #[error(
-        "the cluster has users or ACLs, and this broker would let anyone do anything; give it --sasl or --tls-client-ca, or else --let-everyone-in"
+        "the cluster checks its clients, or has users or ACLs, and this broker would let anyone do anything; give it --sasl or --tls-client-ca, or else --let-everyone-in"
     )]
     ClusterIsLocked,
     #[error("{0} is in use by another broker; stop that one, or give this one its own --data-dir")]

@@ -16,7 +16,7 @@ use signal_hook::consts::{SIGINT, SIGTERM};
 use signal_hook_mio::v1_0::Signals;
 
 use crate::certificates::Certificates;
-use crate::control::{ControlLoop, PeerPort, Peers, Probe, Reception};
+use crate::control::{ControlLoop, Openness, PeerPort, Peers, Probe, Reception};
 use crate::data::{DataLoop, Limits};
 use crate::events::{Reactor, Source};
 use crate::floating::{FloatingIp, Mover};
@@ -46,7 +46,7 @@ pub struct Config {
     pub tls: Option<TlsFiles>,
     /// Clients must log in with a password, unless they show a certificate.
     pub sasl: bool,
-    /// It may start without authentication in a cluster that has users or ACLs.
+    /// It may start without authentication in a cluster that has it.
     pub lets_everyone_in: bool,
     pub admin_password: Option<Password>,
     pub super_users: Vec<String>,
@@ -62,7 +62,11 @@ pub fn run(config: Config, observe: impl FnOnce(Probe) -> io::Result<()>) -> Res
     let lobbies = if config.tls.is_some() { 1 + usize::from(config.floating_ip.is_some()) } else { 0 };
     let limits = Limits { sasl: config.sasl, ..Limits::new(open_files.clients(lobbies)) };
     let policy = config.policy();
-    let is_open_unasked = !policy.authenticates() && !config.lets_everyone_in;
+    let openness = match (policy.authenticates(), config.lets_everyone_in) {
+        (true, _) => Openness::Locked,
+        (false, true) => Openness::Open,
+        (false, false) => Openness::OpenByDefault,
+    };
     let (client_port, client_endpoint) = config.bind_for_clients()?;
     let (peer_port, peer_address) = config.bind_for_peers()?;
     let peer_trouble = Error::port("--peer-listen", peer_port.tcp.address);
@@ -102,7 +106,7 @@ pub fn run(config: Config, observe: impl FnOnce(Probe) -> io::Result<()>) -> Res
     let probe = Probe { control: reactor.mailbox(), policy: node.policy.clone() };
     let me = node.registration.sender();
     let secret = config.secret.unwrap_or_else(|| Secret::new(b""));
-    let reception = Reception::new(clock::moment(), me.address, &node.join);
+    let reception = Reception::new(clock::moment(), me.address, &node.join).with_openness(openness);
     let peers = Peers::listen(
         reactor.registry(),
         peer_port,
@@ -132,7 +136,7 @@ pub fn run(config: Config, observe: impl FnOnce(Probe) -> io::Result<()>) -> Res
             DataPlane::recover(&node, &*logs, Default::default()).map_err(Error::logs).and_then(|plane| {
                 DataLoop::new(plane, data_reactor, control.clone(), logs, client_port, certificates, limits)
                     .with_floating_port(floating_port)
-                    .only_in_an_open_cluster(is_open_unasked)
+                    .only_in_an_open_cluster(openness == Openness::OpenByDefault)
                     .run()
             });
         control.send(ControlMail::DataEnded(result));

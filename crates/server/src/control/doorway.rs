@@ -53,6 +53,7 @@ pub struct Proven {
     pub channel: Channel,
     pub lane: Lane,
     pub is_myself: bool,
+    pub checks_clients: bool,
 }
 
 struct Visit {
@@ -141,10 +142,10 @@ impl Visit {
     fn end(self, registry: &Registry, result: Result<Agreement, Trouble>) -> Outcome {
         let Self { mut stream, address, dialled, .. } = self;
         let result = result.and_then(|agreement| {
-            let (lane, is_myself) = (agreement.lane, agreement.with_itself);
+            let Agreement { lane, with_itself: is_myself, checks_clients, .. } = agreement;
             stream.deregister(registry)?;
             stream.tune(give_up_after(lane))?;
-            Ok(Proven { channel: Channel::new(stream, address, agreement), lane, is_myself })
+            Ok(Proven { channel: Channel::new(stream, address, agreement), lane, is_myself, checks_clients })
         });
         match dialled {
             Some(lane) => Outcome::Dialled { to: address, lane, result },
@@ -157,6 +158,7 @@ pub struct Doorway {
     secret: Secret,
     certificates: Option<Certificates>,
     me: Incarnation,
+    checks_clients: bool,
     visits: BTreeMap<u64, Visit>,
     last_id: u64,
     /// The accepted ones among the visits.
@@ -167,10 +169,26 @@ pub struct Doorway {
 }
 
 impl Doorway {
-    pub fn new(secret: Secret, certificates: Option<Certificates>, me: Incarnation) -> Self {
+    pub fn new(
+        secret: Secret,
+        certificates: Option<Certificates>,
+        me: Incarnation,
+        checks_clients: bool,
+    ) -> Self {
         let (visits, strangers, expiries, outcomes) = Default::default();
         let max_strangers = process::raise_open_file_limit().peer_strangers();
-        Self { secret, certificates, me, visits, last_id: 0, strangers, max_strangers, expiries, outcomes }
+        Self {
+            secret,
+            certificates,
+            me,
+            checks_clients,
+            visits,
+            last_id: 0,
+            strangers,
+            max_strangers,
+            expiries,
+            outcomes,
+        }
     }
 
     pub fn would_encrypt(&self) -> bool {
@@ -232,9 +250,11 @@ impl Doorway {
             Some(certificates) if certificates.demanded_of_peers => Encryption::Demanded,
             Some(_) => Encryption::Willing,
         };
+        let handshake =
+            Handshake::accept(self.secret.clone(), self.me, encryption).checking_clients(self.checks_clients);
         let handshake = match dialled {
-            Some(lane) => Handshake::dial(self.secret.clone(), self.me, encryption, lane, &mut to_say),
-            None => Handshake::accept(self.secret.clone(), self.me, encryption),
+            Some(lane) => handshake.into_dialler(lane, &mut to_say),
+            None => handshake,
         };
         let connected = dialled.is_none();
         let mut visit = Visit {

@@ -19,7 +19,7 @@ use shoal_node::{ControlInput, ControlOutput, ControlPlane, DataInput, Policy};
 use signal_hook_mio::v1_0::Signals;
 
 pub use self::peers::{PeerPort, Peers};
-pub use self::reception::Reception;
+pub use self::reception::{Openness, Reception};
 use crate::clock::Stopwatch;
 use crate::events::{Mailbox, Reactor, Source};
 use crate::floating::{self, Mover, tickle};
@@ -71,6 +71,9 @@ impl ControlLoop {
             let (now, input_count) = (clock::now(), inputs.len());
             if self.peers.reception.deadline().is_some_and(|give_up| give_up <= now.at) {
                 return Err(Error::WrongSecret);
+            }
+            if self.peers.reception.would_unlock_the_cluster {
+                return Err(Error::ClusterIsLocked);
             }
             inputs.drain(..).for_each(|input| self.plane.handle(now, input));
             self.plane.poll(now, &mut outputs);
@@ -143,7 +146,7 @@ impl ControlLoop {
                 ControlMail::Input(input) => inputs.push(input),
                 ControlMail::Dial(to) => self.peers.dial_link(now, to),
                 ControlMail::Sample(deliver) => deliver(self.plane.sample(now)),
-                ControlMail::Serving => self.peers.reception.handle_belonging(),
+                ControlMail::Serving => self.peers.reception.handle_serving(),
                 ControlMail::DataEnded(result) => data_ended = result.map(|()| true)?,
             }
         }

@@ -15,7 +15,7 @@ use super::datagrams::Datagrams;
 use super::doorway::{Doorway, Outcome, Proven, Trouble};
 use super::knocks::Knocks;
 use super::messenger::Messenger;
-use super::reception::Reception;
+use super::reception::{Openness, Reception};
 use crate::certificates::Certificates;
 use crate::complaint::Complaint;
 use crate::events::{Mailbox, Source};
@@ -63,11 +63,16 @@ impl Peers {
         data: Mailbox<DataMail>,
     ) -> io::Result<Self> {
         Ok(Self {
+            doorway: Doorway::new(
+                secret.clone(),
+                certificates,
+                me.incarnation,
+                reception.openness == Openness::Locked,
+            ),
             reception,
             registry: registry.try_clone()?,
             listener: port.tcp.listen(registry)?,
             datagrams: Datagrams::new(registry, port.udp, Postmarks::new(&secret, me.address))?,
-            doorway: Doorway::new(secret, certificates, me.incarnation),
             messenger: Messenger::new(),
             knocks: Knocks::default(),
             data,
@@ -155,7 +160,7 @@ impl Peers {
         match &result {
             Ok(proven) if proven.is_myself => self.reception.handle_own_address(to),
             Ok(proven) => {
-                self.reception.handle_belonging();
+                self.reception.handle_peer(proven.checks_clients);
                 if self.doorway.would_encrypt() && !proven.channel.is_encrypted() && self.unencrypted.is_due()
                 {
                     tracing::warn!("traffic with peer {to} is NOT encrypted; give it a --tls-cert too");
@@ -185,9 +190,9 @@ impl Peers {
 
     fn handle_accepted(&mut self, from: SocketAddr, result: Result<Proven, Trouble>) {
         match result {
-            Ok(Proven { channel, lane, is_myself }) => {
+            Ok(Proven { channel, lane, is_myself, checks_clients }) => {
                 if !is_myself {
-                    self.reception.handle_belonging();
+                    self.reception.handle_peer(checks_clients);
                 }
                 match lane {
                     Lane::Control => self.messenger.handle_accepted(&self.registry, channel),

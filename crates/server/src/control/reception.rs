@@ -1,4 +1,4 @@
-//! Decides when failed handshakes mean that *our* secret is the wrong one.
+//! Decides when handshakes mean that *our* settings are the wrong ones: the secret, or the lack of logins.
 //!
 //! Anyone can reject a proof, so rejections end only a broker that has nothing else to go on: it has
 //! never met a holder of its secret, it serves no clients, and all its join addresses turned it away.
@@ -12,7 +12,20 @@ use shoal_base::Moment;
 /// Time for a restarted member to find its cluster without the join addresses.
 const GRACE: Duration = Duration::from_secs(2);
 
+/// Whom a broker takes as a client.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Openness {
+    Locked,
+    /// Anyone, since nothing else was asked for. It must not begin to serve a cluster that is locked.
+    OpenByDefault,
+    /// Anyone, because it was told to or already does. So a cluster can be locked one restart at a time.
+    Open,
+}
+
 pub struct Reception {
+    pub openness: Openness,
+    /// It is open by default, and has met a broker that is locked.
+    pub would_unlock_the_cluster: bool,
     /// The join addresses that are not our own. Emptied once we know that we belong.
     contacts: BTreeSet<SocketAddr>,
     rejected_by: BTreeSet<SocketAddr>,
@@ -22,10 +35,33 @@ pub struct Reception {
 impl Reception {
     pub fn new(now: Moment, me: SocketAddr, join: &[SocketAddr]) -> Self {
         let contacts = join.iter().copied().filter(|&address| address != me).collect();
-        Self { contacts, rejected_by: BTreeSet::new(), grace_until: now + GRACE }
+        Self {
+            openness: Openness::Open,
+            would_unlock_the_cluster: false,
+            contacts,
+            rejected_by: BTreeSet::new(),
+            grace_until: now + GRACE,
+        }
     }
 
-    pub fn handle_belonging(&mut self) {
+    pub fn with_openness(self, openness: Openness) -> Self {
+        Self { openness, ..self }
+    }
+
+    /// It has proved the secret.
+    pub fn handle_peer(&mut self, checks_clients: bool) {
+        self.would_unlock_the_cluster |= checks_clients && self.openness == Openness::OpenByDefault;
+        self.handle_belonging();
+    }
+
+    pub fn handle_serving(&mut self) {
+        if self.openness == Openness::OpenByDefault {
+            self.openness = Openness::Open;
+        }
+        self.handle_belonging();
+    }
+
+    fn handle_belonging(&mut self) {
         self.contacts.clear();
     }
 
@@ -61,5 +97,19 @@ mod tests {
         reception.handle_belonging();
         reception.handle_rejection(second);
         assert_eq!(reception.deadline(), None);
+    }
+
+    #[test]
+    fn a_locked_peer_stops_only_an_open_broker_that_has_yet_to_serve() {
+        for serves in [false, true] {
+            let reception = Reception::new(Moment::START, ([10, 0, 0, 1], 1).into(), &[]);
+            let mut reception = reception.with_openness(Openness::OpenByDefault);
+            reception.handle_peer(false);
+            if serves {
+                reception.handle_serving();
+            }
+            reception.handle_peer(true);
+            assert_eq!(reception.would_unlock_the_cluster, !serves);
+        }
     }
 }

@@ -1,7 +1,7 @@
 //! How two brokers show each other that they hold the secret, without sending it.
 //!
 //! ```text
-//! dialler  -> greeting: "SHOAL", version, lane, whether it has a certificate, incarnation, nonce
+//! dialler  -> greeting: "SHOAL", version, lane, whether it has a certificate and checks clients, incarnation, nonce
 //! acceptor -> greeting
 //! dialler  -> proof: a tag over both greetings
 //! acceptor -> proof, or zeros to say that the dialler's was wrong
@@ -24,6 +24,9 @@ const MAGIC: &[u8] = b"SHOAL";
 /// Brokers send each other what they store, so one number serves for both.
 const VERSION: u8 = crate::folder::FORMAT;
 const GREETING_BYTES: usize = MAGIC.len() + 3 + 8 + 16;
+/// The flags of a greeting.
+const WOULD_ENCRYPT: u8 = 1;
+const CHECKS_CLIENTS: u8 = 2;
 const REJECTION: Tag = [0; TAG_BYTES];
 
 /// Which thread a connection is for.
@@ -64,6 +67,8 @@ pub struct Agreement {
     pub lane: Lane,
     /// The broker dialled one of its own addresses.
     pub with_itself: bool,
+    /// The other broker's clients must log in, or show a certificate.
+    pub checks_clients: bool,
     /// TLS needs none.
     pub(super) seals: Option<Seals>,
 }
@@ -86,7 +91,8 @@ pub struct Handshake {
     them: Option<Incarnation>,
     lane: Lane,
     encryption: Encryption,
-    both_willing: bool,
+    checks_clients: bool,
+    their_flags: u8,
     encrypted: bool,
     /// The dialler's, then the acceptor's, then the key of the TLS session.
     greetings: Vec<u8>,
@@ -100,7 +106,15 @@ impl Handshake {
         lane: Lane,
         say: &mut Vec<u8>,
     ) -> Self {
-        let mut handshake = Self { side: Side::Dialler, lane, ..Self::accept(secret, me, encryption) };
+        Self::accept(secret, me, encryption).into_dialler(lane, say)
+    }
+
+    pub fn checking_clients(self, checks_clients: bool) -> Self {
+        Self { checks_clients, ..self }
+    }
+
+    pub fn into_dialler(self, lane: Lane, say: &mut Vec<u8>) -> Self {
+        let mut handshake = Self { side: Side::Dialler, lane, ..self };
         handshake.greet(say);
         handshake
     }
@@ -113,7 +127,8 @@ impl Handshake {
             them: None,
             lane: Lane::Control,
             encryption,
-            both_willing: false,
+            checks_clients: false,
+            their_flags: 0,
             encrypted: false,
             greetings: Vec::new(),
         }
@@ -150,7 +165,9 @@ impl Handshake {
     fn greet(&mut self, say: &mut Vec<u8>) {
         let start = say.len();
         say.put_slice(MAGIC);
-        say.put_slice(&[VERSION, self.lane as u8, u8::from(self.encryption != Encryption::Unable)]);
+        let flags = WOULD_ENCRYPT * u8::from(self.encryption != Encryption::Unable)
+            + CHECKS_CLIENTS * u8::from(self.checks_clients);
+        say.put_slice(&[VERSION, self.lane as u8, flags]);
         [self.me.0, clock::random(), clock::random()].into_iter().for_each(|word| say.put_u64(word));
         self.greetings.put_slice(&say[start..]);
     }
@@ -158,7 +175,7 @@ impl Handshake {
     fn hear_greeting(&mut self, greeting: &[u8], say: &mut Vec<u8>) -> Result<Step, Failure> {
         let mut fields = greeting.strip_prefix(MAGIC).ok_or(Failure::Stranger)?;
         let (version, lane) = (fields.get_u8(), fields.get_u8());
-        self.both_willing = fields.get_u8() != 0 && self.encryption != Encryption::Unable;
+        self.their_flags = fields.get_u8();
         self.them = Some(Incarnation(fields.get_u64()));
         self.greetings.put_slice(greeting);
         if let Side::Acceptor = self.side {
@@ -190,7 +207,8 @@ impl Handshake {
         if !proven {
             return Err(Failure::Secret);
         }
-        let seals = match (self.encrypted, self.both_willing) {
+        let both_willing = self.their_flags & WOULD_ENCRYPT != 0 && self.encryption != Encryption::Unable;
+        let seals = match (self.encrypted, both_willing) {
             (true, _) => None,
             (false, true) => return Ok(Step::Encrypt),
             (false, false) if self.encryption == Encryption::Demanded => return Err(Failure::Unencrypted),
@@ -198,7 +216,9 @@ impl Handshake {
                 Some(Seals { sending: Seal::new(key(sending)), receiving: Seal::new(key(receiving)) })
             }
         };
-        Ok(Step::Agreed(Agreement { lane: self.lane, with_itself: self.them == Some(self.me), seals }))
+        let (with_itself, checks_clients) =
+            (self.them == Some(self.me), self.their_flags & CHECKS_CLIENTS != 0);
+        Ok(Step::Agreed(Agreement { lane: self.lane, with_itself, checks_clients, seals }))
     }
 }
 

@@ -108,7 +108,7 @@ pub struct Args {
     /// Know clients by passwords. SHOAL_ADMIN_PASSWORD sets that of the first user, admin.
     #[arg(long, help_heading = "Security", env = "SHOAL_SASL")]
     sasl: bool,
-    /// Start without --sasl or --tls-client-ca although the cluster has users or ACLs. This broker then lets anyone do anything.
+    /// Start without --sasl or --tls-client-ca although other brokers have them, or there are users or ACLs. This broker then lets anyone do anything.
     #[arg(long, help_heading = "Security", env = "SHOAL_LET_EVERYONE_IN", conflicts_with_all = ["sasl", "tls_client_ca"])]
     let_everyone_in: bool,
     /// Those whom no ACL binds.

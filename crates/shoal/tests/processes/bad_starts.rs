@@ -199,27 +199,21 @@ fn a_volume_that_another_broker_has_under_another_path() {
 }
 
 #[test]
-fn a_broker_that_checks_nobody_in_a_cluster_that_has_acls() {
+fn a_broker_that_checks_nobody_among_brokers_that_do() {
     let cluster = Cluster::locked(3, Folder::new(), with_passwords(Locks::default()));
+    refuses(&mut newcomer(&cluster, 7).command(), &["--sasl", "--let-everyone-in"]);
+    let mut insisting = newcomer(&cluster, 8).command();
+    cluster.folder.start("insisting", insisting.arg("--let-everyone-in")).prints("listening for clients");
+}
+
+#[test]
+fn a_lone_broker_that_has_acls_and_no_longer_checks_anybody() {
+    let mut cluster = Cluster::locked(1, Folder::new(), with_passwords(Locks::default()));
     cluster.shell(&format!(
         "SHOAL_USER=admin SHOAL_PASSWORD={ADMIN_PASSWORD} shoal acl allow ann read --topic trips"
     ));
-    refuses(&mut newcomer(&cluster, 7).command(), &["--sasl", "--let-everyone-in"]);
-    let mut insisting = newcomer(&cluster, 8).command();
-    cluster.folder.start("insisting", insisting.arg("--let-everyone-in")).prints("does NOT enforce");
-}
-
-/// See `journal/bug-one-open-broker.md`.
-#[test]
-#[should_panic(expected = "an open broker serves a locked cluster")]
-fn a_broker_that_checks_nobody_in_a_cluster_whose_only_user_is_the_first_administrator() {
-    let is_served = {
-        let cluster = Cluster::locked(3, Folder::new(), with_passwords(Locks::default()));
-        let mut open = cluster.folder.start("open", &mut newcomer(&cluster, 7).command());
-        eventually("its start or end", || {
-            open.exit_status().is_some() || open.output().contains("listening for clients")
-        });
-        open.exit_status().is_none()
-    };
-    assert!(!is_served, "an open broker serves a locked cluster");
+    cluster.kill(&[0]);
+    cluster.locks.environment.clear();
+    cluster.revive(&[0]).unwrap();
+    eventually("its refusal", || cluster.process(0).output().contains("--let-everyone-in"));
 }
