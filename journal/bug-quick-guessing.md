@@ -4,6 +4,7 @@
 
 Once a user had logged in by PLAIN, a stranger tested 156 guesses a second where 20 are promised. A password that had fitted was accepted at once, so silence meant "wrong", and hanging up cancelled the check.
 
-Hanging up on a guess now makes [a guesser](bug-plain-lock-out.md). A guesser, or an address with a guess under way, is answered only in its turn, even for a recognised password. The dashboard had the same hole, and has the same rule.
+Hanging up on a guess now makes [a guesser](bug-plain-lock-out.md). An address that has lately offered any other password for a user is answered only in its turn, even for the recognised one. The dashboard had the same hole, and has the same rule.
 The test is `a_guesser_cannot_tell_a_recognised_password_by_a_quick_answer_even_if_it_hangs_up_on_the_others`, which failed with guessers forgotten. The case failed, and holds.
-A client that shares its address with a guesser now waits behind it, and can be kept out by it. SCRAM is not affected.
+A client now waits behind a guesser that has both its address and its name, and can be kept out by it. SCRAM is not affected. A first version went by the address alone, so that one guesser
+behind a proxy held up every user.

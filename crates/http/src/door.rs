@@ -53,7 +53,12 @@ impl Door {
         let (user, password) = credentials(visitor.authorization).ok_or(LOG_IN)?;
         let (network, fingerprint) =
             (Network::of(visitor.address), passwords.fingerprint(image, &user, &password));
-        if !self.checks.check(network, fingerprint, || passwords.verify(image, &user, &password)).await {
+        let account = passwords.fingerprint(image, &user, &Password::new(""));
+        if !self
+            .checks
+            .check(network, account, fingerprint, || passwords.verify(image, &user, &password))
+            .await
+        {
             return Err(LOG_IN);
         }
         let (principal, cluster) = (format!("User:{user}"), ResourceKind::CLUSTER_NAME);

@@ -1,5 +1,5 @@
 //! Whose password is checked next. The rules are those of PLAIN at the client port: networks take turns, [`Guessers`] go
-//! last, and a password that has fitted is recognised at once unless it comes from a guesser.
+//! last, and a password that has fitted is recognised at once unless its network has lately tried another for the same user.
 
 use std::cell::RefCell;
 use std::collections::{BTreeMap, BTreeSet};
@@ -19,6 +19,8 @@ pub struct PasswordChecks {
     began: Instant,
     recognised: RefCell<BTreeSet<Fingerprint>>,
     guessers: RefCell<Guessers>,
+    /// The networks that have lately offered an unrecognised password, each with the account that it was for.
+    doubted: RefCell<Guessers<(Network, Fingerprint)>>,
     /// A caller passes its network's line, then that of guessers if it is one, and then the queue.
     lines: RefCell<BTreeMap<Network, Weak<Mutex<()>>>>,
     line_of_guessers: Mutex<()>,
@@ -42,20 +44,26 @@ impl Drop for Guess<'_> {
 
 impl PasswordChecks {
     pub fn new() -> Self {
-        let (recognised, guessers, lines, line_of_guessers, queue) = Default::default();
-        Self { began: Instant::now(), recognised, guessers, lines, line_of_guessers, queue }
+        let (recognised, guessers, doubted, lines, line_of_guessers, queue) = Default::default();
+        Self { began: Instant::now(), recognised, guessers, doubted, lines, line_of_guessers, queue }
     }
 
-    /// `fits` is the slow part.
+    /// `account` is the same for all of one user's passwords, and `fits` is the slow part.
     pub async fn check(
         &self,
         network: Network,
+        account: Fingerprint,
         fingerprint: Fingerprint,
         fits: impl FnOnce() -> bool,
     ) -> bool {
+        let is_recognised = || self.recognised.borrow().contains(&fingerprint);
+        if !is_recognised() {
+            self.doubted.borrow_mut().add(self.now(), (network, account));
+        } else if !self.doubted.borrow().contains(self.now(), (network, account)) {
+            return true;
+        }
         let line = self.line_of(network);
         let _first_of_its_network = line.lock().await;
-        let is_recognised = || self.recognised.borrow().contains(&fingerprint);
         let is_guesser = self.guessers.borrow().contains(self.now(), network);
         if !is_guesser && is_recognised() {
             return true;
@@ -107,12 +115,16 @@ mod tests {
             for guesser in 0..110 {
                 let checks = checks.clone();
                 spawn_local(async move {
-                    while !checks.check(Network(guesser % 10), fingerprint("wrong"), || false).await {}
+                    while !checks
+                        .check(Network(guesser % 10), fingerprint(""), fingerprint("wrong"), || false)
+                        .await
+                    {}
                 });
             }
             sleep(20 * PAUSE).await;
             assert_eq!(
-                timeout(3 * PAUSE, checks.check(Network(99), fingerprint("right"), || true)).await,
+                timeout(3 * PAUSE, checks.check(Network(99), fingerprint(""), fingerprint("right"), || true))
+                    .await,
                 Ok(true)
             );
         };
@@ -122,9 +134,14 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn a_password_is_hashed_once_but_one_who_has_hung_up_on_a_guess_waits_for_the_answer() {
         let checks = PasswordChecks::new();
-        assert!(checks.check(Network(1), fingerprint("right"), || true).await);
+        assert!(checks.check(Network(1), fingerprint(""), fingerprint("right"), || true).await);
         let at_once = async |password| {
-            timeout(PAUSE / 2, checks.check(Network(2), fingerprint(password), || unreachable!())).await.ok()
+            timeout(
+                PAUSE / 2,
+                checks.check(Network(2), fingerprint(""), fingerprint(password), || unreachable!()),
+            )
+            .await
+            .ok()
         };
         assert_eq!(
             [at_once("right").await, at_once("wrong").await, at_once("right").await],

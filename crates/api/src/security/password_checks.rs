@@ -2,7 +2,8 @@
 //!
 //! So the driver does it on another thread, one at a time, and networks take turns. Those that are [`Guessers`] go last,
 //! and rest together after each wrong guess, so they delay only each other. A password that fitted is recognised the
-//! next time, so a crowd that reconnects does not queue. But a guesser learns even that only in its turn.
+//! next time, so a crowd that reconnects does not queue. But a network that has lately tried another password for the same
+//! user learns even that only in its turn.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::IpAddr;
@@ -65,6 +66,8 @@ pub(super) struct PasswordChecks {
     turns: Turns,
     turns_of_guessers: Turns,
     guessers: Guessers,
+    /// The networks that have lately offered an unrecognised password, each with the account that it was for.
+    doubted: Guessers<(Network, Fingerprint)>,
     /// Those from which somebody has just left without a verdict.
     deserted: BTreeSet<Network>,
     running: Option<Network>,
@@ -84,13 +87,12 @@ impl PasswordChecks {
         credential: Credential,
         password: Password,
     ) {
-        self.note_deserters(now);
         let (network, fingerprint) =
             (Network::of(from), passwords.entropy.fingerprint(&credential, &password));
-        let is_in_doubt = self.guessers.contains(now, network)
-            || self.running == Some(network)
-            || self.first_of(network).is_some();
-        if !is_in_doubt && self.recognised.contains(&fingerprint) {
+        let attempt = (network, passwords.entropy.fingerprint(&credential, &Password::new("")));
+        if !self.recognised.contains(&fingerprint) {
+            self.doubted.add(now, attempt);
+        } else if !self.doubted.contains(now, attempt) {
             return self.verdicts.push((connection, true));
         }
         self.networks.insert(connection, network);
@@ -125,7 +127,9 @@ impl PasswordChecks {
     }
 
     pub fn start_next(&mut self, now: Moment) -> Option<PasswordCheck> {
-        self.note_deserters(now);
+        while let Some(network) = self.deserted.pop_first() {
+            self.guessers.add(now, network);
+        }
         while self.running.is_none() {
             let network = self.next_turn(now)?;
             let Some(connection) = self.first_of(network) else { continue };
@@ -157,12 +161,6 @@ impl PasswordChecks {
             self.turns_of_guessers.networks.insert(network);
         }
         if now < self.rest_until { None } else { self.turns_of_guessers.pop() }
-    }
-
-    fn note_deserters(&mut self, now: Moment) {
-        while let Some(network) = self.deserted.pop_first() {
-            self.guessers.add(now, network);
-        }
     }
 
     fn first_of(&self, network: Network) -> Option<ConnectionId> {

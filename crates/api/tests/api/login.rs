@@ -166,6 +166,18 @@ fn a_guesser_cannot_tell_a_recognised_password_by_a_quick_answer_even_if_it_hang
 }
 
 #[test]
+fn a_guesser_behind_the_same_proxy_does_not_hold_up_the_recognised_password_of_another_user() {
+    let mut cluster = Cluster::locked(1);
+    cluster.offer_plain(1, "admin", ADMIN_PASSWORD);
+    cluster.check_one_password();
+    cluster.wait(60_000);
+    (0..300).for_each(|_| _ = cluster.offer_plain(1, "ann", "wrong"));
+    cluster.check_one_password();
+    let honest = cluster.offer_plain(1, "admin", ADMIN_PASSWORD);
+    assert_eq!(cluster.verdict(honest), Some(0));
+}
+
+#[test]
 fn a_login_that_has_begun_fails_if_the_password_changes() {
     let mut cluster = Cluster::locked(1);
     cluster.set_password("ann", Hash::Sha256, "leaked");
