@@ -1,7 +1,7 @@
 # slow-voters-demote-nobody
 
-**Status:** open, no time. **Kind:** C.
+**Status:** partly fixed. **Kind:** C.
 
-**What is left:** Unless most voters keep up themselves, nobody is demoted or fenced, and writes wait. Give the voters CPU and disks of their own. `open_bugs::slow_voters_demote_nobody` is expected to fail.
+**What is left:** Unless most voters keep up themselves, nobody is demoted or fenced. A dead leader is replaced all the same, but writes wait for one that is only useless. Give the voters CPU and disks of their own. `open_bugs::slow_voters_demote_nobody` is expected to fail.
 
-A witness whose own turns are late distrusts its evidence, since it would otherwise fence the living ([starved-voters](starved-voters.md#voters-whose-every-turn-is-late)). No fix was tried in this round.
+A witness whose own turns are late distrusts its evidence, since it would otherwise fence the living ([starved-voters](starved-voters.md#voters-whose-every-turn-is-late)). A dead leader is now replaced on [its followers' word](lost-leaders.md), which the same script demands first.

@@ -36,7 +36,7 @@ Its next run would be suspect anyway.
 
 **A crash beside a silent voter still waits.** A machine without power looks like one that is cut off. To survive B's crash, the
 quorum would have to rule out B and C as a majority beforehand, and then a healed C could not stand in for A. That is the fourth
-promise, and we did not trade it. Setting anchors after some minutes of silence would be safe, and is a matter of policy that we left.
+promise, and we did not trade it. Setting anchors after some minutes of silence would be safe, and is a matter of policy that we left at first ([it is now done after 15 s](bug-crash-beside-silent-voter.md)).
 The counter-example is a model test, and the script `a_crash_is_not_vouched_for_while_the_silent_voter_may_have_decided_something`.
 
 ### The model
@@ -123,4 +123,4 @@ The twelve bugs that were planted for this are listed in [planted-bugs](planted-
 - A voter that crashes while a bare majority remains and the others are silent, as above. So does one that stops cleanly while another has.
 - A second fault within two commits of the first, before anchors are in place, or while they are lifted for a change of voters.
 - For two commits after a voter has returned, the quorum still needs its anchors.
-- A move completes once two of its new replicas are in sync, whatever the topic's minimum. We saw that by reading, and left it.
+- A move completes once two of its new replicas are in sync, whatever the topic's minimum. That [has since been mended](bug-move-ends-below-minimum.md).

@@ -1,7 +1,8 @@
 //! When the leader sets anchors, so that a voter can restart while others are down, and when it lifts them.
 //!
 //! Anchors rule some majorities out. They are set only when each of those needs a process that has exited,
-//! and so could never have formed. That is a matter of availability alone: `counting` is safe with any
+//! and so could never have formed, or one that has been silent for so long that a crash of another is likelier than
+//! its return. That is a matter of availability alone: `counting` is safe with any
 //! anchors at any time, as long as they change one step at a time.
 
 use std::collections::BTreeMap;
@@ -23,19 +24,25 @@ const KNOCK_AGAIN: Duration = Duration::from_secs(1);
 pub struct Knocks {
     refused: BTreeMap<BrokerId, Moment>,
     next: Moment,
+    /// Since when we have been knocking, for the sake of a bare majority without anchors.
+    since: Option<Moment>,
 }
 
 impl Consensus {
     /// The addresses at which to knock now.
     pub fn take_knocks(&mut self, now: Moment, state: &State) -> Vec<SocketAddr> {
         let is_due = self.leadership.as_ref().is_some_and(|leadership| now >= leadership.knocks.next);
-        if !is_due || self.anchors != Anchors::None || self.present(now, state).len() != self.majority() {
+        if !is_due {
             return Vec::new();
         }
-        let fenced = self.voters.iter().filter(|id| duty(state, **id) == Some(Duty::Fenced));
+        let is_bare = self.anchors == Anchors::None && self.present(now, state).len() == self.majority();
+        let fenced = self.voters.iter().filter(|id| is_bare && duty(state, **id) == Some(Duty::Fenced));
         let addresses: Vec<_> = fenced.filter_map(|id| state.address_of(*id)).collect();
-        if let Some(leadership) = self.leadership.as_mut().filter(|_| !addresses.is_empty()) {
-            leadership.knocks.next = now + KNOCK_AGAIN;
+        let knocks = &mut self.leadership.as_mut().expect("only a leader knocks").knocks;
+        if addresses.is_empty() {
+            knocks.since = None;
+        } else {
+            (knocks.next, knocks.since) = (now + KNOCK_AGAIN, knocks.since.or(Some(now)));
         }
         addresses
     }
@@ -119,7 +126,12 @@ impl Consensus {
             _ => false,
         };
         let present = self.present(now, state);
-        let is_bare_majority = present.len() == self.majority() && self.voters.iter().any(has_exited);
+        let has_waited = leadership
+            .knocks
+            .since
+            .is_some_and(|since| now - since >= state.image.settings().silent_voter_wait);
+        let is_bare_majority =
+            present.len() == self.majority() && (has_waited || self.voters.iter().any(has_exited));
         let is_one_short = present.len() + 1 == self.majority() && self.is_a_voter_leaving(now, state);
         (is_bare_majority || is_one_short).then_some(present)
     }

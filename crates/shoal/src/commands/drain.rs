@@ -11,6 +11,10 @@ use shoal_view::{Question, Status};
 use crate::connect::Connect;
 use crate::print;
 
+/// At two a second. An election among restarted replicas takes less.
+const LOOKS_TO_BE_SURE: u32 = 10;
+const MOST_NAMED: usize = 10;
+
 #[derive(clap::Args)]
 #[command(
     after_help = "The cluster does the work, so Ctrl-C only stops the watching. Run it again to go on watching."
@@ -47,6 +51,7 @@ async fn watch(client: &Client, id: i32) -> Result<()> {
     let bar = ProgressBar::new(0).with_style(ProgressStyle::with_template(look)?.progress_chars("=> "));
     // The broker being drained may be the only one of --bootstrap.
     client.metadata(Some(&[])).await?;
+    let mut looks_stranded = 0;
     loop {
         tokio::time::sleep(Duration::from_millis(500)).await;
         let status: Status = client.ask(&Question::Status).await?;
@@ -60,6 +65,12 @@ async fn watch(client: &Client, id: i32) -> Result<()> {
         if broker.copies == 0 && !is_voter {
             break;
         }
+        let may_be_stranded =
+            !broker.state.is_live() && (1..=status.partitions.offline).contains(&broker.copies);
+        let stranded = if may_be_stranded { leaderless_on(client, id).await? } else { Vec::new() };
+        looks_stranded =
+            if may_be_stranded && stranded.len() >= broker.copies { looks_stranded + 1 } else { 0 };
+        ensure!(looks_stranded < LOOKS_TO_BE_SURE, why_stranded(id, &stranded));
         let all = bar.length().unwrap_or(0).max(broker.copies as u64);
         bar.set_length(all);
         bar.set_position(all - broker.copies as u64);
@@ -71,4 +82,26 @@ async fn watch(client: &Client, id: i32) -> Result<()> {
     }
     bar.finish_and_clear();
     Ok(())
+}
+
+/// The partitions with a copy on this broker that have no leader, by name.
+async fn leaderless_on(client: &Client, id: i32) -> Result<Vec<String>> {
+    let mut names = Vec::new();
+    for topic in client.metadata(None).await?.topics {
+        let name = topic.name.as_ref().map_or("", |name| name.as_str());
+        let held = topic.partitions.iter().filter(|it| it.replica_nodes.iter().any(|node| node.0 == id));
+        names.extend(held.filter(|it| it.leader_id.0 < 0).map(|it| format!("{name}-{}", it.partition_index)));
+    }
+    Ok(names)
+}
+
+fn why_stranded(id: i32, partitions: &[String]) -> String {
+    let named = partitions[..partitions.len().min(MOST_NAMED)].join(", ");
+    format!(
+        "broker {id} is down, and what is left on it cannot be moved, since no broker leads {} ({named}{}). Start the brokers \
+         that `shoal status` names. If their disks are gone for good, see `shoal force-leader`, or delete those topics. \
+         The drain then goes on by itself",
+        count(partitions.len(), "partition"),
+        if partitions.len() > MOST_NAMED { " and more" } else { "" },
+    )
 }

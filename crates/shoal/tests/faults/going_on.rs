@@ -45,6 +45,8 @@ fn after_one_voter_of_three_is_killed_the_others_survive_any_restart() {
 #[test]
 fn while_one_voter_of_three_has_no_power_the_others_restart_cleanly_and_a_crash_waits() {
     under_load(Setup::of(3), |cluster| {
+        // The crash must come within this wait, however slow the machine is.
+        assert!(cluster.shoal(0, &["settings", "set", "silent.voter.wait.ms=3600000"]).status.success());
         cluster.assert_failover(&[2], FAILOVER, Cluster::cut_power);
         for broker in [0, 1] {
             cluster.stop(broker);

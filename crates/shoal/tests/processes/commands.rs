@@ -47,3 +47,16 @@ fn following_from_beyond_the_end_prints_nothing_earlier() {
     cluster.shell("for offset in 0 1 2 3 4 5; do echo $offset | shoal produce t; done");
     assert_eq!(follower.succeeds(), "5\n");
 }
+
+#[test]
+fn draining_a_dead_broker_that_has_the_only_copy_ends_and_says_why() {
+    let mut cluster = Cluster::of(4);
+    let topic = crate::harness::new_topic("t", 4, 1);
+    cluster.ask(async |client| client.create_topic(&topic).await).unwrap();
+    crate::harness::eventually("broker 3 leads a partition", || {
+        cluster.view(0).is_ok_and(|view| view.leaders().any(|leader| leader == Some(3)))
+    });
+    cluster.kill(&[3]);
+    let printed = cluster.shell("! shoal drain 3 2>&1");
+    assert!(printed.contains("cannot be moved, since no broker leads 1 partition (t-"), "{printed}");
+}

@@ -83,6 +83,39 @@ fn a_voter_with_a_slow_disk_stays_until_the_others_can_take_it_back() {
     });
 }
 
+#[test]
+fn a_voter_survives_a_crash_once_another_has_long_been_silent() {
+    for is_controller in [false, true] {
+        script(Setup::of(3), async move |sim| {
+            let [controller, other, silent] = voters(sim).await;
+            let (_, mut producer) = written(sim, "t", &[other, controller, silent]).await;
+            let crashing = if is_controller { controller } else { other };
+            let copy = sim.copy_disks(crashing);
+            sim.cut_power(silent);
+            sim.sleep(secs(17)).await;
+            producer.write().await;
+            sim.restore(&copy, Drive::BOTH);
+            sim.start(crashing);
+            goes_on(sim, &mut producer).await;
+        });
+    }
+}
+
+/// An open fault: see `journal/bug-crash-beside-silent-voter.md`.
+#[test]
+#[should_panic(expected = "two voters of three answer, and take a write")]
+fn a_voter_survives_a_crash_just_after_another_has_fallen_silent() {
+    script(Setup::of(3), async |sim| {
+        let [controller, other, silent] = voters(sim).await;
+        let (_, mut producer) = written(sim, "t", &[other, controller, silent]).await;
+        sim.cut_power(silent);
+        await_fence(sim, silent).await;
+        sim.crash(other);
+        sim.start(other);
+        sim.within(FAILOVER, "two voters of three answer, and take a write", producer.write()).await;
+    });
+}
+
 /// The counter-example. For all that `lonely` sees, the silent voter could be dead and the other unharmed.
 #[test]
 fn a_crash_is_not_vouched_for_while_the_silent_voter_may_have_decided_something() {

@@ -51,7 +51,7 @@ fn anchors_window() {
 }
 
 #[test]
-#[should_panic(expected = "starved voters replace a dead leader")]
+#[should_panic(expected = "starved voters fence a dead broker")]
 fn slow_voters_demote_nobody() {
     apart(async |sim| {
         let (partition, _) = written(sim, "t", &[A, B, C]).await;
@@ -60,6 +60,7 @@ fn slow_voters_demote_nobody() {
         sim.sleep(secs(10)).await;
         sim.cut_power(A);
         sim.expect(FAILOVER, "starved voters replace a dead leader", || is_led(sim, &partition)).await;
+        sim.expect(FAILOVER, "starved voters fence a dead broker", || !sim.image().is_live(A)).await;
     });
 }
 

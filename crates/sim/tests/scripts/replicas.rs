@@ -249,3 +249,38 @@ fn the_override_loses_nothing_if_the_unvouched_disk_was_sound() {
         assert_eq!(sim.within(FAILOVER, "writes resume", producer.write()).await, w + 1);
     });
 }
+
+/// An open fault: see `journal/bug-lone-replica-hides-the-tail.md`.
+#[test]
+#[should_panic(expected = "the lone replica serves the last acknowledged record")]
+fn a_replica_that_is_left_alone_serves_the_last_write() {
+    apart(async |sim| {
+        let (partition, mut producer) = written(sim, "t", &[A, B]).await;
+        let last = producer.write().await;
+        // The high watermark follows the acknowledgement, and is lost with the leader.
+        sim.isolate(&[A]);
+        sim.cut_power(A);
+        let (what, mut consumer) =
+            ("the lone replica serves the last acknowledged record", sim.consumer(&partition));
+        sim.within(FOR_GOOD, what, consumer.read_to(last + 1)).await;
+    });
+}
+
+/// An open fault: see `journal/bug-restarted-lone-leader-hides-more.md`.
+#[test]
+#[should_panic(expected = "the forced leader serves the last acknowledged record")]
+fn a_replica_that_leads_alone_after_a_restart_serves_the_last_write() {
+    apart(async |sim| {
+        let (partition, mut producer) = written(sim, "t", &[A, B]).await;
+        let last = producer.write().await;
+        sim.waive("t");
+        [A, B].into_iter().for_each(|broker| sim.cut_power(broker));
+        sim.start(A);
+        sim.expect(FAILOVER, "nobody leads", || sim.leader_of(&partition).is_none()).await;
+        sim.sleep(secs(3)).await;
+        sim.force_leader(&partition).await.unwrap();
+        let (what, mut consumer) =
+            ("the forced leader serves the last acknowledged record", sim.consumer(&partition));
+        sim.within(FOR_GOOD, what, consumer.read_to(last + 1)).await;
+    });
+}
