@@ -394,7 +394,7 @@ system learns to survive something, look at every test that relies on that thing
 The second check found another pattern. A new fault or command needs a new excuse, and the first one written is wider than the fault. Tie
 each excuse to what the run did, and not to what a broker says.
 
-## A single copy waits for its disk
+## Elections that wait for a disk
 
 | Test | Change, and why | Verdict |
 |---|---|---|
@@ -403,3 +403,4 @@ each excuse to what the run did, and not to what a broker says.
 | The simulator's checks of a new leader and of progress | They no longer demand a leader from a blank single copy, or from one restarted copy of two in sync [while a partition is widened](bug-election-while-widening.md). Both elections lost records. | |
 | The simulator's check of survivors | It is stricter: what a single copy still held must now be served too. | |
 | The planted bug `loss-of-a-single-copy-is-silent` | Its alarm is gone with the election that raised it. `blank-single-copy-elects` plants that election. | |
+| `two_reports_elect_by_stamp_before_length` and `any_two_replicas_that_outlive_a_blackout_recover` (the controller's) | [The wait for a third report](bug-two-old-disks-outvote.md) is 5 s, and was 1 s or none. They wait that long, and the second now also demands the wait. The scripts that hold the 15 s are as they were. | |

@@ -21,8 +21,9 @@ use smallvec::SmallVec;
 use crate::draft::Draft;
 use crate::{floors, leadership, words};
 
-/// How long two reports wait for that of a third member that is up. If both came from old disks, it saves a loss.
-const WAIT_FOR_ALL: Duration = Duration::from_secs(1);
+/// How long two reports wait for that of a third member that is up, or may be starting after a blackout. If both came
+/// from old disks, it saves a loss. Twice this is still within the time that is promised for a new leader.
+const WAIT_FOR_ALL: Duration = Duration::from_secs(5);
 const EPOCH_LEAP: i32 = 10_000;
 
 #[derive(Default)]
@@ -166,8 +167,12 @@ impl Reports {
             !partition.is_all_blank()
         } else {
             let has_waited = self.current(image, id).any(|heard| draft.now() - heard.since >= WAIT_FOR_ALL);
+            let may_report = |member: &Replica| match image.is_live(member.broker) {
+                true => allowed(member.broker),
+                false => draft.history.is_after_blackout(draft.now()),
+            };
             members().filter(is_witness).count() >= Partition::WITNESSES
-                && (has_waited || live().all(|member| report(member).is_some()))
+                && (has_waited || members().all(|member| report(member).is_some() || !may_report(member)))
         };
         mark!("controller: an election waits because copies are blank", if !wins && partition.blank().count() > 1);
         wins.then_some((winner, furthest))

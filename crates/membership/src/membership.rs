@@ -28,6 +28,9 @@ pub struct Membership {
     image: Image,
     voters: Vec<BrokerId>,
     stall: Option<Stall>,
+    /// How many this run has sent.
+    pongs: u64,
+    is_reverted: bool,
     /// From our registration on, which gives us a name to gossip under.
     gossip: Option<Gossip>,
     witness: Option<Witness>,
@@ -52,6 +55,8 @@ impl Membership {
             image: Image::default(),
             voters: Vec::new(),
             stall: None,
+            pongs: 0,
+            is_reverted: false,
             gossip: None,
             witness: None,
             complaints: Complaints::default(),
@@ -115,11 +120,15 @@ impl Membership {
         let mine = self.me.incarnation;
         match (message.body, &mut self.witness) {
             (Body::Swim(packet), _) => self.gossip.iter_mut().for_each(|it| it.handle_packet(&packet)),
-            (Body::Ping(echo), witness) if self.replies.len() < MOST_REPLIES => {
+            (Body::Ping(_, (run, count)), _) if run == mine && count > self.pongs => self.is_reverted = true,
+            (Body::Ping(echo, _), witness) if self.replies.len() < MOST_REPLIES => {
+                self.pongs += 1;
                 let report = witness.as_mut().and_then(|witness| witness.handle_ping(from.id, echo));
-                self.replies.push((from.address, Body::Pong { echo, stall: self.stall, report }));
+                self.replies
+                    .push((from.address, Body::Pong { echo, count: self.pongs, stall: self.stall, report }));
             }
-            (Body::Pong { echo, stall, report }, Some(witness)) if echo.incarnation == mine => {
+            (Body::Pong { echo, count, stall, report }, Some(witness)) if echo.incarnation == mine => {
+                witness.note_count(from, count);
                 witness.handle_pong(now.at, from, echo.at, stall);
                 if let Some(report) = report {
                     witness.handle_report(now.at, from, echo.at, report);
@@ -222,6 +231,12 @@ impl Membership {
             };
         }
         self.witness.as_mut().map_or(Presence::Unknown, |witness| witness.look_for(now.at, id))
+    }
+
+    /// Whether a witness has heard more from this run than the run remembers saying. Its machine was then put back to a
+    /// snapshot with its memory, and has forgotten what it acknowledged since.
+    pub fn is_reverted(&self) -> bool {
+        self.is_reverted
     }
 
     /// Whether this broker should leave the controller's office to another, if there is one.

@@ -30,10 +30,13 @@ pub enum Body {
     Swim(Vec<u8>),
     /// To the voters: look at these.
     Hint(Vec<BrokerId>),
-    Ping(Reading),
+    /// With the highest count of pongs that the witness has had from the run on record.
+    Ping(Reading, (Incarnation, u64)),
     /// Between voters it carries a report.
     Pong {
         echo: Reading,
+        /// How many this run has sent.
+        count: u64,
         stall: Option<Stall>,
         report: Option<Report>,
     },

@@ -24,6 +24,8 @@ pub struct Watch {
     pub ordinal: Ordinal,
     pub duty: Duty,
     pub is_voter: bool,
+    /// The highest count that its pongs have given.
+    pub pongs: u64,
     /// While a process at another address claims its id.
     pub search: Option<Search>,
     pinged: Option<Moment>,
@@ -83,6 +85,7 @@ impl Watch {
             ordinal: broker.ordinal,
             duty: broker.health.duty,
             is_voter: false,
+            pongs: 0,
             search: None,
             pinged: None,
             answer: None,

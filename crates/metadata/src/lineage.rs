@@ -25,6 +25,10 @@ impl Lineage {
         }
     }
 
+    pub fn recovery_epochs(&self) -> impl Iterator<Item = LeaderEpoch> {
+        self.recoveries.iter().map(|&(began, _)| began)
+    }
+
     pub fn has_removals(&self) -> bool {
         !self.removals.is_empty()
     }

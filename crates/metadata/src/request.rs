@@ -163,6 +163,8 @@ pub enum Admin {
     DeleteRecords {
         partition: PartitionId,
         floor: Floor,
+        /// The same for the logs that end before each election at which histories may have parted.
+        earlier: Vec<Floor>,
     },
     /// `None` cancels a reassignment.
     Reassign {

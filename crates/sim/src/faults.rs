@@ -325,6 +325,15 @@ impl Sim {
         }
     }
 
+    /// Puts a running broker's disks back, and lets the same run go on from them with nothing else in its memory.
+    pub fn revert(&self, backup: &Backup) {
+        let run = self.world().process(backup.broker).expect("the broker runs").incarnation;
+        self.cut_power(backup.broker);
+        self.restore(backup, Drive::BOTH);
+        self.world().machine_mut(backup.broker).reverts_to = Some(run);
+        self.start(backup.broker);
+    }
+
     /// Takes a backup of every broker. The cluster forgets what it has decided since, and may decide otherwise.
     pub fn restore_all_metadata(&self, backups: &[Backup]) {
         backups.iter().for_each(|backup| self.restore(backup, &[Drive::Metadata]));

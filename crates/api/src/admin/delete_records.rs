@@ -1,8 +1,8 @@
 //! DeleteRecords. The leader checks the offset, and the new start goes into the metadata log, so deleted
 //! records do not return with a new leader or an old disk.
 
-use shoal_base::Offset;
-use shoal_metadata::{Admin, Floor, Operation};
+use shoal_base::{LeaderEpoch, Offset};
+use shoal_metadata::{Admin, Floor, Lineage, Operation};
 use shoal_replication::Replicas;
 use shoal_wire::ErrorCode;
 use shoal_wire::messages::delete_records_request::DeleteRecordsPartition;
@@ -68,5 +68,12 @@ fn plan(
     };
     let offset = before.max(leading.log.start());
     let floor = Floor { offset, epoch: leading.log.epoch_at(offset - 1).unwrap_or(leading.epoch) };
-    Ok((Admin::DeleteRecords { partition, floor }, offset))
+    // A floor does not reach across an unvouched election, since other logs may have other records there. Ours is
+    // the witness that the records from before it led up to the floor.
+    let partings = replicas.image().lineage(partition).into_iter().flat_map(Lineage::recovery_epochs);
+    let before_each = partings.filter(|&began| began <= floor.epoch).filter_map(|began| {
+        let (epoch, end) = leading.log.end_of_epoch(LeaderEpoch(began.0.saturating_sub(1)))?;
+        Some(Floor { offset: end.min(offset), epoch })
+    });
+    Ok((Admin::DeleteRecords { partition, floor, earlier: before_each.collect() }, offset))
 }

@@ -1,5 +1,6 @@
 //! InitProducerId. An id is this broker's registration ordinal and then a counter. No ordinal is given
-//! twice, so ids are unique without a word to the controller or the disk.
+//! twice, so ids are unique without a word to the controller or the disk. Metadata that was rolled back
+//! does give one twice, so each run counts from a random place.
 
 use shoal_replication::Replicas;
 use shoal_wire::ErrorCode;
@@ -15,9 +16,10 @@ pub(crate) struct ProducerIds {
 
 impl ProducerIds {
     fn next(&mut self, replicas: &Replicas) -> Option<i64> {
-        let ordinal = replicas.own_registration()?.ordinal;
+        let run = replicas.own_registration()?;
         self.given = self.given.checked_add(1)?;
-        Some(i64::from(ordinal) << 32 | i64::from(self.given))
+        let count = ((run.incarnation().0 >> 33) as u32).checked_add(self.given)?;
+        Some(i64::from(run.ordinal) << 32 | i64::from(count))
     }
 }
 

@@ -97,7 +97,11 @@ fn only_the_leader_deletes_records_and_only_safe_ones() {
     }
     assert_eq!(
         asks(&mut cluster, 2, &before(-1)),
-        [Admin::DeleteRecords { partition: partition(0), floor: Floor { offset: 1, epoch: LeaderEpoch(0) } }]
+        [Admin::DeleteRecords {
+            partition: partition(0),
+            floor: Floor { offset: 1, epoch: LeaderEpoch(0) },
+            earlier: vec![]
+        }]
     );
 }
 

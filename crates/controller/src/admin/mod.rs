@@ -79,7 +79,10 @@ impl<'a> Desk<'a> {
                 configs::topic(draft, topic, changes, replace)
             }
             Admin::ConfigureCluster { changes, replace } => configs::cluster(draft, changes, replace),
-            Admin::DeleteRecords { partition, floor } => partitions::raise_floor(draft, partition, floor),
+            Admin::DeleteRecords { partition, floor, earlier } => earlier
+                .into_iter()
+                .chain([floor])
+                .try_for_each(|floor| partitions::raise_floor(draft, partition, floor)),
             Admin::Reassign { partition, replicas } => {
                 let room = self.room.get_or_insert_with(|| Room::of(draft.image(), self.samples));
                 partitions::reassign(draft, room, partition, replicas)

@@ -132,7 +132,7 @@ fn a_floor_only_rises() {
     let mut world = World::with_one_partition(4);
     let floor = |offset, epoch| Floor { offset, epoch: LeaderEpoch(epoch) };
     let mut floors_after = |floor| {
-        world.admin(Admin::DeleteRecords { partition: P, floor }).unwrap();
+        world.admin(Admin::DeleteRecords { partition: P, floor, earlier: vec![] }).unwrap();
         world.image.topic(P.topic).unwrap().floors_of(0).to_vec()
     };
     assert_eq!(floors_after(floor(7, 0)), [floor(7, 0)]);

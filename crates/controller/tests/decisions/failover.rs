@@ -147,7 +147,7 @@ fn two_reports_elect_by_stamp_before_length() {
     assert_eq!(world.show(), "1? 2? 3?");
     world.report(2, 7, 40);
     assert_eq!(world.show(), "1? 2? 3?", "the third is up, and is given a moment");
-    world.wait(1000);
+    world.wait(5000);
     world.report(2, 7, 40);
     assert_eq!(world.show(), "1? 2* 3?");
 }
@@ -187,6 +187,9 @@ fn any_two_replicas_that_outlive_a_blackout_recover() {
     world.restart([2]);
     world.fence([3]);
     world.report(1, 0, 5);
+    world.report(2, 0, 5);
+    assert_eq!(world.show(), "1? 2? 3", "the third may be starting, and is given a moment");
+    world.wait(5000);
     world.report(2, 0, 5);
     assert_eq!(world.show(), "1* 2? 3");
 }

@@ -136,6 +136,14 @@ impl Witness {
         })
     }
 
+    pub fn note_count(&mut self, from: Sender, count: u64) {
+        if let Some(watch) =
+            self.watches.get_mut(&from.id).filter(|it| it.broker.incarnation == from.incarnation)
+        {
+            watch.pongs = watch.pongs.max(count);
+        }
+    }
+
     pub fn handle_pong(&mut self, now: Moment, from: Sender, pinged: Moment, stall: Option<Stall>) {
         let Some(watch) = self.watches.get_mut(&from.id) else { return };
         if watch.is_knocked_at() {
@@ -256,7 +264,8 @@ impl Witness {
             // The voters are few, and the election waits for news of them.
             let pace = Pace { patience, least_gap: if watch.is_voter { Duration::ZERO } else { least_gap } };
             if watch.take_ping(now, pace) {
-                outbox.send(watch.broker.address, Body::Ping(reading));
+                outbox
+                    .send(watch.broker.address, Body::Ping(reading, (watch.broker.incarnation, watch.pongs)));
             }
             if watch.take_knock(now, pace) {
                 outbox.push(Output::Knock(watch.broker.address));

@@ -164,6 +164,12 @@ impl ControlPlane {
     }
 
     pub fn poll(&mut self, now: Now, outputs: &mut Vec<ControlOutput>) {
+        if self.membership.is_reverted() {
+            // Only a new run is a suspect, which others must vouch for.
+            let reason =
+                "this machine was put back to a snapshot while the broker ran; start the broker again";
+            return outputs.push(ControlOutput::Exit(Err(reason.to_owned())));
+        }
         self.excuse_last_turn(now.at);
         self.polled_at = now.at;
         let is_checkup_due = self.vitals.poll(now.at, self.quorum.image().index);

@@ -59,6 +59,12 @@ pub fn can_elect(voters: usize, anchors: &Anchors, votes: &[Vote]) -> bool {
     })
 }
 
+/// Whether a missing voter may hold an entry that several of these have forgotten. Anchors stand in for the missing.
+pub fn rests_on_restarted(voters: usize, anchors: &Anchors, votes: &[Vote]) -> bool {
+    let trusted = votes.iter().filter(|vote| vote.trusted).count();
+    votes.len() < voters && trusted < majority_of(voters) && !matches!(anchors, Anchors::Sufficient(_))
+}
+
 fn is_enough_without_anchors(voters: usize, trusted: impl Iterator<Item = bool>) -> bool {
     let (all, sure) = trusted.fold((0, 0), |(all, sure), it| (all + 1, sure + usize::from(it)));
     let majority = majority_of(voters);

@@ -21,7 +21,7 @@ use rand::{RngExt, SeedableRng};
 use shoal_base::{BrokerId, Incarnation, Moment, Sender};
 
 use super::Consensus;
-use super::counting::{Vote, can_elect, is_enough};
+use super::counting::{Vote, can_elect, is_enough, rests_on_restarted};
 use super::translate::raft_id;
 use crate::listed;
 use crate::log::Position;
@@ -51,11 +51,17 @@ const BACKING: Duration = Duration::from_millis(4);
 /// A heartbeat that comes this soon after the evidence may have been sent before the leader died.
 const LAST_WORDS: Duration = Duration::from_millis(150);
 
+/// After a blackout, voters start a moment apart. For this long a run does not win on the word of restarted voters
+/// while another is missing. If several of their disks are old, that saves the decisions which the other holds.
+const WAIT_FOR_ALL: Duration = Duration::from_secs(3);
+
 /// What a real ballot gets for its syncs. It grows with each that fails, to suit slow disks, links and voters.
 const BALLOTS: [Duration; 2] = [Duration::from_millis(150), Duration::from_millis(600)];
 const LONGEST_BALLOT: Duration = Duration::from_millis(2400);
 
 pub struct Election {
+    /// When this run began.
+    started: Moment,
     /// Of this term.
     leader: Option<Sender>,
     loyal_until: Moment,
@@ -98,6 +104,7 @@ pub struct Trial {
 impl Election {
     pub fn new(seed: u64, now: Moment) -> Self {
         Self {
+            started: now,
             leader: None,
             loyal_until: now,
             hurried_since: None,
@@ -341,8 +348,10 @@ impl Consensus {
     fn close_ballot(&mut self, now: Moment) {
         let Some((term, trial)) = self.ballot() else { return };
         let votes = Vec::from_iter(self.election.votes.values().copied().chain([self.vote_of(self.me.id)]));
+        let has_waited = now - self.election.started >= WAIT_FOR_ALL
+            || !rests_on_restarted(self.voters.len(), &self.anchors, &votes);
         let may_win = self.is_roll_complete && (trial || self.writer.is_clean());
-        if may_win && can_elect(self.voters.len(), &self.anchors, &votes) {
+        if may_win && has_waited && can_elect(self.voters.len(), &self.anchors, &votes) {
             for voter in mem::take(&mut self.election.votes).into_keys() {
                 self.step(now, voter, term, &Rpc::Vote { trial, granted: true });
             }

@@ -133,3 +133,51 @@ fn a_take_over_goes_on_from_the_furthest_log_that_answers() {
         assert!(world.has_applied(heir, last));
     }
 }
+
+/// Four disks of five are rolled back after a decision, and the fifth voter starts this much later than they do.
+fn four_old_voters_and_a_late_fifth(late_by: u64) {
+    let mut world = World::formed(1, 5, 5);
+    let copies = Vec::from_iter(world.machines.iter().take(4).map(|machine| machine.disk.copy()));
+    let decision = world.commit(vec![]);
+    world.settle();
+    (0..5).for_each(|n| world.cut_power(n));
+    world.run(ms(10));
+    world.ledger = Default::default();
+    copies.into_iter().enumerate().for_each(|(n, copy)| world.restart_with(n, copy));
+    world.run(ms(late_by));
+    assert!(world.leader().is_none(), "the metadata has gone back");
+    world.start(4);
+    world.settle();
+    assert!(world.has_applied(0, decision));
+}
+
+#[test]
+fn old_voters_give_the_fifth_the_time_to_start() {
+    four_old_voters_and_a_late_fifth(2500);
+}
+
+/// A known bug: `journal/bug-metadata-goes-back.md`.
+#[test]
+#[should_panic(expected = "the metadata has gone back")]
+fn old_voters_wait_for_a_fifth_that_returns_much_later() {
+    four_old_voters_and_a_late_fifth(20_000);
+}
+
+/// A known bug: `journal/bug-lone-voter-forks.md`.
+#[test]
+#[should_panic(expected = "a second history has begun")]
+fn a_disk_from_a_cluster_of_one_that_knows_of_nobody_waits_for_the_later_voters() {
+    let mut world = World::new(1, 3, 1);
+    world.start(0);
+    world.settle();
+    let copy = world.machines[0].disk.copy();
+    world.start_all();
+    world.settle();
+    world.move_voters(&[0, 1, 2]);
+    (0..3).for_each(|n| world.cut_power(n));
+    world.run(ms(10));
+    world.ledger = Default::default();
+    world.restart_with(0, copy);
+    world.run(ms(20_000));
+    assert!(world.leader().is_none(), "a second history has begun");
+}

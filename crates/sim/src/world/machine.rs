@@ -39,6 +39,8 @@ pub struct Machine {
     pub take_over: Option<u64>,
     /// Another machine's broker, whose `--id` this one is given by mistake.
     pub twin_of: Option<BrokerId>,
+    /// The run that its next start goes on with, as if from a snapshot of its memory.
+    pub reverts_to: Option<Incarnation>,
     pub(super) jobs: Vec<Job>,
     pub(super) jobs_given: u64,
 }
@@ -75,6 +77,7 @@ impl Machine {
             slowness: 1,
             take_over: None,
             twin_of: None,
+            reverts_to: None,
             jobs: Vec::new(),
             jobs_given: 0,
         }
@@ -154,7 +157,7 @@ impl World {
     fn config(&mut self, id: BrokerId) -> Config {
         let registration = Registration {
             id: self.machine(id).twin_of.unwrap_or(id),
-            incarnation: Incarnation(self.dice.seed()),
+            incarnation: self.machine(id).reverts_to.unwrap_or_else(|| Incarnation(self.dice.seed())),
             rack: format!("rack{}", self.rack_of(id)),
             client_endpoint: Endpoint { host: address_of(id).ip().to_string(), port: 9092 },
             peer_address: address_of(id),
@@ -216,19 +219,20 @@ impl World {
     }
 
     pub(super) fn exit(&mut self, broker: BrokerId, outcome: Result<(), String>) {
-        let Some(process) = self.process(broker) else { return };
+        let Some(&Process { terminating, saw_failing_disk, .. }) = self.process(broker) else { return };
         info!("exits: {outcome:?}");
         let says = |words| outcome.as_ref().is_err_and(|why| why.contains(words));
         if says("has been removed from the cluster") && self.checks.order.was_drained(broker)
+            || says("put back to a snapshot") && self.machine_mut(broker).reverts_to.take().is_some()
             || says("has been retired") && self.checks.order.was_without_address(broker)
         {
-            // While it was silent, it was forgotten after a drain or lost its address. Its supervisor starts it again.
+            // While it was silent, it was forgotten after a drain, was reverted or lost its address. Its supervisor
+            // starts it again.
             self.kill(broker);
             return self.start(broker);
         }
         let is_twin = says("already in use") && self.machine(broker).twin_of.is_some();
-        let has_cause =
-            if outcome.is_ok() { process.terminating } else { process.saw_failing_disk || is_twin };
+        let has_cause = if outcome.is_ok() { terminating } else { saw_failing_disk || is_twin };
         if !has_cause {
             broken!(Survival, "broker {broker} exited unasked: {outcome:?}");
         }

@@ -98,3 +98,26 @@ fn a_deletion_between_two_forced_elections_spares_the_records_that_come_back() {
         sim.expect(secs(1), "they are deleted", || extents() == [Some(5..10), Some(5..10)]).await;
     });
 }
+
+/// The disk that wins the second election has missed both the first one and the deletion.
+#[test]
+fn records_that_were_deleted_between_two_forced_elections_stay_deleted() {
+    apart(async |sim| {
+        let (partition, mut producer) = written(sim, "t", &[A, B]).await;
+        sim.waive("t");
+        for _ in 1..10 {
+            producer.write().await;
+        }
+        let first = sim.copy_disks(A);
+        force_on(sim, &partition, Some(&first)).await;
+        let mut producer = sim.producer(&partition).await;
+        for offset in 10..15 {
+            assert_eq!(producer.write().await, offset);
+        }
+        sim.delete_records(sim.leader_of(&partition).unwrap(), &partition, 12).await.unwrap();
+
+        force_on(sim, &partition, Some(&first)).await;
+        let extents = [A, B].map(|broker| sim.log_of(broker, &partition).map(|it| it.start..it.end));
+        assert_eq!(extents, [Some(10..10), Some(10..10)]);
+    });
+}

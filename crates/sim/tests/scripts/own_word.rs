@@ -119,3 +119,90 @@ fn what_a_leader_lacks_after_a_take_over_is_set_aside() {
         sim.expect(FAILOVER, "B sets the record aside", || files().unconfirmed_files == 1).await;
     });
 }
+
+/// It is the same run as before, and trusted on record, so it would succeed its leader.
+#[test]
+fn a_machine_that_is_reverted_with_its_memory_restarts_and_must_be_vouched_for() {
+    apart(async |sim| {
+        let (partition, mut producer) = written(sim, "t", &[A, B]).await;
+        let snapshot = sim.copy_disks(B);
+        let last = producer.write().await;
+        sim.sleep(secs(2)).await;
+        sim.cut(&[A], &[B]);
+        sim.revert(&snapshot);
+        sim.sleep(secs(1)).await;
+        sim.crash(A);
+        sim.expect(FAILOVER, "A is fenced", || !sim.image().is_live(A)).await;
+        sim.expect_throughout(FOR_GOOD, "nobody leads", || sim.leader_of(&partition).is_none()).await;
+        sim.heal();
+        assert_eq!(sim.within(FAILOVER, "writes resume", producer.write()).await, last + 1);
+    });
+}
+
+/// Two disks are rolled back after a write. The third broker starts this much later than the others.
+fn two_old_disks_and_a_late_third(late_by: std::time::Duration) {
+    apart(async move |sim| {
+        let (partition, mut producer) = written(sim, "t", &[C, A, B]).await;
+        let copies = [A, B].map(|broker| sim.copy_disks(broker));
+        let last = producer.write().await;
+        blackout(sim);
+        sim.waive(&partition.topic);
+        copies.iter().for_each(|copy| sim.restore(copy, Drive::BOTH));
+        sim.all_but(&[C]).into_iter().for_each(|broker| sim.start(broker));
+        sim.sleep(late_by).await;
+        sim.start(C);
+        sim.settle().await;
+        sim.sleep(secs(2)).await;
+        let is_kept = sim.log_of(A, &partition).is_some_and(|log| log.end > last);
+        assert!(is_kept || sim.image().losses().open() > 0, "the last write is gone with no alarm");
+        assert!(is_kept, "the good copy was outvoted");
+    });
+}
+
+#[test]
+fn two_old_disks_give_a_third_copy_the_time_to_start_after_a_blackout() {
+    two_old_disks_and_a_late_third(secs(4));
+}
+
+/// Known bugs: `journal/bug-two-old-disks-outvote.md`, and `journal/bug-last-second-cut-without-alarm.md`.
+#[test]
+#[should_panic(expected = "the last write is gone with no alarm")]
+fn two_old_disks_do_not_outvote_a_third_copy_that_returns_much_later() {
+    two_old_disks_and_a_late_third(FOR_GOOD);
+}
+
+/// A known bug: `journal/bug-rollback-unseen.md`.
+#[test]
+#[should_panic(expected = "every copy went back unnoticed")]
+fn a_rollback_of_every_copy_raises_an_alarm() {
+    apart(async |sim| {
+        let (partition, mut producer) = written(sim, "t", &[A, B, C]).await;
+        let copies = [A, B, C].map(|broker| sim.copy_disks(broker));
+        producer.write().await;
+        blackout(sim);
+        sim.waive(&partition.topic);
+        copies.iter().for_each(|copy| sim.restore(copy, Drive::BOTH));
+        sim.heal();
+        sim.settle().await;
+        sim.sleep(FOR_GOOD).await;
+        assert!(sim.image().losses().open() > 0, "every copy went back unnoticed");
+    });
+}
+
+/// The ledger fails a run in which two producers get one id.
+#[test]
+fn a_registration_that_is_given_out_twice_repeats_no_producer_id() {
+    shoal_sim::script(Setup::of(3), async |sim| {
+        let nowhere = shoal_sim::TopicPartition { topic: "none".into(), index: 0 };
+        let backups = Vec::from_iter(sim.brokers().into_iter().map(|broker| sim.copy_disks(broker)));
+        for _ in 0..2 {
+            blackout(sim);
+            sim.restore_all_metadata(&backups);
+            sim.heal();
+            sim.settle().await;
+            for _ in 0..30 {
+                sim.producer(&nowhere).await;
+            }
+        }
+    });
+}

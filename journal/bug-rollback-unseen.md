@@ -1,0 +1,11 @@
+# rollback-unseen
+
+**Status:** no fix possible. **Kind:** A.
+
+**What is left:** If every copy is restored from a backup, what was written since is gone with no alarm. Whoever restores them must tell the topics' owners. `a_rollback_of_every_copy_raises_an_alarm` shows it.
+
+Take a cluster at some moment, and two futures. In the first its power fails at once. In the second it acknowledges a write, its power fails, and every disk that stored anything meanwhile is put back.
+Every disk then holds the same bytes in both, and no broker has any other memory. So any program does the same in both, and an alarm for the second would follow every blackout.
+The same holds for as long as the only disk that differs stays away.
+
+Only something that is not rolled back can tell: a counter in hardware, or a client. Shoal has no such counter, and a producer does not say which offsets it was given.
