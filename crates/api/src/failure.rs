@@ -100,9 +100,13 @@ impl From<shoal_metadata::Refusal> for Failure {
             // NOT_CONTROLLER would promise that nothing happened.
             RefusalKind::NoController => ErrorCode::RequestTimedOut,
             RefusalKind::TopicExists => ErrorCode::TopicAlreadyExists,
+            // Applications take TOPIC_ALREADY_EXISTS for success. On this one they try again.
+            RefusalKind::NameHeld => ErrorCode::LeaderNotAvailable,
             RefusalKind::UnknownTopic => ErrorCode::UnknownTopicOrPartition,
             RefusalKind::UnknownUser => ErrorCode::ResourceNotFound,
             RefusalKind::UnknownBroker => ErrorCode::BrokerIdNotRegistered,
+            RefusalKind::ForbiddenOnTopic => ErrorCode::TopicAuthorizationFailed,
+            RefusalKind::ForbiddenOnCluster => ErrorCode::ClusterAuthorizationFailed,
             RefusalKind::InvalidName => ErrorCode::InvalidTopicException,
             RefusalKind::InvalidPartitions => ErrorCode::InvalidPartitions,
             RefusalKind::InvalidCopies => ErrorCode::InvalidReplicationFactor,

@@ -1,7 +1,10 @@
 //! Acknowledged records that are gone or may be, and records that brokers have set aside.
 
+use std::ops::Range;
+
 use imbl::Vector;
 use serde::{Deserialize, Serialize};
+use shoal_base::{Offset, PartitionId};
 
 const LOSSES_KEPT: usize = 100;
 
@@ -48,6 +51,25 @@ pub struct SetAside {
     pub committed_files: u32,
     /// Their records lay above the high watermark that the broker knew of.
     pub unconfirmed_files: u32,
-    /// The name of the last file of committed records. A new name raises an alarm.
+    /// The name of the last file of committed records. A new name raises an alarm, unless its number is lower.
     pub newest_committed: Option<String>,
+}
+
+impl SetAside {
+    /// The number in that name, as in `set-aside.7.orders-0.100-250.committed`. The broker's next file has a higher one.
+    pub fn newest_number(&self) -> Option<u32> {
+        self.newest_committed.as_ref()?.split('.').nth(1)?.parse().ok()
+    }
+}
+
+/// What one broker has found damaged, and has yet to mend.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Unreadable {
+    pub copies: u32,
+    /// Committed offsets that no other replica could supply. A new entry raises an alarm.
+    pub lost: Vec<(PartitionId, Range<Offset>)>,
+}
+
+impl Unreadable {
+    pub const MOST_LISTED: usize = 16;
 }

@@ -32,9 +32,8 @@ pub struct Limits {
 }
 
 impl Limits {
-    pub fn new(open_files: usize) -> Self {
-        // The other files are for peers and logs, which clients must not be able to starve.
-        let (connections, parsers) = (open_files / 4 * 3, ParsePool::threads());
+    pub fn new(connections: usize) -> Self {
+        let parsers = ParsePool::threads();
         Self { clients: ClientLimits { connections, parsers, ..ClientLimits::default() }, sasl: false }
     }
 }
@@ -42,7 +41,7 @@ impl Limits {
 /// Where requests go. Tests take the data plane's place.
 pub trait Plane {
     fn handle(&mut self, now: Now, input: DataInput);
-    fn quota_debt(&mut self, now: Moment, id: ConnectionId, request: &Request) -> Duration;
+    fn delay(&mut self, now: Moment, id: ConnectionId, request: &Request) -> Duration;
 }
 
 impl Plane for DataPlane {
@@ -50,8 +49,8 @@ impl Plane for DataPlane {
         DataPlane::handle(self, now, input);
     }
 
-    fn quota_debt(&mut self, now: Moment, id: ConnectionId, request: &Request) -> Duration {
-        DataPlane::quota_debt(self, now, id, request)
+    fn delay(&mut self, now: Moment, id: ConnectionId, request: &Request) -> Duration {
+        DataPlane::delay(self, now, id, request)
     }
 }
 
@@ -267,8 +266,8 @@ impl<P: Plane> Driver<Client> for Visitor<'_, P> {
         connection.take(is_stranger, was_costly)
     }
 
-    fn quota_debt(&mut self, id: ConnectionId, request: &Request) -> Duration {
-        self.plane.quota_debt(self.now.at, id, request)
+    fn delay(&mut self, id: ConnectionId, request: &Request) -> Duration {
+        self.plane.delay(self.now.at, id, request)
     }
 
     fn handle(&mut self, id: ConnectionId, request: Request) {
