@@ -16,4 +16,4 @@ and a test of the quorum found none within 15 s, for [the reason that holds for 
 - For 3 s after its start, a voter does not win on the word of restarted voters while another is missing. Before, four old disks could win before a fifth that started with them had spoken.
   `old_voters_give_the_fifth_the_time_to_start` in `crates/quorum/tests/cluster/own_word.rs` fails with the planted bug `restarted-voters-do-not-wait`. After a blackout that a voter does not survive, the controller comes up to 3 s later.
 - Each run counts its producer ids from a random place, so a registration that is given out twice is unlikely to repeat one. Two runs that give out a thousand each collide once in a million times, by arithmetic.
-  `a_registration_that_is_given_out_twice_repeats_no_producer_id` failed without that.
+  `a_registration_that_is_given_out_twice_repeats_no_producer_id` fails with the planted bug `producer-ids-count-from-zero`.
