@@ -22,7 +22,7 @@ impl Rights {
         Self((!policy.super_users.contains(&principal)).then(|| Arc::new(Caller { principal, host })))
     }
 
-    /// For the controller, which checks again.
+    /// For the controller and for groups, which check by themselves.
     pub fn caller(&self) -> Option<Caller> {
         self.0.as_deref().cloned()
     }

@@ -215,6 +215,20 @@ fn the_metadata_stops_growing_at_its_limit_and_can_still_be_made_smaller() {
 }
 
 #[test]
+fn a_move_that_was_changed_is_cancelled_to_where_it_began() {
+    let mut world = World::with_one_partition(6);
+    let began = Vec::from_iter(world.p().brokers().map(|broker| broker.0));
+    let [arrived, absent, _] = Vec::from_iter((0..6).filter(|it| !began.contains(it)))[..] else { panic!() };
+    world.admin(reassign(&[began[0], arrived, absent])).unwrap();
+    world.propose(began[0], began.iter().copied().chain([arrived]));
+    assert_eq!(world.p().in_sync().count(), 4);
+    world.admin(reassign(&[began[0], began[1], absent])).unwrap();
+    world.replace_controller();
+    world.admin(CANCEL).unwrap();
+    assert_eq!(Vec::from_iter(world.p().brokers()), ids(began));
+}
+
+#[test]
 fn removing_the_newer_set_aside_file_raises_no_alarm_for_the_older() {
     let mut world = World::with_one_partition(4);
     let from = world.image.broker(BrokerId(1)).unwrap().registration.sender();

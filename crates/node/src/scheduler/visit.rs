@@ -7,10 +7,12 @@
 //! The time is measured rather than predicted, so it covers whatever a parser or a handler does, including what nobody
 //! thought of.
 
+use std::collections::BTreeMap;
 use std::io::{self, ErrorKind};
+use std::mem;
 use std::time::Duration;
 
-use shoal_api::Request;
+use shoal_api::{ConnectionId, Request};
 use shoal_base::{Moment, Threshold, mark, threshold};
 
 use super::connection::{Resource, State};
@@ -28,6 +30,8 @@ const OVERHEAD: Duration = Duration::from_micros(10);
 /// them is empty, until they are one part in so many of the time.
 pub const LONG_VISIT: Duration = Duration::from_millis(20);
 const TIME_TO_LONG_VISITS: u32 = 4;
+/// Even while its bucket lasts, it pauses for the few turns that a write needs. Otherwise each of those would wait for a visit.
+const AFTER_A_LONG_VISIT: Duration = Duration::from_millis(5);
 /// A visit that takes longer than this holds up the broker's answers to its peers, who are therefore told that it is
 /// busy. Shorter ones only use up the clients' part of the turn.
 const NOTICED_VISIT: Duration = Duration::from_millis(4);
@@ -57,6 +61,15 @@ impl<S: Socket> Scheduler<S> {
         }
         mark!("node: clients are left for the next turn", if self.is_behind());
         self.evict_hoarders(now, driver);
+    }
+
+    /// A poll that took so long has built large answers for these connections. Each pays its part as if for a visit.
+    pub fn charge_for_answers(&mut self, now: Moment, connections: &[ConnectionId], took: Duration) {
+        let mut parts = BTreeMap::new();
+        for key in connections.iter().filter_map(|id| self.slots.get(id)).map(|&slot| self.key(slot)) {
+            parts.entry(key.tenant).or_insert((key, Duration::ZERO)).1 += took / connections.len() as u32;
+        }
+        parts.into_values().for_each(|(key, part)| self.charge(now, key, part, Duration::ZERO));
     }
 
     /// Reads at most once, and hands over a few requests. `is_called` says that it has waited for room.
@@ -164,12 +177,13 @@ impl<S: Socket> Scheduler<S> {
         }
         if here > LONG_VISIT {
             usage.long_visits.take(now, TIME_TO_LONG_VISITS * here);
-            let until = now + usage.long_visits.debt(now);
-            if until > now + here {
-                mark!("node: a tenant is throttled for its long visits");
-                self.timers.insert((until, Timer::Tenant(key.tenant)));
-                self.suspend(key.tenant, true);
-            }
+            let (debt, least) = (usage.long_visits.debt(now), here + AFTER_A_LONG_VISIT);
+            mark!("node: a tenant is throttled for its long visits", if debt > least);
+            let until = now + debt.max(least);
+            let before = mem::replace(&mut usage.throttled_until, until);
+            self.timers.remove(&(before, Timer::Tenant(key.tenant)));
+            self.timers.insert((until, Timer::Tenant(key.tenant)));
+            self.suspend(key.tenant, true);
         }
     }
 }
