@@ -5,8 +5,8 @@
 
 use std::collections::BTreeMap;
 
-use shoal_base::{Now, Offset, PartitionId};
-use shoal_metadata::{Admin, Floor, Operation};
+use shoal_base::{LeaderEpoch, Now, Offset, PartitionId};
+use shoal_metadata::{Admin, Floor, Lineage, Operation};
 use shoal_replication::{Refusal, Replicas, Waiter};
 use shoal_wire::ErrorCode;
 use shoal_wire::messages::delete_records_request::DeleteRecordsPartition;
@@ -156,5 +156,12 @@ fn plan(replicas: &Replicas, partition: PartitionId, asked: Offset) -> Result<(A
     };
     let offset = before.max(leading.log.start());
     let floor = Floor { offset, epoch: leading.log.epoch_at(offset - 1).unwrap_or(leading.epoch) };
-    Ok((Admin::DeleteRecords { partition, floor }, offset))
+    // A floor does not reach across an unvouched election, since other logs may have other records there. Ours is
+    // the witness that the records from before it led up to the floor.
+    let partings = replicas.image().lineage(partition).into_iter().flat_map(Lineage::recovery_epochs);
+    let before_each = partings.filter(|&began| began <= floor.epoch).filter_map(|began| {
+        let (epoch, end) = leading.log.end_of_epoch(LeaderEpoch(began.0.saturating_sub(1)))?;
+        Some(Floor { offset: end.min(offset), epoch })
+    });
+    Ok((Admin::DeleteRecords { partition, floor, earlier: before_each.collect() }, offset))
 }
