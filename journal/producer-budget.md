@@ -99,10 +99,10 @@ names it. It does not end Healthy, because any writer can provoke one, and could
 
 ## Limits
 
-- After the error, a client may renumber the batches that were behind the refused one, and one of those may have been stored too.
+- After the error, a client may renumber the batches that were behind the refused one. Those are now refused too, [for ten epochs](bug-evicted-retry-stored-twice.md).
 - A client that gives a retry new timestamps defeats the third bound. Java and librdkafka did not.
 - An evicted producer, or an old one that is new to the partition, gets the error needlessly if it dates its records before the latest evicted
-  one. A higher epoch or a new id ends that.
+  one. An epoch that is over ten higher, or a new id, ends that.
 - Whoever may write to a partition can make up the highest id, epoch and timestamp, and have them evicted, by a flood that is dated ahead. Producers that are new to that partition
   are then refused until their timestamps pass the forged one, the bounds expire, or the topic is made anew. A batch's base timestamp
   could be any number, whatever its records said, so one burst did that for two days. It must now obey `message.timestamp.after.max.ms`,

@@ -1,6 +1,6 @@
-//! Records that one replica has deleted must not return with a leader that was elected on its report.
+//! Records that one replica has deleted must not return with a leader that has not heard of it.
 
-use shoal_base::{PartitionId, mark};
+use shoal_base::{BrokerId, LeaderEpoch, PartitionId, mark};
 use shoal_metadata::{Floor, LogReport, Record};
 
 use crate::draft::Draft;
@@ -10,6 +10,15 @@ pub fn raise(draft: &mut Draft, id: PartitionId, floor: Floor) {
     let known = draft.image().topic(id.topic).map_or(&[][..], |topic| topic.floors_of(id.index));
     if floor.offset > 0 && !known.iter().any(|known| known.covers(floor, draft.image().lineage(id))) {
         draft.push(Record::FloorRaised(id, floor));
+    }
+}
+
+/// Only the present leader is believed, since a former one's offsets may be of another history.
+pub fn hear(draft: &mut Draft, leader: BrokerId, deleted: &[(PartitionId, LeaderEpoch, Floor)]) {
+    for &(id, epoch, floor) in deleted {
+        if draft.image().partition(id).is_some_and(|it| it.leader == Some(leader) && it.epoch == epoch) {
+            raise(draft, id, floor);
+        }
     }
 }
 

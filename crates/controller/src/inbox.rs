@@ -90,6 +90,7 @@ impl Inbox {
         self.requested += 1 + match &request {
             Request::ChangeInSync(proposals) => proposals.len(),
             Request::Resign(led) | Request::RenewEpochs(led) => led.len(),
+            Request::RaiseFloors(deleted) => deleted.len(),
             Request::ReportLogs(reports) => reports.len(),
             Request::ReportDamage(damaged) => damaged.len(),
             Request::ReportDeletions(report) => report.topics.len(),

@@ -175,6 +175,7 @@ impl Controller {
                 }
                 Request::Resign(led) => self.resignations.hear(&mut draft, from.id, &led),
                 Request::RenewEpochs(led) => leadership::renew_epochs(&mut draft, from.id, &led),
+                Request::RaiseFloors(deleted) => floors::hear(&mut draft, from.id, &deleted),
                 Request::ReportLogs(reports) => self.reports.hear(&draft, from, &reports),
                 Request::ReportDamage(damaged) => in_sync::distrust(&mut draft, from.id, &damaged),
                 Request::ReportUnreadable(found) => losses::hear_unreadable(&mut draft, from.id, found),

@@ -59,6 +59,8 @@ pub enum Request {
     ReportDeletions(DeletionReport),
     /// Like `Echo`, but an operator waits for it, and the answer says when it was [issued](crate::Issued).
     EchoForAdmin(u64),
+    /// The sender leads these in these epochs, and has deleted what an in-sync follower may still hold.
+    RaiseFloors(Vec<(PartitionId, LeaderEpoch, Floor)>),
 }
 
 impl Request {

@@ -26,7 +26,7 @@ pub struct Topic {
     pub lineages: OrdMap<u32, Lineage>,
 }
 
-/// The outcome of a DeleteRecords request.
+/// The outcome of a DeleteRecords request, or of a deletion that an in-sync replica has missed.
 ///
 /// It names an epoch because offsets are used again once a partition has lost records, as when a single copy
 /// loses its disk. What is written there later belongs to a later epoch, and is not covered. Nor is what was lost

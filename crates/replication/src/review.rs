@@ -2,7 +2,7 @@
 //! looks at just those partitions, and gathers what they need from the controller into a few requests.
 
 use shoal_base::{LeaderEpoch, PartitionId};
-use shoal_metadata::{InSyncProposal, LogReport, Request};
+use shoal_metadata::{Floor, InSyncProposal, LogReport, Request};
 
 use crate::Replicas;
 use crate::notice::Output;
@@ -14,6 +14,7 @@ pub struct Asks {
     pub proposals: Vec<InSyncProposal>,
     pub resignations: Vec<(PartitionId, LeaderEpoch)>,
     pub renewals: Vec<(PartitionId, LeaderEpoch)>,
+    pub floors: Vec<(PartitionId, LeaderEpoch, Floor)>,
     pub needs_echo: bool,
     reports: Vec<LogReport>,
     damage: Vec<PartitionId>,
@@ -28,6 +29,7 @@ impl Asks {
             any(self.proposals, Request::ChangeInSync),
             any(self.resignations, Request::Resign),
             any(self.renewals, Request::RenewEpochs),
+            any(self.floors, Request::RaiseFloors),
             any(self.reports, Request::ReportLogs),
             any(self.damage, Request::ReportDamage),
         ];

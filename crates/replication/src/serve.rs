@@ -92,6 +92,11 @@ impl Replicas {
         }
     }
 
+    /// Until then a successor may start earlier than we do, and clients are not to be told where the log starts.
+    pub fn is_start_settled(&self, id: PartitionId) -> bool {
+        matches!(self.roles.get(&id), Some(Role::Leader(leader)) if leader.is_start_settled(&self.cx))
+    }
+
     /// Batches below the high watermark. `None` while they load: a [`Notice::Readable`] follows.
     pub fn read(
         &mut self,

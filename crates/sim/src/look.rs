@@ -36,6 +36,11 @@ impl Belief {
 }
 
 impl Sim {
+    /// How often this has happened so far.
+    pub fn tally_of(&self, what: &str) -> u64 {
+        self.world().tally.get(what)
+    }
+
     /// `None` until the broker runs and is registered.
     pub fn log_of(&self, broker: BrokerId, partition: &TopicPartition) -> Option<Extent> {
         let world = self.world();

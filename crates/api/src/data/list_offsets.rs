@@ -265,6 +265,9 @@ impl Question {
         let leading = leading_in(replicas, id, self.epoch)?;
         let (start, end, committed) = (leading.log.start(), leading.log.end(), leading.high_watermark);
         let time = match self.time {
+            EARLIEST | EARLIEST_LOCAL if !replicas.is_start_settled(id) => {
+                return Err(ErrorCode::OffsetNotAvailable);
+            }
             EARLIEST | EARLIEST_LOCAL => {
                 let epoch = leading.log.epoch_at(start).unwrap_or(leading.epoch).0;
                 return Ok(Some(Found { offset: start, time: -1, epoch }));

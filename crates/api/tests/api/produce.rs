@@ -232,3 +232,15 @@ fn a_base_timestamp_beyond_the_limit_is_refused_although_no_record_has_it() {
         assert_eq!(cluster.write(0, &batch).error_code, code);
     }
 }
+
+/// `journal/bug-new-epoch-stores-twice.md`. The same bytes may be a second record, which must not be dropped.
+#[test]
+#[should_panic(expected = "a batch that was renumbered is stored twice")]
+fn a_batch_that_is_sent_again_in_a_new_epoch_is_stored_once() {
+    let mut cluster = Cluster::new(1);
+    let offsets = [0, 1].map(|epoch| {
+        let sequence = Sequence { producer: 1, epoch, first: 0, last: 0 };
+        cluster.write(0, &batch(&[1], 5, Codec::None, Some(sequence))).base_offset
+    });
+    assert!(offsets != [0, 1], "a batch that was renumbered is stored twice");
+}

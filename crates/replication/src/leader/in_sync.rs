@@ -49,7 +49,7 @@ impl Leader {
             asks.renewals.push((self.id, self.epoch));
         }
 
-        let is_deleting = self.review_deletion(cx);
+        let is_deleting = self.review_deletion(cx) | self.review_start(cx, asks);
         let log = cx.log(self.id);
         let awaits_only_the_controller = self.proposal.is_some()
             && lags.iter().all(Duration::is_zero)

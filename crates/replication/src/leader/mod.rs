@@ -6,6 +6,7 @@ mod in_sync;
 mod overhang;
 mod progress;
 mod sessions;
+mod settled_start;
 
 use std::collections::VecDeque;
 
@@ -17,6 +18,7 @@ use smallvec::SmallVec;
 use self::confirm::{Confirmations, Purpose};
 use self::progress::{Durability, Feed, Progress};
 pub use self::sessions::{BATCH_OVERHEAD, Fed};
+use self::settled_start::SettledStart;
 use crate::context::{AfterSync, Asked, Context};
 use crate::notice::{Notice, Refusal, Waiter, Written};
 use crate::usage::UsageCounter;
@@ -43,6 +45,7 @@ pub struct Leader {
     asked: Asked,
     /// How much of the log is to go. Our own log follows once the followers have been dealt with.
     expired: Cutoffs,
+    settled_start: SettledStart,
     /// Writes have waited too long, and new ones are refused until that changes.
     stuck: bool,
     /// It is listed for the next review.
@@ -79,6 +82,7 @@ impl Leader {
             proposal: None,
             asked: Asked::default(),
             expired: Cutoffs::default(),
+            settled_start: SettledStart::default(),
             stuck: false,
             watched: false,
             usage: UsageCounter::default(),

@@ -56,6 +56,11 @@ impl Sim {
         Ok(latest)
     }
 
+    /// Asks this broker, once.
+    pub async fn earliest_offset(&self, at: BrokerId, partition: &TopicPartition) -> Result<Offset, Trouble> {
+        list_offset(&mut self.connect(at), partition, EARLIEST).await
+    }
+
     /// Holds what a fetch from this offset brought against the ledger, and returns the next offset to read.
     pub(super) fn take_records(
         &self,

@@ -135,3 +135,21 @@ fn a_drained_broker_that_was_forgotten_during_a_pause_starts_again_and_rejoins()
         sim.expect(FAILOVER, "it registers as a new broker", has_rejoined).await;
     });
 }
+
+/// `journal/bug-refused-write-takes-effect.md`. A sees the same in both runs, and must answer within 5 s.
+#[test]
+fn a_leader_cannot_tell_whether_a_write_that_it_refuses_will_take_effect() {
+    for has_arrived in [false, true] {
+        apart(async move |sim| {
+            let (partition, mut producer) = written(sim, "t", &[A, B, C]).await;
+            sim.cut_one_way(&sim.all_but(&[A]), &[A]);
+            if !has_arrived {
+                sim.isolate(&[A]);
+            }
+            refusal(sim, &mut producer, A, secs(5)).await;
+            sim.crash(A);
+            let next_offset = sim.producer(&partition).await.write().await;
+            assert_eq!(next_offset, 1 + i64::from(has_arrived));
+        });
+    }
+}

@@ -1,7 +1,7 @@
 //! Replicas delete the same, and no one clock makes them do so early.
 
 use shoal_base::BrokerId;
-use shoal_metadata::ClockState;
+use shoal_metadata::{ClockState, Standing};
 use shoal_sim::{Bookmark, Drive, Group, JobKind, Protocol, Setup, Sim, TopicPartition, ms, script, secs};
 
 use crate::cast::*;
@@ -262,5 +262,78 @@ fn no_offset_expires_while_its_group_has_a_member() {
             sim.sleep(secs(1)).await;
         }
         sim.committed(&mut sim.connect(sim.coordinator(&bookmark).await), &bookmark).await.unwrap();
+    });
+}
+
+/// The first answer that the broker gives.
+async fn earliest_at(sim: &Sim, broker: BrokerId, partition: &TopicPartition) -> i64 {
+    loop {
+        match sim.earliest_offset(broker, partition).await {
+            Ok(earliest) => return earliest,
+            Err(_) => sim.sleep(ms(1)).await,
+        }
+    }
+}
+
+#[test]
+fn the_earliest_offset_does_not_go_back_with_a_follower_that_was_not_waited_for() {
+    apart(async |sim| {
+        let partition = sim.create_partition_with("t", &[A, B], &[("retention.ms", "8000")]).await;
+        sim.producer(&partition).await.write().await;
+        sim.sleep(ms(100)).await;
+        sim.pause(B);
+        sim.expect(FAILOVER, "A deletes alone", || start(sim, A, &partition) == 1).await;
+        assert_eq!(sim.within(secs(1), "A answers", earliest_at(sim, A, &partition)).await, 1);
+        sim.crash(A);
+        sim.configure_topic("t", &[("retention.ms", "-1".to_owned())]).await;
+        assert_eq!(start(sim, B, &partition), 0);
+        sim.resume(B);
+        assert_eq!(sim.within(FAILOVER, "B answers", earliest_at(sim, B, &partition)).await, 1);
+    });
+}
+
+#[test]
+fn nor_when_two_leaders_fail_within_one_deletion() {
+    apart(async |sim| {
+        let partition = sim.create_partition_with("t", &[A, B, C], &[("retention.bytes", "1")]).await;
+        let mut producer = sim.producer(&partition).await;
+        producer.write().await;
+        producer.write().await;
+        sim.cut(&[A, B], &[C]);
+        sim.expect(secs(2), "B deletes", || start(sim, B, &partition) == 1).await;
+        sim.crash(A);
+        sim.configure_topic("t", &[("retention.bytes", "-1".to_owned())]).await;
+        assert_eq!(sim.within(FAILOVER, "B answers", earliest_at(sim, B, &partition)).await, 1);
+        sim.crash(B);
+        assert_eq!(sim.within(FAILOVER, "C answers", earliest_at(sim, C, &partition)).await, 1);
+    });
+}
+
+/// `journal/bug-compacted-value-returns.md`
+#[test]
+#[should_panic(expected = "a value was served whose tombstone is gone from the other replicas")]
+fn no_leader_serves_a_value_whose_tombstone_another_has_purged() {
+    apart(async |sim| {
+        let partition = sim.create_partition_with("t", &[A, B, C], PURGES_SOON).await;
+        let mut producer = sim.producer(&partition).await;
+        producer.record_bytes = 1;
+        producer.enqueue(20).await;
+        producer.flush().await;
+        producer.tombstone_share = 1.0;
+        producer.enqueue(60).await;
+        producer.flush().await;
+        sim.sleep(ms(100)).await;
+        drop_follower(sim, &partition, B).await;
+        sim.expect(secs(10), "A purges", || sim.log_of(A, &partition).unwrap().purged == 80).await;
+        sim.start(B);
+        sim.expect(FAILOVER, "B is back", || standing(sim, &partition, B) == Standing::Trusted).await;
+        sim.terminate(A);
+        sim.terminate(C);
+
+        let served = || sim.tally_of("clients: records read");
+        let (mut consumer, before) = (sim.consumer(&partition), served());
+        consumer.max_bytes = 1;
+        consumer.read_to(20).await;
+        assert!(served() == before, "a value was served whose tombstone is gone from the other replicas");
     });
 }

@@ -2,7 +2,10 @@
 //! one of theirs.
 //!
 //! A retry carries the id, the epoch and the first timestamp of its original. A batch that exceeds all evicted
-//! batches in any of the three is therefore new. This compares what producers wrote, and trusts no clock.
+//! batches in its id or its timestamp is therefore new. This compares what producers wrote, and trusts no clock.
+//!
+//! A slightly higher epoch proves nothing. A client takes a new one after each batch that fails, and sends the batches
+//! behind that one again under it, though they may have been stored.
 
 use std::ops::Range;
 
@@ -10,6 +13,9 @@ use serde::{Deserialize, Serialize};
 use shoal_base::{Offset, Sequence};
 
 use super::producer_ids::ProducerIds;
+
+/// One for each batch that a producer can have in doubt: five with its leader, and five with the one before.
+const EPOCHS_IN_DOUBT: i16 = 10;
 
 /// The bounds of one producer's batches, or of many producers'.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -65,7 +71,7 @@ impl Evicted {
     pub fn may_hold(&self, sequence: Sequence, first_timestamp: i64) -> bool {
         self.generations().any(|Generation { ids, bounds }| {
             ids.covers(sequence.producer)
-                && sequence.epoch <= bounds.highest_epoch
+                && sequence.epoch <= bounds.highest_epoch.saturating_add(EPOCHS_IN_DOUBT)
                 && first_timestamp <= bounds.latest_timestamp
         })
     }

@@ -88,7 +88,11 @@ fn only_a_batch_that_may_be_an_evicted_one_is_refused_wherever_the_state_has_bee
         assert!(rig.store.producer_usage().bytes <= BUDGET);
         assert_eq!(check(rig, P, batch(7, 0, 0, 100)), Unknowable);
         assert_eq!(check(rig, P, batch(7, 0, 1, 101)), Next, "it is dated later");
-        assert_eq!(check(rig, P, batch(7, 1, 0, 100)), Next, "its epoch is higher");
+        for epoch in 1..=10 {
+            assert_eq!(check(rig, P, batch(7, epoch, 0, 100)), Unknowable, "it may have been renumbered");
+        }
+        assert_eq!(check(rig, P, batch(7, 1, 0, 101)), Next, "it is of a new epoch, and dated later");
+        assert_eq!(check(rig, P, batch(7, 11, 0, 100)), Next, "its epoch is much higher");
         assert_eq!(check(rig, P, batch(1000, 0, 0, 100)), Next, "its id is newer");
         assert_eq!(check(rig, P, batch(1000, 0, 1, 100)), OutOfOrder);
     }

@@ -180,7 +180,12 @@ impl Cursor {
         let leading = leading_in(replicas, id, self.epoch)?;
         let (start, high_watermark, end) = (leading.log.start(), leading.high_watermark, leading.log.end());
         if self.offset < start {
-            return Err(ErrorCode::OffsetOutOfRange);
+            let is_for_good = replicas.is_start_settled(id);
+            return Err(if is_for_good {
+                ErrorCode::OffsetOutOfRange
+            } else {
+                ErrorCode::NotLeaderOrFollower
+            });
         }
         // A new leader's high watermark may lag the last one's, and must not pass for the partition's end.
         let misleading = self.offset >= high_watermark && !leading.is_settled();

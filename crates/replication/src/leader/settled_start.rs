@@ -1,0 +1,58 @@
+//! Clients are told of a log start offset only once no successor can have a lower one.
+//!
+//! Our own start can be ahead of an in-sync follower's: we do not wait for one that is down or full, and we may have
+//! been elected in the middle of a deletion. If that follower does not catch up, the start goes into the metadata log.
+
+use std::time::Duration;
+
+use shoal_base::{Moment, Offset};
+use shoal_metadata::{Floor, Task};
+
+use super::Leader;
+use super::progress::Progress;
+use crate::context::{Asked, Context};
+use crate::review::Asks;
+
+/// For a follower that is in service. After the loss of a rack, a record for every partition would be too many.
+const PATIENCE: Duration = Duration::from_secs(2);
+
+#[derive(Default)]
+pub(super) struct SettledStart {
+    offset: Offset,
+    /// When our own start was found to be ahead of it.
+    behind_since: Option<Moment>,
+    asked: Asked,
+}
+
+impl Leader {
+    pub fn is_start_settled(&self, cx: &Context) -> bool {
+        let start = cx.log(self.id).start();
+        let floors = || cx.image.topic(self.id.topic).map_or(&[][..], |topic| topic.floors_of(self.id.index));
+        start <= self.settled_start.offset
+            || self.followers_before(start).next().is_none()
+            || floors().iter().any(|floor| floor.offset >= start)
+    }
+
+    /// Returns whether anything is still outstanding.
+    pub(super) fn review_start(&mut self, cx: &Context, asks: &mut Asks) -> bool {
+        let (log, now) = (cx.log(self.id), cx.now.at);
+        let offset = log.start();
+        if self.is_start_settled(cx) {
+            self.settled_start = SettledStart { offset, ..SettledStart::default() };
+            return false;
+        }
+        let is_hopeless = now - *self.settled_start.behind_since.get_or_insert(now) >= PATIENCE
+            || self.followers_before(offset).any(|follower| !cx.may(follower.broker, Task::StoreWrites));
+        if is_hopeless && self.settled_start.asked.again(cx) {
+            let floor = Floor { offset, epoch: log.epoch_at(offset - 1).unwrap_or(self.epoch) };
+            asks.floors.push((self.id, self.epoch, floor));
+        }
+        true
+    }
+
+    /// The start that a session began with is on the follower's disk only once it has reported a sync.
+    fn followers_before(&self, start: Offset) -> impl Iterator<Item = &Progress> {
+        let has_synced = move |it: &Progress| it.has_deleted(start) && it.durability.synced.is_some();
+        self.followers.iter().filter(move |follower| follower.counts() && !has_synced(follower))
+    }
+}
