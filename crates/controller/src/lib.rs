@@ -174,6 +174,9 @@ impl Controller {
                     proposals.iter().for_each(|proposal| in_sync::change(&mut draft, from, proposal))
                 }
                 Request::Resign(led) => self.resignations.hear(&mut draft, from.id, &led),
+                Request::ReportLostLeaders(lost) => {
+                    self.resignations.hear_follower(&mut draft, from.id, &lost)
+                }
                 Request::RenewEpochs(led) => leadership::renew_epochs(&mut draft, from.id, &led),
                 Request::RaiseFloors(deleted) => floors::hear(&mut draft, from.id, &deleted),
                 Request::ReportLogs(reports) => self.reports.hear(&draft, from, &reports),
@@ -196,7 +199,7 @@ impl Controller {
                 | Request::HandOver => {}
             }
         }
-        self.reports.hold_elections(&mut draft);
+        self.reports.hold_elections(&mut draft, &self.resignations);
         names::hear(&mut draft, &deletions);
         self.creations.review(now.at, draft.image());
 
