@@ -12,6 +12,7 @@ use crate::context::{Context, World};
 use crate::limits::{LONGEST_ID, MOST_MEMBERS};
 use crate::offsets::{Entry, Offsets};
 use crate::record::Key;
+use crate::silence::Silences;
 use crate::since::Since;
 use crate::{Answer, Caller, Description, Kind, Outcome, Partitions, Question, Refusal, Summary, Ticket};
 
@@ -29,6 +30,7 @@ pub struct Group {
     classic: Classic,
     consumer: Consumer,
     offsets: Offsets,
+    silences: Silences,
     member_bytes: usize,
     pub alarm: Option<Moment>,
 }
@@ -52,6 +54,7 @@ impl Group {
         if let Some(outcome) = self.decide(cx, ticket, question).transpose() {
             cx.answer(ticket, outcome);
         }
+        self.forget_ended_silences(cx);
     }
 
     /// `None` if the group keeps the ticket, to answer later.
@@ -99,6 +102,12 @@ impl Group {
     pub fn tick(&mut self, cx: &mut Context) {
         self.classic.tick(cx);
         self.consumer.tick(cx);
+        self.forget_ended_silences(cx);
+        self.silences.note(cx, self.classic.sessions().chain(self.consumer.sessions()));
+    }
+
+    fn forget_ended_silences(&mut self, cx: &mut Context) {
+        self.silences.forget_ended(cx, |id| self.classic.session_of(id).or(self.consumer.session_of(id)));
     }
 
     /// Forgets the offsets of deleted topics, and what nobody has used for a long time. The setting that says
@@ -152,14 +161,18 @@ impl Group {
             Key::ClassicMember(id) => self.classic.restore_member(id, read(value)?),
             Key::Consumer => self.consumer.restore(read(value)?),
             Key::ConsumerMember(id) => self.consumer.restore_member(id, read(value)?),
+            Key::Silence(id) => self.silences.restore(id, value.is_some()),
         }
         Ok(())
     }
 
-    /// Once all is restored. Every member gets a whole session in which to find its new coordinator.
+    /// Once all is restored. Every member gets a whole session in which to find its new coordinator, unless it is on
+    /// record as silent.
     pub fn resume(&mut self, cx: &mut Context) {
         self.classic.resume(cx);
         self.consumer.resume(cx);
+        self.silences.resume(cx, self.classic.sessions().chain(self.consumer.sessions()));
+        self.forget_ended_silences(cx);
         cx.reshaped = true;
     }
 

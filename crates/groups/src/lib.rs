@@ -24,6 +24,7 @@ mod offsets;
 mod question;
 mod record;
 mod shard;
+mod silence;
 mod since;
 mod topic;
 

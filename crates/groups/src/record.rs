@@ -21,6 +21,8 @@ pub enum Key<'a> {
     ClassicMember(&'a str),
     Consumer,
     ConsumerMember(&'a str),
+    /// Of a member of either protocol.
+    Silence(&'a str),
 }
 
 /// The group that a key is about, and what of it.

@@ -5,9 +5,9 @@ use std::time::Duration;
 
 use bytes::{Buf, Bytes};
 use serde::{Deserialize, Serialize};
-use shoal_base::Moment;
 
 use crate::context::Context;
+use crate::silence::Session;
 use crate::{ClassicMember, Client, Join, Outcome, Ticket};
 
 #[derive(Serialize, Deserialize)]
@@ -23,13 +23,13 @@ pub struct Member {
     pub waiting: Option<Ticket>,
     /// Does not count while it waits for us.
     #[serde(skip)]
-    pub expires: Moment,
+    pub running: Session,
 }
 
 impl Member {
     pub fn new(join: Join) -> Self {
         let Join { caller, client, session, rebalance_timeout, protocols, .. } = join;
-        let (assignment, waiting, expires) = Default::default();
+        let (assignment, waiting, running) = Default::default();
         Self {
             instance: caller.instance,
             client,
@@ -38,12 +38,12 @@ impl Member {
             protocols,
             assignment,
             waiting,
-            expires,
+            running,
         }
     }
 
     pub fn keep_alive(&mut self, cx: &mut Context) {
-        self.expires = cx.wake_at(cx.now() + self.session);
+        self.running = Session::begin(cx, self.session);
     }
 
     /// If it waits for an answer.

@@ -15,6 +15,7 @@ use shoal_metadata::Image;
 use self::member::Member;
 use crate::context::Context;
 use crate::record::Key;
+use crate::silence::Session;
 use crate::{Answer, Caller, Kind, Members, Outcome, Refusal, State, Summary, Ticket};
 
 /// The protocol type whose metadata we can read.
@@ -98,15 +99,18 @@ impl Classic {
     pub fn tick(&mut self, cx: &mut Context) {
         let now = cx.now();
         cx.reshaped |= self.promised.extract_if(.., |_, lapses| *lapses <= now).count() > 0;
-        self.expel_all(cx, |member| member.waiting.is_none() && member.expires <= now);
+        self.expel_all(cx, |member| member.waiting.is_none() && member.running.expires <= now);
         if self.generation.phase != Phase::Stable && self.phase_ends <= now {
             mark!("groups: a classic rebalance goes on without the late");
             self.go_on_without_the_late(cx);
         }
         self.end_joining_if_ready(cx);
 
-        let sessions =
-            self.members.values().filter(|member| member.waiting.is_none()).map(|member| member.expires);
+        let sessions = self
+            .members
+            .values()
+            .filter(|member| member.waiting.is_none())
+            .map(|member| member.running.expires);
         let phase = [self.gather_until, self.phase_ends]
             .into_iter()
             .filter(|_| self.generation.phase != Phase::Stable);
@@ -132,6 +136,16 @@ impl Classic {
             self.begin_joining(cx);
             self.end_joining_if_ready(cx);
         }
+    }
+
+    /// The session of a member that waits for us does not run.
+    pub fn sessions(&mut self) -> impl Iterator<Item = (&String, &mut Session)> {
+        let others = self.members.iter_mut().filter(|(_, member)| member.waiting.is_none());
+        others.map(|(id, member)| (id, &mut member.running))
+    }
+
+    pub fn session_of(&self, id: &str) -> Option<Session> {
+        self.members.get(id).filter(|member| member.waiting.is_none()).map(|member| member.running)
     }
 
     pub fn waiting(&self) -> impl Iterator<Item = Ticket> {

@@ -9,6 +9,7 @@ use shoal_metadata::{Caller as User, Image, Operation, ResourceKind, Topic};
 
 use crate::context::Context;
 use crate::limits::CONSUMER_SESSION;
+use crate::silence::Session;
 use crate::{Assignor, Beat, Client, ConsumerMember, Partitions, Refusal};
 
 /// What a member says of itself.
@@ -39,7 +40,7 @@ pub struct Member {
     /// It was told to give these up, and has not said that it has.
     revoking: Holdings,
     #[serde(skip)]
-    expires: Moment,
+    pub session: Session,
     /// Counts only while it is revoking.
     #[serde(skip)]
     revoke_by: Moment,
@@ -167,7 +168,7 @@ impl Member {
     }
 
     pub fn keep_alive(&mut self, cx: &mut Context) {
-        self.expires = cx.wake_at(cx.now() + CONSUMER_SESSION.get());
+        self.session = Session::begin(cx, CONSUMER_SESSION.get());
     }
 
     pub fn allow_time_to_revoke(&mut self, cx: &mut Context) {
@@ -177,7 +178,8 @@ impl Member {
 
     /// When it is expelled, unless it speaks up or lets go.
     pub fn deadline(&self) -> Moment {
-        if self.revoking.is_empty() { self.expires } else { self.expires.min(self.revoke_by) }
+        let expires = self.session.expires;
+        if self.revoking.is_empty() { expires } else { expires.min(self.revoke_by) }
     }
 
     pub fn describe(&self, id: &str) -> ConsumerMember {

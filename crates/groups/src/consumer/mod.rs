@@ -18,6 +18,7 @@ use self::member::Member;
 use self::patterns::Patterns;
 use crate::context::Context;
 use crate::record::Key;
+use crate::silence::Session;
 use crate::{Answer, Caller, Kind, Members, Partitions, Refusal, State, Summary};
 
 #[derive(Default)]
@@ -81,6 +82,14 @@ impl Consumer {
             member.keep_alive(cx);
             member.allow_time_to_revoke(cx);
         }
+    }
+
+    pub fn sessions(&mut self) -> impl Iterator<Item = (&String, &mut Session)> {
+        self.members.iter_mut().map(|(id, member)| (id, &mut member.session))
+    }
+
+    pub fn session_of(&self, id: &str) -> Option<Session> {
+        self.members.get(id).map(|member| member.session)
     }
 
     /// What the members subscribe to.

@@ -265,3 +265,28 @@ fn a_member_need_not_give_up_a_topic_that_it_was_never_told_of() {
     cluster.commit([Record::TopicDeleted(cluster.image.topic_named("freight-secret").unwrap().id)]);
     assert_eq!(member.share(&mut cluster), 1);
 }
+
+#[test]
+fn a_dead_member_is_expelled_though_no_coordinator_lasts_for_a_whole_session() {
+    let mut cluster = cluster(4);
+    let [mut a, mut b] = pair(&mut cluster);
+    shares(&mut cluster, &mut [&mut a, &mut b]);
+    for (to, share) in [(1, 2), (0, 2), (1, 4)] {
+        cluster.wait(SESSION_MS / 3);
+        assert_eq!(a.beat(&mut cluster), OK);
+        cluster.wait(SESSION_MS / 3);
+        assert_eq!(shares(&mut cluster, &mut [&mut a]), [share]);
+        move_coordinator(&mut cluster, to);
+    }
+}
+
+#[test]
+fn a_member_that_was_long_silent_and_has_spoken_gets_a_whole_session_from_the_next_coordinator() {
+    let mut cluster = cluster(4);
+    let mut a = Member::join(&mut cluster, join_request("a"));
+    for to in [1, 0, 1] {
+        cluster.wait(SESSION_MS - 1000);
+        assert_eq!(a.beat(&mut cluster), OK);
+        move_coordinator(&mut cluster, to);
+    }
+}
