@@ -20,7 +20,6 @@ use shoal_wire::ErrorCode;
 
 use crate::failure::Failure;
 
-pub(crate) use delete_records::RecordDeletions;
 pub(crate) use errands::Errands;
 pub(crate) use gate::{EchoNeed, Gate};
 
