@@ -2,14 +2,24 @@
 
 **Status:** fixed. **Kind:** E.
 
-**How it showed.** `heavy::writes_that_wait_in_line_are_not_lost_with_the_power` failed now and then, since no broker held a producer back.
+**How it showed.** `heavy::writes_that_wait_in_line_are_not_lost_with_the_power` failed now and then, since no broker held a producer back. At `a1e97be` it still
+failed in 3 of 13 runs on a busy machine, and in one more the first producer was held only after 54 s.
 
-**The cause.** The window judged the throughput over 60 ms, and a slow disk answers in bursts. A burst's first answers looked like a light load, so their long wait was learnt as the usual one.
+**The cause.** The window never measured a wait. It reckoned one, as what is in flight over the throughput of the last 60 ms, and a slow disk answers in bursts. Traces of a failed run showed three effects:
 
-**The fix** is in `a1e97be`: an interval lasts until an answer, so it holds a burst together with the silence before it. [The scheduler's entry](scheduler.md#the-window-and-bursts) has
-the model's figures before and after, and the attempts that failed. The fault test [was replaced](replaced-tests.md#a-flood-that-was-no-flood) then by one whose fault makes a real queue.
+- A burst looked like a light load, and undid the doubt that the silence before it had raised.
+- A hiccup with little in flight looked like a long wait, which was learnt as usual. The usual wait was 300 to 570 ms while most reckonings were under 100.
+- When shedding did begin, a silence was taken for a wait of up to a minute, or a burst for the capacity. The window opened to 30 MB and more, with 5 MB in flight.
+  It held nobody, so shedding ended, and the long wait became the usual one.
 
-**The tests.** `a_flood_is_shed_though_it_makes_a_disks_syncs_long` and `slow_disks_that_answer_in_bursts_do_not_keep_producers_waiting` drive the scheduler on a clock of their own.
-We did not run them against the old window again. [steady-tests](steady-tests.md) lists the runs of the fault test.
+**An attempt that was not enough.** Since `a1e97be` an interval lasts until an answer ([the scheduler](scheduler.md#the-window-and-bursts)). That holds a burst together only if it is over in 20 ms.
 
-**The cost.** If a load grows just as the disks slow down, its producers can be held for some seconds although that shortens no wait.
+**The fix.** The scheduler notes when each write went in. Waits are long if either the reckoning or the longest real wait says so. What is learnt, and what sizes the window, is never more than twice the
+real wait. The capacity is at most what was answered over the whole time of doubt.
+
+**An attempt that failed.** Going by the real wait alone broke two tests of the model, with waits of 1.7 s for light producers. It tells of a queue only once that has been worked off.
+
+**The test.** `a_flood_is_shed_though_a_disks_answers_come_in_long_bursts` is new, runs on a clock of its own, and fails with the old window. The fault test was not changed, and passed 18 runs of 18
+on as busy a machine. The first producer was always held within 6 s. It is still a heuristic: where the usual wait is near a second, a flood's cannot be told from it.
+
+**The cost.** Eight bytes for each unanswered write. Shedding is off by default, and we have not measured a real flood with the new window.

@@ -79,8 +79,8 @@ pub struct Connection<S> {
     pub muted_until: Moment,
     /// What it adds to the scheduler's sum of [`Self::held_bytes`].
     pub counted_bytes: usize,
-    /// The cost of each unanswered produce request, oldest first.
-    producing: VecDeque<usize>,
+    /// The cost of each unanswered produce request and when it went in, oldest first.
+    producing: VecDeque<(usize, Moment)>,
     producing_bytes: usize,
     /// The cost of the unanswered request that went in alone.
     alone: Option<usize>,
@@ -142,25 +142,25 @@ impl<S: Socket> Connection<S> {
         assert!(self.next.replace(Ok(incoming)).is_none(), "requests leave the socket one at a time");
     }
 
-    pub fn begin(&mut self, request: &Request) {
+    pub fn begin(&mut self, now: Moment, request: &Request) {
         self.requests += 1;
         if request.pipelines() {
             self.writes_blindly |= !request.is_awaited_write();
-            self.producing.push_back(request.memory());
+            self.producing.push_back((request.memory(), now));
             self.producing_bytes += request.memory();
         } else {
             self.alone = Some(request.memory());
         }
     }
 
-    /// Ends the oldest unanswered request. If that is a produce request, gives its cost.
-    pub fn end(&mut self) -> Option<usize> {
+    /// Ends the oldest unanswered request. If that is a produce request, gives its cost and when it went in.
+    pub fn end(&mut self) -> Option<(usize, Moment)> {
         if self.alone.take().is_some() {
             return None;
         }
-        let cost = self.producing.pop_front().expect("there is one reply to each request");
+        let (cost, since) = self.producing.pop_front().expect("there is one reply to each request");
         self.producing_bytes -= cost;
-        Some(cost)
+        Some((cost, since))
     }
 
     pub fn producing_bytes(&self) -> usize {

@@ -200,8 +200,8 @@ impl<S: Socket> Scheduler<S> {
     /// The connection's oldest request has its answer, which `send` gives to the socket.
     pub fn handle_reply(&mut self, now: Moment, id: ConnectionId, send: impl FnOnce(&mut S)) {
         let Some(&slot) = self.slots.get(&id) else { return };
-        if let Some(cost) = self.connections[slot].end() {
-            self.room.handle_answer(now, cost);
+        if let Some((cost, since)) = self.connections[slot].end() {
+            self.room.handle_answer(now, cost, now - since);
         }
         send(&mut self.connections[slot].socket);
         self.settle(now, slot);

@@ -4,6 +4,8 @@
 //! followers' threads and disks. So one limit on what is unanswered keeps all of them short, whichever is the bottleneck.
 //! The excess waits in its producers' sockets, where it delays nobody else.
 
+use std::time::Duration;
+
 use shoal_base::Moment;
 
 use super::window::Window;
@@ -39,8 +41,8 @@ impl Room {
         }
     }
 
-    pub fn handle_answer(&mut self, now: Moment, cost: usize) {
-        self.window.note_answer(now, cost, self.in_flight);
+    pub fn handle_answer(&mut self, now: Moment, cost: usize, waited: Duration) {
+        self.window.note_answer(now, cost, waited, self.in_flight);
         self.in_flight -= cost;
     }
 

@@ -156,7 +156,7 @@ impl<S: Socket> Scheduler<S> {
             self.room.in_flight += cost;
         }
         self.light.spend(now, &mut connection.allowance, cost, request.pipelines());
-        connection.begin(request);
+        connection.begin(now, request);
         true
     }
 

@@ -49,9 +49,11 @@ const SLOWLY: Duration = ms(500);
 pub struct Window {
     interval_began: Moment,
     answered_at: Moment,
-    /// In this interval: the cost of what was answered, the most that was in flight, and whether anyone was held back.
+    /// In this interval: the cost of what was answered, the most that was in flight, the longest that an answered write
+    /// had waited, and whether anyone was held back.
     answered: usize,
     most_in_flight: usize,
+    longest_wait: Duration,
     had_queue: bool,
     throughput: f64,
     /// The same over a longer time, so that one burst of answers is not taken for the capacity.
@@ -60,6 +62,8 @@ pub struct Window {
     usual_throughput: f64,
     /// For how long there has been cause to begin shedding, or to end it.
     doubted_for: Duration,
+    /// The cost of what was answered since that cause arose, and the whole time that has passed.
+    while_doubted: (usize, Duration),
     shedding: Option<Shedding>,
 }
 
@@ -80,7 +84,8 @@ impl Window {
     }
 
     /// `in_flight` still includes the request's own cost.
-    pub fn note_answer(&mut self, now: Moment, cost: usize, in_flight: usize) {
+    pub fn note_answer(&mut self, now: Moment, cost: usize, waited: Duration, in_flight: usize) {
+        self.longest_wait = self.longest_wait.max(waited);
         self.answered_at = now;
         self.answered += cost;
         self.most_in_flight = self.most_in_flight.max(in_flight);
@@ -94,12 +99,17 @@ impl Window {
             return;
         }
         self.interval_began = end;
-        let throughput = mem::take(&mut self.answered) as f64 / elapsed.as_secs_f64();
+        let answered = mem::take(&mut self.answered);
+        let throughput = answered as f64 / elapsed.as_secs_f64();
         follow(&mut self.throughput, throughput, elapsed, QUICKLY);
         follow(&mut self.steady_throughput, throughput, elapsed, SLOWLY);
         let (in_flight, smallest) =
             (in_flight.max(mem::take(&mut self.most_in_flight)) as f64, SMALLEST.get() as f64);
-        let wait = in_flight / self.throughput.max(1.0);
+        // The reckoning sees a queue as soon as it forms. But it is far too long in the silence before a burst of answers,
+        // and far too short within one, so it is held against what the answered writes have really waited.
+        let reckoned = in_flight / self.throughput.max(1.0);
+        let measured = mem::take(&mut self.longest_wait).as_secs_f64();
+        let wait = reckoned.min(2.0 * measured);
         let slack = SLACK.get().as_secs_f64().max(self.usual_wait / 2.0);
         let counted = elapsed.min(LONGEST_COUNTED);
         let is_needed = mem::take(&mut self.had_queue) && has_light_producers;
@@ -118,7 +128,9 @@ impl Window {
                 }
                 !is_needed || wait > *first_wait / 2.0
             }
-            None if in_flight > smallest && wait > self.usual_wait + 4.0 * slack => has_light_producers,
+            None if in_flight > smallest && reckoned.max(measured) > self.usual_wait + 4.0 * slack => {
+                has_light_producers
+            }
             None => {
                 follow(&mut self.usual_throughput, throughput, elapsed, SLOWLY);
                 if throughput > 0.0 {
@@ -132,9 +144,13 @@ impl Window {
         } else {
             self.doubted_for.saturating_sub(4 * elapsed)
         };
+        self.while_doubted = match self.while_doubted {
+            _ if self.doubted_for.is_zero() => Default::default(),
+            (cost, time) => (cost + answered, time + elapsed),
+        };
         if self.doubted_for >= PATIENCE.get() {
-            self.doubted_for = Duration::ZERO;
             self.switch(in_flight, wait);
+            (self.doubted_for, self.while_doubted) = Default::default();
         }
     }
 
@@ -145,8 +161,11 @@ impl Window {
             self.usual_wait = wait.min(PATIENCE.usual.as_secs_f64());
         } else {
             mark!("node: shedding begins");
-            let least_throughput =
-                (SHARE_KEPT * self.steady_throughput).max(ROOM_TO_CATCH_UP * self.usual_throughput);
+            // A disk's syncs can be so long by now that one burst is most of the steady throughput.
+            let (cost, time) = self.while_doubted;
+            let capacity = self.steady_throughput.min(cost as f64 / time.as_secs_f64());
+            let wait = in_flight / capacity.max(1.0);
+            let least_throughput = (SHARE_KEPT * capacity).max(ROOM_TO_CATCH_UP * self.usual_throughput);
             let size = in_flight.max(least_throughput * wait);
             self.shedding = Some(Shedding { size, least_throughput, first_wait: wait, lowest_wait: wait });
         }

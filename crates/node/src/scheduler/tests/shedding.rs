@@ -30,6 +30,8 @@ struct Model {
     slow_disks: Vec<Moment>,
     /// If the queue is a disk, its next sync is for all that has gathered during the last one, and takes this long.
     gathered: Option<(Duration, Vec<usize>)>,
+    /// The answers of one such sync go out over this time, as they do on a busy machine.
+    burst_lasts: Duration,
     /// When each request is answered, and whose it is.
     answers: VecDeque<(Moment, usize)>,
     has_shed: bool,
@@ -47,10 +49,22 @@ impl Model {
     }
 
     fn new() -> Self {
-        let (now, busy_until, clients, answers, has_shed, slow_disks, gathered) = Default::default();
+        let (now, busy_until, clients, answers, has_shed, slow_disks, gathered, burst_lasts) =
+            Default::default();
         let mut scheduler = Scheduler::new(ClientLimits::default());
         scheduler.set_pressure(Pressure { is_congested: false, may_shed: true });
-        Self { now, scheduler, clients, busy_until, delay: ms(2), slow_disks, gathered, answers, has_shed }
+        Self {
+            now,
+            scheduler,
+            clients,
+            busy_until,
+            delay: ms(2),
+            slow_disks,
+            gathered,
+            burst_lasts,
+            answers,
+            has_shed,
+        }
     }
 
     /// Together they offer `rate` small requests' worth a second, in requests that are `size` times as large.
@@ -124,7 +138,9 @@ impl Model {
         }
         if let Some((takes, clients)) = self.gathered.as_mut().filter(|_| self.busy_until <= now) {
             self.busy_until = now + std::mem::take(takes);
-            self.answers.extend(clients.drain(..).map(|index| (self.busy_until + self.delay, index)));
+            let (first, step) =
+                (self.busy_until + self.delay, self.burst_lasts / clients.len().max(1) as u32);
+            self.answers.extend(clients.drain(..).zip(0..).map(|(index, nth)| (first + nth * step, index)));
         }
     }
 
@@ -271,6 +287,26 @@ fn a_flood_is_shed_though_it_makes_a_disks_syncs_long() {
         model.run(ms(3000));
         let (wait, share) = (model.p99(&light), model.share(&flood, ms(3000)));
         assert!(wait < ms(50) && share > 0.85, "{producers} of size {size}: {wait:?}, {share}");
+    }
+}
+
+/// The later part of each burst once looked like a light load, and so undid the doubt that the silence had raised.
+#[test]
+fn a_flood_is_shed_though_a_disks_answers_come_in_long_bursts() {
+    for burst_lasts in [30, 100, 200].map(ms) {
+        let (mut model, _) = Model::with_light_producers();
+        model.gathered = Some(Default::default());
+        model.add(200, 0, 60, 2.0 * CAPACITY);
+        model.run(ms(300));
+        model.burst_lasts = burst_lasts;
+        model.run(ms(6000));
+        assert!(model.has_shed, "with bursts of {burst_lasts:?}");
+        let held = model.report().held;
+        model.run(ms(3000));
+        assert!(
+            model.scheduler.is_shedding() && model.report().held > held,
+            "with bursts of {burst_lasts:?}"
+        );
     }
 }
 
