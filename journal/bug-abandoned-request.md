@@ -12,6 +12,6 @@ A closed connection cancelled only writes, and the controller checked no age.
 The case failed before the fix, and holds with it. The scripts are `operators::a_request_whose_client_gave_up_…` and `operators::a_request_that_is_held_up_…`,
 with the planted bugs `abandoned-admin-request-goes-in` and `late-errand-undoes-a-later-one`. `warrants::` tests the controller's part.
 
-**Cost.** Of two changes to one topic's configs that cross at different brokers, one may get REQUEST_TIMED_OUT, and so may a request that
+**Cost.** Of two changes to the same config that cross at different brokers, one may get REQUEST_TIMED_OUT, and so may a request that
 meets a change of controller. A broker cannot know that a client has given up while the connection looks open. So a request that the
 client's own network delivers late, and well ahead of the close, is still obeyed, as is that of a client which gives up without closing.

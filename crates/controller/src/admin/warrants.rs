@@ -9,7 +9,9 @@ use std::mem;
 use std::time::Duration;
 
 use shoal_base::{BrokerId, Moment, PartitionId, TopicId};
-use shoal_metadata::{Admin, Image, QuotaEntity, RefusalKind, ResourceKind, Warrant};
+use shoal_metadata::{
+    Admin, ConfigKey, Image, QuotaEntity, RefusalKind, ResourceKind, Settings, TopicConfig, Warrant,
+};
 
 use super::{Answer, refuse};
 
@@ -17,10 +19,10 @@ use super::{Answer, refuse};
 const LIFE: Duration = Duration::from_secs(8);
 
 /// What a request decides about. Requests whose order makes no difference have none in common.
-#[derive(PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, PartialEq, Eq, PartialOrd, Ord)]
 enum Subject {
-    Settings,
-    Configs(TopicId),
+    Setting(&'static str),
+    Config(TopicId, &'static str),
     DeletedTopic(String),
     Replicas(PartitionId),
     Draining(BrokerId),
@@ -78,16 +80,24 @@ impl Warrants {
 /// What it decides about, and which decisions it would undo.
 fn subjects(image: &Image, admin: &Admin) -> (Vec<Subject>, Vec<Subject>) {
     use Subject::*;
-    let both = |subject: &dyn Fn() -> Subject| (vec![subject()], vec![subject()]);
+    let both = |subjects: Vec<Subject>| (subjects.clone(), subjects);
     match admin {
-        Admin::ConfigureCluster { .. } => both(&|| Settings),
-        Admin::ConfigureTopic { topic, .. } | Admin::EditTopicLists { topic, .. } => {
-            both(&|| Configs(*topic))
+        Admin::ConfigureCluster { changes, replace } => {
+            both(keys(Settings::KEYS, |name| *replace || changes.contains_key(name)).map(Setting).collect())
         }
-        Admin::Reassign { partition, .. } => both(&|| Replicas(*partition)),
-        Admin::Drain { broker, .. } => both(&|| Draining(*broker)),
-        Admin::SetCredential { user, .. } => both(&|| User(user.clone())),
-        Admin::ChangeQuotas { entity, .. } => both(&|| Quota(entity.clone())),
+        Admin::ConfigureTopic { topic, changes, replace } => {
+            let named = keys(TopicConfig::KEYS, |name| *replace || changes.contains_key(name));
+            both(named.map(|name| Config(*topic, name)).collect())
+        }
+        Admin::EditTopicLists { topic, changes, edits } => {
+            let named =
+                keys(TopicConfig::KEYS, |name| changes.contains_key(name) || edits.contains_key(name));
+            both(named.map(|name| Config(*topic, name)).collect())
+        }
+        Admin::Reassign { partition, .. } => both(vec![Replicas(*partition)]),
+        Admin::Drain { broker, .. } => both(vec![Draining(*broker)]),
+        Admin::SetCredential { user, .. } => both(vec![User(user.clone())]),
+        Admin::ChangeQuotas { entity, .. } => both(vec![Quota(entity.clone())]),
         Admin::CreateTopic { name, .. } => (vec![], vec![DeletedTopic(name.clone())]),
         Admin::DeleteTopic(id) => {
             (Vec::from_iter(image.topic(*id).map(|it| DeletedTopic(it.name.clone()))), vec![])
@@ -101,4 +111,8 @@ fn subjects(image: &Image, admin: &Admin) -> (Vec<Subject>, Vec<Subject>) {
         }
         _ => Default::default(),
     }
+}
+
+fn keys<T>(all: &[ConfigKey<T>], is_changed: impl Fn(&str) -> bool) -> impl Iterator<Item = &'static str> {
+    all.iter().map(|key| key.name).filter(move |name| is_changed(name))
 }

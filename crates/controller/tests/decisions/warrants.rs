@@ -59,7 +59,8 @@ fn a_request_does_not_undo_one_that_was_issued_later() {
         assert_eq!(ask(&mut world, late, None, second), Ok(()));
         assert_eq!(ask(&mut world, early, None, first), Err(RefusalKind::NoController));
     }
-    let unrelated = Admin::AddPartitions { topic: P.topic, total: 2, assigned: None };
+    let changes = [("segment.ms".to_owned(), Some("1000".to_owned()))].into();
+    let unrelated = Admin::ConfigureTopic { topic: P.topic, changes, replace: false };
     assert_eq!(ask(&mut world, early, None, unrelated), Ok(()));
 }
 
