@@ -16,6 +16,7 @@ name a task:
   cargo xtask test [ARGS]      fetch what the tests need, then check format and lints, and run them all
   cargo xtask fetch            only fetch it
   cargo xtask fresh [NUMBER]   try new inputs in the property tests, the simulator and the fuzzers, which CI never does
+  cargo xtask cases [CASES]    show on real processes that the known bugs stay fixed (see cases/cases)
   cargo xtask fuzz [SECONDS]   fuzz every port and file format, or the targets named after the seconds
   cargo xtask plant [BUGS]     plant each bug of xtask/bugs in a scratch copy, and see it caught
                                (with `--share K/N` first, N runs divide the bugs among them)
@@ -45,6 +46,7 @@ fn perform(arguments: &[String]) -> Result<ExitCode> {
         Some((task, rest)) if task == "test" => test(rest).map(|()| ExitCode::SUCCESS),
         Some((task, [])) if task == "fetch" => fetch().map(|()| ExitCode::SUCCESS),
         Some((task, rest)) if task == "fresh" => fresh::fresh(rest).map(|()| ExitCode::SUCCESS),
+        Some((task, rest)) if task == "cases" => run_cases(rest).map(|()| ExitCode::SUCCESS),
         Some((task, rest)) if task == "fuzz" => fuzz::fuzz(rest).map(|()| ExitCode::SUCCESS),
         Some((task, rest)) if task == "plant" => plant::plant(rest).map(|()| ExitCode::SUCCESS),
         Some((task, rest)) if task == "yardstick" => measure("yardstick/yardstick", rest),
@@ -68,7 +70,25 @@ fn test(arguments: &[String]) -> Result<()> {
     run(&mut cargo("fmt --all --check"))?;
     run(&mut cargo("clippy --workspace --all-targets --locked -- --deny warnings"))?;
     run(cargo("test --workspace --locked --no-fail-fast").args(arguments))?;
-    run(&mut cargo(&format!("run --locked --package shoal-sim --profile sim -- {SEEDS} --every-mark")))
+    run(&mut cargo(&format!("run --locked --package shoal-sim --profile sim -- {SEEDS} --every-mark")))?;
+    if !rustix::process::geteuid().is_root() && env::var_os("CI").is_none() {
+        eprintln!("the cases that are expected to fail are skipped, since they need root");
+        return Ok(());
+    }
+    run(&mut cargo("build --locked --package shoal"))?;
+    run(cases("target/debug/shoal").arg("--known-failures").env("JOBS", "10"))
+}
+
+fn run_cases(arguments: &[String]) -> Result<()> {
+    fetch()?;
+    run(&mut cargo("build --release --locked --package shoal"))?;
+    run(cases("target/release/shoal").args(arguments))
+}
+
+fn cases(binary: &str) -> Command {
+    let mut command = Command::new(root().join("cases/cases"));
+    command.arg(root().join(binary)).env("PYTHONPATH", root().join("target/python-client"));
+    command
 }
 
 /// Builds `target/release/shoal` first, and ends with the script's own exit code.
