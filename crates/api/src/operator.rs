@@ -21,9 +21,13 @@ impl Handler for EnvelopeRequest {
     fn echo_need(&self) -> EchoNeed {
         match read(&self.request_data) {
             Ok(Question::Status) => EchoNeed::Preferred,
-            Ok(Question::Events { .. } | Question::Traffic { .. } | Question::Greedy) | Err(_) => {
-                EchoNeed::None
-            }
+            Ok(
+                Question::Events { .. }
+                | Question::Traffic { .. }
+                | Question::Greedy
+                | Question::Coordinators,
+            )
+            | Err(_) => EchoNeed::None,
             Ok(_) => EchoNeed::Required,
         }
     }
@@ -42,6 +46,11 @@ impl Handler for EnvelopeRequest {
                 let busiest = api.troubles.busiest.iter().map(ToString::to_string);
                 let debtors = api.connections.throttles.report(call.now.at).debtors;
                 answer(&Vec::from_iter(busiest.chain(debtors.iter().map(ToString::to_string))))
+            }
+            Ok(Question::Coordinators) => {
+                let shares =
+                    image.topic_named(shoal_groups::TOPIC).into_iter().flat_map(|it| it.partitions());
+                answer(&Vec::from_iter(shares.map(|(_, share)| share.leader.map_or(-1, |leader| leader.0))))
             }
             Ok(_) if call.to.echo.is_none() => refuse(unconfirmed()),
             Ok(Question::Leaderless) => answer(&Leaderless::all(image)),
@@ -80,6 +89,11 @@ fn status(api: &Api, image: &Image, is_confirmed: bool) -> Status {
         waiting: api.troubles.waiting.as_deref().or(is_doubtful.then_some(UNCONFIRMED)),
         stall: api.troubles.stall,
     })
+}
+
+pub(crate) fn needs_no_right(request: &EnvelopeRequest) -> bool {
+    // Nothing long is parsed for one who may be without rights.
+    request.request_data.len() < 100 && matches!(read(&request.request_data), Ok(Question::Coordinators))
 }
 
 fn read(bytes: &[u8]) -> Result<Question, Failure> {

@@ -15,7 +15,7 @@ use kafka_protocol::messages::{
     OffsetFetchRequest,
 };
 use serde::Serialize;
-use shoal_view::{Question, Status};
+use shoal_view::Question;
 use tokio::task::JoinSet;
 
 use crate::admin::{only, topic_name};
@@ -115,13 +115,9 @@ impl Client {
                     Err(error) => Err(error),
                 }
             }
-            // One who may describe neither that topic nor the cluster cannot find out, and is shown only some groups anyway.
             (Some(TopicAuthorizationFailed), None) => {
-                let status = self.ask_once::<Status>(Target::Any, &Question::Status).await;
-                Ok(!status
-                    .iter()
-                    .flat_map(|it| &it.topics)
-                    .any(|it| it.name == TOPIC && it.partitions.offline > 0))
+                let coordinators: Vec<i32> = self.ask(&Question::Coordinators).await?;
+                Ok(coordinators.into_iter().all(|broker| asked.contains(&BrokerId(broker))))
             }
             (error, None) => {
                 Ok(error.is_none() && topic.partitions.iter().all(|it| asked.contains(&it.leader_id)))

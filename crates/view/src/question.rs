@@ -35,4 +35,6 @@ pub enum Question {
     AcknowledgeLosses {
         through: u64,
     },
+    /// Gives the broker that coordinates each share of the groups, or -1. It needs no right, since anyone may list groups.
+    Coordinators,
 }

@@ -81,8 +81,6 @@ on_cluster!(DescribeQuorumRequest, Describe);
 on_cluster!(ListPartitionReassignmentsRequest, Describe);
 on_cluster!(DescribeAclsRequest, Describe);
 on_cluster!(DescribeClientQuotasRequest, DescribeConfigs);
-// Its handler asks for more if the question inside would change something.
-on_cluster!(EnvelopeRequest, Describe);
 on_cluster!(UnregisterBrokerRequest, Alter);
 
 on_cluster!(AlterPartitionReassignmentsRequest, Alter, |request, code| {
@@ -121,6 +119,15 @@ on_cluster!(AlterUserScramCredentialsRequest, Alter, |request, code| {
     let results = super::users::named_in(request).into_keys().map(|user| result.clone().with_user(user));
     AlterUserScramCredentialsResponse::default().with_results(results.collect())
 });
+
+/// Its handler asks for more if the question inside would change something.
+impl Guarded for EnvelopeRequest {
+    fn refusal(&self, rights: &Rights, image: &Image, _: i16) -> Option<Refusal> {
+        let right =
+            if crate::operator::needs_no_right(self) { Ok(()) } else { rights.on_cluster(image, Describe) };
+        unless(right, |code| EnvelopeResponse::default().with_error_code(code))
+    }
+}
 
 impl Guarded for ElectLeadersRequest {
     fn refusal(&self, rights: &Rights, image: &Image, version: i16) -> Option<Refusal> {

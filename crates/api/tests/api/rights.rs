@@ -209,6 +209,14 @@ fn a_user_who_may_only_describe_the_cluster_changes_nothing_with_our_own_command
 }
 
 #[test]
+fn anyone_can_find_out_whether_every_group_has_a_coordinator() {
+    let mut cluster = furnished();
+    let (client, json) = (cluster.connect_as("nobody"), serde_json::to_vec(&Question::Coordinators).unwrap());
+    let answer = cluster.call(client, 0, &EnvelopeRequest::default().with_request_data(json.into()));
+    assert_eq!((answer.error_code, answer.response_data.as_deref()), (0, Some(&b"[0]"[..])));
+}
+
+#[test]
 fn each_right_that_an_api_needs_is_enough_and_no_other_will_do() {
     for (key, versions) in supported_versions() {
         let (key, version) = (ApiKey::try_from(key).unwrap(), if key == 9 { 7 } else { *versions.end() });
