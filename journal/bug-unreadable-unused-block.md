@@ -10,3 +10,7 @@ Such a block may hold acknowledged records, and the error may pass.
 
 `a_block_of_the_journal_that_cannot_be_read_stops_a_start_only_if_it_may_hold_a_frame` (`storage/tests/store/starts.rs`) makes each block unreadable in turn, and fails without the fix.
 It has not been tried on real processes.
+
+An independent check broke the first version in two ways. A damaged frame with only unreadable ones behind it passed for a torn last write, so acknowledged frames were overwritten with no alarm. Any
+unreadable block now stops a start whose last frame is not whole (`unreadable_blocks_behind_a_damaged_frame_are_not_overwritten`). And each start that was refused left the segments of its replay behind, so that
+automatic restarts filled the disk. It now removes them (`a_start_that_is_refused_leaves_no_segments_behind`). Both tests failed before.

@@ -145,7 +145,8 @@ impl<'a> Replay<'a> {
             _ => None,
         };
         // Behind a journal that ends as it should, blocks hold nothing. Behind another, they may hold records.
-        match last_error.filter(|_| shortfall.is_some()) {
+        let ends_badly = shortfall.is_some() || files.iter().any(|file| !file.numbered.is_empty());
+        match last_error.filter(|_| ends_badly) {
             Some(error) => Err(error),
             None => Ok(Remains { shortfall, files }),
         }

@@ -54,6 +54,16 @@ impl Store {
     }
 
     pub fn recover_with(disk: &dyn Disk, limits: Limits) -> io::Result<Self> {
+        let found = BTreeSet::from_iter(disk.list()?);
+        Self::try_to_recover(disk, limits).inspect_err(|_| {
+            // The replay has written these from the journal, and every further try would write them again.
+            let made = disk.list().unwrap_or_default().into_iter().filter(|name| !found.contains(name));
+            let segments = made.filter(|name| FileId::number_in(name).is_some());
+            segments.for_each(|name| _ = disk.remove(&name));
+        })
+    }
+
+    fn try_to_recover(disk: &dyn Disk, limits: Limits) -> io::Result<Self> {
         let (checkpoint, first_copy) = Checkpoint::recover(disk)?;
         let has_checkpoint = checkpoint.is_some();
         let Checkpoint { number, replay_from, next_file, producer_budget, uptime_ms, logs } =

@@ -241,3 +241,31 @@ fn a_block_of_the_journal_that_cannot_be_read_stops_a_start_only_if_it_may_hold_
         }
     }
 }
+
+#[test]
+fn unreadable_blocks_behind_a_damaged_frame_are_not_overwritten() {
+    let (rig, _) = written(4);
+    damage_frame(&rig.disk, 1);
+    rig.disk.fail_reads("journal-0", 2 * BLOCK as u64..4 * BLOCK as u64, 5);
+    assert!(Store::recover_with(&rig.disk, Limits::tiny()).is_err());
+    rig.disk.stop_failing_reads();
+    assert_eq!(offsets_kept(&rig.after_power_cut(0).disk), [2, 3].into());
+}
+
+#[test]
+fn a_start_that_is_refused_leaves_no_segments_behind() {
+    let (rig, _) = written(12);
+    rig.disk.fail_reads("journal-0", 11 * BLOCK as u64..11 * BLOCK as u64 + 1, 5);
+    let before = rig.disk.list().unwrap();
+    assert!(Store::recover_with(&rig.disk, Limits::tiny()).is_err());
+    assert_eq!(rig.disk.list().unwrap(), before);
+}
+
+/// See `journal/bug-zeroed-journal.md`.
+#[test]
+#[should_panic(expected = "zeros in place of the last frames went unnoticed")]
+fn zeros_in_place_of_the_last_frames_are_a_loss_even_after_a_crash() {
+    let (rig, _) = written(3);
+    rig.disk.open_existing("journal-0").unwrap().write_at(0, &[0; 3 * BLOCK]).unwrap();
+    assert!(is_disowned(&Rig::on(rig.disk.copy()).disk), "zeros in place of the last frames went unnoticed");
+}
