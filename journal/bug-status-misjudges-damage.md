@@ -1,11 +1,10 @@
 # status-misjudges-damage
 
-**Status:** partly fixed. **Kind:** B.
+**Status:** fixed. **Kind:** B.
 
-**What is left:** While a damaged copy is the second of two that are up, and the other cannot mend it, the status still says that writes "may be refused", though they are taken. The script named below reaches that state.
+`shoal status` could not tell a damaged copy from one that was catching up, and said that writes may be refused. The metadata had only the replica's standing.
 
-`shoal status` could not tell a damaged copy from one that was catching up, because the metadata had only the replica's standing.
-
-Brokers now report their damaged logs. The status names those brokers, says what the mend needs, and is not Healthy meanwhile. The case
-`damage-called-healthy` shows that, and the script `a_damaged_copy_takes_writes_while_only_the_third_could_mend_it_and_nobody_vouches_for_it` checks the report.
-With the third copy down, a mend no longer waits, so the state in which the status says that writes "may be" refused usually lasts a moment.
+Brokers now report their damaged logs, and which of those have caught up. The status names those brokers, says what the mend needs, and counts such a copy as one that takes
+writes. It is not Healthy meanwhile. Tests: `a_damaged_copy_is_named_and_takes_writes` of the status, and the script
+`a_damaged_copy_takes_writes_while_only_the_third_could_mend_it_and_nobody_vouches_for_it`, which checks the report. A broker lists at most 16 such copies, and of any
+others the status still says that writes may be refused.

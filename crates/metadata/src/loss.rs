@@ -68,6 +68,8 @@ impl SetAside {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Unreadable {
     pub copies: u32,
+    /// Some of those, which have caught up with their leaders, and so take writes though nobody vouches for them.
+    pub caught_up: Vec<PartitionId>,
     /// Committed offsets that no other replica could supply. A new entry raises an alarm.
     pub lost: Vec<(PartitionId, Range<Offset>)>,
 }

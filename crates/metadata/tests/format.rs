@@ -94,7 +94,10 @@ fn one_of_each_kind() -> Vec<Record> {
         Record::RefusalsReported(broker, true),
         Record::RoomForecast(broker, true),
         Record::AddressRetired(BrokerId(5)),
-        Record::UnreadableChanged(broker, Unreadable { copies: 28, lost: vec![(id, 29..30)] }.into()),
+        Record::UnreadableChanged(
+            broker,
+            Unreadable { copies: 28, caught_up: vec![id], lost: vec![(id, 29..30)] }.into(),
+        ),
         Record::NameHeld(
             "fares".into(),
             Some(
@@ -144,9 +147,9 @@ fn records_and_images_keep_their_bytes() {
         kind 26: b2d601d5
         kind 27: 179793ab
         kind 28: 76d80c0f
-        kind 29: e0742df1
+        kind 29: 83158694
         kind 30: 1c8a6676
-        image: 74c68cb8
+        image: f1f52d8d
     "#]]
     .assert_eq(&checksums);
 }

@@ -188,8 +188,10 @@ impl Replicas {
             let was_lost =
                 |it: &Range<Offset>| reported.lost.iter().any(|(of, old)| *of == id && old.end == it.end);
             found.copies += u32::from(log.is_damaged());
+            found.caught_up.extend((log.is_damaged() && log.stamp() == Some(partition.epoch)).then_some(id));
             found.lost.extend(log.damage().filter(|it| was_lost(it) || is_lost(it)).map(|it| (id, it)));
         }
+        found.caught_up.truncate(Unreadable::MOST_LISTED);
         found.lost.truncate(Unreadable::MOST_LISTED);
         (found != *reported).then_some(Request::ReportUnreadable(found))
     }

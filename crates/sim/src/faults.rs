@@ -317,7 +317,7 @@ impl Sim {
         let device = world.machine_mut(broker).device_mut(Drive::Logs);
         device.unreadable = true;
         let segments = device.disk.files().into_iter().filter(|(name, _)| name.ends_with(".log"));
-        segments.for_each(|(name, _)| device.disk.fail_reads(&name, 0..u64::MAX, error));
+        segments.for_each(|(name, _)| device.disk.fail_reads(&name, 0..1 << 40, error));
     }
 
     pub fn stop_failing_reads(&self, broker: BrokerId) {

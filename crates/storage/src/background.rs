@@ -13,7 +13,7 @@ use shoal_base::{Moment, Offset, Threshold, threshold};
 use shoal_disk::{Disk, Reserve, is_full};
 
 use crate::checkpoint::{self, Checkpoint};
-use crate::segment::{FileId, Piece, Segment, make_holes};
+use crate::segment::{FileId, Piece, Segment, blames_the_file, make_holes};
 use crate::trouble::Trouble;
 
 const CHECKPOINT_STEPS_A_ROUND: Threshold<usize> =
@@ -206,19 +206,28 @@ impl Step {
             ErrorKind::NotFound => Ok(()),
             _ => Err(Trouble::Passing(error)),
         };
+        // A file that is corrupt must not keep all other work waiting for its removal.
+        let unless_corrupt = |error: std::io::Error| {
+            if error.kind() != ErrorKind::NotFound && blames_the_file(&error) && !is_full(&error) {
+                tracing::error!("a file that is no longer needed cannot be removed, and stays: {error}");
+                return Ok(());
+            }
+            unless_gone(error)
+        };
         match self {
             Self::Write(piece) => piece.write(disk, buffer, writes_back),
-            Self::Remove(Garbage::File(name)) => disk.remove(name).or_else(unless_gone),
-            Self::Remove(Garbage::End(file, size)) => {
-                disk.open_existing(&file.log_name()).and_then(|file| file.resize(*size)).or_else(unless_gone)
-            }
+            Self::Remove(Garbage::File(name)) => disk.remove(name).or_else(unless_corrupt),
+            Self::Remove(Garbage::End(file, size)) => disk
+                .open_existing(&file.log_name())
+                .and_then(|file| file.resize(*size))
+                .or_else(unless_corrupt),
             Self::Remove(Garbage::SharedBatches(segment, offsets)) => {
                 make_holes(disk, *segment, offsets.clone());
                 Ok(())
             }
             Self::Remove(Garbage::Segment(file)) => {
-                disk.remove(&file.index_name()).or_else(unless_gone)?;
-                disk.remove(&file.log_name()).or_else(unless_gone)
+                disk.remove(&file.index_name()).or_else(unless_corrupt)?;
+                disk.remove(&file.log_name()).or_else(unless_corrupt)
             }
             Self::Create(name) => match disk.open(name) {
                 Err(error) if !is_full(&error) => Err(Trouble::Passing(error)),

@@ -17,7 +17,7 @@ pub struct Counts {
     #[serde(default)]
     pub out_of_space: usize,
     /// Those of `read_only` that would have enough if a leader had vouched for every live member of the ISR.
-    /// They take writes if those members keep up, as a damaged copy does.
+    /// They take writes if those members keep up.
     pub unvouched: usize,
     /// Taking writes, with fewer copies than it should have.
     pub short: usize,
@@ -60,14 +60,20 @@ impl Census {
         let (mut partitions, mut topics) = (Counts::default(), Vec::new());
         for topic in image.topics() {
             let mut counts = Counts { total: topic.partitions.len(), ..Counts::default() };
-            for partition in topic.partitions.iter() {
+            for (id, partition) in topic.partitions() {
                 let (mut sound, mut has_full_copy, mut has_full_leader) = (0, false, false);
+                let mut damaged = 0;
                 for replica in &partition.replicas {
                     let holder = brokers.entry(replica.broker).or_default();
                     let is_sound = holder.works && replica.standing == Standing::Trusted;
                     let leads = partition.leader == Some(replica.broker);
                     // A full broker stays in sync on record if it cannot be spared, but stores nothing.
                     sound += usize::from(is_sound && !holder.full);
+                    let is_only_damaged = replica.standing == Standing::Suspect
+                        && image
+                            .broker(replica.broker)
+                            .is_some_and(|it| it.unreadable.caught_up.contains(&id));
+                    damaged += usize::from(is_only_damaged && holder.works && !holder.full);
                     has_full_copy |= holder.full;
                     has_full_leader |= holder.full && leads;
                     holder.copies += 1;
@@ -79,7 +85,7 @@ impl Census {
                 let min_isr = partition.least_in_sync().max(topic.config.min_in_sync);
                 if partition.leader.is_none() {
                     counts.offline += 1;
-                } else if has_full_leader || sound < min_isr {
+                } else if has_full_leader || sound + damaged < min_isr {
                     let working = partition.in_sync().filter(|member| brokers[member].works).count();
                     counts.read_only += 1;
                     counts.out_of_space += usize::from(has_full_copy);

@@ -100,6 +100,7 @@ impl MemoryDisk {
     }
 
     /// Fails every read that touches these bytes of the file, with the operating system's error of this number.
+    /// If they are all that it could ever have, the file cannot be removed either, like one whose inode is corrupt.
     pub fn fail_reads(&self, name: &str, bytes: Range<u64>, error: i32) {
         let state = &mut *self.state();
         state.failing_reads.insert(state.names[name], (bytes, error));
@@ -250,6 +251,9 @@ impl Disk for MemoryDisk {
     fn remove(&self, name: &str) -> io::Result<()> {
         let mut state = self.call()?;
         let inode = state.find(name)?;
+        if let Some((_, error)) = state.failing_reads.get(&inode).filter(|(bad, _)| *bad == (0..u64::MAX)) {
+            return Err(io::Error::from_raw_os_error(*error));
+        }
         state.change_name(inode, Some(name), None);
         Ok(())
     }

@@ -126,7 +126,8 @@ fn a_damaged_copy_takes_writes_while_only_the_third_could_mend_it_and_nobody_vou
             let stays_suspect = || standing(sim, &partition, suspect) == Standing::Suspect;
             sim.expect_throughout(secs(1), "nobody vouches for it", stays_suspect).await;
         }
-        assert_eq!(sim.image().broker(suspect).unwrap().unreadable.copies, 1);
+        let reported = sim.image().broker(suspect).unwrap().unreadable.clone();
+        assert_eq!((reported.copies, reported.caught_up.len()), (1, 1));
         sim.start(C);
         await_mending(sim, &partition, &[A, B, C]).await;
     });
@@ -174,5 +175,18 @@ fn a_copy_that_finds_damage_only_after_the_others_have_purged_is_set_aside_and_f
         sim.settle().await;
         await_mending(sim, &partition, &[A, B, C]).await;
         assert!(is_purged(B));
+    });
+}
+
+/// See `journal/bug-unseen-damage-is-a-second-disk.md`.
+#[test]
+#[should_panic(expected = "the only sound copy was removed")]
+fn a_move_to_fewer_copies_keeps_what_the_others_cannot_read() {
+    apart(async |sim| {
+        let (partition, _) = on_disk(sim, &[A, B]).await;
+        flip(sim, A, 1000);
+        sim.reassign(&partition, Some(&[A])).await.unwrap();
+        sim.sleep(FOUND).await;
+        assert!(sim.damage_of(A, &partition).is_empty(), "the only sound copy was removed");
     });
 }

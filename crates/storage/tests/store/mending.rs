@@ -148,3 +148,16 @@ fn two_damaged_logs_mend_each_other_and_no_power_cut_costs_a_sound_batch() {
         assert_eq!(rig.segment_files().len(), files.len());
     }
 }
+
+#[test]
+fn a_corrupt_file_that_cannot_be_removed_holds_up_nothing() {
+    let (mut one, mut other, batches) = twins();
+    one.disk.fail_reads(&one.segment_files()[0].0, 0..u64::MAX, EUCLEAN);
+    assert_eq!(unreadable(&mut one, &batches).len(), 12);
+    for _ in 0..10 {
+        pass_a_patch(&mut other, &mut one);
+        one.wait(1);
+    }
+    assert_eq!(unreadable(&mut one, &batches), []);
+    assert!(one.store.can_store(100));
+}

@@ -3,7 +3,7 @@
 use expect_test::expect;
 use shoal_base::{BrokerId, Incarnation, PartitionId, TopicId};
 use shoal_metadata::{
-    Delta, Duty, Endpoint, Partition, Record, Registration, Standing, TopicConfig, VoterStatus,
+    Delta, Duty, Endpoint, Partition, Record, Registration, Standing, TopicConfig, Unreadable, VoterStatus,
 };
 use shoal_view::Sample;
 
@@ -148,6 +148,25 @@ fn a_dead_voter_whose_process_has_exited_and_a_copy_that_nobody_has_vouched_for(
           There is nothing to do.
         - A copy is missing from 2 of 3 partitions.
           No acknowledged write is lost, but another failure could stop writes there."#]].assert_eq(shown(&sample).split_once("\n\ncluster").unwrap().0);
+}
+
+#[test]
+fn a_damaged_copy_is_named_and_takes_writes() {
+    let mut sample = cluster(3);
+    take_down(&mut sample, [2], Duty::Stopped);
+    let damaged = PartitionId { topic: TopicId(0), index: 0 };
+    edit(&mut sample, |id, partition| {
+        if id == damaged {
+            partition.replicas[1].standing = Standing::Suspect;
+        }
+    });
+    let found = Unreadable { copies: 1, caught_up: vec![damaged], lost: Vec::new() };
+    apply(&mut sample, [Record::UnreadableChanged(BrokerId(1), found.into())]);
+    expect![[r#"
+        Degraded. Every partition takes writes, but some copies are damaged.
+
+        - Damage in 1 partition log on broker 1.
+          It mends itself, given another copy that is up and room for one segment. The broker's log names the files."#]].assert_eq(shown(&sample).split_once("\n- Broker 2").unwrap().0);
 }
 
 #[test]
