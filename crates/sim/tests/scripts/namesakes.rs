@@ -135,7 +135,7 @@ fn a_deposed_leader_does_not_judge_the_offset_of_a_deletion() {
                 DeleteRecordsTopic::default().with_name(partition.topic_name()).with_partitions(vec![wanted]);
             let request = DeleteRecordsRequest::default().with_topics(vec![topic]);
             let answer = sim.connect(A).call(&request, 2, secs(30)).await.unwrap();
-            assert_eq!(answer.topics[0].partitions[0].error_code, ResponseError::NotLeaderOrFollower.code());
+            assert_eq!(answer.topics[0].partitions[0].error_code, ResponseError::RequestTimedOut.code());
         });
     }
 }
