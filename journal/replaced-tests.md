@@ -446,6 +446,7 @@ The mark "a damaged copy goes on following" went, since only a log that cannot b
 | `losses::a_single_copy_that_comes_back_blank_…` (faults) | It demanded that the copy goes on from offset 0 with an alarm, which is [the bug](bug-single-copy-unmounted.md). It now demands a wait, no alarm once the disk is back, and an alarm after `force-leader`. | |
 | `deletion::an_old_delete_records_spares_what_is_written_after_a_single_copy_lost_its_disk` (faults) | An operator forces the leader after the wipe. Its demands are the same. | |
 | The simulator's checks of a new leader and of progress | They no longer demand a leader from a blank single copy, or from one restarted copy of two in sync [while a partition is widened](bug-election-while-widening.md). Both elections lost records. | |
+| The simulator's check of false alarms | **It is weaker** in runs with a take-over, where it now allows an alarm for a log that was set aside. [Such a log used to be destroyed unseen](bug-old-replica-after-take-over.md). It already allowed that after a forced leader. Every record must still be served. | |
 | The simulator's check of survivors | It is stricter: what a single copy still held must now be served too. | |
 | The planted bug `loss-of-a-single-copy-is-silent` | Its alarm is gone with the election that raised it. `blank-single-copy-elects` plants that election. | |
 | `two_reports_elect_by_stamp_before_length` and `any_two_replicas_that_outlive_a_blackout_recover` (the controller's) | [The wait for a third report](bug-two-old-disks-outvote.md) is 5 s, and was 1 s or none. They wait that long, and the second now also demands the wait. The scripts that hold the 15 s are as they were. | |

@@ -66,3 +66,18 @@ impl Lineage {
             || (self.removals.len() == REMOVALS_KEPT && self.removals.iter().all(is_later))
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// A known bug: `journal/bug-false-loss-alarms.md`.
+    #[test]
+    #[should_panic(expected = "it is doubted for an election that it has not missed")]
+    fn a_log_that_has_missed_many_elections_is_doubted_no_further_than_they_call_for() {
+        let mut lineage = Lineage::default();
+        (1..=RECOVERIES_KEPT as i32 + 1).for_each(|n| lineage.add_recovery(LeaderEpoch(n), Offset::from(n)));
+        let doubtful_from = lineage.doubtful_from(Some(LeaderEpoch(1)));
+        assert_eq!(doubtful_from, Some(2), "it is doubted for an election that it has not missed");
+    }
+}

@@ -11,7 +11,7 @@ fn the_second_copy_of_a_partition_that_is_being_widened_does_not_lead_on_its_own
     apart(async |sim| {
         let (partition, mut producer) = written(sim, "t", &[A]).await;
         sim.crash(C);
-        sim.reassign(&partition, Some(&[A, B, C])).await.unwrap();
+        sim.reassign_at(A, &partition, Some(&[A, B, C])).await.unwrap();
         let has_arrived = || sim.state_of(&partition).unwrap().in_sync().any(|broker| broker == B);
         sim.expect(FAILOVER, "B is in sync", has_arrived).await;
         sim.sleep(ms(200)).await;
