@@ -61,6 +61,8 @@ pub enum Request {
     EchoForAdmin(u64),
     /// The sender is in sync for these in these epochs, and has for seconds had no working link to their leaders.
     ReportLostLeaders(Vec<(PartitionId, LeaderEpoch)>),
+    /// The sender leads these in these epochs, and has deleted what an in-sync follower may still hold.
+    RaiseFloors(Vec<(PartitionId, LeaderEpoch, Floor)>),
 }
 
 impl Request {
