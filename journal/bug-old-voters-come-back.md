@@ -5,9 +5,11 @@
 A voter that had been replaced while it was down started beside two empty disks. They copied its state and elected it. When the good copy returned,
 50 of 150 acknowledged records were gone, and brokers exited. A unanimous vote counted however many voters were blank, but it was a vote of outdated voters.
 
-The roll call of an only voter now covers this too (`crates/quorum/src/member/roll_call.rs`). While two voters are blank, nobody wins until every `--join` address and
+The roll call of an only voter now covers this too (`crates/quorum/src/member/roll_call.rs`). Nobody wins with two blank votes until every `--join` address and
 every broker on its disk has answered that it knows of nothing newer. Founders are exempt until a broker has registered.
 The first attempt went by the applied state alone, and the case still failed: the successor's registration was the last entry on the old disk, and so not known to be committed.
+
+The second held up every election while two voters were blank, even one that did not need them, which `three_trusted_voters_elect_without_two_that_came_back_empty_and_died` showed.
 
 `a_former_voter_and_two_empty_disks_wait_for_every_broker_that_they_know_of` in `crates/quorum/tests/cluster/own_word.rs` fails with the planted bug `empty-voters-call-no-roll`.
 

@@ -52,9 +52,14 @@ pub struct Vote {
 /// However many disks were empty, the winner holds every committed entry that a voter with its own disk holds.
 pub fn can_elect(voters: usize, anchors: &Anchors, votes: &[Vote]) -> bool {
     let is_unanimous = votes.len() == voters;
+    let all = votes.iter().map(|vote| (vote.from, vote.trusted));
+    is_unanimous && is_enough(voters, anchors, all) || can_elect_with_one_blank(voters, anchors, votes)
+}
+
+pub fn can_elect_with_one_blank(voters: usize, anchors: &Anchors, votes: &[Vote]) -> bool {
     // If `spared` is not blank, no blank vote counts.
     votes.iter().any(|spared| {
-        let counted = votes.iter().filter(|vote| is_unanimous || !vote.blank || vote.from == spared.from);
+        let counted = votes.iter().filter(|vote| !vote.blank || vote.from == spared.from);
         is_enough(voters, anchors, counted.map(|vote| (vote.from, vote.trusted)))
     })
 }

@@ -21,7 +21,7 @@ use rand::{RngExt, SeedableRng};
 use shoal_base::{BrokerId, Incarnation, Moment, Sender};
 
 use super::Consensus;
-use super::counting::{Vote, can_elect, is_enough, rests_on_restarted};
+use super::counting::{Vote, can_elect, can_elect_with_one_blank, is_enough, rests_on_restarted};
 use super::translate::raft_id;
 use crate::listed;
 use crate::log::Position;
@@ -350,8 +350,11 @@ impl Consensus {
         let votes = Vec::from_iter(self.election.votes.values().copied().chain([self.vote_of(self.me.id)]));
         let has_waited = now - self.election.started >= WAIT_FOR_ALL
             || !rests_on_restarted(self.voters.len(), &self.anchors, &votes);
-        let may_win = self.is_roll_complete && (trial || self.writer.is_clean());
-        if may_win && has_waited && can_elect(self.voters.len(), &self.anchors, &votes) {
+        let has_votes = match self.is_roll_complete {
+            true => can_elect(self.voters.len(), &self.anchors, &votes),
+            false => can_elect_with_one_blank(self.voters.len(), &self.anchors, &votes),
+        };
+        if has_votes && has_waited && (trial || self.writer.is_clean()) {
             for voter in mem::take(&mut self.election.votes).into_keys() {
                 self.step(now, voter, term, &Rpc::Vote { trial, granted: true });
             }

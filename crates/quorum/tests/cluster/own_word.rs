@@ -181,3 +181,19 @@ fn a_disk_from_a_cluster_of_one_that_knows_of_nobody_waits_for_the_later_voters(
     world.run(ms(20_000));
     assert!(world.leader().is_none(), "a second history has begun");
 }
+
+/// The three have seen the empty ones stand, and must not wait for them, since they do not need their votes.
+#[test]
+fn three_trusted_voters_elect_without_two_that_came_back_empty_and_died() {
+    let mut world = World::formed(1, 5, 5);
+    let [leader, .., a, b]: [_; 5] = std::array::from_fn(|n| (world.leader().unwrap() + n) % 5);
+    world.cuts.extend([a, b].into_iter().flat_map(|n| [(n, leader), (leader, n)]));
+    [a, b].into_iter().for_each(|n| world.restart_with(n, MemoryDisk::new()));
+    world.run(ms(3000));
+    [a, b].into_iter().for_each(|n| world.cut_power(n));
+    world.isolate(&[leader]);
+    world.until(ms(5000), |world| world.leader().is_none());
+    world.with(leader, |process, _| process.quorum.step_aside(true));
+    world.cuts.clear();
+    world.until(ms(5000), |world| world.leader().is_some_and(|new| new != leader));
+}
