@@ -49,7 +49,9 @@ impl Sim {
                 "clients: questions to a broker that goes by a replaced topic",
                 (known == Some(old)).into(),
             );
-            if error_code == Some(0) && known == Some(old) {
+            // One that an operator has drained is not waited for once it has been removed.
+            let was_removed = self.world().checks.order.was_drained(at) && self.image().broker(at).is_none();
+            if error_code == Some(0) && known == Some(old) && !was_removed {
                 broken!(
                     Durability,
                     "broker {at} confirmed {what} of {partition}, by a topic that has been replaced"

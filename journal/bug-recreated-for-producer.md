@@ -1,0 +1,15 @@
+# recreated-for-producer
+
+**Status:** fixed. **Kind:** B.
+
+A running idempotent producer died of OUT_OF_ORDER_SEQUENCE_NUMBER after its topic was deleted and made again, since a producer that a log
+does not know must begin at sequence 0.
+
+Kafka takes any first sequence, but then a batch can overtake a refused one. UNKNOWN_PRODUCER_ID was considered and not tried, since it
+makes clients take a [new epoch](bug-new-epoch-stores-twice.md). Now, in a topic whose name is among the last thousand to be deleted, an
+unknown producer's earliest batch is taken once it has been retried for 2 s with nothing earlier coming (`api/src/data/gaps.rs`). If the
+partition has changed its leader the wait is 40 s, since Java's producer may await its first batch from the old leader for 30 s.
+
+`produce::a_producer_that_has_outlived_its_topic_goes_on_in_the_next_from_its_earliest_batch` shows it, and failed without the fix. Such a
+producer waits where Kafka's does not, and the image keeps a thousand names. One whose retries are over 3 s apart is never let in, and runs
+into its own delivery time-out.

@@ -1,0 +1,25 @@
+# recreated-topic
+
+**Status:** fixed. **Kind:** A.
+
+A partition's three brokers were cut off together, and its topic was deleted and made again. The old leader went on acknowledging writes
+under that name, and they vanished without an alarm. A whole in-sync set needs no controller, and the controller gave the name out at once.
+
+A deletion now puts a hold on the name in the metadata (`metadata/src/deleted_names.rs`). It lists each partition's in-sync set, and the
+partitions of the groups' topic. Each broker's data thread reports the deletions that it acts on (`replication/src/deleted_topics.rs`), and
+the name is free once one member of each set, and each coordinator, has. A creation waits up to 4 s for that in the controller
+(`controller/src/names.rs`). It is then refused with LEADER_NOT_AVAILABLE and the brokers' names, which `shoal status` shows too.
+TOPIC_ALREADY_EXISTS would be taken for success.
+
+`scripts/namesakes.rs` shows it, and failed without the fix. The seeds have a new fault, which replaces a topic behind a cut or late
+metadata, and then asks the old leader and a coordinator for a write, an end, a commit and an offset. Without the fix 3 of 600 seeds failed.
+The planted bug is `name-is-not-held-for-replicas`.
+
+**Cost.** A name cannot be used again while all in-sync replicas of one old partition, or of one partition of the groups' topic, are away.
+Where all is well, a creation right after a deletion waits for one review and one more commit; a script demands under 300 ms. There is a new
+record, a new request, a new message on links, and a new field in the image. Folders of a6a1108 are of format 5, and were refused already.
+
+**Limits.** Three acts of an operator end the wait without proof: `unclean.topic.recreation.enable`, which raises an alarm; draining all of
+a set until its brokers are removed; and starting another broker under the id of one that still runs behind the cut. Before the name is used
+again, the old leader may still acknowledge writes to the deleted topic, which go with it. Until it hears, it may serve old records to a
+client that fetches by name.

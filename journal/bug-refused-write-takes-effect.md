@@ -1,0 +1,14 @@
+# refused-write-takes-effect
+
+**Status:** no fix possible. **Kind:** E.
+
+**What is left:** A write or a commit that was refused after its leader had appended it may still be stored, as in Kafka. Retry it with an idempotent producer, and it is stored once. `answers::a_leader_cannot_tell_whether_a_write_that_it_refuses_will_take_effect` shows it.
+
+A leader sends a batch to its followers, and then hears nothing from anybody. Either the batch was lost on its way, or only the answers
+were. It sees the same in both runs, and must answer within 5 s (promise 4). It cannot acknowledge, since in the first run it has the only
+copy. So it refuses in both.
+
+In the second run its successor holds the batch, and must keep it. For all that the successor can tell, the answers did arrive and the write
+was acknowledged (promise 1). A second round, in which followers learn of the commit before the client does, only moves the same doubt to
+that round. So the three cannot all hold: an answer in bounded time, no loss of what was acknowledged, and no effect of what was refused.
+The script plays both runs, and passes.

@@ -1,0 +1,8 @@
+# static-member-stays
+
+**Status:** fixed. **Kind:** B.
+
+Every LeaveGroup went to the classic protocol, so an operator could not remove a member of the consumer protocol. A group of that protocol
+now expels the named members, a static one by its instance id alone, and assigns anew.
+
+`groups::consumer::an_operator_removes_a_static_member_by_its_lasting_name` shows it, and failed without the fix.
