@@ -1,5 +1,7 @@
 # A short wait for one silent machine
 
+This wait is now [off by default](bug-frozen-machine-loses-leaders.md). The figures below are with it on.
+
 ## The problem
 
 One machine that loses its power or its network is the commonest failure, and it was our slowest. A dead process is fenced at

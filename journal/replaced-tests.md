@@ -464,3 +464,16 @@ A broker that is cut off or behind no longer passes an admin request on, so two 
 | `voters::a_tail_that_only_a_dead_controller_held_…` | The entry that only the cut-off controller holds is the creation of the groups' topic, which needs no echo. The assertions are the same. | |
 | `full_disks::if_both_restart_too_soon_the_follower_skips_…` | The write that must not fit has 200 records, not 50. Their sizes are random, and the script failed to reach its danger with 3 of 8 seeds. It now does with 16 of 16. | |
 | `admin::a_list_config_is_appended_to_and_subtracted_from` | It demands that the edit is passed on. The resulting lists are demanded of the controller, in `warrants::a_list_is_edited_…`. | |
+
+## The followers' word, and the long wait for one machine
+
+| Test | Change, and why | Verdict |
+|---|---|---|
+| `anything_less_certain_is_fenced_after_the_long_wait`, `the_rack_shortcut_needs_…` | The lower limit of 2.9 s [applies to the default again](bug-frozen-machine-loses-leaders.md). | |
+| The tests of the short wait for one machine, in `verdicts.rs` and `failover.rs` | They turn it on. The tests that demand calm of the witnesses run both with it and without. Seven seeds in ten still have it on. Other scripts and fault tests now run without it, with the same limits. | |
+| `going_on::while_one_voter_of_three_has_no_power_…` (faults) | It demands that a crash waits, which is now so only [for 15 s](bug-crash-beside-silent-voter.md). It sets that wait to an hour, and demands the same. | |
+| `full_disks::write_in_vain` | A write of 50 records or more must not fit, but their sizes are random, and one did. They now have a least size. The assertions are the same. | |
+| `old_age::retries_are_recognised_while_a_producers_sequence_wraps` | Its four batches had to reach the leader within 50 ms of attempts that each hang up at once. It now goes on until they have. The assertions are the same. | |
+| The simulator's clients | `force_leader` asks a broker that runs, since a script failed by asking one without power. A client asks no silent broker for the leader again until another has answered, since a script's limit of 3 s failed twice after the cluster had named new leaders in 0.3 s. | |
+| `open_bugs::slow_voters_demote_nobody` | What it demanded now holds. It demands that still, and is expected to fail at a further demand: that the dead broker is fenced. | |
+| The planted bug `stranded-leader-never-resigns` | It now makes the controller ignore both kinds of word, since either would hide the lack of the other. | |

@@ -22,8 +22,8 @@ pub struct Route {
     hint: Option<BrokerId>,
     past_leaders: Vec<BrokerId>,
     backoff: Duration,
-    /// It did not answer the last question for the leader. The next goes to another broker.
-    silent: Option<BrokerId>,
+    /// They have left questions for the leader unanswered since the last answer. The next goes to another broker.
+    silent: Vec<BrokerId>,
 }
 
 impl Route {
@@ -37,7 +37,7 @@ impl Route {
             hint: None,
             past_leaders: Vec::new(),
             backoff,
-            silent: None,
+            silent: Vec::new(),
         }
     }
 
@@ -65,11 +65,14 @@ impl Route {
         let request =
             MetadataRequest::default().with_topics(Some(vec![topic])).with_allow_auto_topic_creation(false);
         let mut asked = self.sim.any_broker();
-        if self.silent == Some(asked) {
+        while self.silent.contains(&asked) {
             asked = BrokerId((asked.0 + 1) % self.sim.brokers().len() as i32);
         }
         let answer = self.sim.connect(asked).call(&request, 12, METADATA_TIMEOUT).await;
-        self.silent = answer.as_ref().is_err_and(|lost| matches!(lost, Lost::TimedOut)).then_some(asked);
+        self.silent.push(asked);
+        if !matches!(answer, Err(Lost::TimedOut)) || self.silent.len() == self.sim.brokers().len() {
+            self.silent.clear();
+        }
         let answer = answer.ok()?;
         let partition =
             answer.topics.first()?.partitions.iter().find(|it| it.partition_index == self.partition.index)?;

@@ -233,3 +233,33 @@ fn a_follower_that_catches_up_and_dies_while_there_is_no_controller_stops_no_wri
         sim.within(secs(1), "writes go on", producer.write()).await;
     });
 }
+
+/// An open fault: see `journal/bug-proposed-without-controller.md`.
+#[test]
+#[should_panic(expected = "the in-sync set goes on without the proposed follower")]
+fn a_follower_that_is_proposed_as_the_controller_is_lost_stops_no_write() {
+    apart(async |sim| {
+        let (partition, mut producer) = written(sim, "t", &[A, B, C]).await;
+        drop_follower(sim, &partition, C).await;
+        sim.cut(&[A], &[C]);
+        sim.start(C);
+        sim.sleep(secs(2)).await;
+        sim.filter(&[A], &sim.voters(), Cut::Tcp);
+        sim.mend(&[A], &[C]);
+        sim.sleep(secs(3)).await;
+        sim.voters().into_iter().chain([C]).for_each(|broker| sim.crash(broker));
+        sim.within(FAILOVER, "the in-sync set goes on without the proposed follower", producer.write()).await;
+    });
+}
+
+/// An open fault: see `journal/bug-udp-blocked.md`.
+#[test]
+#[should_panic(expected = "a dead broker is fenced without UDP")]
+fn a_dead_broker_is_fenced_while_udp_is_cut() {
+    apart(async |sim| {
+        sim.filter(&sim.brokers(), &sim.brokers(), Cut::Udp);
+        sim.sleep(secs(5)).await;
+        sim.crash(A);
+        sim.expect(FOR_GOOD, "a dead broker is fenced without UDP", || !sim.image().is_live(A)).await;
+    });
+}

@@ -113,3 +113,16 @@ fn a_demoted_follower_that_the_topics_minimum_needs_stays_in_sync_while_it_is_re
         sim.reassign(&partition, None).await.unwrap();
     });
 }
+
+/// An open fault: see `journal/bug-arrival-cannot-reach-leader.md`.
+#[test]
+#[should_panic(expected = "the move is finished or called off")]
+fn a_move_whose_arrival_cannot_reach_the_leader_ends() {
+    apart(async |sim| {
+        let (partition, _) = written(sim, "t", &[A, B]).await;
+        sim.cut(&[A], &[C]);
+        sim.reassign(&partition, Some(&[A, C])).await.unwrap();
+        let has_ended = || !sim.state_of(&partition).unwrap().is_moving();
+        sim.expect(secs(120), "the move is finished or called off", has_ended).await;
+    });
+}

@@ -1,0 +1,12 @@
+# proposed-without-controller
+
+**Status:** partly fixed. **Kind:** E.
+
+**What is left:** If a follower is proposed in the seconds before its leader notices that the controller is gone, and then dies, writes are refused until either is back. Nothing is lost. `lost_leaders::a_follower_that_is_proposed_as_the_controller_is_lost_stops_no_write` is expected to fail.
+
+Without a controller, a follower that was out of sync caught up and then died. No write was taken for all 25 s of the case, though the whole in-sync set answered. The leader had proposed it, and had to wait for it until
+a controller refused or granted that.
+
+A leader now admits nobody while it knows no controller. `lost_leaders::a_follower_that_catches_up_and_dies_while_there_is_no_controller_stops_no_write` shows it. It fails with the fix taken out. The case holds.
+
+A proposal that has been sent may have been granted, and the follower could then be elected. So the leader cannot safely stop waiting for it.

@@ -1,0 +1,40 @@
+# The followers' word
+
+## The problem
+
+Only the witnesses' verdict or a leader's own word could move a leader. The witnesses go by small datagrams, and the leader's word goes by TCP. So a
+firewall that dropped only TCP, only UDP or only large packets stopped a partition for as long as it lasted, beside two healthy replicas and a controller.
+The leader's own word also had three holes. Seven known bugs had this root.
+
+## The rule
+
+Every broker that holds a partition now pings its peers every 4 s, where only leaders did. An in-sync follower that has had no working link to its leader for
+4 s tells the controller, twice a second. `controller/src/resignation.rs` treats that word as it treats a resignation, in two cases:
+
+- Every in-sync follower that could confirm a write says so.
+- One has said so for 5 s, and the leader could have dropped it. The leader's requests are then not getting through.
+
+No word makes a replica trusted. If a follower is trusted, it succeeds. If none is, and two restarted ones serve with their own disks, the partition
+gets a leaderless epoch and the usual election, which the old leader wins only if the others cannot do without it. Otherwise the leader stays.
+
+## What a working link is
+
+Silence is not enough. A link that loses only large packets carries its greetings, hangs at the first batch, and is made anew. So a link that follows
+one that has ended is *on trial* until it has answered at the age of 1 s, and the 4 s run on meanwhile.
+
+Our first rule began a trial only after 4 s of silence. It passed in the simulator and failed on real processes, where the sender's kernel ends such a
+connection after 3 s. The simulator's streams now end so too, and showed the same failure before the rule was changed.
+
+## Tests
+
+`sim/tests/scripts/lost_leaders.rs` cuts everything, TCP, UDP or large packets, in either direction or both. It does so around a leader without a vote, a
+voter and the controller, and demands that no write waits for 15 s. The planted bug `followers-word-is-ignored` takes the rule out.
+The seeded storms do not yet draw cuts by protocol or size.
+
+## The cost, and the limits
+
+- There is one new request, `ReportLostLeaders`, and no new record. A broker that leads nothing sends a ping to each peer every 4 s.
+- It takes 5 to 9 s, and up to 5 s more if only one follower has lost the leader, or if the successors are giving way themselves.
+- A broker that gave way gets its leaderships back after 30 s, if it is in sync. If its large packets are still lost, writes then stop for some seconds again.
+- If both restarted followers have old disks, which is beyond the promises, the old leader's further records are set aside with an alarm.
+- `shoal status` can say Healthy in the seconds before the leader moves.
