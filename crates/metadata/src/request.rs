@@ -61,6 +61,8 @@ pub enum Request {
     EchoForAdmin(u64),
     /// The sender is in sync for these in these epochs, and has for seconds had no working link to their leaders.
     ReportLostLeaders(Vec<(PartitionId, LeaderEpoch)>),
+    /// The sender leads these in these epochs, and has deleted what an in-sync follower may still hold.
+    RaiseFloors(Vec<(PartitionId, LeaderEpoch, Floor)>),
 }
 
 impl Request {
@@ -170,6 +172,8 @@ pub enum Admin {
     DeleteRecords {
         partition: PartitionId,
         floor: Floor,
+        /// The same for the logs that end before each election at which histories may have parted.
+        earlier: Vec<Floor>,
     },
     /// `None` cancels a reassignment.
     Reassign {
