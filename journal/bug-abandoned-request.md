@@ -15,3 +15,5 @@ with the planted bugs `abandoned-admin-request-goes-in` and `late-errand-undoes-
 **Cost.** Of two changes to the same config that cross at different brokers, one may get REQUEST_TIMED_OUT, and so may a request that
 meets a change of controller. A broker cannot know that a client has given up while the connection looks open. So a request that the
 client's own network delivers late, and well ahead of the close, is still obeyed, as is that of a client which gives up without closing.
+
+An independent check, by reading, noted that a creation which waits for a held name is still carried out if its client hangs up meanwhile, within the warrant's 8 s.

@@ -18,5 +18,7 @@ sends its heartbeats early, but at least 5 ms apart. A broker that is behind ans
 refuse even a request that is malformed. The messages for admin requests and echoes have new fields, so while versions are mixed, admin
 requests and `shoal status` work only at brokers of the controller's version. Nothing on disk changes.
 
-The dashboard and the metrics still show a broker's own belief. Descriptions of configs, ACLs, users and quotas wait 2 s for an echo,
-and then give what was last known, as Kafka's do.
+The dashboard and the metrics still show a broker's own belief. For descriptions of configs and ACLs, see [stale-descriptions](bug-stale-descriptions.md).
+
+An independent check killed, wiped and started a broker six times, and `shoal status --wait` said Healthy only once it served again. On a busy
+machine it measured 7.0 ms for CreateTopics, against 2.5 ms before, and 6.3 ms for DescribeConfigs, against 0.2 ms.

@@ -464,10 +464,10 @@ A broker that is cut off or behind no longer passes an admin request on, so two 
 
 | Test | Change, and why | Verdict |
 |---|---|---|
-| `cleanup::a_deletion_does_not_make_a_deposed_leaders_tail_pass_for_written` | The leader's metadata begins to be late only when its echo is on its way. The assertions are the same. | |
-| `voters::a_tail_that_only_a_dead_controller_held_…` | The entry that only the cut-off controller holds is the creation of the groups' topic, which needs no echo. The assertions are the same. | |
-| `full_disks::if_both_restart_too_soon_the_follower_skips_…` | The write that must not fit has 200 records, not 50. Their sizes are random, and the script failed to reach its danger with 3 of 8 seeds. It now does with 16 of 16. | |
-| `admin::a_list_config_is_appended_to_and_subtracted_from` | It demands that the edit is passed on. The resulting lists are demanded of the controller, in `warrants::a_list_is_edited_…`. | |
+| `cleanup::a_deletion_does_not_make_a_deposed_leaders_tail_pass_for_written` | The leader's metadata begins to be late only when its echo is on its way. The assertions are the same. | As strict, by an independent check's reading. |
+| `voters::a_tail_that_only_a_dead_controller_held_…` | The entry that only the cut-off controller holds is the creation of the groups' topic, which needs no echo. The assertions are the same. | As strict, by an independent check's reading. |
+| `full_disks::if_both_restart_too_soon_the_follower_skips_…` | The write that must not fit has 200 records, not 50. Their sizes are random, and the script failed to reach its danger with 3 of 8 seeds. It now does with 16 of 16. | As strict, by an independent check's reading. |
+| `admin::a_list_config_is_appended_to_and_subtracted_from` | It demands that the edit is passed on. The resulting lists are demanded of the controller, in `warrants::a_list_is_edited_…`. | As strict, by an independent check's reading. |
 
 ## The followers' word, and the long wait for one machine
 

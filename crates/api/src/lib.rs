@@ -38,7 +38,7 @@ use shoal_replication::{Notice, Replicas};
 use shoal_view::{Load, Meter, Modes};
 use shoal_wire::messages::ApiKey;
 
-use crate::admin::{Errands, Gate};
+use crate::admin::{EchoNeed, Errands, Gate};
 use crate::cluster::MetadataCache;
 use crate::connections::Connections;
 use crate::data::{Fetches, Lookups, Pace, ProducerIds, Produces};
@@ -163,6 +163,11 @@ impl Api {
             return self
                 .connections
                 .close(to, "its user has no rights, and its request is too large to refuse part by part");
+        }
+        // Only our own questions can answer that they are unconfirmed. Another broker may do better.
+        let is_description = request.echo_need == EchoNeed::Preferred && to.header.key != ApiKey::Envelope;
+        if is_description && echo.is_none() && self.quorum.controller.is_some() {
+            return self.connections.close(to, "the controller has not confirmed this broker's metadata");
         }
         match request.handler.refusal(&to.rights, replicas.image(), to.header.version) {
             Some(refuse) => refuse(to, &mut self.connections),

@@ -20,7 +20,7 @@ const UNCONFIRMED: &str = "waiting for the controller to confirm that its metada
 impl Handler for EnvelopeRequest {
     fn echo_need(&self) -> EchoNeed {
         match read(&self.request_data) {
-            Ok(Question::Status) => EchoNeed::Preferred,
+            Ok(Question::Status | Question::IsCurrent) => EchoNeed::Preferred,
             Ok(
                 Question::Events { .. }
                 | Question::Traffic { .. }
@@ -47,6 +47,7 @@ impl Handler for EnvelopeRequest {
                 let debtors = api.connections.throttles.report(call.now.at).debtors;
                 answer(&Vec::from_iter(busiest.chain(debtors.iter().map(ToString::to_string))))
             }
+            Ok(Question::IsCurrent) => answer(&call.to.echo.is_some()),
             Ok(Question::Coordinators) => {
                 let shares =
                     image.topic_named(shoal_groups::TOPIC).into_iter().flat_map(|it| it.partitions());
@@ -93,7 +94,8 @@ fn status(api: &Api, image: &Image, is_confirmed: bool) -> Status {
 
 pub(crate) fn needs_no_right(request: &EnvelopeRequest) -> bool {
     // Nothing long is parsed for one who may be without rights.
-    request.request_data.len() < 100 && matches!(read(&request.request_data), Ok(Question::Coordinators))
+    request.request_data.len() < 100
+        && matches!(read(&request.request_data), Ok(Question::Coordinators | Question::IsCurrent))
 }
 
 fn read(bytes: &[u8]) -> Result<Question, Failure> {

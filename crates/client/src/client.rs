@@ -110,7 +110,11 @@ impl Client {
         Ok(response)
     }
 
-    async fn call_on<R: Request>(&self, connection: &mut Connection, request: &R) -> Result<R::Response> {
+    pub(crate) async fn call_on<R: Request>(
+        &self,
+        connection: &mut Connection,
+        request: &R,
+    ) -> Result<R::Response> {
         timeout(self.config().request_timeout, connection.call(request)).await.map_err(|_| Error::TimedOut)?
     }
 
@@ -165,7 +169,7 @@ impl Client {
         Ok(())
     }
 
-    fn absorb(&self, response: MetadataResponse) -> MetadataResponse {
+    pub(crate) fn absorb(&self, response: MetadataResponse) -> MetadataResponse {
         self.0.cache.lock().unwrap().absorb(&response);
         response
     }
@@ -188,7 +192,7 @@ impl Client {
     }
 }
 
-fn metadata_request(topics: Option<&[String]>) -> MetadataRequest {
+pub(crate) fn metadata_request(topics: Option<&[String]>) -> MetadataRequest {
     let topic = |name: &String| MetadataRequestTopic::default().with_name(Some(topic_name(name)));
     MetadataRequest::default()
         .with_topics(topics.map(|names| names.iter().map(topic).collect()))

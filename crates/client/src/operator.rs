@@ -1,11 +1,13 @@
 //! Questions that only a Shoal broker answers. They travel as JSON in Kafka's Envelope request.
 
+use kafka_protocol::messages::metadata_response::MetadataResponseTopic;
 use kafka_protocol::messages::{ApiKey, EnvelopeRequest, EnvelopeResponse};
 use kafka_protocol::protocol::VersionRange;
 use serde::de::DeserializeOwned;
 use shoal_view::{Question, Status};
 use tokio::time::timeout;
 
+use crate::client::metadata_request;
 use crate::{Client, Connection, Error, Result, Target, check};
 
 impl Client {
@@ -23,6 +25,16 @@ impl Client {
 
     pub async fn ask_once<T: DeserializeOwned>(&self, target: Target<'_>, question: &Question) -> Result<T> {
         open(self.call_once(target, &seal(question)).await?)
+    }
+
+    /// One attempt, at the next broker in turn. `None` unless its metadata has every decision from before the call.
+    pub async fn current_topic(&self, name: &str) -> Result<Option<MetadataResponseTopic>> {
+        let mut connection = self.connect(Target::Any).await?;
+        if !open::<bool>(self.call_on(&mut connection, &seal(&Question::IsCurrent)).await?)? {
+            return Ok(None);
+        }
+        let response = self.call_on(&mut connection, &metadata_request(Some(&[name.to_owned()]))).await?;
+        Ok(self.absorb(response).topics.pop())
     }
 
     /// One attempt. It works even on a broker that turns other clients away, being cut off or unregistered.

@@ -3,7 +3,7 @@
 use std::env;
 use std::path::PathBuf;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use kafka_protocol::ResponseError;
@@ -136,6 +136,26 @@ pub async fn find_topic(client: &Client, name: &str) -> Result<MetadataResponseT
         }
     }
     bail!("there is no topic {name}; see `shoal topic list`, or make it with `shoal topic create {name}`")
+}
+
+/// As [`find_topic`], for commands that must not miss a partition. `None` if no broker was confirmed within the time.
+pub async fn find_whole_topic(
+    client: &Client,
+    name: &str,
+    patience: Duration,
+) -> Result<Option<MetadataResponseTopic>> {
+    let began = Instant::now();
+    // Tells the client of other brokers than those of --bootstrap.
+    client.metadata(Some(&[])).await?;
+    loop {
+        match client.current_topic(name).await {
+            Ok(Some(topic)) if topic.error_code == 0 => return Ok(Some(topic)),
+            // Kafka knows no such question. For a refusal, this finds the words.
+            Ok(Some(_)) | Err(Error::Unsupported(_)) => return find_topic(client, name).await.map(Some),
+            _ if began.elapsed() >= patience => return Ok(None),
+            _ => tokio::time::sleep(client.config().retry_backoff).await,
+        }
+    }
 }
 
 fn mechanism(name: &str) -> Result<Mechanism> {

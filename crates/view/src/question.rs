@@ -37,4 +37,6 @@ pub enum Question {
     },
     /// Gives the broker that coordinates each share of the groups, or -1. It needs no right, since anyone may list groups.
     Coordinators,
+    /// Gives whether this broker's metadata now has every decision from before the question. It needs no right either.
+    IsCurrent,
 }

@@ -23,7 +23,7 @@ const LONGEST_DELAY: Duration = Duration::from_millis(50);
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum EchoNeed {
     None,
-    /// What was last known is better than no answer.
+    /// Without a controller, what was last known is better than no answer.
     Preferred,
     Required,
 }

@@ -10,6 +10,7 @@ use kafka_protocol::ResponseError;
 use kafka_protocol::messages::FetchRequest;
 use kafka_protocol::messages::fetch_request::{FetchPartition, FetchTopic};
 use kafka_protocol::messages::fetch_response::PartitionData;
+use kafka_protocol::messages::metadata_response::MetadataResponseTopic;
 use shoal_base::{Batch, Offset};
 use shoal_client::{BrokerId, Client, Edge, Target, Topic, check};
 use shoal_records::Records;
@@ -17,7 +18,7 @@ use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep};
 use uuid::Uuid;
 
-use crate::connect::{Connect, find_topic};
+use crate::connect::{Connect, find_topic, find_whole_topic};
 use crate::print::RecordFormat;
 
 /// All leaders are asked together, so a record may wait this long for an idle one.
@@ -77,7 +78,10 @@ type Parts = BTreeMap<i32, Part>;
 
 pub fn run(Args { topic: name, from, follow, count, partition, format, connect }: Args) -> Result<()> {
     connect.run(async |client| {
-        let (id, ranges) = bounds(&client, &name, partition).await?;
+        let confirmed = find_whole_topic(&client, &name, TIME_TO_SETTLE).await?;
+        let needs_list = confirmed.is_none() && partition.is_none();
+        let (id, ranges) = bounds(&client, &name, partition, confirmed).await?;
+        let listed = ranges.len();
         let mut parts = Parts::new();
         for (at, Range { start, end }) in ranges {
             let first = match from {
@@ -95,7 +99,15 @@ pub fn run(Args { topic: name, from, follow, count, partition, format, connect }
         loop {
             ensure!(topic.id == id, "{name} has been deleted and made again");
             parts.retain(|_, part| part.next.max(part.wanted.start) < part.wanted.end);
-            if parts.is_empty() || printer.left == 0 {
+            if printer.left == 0 || parts.is_empty() && !needs_list {
+                return Ok(());
+            }
+            if parts.is_empty() {
+                let whole = find_whole_topic(&client, &name, client.config().patience).await?;
+                ensure!(
+                    whole.is_some_and(|it| it.topic_id == id && it.partitions.len() == listed),
+                    "no controller confirms that {name} has no further partitions; see `shoal status`, or name one with -p"
+                );
                 return Ok(());
             }
             let (mut answered, mut has_moved) = (0, false);
@@ -160,10 +172,14 @@ async fn bounds(
     client: &Client,
     name: &str,
     only: Option<i32>,
+    mut confirmed: Option<MetadataResponseTopic>,
 ) -> Result<(Uuid, BTreeMap<i32, Range<Offset>>)> {
-    let began = Instant::now();
+    let (began, least) = (Instant::now(), confirmed.as_ref().map_or(0, |it| it.partitions.len()));
     loop {
-        let mut topics = [find_topic(client, name).await?];
+        let mut topics = [match confirmed.take() {
+            Some(topic) => topic,
+            None => find_topic(client, name).await?,
+        }];
         let last = topics[0].partitions.len() - 1;
         topics[0].partitions.retain(|it| only.is_none_or(|only| it.partition_index == only));
         ensure!(!topics[0].partitions.is_empty(), "{name} has partitions 0 to {last}");
@@ -172,7 +188,7 @@ async fn bounds(
         let end = |at| ends.get(&at).copied().or((began.elapsed() >= TIME_TO_SETTLE).then_some(UNKNOWN));
         let ranges: BTreeMap<_, _> =
             starts.iter().filter_map(|(&at, &start)| Some((at, start..end(at)?))).collect();
-        if ranges.len() == topics[0].partitions.len() {
+        if ranges.len() == topics[0].partitions.len() && last + 1 >= least {
             return Ok((topics[0].topic_id, ranges));
         }
         ensure!(began.elapsed() < client.config().patience, unreadable(name));

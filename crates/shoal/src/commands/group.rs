@@ -6,7 +6,7 @@ use anyhow::{Context, Result, ensure};
 use shoal_client::{Client, Edge, Group, Groups};
 use shoal_metadata::words::{count, number};
 
-use crate::connect::find_topic;
+use crate::connect::find_whole_topic;
 use crate::print::{self, Table};
 
 pub type Args = super::Family<Action>;
@@ -40,7 +40,9 @@ pub fn run(Args { action, format, connect }: Args) -> Result<()> {
             format.show(&find(&client, &group).await?.context(missing(&group))?, describe)
         }
         Action::Seek { group, topic, to } => {
-            let topics = [find_topic(&client, &topic).await?];
+            let found = find_whole_topic(&client, &topic, client.config().patience).await?;
+            let topics =
+                [found.context("no controller confirms the topic's partitions; see `shoal status`")?];
             find(&client, &group).await?.as_ref().map(is_stopped).transpose()?;
             let (edge, place) = match to {
                 To::Start => (Edge::Start, "start"),

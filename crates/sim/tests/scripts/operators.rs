@@ -1,5 +1,7 @@
 //! An operator asks a broker that is behind, or a request is held up on its way. Nothing is answered or done from the past.
 
+use kafka_protocol::messages::DescribeConfigsRequest;
+use kafka_protocol::messages::describe_configs_request::DescribeConfigsResource;
 use shoal_base::BrokerId;
 use shoal_sim::{Sim, Trouble, ms, secs};
 use shoal_view::Health;
@@ -73,5 +75,39 @@ fn a_broker_that_has_not_heard_of_a_topic_does_not_say_that_there_is_none() {
         assert!(sim.image_of(A).unwrap().topic_named("t").is_none());
         set_retention(sim, A, "600000").await.unwrap();
         assert_eq!(retention(sim), "600000");
+    });
+}
+
+/// `None` if the broker gives no answer.
+async fn described_retention(sim: &Sim, at: BrokerId) -> Option<String> {
+    let topic = DescribeConfigsResource::default().with_resource_type(2).with_resource_name("t".into());
+    let topic = topic.with_configuration_keys(Some(vec!["retention.ms".into()]));
+    let request = DescribeConfigsRequest::default().with_resources(vec![topic]);
+    let answer = sim.connect(at).call(&request, 4, secs(3)).await.ok()?;
+    Some(answer.results[0].configs.first()?.value.as_deref()?.to_owned())
+}
+
+#[test]
+fn a_broker_whose_metadata_is_late_describes_no_old_config() {
+    apart(async |sim| {
+        sim.create_partition_with("t", &[B, C], &[("retention.ms", "-1")]).await;
+        assert_eq!(described_retention(sim, A).await.as_deref(), Some("-1"));
+        sim.delay_metadata(A, secs(4));
+        set_retention(sim, B, "600000").await.unwrap();
+        assert_eq!(described_retention(sim, A).await, None);
+    });
+}
+
+/// See journal/bug-stale-descriptions.md.
+#[test]
+#[should_panic(expected = "an old config is described")]
+fn a_broker_that_reaches_no_controller_describes_no_old_config() {
+    apart(async |sim| {
+        sim.create_partition_with("t", &[A, B], &[("retention.ms", "-1")]).await;
+        sim.sleep(ms(100)).await;
+        sim.isolate(&[A, B]);
+        sim.sleep(secs(10)).await;
+        set_retention(sim, C, "600000").await.unwrap();
+        assert_ne!(described_retention(sim, A).await.as_deref(), Some("-1"), "an old config is described");
     });
 }
