@@ -3,6 +3,8 @@
 One entry for each decision: the problem, what was tried, the numbers, and the guesses that were wrong. An entry says
 what was measured and what is only reasoning. Read [the design](../docs/design.md) first, and then these from the top.
 
+The [bugs](bugs.md) have an index of their own, which says what is fixed and what is not.
+
 ## Foundations
 
 - [language](language.md): Rust, narrowly over Go.
@@ -15,6 +17,7 @@ what was measured and what is only reasoning. Read [the design](../docs/design.m
 - [write-ahead-log](write-ahead-log.md): one journal and one sync for every partition.
 - [shared-log](shared-log.md): segments against one shared log, and writing large batches only once.
 - [storage-recovery](storage-recovery.md): after any crash, a state that the store once had.
+- [mending](mending.md): damage as ranges, mended in place from any copy.
 - [producer-budget](producer-budget.md): forgetting producers without storing a retry twice, and what else grows.
 - [full-disks](full-disks.md): keeping the room that it takes to make room.
 - [compaction](compaction.md): in slices, beside the old segments.
@@ -81,6 +84,7 @@ what was measured and what is only reasoning. Read [the design](../docs/design.m
 - [scripted-failures](scripted-failures.md): the long, exact stories that seeds do not reach.
 - [planted-bugs](planted-bugs.md): whether the checks can fail.
 - [heavy-modes](heavy-modes.md): reaching the modes of a heavy load with a light one, and what coverage found.
+- [steady-tests](steady-tests.md): why tests failed now and then, and every run of the whole suite since.
 - [replaced-tests](replaced-tests.md): every test that was changed or replaced, and whether it is as strict.
 - [fault-tests](fault-tests.md): real processes, sockets and disks, harmed under load.
 - [endurance](endurance.md): hours on real processes, months in the simulator, and counters that start near their limits.
