@@ -13,3 +13,7 @@ partition has changed its leader the wait is 40 s, since Java's producer may awa
 `produce::a_producer_that_has_outlived_its_topic_goes_on_in_the_next_from_its_earliest_batch` shows it, and failed without the fix. Such a
 producer waits where Kafka's does not, and the image keeps a thousand names. One whose retries are over 3 s apart is never let in, and runs
 into its own delivery time-out.
+
+An independent check showed with a hand-made client that a *new* producer can be let in this way too, if its first batch is held up for 2 s
+while the second is retried. The first then fails for good, so the application hears of it; Kafka lets that happen at once. The wait now starts
+again whenever an earlier batch is offered, even one that is then refused for room. A batch that a quota refuses does not count.

@@ -23,3 +23,6 @@ record, a new request, a new message on links, and a new field in the image. Fol
 a set until its brokers are removed; and starting another broker under the id of one that still runs behind the cut. Before the name is used
 again, the old leader may still acknowledge writes to the deleted topic, which go with it. Until it hears, it may serve old records to a
 client that fetches by name.
+
+An independent check created, configured and deleted the same names from nine threads beside groups: 8,946 requests, and no error. It noted
+that a consumer which reads old records that way could commit their offset for the new topic, and that only the metadata's size bounds the holds.

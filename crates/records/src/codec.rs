@@ -28,7 +28,7 @@ impl Codec {
     pub(crate) fn inflate<'a>(self, packed: Timed<'a>) -> io::Result<Box<dyn Read + 'a>> {
         Ok(match self {
             Self::None => Box::new(packed),
-            Self::Gzip => Box::new(flate2::bufread::MultiGzDecoder::new(packed)),
+            Self::Gzip => Box::new(Gzip(flate2::bufread::GzDecoder::new(packed))),
             // Snappy has no tables or frames to set up, so its time follows its bytes.
             Self::Snappy => Box::new(Snappy::new(packed.rest)?),
             Self::Lz4 => Box::new(lz4_flex::frame::FrameDecoder::new(packed)),
@@ -59,6 +59,20 @@ impl Codec {
                 Ok(encoder.try_finish()?)
             }
             Self::Zstd => out.write_all(&zstd::bulk::compress(plain, zstd::DEFAULT_COMPRESSION_LEVEL)?),
+        }
+    }
+}
+
+/// Exactly one member. librdkafka would skip the records of a second without a word.
+struct Gzip<'a>(flate2::bufread::GzDecoder<Timed<'a>>);
+
+impl Read for Gzip<'_> {
+    fn read(&mut self, out: &mut [u8]) -> io::Result<usize> {
+        match self.0.read(out)? {
+            0 if !out.is_empty() && !self.0.get_ref().rest.is_empty() => {
+                Err(io::ErrorKind::InvalidData.into())
+            }
+            count => Ok(count),
         }
     }
 }

@@ -182,3 +182,18 @@ fn only_a_timestamp_may_take_more_than_five_bytes() {
         assert_eq!(check(&around(Codec::None, 1, &record)).is_ok(), size == 5);
     }
 }
+
+#[test]
+fn gzip_must_be_one_member() {
+    let member = |plain: &[u8]| {
+        let mut encoder = flate2::write::GzEncoder::new(Vec::new(), flate2::Compression::default());
+        encoder.write_all(plain).unwrap();
+        encoder.finish().unwrap()
+    };
+    let both = [12, 0, 0, 0, 1, 0, 0, 12, 0, 0, 2, 1, 0, 0];
+    assert!(check(&around(Codec::Gzip, 2, &member(&both))).is_ok());
+    for split in [7, 14] {
+        let members = [member(&both[..split]), member(&both[split..])].concat();
+        assert_eq!(check(&around(Codec::Gzip, 2, &members)).err(), Some(RecordError::Compression));
+    }
+}

@@ -63,7 +63,11 @@ impl Gaps {
     }
 
     /// Whether the batch is to be its producer's first in this log, whatever its sequence.
-    pub fn lets_begin(&self, now: Moment, replicas: &Replicas, id: PartitionId, batch: Sequence) -> bool {
+    pub fn lets_begin(&mut self, now: Moment, replicas: &Replicas, id: PartitionId, batch: Sequence) -> bool {
+        // It has an earlier batch to send, even if that is now refused for some other reason.
+        if self.0.get(&(id, batch.producer)).is_some_and(|gap| batch.first < gap.earliest.first) {
+            self.close(id, batch);
+        }
         self.0.get(&(id, batch.producer)).is_some_and(|gap| {
             (gap.earliest.epoch, gap.earliest.first) == (batch.epoch, batch.first)
                 && now - gap.last_refused < FORGIVEN

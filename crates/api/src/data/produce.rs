@@ -137,10 +137,10 @@ impl Handler for Produce {
             sound.for_each(|entry| entry.stage = Stage::Failed(refusal.clone()));
         }
         let vacancy = api.produces.waiting.vacant_entry();
-        let (mut unwritten, gaps) = (0, api.connections.gaps(to.connection).map(|gaps| &*gaps));
+        let (mut unwritten, mut gaps) = (0, api.connections.gaps(to.connection));
         for (position, entry) in self.entries.iter_mut().enumerate() {
             let waiter = Waiter((vacancy.key() * MAX_ENTRIES + position) as u64);
-            match entry.append(now, replicas, &to.rights, gaps, waiter) {
+            match entry.append(now, replicas, &to.rights, gaps.as_deref_mut(), waiter) {
                 Ok(()) => unwritten += 1,
                 Err(failure) => entry.stage = Stage::Failed(failure),
             }
@@ -167,7 +167,7 @@ impl Entry {
         now: Now,
         replicas: &mut Replicas,
         rights: &Rights,
-        gaps: Option<&Gaps>,
+        gaps: Option<&mut Gaps>,
         waiter: Waiter,
     ) -> Result<(), Failure> {
         rights.on_topic_key(replicas.image(), Operation::Write, &self.topic)?;

@@ -5,6 +5,7 @@
 //! more is read, and TCP pushes back on the client.
 
 use std::collections::VecDeque;
+use std::time::Duration;
 
 use shoal_api::{ConnectionId, Malformed, Request};
 use shoal_base::Moment;
@@ -16,6 +17,8 @@ use super::tenants::TenantId;
 const MAX_UNWRITTEN_BYTES: usize = 64 << 10;
 /// Of one connection's unanswered produce requests.
 const MAX_PRODUCING_BYTES: usize = 16 << 20;
+/// How long writes that want no answer wait behind a request that their client has hung up on. Long polls are usually shorter.
+const LINGER: Duration = Duration::from_secs(2);
 
 /// What there can be too little of. Each has a fair queue.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -68,7 +71,9 @@ pub struct Connection<S> {
     pub last_cost: usize,
     /// It has sent a write that wanted no answer, so more of them may lie behind whatever is unanswered.
     writes_blindly: bool,
-    /// The request that went in alone has outlasted a turn since the client hung up.
+    /// Set once the client has hung up on the request that went in alone: until when its answer is waited for.
+    pub lingers_until: Option<Moment>,
+    /// That time has passed.
     pub has_lingered: bool,
     /// How many of its requests have gone in.
     pub requests: u64,
@@ -97,6 +102,7 @@ impl<S: Socket> Connection<S> {
             allowance: Allowance::new(now),
             last_cost: super::SMALL_REQUEST,
             writes_blindly: false,
+            lingers_until: None,
             has_lingered: false,
             requests: 0,
             awaits_writes: false,
@@ -113,9 +119,14 @@ impl<S: Socket> Connection<S> {
         self.socket.has_hung_up() && (self.socket.is_broken() || self.has_lingered || self.awaits_writes)
     }
 
-    /// Whether it is to be given up unless its answer comes in this turn, as that to a producer's Metadata does.
-    pub fn lingers(&self) -> bool {
-        self.alone.is_some() && !self.writes_blindly && self.socket.has_hung_up()
+    /// If the client has just hung up on a request, gives the time from which a turn gives the connection up. An answer
+    /// that comes in this turn, as that to a producer's Metadata does, is always in time.
+    pub fn begin_to_linger(&mut self, now: Moment) -> Option<Moment> {
+        if self.alone.is_none() || self.lingers_until.is_some() || !self.socket.has_hung_up() {
+            return None;
+        }
+        self.lingers_until = Some(if self.writes_blindly { now + LINGER } else { now });
+        self.lingers_until
     }
 
     /// Whether its next request, whatever that is, must wait for an answer or for the client to read.
@@ -155,6 +166,7 @@ impl<S: Socket> Connection<S> {
 
     /// Ends the oldest unanswered request. If that is a produce request, gives its cost and when it went in.
     pub fn end(&mut self) -> Option<(usize, Moment)> {
+        self.lingers_until = None;
         if self.alone.take().is_some() {
             return None;
         }

@@ -106,8 +106,8 @@ pub struct Scheduler<S> {
     queues: Queues,
     timers: BTreeSet<(Moment, Timer)>,
     closing: Vec<ConnectionId>,
-    /// Those whose client has hung up on a request that may yet be answered in this turn.
-    lingering: Vec<ConnectionId>,
+    /// Those whose client has hung up on a request that may yet be answered, and until when.
+    lingering: BTreeSet<(Moment, ConnectionId)>,
     light: LightRate,
     room: Room,
     room_is_next: bool,
@@ -129,7 +129,7 @@ impl<S: Socket> Scheduler<S> {
             queues: Queues(Resource::QUANTA.map(FairQueue::new)),
             timers: BTreeSet::new(),
             closing: Vec::new(),
-            lingering: Vec::new(),
+            lingering: BTreeSet::new(),
             light: LightRate::default(),
             room: Room::new(limits.producing_bytes),
             room_is_next: false,
@@ -214,9 +214,13 @@ impl<S: Socket> Scheduler<S> {
     /// To be called once a turn, before [`Self::serve`].
     pub fn begin_turn(&mut self, now: Moment) {
         self.turn_left = visit::TURN.get();
-        for id in std::mem::take(&mut self.lingering) {
+        while let Some(&(until, id)) = self.lingering.first()
+            && until <= now
+        {
+            self.lingering.pop_first();
             if let Some(&slot) = self.slots.get(&id) {
-                self.connections[slot].has_lingered |= self.connections[slot].lingers();
+                let connection = &mut self.connections[slot];
+                connection.has_lingered |= connection.lingers_until == Some(until);
                 self.settle(now, slot);
             }
         }
@@ -239,15 +243,12 @@ impl<S: Socket> Scheduler<S> {
 
     /// When the driver must next take a turn.
     pub fn deadline(&self) -> Option<Moment> {
-        if self.is_behind()
-            || !self.closing.is_empty()
-            || !self.lingering.is_empty()
-            || self.held_bytes > self.limits.held_bytes
-        {
+        if self.is_behind() || !self.closing.is_empty() || self.held_bytes > self.limits.held_bytes {
             return Some(Moment::START);
         }
         earliest([
             self.timers.first().map(|&(until, _)| until),
+            self.lingering.first().map(|&(until, _)| until),
             self.room.window.deadline(self.room.in_flight),
         ])
     }
@@ -284,6 +285,7 @@ impl<S: Socket> Scheduler<S> {
         let held_bytes = connection.held_bytes();
         self.held_bytes = self.held_bytes + held_bytes - connection.counted_bytes;
         connection.counted_bytes = held_bytes;
+        self.lingering.extend(connection.begin_to_linger(now).map(|until| (until, connection.id)));
         match connection.state {
             State::Closing => {}
             state if connection.is_abandoned() => {
@@ -294,7 +296,6 @@ impl<S: Socket> Scheduler<S> {
                 self.withdraw(slot);
                 self.connections[slot].state = State::Closing;
             }
-            _ if connection.lingers() => self.lingering.push(connection.id),
             State::Idle if connection.wants_visit() => {
                 self.enqueue(now, slot, Resource::Thread, self.priority(now, slot));
             }

@@ -30,6 +30,20 @@ fn they_go_in_behind_a_request_that_is_answered_at_once() {
 }
 
 #[test]
-fn they_go_in_behind_any_request_if_the_client_has_sent_such_a_write_before() {
+fn they_go_in_behind_a_slower_request_if_the_client_has_sent_such_a_write_before() {
     assert_eq!(taken(&[unawaited_write(), API_VERSIONS, unawaited_write()], 5), 3);
+}
+
+#[test]
+fn a_connection_is_not_kept_long_for_their_sake() {
+    let (mut scheduler, id, now) = (Scheduler::new(ClientLimits::default()), ConnectionId(1), Moment::START);
+    let pipe =
+        Pipe { frames: [unawaited_write(), API_VERSIONS].into(), has_hung_up: true, ..Pipe::default() };
+    scheduler.open(now, id, user("ann"), pipe);
+    Turn::of(&mut scheduler, now);
+    scheduler.handle_reply(now, id, |_| {});
+    assert_eq!(Turn::of(&mut scheduler, now).handled.len(), 1);
+    assert_eq!(scheduler.deadline(), Some(now + ms(2000)));
+    scheduler.begin_turn(now + ms(2000));
+    assert_eq!(scheduler.closing, [id]);
 }
