@@ -453,10 +453,11 @@ The mark "a damaged copy goes on following" went, since only a log that cannot b
 
 | Test | Change, and why | Verdict |
 |---|---|---|
-| `admin::a_topic_made_again_is_another_topic` (controller) | A replica now reports the deletion before the topic is made again, since the name is held until then. It demands the same. | Not yet judged |
-| `format.rs` (metadata) | It has the new kind of record, and the image's new checksum. | Not yet judged |
-| `only_a_batch_that_may_be_an_evicted_one_is_refused…` (storage) | It demanded that an evicted producer's old batch be taken in the next epoch, which is [the bug](bug-evicted-retry-stored-twice.md). It now demands a refusal in ten epochs, and that the eleventh, or a later date, be taken. | Not yet judged |
-| The simulator's `settle` | It also waits until no name is held, within the same limit. | Not yet judged |
+| `admin::a_topic_made_again_is_another_topic` (controller) | A replica now reports the deletion before the topic is made again, since the name is held until then. It demands the same. | As strict |
+| `format.rs` (metadata) | It has the new kind of record, and the image's new checksum. | As strict |
+| `only_a_batch_that_may_be_an_evicted_one_is_refused…` (storage) | It demanded that an evicted producer's old batch be taken in the next epoch, which is [the bug](bug-evicted-retry-stored-twice.md). It now demands a refusal in ten epochs, and that the eleventh, or a later date, be taken. | As strict |
+| The simulator's `settle` | It also waits until no name is held, within the same limit. | Stricter |
+
 ## Admin requests wait for an echo
 
 A broker that is cut off or behind no longer passes an admin request on, so two scripts must reach their danger another way.
