@@ -69,11 +69,11 @@ fn a_batch_that_takes_longer_on_a_link_than_a_link_may_be_silent_arrives() {
         sim.configure_cluster(&[("slow.broker.detection.enable", false.to_string())]).await;
         drop_follower(sim, &partition, C).await;
         write_batches(sim, &partition, 1).await;
-        sim.set_uplink(A, BadLink { bytes_per_second: Some(8000), ..BadLink::default() });
+        sim.set_uplink(A, BadLink { bytes_per_second: Some(3000), ..BadLink::default() });
         sim.start(C);
         let has_it = || standing(sim, &partition, C) == Standing::Trusted;
-        sim.expect_throughout(secs(5), "the batch is on its way", || !has_it()).await;
-        sim.expect(FOR_GOOD, "it has arrived", has_it).await;
+        sim.expect_throughout(secs(9), "the batch is on its way", || !has_it()).await;
+        sim.expect(secs(60), "it has arrived", has_it).await;
     });
 }
 
