@@ -10,5 +10,5 @@ One voter of three had been without power for 20 s. Another crashed and restarte
 They are now also set once a voter has been fenced for `silent.voter.wait.ms`, which is 12 s. The model already lets a leader set anchors at any time, so it needed no change.
 `going_on::a_voter_survives_a_crash_once_another_has_long_been_silent` shows it, with an old disk. It fails with the fix taken out. The case holds.
 
-**The cost:** after that wait, a voter that was only cut off or paused cannot stand in for one that fails before it is back. No rule can allow both, as the counter-example in that entry shows.
+**The cost:** after that wait, a voter that was only cut off or paused [cannot stand in](bug-long-silent-voter-cannot-stand-in.md) for one that fails before it is back. No rule can allow both, as the counter-example in that entry shows.
 We chose the crash, because a voter that has lost power could not stand in anyway.

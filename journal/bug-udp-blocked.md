@@ -7,4 +7,5 @@
 A firewall dropped UDP between brokers, a leader crashed, and no write was acknowledged for all 30 s of the case. The witnesses ping and report only by UDP, so no verdict had a majority.
 
 [The followers' word](lost-leaders.md) now moves the leader, which then drops the dead broker. `lost_leaders::a_leader_that_crashes_while_no_witness_can_see_is_replaced` shows it. It fails with the fix taken out. The case holds.
+An independent check found that a leader whose disk hung still kept its partition. It now resigns after 8 s.
 We did not send the witnesses' pings by TCP. Starved voters look blind too, and would be given that work when they can least do it.

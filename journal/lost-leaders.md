@@ -9,10 +9,11 @@ The leader's own word also had three holes. Seven known bugs had this root.
 ## The rule
 
 Every broker that holds a partition now pings its peers every 4 s, where only leaders did. An in-sync follower that has had no working link to its leader for
-4 s tells the controller, twice a second. `controller/src/resignation.rs` treats that word as it treats a resignation, in two cases:
+4 s tells the controller, twice a second. `controller/src/resignation.rs` treats that word as it treats a resignation, in three cases:
 
 - Every in-sync follower that could confirm a write says so.
 - One has said so for 5 s, and the leader could have dropped it. The leader's requests are then not getting through.
+- One has said so for 5 s, the topic's minimum needs it, and another follower reaches both. That one then leads.
 
 No word makes a replica trusted. If a follower is trusted, it succeeds. If none is, and two restarted ones serve with their own disks, the partition
 gets a leaderless epoch and the usual election, which the old leader wins only if the others cannot do without it. Otherwise the leader stays.
@@ -30,6 +31,14 @@ connection after 3 s. The simulator's streams now end so too, and showed the sam
 `sim/tests/scripts/lost_leaders.rs` cuts everything, TCP, UDP or large packets, in either direction or both. It does so around a leader without a vote, a
 voter and the controller, and demands that no write waits for 15 s. The planted bug `followers-word-is-ignored` takes the rule out.
 The seeded storms do not yet draw cuts by protocol or size.
+
+## An independent check
+
+It ran real processes on a very busy machine. Writes were back within 2.3 to 7.9 s, and once 13.7 s, with large packets lost, TCP cut, 60% of TCP lost, or UDP blocked and then a crash or a pause.
+No leader moved in a cluster that was well, through pauses of 2 s, 3% loss, blocked UDP, and a freeze of all brokers. It found two older faults that the rule had missed. Both now have scripts:
+
+- With UDP blocked, a leader whose write-ahead log hung kept its partition, since its links still answered. A leader now resigns once writes have waited 8 s for its disk alone.
+- With `min.insync.replicas=3` and one link cut, the leader stayed although another replica reached both. That is the third case above.
 
 ## The cost, and the limits
 

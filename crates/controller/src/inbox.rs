@@ -89,7 +89,9 @@ impl Inbox {
         }
         self.requested += 1 + match &request {
             Request::ChangeInSync(proposals) => proposals.len(),
-            Request::Resign(led) | Request::RenewEpochs(led) | Request::ReportLostLeaders(led) => led.len(),
+            Request::Resign(led)
+            | Request::RenewEpochs(led)
+            | Request::ReportLostLeaders { followed: led, .. } => led.len(),
             Request::RaiseFloors(deleted) => deleted.len(),
             Request::ReportLogs(reports) => reports.len(),
             Request::ReportDamage(damaged) => damaged.len(),

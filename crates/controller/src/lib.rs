@@ -174,8 +174,8 @@ impl Controller {
                     proposals.iter().for_each(|proposal| in_sync::change(&mut draft, from, proposal))
                 }
                 Request::Resign(led) => self.resignations.hear(&mut draft, from.id, &led),
-                Request::ReportLostLeaders(lost) => {
-                    self.resignations.hear_follower(&mut draft, from.id, &lost)
+                Request::ReportLostLeaders { followed, peers } => {
+                    self.resignations.hear_follower(&mut draft, from.id, &followed, peers)
                 }
                 Request::RenewEpochs(led) => leadership::renew_epochs(&mut draft, from.id, &led),
                 Request::RaiseFloors(deleted) => floors::hear(&mut draft, from.id, &deleted),

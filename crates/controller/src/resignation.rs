@@ -63,6 +63,8 @@ pub struct Resignations {
     spells: FxHashMap<BrokerId, Spell>,
     /// By the follower that says that it has lost the leader of that epoch.
     lost_leaders: FxHashMap<BrokerId, FxHashMap<(PartitionId, LeaderEpoch), Spell>>,
+    /// The peers that each of those followers last said it had lost.
+    lost_peers: FxHashMap<BrokerId, Vec<BrokerId>>,
     given_up: FxHashMap<(PartitionId, BrokerId), Moment>,
 }
 
@@ -76,8 +78,10 @@ impl Resignations {
         draft: &mut Draft,
         follower: BrokerId,
         lost: &[(PartitionId, LeaderEpoch)],
+        peers: Vec<BrokerId>,
     ) {
         let now = draft.now();
+        self.lost_peers.insert(follower, peers);
         let words = self.lost_leaders.entry(follower).or_default();
         words.retain(|_, spell| now - spell.last < REPORT_STANDS_FOR);
         for &led in lost {
@@ -108,7 +112,15 @@ impl Resignations {
         (now - spell.last < REPORT_STANDS_FOR).then(|| spell.last - spell.first)
     }
 
-    /// Whether the leader is lost to every follower that could confirm a write, or to one that it fails to drop.
+    /// Whether the broker reaches the leader, and is reached by the followers that do not. It can keep all in sync.
+    fn is_go_between(&self, now: Moment, broker: BrokerId, id: PartitionId, partition: &Partition) -> bool {
+        let mut cut_off =
+            partition.in_sync().filter(|&it| self.lost_for(now, it, (id, partition.epoch)).is_some());
+        cut_off.all(|it| it != broker && !self.lost_peers[&it].contains(&broker))
+    }
+
+    /// Whether the leader is lost to every follower that could confirm a write. One is enough if the leader fails to
+    /// drop it, or if the topic's minimum needs it and another leader would reach it.
     fn is_deserted(&self, draft: &Draft, id: PartitionId, partition: &Partition) -> bool {
         let followers = partition.in_sync().filter(|&broker| Some(broker) != partition.leader);
         let able = followers.filter(|&broker| draft.fitness(broker).may(Task::StoreWrites));
@@ -116,7 +128,14 @@ impl Resignations {
             Vec::from_iter(able.map(|broker| self.lost_for(draft.now(), broker, (id, partition.epoch))));
         let content = words.iter().filter(|word| word.is_none()).count();
         let Some(longest) = words.into_iter().flatten().max() else { return false };
-        content == 0 || longest >= TIME_TO_DROP && 1 + content >= draft.min_in_sync(id.topic, partition)
+        let is_better = |broker| {
+            Some(broker) != partition.leader && self.is_go_between(draft.now(), broker, id, partition)
+        };
+        let would_help = || {
+            1 + content >= draft.min_in_sync(id.topic, partition)
+                || leadership::successor(draft, partition, is_better).is_some()
+        };
+        content == 0 || longest >= TIME_TO_DROP && would_help()
     }
 
     /// Both kinds of word end here.
@@ -148,8 +167,7 @@ impl Resignations {
                     && !self.has_given_up(now, id, broker)
                     && (insisted_for >= DESPERATE_AFTER || !self.spells.contains_key(&broker))
             };
-            // One that still reaches the old leader can keep it in sync.
-            let is_best = |broker| may_succeed(broker) && self.lost_for(now, broker, (id, epoch)).is_none();
+            let is_best = |broker| may_succeed(broker) && self.is_go_between(now, broker, id, &before);
             let successor = leadership::successor(draft, &before, is_best)
                 .or_else(|| leadership::successor(draft, &before, may_succeed));
             if successor.is_some() || !has_successor && before.in_sync().any(may_succeed) {
@@ -163,7 +181,7 @@ impl Resignations {
             let mut health = draft.image().broker(leader).expect("a leader is registered").health.clone();
             health.hold_down = health.hold_down.max(HOLD_DOWN);
             let why = match word {
-                Word::Leaders => "resigned, as it reached no second replica",
+                Word::Leaders => "resigned, as it reached no second replica, or its own disk hung",
                 Word::Followers => "gave way, as its followers did not reach it",
             };
             health.cause = format!("it {why}");

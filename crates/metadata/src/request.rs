@@ -32,7 +32,7 @@ pub enum Request {
     /// The sender is about to exit.
     HandOver,
     ChangeInSync(Vec<InSyncProposal>),
-    /// The sender leads these, but reaches no second replica.
+    /// The sender leads these, but reaches no second replica, or its own disk hangs.
     Resign(Vec<(PartitionId, LeaderEpoch)>),
     ReportLogs(Vec<LogReport>),
     /// The sender's synced copy of these can no longer be read whole.
@@ -60,7 +60,11 @@ pub enum Request {
     /// Like `Echo`, but an operator waits for it, and the answer says when it was [issued](crate::Issued).
     EchoForAdmin(u64),
     /// The sender is in sync for these in these epochs, and has for seconds had no working link to their leaders.
-    ReportLostLeaders(Vec<(PartitionId, LeaderEpoch)>),
+    /// `peers` are all to which it has none, and so would be no better as leaders.
+    ReportLostLeaders {
+        followed: Vec<(PartitionId, LeaderEpoch)>,
+        peers: Vec<BrokerId>,
+    },
     /// The sender leads these in these epochs, and has deleted what an in-sync follower may still hold.
     RaiseFloors(Vec<(PartitionId, LeaderEpoch, Floor)>),
 }

@@ -23,6 +23,8 @@ pub const GIVE_UP: Duration = Duration::from_millis(2_800);
 /// Before a leader that reaches no follower resigns, or a quiet link is redialled. By then the
 /// controller would have fenced the other side if the fault were theirs.
 pub const UNREACHABLE: Duration = Duration::from_secs(4);
+/// Before a leader resigns because its own disk holds up writes that its followers have synced.
+pub const OWN_DISK_HANGS: Duration = Duration::from_secs(8);
 
 /// Measures how late others are, and starts again after each stall of this process, which then cannot tell
 /// who was late. So it is not for a client's wait, which would never end at a broker that keeps stalling.

@@ -63,6 +63,6 @@ impl Replicas {
             _ => None,
         });
         let followed = Vec::from_iter(followed);
-        (!followed.is_empty()).then_some(Request::ReportLostLeaders(followed))
+        (!followed.is_empty()).then_some(Request::ReportLostLeaders { followed, peers: lost })
     }
 }

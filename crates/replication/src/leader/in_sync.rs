@@ -12,7 +12,7 @@ use super::progress::{Feed, Progress};
 use crate::context::{Asked, Context};
 use crate::message::{FromLeader, Message};
 use crate::notice::Refusal;
-use crate::patience::{ASK_AGAIN, ASK_AGAIN_AT_LEISURE, GIVE_UP, PROMPT, SLOW, UNREACHABLE};
+use crate::patience::{ASK_AGAIN, ASK_AGAIN_AT_LEISURE, GIVE_UP, OWN_DISK_HANGS, PROMPT, SLOW, UNREACHABLE};
 use crate::review::Asks;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -40,7 +40,8 @@ impl Leader {
         let mut awaited = self.followers.iter().zip(&lags).filter(|(follower, _)| follower.counts());
         let alone = self.stuck && awaited.all(|(follower, &lag)| lag > UNREACHABLE && !is_fed(cx, follower));
         // What cost the cluster its controller may have silenced every link, and a successor's too.
-        let is_our_fault = alone && cx.now.at - cx.controller_since > UNREACHABLE;
+        let is_our_fault =
+            (alone || self.is_only_one_late(cx, &lags)) && cx.now.at - cx.controller_since > UNREACHABLE;
         if is_our_fault && self.has_successor() && self.asked.again(cx) {
             asks.resignations.push((self.id, self.epoch));
         } else if self.proposal.is_some() && self.asked.again_after(cx, self.pause_between_asks(&lags)) {
@@ -81,6 +82,12 @@ impl Leader {
     /// A follower that could be spared has been proposed for dropping by the time that it is slow.
     fn must_cut_overhang(&self, cx: &Context, lags: &[Duration]) -> bool {
         self.followers.iter().zip(lags).any(|(it, &lag)| lag >= SLOW && self.needless_from(cx, it).is_some())
+    }
+
+    /// Whether writes have long waited for our own disk, and for no other. Witnesses that can see have demoted us by then.
+    fn is_only_one_late(&self, cx: &Context, lags: &[Duration]) -> bool {
+        let mut awaited = self.followers.iter().zip(lags).filter(|(follower, _)| follower.counts());
+        self.own.lag(&cx.clock) > Some(OWN_DISK_HANGS) && awaited.all(|(_, lag)| lag.is_zero())
     }
 
     fn has_successor(&self) -> bool {

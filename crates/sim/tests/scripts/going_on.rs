@@ -116,6 +116,23 @@ fn a_voter_survives_a_crash_just_after_another_has_fallen_silent() {
     });
 }
 
+/// The price of the first of those: see `journal/bug-long-silent-voter-cannot-stand-in.md`.
+#[test]
+#[should_panic(expected = "the voter that returns stands in for the controller")]
+fn a_voter_that_was_long_cut_off_stands_in_for_one_that_fails_as_it_returns() {
+    script(Setup::of(3), async |sim| {
+        let [controller, other, silent] = voters(sim).await;
+        sim.isolate(&[silent]);
+        sim.sleep(secs(25)).await;
+        sim.cut_power(controller);
+        sim.mend(&[other], &[silent]);
+        sim.expect(FAILOVER, "the voter that returns stands in for the controller", || {
+            sim.controller().is_some()
+        })
+        .await;
+    });
+}
+
 /// The counter-example. For all that `lonely` sees, the silent voter could be dead and the other unharmed.
 #[test]
 fn a_crash_is_not_vouched_for_while_the_silent_voter_may_have_decided_something() {

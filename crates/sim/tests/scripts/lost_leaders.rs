@@ -104,6 +104,38 @@ fn a_leader_that_crashes_while_no_witness_can_see_is_replaced() {
 }
 
 #[test]
+fn a_leader_whose_journal_hangs_while_no_witness_can_see_is_replaced() {
+    apart(async |sim| {
+        let (_, mut producer) = written(sim, "t", &[A, B, C]).await;
+        sim.filter(&sim.brokers(), &sim.brokers(), Cut::Udp);
+        sim.sleep(secs(5)).await;
+        sim.delay_jobs(A, JobKind::Journal, HANG);
+        sim.within(FAILOVER, "writes resume", producer.write()).await;
+    });
+}
+
+#[test]
+fn where_all_three_must_be_in_sync_the_replica_that_reaches_both_others_leads() {
+    for is_c_cut_from_both in [false, true] {
+        apart(async move |sim| {
+            let partition = sim.create_partition_with("t", &[A, B, C], &[("min.insync.replicas", "3")]).await;
+            let mut producer = sim.producer(&partition).await;
+            producer.write().await;
+            if is_c_cut_from_both {
+                sim.cut(&[A, B], &[C]);
+                sim.expect_throughout(FOR_GOOD, "no move would help", || {
+                    sim.leader_of(&partition) == Some(A)
+                })
+                .await;
+            } else {
+                sim.cut(&[A], &[C]);
+                sim.within(FAILOVER, "writes resume", producer.write()).await;
+            }
+        });
+    }
+}
+
+#[test]
 fn a_leader_that_can_drop_a_lost_follower_but_not_say_so_is_replaced() {
     apart(async |sim| {
         let (_, mut producer) = written(sim, "t", &[A, B, C]).await;
