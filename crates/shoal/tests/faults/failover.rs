@@ -4,7 +4,7 @@ use std::thread::sleep;
 use std::time::Duration;
 
 use crate::limits::{FAILOVER, HALF_DEAD};
-use crate::rig::{Broker, Cluster, Probe, Setup, Weather, under_load};
+use crate::rig::{Broker, Cluster, Probe, Setup, Weather, under_load, wait_for};
 
 type Step = fn(&mut Cluster, &[Broker]);
 
@@ -44,7 +44,9 @@ fn a_machine_without_power_gets_the_short_wait_but_not_twice_in_a_row() {
         );
         for evidence in ["its machine has fallen silent", "no answer for 3 s"] {
             cluster.assert_failover(&victim, FAILOVER, Cluster::cut_power);
-            cluster.await_log(witness, &format!("broker {} fenced: {evidence}", victim[0]));
+            // Only the controller logs an event, but every broker lists it.
+            let event = format!("broker {} fenced: {evidence}", victim[0]);
+            wait_for(&event, || cluster.run(witness, "events").contains(&event).then_some(()));
             cluster.start(&victim);
             cluster.await_whole();
         }
