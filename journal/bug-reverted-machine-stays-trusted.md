@@ -2,7 +2,7 @@
 
 **Status:** partly fixed. **Kind:** A.
 
-**What is left:** Until a witness that remembers pings it, a reverted broker is trusted, and if it is elected just then, the records that it lacks are only set aside. Take snapshots without memory. No test shows that moment.
+**What is left:** Until a witness that remembers pings it, a reverted broker is trusted, and if it is elected just then, the records that it lacks are only set aside. Take snapshots without memory. `a_reverted_machine_is_noticed_though_every_witness_has_restarted` shows it.
 
 A virtual machine that is put back to a snapshot with its memory goes on as the same run. It stayed trusted with an old disk, and could succeed its leader or vote in full. This was found by reading, and a script then showed it.
 

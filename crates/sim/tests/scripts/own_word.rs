@@ -139,6 +139,28 @@ fn a_machine_that_is_reverted_with_its_memory_restarts_and_must_be_vouched_for()
     });
 }
 
+/// A known bug: `journal/bug-reverted-machine-stays-trusted.md`.
+#[test]
+#[should_panic(expected = "the reverted copy does not lead")]
+fn a_reverted_machine_is_noticed_though_every_witness_has_restarted() {
+    apart(async |sim| {
+        let (partition, mut producer) = written(sim, "t", &[A, B]).await;
+        let snapshot = sim.copy_disks(B);
+        producer.write().await;
+        sim.waive(&partition.topic);
+        sim.isolate(&[B]);
+        sim.crash(A);
+        sim.revert(&snapshot);
+        let voters = sim.voters();
+        voters.iter().for_each(|&voter| sim.crash(voter));
+        voters.iter().for_each(|&voter| sim.start(voter));
+        sim.sleep(secs(10)).await;
+        sim.mend(&[B], &sim.all_but(&[B]));
+        let does_not_lead = || sim.leader_of(&partition) != Some(B);
+        sim.expect_throughout(FOR_GOOD, "the reverted copy does not lead", does_not_lead).await;
+    });
+}
+
 /// Two disks are rolled back after a write. The third broker starts this much later than the others.
 fn two_old_disks_and_a_late_third(late_by: std::time::Duration) {
     apart(async move |sim| {
