@@ -11,5 +11,6 @@ Every broker now looks the names of `--join` up every 2 s, on a thread of its ow
 A founder whose list has names listens for 5 s, and begins again whenever one changes.
 
 `a_seed_that_is_replaced_under_its_name_rejoins`, in `crates/quorum/tests/cluster/addresses.rs`, failed with the short listening put back, and also with members that ignore the change. The case `seed-is-replaced` holds.
+An independent check let the members' resolvers lag by 12 s, and got a second cluster.
 
 **Cost.** A cluster whose list has names is founded 4 s later. Each broker asks its resolver once for each name every 2 s. A list of bare addresses costs nothing.

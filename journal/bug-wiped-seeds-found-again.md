@@ -8,4 +8,5 @@ The brief wants the same command line at every start, and no format step. So a s
 the flags, the folders and every message are the same in both. Whatever founds a cluster in the first founds one in the second. Listening for longer only needs a longer cut.
 
 Only something from outside tells them apart, and that is the pin. We narrowed what can be narrowed: any call from a cluster now stops a founding ([joins-another-cluster](bug-joins-another-cluster.md)),
-and members follow a seed's name to a new address ([seed-is-replaced](bug-seed-is-replaced.md)). The two clusters have different ids, so neither ever takes the other's records or metadata.
+and members follow a seed's name to a new address ([seed-is-replaced](bug-seed-is-replaced.md)). An independent check showed that a member which then meets the second cluster exited with the advice to empty its own folder. That message now says how to bring the seeds back.
+The two clusters have different ids, so neither ever takes the other's records or metadata.

@@ -47,7 +47,7 @@ pub struct Config {
 /// What a join list with host names stands for at present.
 #[derive(Clone, Debug, Default, PartialEq)]
 pub struct JoinList {
-    /// Never empty, since an empty list means a cluster of one.
+    /// Empty only for a member, since to anyone else an empty list means a cluster of one.
     pub addresses: Vec<SocketAddr>,
     /// The names that have not resolved yet.
     pub unresolved: Vec<String>,

@@ -170,12 +170,15 @@ impl Quorum {
 
     /// If the join list has host names, this comes before the first poll, and again whenever one of them changes.
     pub fn handle_join_list(&mut self, now: Now, list: JoinList) {
-        assert!(!list.addresses.is_empty(), "names that have once resolved keep their last address");
+        assert!(
+            !list.addresses.is_empty() || self.cluster().is_some(),
+            "only a member starts without an address"
+        );
         self.has_input = true;
         self.config.join.clone_from(&list.addresses);
         match &mut self.stage {
             Stage::Outside(founding) => founding.handle_join_list(now.at, list),
-            Stage::Storing(member) | Stage::Member(member) => member.handle_join_list(&list.addresses),
+            Stage::Storing(member) | Stage::Member(member) => member.handle_join_list(list),
             Stage::Failed(_) => {}
         }
     }

@@ -37,8 +37,15 @@ pub struct JoinNames {
 }
 
 impl JoinNames {
-    /// Returns once some name has an address. The quorum founds no cluster until all have.
-    pub fn resolve(join: Vec<Endpoint>, advertised: SocketAddr, own_port: u16) -> Self {
+    /// Returns once some name has an address, or without any for a member, whose folder knows its peers.
+    /// The quorum founds no cluster until all have one.
+    pub fn resolve(
+        join: Vec<Endpoint>,
+        advertised: SocketAddr,
+        own_port: u16,
+        is_member: impl FnOnce() -> bool,
+    ) -> Self {
+        let mut is_member = Some(is_member);
         let mut names =
             Self { entries: join.into_iter().map(|it| (it, None)).collect(), advertised, own_port };
         let (started, mut complaint) = (clock::moment(), Complaint::default());
@@ -46,7 +53,9 @@ impl JoinNames {
             names.refresh(look_up);
             let JoinList { addresses, unresolved } = names.list();
             let Some(host) = unresolved.first() else { return names };
-            if !addresses.is_empty() && clock::moment() - started >= WAIT_FOR_ALL {
+            if clock::moment() - started >= WAIT_FOR_ALL
+                && (!addresses.is_empty() || is_member.take().is_some_and(|ask| ask()))
+            {
                 tracing::warn!("the name {host} does not resolve; going on with the rest of --join");
                 return names;
             }
@@ -125,12 +134,22 @@ mod tests {
     #[test]
     fn a_broker_goes_on_without_a_name_that_is_gone() {
         // No resolver is asked about a name with a zero byte in it.
-        let names =
-            JoinNames::resolve(["gone\0", "localhost"].map(endpoint).into(), at([127, 0, 0, 2]), 9093);
+        let names = JoinNames::resolve(
+            ["gone\0", "localhost"].map(endpoint).into(),
+            at([127, 0, 0, 2]),
+            9093,
+            || false,
+        );
         assert_eq!(
             names.list(),
             JoinList { addresses: vec![at([127, 0, 0, 1])], unresolved: vec!["gone\0".into()] }
         );
+    }
+
+    #[test]
+    fn a_member_goes_on_without_any_name() {
+        let names = JoinNames::resolve(vec![endpoint("gone\0")], at([127, 0, 0, 2]), 9093, || true);
+        assert!(names.list().addresses.is_empty());
     }
 
     #[test]

@@ -97,7 +97,9 @@ pub fn run(config: Config, observe: impl FnOnce(Probe) -> io::Result<()>) -> Res
         policy,
         seed: clock::random(),
     };
-    let join = JoinNames::resolve(config.join, peer_address, peer_port.tcp.address.port());
+    let join = JoinNames::resolve(config.join, peer_address, peer_port.tcp.address.port(), || {
+        ControlPlane::recover(&node, &*metadata, clock::now()).is_ok_and(|plane| plane.cluster().is_some())
+    });
     node.join = join.list().addresses;
 
     let reactor = Reactor::new().map_err(Error::System)?;

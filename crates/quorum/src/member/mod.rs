@@ -18,7 +18,7 @@ use crate::message::{Body, LARGEST_COUNT, Message, News};
 use crate::spread::{Calling, CatchUp, Pulses, Push, Relay};
 use crate::state::{State, Unreadable, unpack};
 use crate::store::{Stored, Writer};
-use crate::{Config, Output, listed};
+use crate::{Config, JoinList, Output, listed};
 
 /// A poll that comes this late means that we were stalled ourselves.
 const OWN_STALL: Duration = Duration::from_millis(300);
@@ -40,6 +40,8 @@ pub struct Member {
     present: BTreeSet<SocketAddr>,
     /// The brokers that only the end of the log named at the start, until this run has registered.
     once_known: BTreeSet<SocketAddr>,
+    /// The names of the join list that have no address yet.
+    unresolved: Vec<String>,
     take_over: Option<TakeOver>,
     outbox: Vec<(SocketAddr, Body)>,
 }
@@ -65,6 +67,7 @@ impl Member {
             is_restart,
             present: BTreeSet::new(),
             once_known: BTreeSet::new(),
+            unresolved: Vec::new(),
             take_over: config.take_over.map(|term| TakeOver::new(now, term)),
             outbox: Vec::new(),
         }
@@ -104,8 +107,9 @@ impl Member {
             (Body::Call { dialed }, Some(_)) => self.outbox.push((from.address, Body::Foreign { dialed })),
             (Body::Foreign { dialed }, Some(theirs)) if self.calling.note_foreign(dialed) => {
                 return Err(format!(
-                    "the data folder belongs to cluster {}, but the --join addresses answer for cluster {theirs}; \
-                     pass an empty --data-dir or correct --join",
+                    "the data folder belongs to cluster {0}, but the --join addresses answer for cluster {theirs}; \
+                     correct --join, or if those brokers were wiped and founded a new cluster by mistake, empty their folders \
+                     and start them with --cluster-id {0}. Pass another --data-dir only if that cluster is no longer wanted",
                     self.state.image.cluster
                 ));
             }
@@ -207,8 +211,9 @@ impl Member {
         }
     }
 
-    pub fn handle_join_list(&mut self, join: &[SocketAddr]) {
-        self.calling.set_join(join);
+    pub fn handle_join_list(&mut self, list: JoinList) {
+        self.calling.set_join(&list.addresses);
+        self.unresolved = list.unresolved;
     }
 
     pub fn handle_newer_index(&mut self, now: Moment, index: u64, at: Sender) {
@@ -312,7 +317,7 @@ impl Member {
         self.has_had_controller |= self.controller(now).is_some();
         self.review_roll();
         if self.controller(now).is_some_and(|it| it != self.me)
-            || !self.absent().is_empty()
+            || !self.is_roll_complete()
             || self.consensus.is_blank()
         {
             // If we take ourselves for the only voter, our disk may be old, or a process with our id has the seat.

@@ -60,6 +60,11 @@ impl Member {
         }
     }
 
+    /// A name without an address cannot be asked, and may stand for one who knows better.
+    pub(super) fn is_roll_complete(&self) -> bool {
+        self.absent().is_empty() && (self.unresolved.is_empty() || !self.is_in_doubt())
+    }
+
     /// An answer is good only for the doubt in which it was asked for.
     pub(super) fn review_roll(&mut self) {
         if self.is_in_tree() {
@@ -68,8 +73,7 @@ impl Member {
         if !self.is_in_doubt() {
             self.present.clear();
         }
-        let is_roll_complete = self.absent().is_empty();
-        self.consensus.note_roll(is_roll_complete);
+        self.consensus.note_roll(self.is_roll_complete());
     }
 
     pub(super) fn call_roll(&mut self, addresses: impl IntoIterator<Item = SocketAddr>) {
@@ -97,7 +101,10 @@ impl Member {
                 self.consensus.log().end().index,
             ));
         }
-        let absent = listed(Some(self.absent()).filter(|absent| !absent.is_empty())?);
+        if self.is_roll_complete() {
+            return None;
+        }
+        let absent = listed(self.absent().iter().map(SocketAddr::to_string).chain(self.unresolved.clone()));
         let why = match self.is_only_voter() {
             true => "this broker is the only voter by a disk that may be old",
             false => {

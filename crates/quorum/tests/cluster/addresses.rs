@@ -113,3 +113,24 @@ fn seeds_that_are_all_wiped_and_cut_off_found_no_second_cluster() {
     world.restart_with(0, MemoryDisk::new());
     world.run(ms(10_000));
 }
+
+#[test]
+fn a_restarted_lone_voter_waits_for_a_name_that_has_no_address() {
+    let mut world = World::formed(1, 1, 1);
+    world.start(0);
+    world.look_up(0, &[0], &["later-voter"]);
+    world.run(ms(20_000));
+    assert_eq!(world.leader(), None);
+    assert!(world.quorum(0).waiting_for().unwrap().contains("an answer from later-voter"));
+    world.look_up(0, &[0], &[]);
+    world.settle();
+}
+
+#[test]
+fn a_member_none_of_whose_names_resolves_finds_its_cluster() {
+    let mut world = World::formed(1, 4, 3);
+    world.machines[3].join.clear();
+    world.start(3);
+    world.look_up(3, &[], &["gone"]);
+    world.settle();
+}
