@@ -2,7 +2,7 @@
 
 **Status:** partly fixed. **Kind:** C.
 
-**What is left:** A dead member still outlives coordinators that each last under half a session (22 s by default), and the first move still renews its whole session. Nothing is lost, but its partitions go unread meanwhile. An operator can remove it. No test shows the remainder.
+**What is left:** A dead member still outlives coordinators that each last under half a session (22 s by default), and the first move still renews its whole session. Nothing is lost, but its partitions go unread meanwhile. An operator can remove it. `groups::consumer::a_dead_member_is_expelled_though_no_coordinator_lasts_for_half_a_session` shows it, and is expected to fail.
 
 Heartbeats are not written down, so each new coordinator gave every member a whole session, and a dead one kept its partitions for as long
 as the coordinator kept moving.

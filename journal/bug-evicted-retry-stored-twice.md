@@ -2,7 +2,7 @@
 
 **Status:** partly fixed. **Kind:** B.
 
-**What is left:** After an eviction, a client that gives a retry new timestamps, cuts its batches anew, or takes over ten epochs meanwhile can still store records twice. The broker has nothing left to know them by. Raise `producer.state.max.bytes` if status shows refusals. No test shows the remainder.
+**What is left:** After an eviction, a client that gives a retry new timestamps, cuts its batches anew, or takes over ten epochs meanwhile can still store records twice. The broker has nothing left to know them by. Raise `producer.state.max.bytes` if status shows refusals. `producer_budget::an_evicted_producers_retry_is_refused_whatever_its_date` shows it, and is expected to fail.
 
 An evicted producer's retry fails, since it may have been stored. Its client then takes a new epoch and sends the batches behind it again. A
 higher epoch counted as proof that a batch was new, so those could be stored twice.

@@ -2,7 +2,7 @@
 
 **Status:** partly fixed. **Kind:** B.
 
-**What is left:** A deposed leader that has not heard of it may still give a lower earliest offset, and serve expired records. So may a successor to a client that saw the start only in a fetch's `log_start_offset`. Nothing is lost. No test shows the remainder.
+**What is left:** A deposed leader that has not heard of it may still give a lower earliest offset, and serve expired records. So may a successor to a client that saw the start only in a fetch's `log_start_offset`. Nothing is lost. `deletion::the_earliest_offset_does_not_go_back_at_a_deposed_leader` shows it, and is expected to fail.
 
 A leader does not wait for an in-sync follower that is down or full before it deletes, and a new leader may have deleted what its followers
 have not. If such a follower was elected, the earliest offset went back.

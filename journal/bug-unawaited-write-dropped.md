@@ -2,7 +2,7 @@
 
 **Status:** partly fixed. **Kind:** B.
 
-**What is left:** A write with `acks=0` is still dropped if the connection is reset, if the client closes behind a write or an admin request that wanted an answer, or behind a long poll that goes on for 2 s (or at all, for the connection's first such write). Use `acks=all`. `hang_ups::a_connection_is_not_kept_long_for_their_sake` shows the limit of 2 s.
+**What is left:** A write with `acks=0` is still dropped if the connection is reset, if the client closes behind a write or an admin request that wanted an answer, or behind a long poll that goes on for 2 s (or at all, for the connection's first such write). Use `acks=all`. `hang_ups::even_the_first_goes_in_behind_a_slower_request` shows it, and is expected to fail.
 
 This was seen by reading. A write with `acks=0` behind an unanswered request of another kind was dropped if the client then closed its
 connection, because a hang-up during any such request gave the connection up at once.
@@ -12,3 +12,4 @@ Now the request gets one turn in which to be answered, as Metadata is, and 2 s i
 
 The first fix waited for the answer however long that took. An independent check then left 500 sockets with a broker, each in a poll of
 24 days, without holding any itself. That is why the wait is bounded.
+With the bound, the same attack left none.

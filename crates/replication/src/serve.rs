@@ -1,5 +1,7 @@
 //! What clients can ask of the partitions that this broker leads.
 
+use std::time::Duration;
+
 use shoal_base::{Batch, BrokerId, LeaderEpoch, NewBatch, Now, Offset, PartitionId};
 use shoal_metadata::{Broker, Image};
 use shoal_storage::{Log, Lookup};
@@ -9,6 +11,9 @@ use crate::context::Context;
 use crate::leader::Leader;
 use crate::notice::{Notice, Refusal, Waiter};
 use crate::role::Role;
+
+/// A pass may take minutes, or find no room, and readers must not be kept from a log for that long.
+const LONGEST_WAIT_FOR_A_PASS: Duration = Duration::from_secs(5);
 
 pub struct Leading<'a> {
     pub epoch: LeaderEpoch,
@@ -95,6 +100,12 @@ impl Replicas {
     /// Until then a successor may start earlier than we do, and clients are not to be told where the log starts.
     pub fn is_start_settled(&self, id: PartitionId) -> bool {
         matches!(self.roles.get(&id), Some(Role::Leader(leader)) if leader.is_start_settled(&self.cx))
+    }
+
+    /// Whether a reader should wait for us to compact, because we were elected with values that it might never see deleted.
+    pub fn must_compact_first(&self, now: Now, id: PartitionId, from: Offset) -> bool {
+        let is_new = |role: &Role| matches!(role, Role::Leader(it) if now.at - it.elected_at < LONGEST_WAIT_FOR_A_PASS);
+        self.roles.get(&id).is_some_and(is_new) && self.cx.log(id).may_hold_purged_values(from)
     }
 
     /// Batches below the high watermark. `None` while they load: a [`Notice::Readable`] follows.

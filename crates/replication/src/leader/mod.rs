@@ -28,6 +28,7 @@ pub struct Leader {
     pub epoch: LeaderEpoch,
     /// The log's end when the epoch began. Earlier leaders acknowledged nothing beyond it.
     pub epoch_start: Offset,
+    pub elected_at: Moment,
     /// Of the metadata that `followers` reflect.
     version: u32,
     /// The smallest ISR that is safe, ourselves included. With so many we vouch for followers and raise the
@@ -72,6 +73,7 @@ impl Leader {
             id,
             epoch,
             epoch_start,
+            elected_at: cx.now.at,
             version: 0,
             safe_isr: usize::MAX,
             min_isr: usize::MAX,

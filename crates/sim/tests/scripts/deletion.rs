@@ -1,5 +1,7 @@
 //! Replicas delete the same, and no one clock makes them do so early.
 
+use std::time::Duration;
+
 use shoal_base::BrokerId;
 use shoal_metadata::{ClockState, Standing};
 use shoal_sim::{Bookmark, Drive, Group, JobKind, Protocol, Setup, Sim, TopicPartition, ms, script, secs};
@@ -309,11 +311,9 @@ fn nor_when_two_leaders_fail_within_one_deletion() {
     });
 }
 
-/// `journal/bug-compacted-value-returns.md`
-#[test]
-#[should_panic(expected = "a value was served whose tombstone is gone from the other replicas")]
-fn no_leader_serves_a_value_whose_tombstone_another_has_purged() {
-    apart(async |sim| {
+/// B misses a purge, and leads before it has compacted.
+fn read_from_a_leader_that_missed_a_purge(pass_takes: Duration) {
+    apart(async move |sim| {
         let partition = sim.create_partition_with("t", &[A, B, C], PURGES_SOON).await;
         let mut producer = sim.producer(&partition).await;
         producer.record_bytes = 1;
@@ -327,6 +327,7 @@ fn no_leader_serves_a_value_whose_tombstone_another_has_purged() {
         sim.expect(secs(10), "A purges", || sim.log_of(A, &partition).unwrap().purged == 80).await;
         sim.start(B);
         sim.expect(FAILOVER, "B is back", || standing(sim, &partition, B) == Standing::Trusted).await;
+        sim.delay_jobs(B, JobKind::Segments, pass_takes);
         sim.terminate(A);
         sim.terminate(C);
 
@@ -335,5 +336,33 @@ fn no_leader_serves_a_value_whose_tombstone_another_has_purged() {
         consumer.max_bytes = 1;
         consumer.read_to(20).await;
         assert!(served() == before, "a value was served whose tombstone is gone from the other replicas");
+    });
+}
+
+#[test]
+fn a_new_leader_serves_no_value_whose_tombstone_another_has_purged() {
+    read_from_a_leader_that_missed_a_purge(ms(100));
+}
+
+/// `journal/bug-compacted-value-returns.md`
+#[test]
+#[should_panic(expected = "a value was served whose tombstone is gone from the other replicas")]
+fn nor_does_one_that_takes_long_to_compact() {
+    read_from_a_leader_that_missed_a_purge(secs(7));
+}
+
+/// `journal/bug-expired-records-return.md`
+#[test]
+#[should_panic(expected = "a deposed leader gives an earliest offset from the past")]
+fn the_earliest_offset_does_not_go_back_at_a_deposed_leader() {
+    apart(async |sim| {
+        let (partition, mut producer) = written(sim, "t", &[A, B, C]).await;
+        written(sim, "other", &[A, BrokerId(0)]).await;
+        sim.delay_metadata(A, secs(60));
+        sim.cut(&[A], &[B, C]);
+        producer.write().await;
+        sim.delete_records(sim.leader_of(&partition).unwrap(), &partition, 1).await.unwrap();
+        let earliest = sim.earliest_offset(A, &partition).await;
+        assert!(earliest != Ok(0), "a deposed leader gives an earliest offset from the past");
     });
 }

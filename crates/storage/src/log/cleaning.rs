@@ -17,6 +17,9 @@ use crate::segment::{FileId, Segment};
 
 /// Each of these costs a pass when it comes of age. Beyond them, the youngest waits longer.
 const MOST_GENERATIONS: usize = 16;
+/// The last leader may have served values that we had long removed, so a new one purges nothing for this long, or for a
+/// tenth of a tombstone's life if that is less. If it waited for a whole life, leaders that keep changing would never purge.
+const SPARED_BY_A_NEW_LEADER: Duration = Duration::from_secs(600);
 
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub(super) struct Cleaning {
@@ -101,6 +104,14 @@ impl Log {
         self.purged().max(self.state.cleaning.gaps_before)
     }
 
+    /// Whether the log may hold values from this offset on whose tombstones another replica has purged. It is then
+    /// about to be compacted.
+    pub fn may_hold_purged_values(&self, from: Offset) -> bool {
+        let Cleaning { clean_before, cleaned, purged, .. } = self.state.cleaning;
+        self.retention.is_some_and(|retention| retention.compact)
+            && from.max(cleaned).max(purged) < clean_before
+    }
+
     pub(crate) fn set_purge_cutoff(&mut self, before: Offset) {
         let cleaning = &mut self.state.cleaning;
         cleaning.purge_before = before;
@@ -114,8 +125,10 @@ impl Log {
         time: ClusterTime,
     ) -> (Offset, Option<Duration>) {
         let mut expired = self.state.cleaning.purge_before;
+        let led_for = self.led_since.map_or(Duration::ZERO, |since| time.uptime_since(since));
+        let spared_for = (retention.tombstone_life / 10).min(SPARED_BY_A_NEW_LEADER).saturating_sub(led_for);
         for &(end, since) in self.state.cleaning.tombstones.iter().filter(|_| retention.compact) {
-            match retention.tombstone_life.saturating_sub(time.since(since)) {
+            match retention.tombstone_life.saturating_sub(time.since(since)).max(spared_for) {
                 Duration::ZERO => expired = expired.max(end),
                 time_left => return (expired, Some(time_left)),
             }

@@ -42,6 +42,8 @@ pub struct Log {
     pub(crate) set_aside_from: Option<Offset>,
     /// Only the leader's log is asked what has expired.
     pub(crate) leads: bool,
+    /// The first sweep since it last began to lead.
+    pub(crate) led_since: Option<ClusterTime>,
     trimming: Trimming,
     damage: Damage,
 }

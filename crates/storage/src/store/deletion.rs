@@ -33,7 +33,8 @@ impl Store {
         // We may still hold values that the last leader had long removed. Whoever reads one from us must have a
         // tombstone's whole life in which to reach the tombstone, so that life begins again with our own pass.
         self.call_off_purge(id);
-        self.logs.get_mut(&id).expect("a leader's log is open").leads = true;
+        let log = self.logs.get_mut(&id).expect("a leader's log is open");
+        (log.leads, log.led_since) = (true, None);
         self.sweep.touched = true;
     }
 

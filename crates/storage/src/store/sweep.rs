@@ -50,6 +50,7 @@ impl Store {
             let mut wait = |time_left| next_in = [next_in, time_left].into_iter().flatten().min();
             let mut expiry = Expiry::default();
             if log.leads {
+                log.led_since.get_or_insert(time);
                 let (retained_start, more_records_in) = log.retained_start(&retention, time);
                 // The start never passes the high watermark, but it does rise to one inside an expired segment: a
                 // follower with a full disk may be what holds the high watermark there, and this is how it gets room.

@@ -268,3 +268,19 @@ fn no_patch_is_taken_that_lacks_a_tombstone_whose_value_is_still_held() {
     let patch = sound.ask(|store| store.patch(P, wanted.clone())).unwrap();
     assert_eq!(damaged.store.mend(damaged.now.at, P, patch), Err(Unfitting));
 }
+
+#[test]
+fn a_leader_that_is_elected_again_does_not_at_once_purge_what_its_predecessors_readers_may_need() {
+    let mut rig = Rig::new(Retention { tombstone_life: Duration::from_secs(300), ..compacted() });
+    put(&mut rig, &[(1, Some(1)), (2, Some(2))], Codec::None, None);
+    put(&mut rig, &[(1, None)], Codec::None, None);
+    rig.commit_all();
+    rig.wait(20);
+    rig.store.stop_leading(P);
+    rig.wait(400);
+    rig.store.begin_leading(P);
+    rig.wait(29);
+    assert_eq!(records(&rig.read_all(P)), [(1, 2, Some(2)), (2, 1, None)]);
+    rig.wait(15);
+    assert_eq!(records(&rig.read_all(P)), [(1, 2, Some(2))]);
+}

@@ -194,3 +194,16 @@ fn a_gap_that_compaction_left_is_not_taken_for_an_eviction() {
         assert_eq!(check(&rig, P, batch(7, 0, 3, 100)), expected, "it may await five batches");
     }
 }
+
+/// `journal/bug-evicted-retry-stored-twice.md`
+#[test]
+#[should_panic(expected = "a retry with a new timestamp passes for a new batch")]
+fn an_evicted_producers_retry_is_refused_whatever_its_date() {
+    let mut leader = rig(1, keep_all());
+    write(&mut leader, P, 0..1000, 1);
+    leader.wait(5);
+    assert!(
+        check(&leader, P, batch(7, 0, 0, 101)) != Next,
+        "a retry with a new timestamp passes for a new batch"
+    );
+}

@@ -187,6 +187,9 @@ impl Cursor {
                 ErrorCode::NotLeaderOrFollower
             });
         }
+        if replicas.must_compact_first(now, id, self.offset) {
+            return Err(ErrorCode::NotLeaderOrFollower);
+        }
         // A new leader's high watermark may lag the last one's, and must not pass for the partition's end.
         let misleading = self.offset >= high_watermark && !leading.is_settled();
         part.bounds = Bounds { start, high_watermark: if misleading { -1 } else { high_watermark } };

@@ -290,3 +290,18 @@ fn a_member_that_was_long_silent_and_has_spoken_gets_a_whole_session_from_the_ne
         move_coordinator(&mut cluster, to);
     }
 }
+
+/// `journal/bug-dead-member-outlives-moves.md`
+#[test]
+#[should_panic(expected = "a dead member has outlived three sessions")]
+fn a_dead_member_is_expelled_though_no_coordinator_lasts_for_half_a_session() {
+    let mut cluster = cluster(4);
+    let [mut a, mut b] = pair(&mut cluster);
+    shares(&mut cluster, &mut [&mut a, &mut b]);
+    for moves in 1..10 {
+        move_coordinator(&mut cluster, moves % 2);
+        cluster.wait(SESSION_MS / 3);
+        a.beat(&mut cluster);
+    }
+    assert!(shares(&mut cluster, &mut [&mut a]) == [4], "a dead member has outlived three sessions");
+}

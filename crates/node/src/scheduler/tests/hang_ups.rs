@@ -47,3 +47,16 @@ fn a_connection_is_not_kept_long_for_their_sake() {
     scheduler.begin_turn(now + ms(2000));
     assert_eq!(scheduler.closing, [id]);
 }
+
+/// `journal/bug-unawaited-write-dropped.md`
+#[test]
+#[should_panic(expected = "the connection is given up with a write unread")]
+fn even_the_first_goes_in_behind_a_slower_request() {
+    let (mut scheduler, id, now) = (Scheduler::new(ClientLimits::default()), ConnectionId(1), Moment::START);
+    let pipe =
+        Pipe { frames: [API_VERSIONS, unawaited_write()].into(), has_hung_up: true, ..Pipe::default() };
+    scheduler.open(now, id, user("ann"), pipe);
+    Turn::of(&mut scheduler, now);
+    scheduler.begin_turn(now);
+    assert!(scheduler.closing.is_empty(), "the connection is given up with a write unread");
+}
