@@ -9,3 +9,5 @@ can still change its own password; that was run six times on three brokers. The 
 
 This differs from Kafka: an application is cut off the moment that its password is changed, and not at its next connection. The guide says to move it to a second user first.
 A client that is known by a certificate has no credential to take away, and is stopped by deleting its ACLs.
+
+An independent check found, by reading, that a connection which awaited the controller then stayed open until it spoke. It is now closed with its answer.

@@ -10,3 +10,4 @@ None is built for a client that has gone.
 
 The tests are `large_answers_that_had_to_wait_are_built_one_a_poll_and_others_with_their_requests`, which failed without the bound, and `a_tenant_pays_for_large_answers_that_are_built_after_its_visits`.
 A user who gets a large answer pays for whatever else that poll did. The simulator does not charge for polls.
+An independent check noted that a poll which is long for other reasons, as in a failover, can so throttle an innocent user for up to four times its length, less 0.8 s.

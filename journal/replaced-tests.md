@@ -390,9 +390,9 @@ and always demands the alarm. **In that one case it still excuses an early delet
 
 | Test | Change, and why | Verdict |
 |---|---|---|
-| `login::guessers_are_checked_slowly_and_do_not_keep_another_address_waiting` | It demanded that an honest address wait out a guesser's 50 ms, which is [the lock-out](bug-plain-lock-out.md). It now demands that it does not wait, and that the guesser still does. | |
-| The transcript `access.txt` | A new user is listed with one mechanism where it had two, since the second [kept an old password alive](bug-old-password-stays.md). Two more commands show both. | |
-| The planted bug `compaction-drops-the-last-value` | It follows the line that changed. | |
+| `login::guessers_are_checked_slowly_and_do_not_keep_another_address_waiting` | It demanded that an honest address wait out a guesser's 50 ms, which is [the lock-out](bug-plain-lock-out.md). It now demands that it does not wait, and that the guesser still does. | As strict, by an independent check's reading. |
+| The transcript `access.txt` | A new user is listed with one mechanism where it had two, since the second [kept an old password alive](bug-old-password-stays.md). Two more commands show both. | As strict, by the same. |
+| The planted bug `compaction-drops-the-last-value` | It follows the line that changed. | The same bug. |
 
 ## The starved controller
 

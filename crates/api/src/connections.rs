@@ -180,7 +180,7 @@ impl Connections {
         self.outputs.push(Output::Welcome(id, user));
     }
 
-    /// It is still sent its answers, but is a stranger from now on, and cannot log in again.
+    /// It is still sent the answer that it awaits, and is then hung up on.
     pub fn revoke(&mut self, id: ConnectionId) {
         self.open.get_mut(&id).into_iter().for_each(|connection| connection.rights = None);
     }
@@ -192,6 +192,9 @@ impl Connections {
             connection.replies.pop_front();
             connection.answered += 1;
             self.outputs.push(Output::Reply(to.connection, frame));
+        }
+        if connection.rights.is_none() && connection.logged_in_as.is_some() {
+            self.hang_up(to.connection, "its user's password was changed or deleted");
         }
     }
 

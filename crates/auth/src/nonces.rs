@@ -15,9 +15,10 @@ impl Entropy {
     }
 
     pub fn fingerprint(&self, credential: &Credential, password: &Password) -> Fingerprint {
-        Fingerprint(
-            self.hash("shoal 2027-01 fingerprints", [&credential.stored_key[..], &password.0].into_iter()),
-        )
+        Fingerprint(self.hash(
+            "shoal 2027-01 fingerprints",
+            [&credential.salt[..], &credential.stored_key, &password.0].into_iter(),
+        ))
     }
 
     fn hash<'a>(&self, purpose: &str, parts: impl Iterator<Item = &'a [u8]>) -> [u8; 32] {

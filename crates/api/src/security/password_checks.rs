@@ -72,8 +72,9 @@ pub(super) struct PasswordChecks {
     deserted: BTreeSet<Network>,
     running: Option<Network>,
     rest_until: Moment,
-    /// Of passwords together with the credentials that they fitted, so a changed password is not among them.
-    recognised: BTreeSet<Fingerprint>,
+    /// Whether each password fitted the credential that it was checked against, so a change makes all of them new.
+    /// A wrong one that comes again is no guess, but a client that has missed a change.
+    recognised: BTreeMap<Fingerprint, bool>,
     verdicts: Vec<(ConnectionId, bool)>,
 }
 
@@ -90,10 +91,10 @@ impl PasswordChecks {
         let (network, fingerprint) =
             (Network::of(from), passwords.entropy.fingerprint(&credential, &password));
         let attempt = (network, passwords.entropy.fingerprint(&credential, &Password::new("")));
-        if !self.recognised.contains(&fingerprint) {
-            self.doubted.add(now, attempt);
-        } else if !self.doubted.contains(now, attempt) {
-            return self.verdicts.push((connection, true));
+        match self.recognised.get(&fingerprint) {
+            None => self.doubted.add(now, attempt),
+            Some(true) if self.doubted.contains(now, attempt) => {}
+            Some(&fits) => return self.verdicts.push((connection, fits)),
         }
         self.networks.insert(connection, network);
         self.waiting
@@ -118,12 +119,11 @@ impl PasswordChecks {
         if !checked.fits {
             self.guessers.add(now, network);
             self.rest_until = now + REST_AFTER_WRONG;
-            return;
         }
         if self.recognised.len() == MAX_RECOGNISED {
             self.recognised.clear();
         }
-        self.recognised.insert(checked.fingerprint);
+        self.recognised.insert(checked.fingerprint, checked.fits);
     }
 
     pub fn start_next(&mut self, now: Moment) -> Option<PasswordCheck> {
@@ -136,11 +136,11 @@ impl PasswordChecks {
             self.networks.remove(&connection);
             let check = self.waiting.remove(&(network, connection)).expect("it was just found");
             self.turns.networks.extend(self.first_of(network).map(|_| network));
-            if !self.recognised.contains(&check.fingerprint) {
+            let Some(&fits) = self.recognised.get(&check.fingerprint) else {
                 self.running = Some(network);
                 return Some(check);
-            }
-            self.verdicts.push((connection, true));
+            };
+            self.verdicts.push((connection, fits));
         }
         None
     }

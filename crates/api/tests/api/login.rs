@@ -3,12 +3,12 @@
 use bytes::Bytes;
 use shoal_auth::scram::Opening;
 use shoal_auth::{Hash, Password, plain};
-use shoal_metadata::Record;
+use shoal_metadata::{Operation, Record, ResourceKind};
 use shoal_wire::ErrorCode;
 use shoal_wire::messages::*;
 
-use crate::cluster::{Client, Cluster};
-use crate::locked::{ADMIN_PASSWORD, origin};
+use crate::cluster::{Client, Cluster, TOPIC};
+use crate::locked::{ADMIN_PASSWORD, allowing, origin};
 
 const FAILED: i16 = ErrorCode::SaslAuthenticationFailed.code();
 
@@ -138,7 +138,7 @@ fn guessers_are_checked_slowly_and_do_not_keep_another_address_waiting() {
 fn guessers_at_many_addresses_rest_together_and_a_newcomer_waits_for_none_of_them() {
     let mut cluster = Cluster::locked(1);
     for host in 1..=20 {
-        (0..2).for_each(|_| _ = cluster.offer_plain(host, "admin", "wrong"));
+        (0..2).for_each(|guess| _ = cluster.offer_plain(host, "admin", &format!("{host}-{guess}")));
     }
     (0..20).for_each(|_| cluster.check_one_password());
     assert!(cluster.password_checks.is_empty());
@@ -171,10 +171,35 @@ fn a_guesser_behind_the_same_proxy_does_not_hold_up_the_recognised_password_of_a
     cluster.offer_plain(1, "admin", ADMIN_PASSWORD);
     cluster.check_one_password();
     cluster.wait(60_000);
-    (0..300).for_each(|_| _ = cluster.offer_plain(1, "ann", "wrong"));
+    (0..300).for_each(|guess| _ = cluster.offer_plain(1, "ann", &guess.to_string()));
     cluster.check_one_password();
     let honest = cluster.offer_plain(1, "admin", ADMIN_PASSWORD);
     assert_eq!(cluster.verdict(honest), Some(0));
+}
+
+#[test]
+fn a_crowd_that_has_missed_a_change_of_password_costs_one_check_and_one_rest() {
+    let mut cluster = Cluster::locked(1);
+    let stale = Vec::from_iter((0..1000).map(|_| cluster.offer_plain(1, "admin", "old")));
+    let honest = cluster.offer_plain(1, "admin", ADMIN_PASSWORD);
+    cluster.check_one_password();
+    cluster.wait(50);
+    cluster.check_one_password();
+    assert_eq!(cluster.verdict(honest), Some(0));
+    assert!(stale.into_iter().all(|client| cluster.verdict(client) == Some(FAILED)));
+}
+
+#[test]
+fn one_who_awaits_the_controller_when_its_password_goes_is_answered_and_then_hung_up_on() {
+    let mut cluster = Cluster::locked(1);
+    cluster.set_password("ann", Hash::Sha256, "pencil");
+    cluster.commit([Record::AclAdded(allowing("ann", Operation::Delete, ResourceKind::Topic, TOPIC))]);
+    let ann = cluster.scram(Hash::Sha256, "ann", "pencil").0;
+    cluster.send(ann, 5, &DeleteTopicsRequest::default().with_topic_names(vec![TopicName(TOPIC.into())]));
+    cluster.set_password("ann", Hash::Sha256, "ink");
+    assert!(!cluster.has_closed(ann));
+    cluster.wait(30_000);
+    assert!(cluster.frame(ann).is_some() && cluster.has_closed(ann));
 }
 
 #[test]
