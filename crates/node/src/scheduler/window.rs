@@ -54,6 +54,8 @@ pub struct Window {
     answered: usize,
     most_in_flight: usize,
     longest_wait: Duration,
+    /// Also in this interval: the sum of each answered write's cost times its wait.
+    weighed_waits: f64,
     had_queue: bool,
     throughput: f64,
     /// The same over a longer time, so that one burst of answers is not taken for the capacity.
@@ -86,6 +88,7 @@ impl Window {
     /// `in_flight` still includes the request's own cost.
     pub fn note_answer(&mut self, now: Moment, cost: usize, waited: Duration, in_flight: usize) {
         self.longest_wait = self.longest_wait.max(waited);
+        self.weighed_waits += cost as f64 * waited.as_secs_f64();
         self.answered_at = now;
         self.answered += cost;
         self.most_in_flight = self.most_in_flight.max(in_flight);
@@ -108,8 +111,8 @@ impl Window {
         // The reckoning sees a queue as soon as it forms. But it is far too long in the silence before a burst of answers,
         // and far too short within one, so it is held against what the answered writes have really waited.
         let reckoned = in_flight / self.throughput.max(1.0);
-        let measured = mem::take(&mut self.longest_wait).as_secs_f64();
-        let wait = reckoned.min(2.0 * measured);
+        let measured = mem::take(&mut self.weighed_waits) / answered.max(1) as f64;
+        let wait = reckoned.min(2.0 * mem::take(&mut self.longest_wait).as_secs_f64());
         let slack = SLACK.get().as_secs_f64().max(self.usual_wait / 2.0);
         let counted = elapsed.min(LONGEST_COUNTED);
         let is_needed = mem::take(&mut self.had_queue) && has_light_producers;

@@ -20,7 +20,7 @@ use shoal_local::Locks;
 use shoal_records::Codec;
 
 use crate::bad_frames::{batch, framed, send};
-use crate::costs::{allow_many_files, data_thread_cpu};
+use crate::costs::allow_many_files;
 use crate::harness::{Cluster, Folder, eventually};
 use crate::logins::{ADMIN_PASSWORD, with_passwords};
 
@@ -65,7 +65,7 @@ fn a_broker_that_strangers_keep_busy_names_them_and_is_not_taken_for_ill() {
     );
 }
 
-/// The flood never lets the data thread rest, so that thread's CPU time is the wait on a machine with a core for it.
+/// The goal of a second is held by the scheduler's model, whose clock does not depend on the machine.
 #[test]
 fn strangers_at_thousands_of_addresses_do_not_hold_up_a_login() {
     let locked = Locked::of(1);
@@ -78,19 +78,18 @@ fn strangers_at_thousands_of_addresses_do_not_hold_up_a_login() {
     let mut request = ApiVersionsRequest::default();
     request.unknown_tagged_fields.extend((0..1500).map(|tag| (128 + tag, Bytes::new())));
     let (links, began) = (Vec::from_iter((0..2000).map(link_from)), Instant::now());
-    let (mut longest, mut most_cpu) = (Duration::ZERO, Duration::ZERO);
+    let mut longest = Duration::ZERO;
     scope(|scope| {
         scope.spawn(|| flood(links, &frame(&request, 3, ""), || began.elapsed() > ATTACK_LASTS));
         while began.elapsed() < ATTACK_LASTS {
             sleep(Duration::from_secs(1));
-            let (sent, cpu_before) = (Instant::now(), data_thread_cpu(&locked.cluster));
+            let sent = Instant::now();
             locked.log_in(0, "good");
             longest = longest.max(sent.elapsed());
-            most_cpu = most_cpu.max(data_thread_cpu(&locked.cluster) - cpu_before);
         }
     });
-    println!("the longest login took {longest:?}, and none more than {most_cpu:?} of the data thread");
-    assert!(most_cpu < Duration::from_secs(1) && longest < FROZEN);
+    println!("the longest login took {longest:?}");
+    assert!(longest < FROZEN);
 }
 
 #[test]

@@ -17,6 +17,8 @@ struct Client {
     unsent: VecDeque<Moment>,
     unanswered: VecDeque<Moment>,
     waits: Vec<Duration>,
+    /// Its partition is so much slower than the others.
+    extra_delay: Duration,
 }
 
 struct Model {
@@ -80,6 +82,7 @@ impl Model {
             unsent: VecDeque::new(),
             unanswered: VecDeque::new(),
             waits: Vec::new(),
+            extra_delay: Duration::ZERO,
         }));
         for index in group.clone() {
             self.scheduler.open(self.now, ConnectionId(index as u64), user(tenant), Pipe::default());
@@ -134,7 +137,8 @@ impl Model {
                 first + self.delay.mul_f64((self.busy_until - first).div_duration_f64(self.delay).ceil())
             };
             let last_sync = self.slow_disks.iter().map(next_sync).max().unwrap_or(self.busy_until);
-            self.answers.push_back((last_sync + self.delay, index as usize));
+            let at = last_sync + self.delay + self.clients[index as usize].extra_delay;
+            self.answers.insert(self.answers.partition_point(|it| it.0 <= at), (at, index as usize));
         }
         if let Some((takes, clients)) = self.gathered.as_mut().filter(|_| self.busy_until <= now) {
             self.busy_until = now + std::mem::take(takes);
@@ -213,6 +217,17 @@ fn a_load_that_the_cluster_can_carry_is_never_shed() {
     model.add(500, 0, 1, 0.95 * CAPACITY);
     model.run(ms(3000));
     assert!(!model.has_shed && model.report().held == 0);
+}
+
+#[test]
+fn nor_is_it_if_a_few_of_its_writes_always_take_longer() {
+    for extra_delay in [30, 60].map(ms) {
+        let (mut model, _) = Model::with_light_producers();
+        let heavy = model.add(500, 0, 1, 0.8 * CAPACITY);
+        model.clients[heavy][..5].iter_mut().for_each(|client| client.extra_delay = extra_delay);
+        model.run(ms(5000));
+        assert!(!model.has_shed, "with {extra_delay:?} more");
+    }
 }
 
 #[test]
