@@ -14,12 +14,14 @@ failed in 3 of 13 runs on a busy machine, and in one more the first producer was
 
 **An attempt that was not enough.** Since `a1e97be` an interval lasts until an answer ([the scheduler](scheduler.md#the-window-and-bursts)). That holds a burst together only if it is over in 20 ms.
 
-**The fix.** The scheduler notes when each write went in. Waits are long if either the reckoning or the longest real wait says so. What is learnt, and what sizes the window, is never more than twice the
-real wait. The capacity is at most what was answered over the whole time of doubt.
+**The fix.** The scheduler notes when each write went in. Waits are long if either the reckoning or the mean real wait says so. What is learnt, and what sizes the window, is never more than twice the
+longest real wait. The capacity is at most what was answered over the whole time of doubt.
 
-**An attempt that failed.** Going by the real wait alone broke two tests of the model, with waits of 1.7 s for light producers. It tells of a queue only once that has been worked off.
+**Attempts that failed.** Going by the real wait alone broke two tests of the model, with waits of 1.7 s for light producers. It tells of a queue only once that has been worked off.
+The first fix began shedding by the longest real wait. An independent check showed in the model that one slower partition then switched it on and off for ever in a healthy cluster.
+`nor_is_it_if_a_few_of_its_writes_always_take_longer` keeps that story.
 
-**The test.** `a_flood_is_shed_though_a_disks_answers_come_in_long_bursts` is new, runs on a clock of its own, and fails with the old window. The fault test was not changed, and passed 18 runs of 18
-on as busy a machine. The first producer was always held within 6 s. It is still a heuristic: where the usual wait is near a second, a flood's cannot be told from it.
+**The test.** `a_flood_is_shed_though_a_disks_answers_come_in_long_bursts` is new, runs on a clock of its own, and fails with the old window. The fault test was not changed, and passed 12 runs of 12
+on as busy a machine, and 18 of 18 with the first fix. The first producer was always held within 6 s. It is still a heuristic: where the usual wait is near a second, a flood's cannot be told from it.
 
 **The cost.** Eight bytes for each unanswered write. Shedding is off by default, and we have not measured a real flood with the new window.

@@ -402,7 +402,8 @@ and always demands the alarm. **In that one case it still excuses an early delet
 
 ## Steady tests
 
-[steady-tests](steady-tests.md) has the causes and the runs. The verdicts here are the author's, until the last column says otherwise.
+[steady-tests](steady-tests.md) has the causes and the runs. An independent check read these changes, ran the tests of bombs with the planted bug, and agreed with the verdicts. It did not see the last
+form of the test of logins, which it asked for, nor the row about the fence.
 
 | Test | Change, and why | Verdict |
 |---|---|---|
@@ -415,7 +416,8 @@ and always demands the alarm. **In that one case it still excuses an early delet
 | `thousands_of_dead_clients…` | It no longer waits for the broker to accept the connections. | **Restored** to its form at `a6a1108`. |
 | `a_broker_that_leads_all_the_traffic…` | The 60 s for relief no longer pause. The load still lasts as long as the story. | **Restored** |
 | `all_that_was_acknowledged_is_read_from_disks…` | A leader that cannot be reached is forgiven only after the restart. | **Restored** |
-| `strangers_at_thousands_of_addresses_do_not_hold_up_a_login` | It is no longer ignored. The 1 s is now of the data thread's CPU time, and the clock's limit is the 4 s of the other floods. | **Mostly restored.** A login that waits 1 to 4 s while that thread rests would pass. |
+| `strangers_at_thousands_of_addresses_do_not_hold_up_a_login` | It is no longer ignored, but has the 4 s of the other floods, where it had 1 s. | **Still weaker** than its first form: [a bug](bug-login-test-is-weaker.md). |
+| `a_machine_without_power_gets_the_short_wait…` | It looked for the fence in one broker's log, but only the controller logs events. It now asks that broker for the events. | As strict: the words are the same. |
 | The operator's take-over, in the simulator | The run waits until no packet of the lost voters is under way. The survivors then have 15 s to miss the controller, and one try of 5 s must succeed. | **Restored:** no belief of a broker excuses anything. |
 | The three tests of `stock_clients` | Each runs beside no other story. Their limit times some 170 clients of other people's libraries, which wait for cores too. | Limits and loads are the same. They no longer show those clients on a saturated machine, where [they do miss the limit](steady-tests.md#runs). |
 | Property tests | Their seed is fixed, unless `cargo xtask fresh` gives another. | CI tries as many inputs, but always the same. |
