@@ -12,6 +12,8 @@ from promises import compaction, flood, health, leaders, records, retention, tim
 CHECKS = [
     ("1", records.acknowledged_writes_stay),
     ("1", records.one_copy_acknowledges_nothing),
+    ("1", records.a_lone_leader_acknowledges_nothing),
+    ("1", records.acknowledged_records_are_served),
     ("1", flood.the_flood_stays_where_acknowledged),
     ("1", compaction.compaction_keeps_each_keys_last_record),
     ("1", retention.only_the_retention_in_force_deletes),
@@ -20,15 +22,19 @@ CHECKS = [
     ("2", records.offsets_are_dense),
     ("2", records.offsets_only_grow),
     ("2", records.reads_stay),
+    ("2", records.fetches_skip_nothing),
+    ("2", compaction.compaction_keeps_the_order),
     ("2", records.nothing_is_invented),
     ("3", leaders.one_leader_an_epoch),
     ("3", leaders.stale_leaders_refuse),
     ("4", leaders.one_order_of_changes),
+    ("4", leaders.brokers_agree_on_replicas),
     ("4", leaders.created_topics_stay),
     ("4", timing.writes_resume_within_15_s),
     ("4", timing.dead_leaders_are_replaced_within_15_s),
     ("4", timing.a_lone_replica_serves_reads),
     ("4", timing.refusals_are_prompt_and_retriable),
+    ("4", timing.refusals_are_kafka_errors),
     ("4", health.full_disks_serve_reads),
     ("4", health.full_disks_serve_reads_after_restarts),
     ("4", health.full_disks_obey_a_shorter_retention),
@@ -43,9 +49,12 @@ CHECKS = [
     ("docs", timing.overdue_writes_time_out),
     ("docs", records.no_fetch_is_out_of_range),
     ("docs", records.committed_offsets_stay),
+    ("docs", records.the_group_skips_nothing),
     ("docs", timing.brokers_do_not_die_by_themselves),
+    ("run", timing.each_kind_of_request_succeeds),
     ("run", timing.the_run_was_whole),
 ]
+NEED_FIVE_BROKERS = [timing.dead_leaders_are_replaced_within_15_s, timing.a_lone_replica_serves_reads]
 
 
 def tally(things):
@@ -74,18 +83,29 @@ def describe(history):
           f"a 1 s sleep was at most {max(note['late'] for note in history.notes['machine']):.2f} s late\n")
 
 
+def judge(history, check):
+    """The verdict and the violations. A check without cases has shown nothing, so it does not pass."""
+    violations = list(check(history))
+    if violations:
+        return "BROKEN", violations
+    if history.cases[check.__name__]:
+        return "held", []
+    return "does not apply" if check in NEED_FIVE_BROKERS and history.run["brokers"] < 5 else "WITHOUT CASES", []
+
+
 def main():
     gc.disable()
-    history, broken = History(Path(sys.argv[1])), 0
+    history, verdicts = History(Path(sys.argv[1])), []
     describe(history)
     for promise, check in CHECKS:
-        violations, cases = list(check(history)), history.cases[check.__name__]
-        verdict = f"BROKEN {len(violations)} times" if violations else "held" if cases else "not put to the test"
-        print(f"{promise:>4}  {check.__name__.replace('_', ' '):<40}{cases:>9} cases  {verdict}")
+        verdict, violations = judge(history, check)
+        times = f" {len(violations)} times" if violations else ""
+        print(f"{promise:>4}  {check.__name__.replace('_', ' '):<40}{history.cases[check.__name__]:>9} cases  {verdict}{times}")
         for violation in violations[:: max(1, len(violations) // 6)]:
             print(f"        {violation}")
-        broken += bool(violations)
-    sys.exit(broken)
+        verdicts.append(verdict)
+    print(f"\n{tally(verdicts)}")
+    sys.exit(verdicts.count("BROKEN") + verdicts.count("WITHOUT CASES"))
 
 
 if __name__ == "__main__":

@@ -6,7 +6,7 @@ import random
 import time
 from multiprocessing import Process, Value
 
-from confluent_kafka import Consumer, Producer, TopicPartition
+from confluent_kafka import Consumer, KafkaException, Producer, TopicPartition
 
 from record import PARTITIONS, TOPIC, Recorder, name_of, sleep_until
 
@@ -30,7 +30,10 @@ def write(run, writer):
         def answered(error, message):
             done.append([name_of(value), partition, round(sent, 4), time.time(), error.name() if error else 0, message.offset()])
 
-        producer.produce(TOPIC, value, partition=partition, on_delivery=answered)
+        try:
+            producer.produce(TOPIC, value, partition=partition, on_delivery=answered)
+        except KafkaException as refusal:  # as when the topic is gone
+            done.append([name_of(value), partition, round(sent, 4), time.time(), refusal.args[0].name(), None])
 
     numbers = itertools.count()
     for tick in range(int((run.end - run.start) * 20)):

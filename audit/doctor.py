@@ -173,6 +173,47 @@ def the_run_was_whole(history):
     history.notes["finished"].pop()
 
 
+def a_lone_leader_acknowledges_nothing(history):
+    for view in history.views:
+        for state in view["partitions"].values():
+            state[3] = state[3][:1]
+
+
+def acknowledged_records_are_served(history):
+    for fetch in history.answered("fetch"):
+        fetch["offset"] = None if fetch["wanted"] else fetch["offset"]
+
+
+def fetches_skip_nothing(history):
+    for fetch in history.answered("fetch"):
+        fetch["offset"] = fetch["wanted"] + 1000
+
+
+def compaction_keeps_the_order(history):
+    reads = history.notes["keyed reads"][0]["reads"]
+    reads.append(reads[-1])
+
+
+def brokers_agree_on_replicas(history):
+    for view in history.views:
+        if view["broker"] == 0 and "drip/0" in view["partitions"]:
+            view["partitions"]["drip/0"][2:] = [[7, 8, 9], [7, 8, 9]]
+
+
+def refusals_are_kafka_errors(history):
+    for probe in history.notes["probe"]:
+        probe["error"] = probe["error"] and "closed"
+
+
+def the_group_skips_nothing(history):
+    del history.batches["member"][::2]
+
+
+def each_kind_of_request_succeeds(history):
+    for commit in history.notes["commit"]:
+        commit["error"] = 16
+
+
 def main():
     missed = 0
     for _, check in CHECKS:

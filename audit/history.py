@@ -7,6 +7,7 @@ from collections import Counter, defaultdict, namedtuple
 from record import PARTITIONS
 
 SKEW = 0.2  # seconds by which a broker's machine may disagree with the clients' about the time
+PROMISED = 15  # seconds in which a partition must have a new leader
 Write = namedtuple("Write", "name partition sent at error offset")
 
 

@@ -3,7 +3,7 @@
 import random
 import time
 
-from confluent_kafka import Consumer, Producer, TopicPartition
+from confluent_kafka import Consumer, KafkaException, Producer, TopicPartition
 
 from clients import IMPATIENT
 from record import KEYED, KEYED_PARTITIONS, Recorder, name_of
@@ -19,7 +19,10 @@ def write(run):
         def answered(error, message, key=key, name=name_of(value)):
             (failed if error else done).append([message.partition(), message.offset(), key, name])
 
-        producer.produce(KEYED, value, str(key), partition=key % KEYED_PARTITIONS, on_delivery=answered)
+        try:
+            producer.produce(KEYED, value, str(key), partition=key % KEYED_PARTITIONS, on_delivery=answered)
+        except KafkaException:  # as when the topic is gone
+            failed.append(key)
         producer.poll(0)
         time.sleep(0.01)
     left = producer.flush(30)

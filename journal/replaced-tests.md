@@ -386,6 +386,16 @@ and always demands the alarm. **In that one case it still excuses an early delet
 |---|---|---|
 | The simulator: a broker must start (`world/machine.rs`) | It may fail to, if the run has damaged its logs and the error is a lack of room. | A start [no longer erases](bug-damage-destroys-the-rest.md) what it has no room to keep. Healing starts it again, and then it must. |
 | The simulator's clients (`clients/routing.rs`), and so `a_stall_moves_no_leader_and_the_partitions_that_it_follows_soon_do_without_it` | After a broker has not answered who leads, a client asks another. No limit or seed has changed. | The script allows a producer one question to the stalled broker, but its client drew each broker at random and could draw that one twice. With other dice a write so waited 1.99 s, though its partition had done without that broker after 1.04 s. |
+
+An independent check judged both, by reading.
+
+- **The start is weaker.** It excuses a broker that a full disk keeps down, which [P36](../docs/promises.md#availability) forbids, and the simulator used to forbid.
+  The old demand could be met only by erasing what may be the last copy (P7), so the change is accepted as a cost of that fix. The excuse is tied to what the run
+  did, but is wider than its reason: it holds for any damage to that disk, also long mended, and does not ask whether the start had anything to keep.
+  The audit has no such excuse.
+- **The clients are as strict.** The script's limit had room for one question to the stalled broker, and so measured the client's dice. Every demand on a broker
+  is the same, and a partition must still do without the stalled one in the same time. The change reaches every script and seed, whose clients now recover a little sooner.
+
 ## Logins
 
 | Test | Change, and why | Verdict |

@@ -13,3 +13,11 @@ def compaction_keeps_each_keys_last_record(history):
     for partition, offset, key, name in reads:
         if (acknowledged := written.get((partition, key, name), "no offset")) not in (offset, None):
             yield f"{name} was read at {partition}@{offset}, and acknowledged at {acknowledged}"
+
+
+def compaction_keeps_the_order(history):
+    last = {}
+    for partition, offset, _, name in history.counted(compaction_keeps_the_order, (r for n in history.notes["keyed reads"] for r in n["reads"])):
+        if offset <= last.get(partition, -1):
+            yield f"{name} was read at {partition}@{offset}, after offset {last[partition]}"
+        last[partition] = offset

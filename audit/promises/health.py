@@ -2,8 +2,9 @@
 
 from itertools import pairwise, product
 
+from history import PROMISED
 from promises.records import highest_before
-from promises.timing import PROMISED, spells
+from promises.timing import spells
 from record import PARTITIONS
 
 SETTLED = 5  # seconds after the start of the load, by which its topics exist

@@ -1,10 +1,12 @@
 """Promises 3, 4 and 5, as far as they need no clock: one leader an epoch, one order, and no answer from the past."""
 
 from collections import defaultdict
-from itertools import pairwise
+from itertools import combinations, pairwise
 
 from promises.records import highest_before
 from record import TOPIC
+
+CALM = 5  # seconds without a fault, after as many more
 
 
 def behind(view, other):
@@ -50,6 +52,20 @@ def one_order_of_changes(history):
         if behind(later, earlier) or earlier["cluster"] != later["cluster"]:
             both = " and ".join(f"broker {view['broker']} at {history.when(view['at'])}" for view in (earlier, later))
             yield f"{both} cannot both be right about {behind(later, earlier)[:3] or 'the cluster'}"
+
+
+def brokers_agree_on_replicas(history):
+    """Replicas change within an epoch too. But in a calm spell any two brokers must show one state of a partition alike."""
+    spells = defaultdict(dict)
+    for sent, _, broker, view in history.sightings():
+        spells[int(sent // CALM) * CALM].setdefault(broker, {})[view["at"]] = view["partitions"]
+    for start, views in spells.items():
+        if not history.faults_during(start - CALM, start + CALM) and history.run["start"] <= start <= history.run["end"] - CALM:
+            names = set.intersection(*(set(view) for own in views.values() for view in own.values()))
+            for name in history.counted(brokers_agree_on_replicas, sorted(names)):
+                states = {broker: {str(view[name]) for view in own.values()} for broker, own in views.items()}
+                if any(not ours & theirs for ours, theirs in combinations(states.values(), 2)):
+                    yield f"{history.when(start)}: for {CALM} s brokers differ about {name}: {states}"
 
 
 def views_never_go_back(history):

@@ -4,11 +4,12 @@ from bisect import bisect_left
 from collections import Counter, defaultdict
 from itertools import accumulate, pairwise
 
-from history import SKEW
+from history import PROMISED, SKEW
 from record import PARTITIONS, TOPIC
 
 IDEMPOTENT = ("idempotent", "java")
 WITHOUT_PROCESS = ("crash", "stop", "power", "empty", "old", "rot")
+GROUP_LAG = 120  # seconds: several rounds of faults
 
 
 def highest_before(pairs):
@@ -48,6 +49,17 @@ def one_copy_acknowledges_nothing(history):
                 yield f"{history.when(probe['at'])}: {probe} while brokers {down} could sync nothing"
 
 
+def a_lone_leader_acknowledges_nothing(history):
+    """Not a broker whose own Metadata, both before and after the write, has fewer than two replicas in sync."""
+    views = {broker: [view for view in history.views if view["broker"] == broker] for broker in range(history.run["brokers"])}
+    for probe in history.counted(a_lone_leader_acknowledges_nothing, history.answered("probe")):
+        own = views[probe["broker"]]
+        before, after = (bisect_left(own, moment, key=lambda view: view["at"]) for moment in (probe["sent"], probe["at"]))
+        states = [view["partitions"].get(f"{TOPIC}/{probe['partition']}") for view in own[max(0, before - 1):after + 1]]
+        if states and all(state and len(state[3]) < 2 for state in states):
+            yield f"{history.when(probe['at'])}: {probe} while only {states[0][3]} was in sync"
+
+
 def reads_stay(history):
     for partition, offset, name, epoch in history.counted(reads_stay, history.seen):
         if history.stored(partition, offset) != (name, epoch):
@@ -85,6 +97,39 @@ def no_fetch_is_out_of_range(history):
     for fetch in history.counted(no_fetch_is_out_of_range, history.notes["fetch"]):
         if fetch["error"] == 1 or fetch["offset"] is not None and fetch["offset"] < fetch["wanted"]:
             yield f"{history.when(fetch['at'])}: {fetch}"
+
+
+def fetches_skip_nothing(history):
+    """A probe's record is a batch by itself, so a fetch of it ends at it. The first batch always ends at the same offset."""
+    first_batch = {}
+    for fetch in history.counted(fetches_skip_nothing, (f for f in history.answered("fetch") if f["offset"] is not None)):
+        due = fetch["wanted"] or first_batch.setdefault(fetch["partition"], fetch["offset"])
+        if fetch["offset"] != due:
+            yield f"{history.when(fetch['at'])}: {fetch} should have ended at {due}"
+
+
+def acknowledged_records_are_served(history):
+    """A new leader may answer with nothing at first. A well cluster may not, nor a process that has acknowledged that far."""
+    acknowledged = defaultdict(list)
+    for probe in history.answered("probe"):
+        acknowledged[probe["broker"], probe["partition"]].append(probe)
+    for fetch in history.counted(acknowledged_records_are_served, (f for f in history.answered("fetch") if f["wanted"])):
+        if fetch["offset"] is None:
+            started = max(s["at"] for s in history.notes["start"] if s["broker"] == fetch["broker"] and s["at"] < fetch["at"])
+            own = (p for p in acknowledged[fetch["broker"], fetch["partition"]] if started < p["sent"] and p["at"] < fetch["sent"])
+            if any(p["offset"] >= fetch["wanted"] for p in own) or not history.faults_during(fetch["sent"] - PROMISED, fetch["at"]):
+                yield f"{history.when(fetch['at'])}: {fetch} came back empty"
+
+
+def the_group_skips_nothing(history):
+    """Its member may read a record twice after a rebalance, and may end a little behind."""
+    read, known = defaultdict(set), known_offsets(history)
+    for _, partition, offsets in history.batches["member"]:
+        read[partition].update(offsets)
+    for partition in range(PARTITIONS):
+        last = max(0, known[partition](history.run["end"] - GROUP_LAG), *read[partition])
+        if missed := [offset for offset in history.counted(the_group_skips_nothing, range(last + 1)) if offset not in read[partition]]:
+            yield f"the group never got {len(missed)} records of partition {partition}, from offset {missed[0]} on"
 
 
 def nothing_is_invented(history):

@@ -3,12 +3,12 @@
 from bisect import bisect_left, bisect_right
 from itertools import pairwise
 
-from history import SKEW
+from history import PROMISED, SKEW
 from promises.leaders import progress
 from promises.records import WITHOUT_PROCESS
 from record import PARTITIONS, RACKS, TOPIC
 
-PROMISED, PROMPT, OVERDUE = 15, 5, 2.7
+PROMPT, OVERDUE = 5, 2.7
 TIMED_OUT, TOO_FEW_REPLICAS = 7, (19, 20)
 DEAD = (*WITHOUT_PROCESS, "pause", "unplug", "isolate")
 RETRIABLE = {3, 5, 6, 7, 14, 15, 16, 19, 20, 56, 78}  # of the codes that Kafka's protocol guide calls so
@@ -104,6 +104,14 @@ def refusals_are_prompt_and_retriable(history):
             yield f"{history.when(call['sent'])}: {call} cannot be retried"
 
 
+def refusals_are_kafka_errors(history):
+    """A connection may close in place of an answer only at a broker that has just been harmed itself."""
+    for probe in history.counted(refusals_are_kafka_errors, (probe for probe in history.notes["probe"] if probe["error"])):
+        if probe["error"] == "closed":
+            if not any(fault["broker"] == probe["broker"] for fault in history.faults_during(probe["sent"] - PROMPT, probe["at"])):
+                yield f"{history.when(probe['at'])}: {probe} at a broker that nothing had harmed"
+
+
 def overdue_writes_time_out(history):
     """A write that has waited is not told of too few replicas by a broker that lists enough in sync, on disks with room.
 
@@ -130,6 +138,13 @@ def brokers_do_not_die_by_themselves(history):
         no_room = any(fault["kind"] == "full" and fault["detail"] == 0 for fault in faults)
         if not (no_room and not start["folder"] and death["code"] == 1 and death["at"] < start["at"] + 2):
             yield f"{history.when(death['at'])}: {death}"
+
+
+def each_kind_of_request_succeeds(history):
+    """A cluster that refused all of one kind would tell no lie about it."""
+    for what in history.counted(each_kind_of_request_succeeds, ("probe", "latest", "fetch", "commit", "committed", "create", "retention")):
+        if not history.answered(what):
+            yield f"no {what} succeeded, of {len(history.notes[what])}"
 
 
 def the_run_was_whole(history):

@@ -1,0 +1,95 @@
+"""Faults that an independent check found next to those that had just been fixed."""
+
+import struct
+import time
+
+from quorums import ONE, cli_at, found_by_names, look_through, name_hosts, new_producer, no_writes, place, start, verdict
+from replicas import eight_brokers
+from replicas import place as place_with
+from rig import FAULT, about, ask, case, host, hundred_records, sh, until
+
+
+@case
+def cut_off_voter_returns(cluster):
+    """One broker of three is cut off for 25 s. The controller loses power just as the cut is mended."""
+    cluster.segment(3), cluster.grow(3)
+    controller = cluster.controller()
+    FAULT and cluster.cut([controller % 3 + 1])
+    time.sleep(25)
+    sh(f"ip link set v{controller} down"), cluster.end(controller), cluster.mend()
+    return not until(30, cluster.controller) and "two voters of three answer, and there is no controller for 30 s"
+
+
+@case
+def hung_leader_without_udp(cluster):
+    """A firewall drops UDP between the brokers. Later the write-ahead log of a partition's leader hangs."""
+    cluster.segment(3), cluster.grow(3)
+    leader, follower = {1, 2, 3} - {cluster.controller()}
+    place(cluster, "t", [leader, follower, cluster.controller()])
+    look_through(cluster, follower)
+    for broker in (1, 2, 3) if FAULT else ():
+        cluster.drop(broker, "meta l4proto udp")
+    time.sleep(10)
+    cluster.harm(leader, delay_ms=-1, thread=b"journal")
+    wrong = no_writes(cluster)
+    return wrong and f"{wrong}, and the cluster is {verdict(cluster)}"
+
+
+@case
+def one_link_of_three_needed(cluster):
+    """With min.insync.replicas=3, the leader is cut from one follower. The other follower reaches both."""
+    eight_brokers(cluster)
+    place_with(cluster, "t", [6, 7, 8], "min.insync.replicas=3")
+    look_through(cluster, 1)
+    FAULT and cluster.cut([6], [8])
+    wrong = no_writes(cluster)
+    return wrong and f"{wrong}, and the cluster is {verdict(cluster)}"
+
+
+@case
+def members_learn_the_name_late(cluster):
+    """The only seed is replaced by an empty machine at another address. The members' resolver learns that 12 s late."""
+    found_by_names(cluster, "seed:9093", seed=1)
+    cluster.end(1), cluster.wipe(1)
+    hosts = cluster.folder / "hosts-4"
+    hosts.write_text(f"{host(4)} seed\n")
+    start(cluster, 4, ["unshare", "--mount", "sh", "-c", f'mount --bind {hosts} /etc/hosts && exec "$@"', "sh"], id=1, join="seed:9093")
+    time.sleep(12 * FAULT)
+    name_hosts(cluster, seed=4)
+    return not until(30, lambda: cli_at(cluster, 4, "consume t").stdout) and f"it has not rejoined, and is {verdict(cluster)}"
+
+
+@case
+def wiped_seed_has_a_shorter_list(cluster):
+    """Each broker's --join names itself and those before it. The first is wiped."""
+    join = lambda broker: ",".join(f"{host(seed)}:9093" for seed in range(1, broker + 1 if FAULT else 2))
+    for cluster.size in (1, 2, 3):
+        start(cluster, cluster.size, join=join(cluster.size))
+        assert cluster.healthy()
+    cluster.create("t")
+    assert cluster.write("t", ONE)
+    cluster.end(1), cluster.wipe(1), start(cluster, 1, join=join(1))
+    return not until(30, lambda: cli_at(cluster, 1, "consume t").stdout) and "it has not rejoined after 30 s"
+
+
+@case
+def restart_without_names(cluster):
+    """The only seed stops, and its name goes with it. A member restarts on its own data folder."""
+    found_by_names(cluster, "seed:9093", seed=1)
+    cluster.stop(1)
+    FAULT and name_hosts(cluster)
+    time.sleep(3)
+    cluster.stop(2), start(cluster, 2, join="seed:9093")
+    return not until(30, lambda: new_producer(2)) and "it is not back after 30 s, though its folder knows a live member"
+
+
+@case
+def hangs_up_without_controller(cluster):
+    """After a blackout one broker of three is started, and a producer writes to it."""
+    hundred_records(cluster)
+    cluster.end(1, 2, 3)
+    for broker in (1,) if FAULT else (1, 2, 3):
+        cluster.start(broker)
+    time.sleep(8)
+    write = struct.pack(">hhi", -1, -1, 5000) + about("t", struct.pack(">i", len(ONE)) + ONE)
+    return not until(10, lambda: ask(1, 0, 3, write)) and "the write gets a closed connection, and no Kafka error"
