@@ -38,7 +38,7 @@ use shoal_replication::{Notice, Replicas};
 use shoal_view::{Load, Meter, Modes};
 use shoal_wire::messages::ApiKey;
 
-use crate::admin::{Errands, Gate, RecordDeletions};
+use crate::admin::{Errands, Gate};
 use crate::cluster::MetadataCache;
 use crate::connections::Connections;
 use crate::data::{Fetches, Lookups, Pace, ProducerIds, Produces};
@@ -104,7 +104,6 @@ pub struct Api {
     metadata: MetadataCache,
     gate: Gate,
     errands: Errands,
-    record_deletions: RecordDeletions,
     groups: Inquiries,
 }
 
@@ -126,7 +125,6 @@ impl Api {
             metadata: MetadataCache::default(),
             gate: Gate::default(),
             errands: Errands::default(),
-            record_deletions: RecordDeletions::default(),
             groups: Inquiries::new(seed),
         }
     }
@@ -306,9 +304,6 @@ impl Api {
                 }
                 Notice::Confirmed(waiter, outcome) if Lookups::awaits(waiter) => {
                     self.lookups.handle_confirmed(waiter, outcome)
-                }
-                Notice::Confirmed(waiter, outcome) if RecordDeletions::awaits(waiter) => {
-                    self.handle_confirmed_for_deletion(now, waiter, outcome, replicas)
                 }
                 Notice::Confirmed(waiter, outcome) => self.fetches.handle_confirmed(waiter, outcome),
                 Notice::Readable(id) => self.wake(id),

@@ -174,10 +174,11 @@ impl Controller {
                     proposals.iter().for_each(|proposal| in_sync::change(&mut draft, from, proposal))
                 }
                 Request::Resign(led) => self.resignations.hear(&mut draft, from.id, &led),
-                Request::ReportLostLeaders(lost) => {
-                    self.resignations.hear_follower(&mut draft, from.id, &lost)
+                Request::ReportLostLeaders { followed, peers } => {
+                    self.resignations.hear_follower(&mut draft, from.id, &followed, peers)
                 }
                 Request::RenewEpochs(led) => leadership::renew_epochs(&mut draft, from.id, &led),
+                Request::RaiseFloors(deleted) => floors::hear(&mut draft, from.id, &deleted),
                 Request::ReportLogs(reports) => self.reports.hear(&draft, from, &reports),
                 Request::ReportDamage(damaged) => in_sync::distrust(&mut draft, from.id, &damaged),
                 Request::ReportUnreadable(found) => losses::hear_unreadable(&mut draft, from.id, found),

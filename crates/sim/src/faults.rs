@@ -317,7 +317,7 @@ impl Sim {
         let device = world.machine_mut(broker).device_mut(Drive::Logs);
         device.unreadable = true;
         let segments = device.disk.files().into_iter().filter(|(name, _)| name.ends_with(".log"));
-        segments.for_each(|(name, _)| device.disk.fail_reads(&name, 0..u64::MAX, error));
+        segments.for_each(|(name, _)| device.disk.fail_reads(&name, 0..1 << 40, error));
     }
 
     pub fn stop_failing_reads(&self, broker: BrokerId) {
@@ -350,6 +350,15 @@ impl Sim {
             let (disk, rotten) = &backup.disks[drive as usize];
             self.replace_disk(backup.broker, drive, disk.copy(), *rotten);
         }
+    }
+
+    /// Puts a running broker's disks back, and lets the same run go on from them with nothing else in its memory.
+    pub fn revert(&self, backup: &Backup) {
+        let run = self.world().process(backup.broker).expect("the broker runs").incarnation;
+        self.cut_power(backup.broker);
+        self.restore(backup, Drive::BOTH);
+        self.world().machine_mut(backup.broker).reverts_to = Some(run);
+        self.start(backup.broker);
     }
 
     /// Takes a backup of every broker. The cluster forgets what it has decided since, and may decide otherwise.

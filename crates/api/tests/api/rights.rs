@@ -209,6 +209,14 @@ fn a_user_who_may_only_describe_the_cluster_changes_nothing_with_our_own_command
 }
 
 #[test]
+fn anyone_can_find_out_whether_every_group_has_a_coordinator() {
+    let mut cluster = furnished();
+    let (client, json) = (cluster.connect_as("nobody"), serde_json::to_vec(&Question::Coordinators).unwrap());
+    let answer = cluster.call(client, 0, &EnvelopeRequest::default().with_request_data(json.into()));
+    assert_eq!((answer.error_code, answer.response_data.as_deref()), (0, Some(&b"[0]"[..])));
+}
+
+#[test]
 fn each_right_that_an_api_needs_is_enough_and_no_other_will_do() {
     for (key, versions) in supported_versions() {
         let (key, version) = (ApiKey::try_from(key).unwrap(), if key == 9 { 7 } else { *versions.end() });
@@ -276,4 +284,18 @@ fn lists_of_all_topics_hold_only_those_that_the_user_may_describe() {
     assert!(
         matches!(&topics[..], [only] if only.topic_id == UUID && only.topic_authorized_operations == operations)
     );
+}
+
+#[test]
+fn a_large_admin_request_that_is_refused_outright_is_answered_as_it_is_handled() {
+    let mut cluster = Cluster::locked(1);
+    let topic = |number: u32| {
+        create_topics_request::CreatableTopic::default().with_name(TopicName(number.to_string().into()))
+    };
+    let request = CreateTopicsRequest::default().with_topics((0..2000).map(topic).collect());
+    let (client, request) =
+        (cluster.connect_as("nobody"), shoal_api::Request::parse(frame_of(&request, 7)).unwrap());
+    let broker = &mut cluster.brokers[0];
+    broker.api.handle_request(cluster.now, client.id, request, &mut broker.replicas);
+    assert_eq!(broker.api.large_answers(), [client.id]);
 }

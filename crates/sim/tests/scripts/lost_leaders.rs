@@ -104,6 +104,38 @@ fn a_leader_that_crashes_while_no_witness_can_see_is_replaced() {
 }
 
 #[test]
+fn a_leader_whose_journal_hangs_while_no_witness_can_see_is_replaced() {
+    apart(async |sim| {
+        let (_, mut producer) = written(sim, "t", &[A, B, C]).await;
+        sim.filter(&sim.brokers(), &sim.brokers(), Cut::Udp);
+        sim.sleep(secs(5)).await;
+        sim.delay_jobs(A, JobKind::Journal, HANG);
+        sim.within(FAILOVER, "writes resume", producer.write()).await;
+    });
+}
+
+#[test]
+fn where_all_three_must_be_in_sync_the_replica_that_reaches_both_others_leads() {
+    for is_c_cut_from_both in [false, true] {
+        apart(async move |sim| {
+            let partition = sim.create_partition_with("t", &[A, B, C], &[("min.insync.replicas", "3")]).await;
+            let mut producer = sim.producer(&partition).await;
+            producer.write().await;
+            if is_c_cut_from_both {
+                sim.cut(&[A, B], &[C]);
+                sim.expect_throughout(FOR_GOOD, "no move would help", || {
+                    sim.leader_of(&partition) == Some(A)
+                })
+                .await;
+            } else {
+                sim.cut(&[A], &[C]);
+                sim.within(FAILOVER, "writes resume", producer.write()).await;
+            }
+        });
+    }
+}
+
+#[test]
 fn a_leader_that_can_drop_a_lost_follower_but_not_say_so_is_replaced() {
     apart(async |sim| {
         let (_, mut producer) = written(sim, "t", &[A, B, C]).await;
@@ -231,5 +263,35 @@ fn a_follower_that_catches_up_and_dies_while_there_is_no_controller_stops_no_wri
         assert_eq!(sim.log_of(C, &partition).unwrap().end, 2);
         sim.crash(C);
         sim.within(secs(1), "writes go on", producer.write()).await;
+    });
+}
+
+/// An open fault: see `journal/bug-proposed-without-controller.md`.
+#[test]
+#[should_panic(expected = "the in-sync set goes on without the proposed follower")]
+fn a_follower_that_is_proposed_as_the_controller_is_lost_stops_no_write() {
+    apart(async |sim| {
+        let (partition, mut producer) = written(sim, "t", &[A, B, C]).await;
+        drop_follower(sim, &partition, C).await;
+        sim.cut(&[A], &[C]);
+        sim.start(C);
+        sim.sleep(secs(2)).await;
+        sim.filter(&[A], &sim.voters(), Cut::Tcp);
+        sim.mend(&[A], &[C]);
+        sim.sleep(secs(3)).await;
+        sim.voters().into_iter().chain([C]).for_each(|broker| sim.crash(broker));
+        sim.within(FAILOVER, "the in-sync set goes on without the proposed follower", producer.write()).await;
+    });
+}
+
+/// An open fault: see `journal/bug-udp-blocked.md`.
+#[test]
+#[should_panic(expected = "a dead broker is fenced without UDP")]
+fn a_dead_broker_is_fenced_while_udp_is_cut() {
+    apart(async |sim| {
+        sim.filter(&sim.brokers(), &sim.brokers(), Cut::Udp);
+        sim.sleep(secs(5)).await;
+        sim.crash(A);
+        sim.expect(FOR_GOOD, "a dead broker is fenced without UDP", || !sim.image().is_live(A)).await;
     });
 }

@@ -69,11 +69,11 @@ fn a_batch_that_takes_longer_on_a_link_than_a_link_may_be_silent_arrives() {
         sim.configure_cluster(&[("slow.broker.detection.enable", false.to_string())]).await;
         drop_follower(sim, &partition, C).await;
         write_batches(sim, &partition, 1).await;
-        sim.set_uplink(A, BadLink { bytes_per_second: Some(8000), ..BadLink::default() });
+        sim.set_uplink(A, BadLink { bytes_per_second: Some(3000), ..BadLink::default() });
         sim.start(C);
         let has_it = || standing(sim, &partition, C) == Standing::Trusted;
-        sim.expect_throughout(secs(5), "the batch is on its way", || !has_it()).await;
-        sim.expect(FOR_GOOD, "it has arrived", has_it).await;
+        sim.expect_throughout(secs(9), "the batch is on its way", || !has_it()).await;
+        sim.expect(secs(60), "it has arrived", has_it).await;
     });
 }
 
@@ -111,5 +111,18 @@ fn a_demoted_follower_that_the_topics_minimum_needs_stays_in_sync_while_it_is_re
         }
         assert!(sim.state_of(&partition).unwrap().is_moving());
         sim.reassign(&partition, None).await.unwrap();
+    });
+}
+
+/// An open fault: see `journal/bug-arrival-cannot-reach-leader.md`.
+#[test]
+#[should_panic(expected = "the move is finished or called off")]
+fn a_move_whose_arrival_cannot_reach_the_leader_ends() {
+    apart(async |sim| {
+        let (partition, _) = written(sim, "t", &[A, B]).await;
+        sim.cut(&[A], &[C]);
+        sim.reassign(&partition, Some(&[A, C])).await.unwrap();
+        let has_ended = || !sim.state_of(&partition).unwrap().is_moving();
+        sim.expect(secs(120), "the move is finished or called off", has_ended).await;
     });
 }
