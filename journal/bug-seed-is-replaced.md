@@ -2,7 +2,7 @@
 
 **Status:** partly fixed. **Kind:** B.
 
-**What is left:** If every seed is replaced by an empty machine at a new address, and the members' resolvers give the old addresses for more than about 2 s, the seeds found a second cluster. This is a form of `wiped-seeds-found-again`, whose test shows it. Pin the cluster's id with `SHOAL_CLUSTER_ID`.
+**What is left:** If every seed is replaced by an empty machine at a new address, and the members' resolvers give the old addresses for more than about 2 s, the seeds found a second cluster. Pin the cluster's id with `SHOAL_CLUSTER_ID`. The case `members-learn-the-name-late` is expected to fail.
 
 The only seed was replaced by an empty machine with the same name and a new address. It founded a second cluster, which told clients that their topic did not exist.
 Names were looked up once, at the start, so the members went on calling the old address.

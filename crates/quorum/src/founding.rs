@@ -4,7 +4,8 @@
 //! The others join it as they would any member, and find themselves among the voters.
 //!
 //! An address is no identity. A cluster that calls ours may mean a broker that was here before, so we join it only if
-//! a broker on our list belongs to it, or if it has the same list. Otherwise we neither join nor found.
+//! a broker on our list belongs to it, if it has the same list, or if it has a longer one and knows us by id and
+//! address. Otherwise we neither join nor found.
 
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
@@ -87,8 +88,12 @@ impl Founding {
             return self.shunned.is_none();
         }
         self.caller = Some(Caller { address: from.address, cluster, at: now });
-        ours.contains(&from.address)
-            || matches!(body, Body::Founded { dialed, join } if ours.contains(dialed) || *join == ours.iter().copied().collect())
+        let Body::Founded { dialed, join: theirs, knows_caller } = body else {
+            return ours.contains(&from.address);
+        };
+        let has_our_list = !ours.is_empty() && ours.iter().all(|address| theirs.contains(address));
+        let is_same_list = has_our_list && theirs.iter().all(|address| ours.contains(address));
+        ours.contains(&from.address) || ours.contains(dialed) || is_same_list || has_our_list && *knows_caller
     }
 
     /// Without a join list a broker is a cluster of one, whoever calls it.

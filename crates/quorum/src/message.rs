@@ -94,6 +94,8 @@ pub enum Body {
     Founded {
         dialed: SocketAddr,
         join: BTreeSet<SocketAddr>,
+        /// The sender's metadata has the caller's id at the caller's address.
+        knows_caller: bool,
     },
 }
 

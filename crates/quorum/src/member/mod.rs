@@ -102,7 +102,9 @@ impl Member {
     ) -> Result<(), String> {
         match (body, cluster) {
             (Body::Call { dialed }, None) => {
-                self.outbox.push((from.address, Body::Founded { dialed, join: self.calling.whole_list() }))
+                let knows_caller = self.state.address_of(from.id) == Some(from.address);
+                let join = self.calling.whole_list();
+                self.outbox.push((from.address, Body::Founded { dialed, join, knows_caller }))
             }
             (Body::Call { dialed }, Some(_)) => self.outbox.push((from.address, Body::Foreign { dialed })),
             (Body::Foreign { dialed }, Some(theirs)) if self.calling.note_foreign(dialed) => {

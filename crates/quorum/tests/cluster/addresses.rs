@@ -134,3 +134,14 @@ fn a_member_none_of_whose_names_resolves_finds_its_cluster() {
     world.look_up(3, &[], &["gone"]);
     world.settle();
 }
+
+#[test]
+fn a_wiped_seed_whose_list_is_part_of_the_others_rejoins_under_its_own_id() {
+    let mut world = World::new(1, 4, 0);
+    (0..4).for_each(|n| world.machines[n].join = (0..=n).collect());
+    world.start_all();
+    world.settle();
+    world.move_voters(&[1, 2, 3]);
+    world.restart_with(0, MemoryDisk::new());
+    world.settle();
+}
