@@ -9,4 +9,5 @@ Damage that nobody had read used up the one forgetful disk that is allowed, beca
 Now a copy loses only the batches that are damaged, and any number of damaged copies mend each other ([mending](mending.md)). Test: the script
 `copies_that_are_all_damaged_in_different_records_mend_each_other`. The seeds still flip bits on one disk at a time.
 
-If the other disks are gone, no fix is possible. A move could wait until the copies that stay have been read through, which we had no time to build.
+If the other disks are gone, no fix is possible. A move could wait until the copies that stay have been read through, which we had no time to build. It would matter
+most for a move to a single copy, which loses the same record if the bit flips a moment after the move.

@@ -438,6 +438,9 @@ each excuse to what the run did, and not to what a broker says.
 | `damage::a_bit_flips_while_another_broker_is_down` (faults) | It waited for `shoal status` to show a state that now lasts a moment. | It waits for the broker's log to name the damage, demands writes within the same time, and also a mend before the third returns. |
 | `set_aside::damage_costs_only_the_rest_of_its_segment` | It allowed the loss of [sound batches](bug-set-aside-stops-at-damage.md). | Every sound batch is in the file, and the damaged bytes are kept. |
 
+An independent check found the first two as strict, and the third stricter. It found the simulator's check of synced copies as strict too, which now ends
+the failing reads on its copy of the disk.
+
 The mark "a damaged copy goes on following" went, since only a log that cannot be mended still gets there.
 ## A single copy waits for its disk
 

@@ -41,7 +41,10 @@ pub fn hear_unreadable(draft: &mut Draft, broker: BrokerId, found: Unreadable) {
         return;
     }
     for (id, offsets) in found.lost.iter().take(Unreadable::MOST_LISTED) {
-        let is_known = draft.image().lost_offsets(*id).any(|known| known.end == offsets.end);
+        let is_known = draft
+            .image()
+            .lost_offsets(*id)
+            .any(|known| known.start <= offsets.start && offsets.end <= known.end);
         if !is_known && draft.image().partition(*id).is_some_and(|it| it.replica(broker).is_some()) {
             let name = words::partitions(draft.image(), &[*id]);
             draft.raise_loss(format!(

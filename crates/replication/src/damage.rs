@@ -4,7 +4,7 @@
 //! Meanwhile it gives up its standing, but only if another can take over. Offsets that no replica can supply raise
 //! an alarm.
 
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 use std::ops::Range;
 use std::time::Duration;
 
@@ -21,6 +21,7 @@ use crate::role::Role;
 /// Patches take no credit on their link, so only a few are asked for at a time.
 const MOST_AWAITED: usize = 4;
 const ANSWER_WITHIN: Duration = Duration::from_secs(1);
+const MOST_DOUBLINGS: u32 = 5;
 /// Before damage that nobody can mend raises an alarm. Storage has read there again several times by then.
 const LOST_AFTER: Duration = Duration::from_secs(10);
 /// Yielding stakes every record on another copy, so it is not done for a passing error, and not for long.
@@ -38,13 +39,25 @@ pub struct Damage {
     awaits_answer: bool,
     /// Since when no patch has come.
     unmended_since: Option<Moment>,
-    /// Replicas that could not supply an offset, although it had been wanted for long.
-    lacking: BTreeSet<(Offset, BrokerId)>,
+    /// How often an answer was late. Each time the next may take twice as long, so that patches do not pile up on a slow link.
+    late_answers: u32,
+    /// Replicas that could not supply an offset, although it had been wanted for long, and where what they lack ends.
+    lacking: BTreeMap<(Offset, BrokerId), Offset>,
 }
 
 impl Damage {
     pub fn yields(&self, now: Moment) -> bool {
         self.stranding_at.is_some_and(|at| now - at < YIELDS_FOR)
+    }
+
+    /// The parts of one damaged range that each of the `others` has said it lacks.
+    fn lacked_by_all(&self, ours: Range<Offset>, others: &[BrokerId]) -> Vec<Range<Offset>> {
+        let Some(first) = others.first() else { return vec![ours] };
+        let asked = self.lacking.keys().filter(|(from, who)| who == first && ours.contains(from));
+        let until = |from| {
+            others.iter().try_fold(ours.end, |end, &it| Some(end.min(*self.lacking.get(&(from, it))?)))
+        };
+        asked.filter_map(|&(from, _)| Some(from..until(from)?)).collect()
     }
 
     fn is_old(&self, now: Moment) -> bool {
@@ -113,7 +126,14 @@ impl Replicas {
         let mut awaited = resting.iter().filter(|(_, damage)| damage.awaits_answer).count();
         due.sort_by_key(|(_, damage)| damage.next_want);
         for (&id, damage) in due {
-            damage.turn += usize::from(std::mem::take(&mut damage.awaits_answer));
+            if std::mem::take(&mut damage.awaits_answer) {
+                (damage.turn, damage.late_answers) =
+                    (damage.turn + 1, MOST_DOUBLINGS.min(damage.late_answers + 1));
+            }
+            let lost = Vec::from_iter(cx.image.lost_offsets(id).cloned());
+            if !lost.is_empty() {
+                cx.store.step_over(now, id, &lost);
+            }
             let sources = self.roles.get(&id).map(Role::matched_sessions).unwrap_or_default();
             if awaited >= MOST_AWAITED || sources.is_empty() {
                 continue;
@@ -122,7 +142,8 @@ impl Replicas {
             if let Some(at) = (damage.turn / sources.len()).checked_rem(wanted.len()) {
                 let (source, session) = sources[damage.turn % sources.len()];
                 cx.links.send(source, &Message::Mending(session, Mending::Want(wanted[at].clone())));
-                (damage.awaits_answer, damage.next_want) = (true, now + ANSWER_WITHIN);
+                (damage.awaits_answer, damage.next_want) =
+                    (true, now + ANSWER_WITHIN * (1 << damage.late_answers));
                 awaited += 1;
             }
         }
@@ -143,16 +164,16 @@ impl Replicas {
         let is_of_no_use = match said {
             Mending::Want(_) | Mending::Loading => false,
             Mending::Patch(patch) => {
-                (damage.unmended_since, damage.lacking) = (None, BTreeSet::new());
+                (damage.unmended_since, damage.lacking) = (None, BTreeMap::new());
                 let outcome = cx.store.mend(cx.now.at, id, patch);
                 if let (Err(Unfitting), Role::Follower(follower)) = (outcome, role) {
                     follower.give_up_mending(cx);
                 }
                 outcome.is_err()
             }
-            Mending::Lacks(offset) => {
-                if damage.is_old(cx.now.at) && cx.log(id).damage_at(offset).is_some() {
-                    damage.lacking.insert((offset, from));
+            Mending::Lacks(Range { start, end }) => {
+                if damage.is_old(cx.now.at) && cx.log(id).damage_at(start).is_some() {
+                    damage.lacking.insert((start, from), end);
                 }
                 true
             }
@@ -177,19 +198,22 @@ impl Replicas {
         let mut found = Unreadable::default();
         for (&id, damage) in &self.damaged {
             let Some((log, partition)) = cx.store.log(id).zip(cx.image.partition(id)) else { continue };
-            let is_lost = |offsets: &Range<Offset>| {
-                let lacks = |it| damage.lacking.iter().any(|(at, who)| *who == it && offsets.contains(at));
-                damage.is_old(cx.now.at)
-                    && partition.leader == Some(cx.me.id)
-                    && offsets.start < log.committed()
-                    && partition.brokers().filter(|&broker| broker != cx.me.id).all(lacks)
-            };
             // What has raised its alarm stays listed, so that no restart or election raises another.
-            let was_lost =
-                |it: &Range<Offset>| reported.lost.iter().any(|(of, old)| *of == id && old.end == it.end);
+            let is_damaged =
+                |old: &Range<Offset>| log.damage().any(|it| it.start < old.end && old.start < it.end);
+            found.lost.extend(reported.lost.iter().filter(|(of, old)| *of == id && is_damaged(old)).cloned());
+            if damage.is_old(cx.now.at) && partition.leader == Some(cx.me.id) {
+                let others = Vec::from_iter(partition.brokers().filter(|&broker| broker != cx.me.id));
+                for new in log.damage().flat_map(|ours| damage.lacked_by_all(ours, &others)) {
+                    let covers =
+                        |(of, old): &(_, Range<_>)| *of == id && old.start <= new.start && new.end <= old.end;
+                    if new.start < log.committed() && !found.lost.iter().any(covers) {
+                        found.lost.push((id, new));
+                    }
+                }
+            }
             found.copies += u32::from(log.is_damaged());
             found.caught_up.extend((log.is_damaged() && log.stamp() == Some(partition.epoch)).then_some(id));
-            found.lost.extend(log.damage().filter(|it| was_lost(it) || is_lost(it)).map(|it| (id, it)));
         }
         found.caught_up.truncate(Unreadable::MOST_LISTED);
         found.lost.truncate(Unreadable::MOST_LISTED);
@@ -204,11 +228,11 @@ fn answer(cx: &mut Context, id: PartitionId, offsets: Range<Offset>) -> Option<M
         return None;
     }
     if from >= log.end() {
-        return Some(Mending::Lacks(from));
+        return Some(Mending::Lacks(offsets));
     }
     Some(match cx.store.patch(id, offsets) {
         Lookup::Found(patch) => Mending::Patch(patch),
         Lookup::Loading => Mending::Loading,
-        Lookup::Damaged => Mending::Lacks(from),
+        Lookup::Damaged => Mending::Lacks(from..cx.log(id).damage().find(|it| it.end > from)?.end),
     })
 }

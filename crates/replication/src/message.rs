@@ -62,8 +62,8 @@ pub enum Mending {
     Patch(Patch),
     /// Ask again in a moment.
     Loading,
-    /// I cannot read this offset either, or have yet to get it.
-    Lacks(Offset),
+    /// I cannot read the first of them either, or have yet to get it. The same goes for all of these.
+    Lacks(Range<Offset>),
 }
 
 /// One attempt by a follower to follow one leader. What is said in any other session is ignored.

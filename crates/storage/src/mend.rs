@@ -1,5 +1,7 @@
 //! Mends one damaged segment: copies it to a new file, with another replica's batches in place of those that cannot
 //! be read. The old file is not touched, and stays until a checkpoint has synced the new one and named it.
+//!
+//! Offsets that no replica has become a *hole*, which is damage in the new file too.
 
 use std::ops::Range;
 
@@ -10,7 +12,7 @@ use shoal_disk::Disk;
 use crate::change::Stored;
 use crate::limits::Limits;
 use crate::log::Compacted;
-use crate::segment::{Flaw, Scan, ScanError, Segment};
+use crate::segment::{Flaw, Scan, ScanError, Segment, keep_bytes};
 use crate::trouble::Trouble;
 
 /// All that one replica holds of some offsets, for another that has the same history but cannot read them.
@@ -19,6 +21,9 @@ pub struct Patch {
     pub(crate) offsets: Range<Offset>,
     pub(crate) batches: Vec<Stored>,
     pub(crate) compacted: Compacted,
+    /// It is our own word that nobody has these offsets.
+    #[serde(skip)]
+    pub(crate) is_hole: bool,
 }
 
 impl Patch {
@@ -40,6 +45,8 @@ pub(crate) struct Slice {
     pub until: Offset,
     /// Without one, the slice comes from the input.
     pub patch: Option<Vec<Batch>>,
+    /// Whether damage at the cursor is to become a hole. Afterwards, whether it has.
+    pub makes_hole: bool,
     pub limits: Limits,
     pub flaw: Option<Flaw>,
     pub trouble: Option<Trouble>,
@@ -61,6 +68,17 @@ impl Slice {
                 Err(ScanError::Damaged(flaw)) => self.flaw = Some(flaw),
                 Err(ScanError::Passing(error)) => return Err(Trouble::Passing(error)),
             },
+        }
+        // Bytes that the disk refuses to read may all be right, and cannot be kept.
+        self.makes_hole &= batches.is_empty() && self.flaw.as_ref().is_some_and(|flaw| flaw.error.is_none());
+        if let Some(flaw) = self.flaw.as_ref().filter(|_| self.makes_hole) {
+            let name = format!("{}.{}-{}.damaged", self.input.file.log_name(), self.cursor, flaw.offsets.end);
+            keep_bytes(disk, self.input, flaw, &name)?;
+            if self.output.size == 0 {
+                self.output = Segment::new(self.output.file, self.cursor, self.input.created);
+            }
+            reached = flaw.offsets.end;
+            self.output.leave_hole(reached, &self.input);
         }
         if let Some(first) = batches.first() {
             if self.output.size == 0 {

@@ -11,7 +11,7 @@ use shoal_base::{Batch, Offset, PartitionId};
 use shoal_disk::Disk;
 
 use crate::log::Label;
-use crate::segment::{Flaw, Scan, ScanError, Segment};
+use crate::segment::{Flaw, Scan, ScanError, Segment, keep_bytes};
 use crate::trouble::Trouble;
 
 const PREFIX: &str = "set-aside.";
@@ -139,12 +139,12 @@ impl Part {
         Ok(())
     }
 
-    /// Copies the bytes that fail their checksums to a file beside ours, since most of them are likely to be right.
+    /// Bytes that fail their checksums go to a file beside ours.
     /// Those that the disk refuses to read may all be right, and so they keep the whole log from being dropped.
     /// Returns the offset to go on from.
     fn keep_damaged_bytes(&self, disk: &dyn Disk, segment: Segment, flaw: Flaw) -> Result<Offset, Trouble> {
-        let (Range { start, end }, source) = (flaw.offsets, segment.file.log_name());
-        if let Some(error) = flaw.error {
+        let (Range { start, end }, source) = (flaw.offsets.clone(), segment.file.log_name());
+        if let Some(error) = &flaw.error {
             let advice = "if that lasts, move the file out of the folder";
             let error =
                 io::Error::other(format!("{source} is unreadable from offset {start}: {error}; {advice}"));
@@ -152,31 +152,7 @@ impl Part {
         }
         let name = format!("{}.{start}-{end}.damaged", self.file);
         tracing::error!("{} lacks offsets {start} until {end}, which are damaged: see {name}", self.file);
-        let (kept, mut size) = (disk.open(&name).map_err(Trouble::Passing)?, 0);
-        let mut keep = |bytes: io::Result<Vec<u8>>| match bytes {
-            Ok(bytes) => {
-                size += bytes.len() as u64;
-                kept.write_at(size - bytes.len() as u64, &bytes).map_err(Trouble::of_write)
-            }
-            Err(error) if matches!(error.kind(), ErrorKind::NotFound | ErrorKind::UnexpectedEof) => Ok(()),
-            Err(error) => Err(Trouble::Passing(error)),
-        };
-        for position in flaw.positions.clone().step_by(self.most_bytes as usize) {
-            let mut bytes = vec![0; self.most_bytes.min(flaw.positions.end - position) as usize];
-            keep(
-                disk.open_existing(&source).and_then(|it| it.read_at(position, &mut bytes)).map(|()| bytes),
-            )?;
-        }
-        let mut spots = Vec::new();
-        match Scan::new(disk, segment.up_to(end), start, i64::MIN) {
-            Ok(scan) => scan.visit_pointers(|spot, len| spots.push((spot, len))),
-            Err(ScanError::Passing(error)) => return Err(Trouble::Passing(error)),
-            Err(ScanError::Damaged(_)) => {}
-        }
-        for (spot, len) in spots {
-            keep(disk.open_existing(&spot.file.name()).and_then(|file| spot.read(&*file, len)))?;
-        }
-        kept.sync().map_err(Trouble::Fatal)?;
+        keep_bytes(disk, segment, &flaw, &name)?;
         Ok(end)
     }
 

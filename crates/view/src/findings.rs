@@ -98,7 +98,7 @@ pub fn list(from: Viewpoint<'_>, partitions: Counts, brokers: &[BrokerStatus]) -
                 "It mends itself, given another copy that is up and room for one segment. The broker's log names the files."
             }
             false => {
-                "No copy has some of the records, and readers stop there. `shoal losses` names the offsets: skip or delete them."
+                "No copy has some of the records, and readers and new copies stop there. `shoal losses` names the offsets: skip or delete them."
             }
         };
         found(format!("damage in {} on {}", count(copies, "partition log"), words::brokers(&ids)), advice);

@@ -1,5 +1,7 @@
 //! Bad reads and bad bits, on one disk or on all. They cost no record that any copy can read.
 
+use std::collections::BTreeSet;
+
 use shoal_base::BrokerId;
 use shoal_metadata::Standing;
 use shoal_sim::{Drive, HANG, JobKind, Producer, Sim, TopicPartition, secs};
@@ -22,10 +24,13 @@ async fn on_disk(sim: &Sim, replicas: &[BrokerId]) -> (TopicPartition, Producer)
     (partition, producer)
 }
 
+fn segment_with(sim: &Sim, broker: BrokerId, byte: u64) -> String {
+    let mut files = sim.files(broker, Drive::Logs).into_iter();
+    files.find(|(name, size)| name.ends_with(".log") && *size > byte).unwrap().0
+}
+
 fn flip(sim: &Sim, broker: BrokerId, byte: u64) {
-    let files = sim.files(broker, Drive::Logs);
-    let (segment, _) = files.iter().find(|(name, size)| name.ends_with(".log") && *size > byte).unwrap();
-    sim.flip_bit(broker, Drive::Logs, segment, 8 * byte);
+    sim.flip_bit(broker, Drive::Logs, &segment_with(sim, broker, byte), 8 * byte);
 }
 
 async fn await_finding(sim: &Sim, partition: &TopicPartition, broker: BrokerId) {
@@ -188,5 +193,63 @@ fn a_move_to_fewer_copies_keeps_what_the_others_cannot_read() {
         sim.reassign(&partition, Some(&[A])).await.unwrap();
         sim.sleep(FOUND).await;
         assert!(sim.damage_of(A, &partition).is_empty(), "the only sound copy was removed");
+    });
+}
+
+/// All that is damaged on any of the brokers, once they have had time to find and to mend.
+async fn what_stays_damaged(sim: &Sim, partition: &TopicPartition, brokers: &[BrokerId]) -> Vec<i64> {
+    sim.sleep(FOUND).await;
+    assert!(brokers.iter().all(|&it| standing(sim, partition, it) == Standing::Trusted));
+    let offsets: BTreeSet<_> =
+        brokers.iter().flat_map(|&it| sim.damage_of(it, partition)).flatten().collect();
+    assert_eq!(sim.image().losses().raised, 1);
+    sim.delete_topic("t").await;
+    offsets.into_iter().collect()
+}
+
+#[test]
+fn a_record_that_is_lost_does_not_keep_others_in_its_segment_from_being_mended() {
+    apart(async |sim| {
+        let (partition, _) = on_disk(sim, &[A, B, C]).await;
+        sim.allow_alarms();
+        [A, B, C].into_iter().for_each(|broker| flip(sim, broker, 1000));
+        sim.expect(FOUND, "there is an alarm", || sim.image().losses().raised > 0).await;
+        [A, B, C].into_iter().zip([2000, 2500, 3000]).for_each(|(broker, byte)| flip(sim, broker, byte));
+        assert_eq!(what_stays_damaged(sim, &partition, &[A, B, C]).await.len(), 1);
+    });
+}
+
+#[test]
+fn a_copy_that_has_lost_a_segment_gets_all_of_it_that_the_other_can_read() {
+    for (emptied, other) in [(A, B), (B, A)] {
+        apart(async move |sim| {
+            let (partition, _) = on_disk(sim, &[A, B]).await;
+            sim.allow_alarms();
+            sim.cut(&[A], &[B]);
+            flip(sim, other, 1000);
+            await_finding(sim, &partition, other).await;
+            sim.sleep(secs(1)).await;
+            sim.truncate_file(emptied, Drive::Logs, &segment_with(sim, emptied, 1000), 0);
+            sim.mend(&[A], &[B]);
+            assert_eq!(what_stays_damaged(sim, &partition, &[A, B]).await.len(), 1);
+        });
+    }
+}
+
+/// See `journal/bug-lost-record-strands-new-copies.md`.
+#[test]
+#[should_panic(expected = "no copy can be built past a lost record")]
+fn writes_go_on_when_one_disk_is_wiped_and_the_other_is_damaged() {
+    apart(async |sim| {
+        let (partition, mut producer) = on_disk(sim, &[A, B]).await;
+        sim.wipe(B, &[Drive::Logs]);
+        flip(sim, A, 1000);
+        sim.start(B);
+        sim.expect(FOUND, "there is an alarm", || sim.image().losses().raised > 0).await;
+        assert!(
+            sim.timeout(FOR_GOOD, producer.write()).await.is_some(),
+            "no copy can be built past a lost record"
+        );
+        sim.waive(&partition.topic);
     });
 }

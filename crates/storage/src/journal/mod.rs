@@ -29,7 +29,7 @@ use self::shared::Cursor;
 pub(crate) use self::shared::{SharedFile, Spot, Written};
 use self::write::Buffers;
 pub(crate) use self::write::Write;
-use crate::change::Entry;
+use crate::change::{Change, Entry};
 use crate::limits::Limits;
 use crate::trouble::Trouble;
 
@@ -37,6 +37,7 @@ const FILES: [&str; 2] = ["journal-0", "journal-1"];
 const RETRY: Duration = Duration::from_millis(100);
 /// Another program may fill the disk while the journal only overwrites, so the free space is watched anyway.
 const MEASURE_EVERY: Duration = Duration::from_secs(1);
+const HINT_EVERY: Duration = Duration::from_secs(1);
 /// A backlog goes out in frames of about this size. One huge frame would need fresh memory, take longer
 /// for that, and leave a larger backlog still. Much smaller ones spend the disk's time on syncs.
 const FRAME_WEIGHT: Threshold<u64> = threshold!("storage: weight of a frame", 8 << 20, 256);
@@ -126,6 +127,7 @@ pub(crate) struct Journal {
     in_flight: bool,
     retry_at: Option<Moment>,
     measure_at: Moment,
+    hint_at: Moment,
     buffers: Buffers,
     written: Ticket,
     synced: Ticket,
@@ -150,6 +152,7 @@ impl Journal {
             in_flight: false,
             retry_at: None,
             measure_at: Moment::START,
+            hint_at: Moment::START + HINT_EVERY,
             buffers: Buffers::default(),
             written: Ticket::default(),
             synced: Ticket::default(),
@@ -267,6 +270,14 @@ impl Journal {
         if must_measure {
             self.measure_at = now + MEASURE_EVERY;
         }
+        // A high watermark follows the last records of a log that falls quiet.
+        let must_hint = frame.entries.iter().any(|(_, change)| match change {
+            Change::Append { .. } => self.hint_at <= now,
+            change => matches!(change, Change::Commit(_)),
+        });
+        if must_hint {
+            self.hint_at = now + HINT_EVERY;
+        }
         Some(Box::new(Write {
             frame,
             prepared,
@@ -276,6 +287,7 @@ impl Journal {
             reserve: reserve.clone(),
             last_resort: self.limits.last_resort(),
             must_measure,
+            must_hint,
             free_bytes: None,
             reserve_bytes: None,
             trouble: None,

@@ -3,14 +3,19 @@
 //! A journal cannot show that its own end is missing. So each start and each clean stop notes the last frame
 //! that is synced, in the name of an empty file. That file also says that the two files which take turns have been
 //! *prepared*: from then on, each has at least one block behind its last frame.
+//!
+//! While records are written, a *hint* says the same about once a second. It lies inside a file, since a name that kept
+//! changing would trip up whoever copies the folder. It is never synced: an old or a torn one only says less.
 
 use std::io;
 
+use shoal_base::crc32c;
 use shoal_disk::Disk;
 
 use crate::trouble::Trouble;
 
 const PREFIX: &str = "id.frames.";
+const HINT: &str = "frames-synced";
 
 /// The number of a frame that has been synced, or zero.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -31,6 +36,27 @@ impl Reach {
         };
         changed.map_err(Trouble::Passing).or_else(Trouble::unless_full)?;
         disk.sync_names()
+    }
+
+    pub fn hint(self, disk: &dyn Disk) {
+        let number = self.0.to_le_bytes();
+        let bytes = [&number[..], &crc32c(&number).to_le_bytes()].concat();
+        _ = disk.open(HINT).and_then(|file| file.write_at(0, &bytes));
+    }
+
+    pub fn hinted(disk: &dyn Disk) -> Option<Self> {
+        let mut bytes = [0; 12];
+        disk.open_existing(HINT).and_then(|file| file.read_at(0, &mut bytes)).ok()?;
+        let (number, checksum) = bytes.split_first_chunk()?;
+        (crc32c(number).to_le_bytes() == checksum).then_some(Self(u64::from_le_bytes(*number)))
+    }
+
+    /// For when frames are lost, whose numbers will be used again.
+    pub fn remove_hint(disk: &dyn Disk) -> io::Result<()> {
+        match disk.remove(HINT) {
+            Err(error) if error.kind() != io::ErrorKind::NotFound => Err(error),
+            _ => disk.sync_names(),
+        }
     }
 
     fn name(self) -> String {

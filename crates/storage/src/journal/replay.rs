@@ -141,6 +141,9 @@ impl<'a> Replay<'a> {
         let shortfall = match self.reach {
             _ if highest > number => Some(format!("frame {number} of the journal is damaged or missing")),
             Some(Reach(last)) if last >= number => Some(format!("the journal ends before frame {last}")),
+            _ if Reach::hinted(self.disk).is_some_and(|Reach(last)| last >= number) => {
+                Some(format!("frame {number} of the journal was synced, and is gone"))
+            }
             Some(_) if self.is_cut => Some("a file of the journal has been cut short".to_owned()),
             _ => None,
         };
@@ -164,6 +167,7 @@ impl<'a> Replay<'a> {
         }
         remains.keep(self.disk)?;
         if remains.shortfall.is_some() {
+            Reach::remove_hint(self.disk)?;
             Reach::replace(self.disk, self.reach.take(), None)?;
         }
         remains.erase(self.disk)?;

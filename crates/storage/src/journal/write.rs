@@ -2,6 +2,7 @@
 
 use shoal_disk::{BLOCK, Blocks, Disk, Reserve};
 
+use super::reach::Reach;
 use super::{FILES, Frame, Mark, SharedFile, frame};
 use crate::trouble::Trouble;
 
@@ -27,6 +28,7 @@ pub(crate) struct Write {
     /// The part of the reserve that a shared frame must leave.
     pub(super) last_resort: u64,
     pub(super) must_measure: bool,
+    pub(super) must_hint: bool,
     /// Measured when asked, and whenever a file grows.
     pub free_bytes: Option<u64>,
     /// What is left of the reserve, if the write took some of it.
@@ -49,6 +51,9 @@ impl Write {
         };
         self.trouble = reserve.make_room_for(disk, keep, Trouble::is_lack_of_room, write).err();
         self.reserve_bytes = (attempts > 1).then(|| Reserve::size_on(disk));
+        if self.must_hint && self.trouble.is_none() {
+            Reach(self.frame.mark.number).hint(disk);
+        }
         if self.must_measure || attempts > 1 {
             self.free_bytes = disk.free_bytes().ok();
         }

@@ -6,6 +6,7 @@
 
 mod holes;
 mod index;
+mod remains;
 mod scan;
 
 use std::ops::RangeInclusive;
@@ -17,6 +18,7 @@ use shoal_disk::Disk;
 
 pub(crate) use self::holes::make_holes;
 use self::index::Point;
+pub(crate) use self::remains::keep_bytes;
 pub(crate) use self::scan::{Flaw, READ_AHEAD, Scan, ScanError, blames_the_file};
 use crate::journal::{SharedFile, Spot};
 use crate::trouble::Trouble;
@@ -132,6 +134,15 @@ impl Segment {
 
     pub fn closed(self) -> Self {
         Self { open: false, ..self }
+    }
+
+    /// Leaves bytes unwritten in place of the offsets until `end`, so that any scan finds them damaged. They are taken to
+    /// be as late as anything in the segment that they come from.
+    pub fn leave_hole(&mut self, end: Offset, source: &Self) {
+        (self.end, self.size) = (end, self.size + (SEAL + BatchHeader::SIZE) as u64);
+        self.max_timestamp = self.max_timestamp.max(source.max_timestamp);
+        self.has_undated |= source.has_undated;
+        self.arrived = source.arrived;
     }
 
     /// An empty write at the present end, for [`Segment::push`] to fill.

@@ -46,6 +46,9 @@ struct Mend {
     /// What will hold of the log once it is mended.
     compacted: Compacted,
     last_step: Moment,
+    holes: Vec<Range<Offset>>,
+    /// Where a hole was last asked for. If the cursor is still there, none could be made.
+    hole_tried_at: Option<Offset>,
 }
 
 /// The two logs were purged of different tombstones, so a deleted key could come back.
@@ -62,6 +65,7 @@ impl Store {
                 offsets: from..batches.last().map_or(before, |last| last.header().end_offset()),
                 batches: batches.into_iter().map(Stored).collect(),
                 compacted: self.logs[&id].compacted(),
+                is_hole: false,
             }),
             Lookup::Loading => Lookup::Loading,
             Lookup::Damaged => Lookup::Damaged,
@@ -95,7 +99,8 @@ impl Store {
         let (log, mends) = (&self.logs[&id], &mut self.mending.mends);
         let begun = mends.iter_mut().find(|mend| mend.input.file.partition == id);
         let ours = begun.as_ref().map_or(log.compacted(), |mend| mend.compacted);
-        let compacted = ours.with(patch.compacted, from..until).ok_or(Unfitting)?;
+        let compacted =
+            if patch.is_hole { ours } else { ours.with(patch.compacted, from..until).ok_or(Unfitting)? };
         if let Some(mend) = begun {
             (mend.patch, mend.compacted, mend.last_step) = (Some(patch), compacted, now);
             return Ok(());
@@ -103,8 +108,35 @@ impl Store {
         let input = *log.segments().iter().find(|it| it.end > from).expect("damage lies in a segment");
         let output = Segment::new(self.upkeep.new_file(id), input.base, input.created);
         let cursor = input.base.min(from);
-        mends.push_back(Mend { input, output, cursor, patch: Some(patch), compacted, last_step: now });
+        mends.push_back(Mend {
+            input,
+            output,
+            cursor,
+            patch: Some(patch),
+            compacted,
+            last_step: now,
+            holes: Vec::new(),
+            hole_tried_at: None,
+        });
         Ok(())
+    }
+
+    /// Lets a mend pass over offsets that no replica has, if their segment has other damage.
+    pub fn step_over(&mut self, now: Moment, id: PartitionId, lost: &[Range<Offset>]) {
+        let is_lost =
+            |it: &Range<Offset>| lost.iter().any(|lost| lost.start <= it.start && it.end <= lost.end);
+        for Range { start, end } in self.wanted_patches(id) {
+            let Some(lost) = lost.iter().find(|lost| lost.contains(&start)) else { continue };
+            let log = &self.logs[&id];
+            let file =
+                log.segments().iter().find(|it| it.end > start).expect("damage lies in a segment").file;
+            let was_tried =
+                self.mending.mends.iter().any(|it| it.input.file == file && it.hole_tried_at == Some(start));
+            if !was_tried && !log.damage_in(file).all(|it| is_lost(&it)) {
+                let (offsets, compacted) = (start..end.min(lost.end), log.compacted());
+                _ = self.mend(now, id, Patch { offsets, batches: Vec::new(), compacted, is_hole: true });
+            }
+        }
     }
 
     fn has_room_to_copy(&self, bytes: u64) -> bool {
@@ -203,7 +235,13 @@ impl Store {
         mend.cursor = mend.cursor.max(log.start());
         let cursor = mend.cursor;
         mend.patch.take_if(|patch| patch.offsets.end <= cursor);
-        let (until, patch) = match mend.patch.take_if(|patch| patch.offsets.start <= cursor) {
+        let due = mend.patch.take_if(|patch| patch.offsets.start <= cursor);
+        let makes_hole = due.as_ref().is_some_and(|patch| patch.is_hole);
+        let (until, patch) = match due {
+            Some(Patch { offsets, is_hole: true, .. }) => {
+                mend.hole_tried_at = Some(cursor);
+                (offsets.end, None)
+            }
             Some(Patch { offsets, batches, .. }) => {
                 let is_new = |batch: &Batch| batch.header().end_offset() > cursor;
                 (offsets.end, Some(batches.into_iter().map(|batch| batch.0).filter(is_new).collect()))
@@ -221,7 +259,18 @@ impl Store {
         }
         let (input, output, limits) = (mend.input, mend.output, self.limits);
         let (flaw, trouble, free_bytes) = (None, None, None);
-        Some(Box::new(Slice { input, output, cursor, until, patch, limits, flaw, trouble, free_bytes }))
+        Some(Box::new(Slice {
+            input,
+            output,
+            cursor,
+            until,
+            patch,
+            makes_hole,
+            limits,
+            flaw,
+            trouble,
+            free_bytes,
+        }))
     }
 
     pub(super) fn finish_slice_to_mend(&mut self, now: Moment, slice: Slice) -> Result<(), Trouble> {
@@ -236,18 +285,20 @@ impl Store {
             return Err(trouble);
         }
         let mend = &mut mends[at];
+        mend.holes.extend(slice.makes_hole.then_some(mend.cursor..slice.cursor));
         (mend.output, mend.cursor, mend.last_step) = (slice.output, slice.cursor, now);
         slice.flaw.into_iter().for_each(|flaw| self.note_damage(slice.input.file, flaw));
         Ok(())
     }
 
-    fn finish_mend(&mut self, now: Moment, Mend { input, output, compacted, .. }: Mend) {
+    fn finish_mend(&mut self, now: Moment, Mend { input, output, compacted, holes, .. }: Mend) {
         let id = input.file.partition;
         let log = self.logs.get_mut(&id).expect("a mend ends with its log");
         mark!("storage: a damaged segment is mended");
         tracing::info!("{} is mended, as {}", input.file.log_name(), output.file.log_name());
         let is_useful = output.size > 0 && output.end > log.start();
         log.replace_segment(input.file, is_useful.then_some(output.closed()), compacted);
+        holes.into_iter().for_each(|hole| _ = log.note_damage(output.file, hole));
         self.background.sync_with_checkpoint(output.file);
         self.remove_after_checkpoint(now, [input].into_iter().chain((!is_useful).then_some(output)));
         self.hasten_checkpoint(now);

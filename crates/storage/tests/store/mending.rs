@@ -150,6 +150,28 @@ fn two_damaged_logs_mend_each_other_and_no_power_cut_costs_a_sound_batch() {
 }
 
 #[test]
+fn what_nobody_has_stays_damage_in_a_mended_segment_and_its_bytes_are_kept() {
+    for lost in [0, 5, 11] {
+        let (mut one, mut other, batches) = twins();
+        let (name, stored) = (one.segment_files().remove(0).0, 4 + batches[0].len() as Offset);
+        [lost, 3, 8]
+            .into_iter()
+            .for_each(|offset| one.disk.flip_bit(&name, 8 * (offset * stored + 99) as u64));
+        other.disk.flip_bit(&name, 8 * (lost * stored + 99) as u64);
+        assert_eq!(unreadable(&mut one, &batches).len(), 3);
+        for _ in 0..10 {
+            one.store.step_over(one.now.at, P, std::slice::from_ref(&(lost..lost + 1)));
+            pass_a_patch(&mut other, &mut one);
+            one.wait(1);
+        }
+        assert!(one.log().damage().flatten().eq([lost]));
+        assert_eq!(unreadable(&mut restarted(&one), &batches), [lost]);
+        let kept = one.disk.files().into_iter().filter(|(name, _)| name.ends_with(".damaged"));
+        assert!(kept.map(|(_, size)| size).eq([stored as u64]));
+    }
+}
+
+#[test]
 fn a_corrupt_file_that_cannot_be_removed_holds_up_nothing() {
     let (mut one, mut other, batches) = twins();
     one.disk.fail_reads(&one.segment_files()[0].0, 0..u64::MAX, EUCLEAN);

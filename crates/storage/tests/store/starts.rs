@@ -261,6 +261,15 @@ fn a_start_that_is_refused_leaves_no_segments_behind() {
     assert_eq!(rig.disk.list().unwrap(), before);
 }
 
+#[test]
+fn zeros_in_place_of_frames_that_are_a_few_seconds_old_are_a_loss_even_after_a_crash() {
+    let (mut rig, _) = written(2);
+    rig.commit_all();
+    rig.wait(3);
+    rig.disk.open_existing("journal-0").unwrap().write_at(0, &[0; 3 * BLOCK]).unwrap();
+    assert!(is_disowned(&Rig::on(rig.disk.copy()).disk));
+}
+
 /// See `journal/bug-zeroed-journal.md`.
 #[test]
 #[should_panic(expected = "zeros in place of the last frames went unnoticed")]
