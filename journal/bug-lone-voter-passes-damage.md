@@ -13,4 +13,7 @@ It follows later voters if there are any, and otherwise waits for `--take-over`.
 `the_only_voter_does_not_pass_over_damage_whoever_answers_and_however_often_it_restarts` and `two_damaged_voters_and_two_that_lag_wait_for_the_fifth` in `crates/quorum/tests/cluster/own_word.rs`
 fail with the planted bug `damaged-voter-is-only-old`.
 
-The cost: an only voter whose metadata was wiped also needs the override, even if another broker still has a copy. No format has changed. Damage in the very last frame still cannot be told from a torn write.
+The cost: an only voter whose metadata was wiped also needs the override, even if another broker still has a copy. No format has changed.
+
+An independent check on real processes flipped a bit in the very last decision, which passed for a torn write, with the same loss. An only voter now writes an empty frame after each entry that it applies, at the cost of a second sync
+that nobody waits for. `the_only_voter_does_not_take_damage_to_its_last_decision_for_a_torn_write` holds that. It would take a crash within that one sync, and damage too, to miss it.

@@ -10,4 +10,6 @@ The process cannot know by itself, but others remember what it has forgotten. Ea
 A run that is told of more than it remembers exits. Its next run is a suspect, as after any restart.
 
 `a_machine_that_is_reverted_with_its_memory_restarts_and_must_be_vouched_for` in `crates/sim/tests/scripts/own_word.rs` fails with the planted bug `reverted-run-goes-on`. The simulator cannot copy a process's memory,
-so it starts the same incarnation on the old disk. No real virtual machine was tried. Pings and pongs have new fields.
+so it starts the same incarnation on the old disk. No real virtual machine was tried. Pings and pongs have new fields, so brokers of the last version cannot run beside these.
+
+An independent check found by reading that nothing notices while UDP is blocked, or if every witness has restarted or been seated since the revert.

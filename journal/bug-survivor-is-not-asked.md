@@ -9,3 +9,4 @@ goes on from the furthest, and waits for as long as it is still pulling from tha
 
 `a_take_over_goes_on_from_the_furthest_log_that_answers` in `crates/quorum/tests/cluster/own_word.rs` fails with the planted bug `take-over-ignores-other-logs`.
 The cost is two new kinds of message. A survivor that does not answer within the 3 s is taken to be lost.
+An independent check on real processes stalled the better survivor for 2 s of them, and nothing was lost.

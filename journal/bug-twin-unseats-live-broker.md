@@ -10,3 +10,5 @@ its own witness has found the run on record gone or silent, and no other witness
 `a_newcomer_does_not_take_the_id_of_a_live_broker_that_it_cannot_reach` in `crates/sim/tests/scripts/own_word.rs` fails with the planted bug `twin-is-registered`.
 
 The cost is a new kind of message, `IdInUse`. A twin still takes the id of a broker that no witness has heard for 3 s, since that is how a dead broker is replaced.
+
+An independent check on real processes tried a twin while UDP was blocked, while the live broker was cut off from the controller, and while it stalled for 2 s. None took the id.

@@ -101,7 +101,11 @@ fn change(api: &mut Api, call: Call<'_>, steps: Vec<Admin>) {
     }
     let count = steps.len();
     api.errands.run(call.now, call.to, steps.into_iter().map(Ok).collect(), move |_, mut outcomes| {
-        (0..count).try_for_each(|_| outcomes.take()).map_or_else(refuse, |()| answer(&()))
+        // A request is repeated whole if a part of it must wait, and then finds its other elections done.
+        let is_done = |outcome: &Result<(), Failure>| outcome.code() == ErrorCode::ElectionNotNeeded.code();
+        let (done, rest): (Vec<_>, Vec<_>) = (0..count).map(|_| outcomes.take()).partition(is_done);
+        let telling = if rest.is_empty() { done } else { rest };
+        telling.into_iter().collect::<Result<(), _>>().map_or_else(refuse, |()| answer(&()))
     });
 }
 

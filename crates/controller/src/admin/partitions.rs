@@ -99,6 +99,12 @@ pub fn elect_unvouched(draft: &mut Draft, reports: &Reports, id: PartitionId) ->
             best = rival;
         }
     }
+    let is_awaited =
+        |it: &&Replica| it.broker != best.broker && !draft.is_demoted(it.broker) && reach(it).is_none();
+    if let Some(silent) = live().find(is_awaited).map(|replica| replica.broker) {
+        let message = format!("Broker {silent} has not said how far its log reaches; try again, or stop it.");
+        return refuse(RefusalKind::PreferredUnavailable, message);
+    }
     // From here on the winner's log is the truth, and no other is known to match it.
     // Nor is it known which epochs the absent ones have seen.
     let mut after = Partition { epoch: recovery::leap_past(before.epoch), ..before.clone() };

@@ -315,3 +315,16 @@ fn nothing_moves_when_everybody_resigns_after_a_common_stall() {
     world.wait(60_000);
     assert_eq!(world.leader_moves, 0);
 }
+
+#[test]
+fn an_override_waits_for_the_report_of_a_copy_that_is_up() {
+    let mut world = world();
+    world.fence([3]);
+    world.fence([1]);
+    world.restart([2, 3]);
+    world.report(2, 0, 5);
+    assert!(world.admin(Admin::ElectUnvouched(P)).is_err());
+    world.report(3, 0, 9);
+    world.admin(Admin::ElectUnvouched(P)).unwrap();
+    assert_eq!(world.p().leader, Some(BrokerId(3)));
+}

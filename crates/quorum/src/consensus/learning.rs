@@ -102,6 +102,10 @@ impl Consensus {
             }
             self.drive(now, |_| {});
         }
+        if self.voters == [self.me.id] {
+            // Damage to the last frame passes for a torn write, and nobody else has what is in it.
+            self.writer.note_change(None);
+        }
         if self.is_voter() && state.image.is_current(self.me.id, self.me.incarnation) {
             if self.is_blank() {
                 // The disk must stop saying so before we are trusted.

@@ -77,6 +77,17 @@ fn the_only_voter_does_not_pass_over_damage_whoever_answers_and_however_often_it
 }
 
 #[test]
+fn the_only_voter_does_not_take_damage_to_its_last_decision_for_a_torn_write() {
+    let mut world = World::formed(1, 1, 0);
+    let size = world.machines[0].disk.open("log").unwrap().size().unwrap();
+    world.commit(vec![]);
+    world.run(ms(20));
+    world.cut_power(0);
+    world.machines[0].disk.flip_bit("log", (size + 20) * 8);
+    assert!(matches!(world.try_start(0), Err(StartError::Damaged { .. })));
+}
+
+#[test]
 fn the_only_voter_that_is_told_to_pass_over_damage_takes_over() {
     let mut world = World::formed(1, 1, 0);
     damage_a_decision(&mut world, 0);
@@ -196,4 +207,24 @@ fn three_trusted_voters_elect_without_two_that_came_back_empty_and_died() {
     world.with(leader, |process, _| process.quorum.step_aside(true));
     world.cuts.clear();
     world.until(ms(5000), |world| world.leader().is_some_and(|new| new != leader));
+}
+
+/// A known bug: `journal/bug-old-voters-come-back.md`.
+#[test]
+#[should_panic(expected = "the former voters have elected")]
+fn a_former_voter_and_two_empty_disks_wait_for_a_successor_that_they_never_knew() {
+    let mut world = World::new(1, 4, 3);
+    (0..3).for_each(|n| world.start(n));
+    world.settle();
+    world.cut_power(0);
+    world.start(3);
+    world.settle();
+    world.move_voters(&[1, 2, 3]);
+    (1..4).for_each(|n| world.cut_power(n));
+    world.run(ms(10));
+    world.ledger = Default::default();
+    world.start(0);
+    (1..3).for_each(|n| world.restart_with(n, MemoryDisk::new()));
+    world.run(ms(20_000));
+    assert!(world.leader().is_none(), "the former voters have elected");
 }

@@ -138,10 +138,11 @@ impl World {
     /// Within the promises nothing is lost, so only an operator's override may raise an alarm.
     pub fn audit_alarms(&self) {
         // After a take-over nobody knows what the in-sync sets were, so a log that cannot be compared is set aside.
-        let was_taken_over = self.machines.iter().any(|machine| machine.take_over.is_some());
-        let is_due =
-            |text: &str| text.contains("override") || was_taken_over && text.contains("set them aside");
-        let mut alarms = self.checks.order.newest.losses().texts().filter(|it| !is_due(it));
+        let mut was_taken_over = false;
+        let mut alarms = self.checks.order.newest.losses().texts().filter(|text| {
+            was_taken_over |= text.contains("took over");
+            !(text.contains("override") || was_taken_over && text.contains("set them aside"))
+        });
         if let Some(alarm) = alarms.next().filter(|_| !self.checks.may_have_lost) {
             broken!(NoSilentLoss, "nothing was lost, but an alarm says that {alarm}");
         }
