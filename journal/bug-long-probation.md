@@ -4,4 +4,4 @@
 
 A broker that froze again and again waited up to 32 s before it could serve, even as a partition's only replica. Its probation doubled with each fence.
 
-[The health record](calm.md) caps a fenced broker's probation at 8 s. That was done before this entry, which only confirms it: the case holds. We did not write a test of the cap, or see one fail without it.
+[The health record](calm.md) caps a fenced broker's probation at 8 s. That was done before this entry, which only confirms it: the case holds. `a_fenced_brokers_probation_stays_short_however_often_it_lapses` holds the cap, and fails with the old one of 32 s.

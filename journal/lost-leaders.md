@@ -35,7 +35,7 @@ The seeded storms do not yet draw cuts by protocol or size.
 ## An independent check
 
 It ran real processes on a very busy machine. Writes were back within 2.3 to 7.9 s, and once 13.7 s, with large packets lost, TCP cut, 60% of TCP lost, or UDP blocked and then a crash or a pause.
-No leader moved in a cluster that was well, through pauses of 2 s, 3% loss, blocked UDP, and a freeze of all brokers. It found two older faults that the rule had missed. Both now have scripts:
+No leader moved in a cluster that was well, through pauses of 2 s, 3% loss, blocked UDP, and a freeze of all brokers. It found two older faults that the rule had missed. Both now have scripts, and in its cases writes were back after 11 and 12 s:
 
 - With UDP blocked, a leader whose write-ahead log hung kept its partition, since its links still answered. A leader now resigns once writes have waited 8 s for its disk alone.
 - With `min.insync.replicas=3` and one link cut, the leader stayed although another replica reached both. That is the third case above.

@@ -231,3 +231,17 @@ impl Budget {
         self.spent.div_ceil(Self::WHOLE / 100)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// It may be a partition's only replica, and a leader is promised within 15 s.
+    #[test]
+    fn a_fenced_brokers_probation_stays_short_however_often_it_lapses() {
+        for lapses in [1, 7, 100, u32::MAX] {
+            let health = BrokerHealth { duty: Duty::Fenced, lapses, ..BrokerHealth::default() };
+            assert!(health.probation() <= Duration::from_secs(8), "{health:?}");
+        }
+    }
+}
