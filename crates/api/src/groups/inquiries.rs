@@ -22,6 +22,8 @@ const MOST_BYTES_UNDER_WAY: usize = 64 << 20;
 const SMALL_GROUP_BYTES: usize = 64 << 10;
 /// Of the requests that one poll answers, and of their answers. The one that passes this is finished.
 const BYTES_A_POLL: usize = 4 << 20;
+/// Answers of this weight stand in a line of their own, so that heartbeats and commits do not wait for them.
+const LARGE_BYTES: usize = 256 << 10;
 
 /// A question for a group, unless it has already been refused.
 pub(super) type Part<'a> = Result<(&'a str, Question), Failure>;
@@ -47,6 +49,8 @@ pub(crate) struct Inquiries {
     open: Slab<Inquiry>,
     /// Those that have all their answers, oldest first.
     complete: VecDeque<usize>,
+    /// The large ones that have come to the front of those.
+    large: VecDeque<usize>,
     /// What is left of [`BYTES_A_POLL`].
     bytes_left: usize,
     /// The sum of the open inquiries' bytes.
@@ -59,6 +63,7 @@ impl Inquiries {
             coordinator: Coordinator::new(seed),
             open: Slab::new(),
             complete: VecDeque::new(),
+            large: VecDeque::new(),
             bytes_left: 0,
             bytes: 0,
         }
@@ -145,13 +150,27 @@ impl Inquiries {
         while self.bytes_left > 0
             && let Some(key) = self.complete.pop_front()
         {
-            self.bytes_left = self.bytes_left.saturating_sub(self.open[key].memory + self.open[key].bytes);
+            match self.open[key].weight() {
+                LARGE_BYTES.. => self.large.push_back(key),
+                weight => {
+                    self.bytes_left = self.bytes_left.saturating_sub(weight);
+                    self.finish(key, replicas.image(), connections);
+                }
+            }
+        }
+        while self.bytes_left > 0
+            && let Some(key) = self.large.pop_front()
+        {
+            self.bytes_left = self.bytes_left.saturating_sub(self.open[key].weight());
             self.finish(key, replicas.image(), connections);
         }
     }
 
     pub fn deadline(&self) -> Option<Moment> {
-        earliest([self.coordinator.deadline(), self.complete.front().map(|_| Moment::START)])
+        earliest([
+            self.coordinator.deadline(),
+            self.complete.front().or(self.large.front()).map(|_| Moment::START),
+        ])
     }
 
     fn take_answers(&mut self) {
@@ -203,6 +222,11 @@ impl Inquiry {
         let position = self.parts as u32;
         self.parts += 1;
         (position, Ticket((key as u64) << 32 | u64::from(position)))
+    }
+
+    /// What building its answer will cost, roughly.
+    fn weight(&self) -> usize {
+        self.memory + self.bytes
     }
 
     fn is_complete(&self) -> bool {

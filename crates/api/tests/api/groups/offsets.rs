@@ -229,7 +229,7 @@ fn a_full_coordinator_takes_no_new_offsets_but_moves_those_it_has() {
     assert_eq!((refusal, code(&neighbours[0])), (Some(ErrorCode::InvalidCommitOffsetSize.code()), OK));
 }
 
-/// Three clients each ask this broker for half a million offsets. Returns how many answers each poll then gives, and for how
+/// Three clients each ask this broker for half a million offsets, and a fourth for one. Returns how many answers each poll then gives, and for how
 /// many it has their users charged.
 fn answers_to_large_questions(broker: usize) -> Vec<(usize, usize)> {
     let mut cluster = cluster(1);
@@ -241,8 +241,11 @@ fn answers_to_large_questions(broker: usize) -> Vec<(usize, usize)> {
         let Broker { api, replicas, .. } = &mut cluster.brokers[broker];
         api.handle_request(cluster.now, client.id, request, replicas);
     }
+    let (client, small) = (cluster.connect(broker), Request::parse(frame_of(&fetch_all(), 7)).unwrap());
+    let Broker { api, replicas, .. } = &mut cluster.brokers[broker];
+    api.handle_request(cluster.now, client.id, small, replicas);
     if broker == 0 {
-        // Losing the partition refuses all three questions in one moment.
+        // Losing the partition refuses all the questions in one moment.
         let mut delta = shoal_metadata::Delta::default();
         cluster.image.apply(succession(&cluster, 1), &mut delta);
         cluster.brokers[0].replicas.handle_image(cluster.now, cluster.image.clone(), &delta);
@@ -261,6 +264,6 @@ fn answers_to_large_questions(broker: usize) -> Vec<(usize, usize)> {
 
 #[test]
 fn large_answers_that_had_to_wait_are_built_one_a_poll_and_others_with_their_requests() {
-    assert_eq!(answers_to_large_questions(0), [(1, 1); 3]);
-    assert_eq!(answers_to_large_questions(2), [(3, 0), (0, 0), (0, 0)]);
+    assert_eq!(answers_to_large_questions(0), [(2, 1), (1, 1), (1, 1)]);
+    assert_eq!(answers_to_large_questions(2), [(4, 0), (0, 0), (0, 0)]);
 }
