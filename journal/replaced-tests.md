@@ -386,6 +386,16 @@ and always demands the alarm. **In that one case it still excuses an early delet
 |---|---|---|
 | The simulator: a broker must start (`world/machine.rs`) | It may fail to, if the run has damaged its logs and the error is a lack of room. | A start [no longer erases](bug-damage-destroys-the-rest.md) what it has no room to keep. Healing starts it again, and then it must. |
 | The simulator's clients (`clients/routing.rs`), and so `a_stall_moves_no_leader_and_the_partitions_that_it_follows_soon_do_without_it` | After a broker has not answered who leads, a client asks another. No limit or seed has changed. | The script allows a producer one question to the stalled broker, but its client drew each broker at random and could draw that one twice. With other dice a write so waited 1.99 s, though its partition had done without that broker after 1.04 s. |
+
+An independent check judged both, by reading.
+
+- **The start is weaker.** It excuses a broker that a full disk keeps down, which [P36](../docs/promises.md#availability) forbids, and the simulator used to forbid.
+  The old demand could be met only by erasing what may be the last copy (P7), so the change is accepted as a cost of that fix. The excuse is tied to what the run
+  did, but is wider than its reason: it holds for any damage to that disk, also long mended, and does not ask whether the start had anything to keep.
+  The audit has no such excuse.
+- **The clients are as strict.** The script's limit had room for one question to the stalled broker, and so measured the client's dice. Every demand on a broker
+  is the same, and a partition must still do without the stalled one in the same time. The change reaches every script and seed, whose clients now recover a little sooner.
+
 ## Logins
 
 | Test | Change, and why | Verdict |
@@ -402,7 +412,8 @@ and always demands the alarm. **In that one case it still excuses an early delet
 
 ## Steady tests
 
-[steady-tests](steady-tests.md) has the causes and the runs. The verdicts here are the author's, until the last column says otherwise.
+[steady-tests](steady-tests.md) has the causes and the runs. An independent check read these changes, ran the tests of bombs with the planted bug, and agreed with the verdicts. It did not see the last
+form of the test of logins, which it asked for, nor the row about the fence.
 
 | Test | Change, and why | Verdict |
 |---|---|---|
@@ -415,7 +426,8 @@ and always demands the alarm. **In that one case it still excuses an early delet
 | `thousands_of_dead_clients…` | It no longer waits for the broker to accept the connections. | **Restored** to its form at `a6a1108`. |
 | `a_broker_that_leads_all_the_traffic…` | The 60 s for relief no longer pause. The load still lasts as long as the story. | **Restored** |
 | `all_that_was_acknowledged_is_read_from_disks…` | A leader that cannot be reached is forgiven only after the restart. | **Restored** |
-| `strangers_at_thousands_of_addresses_do_not_hold_up_a_login` | It is no longer ignored. The 1 s is now of the data thread's CPU time, and the clock's limit is the 4 s of the other floods. | **Mostly restored.** A login that waits 1 to 4 s while that thread rests would pass. |
+| `strangers_at_thousands_of_addresses_do_not_hold_up_a_login` | It is no longer ignored, but has the 4 s of the other floods, where it had 1 s. | **Still weaker** than its first form: [a bug](bug-login-test-is-weaker.md). |
+| `a_machine_without_power_gets_the_short_wait…` | It looked for the fence in one broker's log, but only the controller logs events. It now asks that broker for the events. | As strict: the words are the same. |
 | The operator's take-over, in the simulator | The run waits until no packet of the lost voters is under way. The survivors then have 15 s to miss the controller, and one try of 5 s must succeed. | **Restored:** no belief of a broker excuses anything. |
 | The three tests of `stock_clients` | Each runs beside no other story. Their limit times some 170 clients of other people's libraries, which wait for cores too. | Limits and loads are the same. They no longer show those clients on a saturated machine, where [they do miss the limit](steady-tests.md#runs). |
 | Property tests | Their seed is fixed, unless `cargo xtask fresh` gives another. | CI tries as many inputs, but always the same. |
@@ -465,10 +477,10 @@ A broker that is cut off or behind no longer passes an admin request on, so two 
 
 | Test | Change, and why | Verdict |
 |---|---|---|
-| `cleanup::a_deletion_does_not_make_a_deposed_leaders_tail_pass_for_written` | The leader's metadata begins to be late only when its echo is on its way. The assertions are the same. | |
-| `voters::a_tail_that_only_a_dead_controller_held_…` | The entry that only the cut-off controller holds is the creation of the groups' topic, which needs no echo. The assertions are the same. | |
-| `full_disks::if_both_restart_too_soon_the_follower_skips_…` | The write that must not fit has 200 records, not 50. Their sizes are random, and the script failed to reach its danger with 3 of 8 seeds. It now does with 16 of 16. | |
-| `admin::a_list_config_is_appended_to_and_subtracted_from` | It demands that the edit is passed on. The resulting lists are demanded of the controller, in `warrants::a_list_is_edited_…`. | |
+| `cleanup::a_deletion_does_not_make_a_deposed_leaders_tail_pass_for_written` | The leader's metadata begins to be late only when its echo is on its way. The assertions are the same. | As strict, by an independent check's reading. |
+| `voters::a_tail_that_only_a_dead_controller_held_…` | The entry that only the cut-off controller holds is the creation of the groups' topic, which needs no echo. The assertions are the same. | As strict, by an independent check's reading. |
+| `full_disks::if_both_restart_too_soon_the_follower_skips_…` | The write that must not fit has 200 records, not 50. Their sizes are random, and the script failed to reach its danger with 3 of 8 seeds. It now does with 16 of 16. | As strict, by an independent check's reading. |
+| `admin::a_list_config_is_appended_to_and_subtracted_from` | It demands that the edit is passed on. The resulting lists are demanded of the controller, in `warrants::a_list_is_edited_…`. | As strict, by an independent check's reading. |
 
 ## The followers' word, and the long wait for one machine
 
