@@ -21,11 +21,11 @@ share of the processors. On this kernel `nice` counts only within a session, so 
 | Suite | Code | Load | Seconds | Failed |
 |---|---|--:|--:|---|
 | 131 fault tests | `a1e97be`, with the first replaced tests | 196 | 120 | The three of `stock_clients`, which still ran beside the others |
-| 103 on processes | The same, and the placement | Not noted | 85 | None |
+| 103 on processes | The same, and the placement | 112 | 85 | None |
 | 131 fault tests | With the first fixes of all areas | 461 | 437 | Ten, [below](#a-starved-run) |
 | 110 on processes | The same | 277 | 125 | None |
-| 131 fault tests, own weight | With more of them | 202 | 219 | None |
-| 112 on processes, own weight | The same | Not noted | 64 | None |
+| 131 fault tests, own weight | With more of them | 203 | 219 | None |
+| 112 on processes, own weight | The same | 151 | 64 | None |
 
 Parts of the suites were also run again and again, at loads of 100 to 220:
 
@@ -57,6 +57,7 @@ So **the fault tests still need most of the machine:** by themselves they keep a
   We saw one wait 38 s, in the first run, when brokers' turns took up to 400 ms.
 - **Sarama threw one EOF** behind the proxy in that run. We did not find out why.
 - **Three tests of `slow`** wait 41 to 51 s of their 60, nearly all of it for a probation and a hold-down. One more lag verdict in that time would fail them.
+- **The two tests that were restored,** of the dead clients and of the broker that leads all traffic, are among the first to fail when the suite is starved. They passed the ten other runs.
 - **The flood of the peer port** once had the controller replaced in one of 16 runs. It passed all of these.
 
 ## Failures that were seen once at `a6a1108`
