@@ -20,9 +20,7 @@ def cut_off_voter_returns(cluster):
     return not until(30, cluster.controller) and "two voters of three answer, and there is no controller for 30 s"
 
 
-@case
-def hung_leader_without_udp(cluster):
-    """A firewall drops UDP between the brokers. Later the write-ahead log of a partition's leader hangs."""
+def harmed_without_udp(cluster, delay_ms):
     cluster.segment(3), cluster.grow(3)
     leader, follower = {1, 2, 3} - {cluster.controller()}
     place(cluster, "t", [leader, follower, cluster.controller()])
@@ -30,9 +28,32 @@ def hung_leader_without_udp(cluster):
     for broker in (1, 2, 3) if FAULT else ():
         cluster.drop(broker, "meta l4proto udp")
     time.sleep(10)
-    cluster.harm(leader, delay_ms=-1, thread=b"journal")
+    cluster.harm(leader, delay_ms=delay_ms, thread=b"journal")
     wrong = no_writes(cluster)
     return wrong and f"{wrong}, and the cluster is {verdict(cluster)}"
+
+
+@case
+def hung_leader_without_udp(cluster):
+    """A firewall drops UDP between the brokers. Later the write-ahead log of a partition's leader hangs."""
+    return harmed_without_udp(cluster, -1)
+
+
+@case
+def crawling_leader_without_udp(cluster):
+    """As above, but each write to that log takes 2.5 s, and the client gives up after 2 s."""
+    return harmed_without_udp(cluster, 2500)
+
+
+@case
+def needed_follower_yet_healthy(cluster):
+    """With min.insync.replicas=3, a follower is cut from both other replicas. It still reaches the controller."""
+    eight_brokers(cluster)
+    place_with(cluster, "t", [6, 7, 8], "min.insync.replicas=3")
+    look_through(cluster, 1)
+    FAULT and cluster.cut([8], [6, 7])
+    wrong = no_writes(cluster)
+    return wrong and cluster.healthy(3) and f"{wrong}, and the cluster is Healthy"
 
 
 @case
