@@ -2,7 +2,7 @@
 
 **Status:** partly fixed. **Kind:** E.
 
-**What is left:** While UDP is blocked between brokers, nobody is fenced or let back after a fence, no dead broker is rebuilt, and `shoal status` does not say why. Writes go on. Open UDP on the peer port. `lost_leaders::a_dead_broker_is_fenced_while_udp_is_cut` is expected to fail.
+**What is left:** While UDP is blocked between brokers, nobody is fenced, demoted or let back after a fence, no dead broker is rebuilt, and `shoal status` does not say why. Writes go on, but a leader whose disk crawls keeps them waiting (the case `crawling-leader-without-udp`). Open UDP on the peer port. `lost_leaders::a_dead_broker_is_fenced_while_udp_is_cut` is expected to fail.
 
 A firewall dropped UDP between brokers, a leader crashed, and no write was acknowledged for all 30 s of the case. The witnesses ping and report only by UDP, so no verdict had a majority.
 

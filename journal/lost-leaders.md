@@ -40,10 +40,12 @@ No leader moved in a cluster that was well, through pauses of 2 s, 3% loss, bloc
 - With UDP blocked, a leader whose write-ahead log hung kept its partition, since its links still answered. A leader now resigns once writes have waited 8 s for its disk alone.
 - With `min.insync.replicas=3` and one link cut, the leader stayed although another replica reached both. That is the third case above.
 
+It then found that [status hid a needed follower that was cut off](bug-needed-follower-yet-healthy.md), and that a leader whose disk only crawls while UDP is blocked [still stays](bug-udp-blocked.md).
+
 ## The cost, and the limits
 
 - There is one new request, `ReportLostLeaders`, and no new record. A broker that leads nothing sends a ping to each peer every 4 s.
 - It takes 5 to 9 s, and up to 5 s more if only one follower has lost the leader, or if the successors are giving way themselves.
-- A broker that gave way gets its leaderships back after 30 s, if it is in sync. If its large packets are still lost, writes then stop for some seconds again.
+- A broker that gave way gets its leaderships back after 30 s, if it is in sync. If its large packets are still lost, or its link to a needed follower is still cut, writes then stop for some seconds again.
 - If both restarted followers have old disks, which is beyond the promises, the old leader's further records are set aside with an alarm.
 - `shoal status` can say Healthy in the seconds before the leader moves.

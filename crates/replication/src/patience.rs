@@ -25,6 +25,9 @@ pub const GIVE_UP: Duration = Duration::from_millis(2_800);
 pub const UNREACHABLE: Duration = Duration::from_secs(4);
 /// Before a leader resigns because its own disk holds up writes that its followers have synced.
 pub const OWN_DISK_HANGS: Duration = Duration::from_secs(8);
+/// Before a follower that is out of reach is dropped although the topic's minimum needs it. A leader that reaches it
+/// would have been given the partition by then.
+pub const LOST_FOR_GOOD: Duration = Duration::from_secs(16);
 
 /// Measures how late others are, and starts again after each stall of this process, which then cannot tell
 /// who was late. So it is not for a client's wait, which would never end at a broker that keeps stalling.

@@ -12,7 +12,9 @@ use super::progress::{Feed, Progress};
 use crate::context::{Asked, Context};
 use crate::message::{FromLeader, Message};
 use crate::notice::Refusal;
-use crate::patience::{ASK_AGAIN, ASK_AGAIN_AT_LEISURE, GIVE_UP, OWN_DISK_HANGS, PROMPT, SLOW, UNREACHABLE};
+use crate::patience::{
+    ASK_AGAIN, ASK_AGAIN_AT_LEISURE, GIVE_UP, LOST_FOR_GOOD, OWN_DISK_HANGS, PROMPT, SLOW, UNREACHABLE,
+};
 use crate::review::Asks;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -130,7 +132,14 @@ impl Leader {
         // If too few would remain to take writes, dropping the slow gains nothing and costs a copy. But one
         // that is full will not catch up, and may keep acknowledged records from being read.
         let keeps_the_slow = 1 + prompt < self.min_isr;
-        let is_spared = |f: &Progress| keeps_the_slow && f.live && !f.is_damaged && !f.is_full;
+        // Nor will one that has long been out of reach, and while it is in sync on record nobody sees that writes stop.
+        let (links, clock) = (&mut cx.links, &cx.clock);
+        let long_late = judged().filter(|&(.., lag)| lag > LOST_FOR_GOOD).map(|(f, ..)| f.broker);
+        let lost: SmallVec<[_; 2]> =
+            long_late.filter(|&id| links.peer(id).is_some_and(|peer| peer.is_lost(clock))).collect();
+        let is_spared = |f: &Progress| {
+            keeps_the_slow && f.live && !f.is_damaged && !f.is_full && !lost.contains(&f.broker)
+        };
         let drops =
             judged().any(|(f, fitness, _)| fitness == Fitness::Unfit && f.is_in_sync() && !is_spared(f));
         if !(admits || drops) || undecided || 1 + prompt < self.safe_isr {

@@ -127,6 +127,10 @@ fn where_all_three_must_be_in_sync_the_replica_that_reaches_both_others_leads() 
                     sim.leader_of(&partition) == Some(A)
                 })
                 .await;
+                let is_shown = || standing(sim, &partition, C) == Standing::Behind;
+                sim.expect(secs(5), "the metadata shows why writes stop", is_shown).await;
+                sim.heal();
+                sim.within(FAILOVER, "writes resume", producer.write()).await;
             } else {
                 sim.cut(&[A], &[C]);
                 sim.within(FAILOVER, "writes resume", producer.write()).await;
