@@ -26,6 +26,7 @@ share of the processors. On this kernel `nice` counts only within a session, so 
 | 110 on processes | The same | 277 | 125 | None |
 | 131 fault tests, own weight | With more of them | 203 | 219 | None |
 | 112 on processes, own weight | The same | 151 | 64 | None |
+| 131 fault tests, within `.ci/run` | `4d73120` | Over 110 | 297 | The deaf broker, which led for 8.4 s |
 
 Parts of the suites were also run again and again, at loads of 100 to 220:
 
@@ -57,7 +58,9 @@ So **the fault tests still need most of the machine:** by themselves they keep a
   We saw one wait 38 s, in the first run, when brokers' turns took up to 400 ms.
 - **Sarama threw one EOF** behind the proxy in that run. We did not find out why.
 - **Three tests of `slow`** wait 41 to 51 s of their 60, nearly all of it for a probation and a hold-down. One more lag verdict in that time would fail them.
-- **The two tests that were restored,** of the dead clients and of the broker that leads all traffic, are among the first to fail when the suite is starved. They passed the ten other runs.
+- **The deaf broker** must be replaced in 6 s. That takes 3.3 s, where it took 0.5 to 1.8 s while the short wait for a silent machine was on by default. A witness's clock stands still while
+  it waits for a core. In the run that took 8.4 s, every witness logged turns of 250 to 460 ms without CPU.
+- **The two tests that were restored,** of the dead clients and of the broker that leads all traffic, are among the first to fail when the suite is starved. They passed every other run here.
 - **The flood of the peer port** once had the controller replaced in one of 16 runs. It passed all of these.
 
 ## Failures that were seen once at `a6a1108`
