@@ -3,7 +3,7 @@
 Each has a file that tells how it showed, what caused it, how it was fixed, which test shows it, and what the fix cost. A bug's kind is (A) lost data, (B) a wrong answer,
 (C) a crash or hang, (D) a security hole, or (E) another broken promise. What is left of each is under [Known issues](../README.md#known-issues).
 
-## Fixed (155)
+## Fixed (154)
 
 - **Lost data:** [abandoned-request](bug-abandoned-request.md), [backup-from-when-alone](bug-backup-from-when-alone.md),
   [commit-to-old-topic](bug-commit-to-old-topic.md), [crossed-list-changes](bug-crossed-list-changes.md), [cut-off-retention](bug-cut-off-retention.md),
@@ -15,12 +15,12 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [lone-voter-passes-damage](bug-lone-voter-passes-damage.md), [lost-segments-unreadable](bug-lost-segments-unreadable.md),
   [mending-destroys-the-good-copy](bug-mending-destroys-the-good-copy.md), [missing-journal](bug-missing-journal.md),
   [old-replica-after-take-over](bug-old-replica-after-take-over.md), [old-start-after-force](bug-old-start-after-force.md),
-  [old-voters-come-back](bug-old-voters-come-back.md), [one-logs-folder-for-two](bug-one-logs-folder-for-two.md),
-  [one-machines-clock](bug-one-machines-clock.md), [producer-id-after-take-over](bug-producer-id-after-take-over.md),
-  [read-error-while-setting-aside](bug-read-error-while-setting-aside.md), [read-errors-for-a-moment](bug-read-errors-for-a-moment.md),
-  [recreated-topic](bug-recreated-topic.md), [set-aside-stops-at-damage](bug-set-aside-stops-at-damage.md),
-  [single-copy-unmounted](bug-single-copy-unmounted.md), [stale-compaction](bug-stale-compaction.md), [stale-compaction-lag](bug-stale-compaction-lag.md),
-  [stale-retention](bug-stale-retention.md), [survivor-is-not-asked](bug-survivor-is-not-asked.md), [twin-unseats-live-broker](bug-twin-unseats-live-broker.md),
+  [one-logs-folder-for-two](bug-one-logs-folder-for-two.md), [one-machines-clock](bug-one-machines-clock.md),
+  [producer-id-after-take-over](bug-producer-id-after-take-over.md), [read-error-while-setting-aside](bug-read-error-while-setting-aside.md),
+  [read-errors-for-a-moment](bug-read-errors-for-a-moment.md), [recreated-topic](bug-recreated-topic.md),
+  [set-aside-stops-at-damage](bug-set-aside-stops-at-damage.md), [single-copy-unmounted](bug-single-copy-unmounted.md),
+  [stale-compaction](bug-stale-compaction.md), [stale-compaction-lag](bug-stale-compaction-lag.md), [stale-retention](bug-stale-retention.md),
+  [survivor-is-not-asked](bug-survivor-is-not-asked.md), [twin-unseats-live-broker](bug-twin-unseats-live-broker.md),
   [two-flipped-bits](bug-two-flipped-bits.md), [undated-beside-old](bug-undated-beside-old.md), [yield-to-a-blank-copy](bug-yield-to-a-blank-copy.md).
 - **Wrong answers:** [cancel-keeps-a-copy](bug-cancel-keeps-a-copy.md), [compact-and-delete](bug-compact-and-delete.md),
   [compressible-backfill-refused](bug-compressible-backfill-refused.md), [consume-skips-partitions](bug-consume-skips-partitions.md),
@@ -31,11 +31,11 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [follow-from-too-early](bug-follow-from-too-early.md), [follow-new-partition](bug-follow-new-partition.md), [greatest-time-gone](bug-greatest-time-gone.md),
   [group-hides-refusal](bug-group-hides-refusal.md), [hidden-topic-expels](bug-hidden-topic-expels.md), [joins-another-cluster](bug-joins-another-cluster.md),
   [json-mangles-bytes](bug-json-mangles-bytes.md), [long-key-refused](bug-long-key-refused.md), [new-disk-false-alarm](bug-new-disk-false-alarm.md),
-  [offset-of-old-topic](bug-offset-of-old-topic.md), [old-folder-restamped](bug-old-folder-restamped.md), [pattern-then-acl](bug-pattern-then-acl.md),
-  [policy-change](bug-policy-change.md), [recreated-for-producer](bug-recreated-for-producer.md), [removed-file-raises-alarm](bug-removed-file-raises-alarm.md),
-  [shut-out-yet-healthy](bug-shut-out-yet-healthy.md), [stale-delete-records](bug-stale-delete-records.md),
-  [stale-leader-resets-consumer](bug-stale-leader-resets-consumer.md), [stale-losses](bug-stale-losses.md), [static-member-stays](bug-static-member-stays.md),
-  [status-misjudges-damage](bug-status-misjudges-damage.md), [unreadable-batches](bug-unreadable-batches.md).
+  [no-such-group](bug-no-such-group.md), [offset-of-old-topic](bug-offset-of-old-topic.md), [old-folder-restamped](bug-old-folder-restamped.md),
+  [pattern-then-acl](bug-pattern-then-acl.md), [policy-change](bug-policy-change.md), [recreated-for-producer](bug-recreated-for-producer.md),
+  [removed-file-raises-alarm](bug-removed-file-raises-alarm.md), [shut-out-yet-healthy](bug-shut-out-yet-healthy.md),
+  [stale-delete-records](bug-stale-delete-records.md), [stale-leader-resets-consumer](bug-stale-leader-resets-consumer.md), [stale-losses](bug-stale-losses.md),
+  [static-member-stays](bug-static-member-stays.md), [status-misjudges-damage](bug-status-misjudges-damage.md), [unreadable-batches](bug-unreadable-batches.md).
 - **Crashes and hangs:** [batch-outlasts-link](bug-batch-outlasts-link.md), [blocked-log](bug-blocked-log.md),
   [colliding-producer-ids](bug-colliding-producer-ids.md), [compaction-blocks-other-topics](bug-compaction-blocks-other-topics.md),
   [compaction-of-large-keys](bug-compaction-of-large-keys.md), [consume-waits-for-ever](bug-consume-waits-for-ever.md),
@@ -56,61 +56,62 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [hook-sees-secrets](bug-hook-sees-secrets.md), [login-outlasts-password](bug-login-outlasts-password.md), [nobody-demotes](bug-nobody-demotes.md),
   [old-password-stays](bug-old-password-stays.md), [one-open-broker](bug-one-open-broker.md), [pinned-answers](bug-pinned-answers.md),
   [pinned-requests](bug-pinned-requests.md), [plain-lock-out](bug-plain-lock-out.md), [quota-evaded](bug-quota-evaded.md),
-  [quota-of-another](bug-quota-of-another.md), [reader-demotes](bug-reader-demotes.md), [revoked-admin](bug-revoked-admin.md),
-  [stranger-demotes](bug-stranger-demotes.md).
+  [quota-of-another](bug-quota-of-another.md), [revoked-admin](bug-revoked-admin.md), [stranger-demotes](bug-stranger-demotes.md).
 - **Other broken promises:** [blind-witness](bug-blind-witness.md), [damaged-copy-cannot-lead](bug-damaged-copy-cannot-lead.md), [far-zone](bug-far-zone.md),
   [frozen-machine-loses-leaders](bug-frozen-machine-loses-leaders.md), [hung-voter-of-bare-majority](bug-hung-voter-of-bare-majority.md),
   [large-packets-lost](bug-large-packets-lost.md), [long-probation](bug-long-probation.md), [long-visits-in-a-row](bug-long-visits-in-a-row.md),
-  [move-ends-below-minimum](bug-move-ends-below-minimum.md), [pauses-put-off-the-rebuild](bug-pauses-put-off-the-rebuild.md),
-  [pinned-id-dead-end](bug-pinned-id-dead-end.md), [placement-leaves-a-gap](bug-placement-leaves-a-gap.md), [proxy-reload](bug-proxy-reload.md),
+  [move-ends-below-minimum](bug-move-ends-below-minimum.md), [needed-follower-yet-healthy](bug-needed-follower-yet-healthy.md),
+  [pauses-put-off-the-rebuild](bug-pauses-put-off-the-rebuild.md), [pinned-id-dead-end](bug-pinned-id-dead-end.md), [proxy-reload](bug-proxy-reload.md),
   [quick-guessing](bug-quick-guessing.md), [rare-hiccups](bug-rare-hiccups.md), [revoked-fetch](bug-revoked-fetch.md),
   [runbook-waits-for-ever](bug-runbook-waits-for-ever.md), [seed-name-is-gone](bug-seed-name-is-gone.md), [shedding-never-begins](bug-shedding-never-begins.md),
   [short-lines-too-large](bug-short-lines-too-large.md), [slow-network-drops-followers](bug-slow-network-drops-followers.md),
   [slower-disk-carousel](bug-slower-disk-carousel.md), [slower-disk-then-blackout](bug-slower-disk-then-blackout.md), [tcp-blocked](bug-tcp-blocked.md),
   [throttle-debt](bug-throttle-debt.md), [tickles-starve](bug-tickles-starve.md), [young-gap](bug-young-gap.md).
 
-## Partly fixed (19)
+## Partly fixed (24)
 
 - **Lost data:** [last-write-damaged](bug-last-write-damaged.md), [metadata-goes-back](bug-metadata-goes-back.md),
-  [reverted-machine-stays-trusted](bug-reverted-machine-stays-trusted.md), [two-old-disks-outvote](bug-two-old-disks-outvote.md),
-  [unseen-damage-is-a-second-disk](bug-unseen-damage-is-a-second-disk.md).
-- **Wrong answers:** [evicted-retry-stored-twice](bug-evicted-retry-stored-twice.md), [expired-records-return](bug-expired-records-return.md),
-  [false-loss-alarms](bug-false-loss-alarms.md), [no-such-group](bug-no-such-group.md), [seed-is-replaced](bug-seed-is-replaced.md),
-  [unawaited-write-dropped](bug-unawaited-write-dropped.md).
+  [old-voters-come-back](bug-old-voters-come-back.md), [reverted-machine-stays-trusted](bug-reverted-machine-stays-trusted.md),
+  [two-old-disks-outvote](bug-two-old-disks-outvote.md), [unseen-damage-is-a-second-disk](bug-unseen-damage-is-a-second-disk.md),
+  [zeroed-journal](bug-zeroed-journal.md).
+- **Wrong answers:** [compacted-value-returns](bug-compacted-value-returns.md), [evicted-retry-stored-twice](bug-evicted-retry-stored-twice.md),
+  [expired-records-return](bug-expired-records-return.md), [false-loss-alarms](bug-false-loss-alarms.md), [seed-is-replaced](bug-seed-is-replaced.md),
+  [stale-descriptions](bug-stale-descriptions.md), [unawaited-write-dropped](bug-unawaited-write-dropped.md).
 - **Crashes and hangs:** [dead-member-outlives-moves](bug-dead-member-outlives-moves.md), [slow-voters-demote-nobody](bug-slow-voters-demote-nobody.md),
   [stop-during-change-of-voters](bug-stop-during-change-of-voters.md).
-- **Security holes:** [nobody-locks-out](bug-nobody-locks-out.md).
-- **Other broken promises:** [crash-beside-silent-voter](bug-crash-beside-silent-voter.md), [proposed-without-controller](bug-proposed-without-controller.md),
-  [starved-controller](bug-starved-controller.md), [udp-blocked](bug-udp-blocked.md).
+- **Security holes:** [nobody-locks-out](bug-nobody-locks-out.md), [reader-demotes](bug-reader-demotes.md).
+- **Other broken promises:** [crash-beside-silent-voter](bug-crash-beside-silent-voter.md), [placement-leaves-a-gap](bug-placement-leaves-a-gap.md),
+  [proposed-without-controller](bug-proposed-without-controller.md), [starved-controller](bug-starved-controller.md), [udp-blocked](bug-udp-blocked.md).
 
-## Tried without success (1)
+## Tried without success (2)
 
 - **Lost data:** [last-second-cut-without-alarm](bug-last-second-cut-without-alarm.md).
+- **Other broken promises:** [login-test-is-weaker](bug-login-test-is-weaker.md).
 
-## No fix is possible (8)
+## No fix is possible (9)
 
 - **Lost data:** [clocks-wrong-together](bug-clocks-wrong-together.md), [lone-voter-forks](bug-lone-voter-forks.md), [rollback-unseen](bug-rollback-unseen.md).
 - **Wrong answers:** [new-epoch-stores-twice](bug-new-epoch-stores-twice.md), [wiped-seeds-found-again](bug-wiped-seeds-found-again.md).
-- **Other broken promises:** [refused-write-takes-effect](bug-refused-write-takes-effect.md), [stock-clients-wait-a-minute](bug-stock-clients-wait-a-minute.md),
+- **Other broken promises:** [long-silent-voter-cannot-stand-in](bug-long-silent-voter-cannot-stand-in.md),
+  [refused-write-takes-effect](bug-refused-write-takes-effect.md), [stock-clients-wait-a-minute](bug-stock-clients-wait-a-minute.md),
   [wiped-plus-dead-stops](bug-wiped-plus-dead-stops.md).
 
 ## There was no time for these (29)
 
-- **Lost data:** [zeroed-journal](bug-zeroed-journal.md).
-- **Wrong answers:** [compacted-value-returns](bug-compacted-value-returns.md).
 - **Crashes and hangs:** [arrival-cannot-reach-leader](bug-arrival-cannot-reach-leader.md), [full-cluster-stays-full](bug-full-cluster-stays-full.md),
   [full-restart-hides-the-tail](bug-full-restart-hides-the-tail.md), [librdkafka-deadlock](bug-librdkafka-deadlock.md),
-  [lying-peer-panics](bug-lying-peer-panics.md), [no-controller-unexplained](bug-no-controller-unexplained.md),
-  [no-start-without-room](bug-no-start-without-room.md), [stuck-thread-cannot-refuse](bug-stuck-thread-cannot-refuse.md).
+  [lost-record-strands-new-copies](bug-lost-record-strands-new-copies.md), [lying-peer-panics](bug-lying-peer-panics.md),
+  [no-controller-unexplained](bug-no-controller-unexplained.md), [no-start-without-room](bug-no-start-without-room.md),
+  [stuck-thread-cannot-refuse](bug-stuck-thread-cannot-refuse.md).
 - **Security holes:** [bounds-can-be-passed](bug-bounds-can-be-passed.md), [cut-off-broker-keeps-acls](bug-cut-off-broker-keeps-acls.md),
   [forged-producers](bug-forged-producers.md), [guessing-not-slowed](bug-guessing-not-slowed.md), [many-users-stop-writes](bug-many-users-stop-writes.md),
   [peer-flood-replaces-controller](bug-peer-flood-replaces-controller.md), [shared-limits-used-up](bug-shared-limits-used-up.md).
 - **Other broken promises:** [anchors-window](bug-anchors-window.md), [broken-hook-stops-brokers](bug-broken-hook-stops-brokers.md),
   [deleted-value-never-compacted](bug-deleted-value-never-compacted.md), [demoted-leader-keeps-it](bug-demoted-leader-keeps-it.md),
-  [flood-refuses-writes](bug-flood-refuses-writes.md), [lone-replica-hides-the-tail](bug-lone-replica-hides-the-tail.md),
-  [other-clients-wait](bug-other-clients-wait.md), [refused-voter-cannot-stand-in](bug-refused-voter-cannot-stand-in.md),
-  [restarted-lone-leader-hides-more](bug-restarted-lone-leader-hides-more.md), [sometimes-in-time](bug-sometimes-in-time.md),
-  [two-clean-stops](bug-two-clean-stops.md), [upgrade-never-run](bug-upgrade-never-run.md).
+  [flood-refuses-writes](bug-flood-refuses-writes.md), [hangs-up-without-controller](bug-hangs-up-without-controller.md),
+  [lone-replica-hides-the-tail](bug-lone-replica-hides-the-tail.md), [other-clients-wait](bug-other-clients-wait.md),
+  [refused-voter-cannot-stand-in](bug-refused-voter-cannot-stand-in.md), [restarted-lone-leader-hides-more](bug-restarted-lone-leader-hides-more.md),
+  [sometimes-in-time](bug-sometimes-in-time.md), [two-clean-stops](bug-two-clean-stops.md), [upgrade-never-run](bug-upgrade-never-run.md).
 
 ## Not bugs (1)
 
