@@ -96,9 +96,10 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [refused-write-takes-effect](bug-refused-write-takes-effect.md), [stock-clients-wait-a-minute](bug-stock-clients-wait-a-minute.md),
   [wiped-plus-dead-stops](bug-wiped-plus-dead-stops.md).
 
-## There was no time for these (29)
+## There was no time for these (31)
 
-- **Crashes and hangs:** [arrival-cannot-reach-leader](bug-arrival-cannot-reach-leader.md), [full-cluster-stays-full](bug-full-cluster-stays-full.md),
+- **Crashes and hangs:** [arrival-cannot-reach-leader](bug-arrival-cannot-reach-leader.md),
+  [damaged-leader-yields-in-vain](bug-damaged-leader-yields-in-vain.md), [full-cluster-stays-full](bug-full-cluster-stays-full.md),
   [full-restart-hides-the-tail](bug-full-restart-hides-the-tail.md), [librdkafka-deadlock](bug-librdkafka-deadlock.md),
   [lost-record-strands-new-copies](bug-lost-record-strands-new-copies.md), [lying-peer-panics](bug-lying-peer-panics.md),
   [no-controller-unexplained](bug-no-controller-unexplained.md), [no-start-without-room](bug-no-start-without-room.md),
@@ -111,7 +112,8 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [flood-refuses-writes](bug-flood-refuses-writes.md), [hangs-up-without-controller](bug-hangs-up-without-controller.md),
   [lone-replica-hides-the-tail](bug-lone-replica-hides-the-tail.md), [other-clients-wait](bug-other-clients-wait.md),
   [refused-voter-cannot-stand-in](bug-refused-voter-cannot-stand-in.md), [restarted-lone-leader-hides-more](bug-restarted-lone-leader-hides-more.md),
-  [sometimes-in-time](bug-sometimes-in-time.md), [two-clean-stops](bug-two-clean-stops.md), [upgrade-never-run](bug-upgrade-never-run.md).
+  [sometimes-in-time](bug-sometimes-in-time.md), [take-over-declined](bug-take-over-declined.md), [two-clean-stops](bug-two-clean-stops.md),
+  [upgrade-never-run](bug-upgrade-never-run.md).
 
 ## Not bugs (1)
 

@@ -1,7 +1,9 @@
 //! Bugs that are still open. Each story demands what the brief promises, and is expected to fail at that demand.
 //! When one passes, take its mark away, and bring its entry in the journal and the README's known issues up to date.
 
-use shoal_sim::{Drive, Setup, Sim, Starvation, TopicPartition, Trouble, ms, script, secs};
+use shoal_sim::{
+    Drive, Floating, HookFault, Setup, Sim, Starvation, TopicPartition, Trouble, ms, script, secs,
+};
 
 use crate::cast::*;
 
@@ -85,5 +87,47 @@ fn wiped_plus_dead_stops() {
         [A, B].into_iter().for_each(|broker| sim.start(broker));
         sim.sleep(secs(5)).await;
         sim.expect(secs(10), "the one sound replica leads", || is_led(sim, &partition)).await;
+    });
+}
+
+#[test]
+#[should_panic(expected = "a broker that restarts beside broken hooks serves again")]
+fn broken_hook_stops_brokers() {
+    script(Setup { floating: Some(Floating::Hook), ..Setup::of(3) }, async |sim| {
+        let [.., restarted] = voters::<3>(sim).await;
+        sim.brokers().into_iter().for_each(|broker| sim.set_hook_fault(broker, Some(HookFault::Fails)));
+        sim.crash(restarted);
+        sim.sleep(secs(5)).await;
+        sim.start(restarted);
+        let what = "a broker that restarts beside broken hooks serves again";
+        sim.expect(FAILOVER, what, || sim.image().is_live(restarted)).await;
+    });
+}
+
+#[test]
+#[should_panic(expected = "a deleted user logs in at a broker that is cut off")]
+fn cut_off_broker_keeps_acls() {
+    apart_on(Setup { has_logins: true, ..Setup::of(8) }, async |sim| {
+        let controller = sim.controller().unwrap();
+        sim.set_user(controller, "ann", true).await.unwrap();
+        sim.sleep(secs(1)).await;
+        sim.cut(&[A, B, C], &sim.voters());
+        sim.set_user(controller, "ann", false).await.unwrap();
+        sim.sleep(secs(1)).await;
+        assert!(sim.log_in(A, "ann").await.is_err(), "a deleted user logs in at a broker that is cut off");
+    });
+}
+
+#[test]
+#[should_panic(expected = "the restarted replica leads in place of a useless leader")]
+fn demoted_leader_keeps_it() {
+    apart(async |sim| {
+        let (partition, _) = written(sim, "t", &[A, B]).await;
+        sim.crash(B);
+        sim.hang_disk(A, Drive::Logs);
+        sim.cut(&[A], &[B]);
+        sim.start(B);
+        let what = "the restarted replica leads in place of a useless leader";
+        sim.expect(secs(14), what, || sim.leader_of(&partition) == Some(B)).await;
     });
 }
