@@ -408,12 +408,12 @@ An independent check judged both, by reading.
 
 | Test | Change, and why | Verdict |
 |---|---|---|
-| The simulator's settings, and `a_controller_that_alone_is_too_starved_to_fence_is_replaced` | They no longer set `starved.controller.replacement.enable`, [which is gone](bug-starved-controller.md). | No demand changed, and every seed now runs the default. |
+| The simulator's settings, and `a_controller_that_alone_is_too_starved_to_fence_is_replaced` | They no longer set `starved.controller.replacement.enable`, [which is gone](bug-starved-controller.md). | As strict, by an independent check, by reading only: no demand changed. The replacement is now always on, where a fifth of the seeds ran without it. |
 
 ## Steady tests
 
-[steady-tests](steady-tests.md) has the causes and the runs. An independent check read these changes, ran the tests of bombs with the planted bug, and agreed with the verdicts. It did not see the last
-form of the test of logins, which it asked for, nor the row about the fence.
+[steady-tests](steady-tests.md) has the causes and the runs. An independent check read these changes, ran the tests of bombs with the planted bug, and agreed with the verdicts. It judged the last
+form of the test of logins, which it had asked for, and the row about the fence, by reading only.
 
 | Test | Change, and why | Verdict |
 |---|---|---|
@@ -433,15 +433,6 @@ form of the test of logins, which it asked for, nor the row about the fence.
 | Property tests | Their seed is fixed, unless `cargo xtask fresh` gives another. | CI tries as many inputs, but always the same. |
 | Fuzzing in CI | 15 s of libFuzzer gave way to 29,300 fixed variations of the seeds. | **CI explores less,** on purpose. `cargo xtask fresh` fuzzes for a minute. |
 
-## What we learnt
-
-Four of the nine tests that were restored had not been touched. A new mechanism, the reserve, had quietly taken their fault away. So when the
-system learns to survive something, look at every test that relies on that thing going wrong.
-
-The second check found another pattern. A new fault or command needs a new excuse, and the first one written is wider than the fault. Tie
-each excuse to what the run did, and not to what a broker says.
-
-## Elections that wait for a disk
 ## Damage is mended in place
 
 | Test | Why it was wrong | What it demands now |
@@ -450,22 +441,28 @@ each excuse to what the run did, and not to what a broker says.
 | `damage::a_bit_flips_while_another_broker_is_down` (faults) | It waited for `shoal status` to show a state that now lasts a moment. | It waits for the broker's log to name the damage, demands writes within the same time, and also a mend before the third returns. |
 | `set_aside::damage_costs_only_the_rest_of_its_segment` | It allowed the loss of [sound batches](bug-set-aside-stops-at-damage.md). | Every sound batch is in the file, and the damaged bytes are kept. |
 
-An independent check found the first two as strict, and the third stricter. It found the simulator's check of synced copies as strict too, which now ends
-the failing reads on its copy of the disk.
+An independent check, by reading only, found the first as strict, and the third stricter. The second is as strict about writes and stricter about the mend, but **weaker in one way:**
+it no longer demands that `shoal status` says that writes depend on a damaged copy. Only a unit test of the status has those words now.
 
 The mark "a damaged copy goes on following" went, since only a log that cannot be mended still gets there.
-## A single copy waits for its disk
+
+## Elections that wait for a disk
+
+The verdicts are those of an independent check, by reading only.
 
 | Test | Change, and why | Verdict |
 |---|---|---|
-| `losses::a_single_copy_that_comes_back_blank_…` (faults) | It demanded that the copy goes on from offset 0 with an alarm, which is [the bug](bug-single-copy-unmounted.md). It now demands a wait, no alarm once the disk is back, and an alarm after `force-leader`. | |
-| `deletion::an_old_delete_records_spares_what_is_written_after_a_single_copy_lost_its_disk` (faults) | An operator forces the leader after the wipe. Its demands are the same. | |
-| The simulator's checks of a new leader and of progress | They no longer demand a leader from a blank single copy, or from one restarted copy of two in sync [while a partition is widened](bug-election-while-widening.md). Both elections lost records. | |
-| The simulator's check of false alarms | **It is weaker** in runs with a take-over, where it now allows an alarm for a log that was set aside. [Such a log used to be destroyed unseen](bug-old-replica-after-take-over.md). It already allowed that after a forced leader. Every record must still be served. | |
-| The simulator's check of survivors | It is stricter: what a single copy still held must now be served too. | |
-| The planted bug `loss-of-a-single-copy-is-silent` | Its alarm is gone with the election that raised it. `blank-single-copy-elects` plants that election. | |
-| `two_reports_elect_by_stamp_before_length` and `any_two_replicas_that_outlive_a_blackout_recover` (the controller's) | [The wait for a third report](bug-two-old-disks-outvote.md) is 5 s, and was 1 s or none. They wait that long, and the second now also demands the wait. The scripts that hold the 15 s are as they were. | |
+| `losses::a_single_copy_that_comes_back_blank_…` (faults) | It demanded that the copy goes on from offset 0 with an alarm, which is [the bug](bug-single-copy-unmounted.md). It now demands a wait, no alarm once the disk is back, and an alarm after `force-leader`. | The old test demanded the bug. This one is no weaker than the new rule needs. |
+| `deletion::an_old_delete_records_spares_what_is_written_after_a_single_copy_lost_its_disk` (faults) | An operator forces the leader after the wipe. Its demands are the same. | As strict |
+| The simulator's checks of a new leader and of progress | They no longer demand a leader from a blank single copy, or from one restarted copy of two in sync [while a partition is widened](bug-election-while-widening.md). Both elections lost records. | **Weaker** about availability in those two states, and no weaker than the new rule needs. In the first the excuse still counts only if the run has harmed that disk. |
+| The simulator's check of false alarms | **It is weaker** in runs with a take-over, where it now allows an alarm for a log that was set aside. [Such a log used to be destroyed unseen](bug-old-replica-after-take-over.md). It already allowed that after a forced leader. Every record must still be served. | **Weaker.** Its first form excused such an alarm in any run in which a broker was given `--take-over`. Now only one that follows the take-over's own alarm is excused, but for the rest of the run and for any log. [False alarms](bug-false-loss-alarms.md) are listed as a bug. |
+| The simulator's check of survivors | It is stricter: what a single copy still held must now be served too. | Stricter |
+| The planted bug `loss-of-a-single-copy-is-silent` | Its alarm is gone with the election that raised it. `blank-single-copy-elects` plants that election. | The old one has no line left to change. The new one plants the old behaviour. |
+| `two_reports_elect_by_stamp_before_length` and `any_two_replicas_that_outlive_a_blackout_recover` (the controller's) | [The wait for a third report](bug-two-old-disks-outvote.md) is 5 s, and was 1 s or none. They wait that long, and the second now also demands the wait. The scripts that hold the 15 s are as they were. | They follow the new wait, and the second demands more. That an election comes sooner than 5 s is no longer demanded. |
+
 ## Held names
+
+The verdicts are those of an independent check, by reading only.
 
 | Test | Change, and why | Verdict |
 |---|---|---|
@@ -481,19 +478,64 @@ A broker that is cut off or behind no longer passes an admin request on, so two 
 | Test | Change, and why | Verdict |
 |---|---|---|
 | `cleanup::a_deletion_does_not_make_a_deposed_leaders_tail_pass_for_written` | The leader's metadata begins to be late only when its echo is on its way. The assertions are the same. | As strict, by an independent check's reading. |
-| `voters::a_tail_that_only_a_dead_controller_held_…` | The entry that only the cut-off controller holds is the creation of the groups' topic, which needs no echo. The assertions are the same. | As strict, by an independent check's reading. |
+| `voters::a_tail_that_only_a_dead_controller_held_…` | The entry that only the cut-off controller holds is the creation of the groups' topic, which needs no echo. The assertions are the same. | As strict, by an independent check's reading. But neither form asserts that the tail arose. |
 | `full_disks::if_both_restart_too_soon_the_follower_skips_…` | The write that must not fit has 200 records, not 50. Their sizes are random, and the script failed to reach its danger with 3 of 8 seeds. It now does with 16 of 16. | As strict, by an independent check's reading. |
-| `admin::a_list_config_is_appended_to_and_subtracted_from` | It demands that the edit is passed on. The resulting lists are demanded of the controller, in `warrants::a_list_is_edited_…`. | As strict, by an independent check's reading. |
+| `admin::a_list_config_is_appended_to_and_subtracted_from` | It demands that the edit is passed on. The resulting lists are demanded of the controller, in `warrants::a_list_is_edited_…`. | As strict, by an independent check's reading. The item that is there already is appended in that test too. Subtracting the last item is no longer tried. |
 
 ## The followers' word, and the long wait for one machine
 
+The verdicts are those of an independent check, by reading only.
+
 | Test | Change, and why | Verdict |
 |---|---|---|
-| `anything_less_certain_is_fenced_after_the_long_wait`, `the_rack_shortcut_needs_…` | The lower limit of 2.9 s [applies to the default again](bug-frozen-machine-loses-leaders.md). | |
-| The tests of the short wait for one machine, in `verdicts.rs` and `failover.rs` | They turn it on. The tests that demand calm of the witnesses run both with it and without. Seven seeds in ten still have it on. Other scripts and fault tests now run without it, with the same limits. | |
-| `going_on::while_one_voter_of_three_has_no_power_…` (faults) | It demands that a crash waits, which is now so only [for 15 s](bug-crash-beside-silent-voter.md). It sets that wait to an hour, and demands the same. | |
-| `full_disks::write_in_vain` | A write of 50 records or more must not fit, but their sizes are random, and one did. They now have a least size. The assertions are the same. | |
-| `old_age::retries_are_recognised_while_a_producers_sequence_wraps` | Its four batches had to reach the leader within 50 ms of attempts that each hang up at once. It now goes on until they have. The assertions are the same. | |
-| The simulator's clients | `force_leader` asks a broker that runs, since a script failed by asking one without power. A client asks no silent broker for the leader again until another has answered, since a script's limit of 3 s failed twice after the cluster had named new leaders in 0.3 s. | |
-| `open_bugs::slow_voters_demote_nobody` | What it demanded now holds. It demands that still, and is expected to fail at a further demand: that the dead broker is fenced. | |
-| The planted bug `stranded-leader-never-resigns` | It now makes the controller ignore both kinds of word, since either would hide the lack of the other. | |
+| `anything_less_certain_is_fenced_after_the_long_wait`, `the_rack_shortcut_needs_…` | The lower limit of 2.9 s [applies to the default again](bug-frozen-machine-loses-leaders.md). | **Restored.** The default has 2.9 to 5.5 s, and the short wait keeps its 0.39 to 5.5 s. |
+| The tests of the short wait for one machine, in `verdicts.rs` and `failover.rs` | They turn it on. The tests that demand calm of the witnesses run both with it and without. Seven seeds in ten still have it on. Other scripts and fault tests now run without it, with the same limits. | As strict about what each test demands, and the limits are harder to meet without the short wait. But of the tests on real processes only one still has it on, so only the simulator and `verdicts.rs` would show it fencing a healthy broker. |
+| `going_on::while_one_voter_of_three_has_no_power_…` (faults) | It demands that a crash waits, which is now so only [for 15 s](bug-crash-beside-silent-voter.md). It sets that wait to an hour, and demands the same. | No assertion changed, but **it covers less:** it no longer runs with the default. Only scripts show a crash on either side of the default wait. |
+| `full_disks::write_in_vain` | A write of 50 records or more must not fit, but their sizes are random, and one did. They now have a least size. The assertions are the same. | As strict. It is a change of workload, but one that makes the story's premise certain. |
+| `old_age::retries_are_recognised_while_a_producers_sequence_wraps` | Its four batches had to reach the leader within 50 ms of attempts that each hang up at once. It now goes on until they have. The assertions are the same. | As strict. The 50 ms were the story's premise, and no demand. |
+| The simulator's clients | `force_leader` asks a broker that runs, since a script failed by asking one without power. A client asks no silent broker for the leader again until another has answered, since a script's limit of 3 s failed twice after the cluster had named new leaders in 0.3 s. | The first is as strict. The second keeps every limit, but is **a little weaker:** a client was changed after a script had failed, for the second time. The limits of all scripts now hold only for a client that remembers which brokers were silent, and [stock clients may not](bug-stock-clients-wait-a-minute.md). |
+| `open_bugs::slow_voters_demote_nobody` | It was expected to fail at the demand that a dead leader is replaced. When that held for its seed, it got a further demand: that the dead broker is fenced. It then ran eight seeds, with the remark that the followers' word gets through now and then. Since `98b8f07` it runs one, and makes only the second demand. | **Weaker.** It still shows the open bug. But no test now demands that a dead leader is replaced while all voters are starved, so that part of the fix is not shown, and must not be relied on. |
+| The planted bug `stranded-leader-never-resigns` | It now makes the controller ignore both kinds of word, since either would hide the lack of the other. | It is a wider bug than before, and so easier to catch. It no longer shows that the leader's own resignation is needed. |
+
+## Other changes since `a1e97be`
+
+An independent check, by reading only, found these in the diff, where no row had them, and gave the verdicts.
+
+| Test | Change | Verdict |
+|---|---|---|
+| The simulator's check of synced copies | It ends the failing reads on its own copy of the disk. | As strict |
+| The simulator's check of a new leader | A leader counts as gone if it can open no connection to any peer, where it had to be cut from all. | The same for the old cuts, and it covers a cut of TCP. A leader that loses only large packets or UDP is left to scripts. |
+| The simulator's settings | They draw `silent.voter.wait.ms` only from its default upwards. | The setting is new, but the range keeps seeds away from [an open bug](bug-long-silent-voter-cannot-stand-in.md) that a shorter wait would show them. A script is expected to fail for it. |
+| The simulator's exits and starts | A twin may exit if the run gave it another's id, and a broker if the run reverted its machine. A disk that has lost nothing must keep its id. | Each excuse is tied to a new fault of the run, and the new demand is stricter. |
+| The API's rig, and `large_answers_that_had_to_wait…` | The rig answers echoes, and the test demands more. | As strict, and stricter |
+| The property test of balancing by load | It lost its own fixed seed, and takes the one that all property tests get in CI. | As many inputs, but other ones. |
+| The case `nobody-demotes` | Its flood is heavier. It failed on any broker's demotion, and now fails if the flooded broker is demoted or lags. A new controller still fails it. | **A little weaker,** since the demotion of another broker now passes. |
+| The case `plain-lock-out` | Each guess is another password, since a repeated one is now refused from memory. | As strict: otherwise it would no longer reach the queue. |
+| The audit | A check without cases fails the run. A write that the library refuses at once is recorded as failed. It has more checks. | Stricter |
+
+## The eleven checks that were made weaker
+
+[The promises](../docs/promises.md#checks-that-were-made-weaker-and-stay-so) name eleven. This is their state at `835c4c2`, by an independent check, by reading only.
+One is as strict as it was. The others keep an excuse, and for two of those a part of what it hides is not listed as a bug.
+
+| Check | State | Is the excuse sound? | What it hides |
+|---|---|---|---|
+| `check-excuses-lost-anchors` | Unchanged | The wait is needed for safety. But the excuse takes the brokers' own word for who the anchors are. `settle` limits that, since anchors must be gone 2 s after all else is well. | [anchors-window](bug-anchors-window.md), [stop-during-change-of-voters](bug-stop-during-change-of-voters.md) |
+| `check-excuses-blank-successor` | Wider: it now also excuses a blank single copy, and one restarted copy of two. | Yes. A blank copy is no evidence, and the excuse needs a disk that the run has harmed. | [wiped-plus-dead-stops](bug-wiped-plus-dead-stops.md). The two new waits are the stated costs of [single-copy-unmounted](bug-single-copy-unmounted.md) and [election-while-widening](bug-election-while-widening.md). |
+| `check-excuses-evictions` | Unchanged | Only in part. Once the run has lowered the budget, any such refusal passes, also a needless one. Scripts and the store's tests demand that steady producers are spared. | [forged-producers](bug-forged-producers.md), [evicted-retry-stored-twice](bug-evicted-retry-stored-twice.md) |
+| `check-heals-clocks` | A run still ends with one wrong clock. Early deletion is excused only by wrong clocks at a majority of the voters, and no longer by any two. | Yes. No broker can tell such a majority from the truth. | [clocks-wrong-together](bug-clocks-wrong-together.md) |
+| `check-accepts-set-aside` | The excuse is unchanged, but single copies are no longer exempt. | Yes. It needs a disaster beyond the one forgetful disk, and the records must still be in a file. | Not listed: records that only a removed replica held are set aside, and not served. |
+| `check-drops-lower-limit` | **Restored:** by default one machine is fenced no sooner than after 2.9 s, and one that is frozen for 2 s not at all. | There is none left for one machine. | Nothing: [frozen-machine-loses-leaders](bug-frozen-machine-loses-leaders.md) is fixed. A whole rack that is frozen still loses its leaders, [by design](failure-detection.md). |
+| `check-narrows-forgetful-voter` | Unchanged | It is a narrower assumption, which [the guarantees](../docs/guarantees.md#5-a-fault-may-cost-time-never-a-right-answer) state, and the model keeps the counter-example. | Not listed by itself: a second disk that forgets while the first one's old vote still counts. [metadata-goes-back](bug-metadata-goes-back.md) is the nearest. |
+| `check-eases-forgotten-topic` | Unchanged. The side topic of the blackouts now has `min.insync.replicas=3` too. | Yes. The old layout now waits, which `two_old_and_two_empty_voters_wait_for_the_fifth` demands, and no assertion changed. | [metadata-goes-back](bug-metadata-goes-back.md), and for the minimum [wiped-plus-dead-stops](bug-wiped-plus-dead-stops.md) |
+| `check-off-while-hook-unwell` | Narrowed: only a broker that is kept from its own address is excused, and only as a successor. | Yes. It goes by the faults of the run, and no client could reach such a broker. | [broken-hook-stops-brokers](bug-broken-hook-stops-brokers.md) |
+| `audit-excuses-exit` | Unchanged | Yes. It needs a start with no data folder and no free byte. | [no-start-without-room](bug-no-start-without-room.md) |
+| `audit-replaces-consumer` | Unchanged | Yes, towards the brokers. The deadlock is the library's, and a consumer that lives and gets nothing still fails the run. | [librdkafka-deadlock](bug-librdkafka-deadlock.md) |
+
+## What we learnt
+
+Four of the nine tests that were restored had not been touched. A new mechanism, the reserve, had quietly taken their fault away. So when the
+system learns to survive something, look at every test that relies on that thing going wrong.
+
+The second check found another pattern. A new fault or command needs a new excuse, and the first one written is wider than the fault. Tie
+each excuse to what the run did, and not to what a broker says.
