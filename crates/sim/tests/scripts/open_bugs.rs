@@ -56,11 +56,12 @@ fn anchors_window() {
 #[should_panic(expected = "starved voters fence a dead broker")]
 fn slow_voters_demote_nobody() {
     apart(async |sim| {
-        written(sim, "t", &[A, B, C]).await;
+        let (partition, _) = written(sim, "t", &[A, B, C]).await;
         let starvation = Starvation { wait: ms(700), per_kilobyte: ms(400) };
         sim.voters().into_iter().for_each(|voter| sim.starve(voter, Some(starvation)));
         sim.sleep(secs(10)).await;
         sim.cut_power(A);
+        sim.expect(FAILOVER, "starved voters replace a dead leader", || is_led(sim, &partition)).await;
         sim.expect(FAILOVER, "starved voters fence a dead broker", || !sim.image().is_live(A)).await;
     });
 }
