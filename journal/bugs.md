@@ -3,7 +3,7 @@
 Each has a file that tells how it showed, what caused it, how it was fixed, which test shows it, and what the fix cost. A bug's kind is (A) lost data, (B) a wrong answer,
 (C) a crash or hang, (D) a security hole, or (E) another broken promise. What is left of each is under [Known issues](../README.md#known-issues).
 
-## Fixed (154)
+## Fixed (155)
 
 - **Lost data:** [abandoned-request](bug-abandoned-request.md), [backup-from-when-alone](bug-backup-from-when-alone.md),
   [commit-to-old-topic](bug-commit-to-old-topic.md), [crossed-list-changes](bug-crossed-list-changes.md), [cut-off-retention](bug-cut-off-retention.md),
@@ -30,12 +30,13 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [eviction-without-evicting](bug-eviction-without-evicting.md), [false-truncation](bug-false-truncation.md),
   [follow-from-too-early](bug-follow-from-too-early.md), [follow-new-partition](bug-follow-new-partition.md), [greatest-time-gone](bug-greatest-time-gone.md),
   [group-hides-refusal](bug-group-hides-refusal.md), [hidden-topic-expels](bug-hidden-topic-expels.md), [joins-another-cluster](bug-joins-another-cluster.md),
-  [json-mangles-bytes](bug-json-mangles-bytes.md), [long-key-refused](bug-long-key-refused.md), [new-disk-false-alarm](bug-new-disk-false-alarm.md),
-  [no-such-group](bug-no-such-group.md), [offset-of-old-topic](bug-offset-of-old-topic.md), [old-folder-restamped](bug-old-folder-restamped.md),
-  [pattern-then-acl](bug-pattern-then-acl.md), [policy-change](bug-policy-change.md), [recreated-for-producer](bug-recreated-for-producer.md),
-  [removed-file-raises-alarm](bug-removed-file-raises-alarm.md), [shut-out-yet-healthy](bug-shut-out-yet-healthy.md),
-  [stale-delete-records](bug-stale-delete-records.md), [stale-leader-resets-consumer](bug-stale-leader-resets-consumer.md), [stale-losses](bug-stale-losses.md),
-  [static-member-stays](bug-static-member-stays.md), [status-misjudges-damage](bug-status-misjudges-damage.md), [unreadable-batches](bug-unreadable-batches.md).
+  [json-mangles-bytes](bug-json-mangles-bytes.md), [long-key-refused](bug-long-key-refused.md), [lost-assignment](bug-lost-assignment.md),
+  [new-disk-false-alarm](bug-new-disk-false-alarm.md), [no-such-group](bug-no-such-group.md), [offset-of-old-topic](bug-offset-of-old-topic.md),
+  [old-folder-restamped](bug-old-folder-restamped.md), [pattern-then-acl](bug-pattern-then-acl.md), [policy-change](bug-policy-change.md),
+  [recreated-for-producer](bug-recreated-for-producer.md), [removed-file-raises-alarm](bug-removed-file-raises-alarm.md),
+  [shut-out-yet-healthy](bug-shut-out-yet-healthy.md), [stale-delete-records](bug-stale-delete-records.md),
+  [stale-leader-resets-consumer](bug-stale-leader-resets-consumer.md), [stale-losses](bug-stale-losses.md), [static-member-stays](bug-static-member-stays.md),
+  [status-misjudges-damage](bug-status-misjudges-damage.md), [unreadable-batches](bug-unreadable-batches.md).
 - **Crashes and hangs:** [batch-outlasts-link](bug-batch-outlasts-link.md), [blocked-log](bug-blocked-log.md),
   [colliding-producer-ids](bug-colliding-producer-ids.md), [compaction-blocks-other-topics](bug-compaction-blocks-other-topics.md),
   [compaction-of-large-keys](bug-compaction-of-large-keys.md), [consume-waits-for-ever](bug-consume-waits-for-ever.md),
@@ -96,8 +97,9 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [refused-write-takes-effect](bug-refused-write-takes-effect.md), [stock-clients-wait-a-minute](bug-stock-clients-wait-a-minute.md),
   [wiped-plus-dead-stops](bug-wiped-plus-dead-stops.md).
 
-## There was no time for these (31)
+## There was no time for these (32)
 
+- **Wrong answers:** [librdkafka-rereads](bug-librdkafka-rereads.md).
 - **Crashes and hangs:** [arrival-cannot-reach-leader](bug-arrival-cannot-reach-leader.md),
   [damaged-leader-yields-in-vain](bug-damaged-leader-yields-in-vain.md), [full-cluster-stays-full](bug-full-cluster-stays-full.md),
   [full-restart-hides-the-tail](bug-full-restart-hides-the-tail.md), [librdkafka-deadlock](bug-librdkafka-deadlock.md),

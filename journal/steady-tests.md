@@ -40,6 +40,13 @@ Parts of the suites were also run again and again, at loads of 100 to 220:
 | The three of `stock_clients`, each alone | 1 | None |
 | The unit tests of `server`, which use real sockets | 225 | None |
 
+These are the runs of `.ci/run` itself, each from a fresh clone:
+
+| Commit | The machine | Verdict |
+|---|---|---|
+| `4d73120` | Beside builds and other tests, at a load of up to 315 | **Failed:** the deaf broker took 8.4 s, while turns of the control threads waited up to 0.5 s for a core. We ended the run after the tests on processes. |
+| `835c4c2` | Beside storms and audits | **Failed:** a consumer group, by [a bug](bug-lost-assignment.md) that is now fixed |
+
 ## A starved run
 
 No core was idle, and other work took half of them. No test failed on the history check, and all ten passed in the next run, in which the suite had its own weight.
@@ -61,6 +68,7 @@ So **the fault tests still need most of the machine:** by themselves they keep a
 - **The deaf broker** must be replaced in 6 s. That takes 3.3 s, where it took 0.5 to 1.8 s while the short wait for a silent machine was on by default. A witness's clock stands still while
   it waits for a core. In the run that took 8.4 s, every witness logged turns of 250 to 460 ms without CPU.
 - **The two tests that were restored,** of the dead clients and of the broker that leads all traffic, are among the first to fail when the suite is starved. They passed every other run here.
+- **librdkafka read a record twice** in two of about 700 runs of the consumer group's test, [on a very busy machine](bug-librdkafka-rereads.md).
 - **The flood of the peer port** once had the controller replaced in one of 16 runs. It passed all of these.
 
 ## Failures that were seen once at `a6a1108`

@@ -39,8 +39,10 @@ impl Consumer {
         if changed {
             cx.save(Key::ConsumerMember(&beat.member), member);
         }
-        // A client says everything again when it may have missed an answer.
-        let may_have_missed = beat.rebalance_timeout.is_some() || beat.step != Step::Stay(member.epoch);
+        // A client should say everything again when it may have missed an answer, but librdkafka does not.
+        let has_heard = member.confirm(changed, beat.owned.as_ref());
+        let may_have_missed =
+            !has_heard || beat.rebalance_timeout.is_some() || beat.step != Step::Stay(member.epoch);
         Ok(Answer::Beat {
             epoch: member.epoch,
             interval: if member.is_settled(self.epoch) { INTERVAL } else { EAGER_INTERVAL },

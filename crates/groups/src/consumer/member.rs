@@ -39,6 +39,9 @@ pub struct Member {
     assigned: Holdings,
     /// It was told to give these up, and has not said that it has.
     revoking: Holdings,
+    /// It has told this coordinator that it owns just what it is assigned.
+    #[serde(skip)]
+    has_confirmed: bool,
     #[serde(skip)]
     pub session: Session,
     /// Counts only while it is revoking.
@@ -97,6 +100,15 @@ impl Member {
 
     pub fn assigned(&self) -> Partitions {
         self.assigned.keys().copied().collect()
+    }
+
+    /// Whether the member is known to have heard its assignment. `owned` is what it says that it has, if it says.
+    pub fn confirm(&mut self, has_changed: bool, owned: Option<&Partitions>) -> bool {
+        self.has_confirmed = match owned {
+            Some(owned) => owned.iter().eq(self.assigned.keys()),
+            None => self.has_confirmed && !has_changed,
+        };
+        self.has_confirmed
     }
 
     /// What no other member may be given.

@@ -305,3 +305,21 @@ fn a_dead_member_is_expelled_though_no_coordinator_lasts_for_half_a_session() {
     }
     assert!(shares(&mut cluster, &mut [&mut a]) == [4], "a dead member has outlived three sessions");
 }
+
+/// After a heartbeat has timed out, librdkafka sends the next one as short as ever.
+#[test]
+fn an_assignment_is_repeated_until_its_member_says_that_it_has_it() {
+    for moves in [false, true] {
+        let mut cluster = cluster(4);
+        let [mut a, mut b] = pair(&mut cluster);
+        shares(&mut cluster, &mut [&mut a]);
+        let lost = b.send(&mut cluster, b.epoch);
+        assert_eq!(lost.member_epoch, b.epoch);
+        if moves {
+            move_coordinator(&mut cluster, 1);
+        }
+        b.full = ConsumerGroupHeartbeatRequest::default().with_group_id(group()).with_member_id("b".into());
+        assert_eq!(shares(&mut cluster, &mut [&mut b]), [2], "the lost answer was never made up for");
+        assert_eq!(b.send(&mut cluster, b.epoch).assignment, None);
+    }
+}
