@@ -13,4 +13,4 @@ Otherwise it neither joins nor founds, and its log and status name both ways out
 **Cost.** The peers' protocol has a new answer to a call, `Founded`. A wiped broker that reaches no member on its list, and whose list differs from the members', now waits for an operator where it used to join.
 An independent check met that with the lists `1`, `1,2` and `1,2,3` (the case `wiped-seed-has-a-shorter-list`). So a list that contains ours now counts too, if that cluster has our id at our address.
 `a_wiped_seed_whose_list_is_part_of_the_others_rejoins_under_its_own_id` failed before that.
-A new cluster cannot be founded at an address that an old one with the same secret keeps calling. If the two lists are the same, nothing tells that from wiped seeds, and the brokers join.
+A new cluster cannot be founded at an address that an old one with the same secret keeps calling. If the two lists are the same, or the new one is part of the old and the broker has its old id, nothing tells that from wiped seeds, and the brokers join.

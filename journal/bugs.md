@@ -97,7 +97,7 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [refused-write-takes-effect](bug-refused-write-takes-effect.md), [stock-clients-wait-a-minute](bug-stock-clients-wait-a-minute.md),
   [wiped-plus-dead-stops](bug-wiped-plus-dead-stops.md).
 
-## There was no time for these (32)
+## There was no time for these (34)
 
 - **Wrong answers:** [librdkafka-rereads](bug-librdkafka-rereads.md).
 - **Crashes and hangs:** [arrival-cannot-reach-leader](bug-arrival-cannot-reach-leader.md),
@@ -111,9 +111,10 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [peer-flood-replaces-controller](bug-peer-flood-replaces-controller.md), [shared-limits-used-up](bug-shared-limits-used-up.md).
 - **Other broken promises:** [anchors-window](bug-anchors-window.md), [broken-hook-stops-brokers](bug-broken-hook-stops-brokers.md),
   [deleted-value-never-compacted](bug-deleted-value-never-compacted.md), [demoted-leader-keeps-it](bug-demoted-leader-keeps-it.md),
-  [flood-refuses-writes](bug-flood-refuses-writes.md), [hangs-up-without-controller](bug-hangs-up-without-controller.md),
-  [lone-replica-hides-the-tail](bug-lone-replica-hides-the-tail.md), [other-clients-wait](bug-other-clients-wait.md),
-  [refused-voter-cannot-stand-in](bug-refused-voter-cannot-stand-in.md), [restarted-lone-leader-hides-more](bug-restarted-lone-leader-hides-more.md),
+  [flood-refuses-writes](bug-flood-refuses-writes.md), [franz-go-waits](bug-franz-go-waits.md),
+  [hangs-up-without-controller](bug-hangs-up-without-controller.md), [lone-replica-hides-the-tail](bug-lone-replica-hides-the-tail.md),
+  [other-clients-wait](bug-other-clients-wait.md), [refused-voter-cannot-stand-in](bug-refused-voter-cannot-stand-in.md),
+  [restarted-lone-leader-hides-more](bug-restarted-lone-leader-hides-more.md), [slow-broker-fails-readiness](bug-slow-broker-fails-readiness.md),
   [sometimes-in-time](bug-sometimes-in-time.md), [take-over-declined](bug-take-over-declined.md), [two-clean-stops](bug-two-clean-stops.md),
   [upgrade-never-run](bug-upgrade-never-run.md).
 

@@ -532,6 +532,12 @@ One is as strict as it was. The others keep an excuse, and for two of those a pa
 | `audit-excuses-exit` | Unchanged | Yes. It needs a start with no data folder and no free byte. | [no-start-without-room](bug-no-start-without-room.md) |
 | `audit-replaces-consumer` | Unchanged | Yes, towards the brokers. The deadlock is the library's, and a consumer that lives and gets nothing still fails the run. | [librdkafka-deadlock](bug-librdkafka-deadlock.md) |
 
+## A crowd that missed a broker
+
+| Test | Change, and why | Verdict |
+|---|---|---|
+| The three tests of `heavy` that bring a crowd | Just before the crowd's topic is made, they wait until every copy is in sync and under its own leader. In one failure a broker lagged at that moment, and leaders go only to the fittest, so it presumably led none of the crowd, and rightly never paired its turns. Loads, limits and demands are the same. | An independent check has yet to judge this. |
+
 ## What we learnt
 
 Four of the nine tests that were restored had not been touched. A new mechanism, the reserve, had quietly taken their fault away. So when the

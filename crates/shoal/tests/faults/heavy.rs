@@ -28,6 +28,14 @@ fn crowd() -> Stream {
     }
 }
 
+/// A new topic gets no leader on a broker that has just lagged, and that broker would then never enter the mode.
+fn on_every_broker(cluster: &Cluster, stream: Stream, lasts: Duration, timeout: Duration) -> Load {
+    cluster.await_each_partition(0, "no broker is out of sync, or waits for its leaders", |partition| {
+        (partition.isr_nodes.len(), partition.leader_id) == (3, partition.replica_nodes[0])
+    });
+    Load::of(cluster, stream, lasts, timeout)
+}
+
 fn black_out(cluster: &mut Cluster) {
     cluster.cut_power(&cluster.everyone());
     cluster.start(&cluster.everyone());
@@ -40,7 +48,7 @@ fn a_crowd_of_producers_on_slow_disks_loses_nothing_with_the_power() {
         let everyone = cluster.everyone();
         // With the default of 1 ms, work gathers only at a rate that would starve the tests that run beside this.
         assert!(cluster.shoal(0, &["settings", "set", "gather.max.us=10000"]).status.success());
-        let crowd = Load::of(cluster, crowd(), Duration::from_secs(300), REQUEST_TIMEOUT);
+        let crowd = on_every_broker(cluster, crowd(), Duration::from_secs(300), REQUEST_TIMEOUT);
         for &id in &everyone {
             cluster.delay_disk(id, Some("journal"), DiskCalls::Writes, Duration::from_millis(60));
         }
@@ -73,7 +81,7 @@ fn work_gathers_for_longer_while_writes_queue_and_none_is_lost_with_the_power() 
     under_load(Setup::of(3), |cluster| {
         let everyone = cluster.everyone();
         assert!(cluster.shoal(0, &["settings", "set", "gather.congested.max.us=10000"]).status.success());
-        let crowd = Load::of(cluster, crowd(), Duration::from_secs(300), REQUEST_TIMEOUT);
+        let crowd = on_every_broker(cluster, crowd(), Duration::from_secs(300), REQUEST_TIMEOUT);
         cluster.await_growth(&everyone, "shoal_written_records_total", 100);
         for &id in &everyone {
             cluster.delay_disk(id, Some("journal"), DiskCalls::Writes, Duration::from_millis(100));
@@ -90,8 +98,12 @@ fn writes_that_wait_in_line_are_not_lost_with_the_power() {
     under_load(Setup::of(3), |cluster| {
         let everyone = cluster.everyone();
         assert!(cluster.shoal(0, &["settings", "set", "load.shedding.enable=true"]).status.success());
-        let light =
-            Load::of(cluster, Stream { rate: 600.0, ..crowd() }, Duration::from_secs(300), REQUEST_TIMEOUT);
+        let light = on_every_broker(
+            cluster,
+            Stream { rate: 600.0, ..crowd() },
+            Duration::from_secs(300),
+            REQUEST_TIMEOUT,
+        );
         let greedy = Stream {
             name: "greedy".into(),
             producers: 60,
