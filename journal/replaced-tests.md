@@ -536,7 +536,7 @@ One is as strict as it was. The others keep an excuse, and for two of those a pa
 
 | Test | Change, and why | Verdict |
 |---|---|---|
-| The three tests of `heavy` that bring a crowd | Just before the crowd's topic is made, they wait until every copy is in sync and under its own leader. In one failure a broker lagged at that moment, and leaders go only to the fittest, so it presumably led none of the crowd, and rightly never paired its turns. Loads, limits and demands are the same. | An independent check has yet to judge this. |
+| The three tests of `heavy` that bring a crowd | Just before the crowd's topic is made, they wait until every copy is in sync and under its own leader, and no broker is held down. In one failure a broker lagged at that moment, and leaders go only to the fittest, so it presumably led none of the crowd, and rightly never paired its turns. Loads, limits and demands are the same. | An independent check, by reading only, found the old tests wrong, and the new ones as strict. It pointed out that a broker may be held down with its leaders in place, so that wait was added afterwards. |
 
 ## What we learnt
 

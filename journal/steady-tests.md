@@ -48,6 +48,9 @@ These are the runs of `.ci/run` itself, each from a fresh clone:
 | `835c4c2` | Beside storms and audits | **Failed:** a consumer group, by [a bug](bug-lost-assignment.md) that is now fixed |
 | `26eda01` | Beside two storms and two audits | **Failed:** behind the proxy, one consumer of franz-go waited 11.3 s, where 10 s are allowed. [The cause is not known.](bug-franz-go-waits.md) |
 | `26eda01` | The same, for its first half | **Failed:** a crowd's topic was made while a broker lagged. [The test now waits for its premise.](replaced-tests.md#a-crowd-that-missed-a-broker) We ended the run after the tests on processes. |
+| `762b891` | Quiet during the tests on real processes | Passed, in 713 s |
+
+So the suite has not yet passed five times out of five, nor once beside other work.
 
 ## A starved run
 

@@ -33,6 +33,11 @@ fn on_every_broker(cluster: &Cluster, stream: Stream, lasts: Duration, timeout: 
     cluster.await_each_partition(0, "no broker is out of sync, or waits for its leaders", |partition| {
         (partition.isr_nodes.len(), partition.leader_id) == (3, partition.replica_nodes[0])
     });
+    wait_for("no broker is held down", || {
+        let status = cluster.shoal(0, &["status"]);
+        (status.status.success() && !String::from_utf8_lossy(&status.stdout).contains("held down"))
+            .then_some(())
+    });
     Load::of(cluster, stream, lasts, timeout)
 }
 
