@@ -95,6 +95,7 @@ impl Inbox {
             Request::RaiseFloors(deleted) => deleted.len(),
             Request::ReportLogs(reports) => reports.len(),
             Request::ReportDamage(damaged) => damaged.len(),
+            Request::ReportVerified(verified) => verified.len(),
             Request::ReportDeletions(report) => report.topics.len(),
             Request::ReleaseIps(removed) => removed.len(),
             Request::Register { .. }

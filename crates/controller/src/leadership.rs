@@ -21,7 +21,9 @@ pub fn settle(draft: &Draft, topic: TopicId, partition: &mut Partition) {
 
 /// As [`settle`], but it drops nobody from the in-sync set.
 pub fn advance_move(draft: &Draft, topic: TopicId, partition: &mut Partition) {
-    complete_move(draft, topic, partition);
+    if !partition.is_narrowing() {
+        complete_move(draft, topic, partition);
+    }
     elect(draft, partition);
 }
 
@@ -52,7 +54,7 @@ pub fn renew_epochs(draft: &mut Draft, leader: BrokerId, led: &[(PartitionId, Le
 }
 
 /// Ends a move whose arrivals are trusted and whose destination can take writes. The leader may have left.
-fn complete_move(draft: &Draft, topic: TopicId, partition: &mut Partition) {
+pub fn complete_move(draft: &Draft, topic: TopicId, partition: &mut Partition) {
     if !partition.is_moving() {
         return;
     }

@@ -181,6 +181,9 @@ impl Controller {
                 Request::RaiseFloors(deleted) => floors::hear(&mut draft, from.id, &deleted),
                 Request::ReportLogs(reports) => self.reports.hear(&draft, from, &reports),
                 Request::ReportDamage(damaged) => in_sync::distrust(&mut draft, from.id, &damaged),
+                Request::ReportVerified(verified) => {
+                    reassignment::hear_verified(&mut draft, from.id, &verified)
+                }
                 Request::ReportUnreadable(found) => losses::hear_unreadable(&mut draft, from.id, found),
                 Request::ReportDeletions(report) => deletions.push((from.id, report)),
                 Request::ReportSetAside(files) => losses::hear_set_aside(&mut draft, from.id, files),

@@ -1,5 +1,5 @@
 //! Moving a partition's copies: the new ones arrive first, and the old ones leave once they can be spared.
-//! [`leadership::settle`] notices when that is.
+//! [`leadership::settle`] notices when that is. If none arrives, a copy that stays must first have been read through.
 
 use shoal_base::{BrokerId, PartitionId};
 use shoal_metadata::{Image, Motion, Partition, Replica, Standing};
@@ -33,6 +33,21 @@ pub fn begin(draft: &mut Draft, id: PartitionId, before: &Partition, destination
     }
     if after != *before {
         draft.change(id, before, after);
+    }
+}
+
+/// Ends the moves that only take copies away, now that one which stays is known to be sound.
+pub fn hear_verified(draft: &mut Draft, broker: BrokerId, verified: &[(PartitionId, u32)]) {
+    for &(id, version) in verified {
+        let current =
+            draft.image().partition(id).filter(|it| it.version == version && it.awaits_word_of(broker));
+        let Some(before) = current.cloned() else { continue };
+        let mut after = before.clone();
+        leadership::complete_move(draft, id.topic, &mut after);
+        if after != before {
+            leadership::settle(draft, id.topic, &mut after);
+            draft.change(id, &before, after);
+        }
     }
 }
 

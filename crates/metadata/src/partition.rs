@@ -102,6 +102,16 @@ impl Partition {
         self.replicas.iter().any(|replica| replica.motion != Motion::Staying)
     }
 
+    /// Whether a move only takes copies away. Nothing then reads those that stay, so it waits until one has been verified.
+    pub fn is_narrowing(&self) -> bool {
+        self.is_moving() && self.replicas.iter().all(|replica| replica.motion != Motion::Arriving)
+    }
+
+    /// Whether such a move can end on this broker's word.
+    pub fn awaits_word_of(&self, broker: BrokerId) -> bool {
+        self.is_narrowing() && self.replica(broker).is_some_and(|replica| replica.motion == Motion::Staying)
+    }
+
     /// Where the copies will be once any reassignment is over.
     pub fn destination(&self) -> impl Iterator<Item = BrokerId> + '_ {
         self.replicas.iter().filter(|replica| replica.motion != Motion::Leaving).map(|replica| replica.broker)

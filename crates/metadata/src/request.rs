@@ -67,6 +67,8 @@ pub enum Request {
     },
     /// The sender leads these in these epochs, and has deleted what an in-sync follower may still hold.
     RaiseFloors(Vec<(PartitionId, LeaderEpoch, Floor)>),
+    /// In these versions, moves wait for the sender, which has read its copies through since and found no damage.
+    ReportVerified(Vec<(PartitionId, u32)>),
 }
 
 impl Request {

@@ -1,7 +1,6 @@
 //! A replica that copies its leader's log.
 
 use shoal_base::{Batch, BrokerId, LeaderEpoch, Offset, PartitionId, mark};
-use shoal_metadata::Motion;
 use shoal_storage::{Certainty, Cutoffs, PastProducers};
 
 use crate::context::{AfterSync, Context, Copying};
@@ -18,7 +17,7 @@ pub struct Follower {
     is_setting_aside: bool,
     /// It has left its session, because a batch of this size did not fit.
     unfit_bytes: Option<usize>,
-    /// The log needed mending when the session was opened.
+    /// The log needed mending, or had yet to be verified, when the session was opened.
     was_damaged: bool,
     /// The leader's batches do not fit the damage, so the log must be cut and fetched again.
     is_beyond_mending: bool,
@@ -60,7 +59,7 @@ impl Follower {
 
     /// Only a new session tells the leader whether it may vouch for us.
     pub fn review_damage(&mut self, cx: &mut Context) {
-        if self.was_damaged != cx.needs_mending(self.session.partition) {
+        if self.was_damaged != cx.may_need_mending(self.session.partition) {
             self.open_session(cx);
         }
     }
@@ -68,7 +67,7 @@ impl Follower {
     /// Ends any earlier session, and tells the leader where we stand.
     pub fn open_session(&mut self, cx: &mut Context) {
         self.end_session(cx);
-        self.was_damaged = cx.needs_mending(self.session.partition);
+        self.was_damaged = cx.may_need_mending(self.session.partition);
         self.is_beyond_mending &= self.was_damaged;
         if self.is_beyond_mending {
             cx.links.send(self.leader, &Message::ToLeader(self.session, FromFollower::Damaged));
@@ -196,15 +195,10 @@ impl Follower {
     /// hears of the disk seconds late, or may be gone.
     fn has_room_for(&self, cx: &Context, bytes: usize) -> bool {
         // The journal, a segment and the reserve may each grow by the batch, which must not come out of that room.
-        let must_yield =
-            cx.store.usable_bytes() < cx.room_for_writes + 3 * bytes as u64 && self.is_arriving(cx);
+        let must_yield = cx.store.usable_bytes() < cx.room_for_writes + 3 * bytes as u64
+            && cx.is_arriving(self.session.partition);
         mark!("replication: an arriving replica leaves the last room to new writes", if must_yield);
         !must_yield && cx.store.can_store(bytes)
-    }
-
-    fn is_arriving(&self, cx: &Context) -> bool {
-        let ours = cx.image.partition(self.session.partition).and_then(|it| it.replica(cx.me.id));
-        ours.is_some_and(|replica| replica.motion == Motion::Arriving && !replica.is_in_sync())
     }
 
     /// Goes on, if it had left its session for lack of room and there is some now.

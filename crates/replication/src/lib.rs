@@ -34,6 +34,7 @@ mod serve;
 mod sounding;
 mod stride;
 mod usage;
+mod verification;
 
 pub use link::{LARGEST_FRAME, LinkId};
 pub use notice::{Notice, Output, Refusal, Waiter, Written};

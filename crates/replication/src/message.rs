@@ -100,7 +100,7 @@ pub struct Position {
     pub purged: Offset,
     /// Its disk is full, so it takes at most the records that the leader's epoch began with.
     pub is_full: bool,
-    /// It cannot read all that it holds, and opens another session once it can.
+    /// It cannot read all that it holds, or has yet to try, and opens another session once it can.
     pub is_damaged: bool,
 }
 

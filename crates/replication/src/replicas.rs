@@ -22,6 +22,7 @@ use crate::patience::{REVIEW, Stopwatch};
 use crate::role::Role;
 use crate::stride::{Step, Stride};
 use crate::usage::UsageReporter;
+use crate::verification::Verifications;
 
 pub struct Replicas {
     pub(crate) roles: FxHashMap<PartitionId, Role>,
@@ -29,6 +30,7 @@ pub struct Replicas {
     /// The brokers that hold copies of our partitions, in order.
     pub(crate) partners: Vec<BrokerId>,
     pub(crate) damaged: BTreeMap<PartitionId, Damage>,
+    pub(crate) verifications: Verifications,
     /// Logs that are still kept though their replica was removed, and when we learnt of that.
     pub(crate) removed_at: BTreeMap<PartitionId, Moment>,
     pub(crate) echoes: Echoes,
@@ -82,6 +84,7 @@ impl Replicas {
             cx,
             partners: Vec::new(),
             damaged: BTreeMap::new(),
+            verifications: Verifications::new(),
             removed_at: BTreeMap::new(),
             echoes: Echoes::default(),
             deletion_reporter: DeletionReporter::default(),

@@ -18,6 +18,7 @@ pub struct Asks {
     pub needs_echo: bool,
     reports: Vec<LogReport>,
     damage: Vec<PartitionId>,
+    verified: Vec<(PartitionId, u32)>,
 }
 
 impl Asks {
@@ -32,6 +33,7 @@ impl Asks {
             any(self.floors, Request::RaiseFloors),
             any(self.reports, Request::ReportLogs),
             any(self.damage, Request::ReportDamage),
+            any(self.verified, Request::ReportVerified),
         ];
         requests.into_iter().flatten()
     }
@@ -43,6 +45,7 @@ impl Replicas {
         !cx.watched.is_empty()
             || !cx.parked.is_empty()
             || !self.damaged.is_empty()
+            || !self.verifications.is_empty()
             || (cx.controller.is_none() && !self.partners.is_empty())
             || cx.expiries.await_echo()
             || self.deletion_reporter.needs_review()
@@ -67,6 +70,7 @@ impl Replicas {
         watched.retain(|&id| self.review_partition(id, &mut asks));
         self.cx.watched.append(&mut watched);
         self.review_damage(&mut asks.damage);
+        self.review_verifications(&mut asks.verified);
         self.report_deletions(outputs);
         self.ask_for_echo(asks.needs_echo, outputs);
         outputs.extend(asks.into_requests().map(Output::Ask));

@@ -148,6 +148,8 @@ impl Replicas {
         if cx.log(id).is_damaged() {
             self.damaged.entry(id).or_default();
         }
+        self.plan_verification(id, partition);
+        let cx = &mut self.cx;
         if let Role::Leader(leader) = self.roles.entry(id).or_insert_with(|| Role::new(cx, id, partition)) {
             leader.handle_metadata(cx, partition, &topic.config);
         }

@@ -163,9 +163,25 @@ fn no_copy_leaves_while_it_is_one_of_the_last_two_in_sync() {
     world.admin(reassign(&[1, 4, 5])).unwrap();
     world.propose(1, [1, 4]);
     world.admin(CANCEL).unwrap();
+    world.verify();
     assert_eq!(world.show(), "1* 2- 3- 4>");
     world.propose(1, [1, 2, 4]);
+    world.verify();
     assert_eq!(world.show(), "1* 2 3-");
+}
+
+#[test]
+fn a_move_that_only_takes_copies_away_ends_on_the_present_word_of_one_that_stays() {
+    let mut world = World::with_one_partition(4);
+    let before = world.p().version;
+    world.admin(reassign(&[2])).unwrap();
+    let now = world.p().version;
+    for (from, version) in [(2, before), (1, now), (0, now)] {
+        world.send(from, shoal_metadata::Request::ReportVerified(vec![(P, version)]));
+        assert_eq!(world.show(), "2 1*> 3>");
+    }
+    world.verify();
+    assert_eq!(world.show(), "2*");
 }
 
 #[test]
@@ -225,6 +241,7 @@ fn a_move_that_was_changed_is_cancelled_to_where_it_began() {
     world.admin(reassign(&[began[0], began[1], absent])).unwrap();
     world.replace_controller();
     world.admin(CANCEL).unwrap();
+    world.verify();
     assert_eq!(Vec::from_iter(world.p().brokers()), ids(began));
 }
 

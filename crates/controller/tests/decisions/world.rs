@@ -188,6 +188,22 @@ impl World {
             }
         }
         batches.into_iter().for_each(|(leader, batch)| self.queue(leader, Request::ChangeInSync(batch)));
+        self.queue_verifications();
+    }
+
+    /// Every trusted replica whose word a move waits for has read its copy through.
+    pub fn queue_verifications(&mut self) {
+        for (id, partition) in self.image.clone().partitions().filter(|(_, it)| it.is_narrowing()) {
+            let trusted = partition.replicas.iter().filter(|it| it.standing == Standing::Trusted);
+            for replica in trusted.filter(|it| partition.awaits_word_of(it.broker)) {
+                self.queue(replica.broker.0, Request::ReportVerified(vec![(id, partition.version)]));
+            }
+        }
+    }
+
+    pub fn verify(&mut self) {
+        self.queue_verifications();
+        self.commit();
     }
 
     pub fn sender(&self, broker: i32) -> Sender {

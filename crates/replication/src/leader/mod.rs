@@ -96,6 +96,11 @@ impl Leader {
         if settled {
             (self.version, self.proposal) = (partition.version, None);
         }
+        if partition.least_in_sync() == 1 && self.safe_isr > 1 && cx.log(self.id).end() > 0 && !cx.disk_full {
+            // What we have so far was written while other disks held it too.
+            cx.store.demand_receipt();
+            cx.store.touch(self.id);
+        }
         self.safe_isr = partition.least_in_sync();
         self.min_isr = self.safe_isr.max(config.min_in_sync);
 
@@ -200,6 +205,9 @@ impl Leader {
                     peer.fall_behind(self.id);
                 }
             }
+        }
+        if self.safe_isr == 1 {
+            cx.store.demand_receipt();
         }
         cx.store.append(cx.now, self.id, batch);
         cx.after_sync(AfterSync::LeaderHolds(self.id, self.epoch, end));

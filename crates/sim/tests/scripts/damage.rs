@@ -183,16 +183,51 @@ fn a_copy_that_finds_damage_only_after_the_others_have_purged_is_set_aside_and_f
     });
 }
 
-/// See `journal/bug-unseen-damage-is-a-second-disk.md`.
 #[test]
-#[should_panic(expected = "the only sound copy was removed")]
 fn a_move_to_fewer_copies_keeps_what_the_others_cannot_read() {
+    for stays in [A, B] {
+        apart(async move |sim| {
+            let (partition, _) = on_disk(sim, &[A, B]).await;
+            flip(sim, stays, 1000);
+            sim.reassign(&partition, Some(&[stays])).await.unwrap();
+            await_move(sim, &partition).await;
+            sim.sleep(FOUND).await;
+            assert!(sim.damage_of(stays, &partition).is_empty(), "the only sound copy was removed");
+        });
+    }
+}
+
+async fn await_move(sim: &Sim, partition: &TopicPartition) {
+    sim.expect(FAILOVER, "the move ends", || !sim.state_of(partition).unwrap().is_moving()).await;
+}
+
+#[test]
+fn a_replica_that_returns_to_its_old_log_verifies_it_before_the_other_leaves() {
     apart(async |sim| {
         let (partition, _) = on_disk(sim, &[A, B]).await;
+        sim.reassign(&partition, Some(&[A])).await.unwrap();
+        await_move(sim, &partition).await;
+        flip(sim, B, 1000);
+        sim.reassign(&partition, Some(&[B])).await.unwrap();
+        sim.sleep(FOUND).await;
+        await_move(sim, &partition).await;
+        assert!(sim.damage_of(B, &partition).is_empty(), "the only sound copy was removed");
+    });
+}
+
+#[test]
+fn a_move_to_fewer_copies_waits_for_the_only_sound_one_to_come_back() {
+    apart(async |sim| {
+        let (partition, _) = on_disk(sim, &[A, B]).await;
+        sim.crash(B);
         flip(sim, A, 1000);
         sim.reassign(&partition, Some(&[A])).await.unwrap();
-        sim.sleep(FOUND).await;
-        assert!(sim.damage_of(A, &partition).is_empty(), "the only sound copy was removed");
+        sim.sleep(secs(1)).await;
+        sim.expect_throughout(FOR_GOOD, "the move waits", || sim.state_of(&partition).unwrap().is_moving())
+            .await;
+        sim.start(B);
+        await_move(sim, &partition).await;
+        assert!(sim.damage_of(A, &partition).is_empty());
     });
 }
 

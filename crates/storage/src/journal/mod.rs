@@ -7,6 +7,7 @@
 mod frame;
 mod reach;
 mod reader;
+mod receipt;
 mod replay;
 mod salvage;
 mod shared;
@@ -23,6 +24,7 @@ use shoal_base::{Moment, Threshold, mark, threshold};
 use shoal_disk::{BLOCK, Disk, Reserve};
 
 use self::reach::Reach;
+use self::receipt::Receipts;
 pub(crate) use self::replay::Replay;
 pub(crate) use self::salvage::salvage;
 use self::shared::Cursor;
@@ -96,6 +98,7 @@ struct Frame {
     mark: Mark,
     size: u64,
     is_shared: bool,
+    needs_receipt: bool,
     entries: Vec<Entry>,
     weight: u64,
     last: Ticket,
@@ -120,6 +123,9 @@ pub(crate) struct Journal {
     length: u64,
     gathering: Vec<Entry>,
     gathered_weight: u64,
+    /// For the frame that is gathering.
+    needs_receipt: bool,
+    receipts: Receipts,
     /// Closed early by their size or by a checkpoint, or back from a full disk.
     waiting: VecDeque<Frame>,
     /// Of all that is gathering, waiting or in flight.
@@ -147,6 +153,8 @@ impl Journal {
             length,
             gathering: Vec::new(),
             gathered_weight: 0,
+            needs_receipt: false,
+            receipts: Receipts::default(),
             waiting: VecDeque::new(),
             weight: 0,
             in_flight: false,
@@ -168,6 +176,10 @@ impl Journal {
             mark!("storage: a frame is closed by its size");
             self.close_frame();
         }
+    }
+
+    pub fn demand_receipt(&mut self) {
+        self.needs_receipt = true;
     }
 
     pub fn written(&self) -> Ticket {
@@ -288,6 +300,7 @@ impl Journal {
             last_resort: self.limits.last_resort(),
             must_measure,
             must_hint,
+            receipts: self.receipts,
             free_bytes: None,
             reserve_bytes: None,
             trouble: None,
@@ -299,7 +312,7 @@ impl Journal {
         if !mem::take(&mut self.cut_meanwhile)[write.frame.mark.file] {
             self.prepared[write.frame.mark.file] = write.prepared;
         }
-        self.named = write.named;
+        (self.named, self.receipts) = (write.named, write.receipts);
         if write.buffers.capacity() <= LARGEST_KEPT_BUFFER {
             self.buffers = write.buffers;
         }
@@ -309,7 +322,7 @@ impl Journal {
             return Err(trouble);
         }
         (self.retry_at, self.last_synced) = (None, write.frame.mark.number);
-        let Frame { mark, size, is_shared, entries, weight, last } = write.frame;
+        let Frame { mark, size, is_shared, entries, weight, last, .. } = write.frame;
         self.weight -= weight;
         self.synced = self.synced.max(last);
         Ok(Written { entries, shared_at: is_shared.then_some((mark.shared, size)) })
@@ -330,7 +343,8 @@ impl Journal {
             self.next = self.next.in_next_shared_file();
         }
         let (mark, size) = (self.next, frame::size_for(payload));
-        self.waiting.push_back(Frame { mark, size, is_shared, entries, weight, last: self.written });
+        let (needs_receipt, last) = (mem::take(&mut self.needs_receipt), self.written);
+        self.waiting.push_back(Frame { mark, size, is_shared, needs_receipt, entries, weight, last });
         self.next = mark.after(size, is_shared);
         self.length += size;
     }

@@ -18,10 +18,12 @@ const PREFIX: &str = "id.frames.";
 const HINT: &str = "frames-synced";
 
 /// The number of a frame that has been synced, or zero.
-#[derive(Clone, Copy, PartialEq, Eq)]
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) struct Reach(pub u64);
 
 impl Reach {
+    pub const BYTES: usize = 12;
+
     pub fn among(names: &[String]) -> Option<Self> {
         names.iter().filter_map(|name| name.strip_prefix(PREFIX)?.parse().ok()).min().map(Self)
     }
@@ -39,21 +41,33 @@ impl Reach {
     }
 
     pub fn hint(self, disk: &dyn Disk) {
-        let number = self.0.to_le_bytes();
-        let bytes = [&number[..], &crc32c(&number).to_le_bytes()].concat();
-        _ = disk.open(HINT).and_then(|file| file.write_at(0, &bytes));
+        _ = disk.open(HINT).and_then(|file| file.write_at(0, &self.to_bytes()));
     }
 
     pub fn hinted(disk: &dyn Disk) -> Option<Self> {
-        let mut bytes = [0; 12];
-        disk.open_existing(HINT).and_then(|file| file.read_at(0, &mut bytes)).ok()?;
-        let (number, checksum) = bytes.split_first_chunk()?;
-        (crc32c(number).to_le_bytes() == checksum).then_some(Self(u64::from_le_bytes(*number)))
+        Self::read(disk, HINT, 0)
     }
 
     /// For when frames are lost, whose numbers will be used again.
     pub fn remove_hint(disk: &dyn Disk) -> io::Result<()> {
-        match disk.remove(HINT) {
+        Self::remove_file(disk, HINT)
+    }
+
+    pub fn to_bytes(self) -> Vec<u8> {
+        let number = self.0.to_le_bytes();
+        [&number[..], &crc32c(&number).to_le_bytes()].concat()
+    }
+
+    /// `None` unless it is there and whole.
+    pub fn read(disk: &dyn Disk, name: &str, position: u64) -> Option<Self> {
+        let mut bytes = [0; Self::BYTES];
+        disk.open_existing(name).and_then(|file| file.read_at(position, &mut bytes)).ok()?;
+        let (number, checksum) = bytes.split_first_chunk()?;
+        (crc32c(number).to_le_bytes() == checksum).then_some(Self(u64::from_le_bytes(*number)))
+    }
+
+    pub fn remove_file(disk: &dyn Disk, name: &str) -> io::Result<()> {
+        match disk.remove(name) {
             Err(error) if error.kind() != io::ErrorKind::NotFound => Err(error),
             _ => disk.sync_names(),
         }

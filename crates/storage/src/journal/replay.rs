@@ -11,6 +11,7 @@ use shoal_disk::{BLOCK, Blocks, Disk, File};
 
 use super::reach::Reach;
 use super::reader::Reader;
+use super::receipt::Receipts;
 use super::{FILES, Journal, Mark, SharedFile, Written};
 use crate::limits::Limits;
 use crate::lost::{self, LostFile};
@@ -138,10 +139,11 @@ impl<'a> Replay<'a> {
             files.push(Leftovers { name, numbered, unreadable });
         }
 
+        let known_synced = Reach::hinted(self.disk).max(Receipts::latest(self.disk));
         let shortfall = match self.reach {
             _ if highest > number => Some(format!("frame {number} of the journal is damaged or missing")),
             Some(Reach(last)) if last >= number => Some(format!("the journal ends before frame {last}")),
-            _ if Reach::hinted(self.disk).is_some_and(|Reach(last)| last >= number) => {
+            _ if known_synced >= Some(Reach(number)) => {
                 Some(format!("frame {number} of the journal was synced, and is gone"))
             }
             Some(_) if self.is_cut => Some("a file of the journal has been cut short".to_owned()),
@@ -168,6 +170,7 @@ impl<'a> Replay<'a> {
         remains.keep(self.disk)?;
         if remains.shortfall.is_some() {
             Reach::remove_hint(self.disk)?;
+            Receipts::remove(self.disk)?;
             Reach::replace(self.disk, self.reach.take(), None)?;
         }
         remains.erase(self.disk)?;

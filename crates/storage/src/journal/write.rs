@@ -1,8 +1,10 @@
 //! The job that stores one frame.
 
+use shoal_base::mark;
 use shoal_disk::{BLOCK, Blocks, Disk, Reserve};
 
 use super::reach::Reach;
+use super::receipt::Receipts;
 use super::{FILES, Frame, Mark, SharedFile, frame};
 use crate::trouble::Trouble;
 
@@ -29,6 +31,7 @@ pub(crate) struct Write {
     pub(super) last_resort: u64,
     pub(super) must_measure: bool,
     pub(super) must_hint: bool,
+    pub(super) receipts: Receipts,
     /// Measured when asked, and whenever a file grows.
     pub free_bytes: Option<u64>,
     /// What is left of the reserve, if the write took some of it.
@@ -50,11 +53,17 @@ impl Write {
             if is_shared { self.append(disk) } else { self.overwrite(disk) }
         };
         self.trouble = reserve.make_room_for(disk, keep, Trouble::is_lack_of_room, write).err();
-        self.reserve_bytes = (attempts > 1).then(|| Reserve::size_on(disk));
-        if self.must_hint && self.trouble.is_none() {
-            Reach(self.frame.mark.number).hint(disk);
+        let (synced, mut has_taken_room) = (Reach(self.frame.mark.number), attempts > 1);
+        if self.frame.needs_receipt && self.trouble.is_none() {
+            mark!("storage: a frame gets a receipt");
+            let write = || self.receipts.write(disk, synced).inspect_err(|_| has_taken_room = true);
+            self.trouble = reserve.make_room_for(disk, keep, Trouble::is_lack_of_room, write).err();
         }
-        if self.must_measure || attempts > 1 {
+        self.reserve_bytes = has_taken_room.then(|| Reserve::size_on(disk));
+        if self.must_hint && self.trouble.is_none() {
+            synced.hint(disk);
+        }
+        if self.must_measure || has_taken_room {
             self.free_bytes = disk.free_bytes().ok();
         }
     }

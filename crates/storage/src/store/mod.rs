@@ -14,6 +14,7 @@ mod sharing;
 mod sweep;
 mod timing;
 mod upkeep;
+mod verifying;
 
 use std::collections::VecDeque;
 
@@ -36,6 +37,7 @@ use self::sharing::Sharing;
 use self::sweep::Sweep;
 use self::timing::Timers;
 use self::upkeep::Upkeep;
+use self::verifying::Unverified;
 use crate::background::{Background, Garbage};
 use crate::change::{Change, Stored};
 use crate::identity::Identity;
@@ -91,6 +93,7 @@ pub struct Store {
     sweep: Sweep,
     sharing: Sharing,
     scrub: Scrub,
+    unverified: Unverified,
     mending: Mending,
     producers: ProducerBudget,
     set_aside: SetAside,
@@ -136,6 +139,12 @@ impl Store {
     pub fn append(&mut self, now: Now, id: PartitionId, batch: Batch) {
         let (committed, arrived) = (self.logs[&id].committed(), self.timekeeper.time(now));
         self.record(id, Change::Append { batch: Stored(batch), arrived, committed });
+    }
+
+    /// For changes that no other disk will hold. If the next change or any before it is damaged once it has been reported
+    /// synced, a start knows of the loss, also after a crash. It costs that change a second sync.
+    pub fn demand_receipt(&mut self) {
+        self.journal.demand_receipt();
     }
 
     /// Drops the batches that end after `to`, and keeps the stamp. Unless it is the log's start, `to` must
@@ -257,6 +266,7 @@ impl Store {
     fn hand_out(&mut self, now: Now, may_write_journal: bool, jobs: &mut Vec<Job>) {
         self.timers.note_congestion(now.at, self.is_congested());
         self.scrub(now);
+        self.go_on_verifying();
         self.test_damage_again(now.at);
         while let Some(load) = self.reads.poll(now.at, &self.limits) {
             jobs.push(self.begin(now, Work::Read(load)));

@@ -6,7 +6,7 @@
 //! | What is found | What is done |
 //! |---|---|
 //! | Segment files or ends that the checkpoint does not name | Removed: the journal has their batches |
-//! | A last frame that is not whole, after a crash | Dropped as torn, and so never reported synced; its bytes are kept |
+//! | A last frame that is not whole and has no receipt, after a crash | Dropped as torn; its bytes are kept |
 //! | Any other damage in the journal, or a short or missing file of it | The store goes back to just before it, as another disk |
 //! | A block of the journal that cannot be read | Overwritten if it is unused; otherwise the store refuses to start |
 //! | A sound frame or checkpoint that makes no sense | The store refuses to start: only a bug can write one |
@@ -34,6 +34,7 @@ use super::sharing::Sharing;
 use super::sweep::Sweep;
 use super::timing::Timers;
 use super::upkeep::Upkeep;
+use super::verifying::Unverified;
 use crate::background::{Background, Garbage};
 use crate::checkpoint::Checkpoint;
 use crate::identity::Identity;
@@ -88,6 +89,7 @@ impl Store {
                 bytes_written_once: 0,
             },
             scrub: Scrub::default(),
+            unverified: Unverified::default(),
             mending: Mending::default(),
             producers: ProducerBudget::new(producer_budget),
             set_aside: SetAside::among(&disk.list()?),

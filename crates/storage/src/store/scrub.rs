@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use shoal_base::{Moment, Now, Offset, PartitionId};
 
-use super::{Lookup, Store};
+use super::Store;
 
 /// One load, of about a megabyte, in each of these.
 const STEP: Duration = Duration::from_millis(500);
@@ -39,24 +39,13 @@ impl Store {
             self.scrub.logs.rotate_left(turn);
         }
         while let Some(&id) = self.scrub.logs.last() {
-            let in_memory_from = self.logs.get(&id).map_or(0, |log| log.tail.from());
-            match self.read(id, self.scrub.from, in_memory_from, usize::MAX) {
-                Lookup::Loading => {
-                    self.scrub.due = Some(now.at + STEP);
-                    return;
-                }
-                Lookup::Found(batches) if !batches.is_empty() => {
-                    self.scrub.from = batches[batches.len() - 1].header().end_offset();
-                }
-                Lookup::Damaged => {
-                    let next = self.logs[&id].damage().find(|damage| damage.end > self.scrub.from);
-                    self.scrub.from = next.map_or(in_memory_from, |damage| damage.end);
-                }
-                Lookup::Found(_) => {
-                    self.scrub.logs.pop();
-                    self.scrub.from = 0;
-                }
+            let mut rest = self.scrub.from..Offset::MAX;
+            if !self.read_through(id, &mut rest) {
+                (self.scrub.from, self.scrub.due) = (rest.start, Some(now.at + STEP));
+                return;
             }
+            self.scrub.logs.pop();
+            self.scrub.from = 0;
         }
         self.plan_scrub(now.at);
     }

@@ -270,11 +270,58 @@ fn zeros_in_place_of_frames_that_are_a_few_seconds_old_are_a_loss_even_after_a_c
     assert!(is_disowned(&Rig::on(rig.disk.copy()).disk));
 }
 
-/// See `journal/bug-zeroed-journal.md`.
+/// As [`written`], for a log that no other disk holds.
+fn written_alone(batches: usize) -> Rig {
+    let (mut rig, _) = written(0);
+    for _ in 0..batches {
+        rig.store.demand_receipt();
+        rig.append(None);
+    }
+    rig
+}
+
 #[test]
-#[should_panic(expected = "zeros in place of the last frames went unnoticed")]
 fn zeros_in_place_of_the_last_frames_are_a_loss_even_after_a_crash() {
-    let (rig, _) = written(3);
-    rig.disk.open_existing("journal-0").unwrap().write_at(0, &[0; 3 * BLOCK]).unwrap();
-    assert!(is_disowned(&Rig::on(rig.disk.copy()).disk), "zeros in place of the last frames went unnoticed");
+    for (batches, zeroed) in [(1, 1), (3, 1), (3, 3), (4, 1), (4, 2)] {
+        let rig = written_alone(batches);
+        rig.disk.cut_power(0);
+        let journal = rig.disk.open_existing("journal-0").unwrap();
+        journal.write_at(((batches - zeroed) * BLOCK) as u64, &vec![0; zeroed * BLOCK]).unwrap();
+        let after = Rig::on(rig.disk.copy());
+        assert!(is_disowned(&after.disk), "zeros in place of the last frames went unnoticed");
+        Identity::claim(&after.disk, BrokerId(1), 2).unwrap();
+        assert!(!is_disowned(&after.after_power_cut(0).disk), "the loss is found twice");
+    }
+}
+
+#[test]
+fn a_damaged_last_write_with_a_receipt_is_a_loss_even_after_a_crash() {
+    let rig = written_alone(3);
+    damage_frame(&rig.disk, 2);
+    assert!(is_disowned(&rig.after_power_cut(0).disk));
+}
+
+#[test]
+fn unreadable_frames_behind_a_zeroed_header_are_not_overwritten() {
+    let rig = written_alone(4);
+    rig.disk.open_existing("journal-0").unwrap().write_at(BLOCK as u64, &[0; 512]).unwrap();
+    rig.disk.fail_reads("journal-0", 2 * BLOCK as u64..4 * BLOCK as u64, 5);
+    assert!(Store::recover_with(&rig.disk, Limits::tiny()).is_err());
+    rig.disk.stop_failing_reads();
+    assert_eq!(offsets_kept(&rig.after_power_cut(0).disk), [2, 3].into());
+}
+
+#[test]
+fn a_power_cut_around_a_receipt_is_no_loss_and_leaves_the_receipt_before_it() {
+    for (call, seed) in (0..8).flat_map(|call| (0..20).map(move |seed| (call, seed))) {
+        let mut rig = written_alone(3);
+        rig.disk.fail_calls(rig.disk.calls() + call..u64::MAX);
+        rig.store.demand_receipt();
+        rig.append(None);
+        rig.disk.fail_calls(0..0);
+        rig.disk.cut_power(seed);
+        assert!(!is_disowned(&Rig::on(rig.disk.copy()).disk), "call {call}");
+        rig.disk.open_existing("journal-0").unwrap().write_at(2 * BLOCK as u64, &[0; 2 * BLOCK]).unwrap();
+        assert!(is_disowned(&Rig::on(rig.disk.copy()).disk), "call {call}");
+    }
 }

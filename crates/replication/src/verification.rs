@@ -1,0 +1,87 @@
+//! No move gives up a copy on the strength of one that nobody has read.
+//!
+//! Damage can lie unseen for days, and the copy that leaves may be the only one that could mend it. A replica that
+//! arrives with an empty log is sent every batch, which verifies them. The other cases need a read of their own:
+//!
+//! - **No replica arrives.** Those that stay read their logs through, and the move ends on the word of one that has no damage.
+//! - **One arrives with a log from before.** It reads that through, and until then nobody vouches for it.
+
+use std::collections::BTreeMap;
+
+use shoal_base::PartitionId;
+use shoal_metadata::{Motion, Partition, Standing};
+
+use crate::Replicas;
+use crate::context::{Asked, Context};
+use crate::role::Role;
+
+pub enum Verification {
+    /// The move waits for our word.
+    Staying(Asked),
+    /// Our leader waits for a session in which we no longer call our log damaged.
+    Arriving,
+}
+
+pub type Verifications = BTreeMap<PartitionId, Verification>;
+
+impl Context {
+    /// Whether no leader may vouch for this log, since it lacks or may lack something that another copy has.
+    pub fn may_need_mending(&self, id: PartitionId) -> bool {
+        let is_unproven = self.store.is_verifying(id) || self.log(id).is_damaged();
+        self.needs_mending(id) || is_unproven && self.is_arriving(id)
+    }
+
+    pub fn is_arriving(&self, id: PartitionId) -> bool {
+        let ours = self.image.partition(id).and_then(|it| it.replica(self.me.id));
+        ours.is_some_and(|replica| replica.motion == Motion::Arriving && !replica.is_in_sync())
+    }
+}
+
+impl Replicas {
+    /// To be called with each state of a partition of ours, before it is given a role.
+    pub(crate) fn plan_verification(&mut self, id: PartitionId, partition: &Partition) {
+        let (cx, planned) = (&mut self.cx, self.verifications.get(&id));
+        let verification = if partition.awaits_word_of(cx.me.id) {
+            if matches!(planned, Some(Verification::Staying(_))) {
+                return;
+            }
+            Verification::Staying(Asked::default())
+        } else if cx.is_arriving(id) && !self.roles.contains_key(&id) && cx.log(id).end() > 0 {
+            Verification::Arriving
+        } else {
+            return;
+        };
+        cx.store.verify(id);
+        self.verifications.insert(id, verification);
+    }
+
+    /// Adds the partitions, with their versions, whose moves the controller may now end.
+    pub(crate) fn review_verifications(&mut self, verified: &mut Vec<(PartitionId, u32)>) {
+        let cx = &mut self.cx;
+        self.verifications.retain(|&id, verification| {
+            let (partition, role) = (cx.image.partition(id), self.roles.get_mut(&id));
+            match (verification, partition, role) {
+                (Verification::Staying(asked), Some(partition), Some(_))
+                    if partition.awaits_word_of(cx.me.id) =>
+                {
+                    let is_trusted =
+                        partition.replica(cx.me.id).is_some_and(|it| it.standing == Standing::Trusted);
+                    // Not even what counts as lost is let through, since reads may only be failing for a while.
+                    let is_sound = !cx.store.is_verifying(id) && !cx.log(id).is_damaged();
+                    if is_trusted && is_sound && asked.again(cx) {
+                        verified.push((id, partition.version));
+                    }
+                    true
+                }
+                (Verification::Arriving, ..) if cx.store.is_verifying(id) && cx.is_arriving(id) => true,
+                (.., role) => {
+                    cx.store.stop_verifying(id);
+                    if let Some(Role::Follower(follower)) = role {
+                        follower.review_damage(cx);
+                    }
+                    false
+                }
+            }
+        });
+    }
+}

@@ -1,0 +1,62 @@
+//! Reads a log through at once, for when other copies are about to be given up on the strength of it.
+//!
+//! The scrub would get there too, but may take days. Here one read follows another, for one log at a time.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+use shoal_base::{Offset, PartitionId};
+
+use super::{Lookup, Store};
+
+/// For each log that is being verified, the offsets that have yet to be read.
+#[derive(Default)]
+pub(super) struct Unverified(BTreeMap<PartitionId, Range<Offset>>);
+
+impl Store {
+    /// Begins afresh. What comes into the log later has been verified on its way in.
+    pub fn verify(&mut self, id: PartitionId) {
+        let on_disk = self.logs[&id].start()..self.logs[&id].tail.from();
+        self.stop_verifying(id);
+        if !on_disk.is_empty() {
+            self.unverified.0.insert(id, on_disk);
+        }
+    }
+
+    pub fn stop_verifying(&mut self, id: PartitionId) {
+        self.unverified.0.remove(&id);
+    }
+
+    /// Once it no longer is, the log knows of all damage that it had when [`Store::verify`] was called.
+    pub fn is_verifying(&self, id: PartitionId) -> bool {
+        self.unverified.0.contains_key(&id)
+    }
+
+    pub(super) fn go_on_verifying(&mut self) {
+        while let Some((id, mut rest)) = self.unverified.0.pop_first() {
+            if !self.read_through(id, &mut rest) {
+                self.unverified.0.insert(id, rest);
+                return;
+            }
+        }
+    }
+
+    /// Passes over all of `rest` that has been loaded or is known to be damaged. Returns `false` if it has asked for more.
+    pub(super) fn read_through(&mut self, id: PartitionId, rest: &mut Range<Offset>) -> bool {
+        while let Some(log) = self.logs.get(&id) {
+            let before = rest.end.min(log.tail.from());
+            rest.start = match self.read(id, rest.start, before, usize::MAX) {
+                Lookup::Loading => return false,
+                Lookup::Found(batches) => match batches.last() {
+                    Some(last) => last.header().end_offset(),
+                    None => break,
+                },
+                Lookup::Damaged => {
+                    let next = self.logs[&id].damage().find(|damage| damage.end > rest.start);
+                    next.map_or(before, |damage| damage.end)
+                }
+            };
+        }
+        true
+    }
+}
