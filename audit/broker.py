@@ -41,7 +41,7 @@ class Broker:
                    "--listen", f"{host}:{CLIENT_PORT}", "--peer-listen", f"{host}:{PEER_PORT}", "--http", f"{host}:{HTTP_PORT}",
                    "--join", ",".join(f"{seed}:{PEER_PORT}" for seed in run.hosts[:3])]
         settings = {"SHOAL_CLUSTER_SECRET": "nothing in an audit is secret", "LD_PRELOAD": run.scratch / "clock.so", "AUDIT_CLOCK": self.clock}
-        self.recorder.note("start", broker=run.id, folder=self.data.exists())
+        self.recorder.note("start", broker=run.id)
         with open(run.out / f"broker{run.id}.log", "a") as log:
             self.process = subprocess.Popen(command, env={**os.environ, **settings}, stdout=log, stderr=log)
 

@@ -130,14 +130,9 @@ def overdue_writes_time_out(history):
 
 
 def brokers_do_not_die_by_themselves(history):
-    """But one that has no data folder, on a disk with no room to make one, may decline to start."""
-    starts = history.counted(brokers_do_not_die_by_themselves, history.notes["start"])
+    history.counted(brokers_do_not_die_by_themselves, history.notes["start"])
     for death in history.notes["died"]:
-        start = [s for s in starts if s["broker"] == death["broker"] and s["at"] < death["at"]][-1]
-        faults = [fault for fault in history.faults_during(start["at"], start["at"]) if fault["broker"] == death["broker"]]
-        no_room = any(fault["kind"] == "full" and fault["detail"] == 0 for fault in faults)
-        if not (no_room and not start["folder"] and death["code"] == 1 and death["at"] < start["at"] + 2):
-            yield f"{history.when(death['at'])}: {death}"
+        yield f"{history.when(death['at'])}: {death}"
 
 
 def each_kind_of_request_succeeds(history):

@@ -213,6 +213,14 @@ impl NewBatch {
         batch
     }
 
+    /// Takes up so many offsets and holds no record, like a batch that Kafka's compaction has emptied.
+    pub fn empty(offsets: i32) -> Self {
+        let mut batch = Self::wrap(&[], offsets, 0, None);
+        batch.put(RECORD_COUNT, &0i32.to_be_bytes());
+        batch.seal();
+        batch
+    }
+
     pub fn header(&self) -> BatchHeader<'_> {
         header_of(&self.0)
     }

@@ -5,7 +5,8 @@ use std::time::Duration;
 use rustc_hash::FxHashMap;
 use shoal_base::{BrokerId, LeaderEpoch, Moment, Now, PartitionId, TopicId, mark};
 use shoal_metadata::{
-    BrokerHealth, Delta, Duty, Event, Fitness, Image, Lineage, Partition, Record, Replica, Standing, Task,
+    BrokerHealth, Delta, Duty, Event, EventKind, Fitness, Image, Lineage, Partition, Record, Replica,
+    Standing, Task,
 };
 
 use crate::history::History;
@@ -166,6 +167,10 @@ impl<'a> Draft<'a> {
 
     pub fn note_trouble(&mut self, text: String) {
         self.push(Record::Noted(Event::of_trouble(self.now.unix_ms, text)));
+    }
+
+    pub fn note_damage(&mut self, text: String) {
+        self.push(Record::Noted(Event { kind: EventKind::Damage, ..Event::new(self.now.unix_ms, text) }));
     }
 
     /// An event that also keeps the cluster from being called healthy, until an operator acknowledges it.

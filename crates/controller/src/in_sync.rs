@@ -65,8 +65,7 @@ pub fn distrust(draft: &mut Draft, broker: BrokerId, damaged: &[PartitionId]) {
     }
     if !news.is_empty() {
         let copies = words::partitions(draft.image(), &news);
-        draft.note_trouble(format!(
-            "broker {broker} found damage in {copies}, and must be vouched for{tally}"
-        ));
+        draft
+            .note_damage(format!("broker {broker} found damage in {copies}, and must be vouched for{tally}"));
     }
 }

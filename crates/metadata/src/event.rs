@@ -25,6 +25,8 @@ pub enum EventKind {
     Trouble,
     /// A broker has become the controller.
     Election,
+    /// Trouble that may be mended in a moment, and yet says that a disk is failing.
+    Damage,
 }
 
 impl Event {
@@ -37,7 +39,7 @@ impl Event {
     }
 
     pub fn is_trouble(&self) -> bool {
-        self.kind == EventKind::Trouble
+        matches!(self.kind, EventKind::Trouble | EventKind::Damage)
     }
 }
 

@@ -2,7 +2,7 @@
 //! replica that it is in session with, whichever of them leads: a session shows that two logs have one history.
 //!
 //! Meanwhile it gives up its standing, but only if another can take over. Offsets that no replica can supply raise
-//! an alarm.
+//! an alarm, and stop readers and new replicas until an operator gives them up.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -27,12 +27,17 @@ const LOST_AFTER: Duration = Duration::from_secs(10);
 /// Yielding stakes every record on another copy, so it is not done for a passing error, and not for long.
 const YIELDS_AFTER: Duration = Duration::from_secs(5);
 const YIELDS_FOR: Duration = Duration::from_secs(5);
+/// If we are elected again so often, no other copy can take over, and what we cannot pass on may have been acknowledged.
+const MOST_VAIN_YIELDS: u32 = 3;
 
 #[derive(Default)]
 pub struct Damage {
     asked: Asked,
     /// When we last led with records that we cannot pass on, so that we must lose the next election.
     stranding_at: Option<Moment>,
+    is_yielding_an_election: bool,
+    /// The elections that we have yielded and then won all the same, since we last followed.
+    vain_yields: u32,
     /// Says whom to ask next, and for what.
     turn: usize,
     next_want: Moment,
@@ -66,6 +71,10 @@ impl Damage {
 }
 
 impl Context {
+    fn skips_unreadable(&self, id: PartitionId) -> bool {
+        self.image.topic(id.topic).is_some_and(|topic| topic.config.skips_unreadable)
+    }
+
     /// Whether the log lacks anything that another copy may have. What has raised an alarm does not count against it.
     pub fn needs_mending(&self, id: PartitionId) -> bool {
         let is_lost = |ours: &Range<Offset>| {
@@ -94,11 +103,16 @@ impl Replicas {
         for (&id, damage) in &mut self.damaged {
             let has_lasted = cx.now.at - *damage.unmended_since.get_or_insert(cx.now.at) >= YIELDS_AFTER;
             match self.roles.get_mut(&id) {
-                Some(Role::Leader(leader)) if has_lasted && leader.strands_a_suspect(cx) => {
-                    damage.stranding_at = Some(cx.now.at);
+                Some(Role::Leader(leader)) => {
+                    damage.vain_yields += u32::from(std::mem::take(&mut damage.is_yielding_an_election));
+                    if has_lasted && damage.vain_yields < MOST_VAIN_YIELDS && leader.strands_a_suspect(cx) {
+                        damage.stranding_at = Some(cx.now.at);
+                    }
                 }
+                Some(Role::Leaderless { .. }) => damage.is_yielding_an_election |= damage.yields(cx.now.at),
                 Some(Role::Follower(follower)) => {
-                    damage.stranding_at = None;
+                    (damage.stranding_at, damage.is_yielding_an_election, damage.vain_yields) =
+                        (None, false, 0);
                     follower.review_damage(cx);
                 }
                 _ => {}
@@ -132,7 +146,10 @@ impl Replicas {
             }
             let lost = Vec::from_iter(cx.image.lost_offsets(id).cloned());
             if !lost.is_empty() {
-                cx.store.step_over(now, id, &lost);
+                // Followers get the leader's empty batches as a patch, so that they give up no more than it has.
+                let given_up =
+                    cx.skips_unreadable(id) && matches!(self.roles.get(&id), Some(Role::Leader(_)));
+                cx.store.step_over(now, id, &lost, given_up);
             }
             let sources = self.roles.get(&id).map(Role::matched_sessions).unwrap_or_default();
             if awaited >= MOST_AWAITED || sources.is_empty() {
@@ -203,11 +220,14 @@ impl Replicas {
                 |old: &Range<Offset>| log.damage().any(|it| it.start < old.end && old.start < it.end);
             found.lost.extend(reported.lost.iter().filter(|(of, old)| *of == id && is_damaged(old)).cloned());
             if damage.is_old(cx.now.at) && partition.leader == Some(cx.me.id) {
-                let others = Vec::from_iter(partition.brokers().filter(|&broker| broker != cx.me.id));
+                let is_awaited = |&broker: &BrokerId| cx.image.is_live(broker) || !cx.skips_unreadable(id);
+                let others =
+                    Vec::from_iter(partition.brokers().filter(|&it| it != cx.me.id).filter(is_awaited));
                 for new in log.damage().flat_map(|ours| damage.lacked_by_all(ours, &others)) {
                     let covers =
                         |(of, old): &(_, Range<_>)| *of == id && old.start <= new.start && new.end <= old.end;
-                    if new.start < log.committed() && !found.lost.iter().any(covers) {
+                    let matters = new.start < log.committed() || damage.vain_yields >= MOST_VAIN_YIELDS;
+                    if matters && !found.lost.iter().any(covers) {
                         found.lost.push((id, new));
                     }
                 }

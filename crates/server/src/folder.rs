@@ -9,6 +9,7 @@ use std::fs::{self, File, TryLockError};
 use std::io;
 use std::path::Path;
 use std::sync::Arc;
+use std::time::Duration;
 
 use shoal_disk::{Disk, FolderDisk};
 
@@ -18,6 +19,7 @@ use crate::open_files::OpenFiles;
 /// Raised when anything that brokers store or send to each other changes in a way that older ones would misread.
 pub const FORMAT: u8 = 6;
 const FORMAT_PREFIX: &str = "Shoal data folder, format ";
+const LOOK_FOR_ROOM_EVERY: Duration = Duration::from_millis(250);
 const MARK_PREFIX: &str = "format.";
 
 pub struct Folder {
@@ -54,6 +56,22 @@ impl Folder {
             _ = fs::write(path.join("format"), format!("{FORMAT_PREFIX}{FORMAT}\n"));
         }
         Ok(Self { metadata: Arc::new(metadata), logs: Arc::new(logs) })
+    }
+}
+
+/// Repeats a step of a start for as long as it finds the disk full. A signal still ends the process meanwhile.
+pub fn once_there_is_room<T>(mut step: impl FnMut() -> Result<T, Error>) -> Result<T, Error> {
+    let mut has_said_so = false;
+    loop {
+        match step() {
+            Err(Error::Folder { path, why }) if shoal_disk::is_full(&why) => {
+                if !std::mem::replace(&mut has_said_so, true) {
+                    tracing::error!("waiting for free space in which to make {}: {why}", path.display());
+                }
+                std::thread::sleep(LOOK_FOR_ROOM_EVERY);
+            }
+            outcome => return outcome,
+        }
     }
 }
 

@@ -57,7 +57,8 @@ pub struct Config {
 pub fn run(config: Config, observe: impl FnOnce(Probe) -> io::Result<()>) -> Result<(), Error> {
     process::die_on_panic();
     let open_files = process::raise_open_file_limit();
-    let Folder { metadata, logs } = Folder::open(&config.data_dir, open_files)?;
+    let Folder { metadata, logs } =
+        folder::once_there_is_room(|| Folder::open(&config.data_dir, open_files))?;
     let certificates = config.tls.clone().map(|files| Certificates::watch(files, config.sasl)).transpose()?;
     let lobbies = if config.tls.is_some() { 1 + usize::from(config.floating_ip.is_some()) } else { 0 };
     let limits = Limits { sasl: config.sasl, ..Limits::new(open_files.clients(lobbies)) };
@@ -131,7 +132,8 @@ pub fn run(config: Config, observe: impl FnOnce(Probe) -> io::Result<()>) -> Res
         return Err(Error::OtherBrokersLogs { found, given: id });
     }
     for disk in [&metadata, &logs] {
-        folder::mark(&**disk).map_err(|why| Error::Folder { path: config.data_dir.clone(), why })?;
+        let unusable = |why| Error::Folder { path: config.data_dir.clone(), why };
+        folder::once_there_is_room(|| folder::mark(&**disk).map_err(unusable))?;
     }
     let data_thread = move || {
         let result =

@@ -4,7 +4,7 @@ use std::net::IpAddr;
 use std::time::Duration;
 
 use shoal_base::BrokerId;
-use shoal_disk::MemoryDisk;
+use shoal_disk::{Disk, MemoryDisk};
 use shoal_node::ControlInput;
 use tracing::info;
 
@@ -308,6 +308,14 @@ impl Sim {
     pub fn truncate_file(&self, broker: BrokerId, drive: Drive, file: &str, size: u64) {
         info!("* b{broker}'s {file} is cut to {size} bytes");
         self.rot(broker, drive).truncate(file, size);
+    }
+
+    /// From this byte to its end, as a discard or a file system's repair may.
+    pub fn zero_file(&self, broker: BrokerId, drive: Drive, file: &str, from: u64) {
+        info!("* b{broker}'s {file} has zeros from byte {from} on");
+        let file = self.rot(broker, drive).open_existing(file).expect("the file exists");
+        let zeroed = file.size().and_then(|size| file.write_at(from, &vec![0; (size - from) as usize]));
+        zeroed.and_then(|()| file.sync()).expect("the disk is well");
     }
 
     /// Until the disk is repaired, the files of old records that it has now give this error. No byte is harmed.

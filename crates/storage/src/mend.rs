@@ -1,7 +1,8 @@
 //! Mends one damaged segment: copies it to a new file, with another replica's batches in place of those that cannot
 //! be read. The old file is not touched, and stays until a checkpoint has synced the new one and named it.
 //!
-//! Offsets that no replica has become a *hole*, which is damage in the new file too.
+//! Offsets that no replica has become a *hole*, which is damage in the new file too. If an operator has given them up,
+//! empty batches take their place instead. Either way the bytes that fail their checksums are kept.
 
 use std::ops::Range;
 
@@ -21,7 +22,7 @@ pub struct Patch {
     pub(crate) offsets: Range<Offset>,
     pub(crate) batches: Vec<Stored>,
     pub(crate) compacted: Compacted,
-    /// It is our own word that nobody has these offsets.
+    /// It is our own word that nobody has these offsets. Its batches, if any, are empty ones.
     #[serde(skip)]
     pub(crate) is_hole: bool,
 }
@@ -47,6 +48,8 @@ pub(crate) struct Slice {
     pub patch: Option<Vec<Batch>>,
     /// Whether damage at the cursor is to become a hole. Afterwards, whether it has.
     pub makes_hole: bool,
+    /// The empty batches that fill that hole, up to `until`.
+    pub fillers: Vec<Batch>,
     pub limits: Limits,
     pub flaw: Option<Flaw>,
     pub trouble: Option<Trouble>,
@@ -74,11 +77,16 @@ impl Slice {
         if let Some(flaw) = self.flaw.as_ref().filter(|_| self.makes_hole) {
             let name = format!("{}.{}-{}.damaged", self.input.file.log_name(), self.cursor, flaw.offsets.end);
             keep_bytes(disk, self.input, flaw, &name)?;
-            if self.output.size == 0 {
-                self.output = Segment::new(self.output.file, self.cursor, self.input.created);
-            }
             reached = flaw.offsets.end;
-            self.output.leave_hole(reached, &self.input);
+            if reached == self.until && !self.fillers.is_empty() {
+                tracing::error!("the records that are kept as {name} are skipped from now on");
+                (batches, self.makes_hole) = (std::mem::take(&mut self.fillers), false);
+            } else {
+                if self.output.size == 0 {
+                    self.output = Segment::new(self.output.file, self.cursor, self.input.created);
+                }
+                self.output.leave_hole(reached, &self.input);
+            }
         }
         if let Some(first) = batches.first() {
             if self.output.size == 0 {

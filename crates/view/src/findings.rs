@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use shoal_base::{BrokerId, Stall};
 use shoal_metadata::words::{self, count};
-use shoal_metadata::{Broker, Duty, Image, Topic};
+use shoal_metadata::{Broker, Duty, Event, EventKind, Image, Topic};
 
 use crate::{BrokerState, BrokerStatus, Counts, Finding, Health, Viewpoint};
 
@@ -47,6 +47,13 @@ fn undemoted_stall(from: Viewpoint<'_>) -> Option<Stall> {
 /// A broker that is down may have mended its damage for all we know, and is reported as down.
 fn with_damage(image: &Image) -> Vec<&Broker> {
     image.brokers().filter(|broker| broker.is_live() && broker.unreadable.copies > 0).collect()
+}
+
+/// A mend may take less time than anybody needs to look. This is the last finding, if it is of the day before the newest event.
+fn recent_damage(image: &Image) -> Option<&Event> {
+    const DAY_MS: i64 = 86_400_000;
+    let since = image.events().next_back()?.unix_ms.saturating_sub(DAY_MS);
+    image.events().rfind(|event| event.kind == EventKind::Damage && event.unix_ms >= since)
 }
 
 /// A drained broker is meant to be stopped.
@@ -95,13 +102,25 @@ pub fn list(from: Viewpoint<'_>, partitions: Counts, brokers: &[BrokerStatus]) -
         let ids: Vec<_> = damaged.iter().map(|broker| broker.id()).collect();
         let advice = match damaged.iter().all(|broker| broker.unreadable.lost.is_empty()) {
             true => {
-                "It mends itself, given another copy that is up and room for one segment. The broker's log names the files."
+                "It mends itself, given another copy that is up and room for one segment. The broker's log names the files. If the other copies are gone for good, unclean.record.skip.enable gives the records up."
             }
             false => {
-                "No copy has some of the records, and readers and new copies stop there. `shoal losses` names the offsets: skip or delete them."
+                "No copy has some of the records, and readers and new copies stop there. `shoal losses` names the offsets. To give them up for good, set unclean.record.skip.enable on their topic."
             }
         };
         found(format!("damage in {} on {}", count(copies, "partition log"), words::brokers(&ids)), advice);
+    }
+    if let Some(event) = recent_damage(from.image).filter(|_| partitions.short + partitions.read_only > 0) {
+        found(
+            format!("a disk has lately given damaged records: {}", event.text),
+            "Damage that is not listed here has been mended. Look at that disk once the missing copies are back.",
+        );
+    }
+    if partitions.moving > 0 && from.image.partitions().any(|(_, partition)| partition.is_narrowing()) {
+        found(
+            "a move to fewer copies waits until one that stays has been read through".to_owned(),
+            "It ends by itself. Damage must first be mended, which may need a broker that is down.",
+        );
     }
     if partitions.offline > 0 {
         let mut leaderless = from.image.partitions().filter(|(_, partition)| partition.leader.is_none());

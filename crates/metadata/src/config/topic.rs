@@ -24,6 +24,8 @@ pub struct TopicConfig {
     pub timestamp_lag: Duration,
     /// Can raise a partition's `least_in_sync`, never lower it.
     pub min_in_sync: usize,
+    /// An operator has given up the records that no replica which is up can read.
+    pub skips_unreadable: bool,
 }
 
 impl Default for TopicConfig {
@@ -35,6 +37,7 @@ impl Default for TopicConfig {
             log_append_time: false,
             timestamp_lag: Duration::from_millis(i64::MAX as u64),
             min_in_sync: 1,
+            skips_unreadable: false,
         }
     }
 }
@@ -146,6 +149,14 @@ impl TopicConfig {
             default: "false",
             doc: "Only false: a replica that may lack acknowledged writes is never elected unasked.",
             set: |_, value| only_false(value),
+        },
+        ConfigKey {
+            name: "unclean.record.skip.enable",
+            kind: Boolean,
+            default: "false",
+            doc: "Gives up damaged records that no replica which is up can supply, after an alarm. Readers and new \
+                  copies then skip them without an error.",
+            set: |config, value| boolean(value).map(|skips| config.skips_unreadable = skips),
         },
         ConfigKey {
             name: "remote.storage.enable",

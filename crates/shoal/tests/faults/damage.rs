@@ -174,6 +174,10 @@ fn a_bit_flips_while_another_broker_is_down() {
             cluster.log_of(VICTIM).lines().find_map(damaged_partition)
         });
         let found = Instant::now();
+        wait_for("status tells of the damage", || {
+            let status = cluster.shoal(1, &["status"]).stdout;
+            String::from_utf8_lossy(&status).contains(&format!("broker {VICTIM} found damage")).then_some(())
+        });
         cluster.await_writes(1);
         assert!(found.elapsed() <= FAILOVER, "writes resumed only after {:?}", found.elapsed());
         wait_for("it is mended", || cluster.log_of(VICTIM).contains(".log is mended").then_some(()));

@@ -3,7 +3,7 @@
 use kafka_protocol::ResponseError;
 
 use crate::limits::FAILOVER;
-use crate::rig::{Cluster, Probe, Setup, under_load, wait_for};
+use crate::rig::{Cluster, Probe, Setup, under_load, wait_for, without_load};
 
 #[test]
 fn a_full_disk_refuses_hands_over_still_starts_and_recovers() {
@@ -20,6 +20,23 @@ fn a_full_disk_refuses_hands_over_still_starts_and_recovers() {
         wait_for("it serves with a full disk", || cluster.view_of(victim));
         cluster.await_writes(victim);
         cluster.disk(victim).make_room();
+    });
+}
+
+#[test]
+fn a_new_broker_on_a_full_disk_waits_for_room() {
+    without_load(3, |cluster| {
+        let victim = cluster.not_the_controller();
+        cluster.kill(&[victim]);
+        cluster.disk(victim).wipe();
+        // The file system frees the blocks only with its next commit.
+        cluster.disk(victim).freeze();
+        cluster.disk(victim).thaw();
+        cluster.disk(victim).fill();
+        cluster.start(&[victim]);
+        cluster.await_log(victim, "waiting for free space in which to make");
+        cluster.disk(victim).make_room();
+        cluster.await_healthy();
     });
 }
 

@@ -5,6 +5,7 @@
 //! that their load can fill, and a few are about nothing else.
 
 mod addresses;
+mod bad_start;
 pub mod calm;
 mod crowding;
 mod disaster;
@@ -15,6 +16,7 @@ mod mishaps;
 mod nemesis;
 mod outage;
 mod rebalances;
+mod rot;
 mod settings;
 mod take_over;
 
@@ -124,6 +126,10 @@ async fn storm(sim: Sim) {
         late_mount::strike(&sim).await;
     } else if sim.roll(|dice| dice.chance(0.08)) {
         take_over::strike(&sim).await;
+    } else if sim.roll(|dice| dice.chance(0.15)) {
+        rot::strike(&sim).await;
+    } else if sim.roll(|dice| dice.chance(0.2)) {
+        bad_start::strike(&sim).await;
     }
 }
 

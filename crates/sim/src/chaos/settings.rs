@@ -45,8 +45,10 @@ fn draw_value<T>(dice: &mut Dice, key: &ConfigKey<T>) -> Option<String> {
         | "max.compaction.lag.ms"
         | "remote.storage.enable"
         | "unclean.leader.election.enable" => return Some(key.default.to_owned()),
-        // An override, which voids a promise.
-        "unclean.topic.recreation.enable" => return Some(key.default.to_owned()),
+        // Overrides, which void a promise.
+        "unclean.record.skip.enable" | "unclean.topic.recreation.enable" => {
+            return Some(key.default.to_owned());
+        }
         _ if key.kind == ConfigKind::Boolean => return Some(dice.chance(0.5).to_string()),
 
         "retention.ms" | "retention.bytes" if dice.chance(0.3) => return Some("-1".to_owned()),

@@ -271,20 +271,91 @@ fn a_copy_that_has_lost_a_segment_gets_all_of_it_that_the_other_can_read() {
     }
 }
 
-/// See `journal/bug-lost-record-strands-new-copies.md`.
+/// Lets the partition skip what nobody can read. Returns how many offsets it then lacks.
+async fn give_up(sim: &Sim, partition: &TopicPartition, leader: BrokerId) -> usize {
+    let lost = sim.damage_of(leader, partition).into_iter().flatten().count();
+    sim.waive(&partition.topic);
+    sim.configure_topic("t", &[("unclean.record.skip.enable", "true".to_owned())]).await;
+    lost
+}
+
+async fn await_alarm(sim: &Sim) {
+    sim.allow_alarms();
+    sim.expect(FOUND, "there is an alarm", || sim.image().losses().raised > 0).await;
+}
+
 #[test]
-#[should_panic(expected = "no copy can be built past a lost record")]
-fn writes_go_on_when_one_disk_is_wiped_and_the_other_is_damaged() {
+fn writes_go_on_when_one_disk_is_wiped_and_the_other_is_damaged_once_the_record_is_given_up() {
+    for is_the_last in [false, true] {
+        apart(async move |sim| {
+            let (partition, mut producer) = on_disk(sim, &[A, B]).await;
+            sim.wipe(B, &[Drive::Logs]);
+            let segments = sim.files(A, Drive::Logs).into_iter().filter(|(name, _)| name.ends_with(".log"));
+            let (name, size) = segments.last().unwrap();
+            sim.flip_bit(A, Drive::Logs, &name, 8 * if is_the_last { size - 1 } else { 1000 });
+            sim.start(B);
+            await_alarm(sim).await;
+            let waits = || standing(sim, &partition, B) != Standing::Trusted;
+            sim.expect_throughout(FOR_GOOD, "no record is given up unasked", waits).await;
+            assert_eq!(give_up(sim, &partition, A).await, 1);
+            sim.within(FAILOVER, "a copy is built past a lost record", producer.write()).await;
+            await_mending(sim, &partition, &[A, B]).await;
+            assert!(sim.files(A, Drive::Logs).iter().any(|(name, _)| name.ends_with(".damaged")));
+            assert_eq!([A, B].map(|broker| sim.records_on_disk(broker, &partition)), [101; 2]);
+        });
+    }
+}
+
+#[test]
+fn a_move_that_waits_for_a_dead_copy_ends_once_the_record_is_given_up() {
     apart(async |sim| {
         let (partition, mut producer) = on_disk(sim, &[A, B]).await;
-        sim.wipe(B, &[Drive::Logs]);
+        sim.crash(B);
         flip(sim, A, 1000);
-        sim.start(B);
-        sim.expect(FOUND, "there is an alarm", || sim.image().losses().raised > 0).await;
-        assert!(
-            sim.timeout(FOR_GOOD, producer.write()).await.is_some(),
-            "no copy can be built past a lost record"
-        );
-        sim.waive(&partition.topic);
+        sim.reassign(&partition, Some(&[A])).await.unwrap();
+        await_finding(sim, &partition, A).await;
+        give_up(sim, &partition, A).await;
+        await_alarm(sim).await;
+        await_move(sim, &partition).await;
+        producer.write().await;
+        assert_eq!(sim.records_on_disk(A, &partition), 101);
+    });
+}
+
+/// Only its first leader has any records, and one of them is damaged. None was acknowledged.
+async fn stillborn(sim: &Sim, replicas: &[BrokerId]) -> TopicPartition {
+    sim.cut(&[A], &replicas[1..]);
+    let partition = sim.create_partition("t", replicas).await;
+    // It is too long to stay in a checkpoint, and too short for a shared file.
+    for _ in 0..3 {
+        sim.scribble(&partition, 20).await;
+    }
+    sim.sleep(secs(2)).await;
+    blackout(sim);
+    flip(sim, A, 100);
+    sim.heal();
+    partition
+}
+
+#[test]
+fn a_damaged_leader_yields_to_two_followers_that_never_had_anything() {
+    apart(async |sim| {
+        let partition = stillborn(sim, &[A, B, C]).await;
+        sim.expect(FAILOVER, "another leads", || sim.leader_of(&partition).is_some_and(|it| it != A)).await;
+        sim.producer(&partition).await.write().await;
+    });
+}
+
+/// The follower may have an old disk, for all that anybody can tell.
+#[test]
+fn a_damaged_leader_that_has_yielded_in_vain_raises_an_alarm_and_can_be_overridden() {
+    apart(async |sim| {
+        let partition = stillborn(sim, &[A, B]).await;
+        await_alarm(sim).await;
+        let leads = || sim.leader_of(&partition) == Some(A);
+        sim.expect_throughout(FOR_GOOD, "the elections end", leads).await;
+        give_up(sim, &partition, A).await;
+        await_mending(sim, &partition, &[A, B]).await;
+        sim.producer(&partition).await.write().await;
     });
 }

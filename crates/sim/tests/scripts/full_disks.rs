@@ -204,3 +204,27 @@ fn a_write_that_was_acknowledged_after_the_last_append_is_read_although_the_end_
         assert!(sim.lacks_room_to_vouch(&partition));
     });
 }
+
+/// See `journal/bug-full-restart-hides-the-tail.md`. No broker can tell this story from the one in which B's disk is old.
+#[test]
+#[should_panic(expected = "the latest offset is known")]
+fn the_end_is_known_although_both_restart_with_a_write_that_b_has_no_room_for() {
+    apart(async |sim| {
+        let partition = restart_with_a_write_that_b_lacks(sim, 50).await;
+        expect_the_end_at(sim, &partition, WRITTEN).await;
+    });
+}
+
+/// See `journal/bug-full-cluster-stays-full.md`.
+#[test]
+#[should_panic(expected = "a topic is deleted from disks that keep no reserve")]
+fn full_disks_that_keep_no_reserve_can_be_freed() {
+    apart(async |sim| {
+        stock_up(sim, &[A, B]).await;
+        for broker in sim.brokers() {
+            Drive::BOTH.iter().for_each(|&drive| sim.fill_disk_despite_reserve(broker, drive, 0));
+        }
+        sim.within(FOR_GOOD, "a topic is deleted from disks that keep no reserve", sim.delete_topic("t"))
+            .await;
+    });
+}

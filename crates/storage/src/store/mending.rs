@@ -6,7 +6,7 @@ use std::collections::VecDeque;
 use std::ops::Range;
 use std::time::Duration;
 
-use shoal_base::{Batch, Moment, Offset, PartitionId, earliest, mark};
+use shoal_base::{Batch, Moment, NewBatch, Offset, PartitionId, earliest, mark};
 
 use super::{Lookup, Notice, Store};
 use crate::background::Garbage;
@@ -121,8 +121,9 @@ impl Store {
         Ok(())
     }
 
-    /// Lets a mend pass over offsets that no replica has, if their segment has other damage.
-    pub fn step_over(&mut self, now: Moment, id: PartitionId, lost: &[Range<Offset>]) {
+    /// Lets a mend pass over offsets that no replica has, if their segment has other damage. If they are `given_up`, it
+    /// fills them with empty batches, so that readers and new replicas get past them.
+    pub fn step_over(&mut self, now: Moment, id: PartitionId, lost: &[Range<Offset>], given_up: bool) {
         let is_lost =
             |it: &Range<Offset>| lost.iter().any(|lost| lost.start <= it.start && it.end <= lost.end);
         for Range { start, end } in self.wanted_patches(id) {
@@ -132,9 +133,10 @@ impl Store {
                 log.segments().iter().find(|it| it.end > start).expect("damage lies in a segment").file;
             let was_tried =
                 self.mending.mends.iter().any(|it| it.input.file == file && it.hole_tried_at == Some(start));
-            if !was_tried && !log.damage_in(file).all(|it| is_lost(&it)) {
+            if !was_tried && (given_up || !log.damage_in(file).all(|it| is_lost(&it))) {
                 let (offsets, compacted) = (start..end.min(lost.end), log.compacted());
-                _ = self.mend(now, id, Patch { offsets, batches: Vec::new(), compacted, is_hole: true });
+                let batches = if given_up { fillers(log, offsets.clone()) } else { Vec::new() };
+                _ = self.mend(now, id, Patch { offsets, batches, compacted, is_hole: true });
             }
         }
     }
@@ -237,14 +239,17 @@ impl Store {
         mend.patch.take_if(|patch| patch.offsets.end <= cursor);
         let due = mend.patch.take_if(|patch| patch.offsets.start <= cursor);
         let makes_hole = due.as_ref().is_some_and(|patch| patch.is_hole);
+        let mut fillers = Vec::new();
         let (until, patch) = match due {
-            Some(Patch { offsets, is_hole: true, .. }) => {
-                mend.hole_tried_at = Some(cursor);
-                (offsets.end, None)
-            }
-            Some(Patch { offsets, batches, .. }) => {
+            Some(Patch { offsets, batches, is_hole, .. }) => {
                 let is_new = |batch: &Batch| batch.header().end_offset() > cursor;
-                (offsets.end, Some(batches.into_iter().map(|batch| batch.0).filter(is_new).collect()))
+                let batches = batches.into_iter().map(|batch| batch.0).filter(is_new).collect();
+                if is_hole {
+                    (mend.hole_tried_at, fillers) = (Some(cursor), batches);
+                    (offsets.end, None)
+                } else {
+                    (offsets.end, Some(batches))
+                }
             }
             None => {
                 let damage = log.damage_in(mend.input.file).find(|damage| damage.end > cursor);
@@ -266,6 +271,7 @@ impl Store {
             until,
             patch,
             makes_hole,
+            fillers,
             limits,
             flaw,
             trouble,
@@ -305,4 +311,14 @@ impl Store {
         self.sweep.touched = true;
         self.forget_past(id);
     }
+}
+
+/// Empty batches for these offsets. Each lies in one epoch, so that a replica that is built from them learns every epoch.
+fn fillers(log: &Log, mut offsets: Range<Offset>) -> Vec<Stored> {
+    let next = || {
+        let (from, epoch) = (offsets.start, log.epoch_at(offsets.start).filter(|_| !offsets.is_empty())?);
+        offsets.start = log.end_of_epoch(epoch)?.1.min(offsets.end).min(from.saturating_add(i32::MAX.into()));
+        Some(Stored(NewBatch::empty((offsets.start - from) as i32).place(from, epoch)))
+    };
+    std::iter::from_fn(next).collect()
 }

@@ -160,7 +160,7 @@ fn what_nobody_has_stays_damage_in_a_mended_segment_and_its_bytes_are_kept() {
         other.disk.flip_bit(&name, 8 * (lost * stored + 99) as u64);
         assert_eq!(unreadable(&mut one, &batches).len(), 3);
         for _ in 0..10 {
-            one.store.step_over(one.now.at, P, std::slice::from_ref(&(lost..lost + 1)));
+            one.store.step_over(one.now.at, P, std::slice::from_ref(&(lost..lost + 1)), false);
             pass_a_patch(&mut other, &mut one);
             one.wait(1);
         }
