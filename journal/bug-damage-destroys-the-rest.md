@@ -18,3 +18,5 @@ The records are kept, and are not put back into the log. If every copy is damage
 
 **Cost.** The files stay until an operator removes them, and `shoal losses` does not count them. A broker that has no room for them, even with its reserve,
 does not start until it has, and says so. The simulator allows that only for a disk that it has damaged.
+
+The simulator's seeds now check this too (`sim/src/chaos/bad_start.rs`). Seed 239 caught the planted bug `start-erases-what-it-has-not-kept`.

@@ -6,3 +6,5 @@ After a damaged record was deleted, all that was written later stayed unreadable
 
 Now a log forgets the damage of whatever it no longer holds (`forget_outdated_damage`). Test: `damage_goes_with_the_records_that_are_deleted`.
 The case fails without the fix, and holds with it. It cost nothing.
+
+The test was later seen to fail with the planted bug `damage-outlives-its-record`.

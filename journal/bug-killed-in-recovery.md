@@ -10,3 +10,5 @@ The frames behind the damage were the only evidence of the loss, and the start e
 
 `wherever_a_start_is_cut_short_the_loss_is_known_and_the_sound_records_are_kept` (`storage/tests/store/starts.rs`) stops a start at every disk call, with and without a
 power cut. It fails if the id is given up after the erasing. The case holds. The fix costs nothing.
+
+The simulator's seeds now cut such starts short too (`sim/src/chaos/bad_start.rs`). Seed 410 caught the planted bug `loss-is-recorded-after-the-erasing`.

@@ -6,3 +6,5 @@ A read failed once on a sound leader, whose follower had an unseen damaged recor
 
 The cause and the fix are those of [two-flipped-bits](bug-two-flipped-bits.md): the old file stays until its replacement is synced. Test: the script
 `a_failed_read_does_not_cost_the_only_sound_copy`. The case fails without the fix, and holds with it.
+
+`a_failed_read_does_not_cost_the_only_sound_copy` was later seen to fail with the planted bug `damaged-copy-is-cut`.

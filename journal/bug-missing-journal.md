@@ -19,5 +19,5 @@ file was shrunk brought back the old size, so later frames were written with no 
 
 **Cost.** A start writes two more blocks. A folder of a6a1108 has format 5, and is refused untouched, as before this fix.
 
-**Limits.** After a crash, [zeros in place of the newest frames](bug-zeroed-journal.md) go unnoticed. After a crash, the loss of the end of a *shared* file is seen only if a later frame is left. That frame follows within about a second, as for
-[the last write](bug-last-write-damaged.md).
+**Limits.** After a crash, a log with other copies may not notice [zeros in place of its newest frames](bug-zeroed-journal.md), or the loss of the end of a *shared* file. It is then an old disk.
+A single copy does notice, by its receipts.

@@ -1,7 +1,11 @@
 # no-start-without-room
 
-**Status:** open, no time. **Kind:** C.
+**Status:** fixed. **Kind:** C.
 
-**What is left:** A new broker whose disk has no free byte exits, and says so. Free some room. No test is marked for this.
+A new broker whose disk had no free byte exited, because it could not make its data folder. The audit had been given an excuse for that.
 
-It cannot make its data folder. No fix was tried in this round.
+It now says once that it waits for free space, and tries again four times a second (`server/src/folder.rs`). Meanwhile it answers nobody, and a signal ends it. The audit's excuse is gone.
+
+Test: `disks::a_new_broker_on_a_full_disk_waits_for_room`, on real processes. It waits for a line that the old code never wrote. The fix costs nothing.
+
+**Limit.** A broker whose write-ahead log is damaged, and that has no room to keep what it cannot replay, still exits and says why. So does one that runs out of inodes in the middle of its first start.

@@ -15,5 +15,5 @@ An independent check broke the first version in two ways. A damaged frame with o
 unreadable block now stops a start whose last frame is not whole (`unreadable_blocks_behind_a_damaged_frame_are_not_overwritten`). And each start that was refused left the segments of its replay behind, so that
 automatic restarts filled the disk. It now removes them (`a_start_that_is_refused_leaves_no_segments_behind`). Both tests failed before.
 
-A second check, by reading only, found two limits. If the frame's *header* is zeroed too, and all of those frames are from the last second before a crash, they are still overwritten, which is a form of
-[zeroed-journal](bug-zeroed-journal.md). And a torn last frame beside one unused block that stays unreadable refuses every start.
+A second check, by reading only, found two limits. If the frame's *header* is zeroed too, and all of those frames are from the last second before a crash, they were still overwritten. That was a form of
+[zeroed-journal](bug-zeroed-journal.md), and is now so only where other copies hold those records. And a torn last frame beside one unused block that stays unreadable refuses every start.

@@ -2,12 +2,27 @@
 
 **Status:** partly fixed. **Kind:** A.
 
-**What is left:** A record is lost if its other copies are wiped, or removed by a move to fewer replicas, while the last has unseen damage in it. The scrub needs about a day for 170 GB. An alarm follows. Keep three copies. The script `a_move_to_fewer_copies_keeps_what_the_others_cannot_read` shows it, and is expected to fail.
+**What is left:** A record is lost, with an alarm, if a disk dies or is wiped while every other copy has unseen damage in that same record. With two copies one bad bit is enough, and Healthy does not rule it out. Keep three copies, and drain a broker before you wipe it. No fix is possible for this part. The script `a_wipe_costs_nothing_while_no_damage_is_known` is expected to fail.
 
-Damage that nobody had read used up the one forgetful disk that is allowed, because finding it later cost the whole rest of that copy.
+Damage that nobody had read used up the one forgetful disk that is allowed, because finding it later cost the whole rest of that copy. And a move could remove the only sound copy of a record.
 
-Now a copy loses only the batches that are damaged, and any number of damaged copies mend each other ([mending](mending.md)). Test: the script
-`copies_that_are_all_damaged_in_different_records_mend_each_other`. The seeds still flip bits on one disk at a time.
+**Damaged copies mend each other** ([mending](mending.md)), and each loses only the batches that are damaged. Test: `copies_that_are_all_damaged_in_different_records_mend_each_other`.
 
-If the other disks are gone, no fix is possible. A move could wait until the copies that stay have been read through, which we had no time to build. It would matter
-most for a move to a single copy, which loses the same record if the bit flips a moment after the move.
+**No move gives up a copy on the strength of one that nobody has read** (`replication/src/verification.rs`).
+
+- A replica that arrives empty is sent every batch, and each is verified on its way. That was always so.
+- If none arrives, the replicas that stay read their logs through. The controller ends the move only on the word of one that is trusted and has no damage at all. Meanwhile those that leave can mend it.
+- A replica that arrives with a log from before, as when a move is undone, reads that through before anybody vouches for it.
+
+Tests: the scripts `a_move_to_fewer_copies_keeps_what_the_others_cannot_read` and `a_move_to_fewer_copies_waits_for_the_only_sound_one_to_come_back` fail with the planted bug `move-drops-a-copy-unread`, and
+`a_replica_that_returns_to_its_old_log_…` with `old-log-arrives-unread`. The seeds now damage every copy of a partition and then take copies away (`sim/src/chaos/rot.rs`), and seed 33 caught the first.
+
+**Cost.** A move to fewer copies takes as long as one read of the log, a log at a time on each broker, and not throttled. Where it is meant to bring writes back because the other copy is dead, they wait that
+long too. If the copy that stays is damaged and the other is gone for good, the move waits for [an override](bug-lost-record-strands-new-copies.md). An arriving replica reads what it has so far again
+after each restart and each change of leader. Brokers have one more request to the controller.
+
+**Why the rest has no fix.** Take two histories that differ only in a bit that flips on one disk after the last read of it, and before the other disk is lost. Nothing that a broker has seen differs, so the status
+is the same in both, however much it reads first. In one the wipe is safe, and in the other it destroys the last sound copy. A broker is not asked before a wipe, and cannot refuse it. Reading more often
+shortens that time, which the scrub leaves at about a day for 170 GB. A drain shortens it to the length of the move.
+
+**Limit.** A read may be answered from the kernel's cache, and then says nothing of the medium under it. The same goes for the last seconds of a log, which are still in the broker's memory.

@@ -38,11 +38,10 @@ It ran scripts in the simulator, and read the code. It could not break sessions 
 
 - A compacted log that must be cut is set aside first, which waits while its disk refuses a read. An operator ends that by moving the file away.
 - While a replica is down, no alarm is raised, since it may have the records. The status shows the damage meanwhile.
-- No test on real processes in CI demands that the status tells of damage. The case `damage-called-healthy` does.
 - A mend needs room for its segment, where a cut freed room. On a full disk it waits.
 - A range that no copy can supply and that the disk refuses to read keeps its segment from being mended, since its bytes cannot be kept.
 - A range that no copy can supply keeps [new replicas from being built](bug-lost-record-strands-new-copies.md), and the
-  log from being compacted, until it is deleted. A broker lists at most 16 such ranges.
+  log from being compacted, until it is deleted or given up. A broker lists at most 16 such ranges.
 - Behind a long stretch that the disk refuses, or behind more than 16 MB without a header, the search may leap over some sound batches. A peer supplies those too.
 - Of several ranges, a restart remembers only the first. The others are found again by readers or by the scrub.
 - A writer who guesses the file and the position of its batch could put a sealed batch inside a record. That would be served only if

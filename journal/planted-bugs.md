@@ -117,6 +117,21 @@ Those of [room on disks](room.md) were tried one at a time, with seeds from 0:
 | `retention-waits-for-the-whole-segment` | No seed in two minutes. The third script that we wrote for it. |
 | `segment-comes-before-the-first-frame`, `coordinators-are-moved-for-load` | Their regressions. |
 
+## Damage, and starts
+
+Each was applied by hand and tried against the scripts of `damage.rs`, or the tests that it names. The first five were also tried against the seeds, from 0.
+
+| Bug | Caught by |
+|---|---|
+| `single-copy-gets-no-receipt` | Seed 10, since a single copy goes on without its last record |
+| `loss-is-recorded-after-the-erasing` | Seed 410, by the same check |
+| `start-erases-what-it-has-not-kept` | Seed 239, since a whole batch is in no file after a start |
+| `move-drops-a-copy-unread` | Seed 33, since no replica can read a record that had a sound copy. Two scripts. |
+| `damaged-copy-is-cut` | Seed 52, by Progress. Five scripts. |
+| `only-eio-is-damage` | Two scripts |
+| `old-log-arrives-unread`, `new-followers-never-outvote-a-damaged-leader` | One script each |
+| `receipts-are-not-read`, `damage-outlives-its-record`, `set-aside-stops-at-damage` | Tests of the store |
+
 ## Planted again
 
 After the rig and the simulator had changed, four bugs were planted again, near `419010f`, and each was caught: `a-pipeline-freezes-the-broker` by seed 19, `a-request-without-room-is-overtaken` by seed 6,

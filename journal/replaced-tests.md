@@ -529,7 +529,7 @@ One is as strict as it was. The others keep an excuse, and for two of those a pa
 | `check-narrows-forgetful-voter` | Unchanged | It is a narrower assumption, which [the guarantees](../docs/guarantees.md#5-a-fault-may-cost-time-never-a-right-answer) state, and the model keeps the counter-example. | Not listed by itself: a second disk that forgets while the first one's old vote still counts. [metadata-goes-back](bug-metadata-goes-back.md) is the nearest. |
 | `check-eases-forgotten-topic` | Unchanged. The side topic of the blackouts now has `min.insync.replicas=3` too. | Yes. The old layout now waits, which `two_old_and_two_empty_voters_wait_for_the_fifth` demands, and no assertion changed. | [metadata-goes-back](bug-metadata-goes-back.md), and for the minimum [wiped-plus-dead-stops](bug-wiped-plus-dead-stops.md) |
 | `check-off-while-hook-unwell` | Narrowed: only a broker that is kept from its own address is excused, and only as a successor. | Yes. It goes by the faults of the run, and no client could reach such a broker. | [broken-hook-stops-brokers](bug-broken-hook-stops-brokers.md) |
-| `audit-excuses-exit` | Unchanged | Yes. It needs a start with no data folder and no free byte. | [no-start-without-room](bug-no-start-without-room.md) |
+| `audit-excuses-exit` | Unchanged then, and since removed | Yes. It needs a start with no data folder and no free byte. | [no-start-without-room](bug-no-start-without-room.md) |
 | `audit-replaces-consumer` | Unchanged | Yes, towards the brokers. The deadlock is the library's, and a consumer that lives and gets nothing still fails the run. | [librdkafka-deadlock](bug-librdkafka-deadlock.md) |
 
 ## A crowd that missed a broker
@@ -537,6 +537,16 @@ One is as strict as it was. The others keep an excuse, and for two of those a pa
 | Test | Change, and why | Verdict |
 |---|---|---|
 | The three tests of `heavy` that bring a crowd | Just before the crowd's topic is made, they wait until every copy is in sync and under its own leader, and no broker is held down. In one failure a broker lagged at that moment, and leaders go only to the fittest, so it presumably led none of the crowd, and rightly never paired its turns. Loads, limits and demands are the same. | An independent check, by reading only, found the old tests wrong, and the new ones as strict. It pointed out that a broker may be held down with its leaders in place, so that wait was added afterwards. |
+
+## Receipts, and moves that verify
+
+| Test | Change, and why | Verdict |
+|---|---|---|
+| `damage::a_bit_flips_while_another_broker_is_down` (faults) | It demands again that `shoal status` [tells of the damage](bug-mended-damage-is-not-shown.md), now with the broker's id. The 15 s count from the earlier finding in the log, and the demand for a mend stays. | Not checked yet |
+| `zeros_in_place_of_the_last_frames_…` (storage) | It was expected to fail. Its writes now ask for receipts, as a single copy's do, and it has more cases and a power cut. | Not checked yet |
+| `writes_go_on_when_one_disk_is_wiped_…` (script) | It was expected to fail. It now demands a wait, and writes within 15 s of [the override](bug-lost-record-strands-new-copies.md). It no longer asks for writes without one. | Not checked yet |
+| The controller's `World`, `no_copy_leaves_while_…` and `a_move_that_was_changed_…` | Their brokers now say that they have verified their copies, since [a move to fewer waits for that](bug-unseen-damage-is-a-second-disk.md). The assertions are the same. | Not checked yet |
+| The audit's `brokers_do_not_die_by_themselves` | It no longer excuses [an exit on a full disk](bug-no-start-without-room.md). | Not checked yet |
 
 ## What we learnt
 

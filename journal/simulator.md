@@ -89,5 +89,6 @@ A later run of over 70,000 seeds, with producers that move on, found two more, a
 - Seeded producers write to one partition a request. No seed compacts the groups' topic.
 - [heavy-modes](heavy-modes.md) lists the paths that no test takes.
 - Nothing reads a follower's old segments, so damage there can stay unfound. The simulator then lets no other disk
-  forget, and leaves that disk out of the audit. A real cluster has no such protection.
+  forget, and leaves that disk out of the audit. A real cluster has no such protection. Only after the storm do some seeds
+  damage every copy of one partition, each in other records (`chaos/rot.rs`).
 - The sockets, threads and handshakes of `crates/server` are not in it.

@@ -213,9 +213,9 @@ impl NewBatch {
         batch
     }
 
-    /// Takes up so many offsets and holds no record, like a batch that Kafka's compaction has emptied.
-    pub fn empty(offsets: i32) -> Self {
-        let mut batch = Self::wrap(&[], offsets, 0, None);
+    /// Takes up one offset and holds no record, like a batch that Kafka's compaction has emptied.
+    pub fn empty() -> Self {
+        let mut batch = Self::wrap(&[], 1, 0, None);
         batch.put(RECORD_COUNT, &0i32.to_be_bytes());
         batch.seal();
         batch

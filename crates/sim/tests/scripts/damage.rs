@@ -197,6 +197,21 @@ fn a_move_to_fewer_copies_keeps_what_the_others_cannot_read() {
     }
 }
 
+/// See `journal/bug-unseen-damage-is-a-second-disk.md`.
+#[test]
+#[should_panic(expected = "the only sound copy was wiped")]
+fn a_wipe_costs_nothing_while_no_damage_is_known() {
+    apart(async |sim| {
+        let (partition, _) = on_disk(sim, &[A, B]).await;
+        flip(sim, A, 1000);
+        assert!(sim.damage_of(A, &partition).is_empty());
+        sim.wipe(B, &[Drive::Logs]);
+        sim.start(B);
+        sim.sleep(FAILOVER).await;
+        assert_eq!(sim.records_on_disk(B, &partition), 101, "the only sound copy was wiped");
+    });
+}
+
 async fn await_move(sim: &Sim, partition: &TopicPartition) {
     sim.expect(FAILOVER, "the move ends", || !sim.state_of(partition).unwrap().is_moving()).await;
 }

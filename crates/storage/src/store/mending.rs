@@ -313,12 +313,13 @@ impl Store {
     }
 }
 
-/// Empty batches for these offsets. Each lies in one epoch, so that a replica that is built from them learns every epoch.
+/// An empty batch at the last of these offsets in each epoch, so that a replica that is built from them learns every epoch
+/// and reaches their end. A longer one could overlap a batch that some replica still has.
 fn fillers(log: &Log, mut offsets: Range<Offset>) -> Vec<Stored> {
     let next = || {
-        let (from, epoch) = (offsets.start, log.epoch_at(offsets.start).filter(|_| !offsets.is_empty())?);
-        offsets.start = log.end_of_epoch(epoch)?.1.min(offsets.end).min(from.saturating_add(i32::MAX.into()));
-        Some(Stored(NewBatch::empty((offsets.start - from) as i32).place(from, epoch)))
+        let epoch = log.epoch_at(offsets.start).filter(|_| !offsets.is_empty())?;
+        offsets.start = log.end_of_epoch(epoch)?.1.min(offsets.end);
+        Some(Stored(NewBatch::empty().place(offsets.start - 1, epoch)))
     };
     std::iter::from_fn(next).collect()
 }
