@@ -16,4 +16,20 @@ yardstick/yardstick run rack-loss-stock target/release/shoal --warmup 5 --give-u
 | Failed writes, and violations | None | None |
 
 Three runs show no difference for writers. Readers may be slower. The load was itself about 90% busy, so the waits are not the brokers' alone.
-**`steady`, `stalls` and `hiccups` were not run.** Nor was the loss of one machine, which is now fenced after 3 s, where it took 0.5 s.
+**The loss of one machine was not run.** It is now fenced after 3 s, where it took 0.5 s.
+
+## A cluster that is well
+
+The same command with `--give-up 170` ran three more workloads, three times each and in turn. No run had a failed write or a violation, and no leader moved.
+
+| | | `a6a1108` | `51b49a6` |
+|---|---|--:|--:|
+| `steady` | The writes' p99, in ms | 23, 17, 29 | 17, 21, 17 |
+| | The readers' p99, in ms | 31, 21, 36 | 21, 24, 22 |
+| | CPU a message, in µs | 105, 103, 100 | 103, 109, 104 |
+| `stalls` | The writes' p99, in s | 1.77, 1.75, 1.75 | 1.97, 1.94, 1.95 |
+| | The longest wait, in s | 2.26, 2.25, 2.22 | 2.53, 2.26, 2.32 |
+| `hiccups` | The writes' p99, in ms | | 50, 51, 50 |
+| | Copies that left an in-sync set | | None |
+
+`steady` shows no difference. Writes wait 0.2 s longer through a stall. The yardstick of `a6a1108` ended with an error on `hiccups`, so that has no figures.

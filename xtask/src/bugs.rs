@@ -1,0 +1,134 @@
+//! Writes the index of bugs and the README's known issues from the heads of the bugs' own entries, so that
+//! the three cannot disagree.
+
+use std::fmt::Write;
+use std::fs;
+use std::path::Path;
+
+use anyhow::{Context, Result, ensure};
+
+use crate::root;
+
+/// Worst first: the letter in an entry, and the heading that it stands for.
+const KINDS: [(&str, &str); 5] = [
+    ("A", "Lost data"),
+    ("B", "Wrong answers"),
+    ("C", "Crashes and hangs"),
+    ("D", "Security holes"),
+    ("E", "Other broken promises"),
+];
+/// The status in an entry, and its heading in the index.
+const STATUSES: [(&str, &str); 6] = [
+    ("fixed", "Fixed"),
+    ("partly fixed", "Partly fixed"),
+    ("open, tried", "Tried without success"),
+    ("no fix possible", "No fix is possible"),
+    ("open, no time", "There was no time for these"),
+    ("not a bug", "Not bugs"),
+];
+/// A sentence with one of these names a test, which a reader of the README has no use for.
+const OF_TESTS: [&str; 5] =
+    ["expected to fail", "shows it", "show it", "shows the same", "No test is marked"];
+const WIDTH: usize = 160;
+
+struct Bug {
+    name: String,
+    status: &'static str,
+    /// The letter of its worst kind.
+    kind: &'static str,
+    /// What a user must know of a bug that is not wholly fixed.
+    left: Option<String>,
+}
+
+pub fn list() -> Result<()> {
+    let mut bugs = Vec::new();
+    for file in fs::read_dir(root().join("journal"))? {
+        let path = file?.path();
+        let Some(name) = path.file_stem().and_then(|stem| stem.to_str()?.strip_prefix("bug-")) else {
+            continue;
+        };
+        bugs.push(Bug::read(name, &fs::read_to_string(&path)?).with_context(|| format!("in {path:?}"))?);
+    }
+    bugs.sort_by(|a, b| a.name.cmp(&b.name));
+    replace(&root().join("journal/bugs.md"), "## Fixed", None, &index(&bugs)?)?;
+    replace(&root().join("README.md"), "### Lost data", Some("## What is missing"), &known_issues(&bugs)?)
+}
+
+impl Bug {
+    fn read(name: &str, entry: &str) -> Result<Self> {
+        let (status, kinds) = paragraph(entry, "**Status:** ")?
+            .split_once(". **Kind:** ")
+            .context("a kind must follow the status")?;
+        let (status, _) = STATUSES.into_iter().find(|it| it.0 == status).context("the status is unknown")?;
+        let (kind, _) =
+            KINDS.into_iter().find(|it| kinds.starts_with(it.0)).context("the kind is unknown")?;
+        let left = match status {
+            "fixed" | "not a bug" => None,
+            _ => Some(without_tests(paragraph(entry, "**What is left:** ")?)),
+        };
+        ensure!(left.as_deref() != Some(""), "what is left needs a sentence that names no test");
+        Ok(Self { name: name.into(), status, kind, left })
+    }
+}
+
+fn paragraph<'a>(entry: &'a str, head: &str) -> Result<&'a str> {
+    let (_, rest) = entry.split_once(head).with_context(|| format!("no paragraph begins with `{head}`"))?;
+    Ok(rest.split_once("\n\n").map_or(rest, |(paragraph, _)| paragraph))
+}
+
+fn without_tests(paragraph: &str) -> String {
+    let line = paragraph.replace('\n', " ");
+    let is_of_a_test = |sentence: &str| OF_TESTS.iter().any(|words| sentence.contains(words));
+    let kept = String::from_iter(line.split_inclusive(". ").filter(|sentence| !is_of_a_test(sentence)));
+    kept.trim().into()
+}
+
+fn index(bugs: &[Bug]) -> Result<String> {
+    let mut sections = Vec::new();
+    for (status, heading) in STATUSES {
+        let bugs = Vec::from_iter(bugs.iter().filter(|bug| bug.status == status));
+        let mut section = format!("## {heading} ({})\n\n", bugs.len());
+        for (kind, heading) in KINDS {
+            let names = bugs.iter().filter(|bug| bug.kind == kind).map(|bug| &bug.name);
+            let links = Vec::from_iter(names.map(|name| format!("[{name}](bug-{name}.md)")));
+            if !links.is_empty() {
+                writeln!(section, "{}.", wrapped(format!("- **{heading}:**"), &links.join(", ")))?;
+            }
+        }
+        sections.extend((!bugs.is_empty()).then_some(section));
+    }
+    Ok(sections.join("\n"))
+}
+
+fn wrapped(mut item: String, words: &str) -> String {
+    for word in words.split(' ') {
+        let column = item.rsplit('\n').next().map_or(0, str::len);
+        item += if column + word.len() < WIDTH { " " } else { "\n  " };
+        item += word;
+    }
+    item
+}
+
+fn known_issues(bugs: &[Bug]) -> Result<String> {
+    let mut text = String::new();
+    for (kind, heading) in KINDS {
+        writeln!(text, "### {heading}\n")?;
+        let mut bugs = Vec::from_iter(bugs.iter().filter(|bug| bug.kind == kind));
+        bugs.sort_by_key(|bug| bug.status == "no fix possible");
+        for Bug { name, left, .. } in bugs {
+            if let Some(left) = left {
+                writeln!(text, "- [{name}](journal/bug-{name}.md): {left}")?;
+            }
+        }
+        writeln!(text)?;
+    }
+    Ok(text)
+}
+
+/// Replaces the part of a file that begins with the heading `from`, up to the heading `to` or the file's end.
+fn replace(path: &Path, from: &str, to: Option<&str>, part: &str) -> Result<()> {
+    let old = fs::read_to_string(path)?;
+    let find = |heading| old.find(heading).with_context(|| format!("{path:?} lacks `{heading}`"));
+    let end = to.map_or(Ok(old.len()), find)?;
+    Ok(fs::write(path, [&old[..find(from)?], part, &old[end..]].concat())?)
+}
