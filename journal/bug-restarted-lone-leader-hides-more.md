@@ -1,10 +1,10 @@
 # restarted-lone-leader-hides-more
 
-**Status:** open, no time. **Kind:** E.
+**Status:** fixed. **Kind:** E.
 
-**What is left:** A leader that is alone after a restart, as after `shoal force-leader`, hides about the last second of acknowledged records, and gives no latest offset, until a second replica has them. Nothing is lost. `replicas::a_replica_that_leads_alone_after_a_restart_serves_the_last_write` is expected to fail.
+A leader that was alone after a restart, as after `shoal force-leader`, hid about the last second of acknowledged records. The high watermark reached its disk with the next write, or about a second later.
 
-The high watermark reaches the disk after the acknowledgement, with the next write or about a second later. A lone leader that has restarted cannot tell the records since then from ones that only it holds,
-so it waits, [as a lone follower does](bug-lone-replica-hides-the-tail.md).
+It is now [synced on every in-sync replica before the acknowledgement](bug-lone-replica-hides-the-tail.md), where the cost is recorded too.
+`replicas::a_replica_that_leads_alone_after_a_restart_serves_the_last_write` was expected to fail, and did until this fix.
 
-The cure is to sync the high watermark before each acknowledgement, which is a second sync for every write. We did not try it.
+If such a leader also holds records that nobody acknowledged, it serves all before them, and refuses its latest offset with a retriable error until a second replica is back.

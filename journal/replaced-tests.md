@@ -538,6 +538,18 @@ One is as strict as it was. The others keep an excuse, and for two of those a pa
 |---|---|---|
 | The three tests of `heavy` that bring a crowd | Just before the crowd's topic is made, they wait until every copy is in sync and under its own leader, and no broker is held down. In one failure a broker lagged at that moment, and leaders go only to the fittest, so it presumably led none of the crowd, and rightly never paired its turns. Loads, limits and demands are the same. | An independent check, by reading only, found the old tests wrong, and the new ones as strict. It pointed out that a broker may be held down with its leaders in place, so that wait was added afterwards. |
 
+## Two rounds for a write
+
+Every in-sync replica now [knows of an acknowledged record that it is committed](bug-lone-replica-hides-the-tail.md). Several tests built their danger from the opposite.
+
+| Test | Change, and why | Verdict |
+|---|---|---|
+| `a_record_that_two_old_disks_have_outvoted_is_set_aside` | It asserted that the last write is set aside with no alarm, which was [the bug](bug-last-second-cut-without-alarm.md). It demands the alarm. | Not checked yet |
+| `a_disk_that_was_unmounted_during_an_election_keeps_what_the_winner_lacks`, `what_a_leader_lacks_after_a_take_over_is_set_aside`, `what_was_acknowledged_stays_readable_below_the_topics_minimum`, `a_follower_that_has_only_a_new_leaders_high_watermark_is_not_admitted`, `a_write_that_was_committed_after_the_last_append_…` (which was `…acknowledged…`) | Each needs a committed record that a follower does not know to be committed. That can no longer be an acknowledged one, so it is one that a consumer has read. In the second, B is now that follower, where it was the leader. The demands are the same. | Not checked yet |
+| The API's `a_new_leader_tells_no_end_until_it_knows_what_was_acknowledged`, `a_commit_waits_a_moment_for_a_new_coordinator_to_load` and `a_coordinator_that_is_loading_sends_a_syncing_member_back_to_join` | Likewise: the network falls silent between the two rounds. The demands are the same. | Not checked yet |
+| `read_from_a_leader_that_missed_a_purge` | Its consumer now starts once B leads. With other timing it read from the leader that was stopping, and so tested nothing. | Not checked yet |
+| `the_last_batch_that_it_takes_leaves_a_twentieth_of_the_disk_to_new_writes` | It pauses before each of the last three of its 80 batches. With other timing, a checkpoint freed 4 MB after the test had set the disk's size, and the test failed because everything fitted. | Not checked yet |
+
 ## What we learnt
 
 Four of the nine tests that were restored had not been touched. A new mechanism, the reserve, had quietly taken their fault away. So when the

@@ -60,6 +60,8 @@ pub enum Copying {
 pub enum AfterSync {
     LeaderHolds(PartitionId, LeaderEpoch, Offset),
     FollowerHolds(BrokerId, Session, Offset),
+    LeaderSaved(PartitionId, LeaderEpoch, Offset),
+    FollowerSaved(BrokerId, Session, Offset),
     FollowerDeleted(BrokerId, Session, Offset),
     Credit(LinkId, usize),
     Probed(LinkId),

@@ -14,6 +14,8 @@ pub struct Follower {
     pub session: Session,
     /// Known once the leader has found our log to be a prefix of its own. Until then we take no batch.
     epoch_start: Option<Offset>,
+    /// The last high watermark that we have saved in this session. The leader is told once it is synced.
+    saved: Option<Offset>,
     /// The leader wants records dropped, and the session rests until they have been set aside.
     is_setting_aside: bool,
     /// It has left its session, because a batch of this size did not fit.
@@ -31,6 +33,7 @@ impl Follower {
             leader,
             session,
             epoch_start: None,
+            saved: None,
             is_setting_aside: false,
             unfit_bytes: None,
             was_damaged: false,
@@ -79,7 +82,7 @@ impl Follower {
 
     fn end_session(&mut self, cx: &mut Context) {
         cx.attempts = cx.attempts.wrapping_add(1);
-        self.session.attempt = cx.attempts;
+        (self.session.attempt, self.saved) = (cx.attempts, None);
         (self.epoch_start, self.is_setting_aside, self.unfit_bytes) = (None, false, None);
     }
 
@@ -116,6 +119,7 @@ impl Follower {
                 cx.store.continue_from(id, cutoffs, purged);
                 self.epoch_start = Some(epoch_start);
                 note_match(cx, id, self.session.epoch);
+                self.save_commit(cx);
                 return self.confirm_when_synced(cx);
             }
             FromLeader::Committed(high_watermark) => return self.commit(cx, high_watermark),
@@ -186,6 +190,8 @@ impl Follower {
             cx.links.send(self.leader, &Message::ToLeader(self.session, leave));
             return Ok(());
         }
+        // As far as the log reaches already, the high watermark rides along with the batch.
+        cx.store.commit(id, high_watermark);
         cx.store.append(cx.now, id, batch);
         self.commit(cx, high_watermark);
         self.confirm_when_synced(cx);
@@ -225,10 +231,21 @@ impl Follower {
         cx.after_sync(AfterSync::FollowerDeleted(self.leader, self.session, cutoffs.start));
     }
 
-    fn commit(&self, cx: &mut Context, high_watermark: Offset) {
+    /// While the log is still catching up, no acknowledgement waits for it, and the next batch saves the high watermark.
+    fn commit(&mut self, cx: &mut Context, high_watermark: Offset) {
         let id = self.session.partition;
         if self.epoch_start.is_some() {
-            cx.store.commit(id, high_watermark.min(cx.log(id).end()));
+            cx.store.commit(id, high_watermark);
+            if high_watermark <= cx.log(id).end() {
+                self.save_commit(cx);
+            }
+        }
+    }
+
+    fn save_commit(&mut self, cx: &mut Context) {
+        let saved = cx.store.save_commit(self.session.partition);
+        if self.saved.replace(saved) != Some(saved) {
+            cx.after_sync(AfterSync::FollowerSaved(self.leader, self.session, saved));
         }
     }
 

@@ -209,7 +209,7 @@ impl Replicas {
             None => image.topic(id.topic).is_some() || id.topic >= image.next_topic_id(),
         };
         if may_come
-            && !matches!(said, FromFollower::Synced(_) | FromFollower::Deleted(_))
+            && !matches!(said, FromFollower::Synced(_) | FromFollower::Saved(_) | FromFollower::Deleted(_))
             && let Some(link) = self.cx.links.peer(from).and_then(|peer| peer.link.as_mut())
         {
             link.early.insert(id, (session, said));

@@ -86,6 +86,8 @@ pub enum FromFollower {
     Leave(Position),
     /// Answers `Delete`: the log holds nothing before this start, and that is synced.
     Deleted(Offset),
+    /// This high watermark is synced.
+    Saved(Offset),
 }
 
 /// What a leader must know of a follower's log, to tell whether it can be continued.
@@ -115,7 +117,7 @@ pub enum FromLeader {
     Restart { start: Offset, epoch: Option<LeaderEpoch>, past: PastProducers, comparable_from: Offset },
     /// Nothing rests on your copy: cut the damage away.
     Discard,
-    /// The high watermark, when no batch is there to carry it.
+    /// The high watermark has risen. Acknowledgements wait until you have synced it.
     Committed(Offset),
     /// Nobody can take your place yet: keep the damaged log, and follow from its end in this session.
     CarryOn,
@@ -126,6 +128,10 @@ pub enum FromLeader {
 impl FromLeader {
     /// What the receiver gives credit for once it has synced the message, as it does for a batch.
     pub fn credited_bytes(&self) -> usize {
-        if let Self::Restart { past, .. } = self { past.bytes() as usize } else { 0 }
+        match self {
+            Self::Restart { past, .. } => past.bytes() as usize,
+            Self::Committed(high_watermark) => size_of_val(high_watermark),
+            _ => 0,
+        }
     }
 }

@@ -228,6 +228,13 @@ impl Replicas {
                     }
                     _ => {}
                 },
+                AfterSync::LeaderSaved(id, epoch, saved) => match self.roles.get_mut(&id) {
+                    Some(Role::Leader(leader)) if leader.epoch == epoch => leader.handle_own_save(cx, saved),
+                    _ => {}
+                },
+                AfterSync::FollowerSaved(leader, session, saved) => {
+                    cx.links.send(leader, &Message::ToLeader(session, FromFollower::Saved(saved)));
+                }
                 AfterSync::FollowerDeleted(leader, session, start) => {
                     cx.links.send(leader, &Message::ToLeader(session, FromFollower::Deleted(start)));
                 }

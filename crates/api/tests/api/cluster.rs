@@ -159,6 +159,19 @@ impl Cluster {
         }
     }
 
+    /// The followers store the write and the leader commits it, and the network falls silent before they hear that.
+    pub fn commit_and_fall_silent<R: shoal_wire::Request>(&mut self, leader: usize, version: i16, write: &R) {
+        self.silent = true;
+        let client = self.connect(leader);
+        self.send(client, version, write);
+        for _there_and_back in 0..2 {
+            for (link, to, frame) in std::mem::take(&mut self.in_flight) {
+                self.brokers[to].replicas.handle_frame(self.now, link, frame);
+            }
+            self.settle();
+        }
+    }
+
     fn deliver(&mut self) -> bool {
         let Some((link, to, frame)) = self.in_flight.pop_front_if(|_| !self.silent) else { return false };
         self.brokers[to].replicas.handle_frame(self.now, link, frame);

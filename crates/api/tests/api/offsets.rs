@@ -93,8 +93,7 @@ fn the_greatest_time_waits_for_its_record_to_be_safe() {
 #[test]
 fn a_new_leader_tells_no_end_until_it_knows_what_was_acknowledged() {
     let mut cluster = Cluster::new(1);
-    cluster.write(0, &small());
-    cluster.silent = true;
+    cluster.commit_and_fall_silent(0, 13, &produce(&[(0, &small())]));
     cluster.elect(0, 1);
     assert_eq!(look_up(&mut cluster, 1, 5, LATEST), Err(ErrorCode::OffsetNotAvailable.code()));
     assert_eq!(look_up(&mut cluster, 1, 2, LATEST), Err(ErrorCode::LeaderNotAvailable.code()));

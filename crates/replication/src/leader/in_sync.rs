@@ -60,13 +60,10 @@ impl Leader {
         self.watched = is_deleting
             || self.stuck
             || log.committed() < log.end()
+            || !self.waiting.is_empty()
             || self.confirmations.oldest_wait(cx).is_some()
             || !awaits_only_the_controller
                 && (self.proposal.is_some() || self.followers.iter().any(Progress::is_unsettled));
-        // While batches flow they carry it.
-        if log.committed() == log.end() || self.stuck {
-            self.tell_high_watermark(cx);
-        }
         if !self.watched && self.proposal.is_some() {
             cx.parked.push(self.id);
         }
@@ -119,6 +116,7 @@ impl Leader {
             }
         }
         self.advance(cx);
+        self.tell_high_watermark(cx);
         self.finish_confirmations(cx);
 
         let judged =
@@ -127,7 +125,7 @@ impl Leader {
             judged().any(|(f, fitness, _)| fitness == Fitness::Fit && f.standing != Standing::Trusted);
         // A proposal can only vouch for a member or drop it, so one that is nearly fit is worth a moment.
         let undecided = judged().any(|(f, fitness, _)| fitness == Fitness::Nearly && f.is_in_sync());
-        let heard = judged().filter(|(follower, ..)| follower.durability.synced.is_some());
+        let heard = judged().filter(|(follower, ..)| follower.durability.records.synced.is_some());
         let prompt = heard.filter(|&(_, fitness, lag)| fitness == Fitness::Fit && lag < PROMPT).count();
         // If too few would remain to take writes, dropping the slow gains nothing and costs a copy. But one
         // that is full will not catch up, and may keep acknowledged records from being read.
@@ -171,8 +169,10 @@ impl Leader {
         let log = cx.log(self.id);
         // Being stamped, it has reached the epoch's start as well: our own high watermark may be lower
         // than what the last leader acknowledged.
-        let holds_all =
-            follower.durability.synced >= Some(log.committed()) && follower.has_deleted(log.start());
+        let holds_all = follower.durability.records.synced >= Some(log.committed())
+            && follower.durability.high_watermark.synced
+                >= Some(self.acknowledged.max(log.committed().min(self.epoch_start)))
+            && follower.has_deleted(log.start());
         let at_the_tail = matches!(follower.feed, Feed::Streaming { sent, .. } if sent == log.end());
         let fit_or_nearly = if holds_all { Fitness::Fit } else { Fitness::Nearly };
         match follower.standing {
@@ -186,7 +186,7 @@ impl Leader {
                 let now = cx.now.at;
                 let welcome =
                     needed || cx.links.peer(follower.broker).is_some_and(|p| !p.is_on_probation(now));
-                let close = at_the_tail && lag < PROMPT && follower.durability.synced.is_some();
+                let close = at_the_tail && lag < PROMPT && follower.durability.records.synced.is_some();
                 // A demoted broker may be slow only at work that no write waits for.
                 let allowed = serving || needed && cx.is_sidelined(follower.broker);
                 mark!("replication: a demoted follower is needed in the ISR", if allowed && !serving && close);
@@ -204,7 +204,8 @@ impl Leader {
             let spare = !follower.counts() || (irreplaceable && follower.standing == Standing::Suspect);
             let Some(session) = follower.would_cut else { continue };
             let answer = if spare {
-                (follower.would_cut, follower.durability.synced) = (None, None);
+                follower.would_cut = None;
+                follower.durability.forget();
                 FromLeader::Discard
             } else if follower.standing == Standing::Suspect && matches!(follower.feed, Feed::Damaged) {
                 FromLeader::CarryOn

@@ -1,4 +1,9 @@
 //! A partition's leader, for one epoch: it numbers writes, pushes them, and acknowledges them.
+//!
+//! A write takes two rounds. It is *committed* once every copy that counts has synced it, and the high watermark then passes
+//! it. It is *acknowledged* once every such copy has synced that high watermark too. So any one of them, left alone or
+//! restarted, can tell the acknowledged records from those that only it may hold: it serves them, and raises an alarm
+//! if it is ever told to drop them.
 
 mod confirm;
 mod deletion;
@@ -38,7 +43,9 @@ pub struct Leader {
     min_isr: usize,
     own: Durability,
     followers: SmallVec<[Progress; 2]>,
-    /// In the order of their ends, all above the high watermark.
+    /// Every copy that counts has synced a high watermark of at least this.
+    acknowledged: Offset,
+    /// In the order of their ends, all above `acknowledged`.
     waiting: VecDeque<Waiting>,
     confirmations: Confirmations,
     /// Stands until the metadata shows a later version, since until then it may still take effect.
@@ -67,6 +74,8 @@ impl Leader {
         let epoch_start = cx.log(id).end();
         cx.store.begin_leading(id);
         cx.store.stamp(id, epoch);
+        let saved = cx.store.save_commit(id);
+        cx.after_sync(AfterSync::LeaderSaved(id, epoch, saved));
         cx.after_sync(AfterSync::LeaderHolds(id, epoch, epoch_start));
         cx.notices.push_back(Notice::Elected(id));
         Self {
@@ -79,6 +88,7 @@ impl Leader {
             min_isr: usize::MAX,
             own: Durability::default(),
             followers: SmallVec::new(),
+            acknowledged: 0,
             waiting: VecDeque::new(),
             confirmations: Confirmations::default(),
             proposal: None,
@@ -117,8 +127,8 @@ impl Leader {
                 ..known.unwrap_or_else(|| Progress::new(replica.broker, incarnation, is_full))
             };
             let awaited = log.committed() < log.end() || replica.standing == Standing::Suspect;
-            if awaited && follower.durability.synced < Some(log.end()) {
-                follower.durability.owe(log.end(), cx.now.at);
+            if awaited && follower.durability.records.synced < Some(log.end()) {
+                follower.durability.records.owe(log.end(), cx.now.at);
             }
             self.followers.push(follower);
         }
@@ -127,6 +137,7 @@ impl Leader {
             self.fail_writes(cx, Refusal::TooFewReplicasAfterAppend);
         }
         self.advance(cx);
+        self.tell_high_watermark(cx);
         self.finish_confirmations(cx);
         self.watch(cx);
     }
@@ -187,7 +198,7 @@ impl Leader {
         let (end, max_timestamp) = (batch.header().end_offset(), batch.header().max_timestamp());
 
         for follower in &mut self.followers {
-            follower.durability.owe(end, now);
+            follower.durability.records.owe(end, now);
             if let Feed::Streaming { session, sent, told } = &mut follower.feed
                 && *sent == base_offset
                 && let Some(peer) = cx.links.peer(follower.broker)
@@ -203,31 +214,51 @@ impl Leader {
         }
         cx.store.append(cx.now, self.id, batch);
         cx.after_sync(AfterSync::LeaderHolds(self.id, self.epoch, end));
-        self.own.owe(end, now);
+        self.own.records.owe(end, now);
         let written = Written { base_offset, max_timestamp };
         self.waiting.push_back(Waiting { end, waiter, written, since: now });
     }
 
     pub fn handle_own_sync(&mut self, cx: &mut Context, synced: Offset) {
-        self.own.reach(synced, cx.log(self.id).end(), cx.now.at);
+        self.own.records.reach(synced, cx.log(self.id).end(), cx.now.at);
         self.advance(cx);
     }
 
-    /// Raises the high watermark to what every copy that counts has synced.
+    pub fn handle_own_save(&mut self, cx: &mut Context, saved: Offset) {
+        self.own.high_watermark.reach(saved, cx.log(self.id).committed(), cx.now.at);
+        self.advance(cx);
+    }
+
+    /// Commits the records that every copy that counts has synced, and acknowledges those that all know to be committed.
     fn advance(&mut self, cx: &mut Context) {
         if self.isr_size() < self.safe_isr {
             return;
         }
-        let counted = self.followers.iter().filter(|follower| follower.counts());
-        let held_by_all =
-            counted.map(|follower| follower.durability.synced).fold(self.own.synced, Option::min);
-        if let Some(held) = held_by_all.filter(|&held| held > cx.log(self.id).committed()) {
-            cx.store.commit(self.id, held);
-            cx.notices.push_back(Notice::Readable(self.id));
+        let held = self.held_by_all(|copy| copy.records.synced);
+        if held > cx.log(self.id).committed() {
             mark!("replication: the high watermark rises below the topic's minimum", if self.isr_size() < self.min_isr);
-            self.stuck = false;
+            self.commit(cx, held);
+        }
+        let known = self.held_by_all(|copy| copy.high_watermark.synced);
+        if known > self.acknowledged {
+            (self.acknowledged, self.stuck) = (known, false);
             self.acknowledge(cx);
         }
+    }
+
+    fn held_by_all(&self, synced: impl Fn(&Durability) -> Option<Offset>) -> Offset {
+        let counted = self.followers.iter().filter(|follower| follower.counts());
+        counted.map(|follower| synced(&follower.durability)).fold(synced(&self.own), Option::min).unwrap_or(0)
+    }
+
+    /// Raises the high watermark, and has every copy sync it.
+    fn commit(&mut self, cx: &mut Context, high_watermark: Offset) {
+        cx.store.commit(self.id, high_watermark);
+        cx.store.save_commit(self.id);
+        cx.after_sync(AfterSync::LeaderSaved(self.id, self.epoch, high_watermark));
+        cx.notices.push_back(Notice::Readable(self.id));
+        self.own.high_watermark.owe(high_watermark, cx.now.at);
+        self.tell_high_watermark(cx);
     }
 
     fn lacks_replicas(&self) -> bool {
@@ -241,8 +272,7 @@ impl Leader {
 
     /// No write waits while the ISR is below `min_isr`: none is accepted, and those that waited have failed.
     fn acknowledge(&mut self, cx: &mut Context) {
-        let high_watermark = cx.log(self.id).committed();
-        while let Some(done) = self.waiting.pop_front_if(|first| first.end <= high_watermark) {
+        while let Some(done) = self.waiting.pop_front_if(|first| first.end <= self.acknowledged) {
             cx.notices.push_back(Notice::Written(done.waiter, Ok(done.written)));
         }
     }

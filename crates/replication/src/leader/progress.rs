@@ -9,30 +9,45 @@ use super::deletion::Deletions;
 use crate::message::Session;
 use crate::patience::Stopwatch;
 
-/// How much of the log a copy has synced, and how long it has owed more.
+/// What a copy has synced: first the records, and then the high watermark that says that all copies have them.
 #[derive(Default)]
 pub struct Durability {
-    /// `None` until the copy has synced its stamp of this epoch.
-    pub synced: Option<Offset>,
-    /// An end that the log had at some moment, which the copy has not reached yet.
-    owed: Option<(Offset, Moment)>,
+    /// Nothing counts as synced until the copy's stamp of this epoch is.
+    pub records: Account,
+    pub high_watermark: Account,
 }
 
 impl Durability {
-    pub fn owe(&mut self, log_end: Offset, now: Moment) {
-        self.owed.get_or_insert((log_end, now));
-    }
-
-    pub fn reach(&mut self, synced: Offset, log_end: Offset, now: Moment) {
-        self.synced = Some(synced);
-        if self.owed.is_none_or(|(owed, _)| owed <= synced) {
-            self.owed = (synced < log_end).then_some((log_end, now));
-        }
+    /// Its log may be about to be cut. What it owes stays owed.
+    pub fn forget(&mut self) {
+        (self.records.synced, self.high_watermark.synced) = (None, None);
     }
 
     /// `None` if it owes nothing.
     pub fn lag(&self, clock: &Stopwatch) -> Option<Duration> {
-        self.owed.map(|(_, since)| clock.since(since))
+        let debts = [self.records.owed, self.high_watermark.owed];
+        debts.into_iter().flatten().map(|(_, since)| clock.since(since)).max()
+    }
+}
+
+/// How far a copy has followed an offset that rises, and how long it has owed more.
+#[derive(Default)]
+pub struct Account {
+    pub synced: Option<Offset>,
+    /// A value that the offset had at some moment, which the copy has not reached yet.
+    owed: Option<(Offset, Moment)>,
+}
+
+impl Account {
+    pub fn owe(&mut self, latest: Offset, now: Moment) {
+        self.owed.get_or_insert((latest, now));
+    }
+
+    pub fn reach(&mut self, synced: Offset, latest: Offset, now: Moment) {
+        self.synced = Some(synced);
+        if self.owed.is_none_or(|(owed, _)| owed.min(latest) <= synced) {
+            self.owed = (synced < latest).then_some((latest, now));
+        }
     }
 }
 
@@ -112,6 +127,11 @@ impl Progress {
             stranded_at: None,
             checked: 0,
         }
+    }
+
+    /// Whether this is its open session, and it has been sent the log this far.
+    pub fn was_sent(&self, session: Session, end: Offset) -> bool {
+        matches!(self.feed, Feed::Streaming { session: open, sent, .. } | Feed::Ended { session: open, sent, .. } if open == session && end <= sent)
     }
 
     pub fn is_in_sync(&self) -> bool {

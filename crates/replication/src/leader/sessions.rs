@@ -9,7 +9,6 @@ use super::deletion::{Deletions, would_miss_tombstones};
 use super::progress::{Feed, Progress};
 use crate::context::Context;
 use crate::message::{FromFollower, FromLeader, Message, Position, Session};
-use crate::notice::Notice;
 
 /// What a batch counts for beyond its bytes when feeding. A megabyte of one-record batches would hold up both
 /// brokers' loops for several milliseconds.
@@ -38,18 +37,23 @@ impl Leader {
         let (id, epoch_start) = (self.id, self.epoch_start);
         let Some(follower) = self.follower(from) else { return };
         let log = cx.log(id);
-        let log_end = log.end();
 
         if let FromFollower::Synced(synced) = said {
-            if matches!(follower.feed, Feed::Streaming { session: open, sent, .. } | Feed::Ended { session: open, sent, .. } if open == session && synced <= sent)
-            {
-                follower.durability.reach(synced, log_end, cx.now.at);
+            if follower.was_sent(session, synced) {
+                follower.durability.records.reach(synced, log.end(), cx.now.at);
+                self.advance(cx);
+            }
+        } else if let FromFollower::Saved(saved) = said {
+            if follower.was_sent(session, saved) {
+                let awaited = if follower.counts() { log.committed() } else { 0 };
+                follower.durability.high_watermark.reach(saved, awaited, cx.now.at);
                 self.advance(cx);
             }
         } else if let FromFollower::Deleted(start) = said {
             follower.deletions.iter_mut().for_each(|deletions| deletions.confirm(session, start));
         } else {
-            (follower.feed, follower.durability.synced) = (Feed::None, None);
+            follower.feed = Feed::None;
+            follower.durability.forget();
             follower.would_cut.take_if(|told_in| *told_in != session);
             follower.deletions = Some(Deletions::new(session));
             if let FromFollower::Follow(position) | FromFollower::Leave(position) = said {
@@ -61,10 +65,11 @@ impl Leader {
         match said {
             FromFollower::Follow(position) => match objection(cx.log(id), position) {
                 None => {
-                    self.begin_streaming(cx, from, session, position.end);
+                    self.begin_streaming(cx, from, session, position);
                     let (cutoffs, purged) = self.compare_deletions(cx, from, position);
                     let begin = FromLeader::Begin { epoch_start, cutoffs, purged };
                     cx.links.send(from, &Message::ToFollower(session, begin));
+                    self.tell_high_watermark(cx);
                 }
                 Some(Objection::Diverged(ours)) => {
                     let diverged = FromLeader::Diverged {
@@ -93,32 +98,35 @@ impl Leader {
                     .into_iter()
                     .for_each(|f| f.feed = Feed::Unfit { session, end: position.end });
             }
-            FromFollower::Synced(_) | FromFollower::Deleted(_) | FromFollower::Leave(_) => {}
+            FromFollower::Synced(_)
+            | FromFollower::Saved(_)
+            | FromFollower::Deleted(_)
+            | FromFollower::Leave(_) => {}
         }
         self.watch(cx);
     }
 
     /// Where disks are full, our high watermark may not rise for long, and the last leader knew a later one.
     /// One that is no more than the follower's start shows nothing, since it may have skipped an overhang.
-    fn learn_high_watermark(&self, cx: &mut Context, theirs: Position) {
+    fn learn_high_watermark(&mut self, cx: &mut Context, theirs: Position) {
         let (log, committed) = (cx.log(self.id), theirs.committed.min(self.epoch_start));
         let is_prefix = || theirs.last_epoch.is_some() && objection(log, theirs).is_none();
         if theirs.is_full && theirs.committed > theirs.start && committed > log.committed() && is_prefix() {
             mark!("replication: a leader learns the high watermark from a full follower");
-            cx.store.commit(self.id, committed);
-            cx.notices.push_back(Notice::Readable(self.id));
+            self.commit(cx, committed);
         }
     }
 
-    fn begin_streaming(&mut self, cx: &mut Context, to: BrokerId, session: Session, sent: Offset) {
+    fn begin_streaming(&mut self, cx: &mut Context, to: BrokerId, session: Session, theirs: Position) {
+        let (sent, told) = (theirs.end, theirs.committed);
         let (log_end, epoch_start) = (cx.log(self.id).end(), self.epoch_start);
         let (Some(follower), Some(peer)) = (self.follower(to), cx.links.peer(to)) else { return };
         follower.feed = match follower.is_full && sent >= epoch_start {
-            true => Feed::Ended { session, sent, told: 0 },
-            false => Feed::Streaming { session, sent, told: 0 },
+            true => Feed::Ended { session, sent, told },
+            false => Feed::Streaming { session, sent, told },
         };
         if sent < log_end {
-            follower.durability.owe(log_end, cx.now.at);
+            follower.durability.records.owe(log_end, cx.now.at);
             peer.fall_behind(session.partition);
         }
     }
@@ -134,7 +142,7 @@ impl Leader {
     pub fn handle_lost_links(&mut self, cx: &mut Context, lost: &[BrokerId]) {
         let (log_end, mut any) = (cx.log(self.id).end(), false);
         for follower in self.followers.iter_mut().filter(|f| f.counts() && lost.contains(&f.broker)) {
-            follower.durability.owe(log_end, cx.now.at);
+            follower.durability.records.owe(log_end, cx.now.at);
             any = true;
         }
         if any {
@@ -208,18 +216,20 @@ impl Leader {
             .any(|f| f.live && f.standing == Standing::Suspect && f.stranded_at >= Some(committed))
     }
 
-    /// A follower that is elected serves reads only up to the high watermark that it was told.
+    /// To the followers that count. The others, and any that is still catching up, hear it with their next batch.
     pub(super) fn tell_high_watermark(&mut self, cx: &mut Context) {
         let high_watermark = cx.log(self.id).committed();
-        for follower in &mut self.followers {
-            if let Feed::Streaming { session, told, .. } | Feed::Ended { session, told, .. } =
+        for follower in self.followers.iter_mut().filter(|follower| follower.counts()) {
+            if !self.waiting.is_empty() && follower.durability.high_watermark.synced < Some(high_watermark) {
+                follower.durability.high_watermark.owe(high_watermark, cx.now.at);
+            }
+            if let Feed::Streaming { session, sent, told } | Feed::Ended { session, sent, told } =
                 &mut follower.feed
+                && *sent >= high_watermark
                 && std::mem::replace(told, high_watermark) < high_watermark
+                && let Some(peer) = cx.links.peer(follower.broker)
             {
-                cx.links.send(
-                    follower.broker,
-                    &Message::ToFollower(*session, FromLeader::Committed(high_watermark)),
-                );
+                peer.send_high_watermark(cx.now.at, *session, high_watermark);
             }
         }
     }

@@ -52,7 +52,7 @@ impl Leader {
 
     /// The start that a session began with is on the follower's disk only once it has reported a sync.
     fn followers_before(&self, start: Offset) -> impl Iterator<Item = &Progress> {
-        let has_synced = move |it: &Progress| it.has_deleted(start) && it.durability.synced.is_some();
+        let has_synced = move |it: &Progress| it.has_deleted(start) && it.durability.records.synced.is_some();
         self.followers.iter().filter(move |follower| follower.counts() && !has_synced(follower))
     }
 }

@@ -138,6 +138,12 @@ impl Peer {
         }
     }
 
+    /// Writes wait for the answer as they do for that to a batch, so it is timed in the same way.
+    pub fn send_high_watermark(&mut self, now: Moment, session: Session, high_watermark: Offset) {
+        self.send_on_credit(now, session, FromLeader::Committed(high_watermark));
+        self.link.iter_mut().for_each(|link| link.answer_times.note_send(now, link.sent));
+    }
+
     pub fn fall_behind(&mut self, id: PartitionId) {
         if let Some(link) = &mut self.link {
             link.backlog.queue.push_back(id);

@@ -1,4 +1,5 @@
-//! The other half of the rule in `replicas`: what a trusted replica must hold, it must hold on its disk.
+//! The other half of the rule in `replicas`: what a trusted replica must hold, it must hold on its disk. That disk
+//! must also say that every acknowledged record is committed, or the replica could not serve them if it were left alone.
 //!
 //! A replica that acknowledges too early loses nothing unless every copy loses power within that moment. So this
 //! check cuts the power of a copy of each disk, just as a client hears that its write is safe.
@@ -25,6 +26,10 @@ impl World {
             return;
         };
         let needs = self.checks.ledger.end(partition);
+        // A disk that has gone back may win an election with all the records and an older high watermark.
+        let entries = self.checks.ledger.entries(partition).filter(|_| self.checks.ever_forgetful.is_empty());
+        let acknowledged =
+            entries.filter(|(_, it)| it.acknowledged.is_some()).last().map_or(0, |(at, _)| at + 1);
         let trusted = state.replicas.iter().filter(|replica| replica.standing == Standing::Trusted);
         for broker in trusted.map(|replica| replica.broker) {
             let is_current = self.process(broker).is_some_and(|it| image.is_current(broker, it.incarnation));
@@ -36,11 +41,18 @@ impl World {
             disk.stop_failing_reads();
             disk.cut_power(dice.seed());
             let store = Store::recover_with(&disk, self.setup.storage).expect("a sound disk recovers");
-            let has = store.log(id).filter(|log| !log.is_damaged()).map_or(0, |log| log.end());
+            let log = store.log(id).filter(|log| !log.is_damaged());
+            let (has, knows) = log.map_or((0, 0), |log| (log.end(), log.committed()));
             if has < needs {
                 broken!(
                     Durability,
                     "a power cut would leave broker {broker} with {partition} up to {has}, but clients know of {needs}"
+                );
+            }
+            if knows < acknowledged {
+                broken!(
+                    Durability,
+                    "after a power cut broker {broker} could serve {partition} only up to {knows}, but {acknowledged} records are acknowledged"
                 );
             }
             self.tally.add("disk: copies checked after an acknowledgement", 1);

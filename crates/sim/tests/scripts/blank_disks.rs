@@ -97,7 +97,7 @@ fn copies_in_sync_that_are_all_unmounted_are_waited_for() {
 /// Whether there is an alarm depends on whether C's disk has had the time to learn that its record was committed.
 #[test]
 fn a_record_that_two_old_disks_have_outvoted_is_set_aside() {
-    for (quiet_for, committed_files, unconfirmed_files) in [(ms(0), 0, 1), (ms(2000), 1, 0)] {
+    for quiet_for in [ms(0), ms(2000)] {
         apart(async move |sim| {
             let (partition, mut producer) = written(sim, "t", &[A, B, C]).await;
             let copies = [A, B].map(|broker| sim.copy_disks(broker));
@@ -113,11 +113,8 @@ fn a_record_that_two_old_disks_have_outvoted_is_set_aside() {
             sim.start(C);
             let files = || sim.image().broker(C).unwrap().set_aside.clone();
             sim.expect(FAILOVER, "C sets the record aside", || files() != Default::default()).await;
-            assert_eq!(
-                (files().committed_files, files().unconfirmed_files),
-                (committed_files, unconfirmed_files)
-            );
-            assert_eq!(sim.image().losses().open(), u64::from(committed_files));
+            assert_eq!((files().committed_files, files().unconfirmed_files), (1, 0));
+            assert_eq!(sim.image().losses().open(), 1);
         });
     }
 }
@@ -128,7 +125,7 @@ fn a_disk_that_was_unmounted_during_an_election_keeps_what_the_winner_lacks() {
     apart(async |sim| {
         let (partition, mut producer) = written(sim, "t", &[A, B, C]).await;
         let copies = [A, B].map(|broker| sim.copy_disks(broker));
-        producer.write().await;
+        committed_unbeknown(sim, &partition, &mut producer, &[B, C]).await;
         blackout(sim);
         sim.waive(&partition.topic);
         let unmounted = sim.copy_disks(C);

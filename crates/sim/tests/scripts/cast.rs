@@ -5,9 +5,9 @@ use std::time::Duration;
 use kafka_protocol::ResponseError;
 use kafka_protocol::messages::create_topics_request::CreatableTopic;
 use kafka_protocol::messages::{CreateTopicsRequest, TopicName};
-use shoal_base::BrokerId;
+use shoal_base::{BrokerId, Offset};
 use shoal_metadata::{Image, Standing};
-use shoal_sim::{Producer, Setup, Sim, TopicPartition, Trouble, ms, script, secs};
+use shoal_sim::{Drive, Producer, Setup, Sim, TopicPartition, Trouble, ms, script, secs};
 
 /// In [`apart`] these have no vote, and each stands in another rack.
 pub const A: BrokerId = BrokerId(5);
@@ -55,6 +55,25 @@ pub async fn written(sim: &Sim, topic: &str, replicas: &[BrokerId]) -> (TopicPar
     sim.sleep(ms(100)).await;
     sim.settle().await;
     (partition, producer)
+}
+
+/// Has the leader commit one more record, which consumers can then read, and cuts its links to these followers before
+/// they hear of that. Returns the record's offset.
+pub async fn committed_unbeknown(
+    sim: &Sim,
+    partition: &TopicPartition,
+    producer: &mut Producer,
+    followers: &[BrokerId],
+) -> Offset {
+    let leader = sim.leader_of(partition).unwrap();
+    let offset = sim.log_of(leader, partition).unwrap().end;
+    sim.hang_disk(leader, Drive::Logs);
+    producer.enqueue(1).await;
+    producer.work_for(ms(50)).await;
+    sim.cut_one_way(&[leader], followers);
+    sim.repair_disk(leader, Drive::Logs);
+    sim.within(secs(1), "the leader serves it", sim.consumer(partition).read_to(offset + 1)).await;
+    offset
 }
 
 pub fn standing(sim: &Sim, partition: &TopicPartition, broker: BrokerId) -> Standing {

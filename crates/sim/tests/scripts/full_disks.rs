@@ -183,7 +183,7 @@ fn if_both_restart_too_soon_the_follower_skips_the_write_once_it_has_expired() {
 
 /// The leader's own disk has room, and its log is never quiet.
 #[test]
-fn a_write_that_was_acknowledged_after_the_last_append_is_read_although_the_end_is_unknown() {
+fn a_write_that_was_committed_after_the_last_append_is_read_although_the_end_is_unknown() {
     apart(async |sim| {
         let (partition, mut producer) = stock_up(sim, &[A, B]).await;
         let other = sim.producer(&partition).await;
@@ -192,7 +192,7 @@ fn a_write_that_was_acknowledged_after_the_last_append_is_read_although_the_end_
         producer.work_for(ms(20)).await;
         sim.cut_one_way(&[A], &[B]);
         write_in_vain(sim, &partition, other, 50).await;
-        producer.flush().await;
+        sim.consumer(&partition).read_to(WRITTEN + 1).await;
         sim.crash(B);
         // Long enough for a sweep, and too short for a checkpoint.
         sim.sleep(ms(1200)).await;

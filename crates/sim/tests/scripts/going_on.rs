@@ -221,7 +221,7 @@ fn a_leader_below_its_topics_minimum_vouches_for_its_successor() {
 fn what_was_acknowledged_stays_readable_below_the_topics_minimum() {
     apart(async |sim| {
         let (partition, mut producer) = needing_three(sim).await;
-        let offset = producer.write().await;
+        let offset = committed_unbeknown(sim, &partition, &mut producer, &[B, C]).await;
         sim.cut_power(A);
         assert!([B, C].iter().all(|&follower| sim.log_of(follower, &partition).unwrap().committed <= offset));
         sim.within(FAILOVER, "it is read", sim.consumer(&partition).read_to(offset + 1)).await;

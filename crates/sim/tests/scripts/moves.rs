@@ -25,7 +25,12 @@ fn the_last_batch_that_it_takes_leaves_a_twentieth_of_the_disk_to_new_writes() {
         apart(async move |sim| {
             let (resident, moving) =
                 (sim.create_partition("r", &[C, B]).await, sim.create_partition("m", &[A, B]).await);
-            write_batches(sim, &resident, 80).await;
+            write_batches(sim, &resident, 77).await;
+            // Files that C has no more use for go at its next checkpoint, and must not add to the room later.
+            for _ in 0..3 {
+                sim.sleep(secs(3)).await;
+                write_batches(sim, &resident, 1).await;
+            }
             write_batches(sim, &moving, 20).await;
             sim.cut(&[A], &[C]);
             sim.reassign(&moving, Some(&[A, B, C])).await.unwrap();

@@ -93,16 +93,16 @@ fn a_newcomer_does_not_take_the_id_of_a_live_broker_that_it_cannot_reach() {
 }
 
 /// The lost voters had dropped A and C from the in-sync set. By the heir's metadata they are still trusted, and the
-/// record that they lack was acknowledged so late that no disk knows it to be committed.
+/// record that they lack was read so late that B does not know it to be committed.
 #[test]
 fn what_a_leader_lacks_after_a_take_over_is_set_aside() {
     apart(async |sim| {
         let [lost @ .., heir] = voters::<5>(sim).await;
-        let (partition, mut producer) = written(sim, "t", &[B, lost[1], A, C]).await;
+        let (partition, mut producer) = written(sim, "t", &[lost[1], B, A, C]).await;
         sim.isolate(&[heir, A, C]);
         let is_dropped = |&broker: &BrokerId| standing(sim, &partition, broker) == Standing::Behind;
         sim.expect(FAILOVER, "they are dropped", || [A, C].iter().all(is_dropped)).await;
-        producer.write().await;
+        committed_unbeknown(sim, &partition, &mut producer, &[B]).await;
         sim.cut_power(B);
         lost.iter().for_each(|&broker| sim.cut_power(broker));
         lost.iter().for_each(|&broker| sim.wipe(broker, Drive::BOTH));
@@ -186,9 +186,9 @@ fn two_old_disks_give_a_third_copy_the_time_to_start_after_a_blackout() {
     two_old_disks_and_a_late_third(secs(4));
 }
 
-/// Known bugs: `journal/bug-two-old-disks-outvote.md`, and `journal/bug-last-second-cut-without-alarm.md`.
+/// A known bug: `journal/bug-two-old-disks-outvote.md`.
 #[test]
-#[should_panic(expected = "the last write is gone with no alarm")]
+#[should_panic(expected = "the good copy was outvoted")]
 fn two_old_disks_do_not_outvote_a_third_copy_that_returns_much_later() {
     two_old_disks_and_a_late_third(FOR_GOOD);
 }

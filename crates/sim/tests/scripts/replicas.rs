@@ -105,7 +105,7 @@ fn a_follower_that_has_only_a_new_leaders_high_watermark_is_not_admitted() {
     apart_on(Setup { storage: Limits::default(), ..Setup::of(8) }, async |sim| {
         let (partition, mut producer) = written(sim, "t", &[A, B, C]).await;
         drop_follower(sim, &partition, C).await;
-        // More than a follower is fed in one round. A acknowledges it all, and B is never told.
+        // More than a follower is fed in one round. A commits and serves it all, and B is never told.
         sim.hang_disk(A, Drive::Logs);
         producer.record_bytes = 2000;
         for _ in 0..5 {
@@ -114,7 +114,7 @@ fn a_follower_that_has_only_a_new_leaders_high_watermark_is_not_admitted() {
         producer.work_for(ms(100)).await;
         sim.cut_one_way(&[A], &[B]);
         sim.repair_disk(A, Drive::Logs);
-        producer.flush().await;
+        sim.within(secs(1), "A serves it all", sim.consumer(&partition).read_to(10_001)).await;
         sim.cut_power(A);
         sim.expect(FAILOVER, "B leads", || sim.leader_of(&partition) == Some(B)).await;
 
@@ -250,14 +250,11 @@ fn the_override_loses_nothing_if_the_unvouched_disk_was_sound() {
     });
 }
 
-/// An open fault: see `journal/bug-lone-replica-hides-the-tail.md`.
 #[test]
-#[should_panic(expected = "the lone replica serves the last acknowledged record")]
 fn a_replica_that_is_left_alone_serves_the_last_write() {
     apart(async |sim| {
         let (partition, mut producer) = written(sim, "t", &[A, B]).await;
         let last = producer.write().await;
-        // The high watermark follows the acknowledgement, and is lost with the leader.
         sim.isolate(&[A]);
         sim.cut_power(A);
         let (what, mut consumer) =
@@ -266,9 +263,7 @@ fn a_replica_that_is_left_alone_serves_the_last_write() {
     });
 }
 
-/// An open fault: see `journal/bug-restarted-lone-leader-hides-more.md`.
 #[test]
-#[should_panic(expected = "the forced leader serves the last acknowledged record")]
 fn a_replica_that_leads_alone_after_a_restart_serves_the_last_write() {
     apart(async |sim| {
         let (partition, mut producer) = written(sim, "t", &[A, B]).await;

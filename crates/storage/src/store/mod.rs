@@ -194,6 +194,15 @@ impl Store {
         self.sweep.touched |= self.logs.get_mut(&id).is_some_and(|log| log.commit(high_watermark));
     }
 
+    /// Puts the high watermark into the journal, unless it is there already, and returns it.
+    pub fn save_commit(&mut self, id: PartitionId) -> Offset {
+        let committed = self.logs[&id].committed();
+        if committed != self.logs[&id].journaled_commit {
+            self.record(id, Change::Commit(committed));
+        }
+        committed
+    }
+
     /// A change is durable once [`Store::synced`] has reached what this returned after it.
     pub fn written(&self) -> Ticket {
         self.journal.written()
@@ -296,11 +305,10 @@ impl Store {
         earliest([reading, self.timers.deadline(), writing.filter(|_| self.failed.is_none())])
     }
 
-    /// The last append of a quiet log carried an older high watermark. After a restart, only the newer one
-    /// can tell that cutting those last records would be a loss. On full disks it may also be all that makes them
-    /// readable, since a follower may lack the room for the records that follow. A leader cannot know whether one will.
+    /// The last append of a log that was still catching up carried an older high watermark. After a restart, only the
+    /// newer one can tell that cutting those last records would be a loss. On full disks it may also be all that makes them readable.
     fn journal_high_watermarks(&mut self) {
-        let may_be_last = |log: &Log| log.committed() == log.end() || log.leads || self.is_full();
+        let may_be_last = |log: &Log| log.committed() == log.end() || self.is_full();
         let is_news = |log: &Log| log.committed() != log.journaled_commit && may_be_last(log);
         let news = self.logs.iter().filter(|(_, log)| is_news(log) && self.can_store(0));
         for (id, committed) in news.map(|(&id, log)| (id, log.committed())).collect::<Vec<_>>() {

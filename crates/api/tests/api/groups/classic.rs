@@ -256,8 +256,7 @@ fn a_group_changes_protocol_only_when_it_is_empty() {
 #[test]
 fn a_coordinator_that_is_loading_sends_a_syncing_member_back_to_join() {
     let mut cluster = cluster(1);
-    cluster.ask(0, 9, &commit(&[(0, 5)]));
-    cluster.silent = true;
+    cluster.commit_and_fall_silent(0, 9, &commit(&[(0, 5)]));
     move_coordinator(&mut cluster, 1);
     let beat = cluster.ask(1, 4, &HeartbeatRequest::default().with_group_id(group()));
     assert_eq!(beat.error_code, ErrorCode::CoordinatorLoadInProgress.code());

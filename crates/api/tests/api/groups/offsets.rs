@@ -117,8 +117,7 @@ fn a_new_coordinator_shows_nothing_until_its_whole_log_is_committed() {
 fn a_commit_waits_a_moment_for_a_new_coordinator_to_load() {
     for (loading_ms, code, offset) in [(300, 0, 6), (1500, ErrorCode::CoordinatorLoadInProgress.code(), 5)] {
         let mut cluster = cluster(1);
-        cluster.ask(0, 9, &commit(&[(0, 5)]));
-        cluster.silent = true;
+        cluster.commit_and_fall_silent(0, 9, &commit(&[(0, 5)]));
         move_coordinator(&mut cluster, 1);
         let writer = cluster.connect(1);
         cluster.send(writer, 9, &commit(&[(0, 6)]));
