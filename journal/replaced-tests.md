@@ -547,6 +547,17 @@ One is as strict as it was. The others keep an excuse, and for two of those a pa
 | `writes_go_on_when_one_disk_is_wiped_…` (script) | It was expected to fail. It now demands a wait, and writes within 15 s of [the override](bug-lost-record-strands-new-copies.md). It no longer asks for writes without one. | Not checked yet |
 | The controller's `World`, `no_copy_leaves_while_…` and `a_move_that_was_changed_…` | Their brokers now say that they have verified their copies, since [a move to fewer waits for that](bug-unseen-damage-is-a-second-disk.md). The assertions are the same. | Not checked yet |
 | The audit's `brokers_do_not_die_by_themselves` | It no longer excuses [an exit on a full disk](bug-no-start-without-room.md). | Not checked yet |
+## Two rounds for a write
+
+Every in-sync replica now [knows of an acknowledged record that it is committed](bug-lone-replica-hides-the-tail.md). Several tests built their danger from the opposite.
+
+| Test | Change, and why | Verdict |
+|---|---|---|
+| `a_record_that_two_old_disks_have_outvoted_is_set_aside` | It asserted that the last write is set aside with no alarm, which was [the bug](bug-last-second-cut-without-alarm.md). It demands the alarm. | Not checked yet |
+| `a_disk_that_was_unmounted_during_an_election_keeps_what_the_winner_lacks`, `what_a_leader_lacks_after_a_take_over_is_set_aside`, `what_was_acknowledged_stays_readable_below_the_topics_minimum`, `a_follower_that_has_only_a_new_leaders_high_watermark_is_not_admitted`, `a_write_that_was_committed_after_the_last_append_…` (which was `…acknowledged…`) | Each needs a committed record that a follower does not know to be committed. That can no longer be an acknowledged one, so it is one that a consumer has read. In the second, B is now that follower, where it was the leader. The demands are the same. | Not checked yet |
+| The API's `a_new_leader_tells_no_end_until_it_knows_what_was_acknowledged`, `a_commit_waits_a_moment_for_a_new_coordinator_to_load` and `a_coordinator_that_is_loading_sends_a_syncing_member_back_to_join` | Likewise: the network falls silent between the two rounds. The demands are the same. | Not checked yet |
+| `read_from_a_leader_that_missed_a_purge` | Its consumer now starts once B leads. With other timing it read from the leader that was stopping, and so tested nothing. | Not checked yet |
+| `the_last_batch_that_it_takes_leaves_a_twentieth_of_the_disk_to_new_writes` | It pauses before each of the last three of its 80 batches. With other timing, a checkpoint freed 4 MB after the test had set the disk's size, and the test failed because everything fitted. | Not checked yet |
 
 ## What we learnt
 
