@@ -1,6 +1,6 @@
 //! The encoding of Shoal's own messages and files.
 
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize};
 
 #[derive(Debug, thiserror::Error)]
 #[error("undecodable bytes: {0}")]
@@ -20,6 +20,11 @@ pub fn decode_next<'a, T: Deserialize<'a>>(bytes: &mut &'a [u8]) -> Result<T, Un
     let value;
     (value, *bytes) = postcard::take_from_bytes(bytes)?;
     Ok(value)
+}
+
+/// For a field that was added at the very end of a message or a frame: one that is older ends before it.
+pub fn or_default<'a, D: Deserializer<'a>, T: Deserialize<'a> + Default>(from: D) -> Result<T, D::Error> {
+    Ok(T::deserialize(from).unwrap_or_default())
 }
 
 pub fn decode<'a, T: Deserialize<'a>>(bytes: &'a [u8]) -> Result<T, Undecodable> {

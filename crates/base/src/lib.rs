@@ -19,7 +19,7 @@ mod verdict;
 
 pub use batch::{Batch, BatchError, BatchHeader, NewBatch, Sequence};
 pub use cluster_time::{ClusterTime, Date, Timekeeper};
-pub use encoding::{Undecodable, decode, decode_next, encode, encode_onto};
+pub use encoding::{Undecodable, decode, decode_next, encode, encode_onto, or_default};
 pub use frame::Frame;
 pub use guessers::Guessers;
 pub use hold_down::HoldDown;

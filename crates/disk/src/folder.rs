@@ -11,9 +11,11 @@ use std::os::fd::AsRawFd;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex, MutexGuard, OnceLock};
+use std::time::UNIX_EPOCH;
 
 use rustix::fs::{AtFlags, Dir, FileType, Mode, OFlags, fstatvfs, openat, renameat, statat, unlinkat};
 
+use crate::memo::Memo;
 use crate::{Blocks, Disk, File};
 
 /// A broker may hold far more segments than it may have descriptors.
@@ -23,6 +25,8 @@ pub struct FolderDisk {
     folder: fs::File,
     most_open: usize,
     open: Mutex<OpenFiles>,
+    path: PathBuf,
+    memo: Option<Memo>,
 }
 
 /// The lock around this is never held across a system call, so one slow file delays no other.
@@ -40,11 +44,22 @@ impl FolderDisk {
     pub fn new(path: impl Into<PathBuf>) -> io::Result<Self> {
         let path = std::path::absolute(path.into())?;
         create_folder(&path)?;
-        Ok(Self { folder: fs::File::open(&path)?, most_open: MOST_OPEN, open: Mutex::default() })
+        Ok(Self {
+            folder: fs::File::open(&path)?,
+            most_open: MOST_OPEN,
+            open: Mutex::default(),
+            path,
+            memo: None,
+        })
     }
 
     pub fn keeping_open(self, most_open: usize) -> Self {
         Self { most_open, ..self }
+    }
+
+    /// Until this has succeeded, memos are dropped.
+    pub fn keep_memos(&mut self) -> io::Result<()> {
+        Memo::open(&self.path).map(|memo| self.memo = Some(memo))
     }
 
     /// Keeps every other process of this machine from locking the same folder, by whatever path, until ours ends.
@@ -160,6 +175,18 @@ impl Disk for FolderDisk {
         let stats = fstatvfs(&self.folder)?;
         Ok(stats.f_bavail.saturating_mul(stats.f_frsize))
     }
+
+    fn memo(&self) -> Vec<u8> {
+        self.memo.as_ref().map(Memo::read).unwrap_or_default()
+    }
+
+    fn leave_memo(&self, bytes: &[u8]) {
+        self.memo.iter().for_each(|memo| memo.write(bytes));
+    }
+
+    fn discard_memo(&self) {
+        self.memo.iter().for_each(Memo::discard);
+    }
 }
 
 struct FolderFile {
@@ -209,6 +236,10 @@ impl FolderFile {
 impl File for FolderFile {
     fn size(&self) -> io::Result<u64> {
         Ok(self.file.metadata()?.len())
+    }
+
+    fn birth(&self) -> Option<u64> {
+        Some(self.file.metadata().ok()?.created().ok()?.duration_since(UNIX_EPOCH).ok()?.as_nanos() as u64)
     }
 
     fn read_at(&self, position: u64, into: &mut [u8]) -> io::Result<()> {

@@ -5,6 +5,7 @@
 
 mod blocks;
 mod folder;
+mod memo;
 mod memory;
 mod reserve;
 
@@ -14,6 +15,7 @@ use std::sync::Arc;
 
 pub use blocks::{BLOCK, Blocks};
 pub use folder::FolderDisk;
+pub use memo::memo_path;
 pub use memory::MemoryDisk;
 pub use reserve::Reserve;
 
@@ -31,10 +33,19 @@ pub trait Disk: Send + Sync {
     /// Until this returns, a power cut may undo any creation, renaming or removal.
     fn sync_names(&self) -> io::Result<()>;
     fn free_bytes(&self) -> io::Result<u64>;
+
+    /// Begins with what was last left in the machine's memory for this folder, unless that has been lost.
+    fn memo(&self) -> Vec<u8>;
+    /// It outlives the process, but not a reboot, and no copy of the folder has it. An older memo never comes back.
+    fn leave_memo(&self, bytes: &[u8]);
+    /// For a process that is about to exit, and whose memos must not be believed.
+    fn discard_memo(&self);
 }
 
 pub trait File: Send + Sync {
     fn size(&self) -> io::Result<u64>;
+    /// When the file was made, if its file system says. A copy of the file has another, and a snapshot has the same.
+    fn birth(&self) -> Option<u64>;
     /// Fills all of `into`, or fails.
     fn read_at(&self, position: u64, into: &mut [u8]) -> io::Result<()>;
     fn write_at(&self, position: u64, bytes: &[u8]) -> io::Result<()>;

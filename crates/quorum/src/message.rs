@@ -6,9 +6,10 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use shoal_base::{Incarnation, Sender};
+use shoal_base::{Incarnation, Sender, or_default};
 
 use crate::log::{Position, Run};
+use crate::store::Past;
 
 /// No honest term or index comes near this, and below it arithmetic cannot overflow.
 pub const LARGEST_COUNT: u64 = 1 << 62;
@@ -83,6 +84,9 @@ pub enum Body {
     Present {
         dialed: SocketAddr,
         to: Incarnation,
+        /// The sender has a log from before this trouble, or has been a registered member all along.
+        #[serde(deserialize_with = "or_default")]
+        remembers: bool,
     },
     /// From a broker that is about to take over.
     AskTail {
@@ -112,6 +116,8 @@ pub struct RaftMessage {
     pub willing: bool,
     pub term: u64,
     pub rpc: Rpc,
+    #[serde(deserialize_with = "or_default")]
+    pub past: Past,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -107,9 +107,9 @@ impl Quorum {
         awaited.map(|awaited| format!("waiting for {awaited}"))
     }
 
-    /// Whether our votes count in full: our own synced log holds this run's committed registration.
+    /// Whether our votes count in full, whoever counts them: our own synced log holds this run's committed registration.
     pub fn is_trusted(&self) -> bool {
-        self.member().is_some_and(|member| member.consensus.trusts(self.config.me.id))
+        self.member().is_some_and(|member| member.consensus.counts_by_itself())
     }
 
     /// Whether we have handed over, but should stay until the quorum is able to take us back.

@@ -32,7 +32,7 @@ impl Folder {
         format.map_or(Ok(()), |found| check_format(path, found))?;
         let unusable = |why| Error::Folder { path: path.into(), why };
         let disk = |name| FolderDisk::new(path.join(name)).map_err(unusable);
-        let (metadata, logs) = (disk("metadata")?, disk("logs")?.keeping_open(open_files.logs()));
+        let (mut metadata, logs) = (disk("metadata")?, disk("logs")?.keeping_open(open_files.logs()));
         check_mark(&path.join("metadata"), &metadata)?;
         check_mark(&path.join("logs"), &logs)?;
 
@@ -48,6 +48,9 @@ impl Folder {
             if let Err(TryLockError::WouldBlock) = disk.lock() {
                 return Err(Error::InnerFolderLocked(path.join(name)));
             }
+        }
+        if let Err(why) = metadata.keep_memos() {
+            tracing::info!("no receipts are kept in /dev/shm ({why}), so every restart counts as a reboot");
         }
         if format.is_none() {
             // The marks say the same, so a full disk need not keep the broker from starting.

@@ -149,7 +149,9 @@ pub fn run(config: Config, observe: impl FnOnce(Probe) -> io::Result<()>) -> Res
     let token = Source::Signals.token(0);
     reactor.registry().register(&mut signals, token, Interest::READABLE).map_err(Error::System)?;
     observe(probe).map_err(Error::System)?;
-    ControlLoop { plane, reactor, peers, signals, disk: metadata, data, mover }.run()
+    // The reason may be that the machine was put back to a snapshot, and its memo with it.
+    let outcome = ControlLoop { plane, reactor, peers, signals, disk: metadata.clone(), data, mover }.run();
+    outcome.inspect_err(|_| metadata.discard_memo())
 }
 
 impl Config {

@@ -4,7 +4,7 @@ use std::net::IpAddr;
 use std::time::Duration;
 
 use shoal_base::BrokerId;
-use shoal_disk::MemoryDisk;
+use shoal_disk::{Disk, MemoryDisk};
 use shoal_node::ControlInput;
 use tracing::info;
 
@@ -40,6 +40,12 @@ impl Sim {
     pub fn cut_power(&self, broker: BrokerId) {
         info!("* b{broker} loses power");
         self.world().cut_power(broker);
+    }
+
+    /// What a reboot does to a broker that is down, but for the silence: its next run finds no receipt.
+    pub fn clear_memory(&self, broker: BrokerId) {
+        info!("* b{broker}'s machine forgets its receipts");
+        self.world().machine(broker).device(Drive::Metadata).disk.discard_memo();
     }
 
     /// SIGSTOP. Its kernel goes on answering.
@@ -340,7 +346,7 @@ impl Sim {
     pub fn copy_disks(&self, broker: BrokerId) -> Backup {
         info!("* b{broker}'s disks are copied");
         let disks = self.world().machine(broker).devices.each_ref().map(|it| (it.disk.copy(), it.rotten));
-        Backup { broker, disks }
+        Backup { broker, disks, memo: self.world().machine(broker).device(Drive::Metadata).disk.memo() }
     }
 
     /// Kills the broker, and puts these of its disks back as they were.
@@ -357,6 +363,7 @@ impl Sim {
         let run = self.world().process(backup.broker).expect("the broker runs").incarnation;
         self.cut_power(backup.broker);
         self.restore(backup, Drive::BOTH);
+        self.world().machine(backup.broker).device(Drive::Metadata).disk.leave_memo(&backup.memo);
         self.world().machine_mut(backup.broker).reverts_to = Some(run);
         self.start(backup.broker);
     }
@@ -379,6 +386,7 @@ impl Sim {
             world.kill(broker);
             world.checks.note_forgetting(broker);
             let device = world.machine_mut(broker).device_mut(drive);
+            disk.leave_memo(&device.disk.memo());
             (device.disk, device.rotten) = (disk, rotten);
         }
         self.repair_disk(broker, drive);

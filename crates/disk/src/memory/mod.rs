@@ -37,6 +37,9 @@ struct State {
     failing_syncs: bool,
     /// By inode: the bytes that cannot be read, and the error's number.
     failing_reads: BTreeMap<u64, (Range<u64>, i32)>,
+    memo: Vec<u8>,
+    /// How often its files have been copied one by one.
+    copies: u64,
 }
 
 /// A creation has no `from`, and a removal no `to`.
@@ -66,7 +69,14 @@ impl MemoryDisk {
 
     /// An independent disk in the same state, unsynced writes included. The two share unchanged pages.
     pub fn copy(&self) -> Self {
-        Self(Arc::new(Mutex::new(State { handles: Vec::new(), ..self.state().clone() })))
+        Self(Arc::new(Mutex::new(State { handles: Vec::new(), memo: Vec::new(), ..self.state().clone() })))
+    }
+
+    /// The same, made file by file as `cp` does it, and not from the blocks of the device.
+    pub fn copy_files(&self) -> Self {
+        let copy = self.copy();
+        copy.state().copies += 1;
+        copy
     }
 
     /// Keeps, drops or tears each unsynced write, and keeps or undoes each unsynced change of name.
@@ -82,6 +92,7 @@ impl MemoryDisk {
             }
         }
         state.names = state.durable_names.clone();
+        state.memo.clear();
         lost
     }
 
@@ -272,6 +283,18 @@ impl Disk for MemoryDisk {
     fn free_bytes(&self) -> io::Result<u64> {
         Ok(self.call()?.free_bytes())
     }
+
+    fn memo(&self) -> Vec<u8> {
+        self.state().memo.clone()
+    }
+
+    fn leave_memo(&self, bytes: &[u8]) {
+        self.state().memo = bytes.to_vec();
+    }
+
+    fn discard_memo(&self) {
+        self.state().memo.clear();
+    }
 }
 
 struct MemoryFile {
@@ -282,6 +305,10 @@ struct MemoryFile {
 impl File for MemoryFile {
     fn size(&self) -> io::Result<u64> {
         Ok(self.disk.call()?.inode(self.inode).visible.size() as u64)
+    }
+
+    fn birth(&self) -> Option<u64> {
+        Some(self.disk.state().copies)
     }
 
     fn read_at(&self, position: u64, into: &mut [u8]) -> io::Result<()> {

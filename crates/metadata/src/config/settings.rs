@@ -6,7 +6,7 @@ use std::time::Duration;
 use shoal_base::Retention;
 
 use super::ConfigKind::{Boolean, Int, Long};
-use super::{ConfigKey, at_least, between, boolean, millis, set_all};
+use super::{ConfigKey, at_least, between, boolean, limit, millis, set_all};
 use crate::{Refusal, Topic};
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -53,7 +53,7 @@ impl Default for Settings {
             tolerated_wait: Duration::from_millis(40),
             longest_follower_lag: Duration::from_millis(2300),
             rebuild_bytes_per_second: 64 << 20,
-            silent_voter_wait: Duration::from_secs(12),
+            silent_voter_wait: Duration::MAX,
             rebuild_after: Duration::from_secs(300),
             move_disk_percent: 85,
             balance_leaders: true,
@@ -146,9 +146,13 @@ impl Settings {
         ConfigKey {
             name: "silent.voter.wait.ms",
             kind: Long,
-            default: "12000",
-            doc: "How long a bare majority of the voters counts on a silent one. After that they can survive a crash, and it cannot stand in for one of them.",
-            set: |settings, value| millis(value, 0).map(|wait| settings.silent_voter_wait = wait),
+            default: "-1",
+            doc: "How long a bare majority of the voters counts on a silent one, or -1 for ever. After that they can survive a power cut, and it cannot stand in for one of them.",
+            set: |settings, value| {
+                limit(value).map(|wait| {
+                    settings.silent_voter_wait = wait.map_or(Duration::MAX, Duration::from_millis)
+                })
+            },
         },
         ConfigKey {
             name: "rebuild.after.ms",

@@ -74,6 +74,10 @@ impl Office {
 
     /// Returns the replies that are now due.
     pub fn poll(&mut self, now: Now, quorum: &mut Quorum) -> Vec<(Errand, Reply)> {
+        // The quorum proposes its steps back to back, and must not take the next by a choice that is out of date.
+        if self.change_chosen_by.is_some_and(|then| then != quorum.image().index) {
+            self.choose_voters(now, quorum);
+        }
         if !quorum.can_propose() {
             return Vec::new();
         }
@@ -93,19 +97,23 @@ impl Office {
             self.undelivered = decision.replies;
         }
         let index = quorum.image().index;
-        if self.choose_voters_at <= now.at || self.change_chosen_by.is_some_and(|then| then != index) {
-            let mut voters = quorum.voters();
-            let wanted = self.controller.choose_voters(now, quorum.image(), &voters);
-            voters.sort_unstable();
-            self.choose_voters_at = now.at + CHOOSE_VOTERS;
-            self.change_chosen_by = (wanted != voters).then_some(index);
-            quorum.want_voters(wanted);
+        if self.choose_voters_at <= now.at {
+            self.choose_voters(now, quorum);
         }
         let address = |(token, outcome): (_, Result<(), _>)| {
             let deleted_acls = self.deleted_acls.remove(&token).unwrap_or_default();
             Some((self.errands.remove(&token)?, outcome.map(|()| Done { index, deleted_acls })))
         };
         due.into_iter().filter_map(address).collect()
+    }
+
+    fn choose_voters(&mut self, now: Now, quorum: &mut Quorum) {
+        let mut voters = quorum.voters();
+        let wanted = self.controller.choose_voters(now, quorum.image(), &voters);
+        voters.sort_unstable();
+        self.choose_voters_at = now.at + CHOOSE_VOTERS;
+        self.change_chosen_by = (wanted != voters).then_some(quorum.image().index);
+        quorum.want_voters(wanted);
     }
 
     pub fn deadline(&self, quorum: &Quorum) -> Option<Moment> {

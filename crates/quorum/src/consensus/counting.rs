@@ -3,13 +3,15 @@
 //! A disk restored from a copy looks sound, so every voter is suspect from its start until its own synced
 //! log holds its committed registration. A set that relies on a suspect must be one larger than a
 //! majority: it then shares two voters with any earlier majority, and at most one of those has forgotten.
+//! A voter whose machine can show that its disk has lost nothing is no suspect (`heirs`).
 //!
 //! Anchors get the same overlap from a bare majority. Every quorum must include some of them, so a set that
 //! has them all shares with every other quorum either two voters, or one that has not restarted.
 //!
 //! All of this allows for one forgetful disk. A voter whose disk was empty or damaged knows that it has forgotten, so
 //! an election need not rest on that allowance twice: it counts at most one such voter, unless every voter agrees.
-//! Even then the voters may be outdated, which is why `member/roll_call.rs` asks everybody else too.
+//! Even then the voters may be outdated, which is why `member/roll_call.rs` asks everybody else too. A disk that knows
+//! itself for a copy may be a backup, and shares that one place, but needs no roll call.
 
 use shoal_base::BrokerId;
 use smallvec::SmallVec;
@@ -47,6 +49,13 @@ pub struct Vote {
     pub from: BrokerId,
     pub trusted: bool,
     pub blank: bool,
+    pub is_copy: bool,
+}
+
+impl Vote {
+    pub fn may_have_forgotten(&self) -> bool {
+        self.blank || self.is_copy && !self.trusted
+    }
 }
 
 /// However many disks were empty, the winner holds every committed entry that a voter with its own disk holds.
@@ -57,9 +66,11 @@ pub fn can_elect(voters: usize, anchors: &Anchors, votes: &[Vote]) -> bool {
 }
 
 pub fn can_elect_with_one_blank(voters: usize, anchors: &Anchors, votes: &[Vote]) -> bool {
-    // If `spared` is not blank, no blank vote counts.
+    let is_doubtful =
+        |vote: &Vote| if votes.len() == voters { vote.blank } else { vote.may_have_forgotten() };
+    // If `spared` is not doubtful, no doubtful vote counts.
     votes.iter().any(|spared| {
-        let counted = votes.iter().filter(|vote| !vote.blank || vote.from == spared.from);
+        let counted = votes.iter().filter(|vote| !is_doubtful(vote) || vote.from == spared.from);
         is_enough(voters, anchors, counted.map(|vote| (vote.from, vote.trusted)))
     })
 }
@@ -119,7 +130,12 @@ mod tests {
     #[test]
     fn a_second_blank_vote_counts_only_if_every_voter_agrees() {
         let elect = |anchors: &Anchors, agreeing: &str, blank: &str| {
-            let vote = |it| Vote { from: id(it), trusted: it.is_uppercase(), blank: blank.contains(it) };
+            let vote = |it| Vote {
+                from: id(it),
+                trusted: it.is_uppercase(),
+                blank: blank.contains(it),
+                is_copy: false,
+            };
             can_elect(5, anchors, &Vec::from_iter(agreeing.chars().map(vote)))
         };
         let (none, anchors) = (&Anchors::None, &Anchors::Sufficient(ids("ABC")));

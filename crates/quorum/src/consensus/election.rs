@@ -367,7 +367,19 @@ impl Consensus {
             true => self.is_blank(),
             false => self.peers.get(&from).is_some_and(|peer| peer.blank),
         };
-        Vote { from, trusted: self.trusts(from), blank }
+        Vote {
+            from,
+            trusted: self.trusts(from),
+            blank,
+            is_copy: self.past_of(from).is_some_and(|it| it.is_copy),
+        }
+    }
+
+    /// Whether more than one voter is blank on a disk that is not its first.
+    pub fn have_several_lost_their_disks(&self) -> bool {
+        let has_lost =
+            |id: &&BrokerId| self.vote_of(**id).blank && self.past_of(**id).is_some_and(|it| !it.is_first);
+        self.voters.iter().filter(has_lost).count() > 1
     }
 
     pub fn has_several_blank_voters(&self) -> bool {
@@ -387,8 +399,10 @@ impl Consensus {
             return None;
         }
         let why = if are_enough(&self.anchors) {
-            let blank = listed(votes.iter().filter(|vote| vote.blank).map(|vote| vote.from));
-            format!("some that answer ({blank}) came back with empty metadata folders, or damaged ones")
+            let blank = listed(votes.iter().filter(|vote| vote.may_have_forgotten()).map(|vote| vote.from));
+            format!(
+                "some that answer ({blank}) came back with empty metadata folders, or damaged or copied ones"
+            )
         } else if are_enough(&Anchors::None) {
             let anchors = listed(self.anchors.ids());
             format!("the quorum has rested on voters {anchors} since the others went down")

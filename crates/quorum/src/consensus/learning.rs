@@ -1,9 +1,12 @@
 //! Taking in what is committed, whoever says so, and keeping step with the state that it builds.
 
+use std::mem;
+
 use raft::Raft;
 use raft::eraftpb::{ConfChangeSingle, ConfChangeType, ConfChangeV2};
 use shoal_base::{BrokerId, Moment, Threshold, threshold};
 
+use super::heirs::Runs;
 use super::translate::raft_id;
 use super::{APPENDS_IN_FLIGHT, Consensus};
 use crate::log::{Log, Position, Run};
@@ -63,6 +66,10 @@ impl Consensus {
         if self.is_voter() {
             self.writer.note_new_log();
         }
+        if self.committed == 0 {
+            self.past.is_first = snapshot.image.broker(self.me.id).is_none();
+        }
+        (self.runs, self.runs_at_end) = (Runs::of(snapshot), None);
         self.committed = base.index;
         self.raft = instance(self.me.id, Log::starting_after(base), self.promise());
         self.raft.raft_log.persisted = 0;
@@ -107,7 +114,8 @@ impl Consensus {
             self.writer.note_change(None);
         }
         if self.is_voter() && state.image.is_current(self.me.id, self.me.incarnation) {
-            if self.is_blank() {
+            self.past.is_first = false;
+            if mem::take(&mut self.past.is_copy) || self.is_blank() {
                 // The disk must stop saying so before we are trusted.
                 self.writer.note_change(None);
             }

@@ -10,6 +10,7 @@
 mod anchoring;
 mod counting;
 mod election;
+mod heirs;
 mod leading;
 mod learning;
 mod seating;
@@ -25,12 +26,13 @@ use shoal_base::{BrokerId, Moment, Sender, Threshold, earliest, threshold};
 
 use self::counting::Vote;
 use self::election::{Election, Trial};
+use self::heirs::Runs;
 use self::leading::Leadership;
 use self::translate::{broker_id, from_raft, raft_id, to_raft};
 use crate::log::{Log, Position, Run};
 use crate::message::{RaftMessage, Rpc};
 use crate::state::{Anchors, State};
-use crate::store::{Done, Job, Promise, Stored, Ticket, Writer};
+use crate::store::{Done, Job, Past, Promise, Stored, Ticket, Writer};
 
 const APPENDS_IN_FLIGHT: Threshold<usize> = threshold!("quorum: appends in flight", 64, 1);
 const HEARTBEAT: Duration = Duration::from_millis(100);
@@ -54,6 +56,11 @@ pub struct Consensus {
     registered: Option<(u64, Ticket)>,
     /// Whether this run began with no log, a damaged one, or one that a blank run had left.
     began_blank: bool,
+    past: Past,
+    /// As of the last entry applied.
+    runs: Runs,
+    /// As of an end that the log has had.
+    runs_at_end: Option<(Position, Runs)>,
     /// Whether everybody that we know of has said that it knows of nothing newer, or need not be asked.
     is_roll_complete: bool,
     aside: bool,
@@ -71,11 +78,12 @@ struct Peer {
     trusted: bool,
     blank: bool,
     willing: bool,
+    past: Past,
 }
 
 impl Consensus {
     pub fn new(me: Sender, stored: Stored, writer: Writer, seed: u64, now: Moment) -> (Self, State) {
-        let Stored { state, log, promise } = stored;
+        let Stored { state, log, promise, past } = stored;
         let mut consensus = Self {
             me,
             raft: learning::instance(me.id, log, promise),
@@ -87,6 +95,9 @@ impl Consensus {
             leaders_commit: 0,
             registered: None,
             began_blank: promise.blank || state.index() == 0,
+            past,
+            runs: Runs::of(&state),
+            runs_at_end: None,
             is_roll_complete: false,
             aside: false,
             election: Election::new(seed, now),
@@ -125,13 +136,18 @@ impl Consensus {
             .is_some_and(|(index, ticket)| index <= self.leaders_commit && self.writer.has_synced(ticket))
     }
 
-    pub fn trusts(&self, id: BrokerId) -> bool {
+    /// Whether we are trusted for our own registration, and not on probation.
+    pub fn counts_by_itself(&self) -> bool {
+        self.is_trusted() && self.on_probation != Some(self.me.id)
+    }
+
+    fn trusts(&self, id: BrokerId) -> bool {
         if self.on_probation == Some(id) {
             false
         } else if id == self.me.id {
-            self.is_trusted()
+            self.is_trusted() || self.is_heir(id)
         } else {
-            self.peers.get(&id).is_some_and(|peer| peer.trusted)
+            self.peers.get(&id).is_some_and(|peer| peer.trusted) || self.is_heir(id)
         }
     }
 
@@ -178,7 +194,14 @@ impl Consensus {
             Some(peer) if peer.sender.address != from.address && now - peer.heard < LATELY => return,
             _ => {}
         }
-        let peer = Peer { sender: from, heard: now, trusted: false, blank: false, willing: false };
+        let peer = Peer {
+            sender: from,
+            heard: now,
+            trusted: false,
+            blank: false,
+            willing: false,
+            past: Past::default(),
+        };
         self.peers.insert(from.id, peer);
         if self.leadership.is_some() {
             self.probe_afresh(now, from.id);
@@ -189,13 +212,15 @@ impl Consensus {
 
     /// Call `hear` first. Returns false if the sender is mistaken about who we are, and should be told.
     pub fn handle(&mut self, now: Moment, from: Sender, message: RaftMessage) -> bool {
-        let RaftMessage { to, trusted, blank, willing, term, rpc } = message;
+        let RaftMessage { to, trusted, blank, willing, term, rpc, past } = message;
         let for_this_run = to == Some(self.me.incarnation) || matches!(rpc, Rpc::AskVote { .. });
         let peer = self.peers.get_mut(&from.id);
         let Some(peer) = peer.filter(|peer| for_this_run && peer.sender == from) else { return false };
         peer.trusted |= trusted;
         peer.blank = blank;
         peer.willing = willing;
+        let is_copy = past.is_copy;
+        peer.past = past;
 
         let (current, end) = (term == self.raft.term, self.log().end().index);
         match rpc {
@@ -203,9 +228,11 @@ impl Consensus {
                 self.consider_trial(now, Trial { from: from.id, term, log_end, trusted })
             }
             Rpc::AskVote { trial: false, log_end } => self.consider_vote(now, from, term, log_end),
-            Rpc::Vote { trial, granted: true } => {
-                self.count_vote(term, trial, Vote { from: from.id, trusted, blank })
-            }
+            Rpc::Vote { trial, granted: true } => self.count_vote(
+                term,
+                trial,
+                Vote { from: from.id, trusted: trusted || self.is_heir(from.id), blank, is_copy },
+            ),
             Rpc::StandNow if current => self.election.invited = true,
             // A refusal tells us no more than its news did.
             Rpc::Vote { .. } | Rpc::StandNow => {}
@@ -236,10 +263,14 @@ impl Consensus {
 
     /// `state` must have every committed entry applied, so that nobody stands among outdated voters.
     pub fn poll(&mut self, now: Moment, state: &State) {
+        self.begin_line();
+        self.review_runs(now, state);
         if self.is_voter() && self.leadership.is_none() {
             self.poll_election(now);
         }
         self.poll_leadership(now, state);
+        // Answers to what we have just appended may come before the next poll.
+        self.review_runs(now, state);
     }
 
     /// After we were stalled ourselves, the others' silence proves nothing.
@@ -252,7 +283,7 @@ impl Consensus {
 
     pub fn next_job(&mut self, now: Moment, state: &State) -> Option<Job> {
         let promise = self.promise();
-        self.writer.next_job(now, state, self.raft.store(), promise)
+        self.writer.next_job(now, state, self.raft.store(), promise, &self.past)
     }
 
     pub fn take_messages(&mut self, state: &State) -> Vec<(SocketAddr, RaftMessage)> {
@@ -340,6 +371,7 @@ impl Consensus {
             willing: self.is_willing(now),
             term: message.term,
             rpc,
+            past: self.past.clone(),
         };
         self.outbox.push((ticket, to, ours));
     }

@@ -58,6 +58,7 @@ impl Consensus {
         }
         self.leaders_commit = self.leaders_commit.max(commit);
         if self.registered.is_none() {
+            (self.past.is_copy, self.past.is_first) = (false, false);
             self.writer.note_new_log();
             self.registered = Some((state.index(), self.writer.ticket()));
         }

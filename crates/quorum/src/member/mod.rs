@@ -38,6 +38,8 @@ pub struct Member {
     is_restart: bool,
     /// The addresses that have answered our roll call.
     present: BTreeSet<SocketAddr>,
+    /// The brokers among those that remember anything.
+    witnesses: BTreeSet<BrokerId>,
     /// The brokers that only the end of the log named at the start, until this run has registered.
     once_known: BTreeSet<SocketAddr>,
     /// The names of the join list that have no address yet.
@@ -66,6 +68,7 @@ impl Member {
             has_had_controller: false,
             is_restart,
             present: BTreeSet::new(),
+            witnesses: BTreeSet::new(),
             once_known: BTreeSet::new(),
             unresolved: Vec::new(),
             take_over: config.take_over.map(|term| TakeOver::new(now, term)),
@@ -124,7 +127,7 @@ impl Member {
     pub fn handle_namesake(&mut self, from: Sender, body: &Body) -> Result<(), String> {
         if from.address == self.me.address {
             if let Body::RollCall { dialed, .. } = body {
-                self.handle_present(from, *dialed, News::default());
+                self.handle_present(from, *dialed, News::default(), false);
             }
             return Ok(());
         }
@@ -155,11 +158,11 @@ impl Member {
                 let on_record = self.state.address_of(from.id);
                 self.call_roll(on_record.filter(|it| self.absent().contains(it)).map(|_| from.address));
             }
-            Body::RollCall { dialed, by } => {
-                self.outbox.push((from.address, Body::Present { dialed, to: by }))
-            }
-            Body::Present { dialed, to } if to == self.me.incarnation => {
-                self.handle_present(from, dialed, news)
+            Body::RollCall { dialed, by } => self
+                .outbox
+                .push((from.address, Body::Present { dialed, to: by, remembers: self.remembers() })),
+            Body::Present { dialed, to, remembers } if to == self.me.incarnation => {
+                self.handle_present(from, dialed, news, remembers)
             }
             Body::Present { .. } => {}
             Body::AskTail { log_end } => self.offer_tail(from, log_end),
@@ -287,6 +290,7 @@ impl Member {
             self.state.apply(entry.term, &entry.data, &mut delta).map_err(|Unreadable| {
                 format!("metadata entry {index} was written by a newer Shoal; upgrade this broker")
             })?;
+            self.consensus.note_entry(&self.state);
         }
         let roster_changed = !delta.brokers.is_empty() || voters != self.state.voters;
         self.note_applied(now, delta, roster_changed);
@@ -353,7 +357,7 @@ impl Member {
         self.calling.remind(now, state, outbox);
         consensus.invite(now, state, outbox);
         if has_asked {
-            self.call_roll(self.absent());
+            self.call_roll(self.awaited());
         }
     }
 

@@ -3,6 +3,9 @@
 //! Its disk may date from before the voters changed. A restarted only voter needs nobody's vote, and blank voters have
 //! copied their state from whoever asks for theirs, so nothing else would stop it. Whoever has been seated since has
 //! that entry on disk, and so never answers that it knows of nothing newer.
+//!
+//! But a disk knows nothing of a voter that joined after it went down. So voters that have lost their disks are not led
+//! by one disk's word alone: a second broker must remember something, or an operator must take over.
 
 use std::collections::BTreeSet;
 use std::net::SocketAddr;
@@ -62,7 +65,24 @@ impl Member {
 
     /// A name without an address cannot be asked, and may stand for one who knows better.
     pub(super) fn is_roll_complete(&self) -> bool {
-        self.absent().is_empty() && (self.unresolved.is_empty() || !self.is_in_doubt())
+        self.absent().is_empty()
+            && (self.unresolved.is_empty() || !self.is_in_doubt())
+            && !self.lacks_witness()
+    }
+
+    pub(super) fn remembers(&self) -> bool {
+        !self.consensus.is_blank() || self.state.image.is_current(self.me.id, self.me.incarnation)
+    }
+
+    fn lacks_witness(&self) -> bool {
+        self.is_in_doubt()
+            && self.consensus.have_several_lost_their_disks()
+            && self.witnesses.len() + usize::from(self.remembers()) < 2
+    }
+
+    /// Whom to ask again. One that has answered may yet come back with its own disk.
+    pub(super) fn awaited(&self) -> BTreeSet<SocketAddr> {
+        if self.lacks_witness() { self.known().collect() } else { self.absent() }
     }
 
     /// An answer is good only for the doubt in which it was asked for.
@@ -72,6 +92,7 @@ impl Member {
         }
         if !self.is_in_doubt() {
             self.present.clear();
+            self.witnesses.clear();
         }
         self.consensus.note_roll(self.is_roll_complete());
     }
@@ -82,12 +103,13 @@ impl Member {
     }
 
     /// An answer counts only if its sender has nothing to tell us. It may have moved since our folder named it.
-    pub(super) fn handle_present(&mut self, from: Sender, dialed: SocketAddr, news: News) {
+    pub(super) fn handle_present(&mut self, from: Sender, dialed: SocketAddr, news: News, remembers: bool) {
         let knows_more = news.applied > self.state.index()
             || news.pulse.is_some_and(|(pulse, _)| pulse.controller.address != self.me.address);
         mark!("quorum: a lone voter hears that its disk is old", if knows_more);
         if !knows_more {
             self.present.extend([dialed].into_iter().chain(self.state.address_of(from.id)));
+            self.witnesses.extend(remembers.then_some(from.id));
         }
     }
 
@@ -103,6 +125,14 @@ impl Member {
         }
         if self.is_roll_complete() {
             return None;
+        }
+        if self.absent().is_empty() && self.lacks_witness() {
+            return Some(format!(
+                "a second broker with its own metadata, because several voters came back with empty or damaged folders, \
+                 and one disk cannot tell what was decided without it; mount their disks again, or start any broker that \
+                 has replaced one of them. If there is none, restart the broker that kept its disk with --take-over {term}, \
+                 which loses any decision that it has missed"
+            ));
         }
         let absent = listed(self.absent().iter().map(SocketAddr::to_string).chain(self.unresolved.clone()));
         let why = match self.is_only_voter() {

@@ -2,10 +2,10 @@
 
 use std::io;
 
-use shoal_base::encode;
-use shoal_disk::{Disk, Reserve};
+use shoal_base::{Incarnation, encode};
+use shoal_disk::{Disk, File, Reserve};
 
-use super::{IDENTITY, Identity, LOG, Step, frames};
+use super::{IDENTITY, Identity, LOG, Origin, Step, frames, receipt};
 use crate::state::{State, pack};
 
 #[derive(Debug)]
@@ -16,6 +16,8 @@ pub(super) struct Writes {
     pub identity: Identity,
     pub identity_changed: bool,
     pub log: Option<(Place, Step)>,
+    /// For the receipt of that step.
+    pub line: Vec<Incarnation>,
     pub reserve: Reserve,
     /// What the reserve should hold afterwards.
     pub reserve_bytes: u64,
@@ -64,6 +66,9 @@ impl Job {
 impl Writes {
     fn write(&self, disk: &dyn Disk) -> Result<Option<u64>, Failure> {
         let length = self.log.as_ref().map(|(place, step)| self.write_log(disk, place, step)).transpose()?;
+        if let Some((_, step)) = &self.log {
+            receipt::leave(disk, &self.line, step.promise, step.run.end());
+        }
         if self.identity_changed {
             // Replacing the identity syncs the folder, and so makes the reserve's name durable too.
             _ = disk.open(Reserve::FILE);
@@ -78,8 +83,8 @@ impl Writes {
         let mut bytes = Vec::new();
         match place {
             Place::At(position) => {
-                frames::push(&mut bytes, &encode(step));
                 let file = disk.open(LOG)?;
+                frames::push(&mut bytes, &step.encode_for(&*file));
                 file.write_at(*position, &bytes)?;
                 file.sync().map_err(Failure::Broken)?;
                 Ok(position + bytes.len() as u64)
@@ -87,7 +92,7 @@ impl Writes {
             Place::After(snapshot) => {
                 frames::push(&mut bytes, &encode(&self.identity));
                 frames::push(&mut bytes, &pack(snapshot));
-                frames::push(&mut bytes, &encode(step));
+                frames::push(&mut bytes, &step.encode_for(&*disk.open(&draft_of(LOG))?));
                 replace(disk, LOG, &bytes)?;
                 Ok(bytes.len() as u64)
             }
@@ -95,9 +100,19 @@ impl Writes {
     }
 }
 
+impl Step {
+    pub(super) fn encode_for(&self, file: &dyn File) -> Vec<u8> {
+        encode(&(self.promise, &self.run, Origin { birth: file.birth(), ..self.origin }))
+    }
+}
+
+fn draft_of(name: &str) -> String {
+    format!("{name}.new")
+}
+
 /// A power cut leaves the old file or the new one.
 fn replace(disk: &dyn Disk, name: &str, bytes: &[u8]) -> Result<(), Failure> {
-    let draft = format!("{name}.new");
+    let draft = draft_of(name);
     let file = disk.open(&draft)?;
     file.resize(0)?;
     file.write_at(0, bytes)?;

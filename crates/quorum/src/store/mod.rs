@@ -5,15 +5,17 @@
 
 mod frames;
 mod job;
+mod receipt;
 mod recover;
 mod writer;
 
 use std::net::SocketAddr;
 
 use serde::{Deserialize, Serialize};
-use shoal_base::{BrokerId, ClusterId};
+use shoal_base::{BrokerId, ClusterId, Incarnation, or_default};
 
 pub use self::job::{Done, Job};
+pub use self::receipt::LONGEST_LINE;
 pub use self::recover::{Found, StartError, recover};
 pub use self::writer::{Ticket, Writer};
 use crate::log::{Log, Position, Run};
@@ -41,11 +43,39 @@ pub struct Promise {
     pub committed: u64,
 }
 
+/// Where a voter's disk comes from, as far as it can tell.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Past {
+    /// Its log file is a copy, so it may be a backup, and it has not registered since.
+    pub is_copy: bool,
+    /// The first state that it was given did not name its broker. So if it is blank, it has had nothing to forget.
+    pub is_first: bool,
+    /// The last trusted run and its heirs, if the disk has lost nothing since. Only a receipt keeps this, never the log.
+    pub line: Vec<Incarnation>,
+}
+
 /// One sync's worth of the log file. The run replaces whatever followed its place.
 #[derive(Debug, Serialize, Deserialize)]
 struct Step {
     promise: Promise,
     run: Run,
+    #[serde(deserialize_with = "or_default")]
+    origin: Origin,
+}
+
+/// What the log keeps of a [`Past`].
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+struct Origin {
+    is_copy: bool,
+    is_first: bool,
+    /// Of the file into which the step was written.
+    birth: Option<u64>,
+}
+
+impl Past {
+    fn origin(&self) -> Origin {
+        Origin { is_copy: self.is_copy, is_first: self.is_first, birth: None }
+    }
 }
 
 /// A snapshot and the entries that follow it.
@@ -53,6 +83,7 @@ pub struct Stored {
     pub state: State,
     pub log: Log,
     pub promise: Promise,
+    pub past: Past,
 }
 
 impl Stored {
@@ -60,6 +91,7 @@ impl Stored {
         let log = Log::starting_after(Position { term: state.term, index: state.index() });
         Self {
             promise: Promise { term: state.term, vote: None, blank: false, committed: state.index() },
+            past: Past::default(),
             log,
             state,
         }

@@ -2,13 +2,14 @@
 //!
 //! The log is kept up to its first unsound frame. If that is a torn tail, nothing was promised on it. If it
 //! is damage, the voter knows that it has forgotten. It is then blank, and its log says so before anything is cut.
+//! Each step names the birth of its file, by which a log that was put back from a copy of the folder is known.
 
 use std::io;
 
-use shoal_base::{BrokerId, ClusterId, decode, encode};
+use shoal_base::{BrokerId, ClusterId, decode};
 use shoal_disk::Disk;
 
-use super::{IDENTITY, Identity, LOG, Step, Stored, Writer, frames};
+use super::{IDENTITY, Identity, LOG, Step, Stored, Writer, frames, receipt};
 use crate::Config;
 use crate::log::Run;
 use crate::state::{State, unpack};
@@ -89,7 +90,8 @@ pub fn recover(config: &Config, disk: &dyn Disk) -> Result<Found, StartError> {
     let mut rest = log_file.as_slice();
     let snapshot = take_snapshot(&mut rest)?.filter(|state| state.image.cluster == identity.cluster);
     let snapshot_bytes = snapshot.as_ref().map_or(0, |_| log_file.len() - rest.len()) as u64;
-    let mut stored = snapshot.map(|state| replay(Stored::at(state), &mut rest)).transpose()?;
+    let birth = if snapshot.is_some() { disk.open(LOG)?.birth() } else { None };
+    let mut stored = snapshot.map(|state| replay(Stored::at(state), &mut rest, birth)).transpose()?;
     let mut sound_bytes = stored.as_ref().map_or(0, |_| log_file.len() - rest.len()) as u64;
     let is_alone = identity.contacts.iter().chain(&config.join).all(|address| *address == config.me.address);
     match &mut stored {
@@ -97,6 +99,7 @@ pub fn recover(config: &Config, disk: &dyn Disk) -> Result<Found, StartError> {
         None if log_file.is_empty() => {}
         None => tracing::warn!("the metadata log is destroyed; fetching it from peers"),
         Some(stored) => {
+            let file = disk.open(LOG)?;
             let mut steps = log_file[snapshot_bytes as usize..sound_bytes as usize].to_vec();
             if frames::find(rest).is_some() {
                 let (term, kept) = (stored.promise.term, stored.log.end().index);
@@ -105,12 +108,13 @@ pub fn recover(config: &Config, disk: &dyn Disk) -> Result<Found, StartError> {
                 }
                 tracing::warn!(kept, "the metadata log is damaged; keeping the entries before the damage");
                 stored.promise.blank = true;
+                stored.past.is_first = false;
                 let run = Run { after: stored.log.end(), entries: Vec::new() };
-                frames::push(&mut steps, &encode(&Step { promise: stored.promise, run }));
+                let step = Step { promise: stored.promise, run, origin: stored.past.origin() };
+                frames::push(&mut steps, &step.encode_for(&*file));
             }
             // The last run may have died between a write and its sync, and we are about to vouch for it.
             // If that sync failed, another would store nothing, so the steps are written again.
-            let file = disk.open(LOG)?;
             file.write_at(snapshot_bytes, &steps)?;
             sound_bytes = snapshot_bytes + steps.len() as u64;
             if sound_bytes < log_file.len() as u64 {
@@ -120,6 +124,7 @@ pub fn recover(config: &Config, disk: &dyn Disk) -> Result<Found, StartError> {
             }
             file.sync()?;
             disk.sync_names()?;
+            stored.past.line = receipt::inherit(disk, stored, config.me.incarnation);
         }
     }
     let stored = stored.unwrap_or_else(|| Stored::at(State::blank(identity.cluster)));
@@ -162,18 +167,21 @@ fn take_snapshot(rest: &mut &[u8]) -> Result<Option<State>, StartError> {
 }
 
 /// Leaves in `rest` what could not be used.
-fn replay(mut stored: Stored, rest: &mut &[u8]) -> Result<Stored, StartError> {
+fn replay(mut stored: Stored, rest: &mut &[u8], birth: Option<u64>) -> Result<Stored, StartError> {
     loop {
         let mut beyond = *rest;
         let step = payload(frames::take(&mut beyond))?.and_then(|bytes| decode::<Step>(bytes).ok());
-        let fits = |Step { promise, run }: &Step| {
+        let fits = |Step { promise, run, .. }: &Step| {
             stored.log.position(run.after.index) == Some(run.after)
                 && run.is_possible_in(promise.term)
                 && (stored.promise.committed..=run.end().index).contains(&promise.committed)
         };
-        let Some(Step { promise, run }) = step.filter(fits) else { return Ok(stored) };
+        let Some(Step { promise, run, origin }) = step.filter(fits) else { return Ok(stored) };
         stored.log.splice(run);
         stored.promise = promise;
+        stored.past.is_first = origin.is_first;
+        stored.past.is_copy =
+            origin.is_copy || origin.birth.zip(birth).is_some_and(|(then, now)| then != now);
         *rest = beyond;
     }
 }

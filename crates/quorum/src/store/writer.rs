@@ -8,7 +8,7 @@ use shoal_base::{Moment, Threshold, mark, threshold};
 use shoal_disk::Reserve;
 
 use super::job::{Failure, Place, Writes};
-use super::{Done, Identity, Job, Promise, Step};
+use super::{Done, Identity, Job, Past, Promise, Step};
 use crate::log::{Log, Position};
 use crate::state::State;
 
@@ -136,11 +136,18 @@ impl Writer {
         self.refused.as_ref().map(|(_, at)| *at)
     }
 
-    pub fn next_job(&mut self, now: Moment, state: &State, log: &Log, promise: Promise) -> Option<Job> {
+    pub fn next_job(
+        &mut self,
+        now: Moment,
+        state: &State,
+        log: &Log,
+        promise: Promise,
+        past: &Past,
+    ) -> Option<Job> {
         let job = if self.started > self.finished {
             self.refused.take_if(|(_, at)| *at <= now)?.0
         } else {
-            let log = self.next_log_write(state, log, promise);
+            let log = self.next_log_write(state, log, promise, past);
             let identity_changed = mem::take(&mut self.identity_changed);
             if log.is_none() && !identity_changed {
                 return None;
@@ -148,7 +155,14 @@ impl Writer {
             self.started.0 += 1;
             let reserve_bytes = if log.is_some() { self.reserve_bytes() } else { IDENTITY_RESERVE_BYTES };
             let (identity, reserve) = (self.identity.clone(), self.reserve.clone());
-            Job(Box::new(Writes { identity, identity_changed, log, reserve, reserve_bytes }))
+            Job(Box::new(Writes {
+                identity,
+                identity_changed,
+                log,
+                line: past.line.clone(),
+                reserve,
+                reserve_bytes,
+            }))
         };
         self.running_since = Some(now);
         Some(job)
@@ -169,7 +183,13 @@ impl Writer {
             && self.file_bytes > self.snapshot_bytes + SLACK_BYTES / 4
     }
 
-    fn next_log_write(&mut self, state: &State, log: &Log, promise: Promise) -> Option<(Place, Step)> {
+    fn next_log_write(
+        &mut self,
+        state: &State,
+        log: &Log,
+        promise: Promise,
+        past: &Past,
+    ) -> Option<(Place, Step)> {
         let end = log.end().index;
         let after = mem::replace(&mut self.unchanged_through, u64::MAX).min(end);
         // A rewrite that is merely due lets a waiting entry go first, unless entries never stop coming.
@@ -181,7 +201,8 @@ impl Writer {
         };
         let is_rewrite = matches!(place, Place::After(_));
         mark!("quorum: a long log is rewritten", if is_rewrite && self.file_bytes > self.rewrite_beyond());
-        Some((place, Step { promise, run: log.run(after, end).expect("the log reaches back that far") }))
+        let run = log.run(after, end).expect("the log reaches back that far");
+        Some((place, Step { promise, run, origin: past.origin() }))
     }
 
     /// Returns where the synced log now ends, if it was written.

@@ -32,6 +32,17 @@ fn a_voter_that_was_taken_for_dead_decides_nothing_with_one_anchor() {
     world.settle();
 }
 
+/// A known bug: `journal/bug-refused-voter-cannot-stand-in.md`.
+#[test]
+#[should_panic(expected = "the voter that was refused stands in")]
+fn a_voter_behind_a_firewall_that_refuses_stands_in_for_the_leader() {
+    let (mut world, [leader, _, outsider]) = one_voter_fenced();
+    world.with(leader, |process, now| process.quorum.handle_knock_refused(now, address(outsider)));
+    world.run(ms(500));
+    world.cut_power(leader);
+    assert!(decides_without(&mut world, leader), "the voter that was refused stands in");
+}
+
 /// The follower may still go by the anchors as they were, while the leader goes by the next.
 #[test]
 fn anchors_that_are_being_set_let_nothing_be_decided_that_they_could_forget() {

@@ -97,9 +97,10 @@ fn heal(world: &mut World) {
 }
 
 /// One disk is forgetful in each episode, and the cluster heals between episodes.
-fn storm(seed: u64) -> World {
+fn storm(seed: u64, has_receipts: bool) -> World {
     let (size, seeds) = [(3, 3), (5, 5), (7, 3), (9, 5)][seed as usize % 4];
     let mut world = World::formed(seed, size, seeds);
+    world.has_receipts = has_receipts;
     let mut copies: Vec<_> =
         world.machines.iter().map(|it| vec![MemoryDisk::new(), it.disk.copy()]).collect();
     for _ in 0..3 {
@@ -123,8 +124,8 @@ fn storm(seed: u64) -> World {
 #[test]
 fn every_broker_applies_a_prefix_of_one_order_and_the_cluster_heals() {
     let (mut entries, mut elections) = (0, 0);
-    for seed in seeds(0..200) {
-        let world = std::panic::catch_unwind(|| storm(seed));
+    for (seed, has_receipts) in seeds(0..200).flat_map(|seed| [(seed, false), (seed, true)]) {
+        let world = std::panic::catch_unwind(|| storm(seed, has_receipts));
         let world = world.unwrap_or_else(|_| panic!("replay with QUORUM_SEEDS={seed}..{}", seed + 1));
         entries += world.ledger.newest_index();
         elections += world.ledger.elections();
@@ -135,7 +136,7 @@ fn every_broker_applies_a_prefix_of_one_order_and_the_cluster_heals() {
 #[test]
 fn one_seed_gives_one_trace() {
     let trace = |world: World| (world.now, world.machines.iter().map(|it| it.sent_bytes).collect::<Vec<_>>());
-    assert_eq!(trace(storm(3)), trace(storm(3)));
+    assert_eq!(trace(storm(3, true)), trace(storm(3, true)));
 }
 
 /// A peer that lies can make brokers disagree, or stop with a sentence. It must not make one panic.

@@ -9,6 +9,7 @@ mod failover;
 mod folders;
 mod forgetting;
 mod founding;
+mod heirs;
 mod ledger;
 mod own_word;
 mod process;

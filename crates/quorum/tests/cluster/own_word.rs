@@ -146,9 +146,9 @@ fn a_take_over_goes_on_from_the_furthest_log_that_answers() {
 }
 
 /// Four disks of five are rolled back after a decision, and the fifth voter starts this much later than they do.
-fn four_old_voters_and_a_late_fifth(late_by: u64) {
+fn four_old_voters_and_a_late_fifth(late_by: u64, back_up: fn(&MemoryDisk) -> MemoryDisk) {
     let mut world = World::formed(1, 5, 5);
-    let copies = Vec::from_iter(world.machines.iter().take(4).map(|machine| machine.disk.copy()));
+    let copies = Vec::from_iter(world.machines.iter().take(4).map(|machine| back_up(&machine.disk)));
     let decision = world.commit(vec![]);
     world.settle();
     (0..5).for_each(|n| world.cut_power(n));
@@ -164,14 +164,31 @@ fn four_old_voters_and_a_late_fifth(late_by: u64) {
 
 #[test]
 fn old_voters_give_the_fifth_the_time_to_start() {
-    four_old_voters_and_a_late_fifth(2500);
+    four_old_voters_and_a_late_fifth(2500, MemoryDisk::copy);
+}
+
+#[test]
+fn voters_whose_files_were_restored_wait_for_a_fifth_that_returns_much_later() {
+    four_old_voters_and_a_late_fifth(20_000, MemoryDisk::copy_files);
+}
+
+/// As when a cluster is moved to other machines.
+#[test]
+fn voters_whose_files_were_all_copied_go_on_together_and_are_then_doubted_no_more() {
+    let mut world = World::formed(1, 5, 5);
+    (0..5).for_each(|n| world.cut_power(n));
+    (0..5).for_each(|n| world.restart_with(n, world.machines[n].disk.copy_files()));
+    world.settle();
+    (0..5).for_each(|n| world.cut_power(n));
+    (0..4).for_each(|n| world.start(n));
+    world.settle();
 }
 
 /// A known bug: `journal/bug-metadata-goes-back.md`.
 #[test]
 #[should_panic(expected = "the metadata has gone back")]
 fn old_voters_wait_for_a_fifth_that_returns_much_later() {
-    four_old_voters_and_a_late_fifth(20_000);
+    four_old_voters_and_a_late_fifth(20_000, MemoryDisk::copy);
 }
 
 /// A known bug: `journal/bug-lone-voter-forks.md`.
@@ -209,9 +226,7 @@ fn three_trusted_voters_elect_without_two_that_came_back_empty_and_died() {
     world.until(ms(5000), |world| world.leader().is_some_and(|new| new != leader));
 }
 
-/// A known bug: `journal/bug-old-voters-come-back.md`.
 #[test]
-#[should_panic(expected = "the former voters have elected")]
 fn a_former_voter_and_two_empty_disks_wait_for_a_successor_that_they_never_knew() {
     let mut world = World::new(1, 4, 3);
     (0..3).for_each(|n| world.start(n));
@@ -222,8 +237,83 @@ fn a_former_voter_and_two_empty_disks_wait_for_a_successor_that_they_never_knew(
     world.move_voters(&[1, 2, 3]);
     (1..4).for_each(|n| world.cut_power(n));
     world.run(ms(10));
-    world.ledger = Default::default();
     world.start(0);
+    (1..3).for_each(|n| world.restart_with(n, MemoryDisk::new()));
+    world.run(ms(20_000));
+    assert!(world.leader().is_none(), "the former voters have elected");
+    assert!(world.quorum(0).waiting_for().unwrap().contains("a second broker with its own metadata"));
+
+    // The two disks that remember agree, and the empty ones can forget nothing that the successor lacks.
+    world.start(3);
+    world.settle();
+}
+
+/// Voter 0 is down while the others decide something. They then start without their disks, which are returned.
+fn a_lagging_voter_beside_two_empty_disks() -> (World, i64, [MemoryDisk; 2]) {
+    let mut world = World::formed(1, 3, 3);
+    world.cut_power(0);
+    world.settle();
+    let decision = world.commit(vec![]);
+    (1..3).for_each(|n| world.cut_power(n));
+    world.run(ms(10));
+    let unmounted = [1, 2].map(|n| world.machines[n].disk.clone());
+    world.start(0);
+    (1..3).for_each(|n| world.restart_with(n, MemoryDisk::new()));
+    world.run(ms(20_000));
+    assert_eq!(world.leader(), None);
+    (world, decision, unmounted)
+}
+
+#[test]
+fn a_lagging_voter_and_two_empty_disks_wait_until_one_of_those_is_mounted() {
+    let (mut world, decision, [disk, _]) = a_lagging_voter_beside_two_empty_disks();
+    world.restart_with(1, disk);
+    world.settle();
+    assert!(world.has_applied(0, decision));
+}
+
+#[test]
+fn the_last_disk_of_three_goes_on_by_a_take_over_and_with_its_alarm() {
+    let (mut world, ..) = a_lagging_voter_beside_two_empty_disks();
+    world.ledger = Default::default();
+    world.machines[0].take_over = Some(term(&world, 0));
+    world.start(0);
+    world.settle();
+    assert_eq!(world.quorum(1).image().losses().open(), 1);
+}
+
+/// Until they have registered, founders are as blank as voters that have lost their disks.
+#[test]
+fn founders_need_no_take_over_whenever_their_power_fails() {
+    for moment in 0..150 {
+        let mut world = World::new(moment, 3, 3);
+        world.start_all();
+        world.run(ms(1000 + 2 * moment));
+        (0..3).for_each(|n| world.cut_power(n));
+        world.run(ms(10));
+        world.start_all();
+        world.settle();
+    }
+}
+
+/// A known bug: `journal/bug-old-voters-come-back.md`.
+#[test]
+#[should_panic(expected = "the former voters have elected")]
+fn two_former_voters_and_two_empty_disks_wait_for_a_successor_that_they_never_knew() {
+    let mut world = World::new(1, 5, 3);
+    (0..4).for_each(|n| world.start(n));
+    world.settle();
+    world.cut_power(0);
+    world.move_voters(&[1, 2, 3]);
+    world.settle();
+    world.cut_power(3);
+    world.start(4);
+    world.settle();
+    world.move_voters(&[1, 2, 4]);
+    [1, 2, 4].into_iter().for_each(|n| world.cut_power(n));
+    world.run(ms(10));
+    world.ledger = Default::default();
+    [0, 3].into_iter().for_each(|n| world.start(n));
     (1..3).for_each(|n| world.restart_with(n, MemoryDisk::new()));
     world.run(ms(20_000));
     assert!(world.leader().is_none(), "the former voters have elected");

@@ -8,7 +8,7 @@ use std::time::Duration;
 use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
 use shoal_base::{BrokerId, ClusterId, Incarnation, Moment, Now, Sender, decode, encode};
-use shoal_disk::MemoryDisk;
+use shoal_disk::{Disk, MemoryDisk};
 use shoal_metadata::Record;
 use shoal_quorum::{Config, JoinList, Output, Quorum, StartError};
 
@@ -73,6 +73,8 @@ pub struct World {
     pub cuts: BTreeSet<(usize, usize)>,
     /// The share of messages that has one byte changed.
     pub garbling: f64,
+    /// Whether a machine keeps its receipts when its process ends. Without them every restart is a reboot.
+    pub has_receipts: bool,
     events: BTreeMap<(Moment, u64), (usize, Event)>,
     counter: u64,
 }
@@ -92,6 +94,7 @@ impl World {
             mishaps: 0.0,
             cuts: BTreeSet::new(),
             garbling: 0.0,
+            has_receipts: false,
             events: BTreeMap::new(),
             counter: 0,
         }
@@ -122,6 +125,9 @@ impl World {
         let (pinned, take_over, seed) = (machine.pinned, machine.take_over, self.rng.random());
         let config = Config { me, rack: rack_of(me.id), join, pinned, logs_of: None, take_over, seed };
         machine.process = None;
+        if !self.has_receipts {
+            machine.disk.discard_memo();
+        }
         machine.process = Some(Process::new(me, Quorum::recover(config, &machine.disk, now)?));
         self.poll(n);
         Ok(())
@@ -166,6 +172,7 @@ impl World {
 
     pub fn restart_with(&mut self, n: usize, disk: MemoryDisk) {
         self.crash(n);
+        disk.leave_memo(&self.machines[n].disk.memo());
         self.machines[n].disk = disk;
         self.start(n);
     }

@@ -122,13 +122,18 @@ fn two_disks_that_are_mounted_again_over_newer_folders_wait_for_the_third_copy()
 }
 
 #[test]
-fn two_of_three_voters_come_back_empty_and_wait_for_the_third() {
+fn two_of_three_voters_come_back_empty_and_wait_for_the_third_and_a_second_disk() {
     under_load(Setup::of(3), |cluster| {
         black_out(cluster);
         [0, 1].into_iter().for_each(|broker| cluster.disk(broker).unmount(""));
         cluster.start(&[0, 1]);
         cluster.await_log(0, "waiting for an answer from");
         cluster.start(&[2]);
+        // The third cannot tell whether the others decided anything without it.
+        cluster.await_status(2, &["Failing.", "a second broker with its own metadata", "--take-over"]);
+        cluster.kill(&[0]);
+        cluster.disk(0).mount_again("");
+        cluster.start(&[0]);
         cluster.run(2, "status --wait 60");
     });
 }

@@ -15,6 +15,12 @@ fn assert_resumes(cluster: &mut Cluster, restarted: &[Broker]) {
     assert!(start.elapsed() <= FAILOVER, "writes resumed only after {:?}", start.elapsed());
 }
 
+/// No receipt then helps the broker back in.
+fn reboot_cleanly(cluster: &mut Cluster, broker: Broker) {
+    cluster.stop(broker);
+    cluster.disk(broker).clear_memory();
+}
+
 fn await_status(cluster: &Cluster, broker: Broker, words: &str) -> String {
     wait_for(&format!("status says {words:?}"), || {
         let status = String::from_utf8(cluster.shoal(broker, &["status"]).stdout).unwrap();
@@ -31,7 +37,7 @@ fn after_one_voter_of_three_is_killed_the_others_survive_any_restart() {
         let has_anchors = |broker| cluster.log_of(broker).contains("the quorum now rests on");
         wait_for("the other two are anchors", || (has_anchors(0) || has_anchors(1)).then_some(()));
 
-        cluster.stop(1);
+        reboot_cleanly(cluster, 1);
         assert_resumes(cluster, &[1]);
         cluster.kill(&[0]);
         cluster.disk(0).restore();
@@ -43,18 +49,19 @@ fn after_one_voter_of_three_is_killed_the_others_survive_any_restart() {
 }
 
 #[test]
-fn while_one_voter_of_three_has_no_power_the_others_restart_cleanly_and_a_crash_waits() {
+fn while_one_voter_of_three_has_no_power_the_others_restart_cleanly_and_a_crash_of_the_machine_waits() {
     under_load(Setup::of(3), |cluster| {
-        // The crash must come within this wait, however slow the machine is.
-        assert!(cluster.shoal(0, &["settings", "set", "silent.voter.wait.ms=3600000"]).status.success());
         cluster.assert_failover(&[2], FAILOVER, Cluster::cut_power);
         for broker in [0, 1] {
-            cluster.stop(broker);
+            reboot_cleanly(cluster, broker);
             assert_resumes(cluster, &[broker]);
         }
         await_status(cluster, 0, "broker 2 may only be cut off");
 
+        cluster.kill(&[0]);
+        assert_resumes(cluster, &[0]);
         cluster.kill(&[1]);
+        cluster.disk(1).clear_memory();
         cluster.start(&[1]);
         let status = await_status(cluster, 0, "(1) have restarted");
         assert!(status.contains("waiting for voters 2 to return"), "{status}");
@@ -71,7 +78,7 @@ fn while_two_voters_of_five_have_no_power_the_others_restart_cleanly() {
         let rack = cluster.rack_of(0);
         cluster.assert_failover(&rack, FAILOVER, Cluster::cut_power);
         for broker in cluster.running() {
-            cluster.stop(broker);
+            reboot_cleanly(cluster, broker);
             assert_resumes(cluster, &[broker]);
         }
         cluster.start(&rack);

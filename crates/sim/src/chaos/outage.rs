@@ -46,17 +46,31 @@ pub async fn endure(sim: &Sim) {
     let survivors: Vec<_> = backups.iter().filter(|backup| !dead.contains(&backup.broker)).collect();
     for _ in 0..dice.between(1, 3) {
         let backup = dice.pick(&survivors);
-        // A silent voter may be alive, and only a clean stop shows that we have decided nothing with it.
+        // A silent voter may be alive. Only a clean stop, or a receipt, shows that we have decided nothing with it.
         if are_silent || dice.chance(0.2) {
             stop(sim, backup.broker).await;
         } else {
             knock_down(sim, dice, backup.broker);
+        }
+        if dice.chance(0.7) {
+            sim.clear_memory(backup.broker);
         }
         if dice.chance(0.4) && sim.may_forget(backup.broker) {
             forget(sim, dice, backup);
         }
         sim.sleep(dice.span(ms(1), secs(4))).await;
         sim.start(backup.broker);
+        sim.expect_progress().await;
+    }
+    if dice.chance(0.5) {
+        // The first receipt after a reboot takes a sync.
+        sim.sleep(secs(1)).await;
+        let count = dice.between(1, survivors.len() as u64) as usize;
+        let crashing = dice.several(count, survivors);
+        mark!("fault: processes crash beside silent voters", if are_silent);
+        crashing.iter().for_each(|it| sim.crash(it.broker));
+        sim.sleep(dice.span(ms(1), secs(4))).await;
+        crashing.iter().for_each(|it| sim.start(it.broker));
         sim.expect_progress().await;
     }
     sim.expect_addresses_in_place().await;

@@ -65,8 +65,7 @@ fn draw_value<T>(dice: &mut Dice, key: &ConfigKey<T>) -> Option<String> {
 
         "num.partitions" => dice.between(1, 4),
         "offsets.retention.minutes" => dice.scale(1, 4),
-        // Below the default, a voter that was cut off might not stand in within the 15 s that are checked.
-        "silent.voter.wait.ms" => dice.scale(12_000, 60_000),
+        "silent.voter.wait.ms" => dice.scale(1, 60_000) - 1,
         "rebuild.after.ms" => dice.scale(500, 8000),
         "rebuild.bytes.per.second" => dice.scale(50_000, 1_000_000),
         "move.max.disk.percent" => dice.between(10, 100),

@@ -23,6 +23,8 @@ pub struct Liveness {
     steady_since: Vec<Option<Duration>>,
     /// By broker: when it last lacked its floating address for a fault, or room. It could vote meanwhile, but not lead.
     kept_out_at: Vec<Option<Duration>>,
+    /// By broker: whether a run of it has ended since all were last on record, and none knew of anchors.
+    has_exited: Vec<bool>,
     /// Since when enough of the voters of the day have been among those.
     majority_since: Option<Duration>,
     /// Since when each has lacked a working leader, and the epoch of the last leader that it had.
@@ -35,6 +37,7 @@ impl Liveness {
         Self {
             steady_since: never.clone(),
             kept_out_at: never,
+            has_exited: vec![false; brokers],
             majority_since: None,
             leaderless: BTreeMap::new(),
         }
@@ -42,6 +45,7 @@ impl Liveness {
 
     pub fn handle_start(&mut self, broker: BrokerId) {
         self.steady_since[broker.0 as usize] = None;
+        self.has_exited[broker.0 as usize] = true;
     }
 }
 
@@ -57,10 +61,24 @@ impl World {
                 self.checks.liveness.kept_out_at[broker.0 as usize] = Some(now);
             }
         }
+        self.note_exits();
         let since = self.checks.liveness.majority_since.unwrap_or(now);
         self.checks.liveness.majority_since =
             self.has_majority(|voter| core.contains(&voter)).then_some(since);
         self.check_leaders();
+    }
+
+    fn note_exits(&mut self) {
+        let stays = |it| self.is_registered(it) && self.process(it).is_some_and(|it| !it.terminating);
+        let are_staying = Vec::from_iter(self.brokers().map(stays));
+        let is_whole = self.brokers().all(|it| stays(it) && self.anchors_of(it).is_empty());
+        for (has_exited, stays) in self.checks.liveness.has_exited.iter_mut().zip(are_staying) {
+            *has_exited = !is_whole && (*has_exited || !stays);
+        }
+    }
+
+    fn anchors_of(&self, believer: BrokerId) -> &[BrokerId] {
+        self.process(believer).map_or(&[], |process| &process.control.status().anchors)
     }
 
     fn check_answers(&self) {
@@ -211,12 +229,18 @@ impl World {
     }
 
     /// Anchors are lifted two entries after a voter's return has committed. A majority that lacks them is
-    /// excused if that was cut short, and never for the sake of a voter that was merely out of reach.
+    /// excused if that was cut short, and if a voter that is no anchor has really exited. It is excused for the sake of a
+    /// voter that was merely out of reach only if the operator has asked for that.
     fn still_needs_anchors(&self, believer: BrokerId, majority: &[BrokerId]) -> bool {
-        let anchors = self.process(believer).map_or(&[][..], |process| &process.control.status().anchors);
+        let anchors = self.anchors_of(believer);
         let (held, others): (Vec<BrokerId>, Vec<_>) = majority.iter().partition(|it| anchors.contains(it));
         let required = if 2 * anchors.len() > self.voters().len() { 2 } else { anchors.len().min(1) };
-        held.len() < required && others.iter().any(|&other| self.checks.order.newest.is_live(other))
+        let has_exited =
+            |it: &BrokerId| !anchors.contains(it) && self.checks.liveness.has_exited[it.0 as usize];
+        let is_cut_short = others.iter().any(|&other| self.checks.order.newest.is_live(other))
+            && self.voters().iter().any(has_exited);
+        held.len() < required
+            && (is_cut_short || self.checks.ledger.terms.may_have_changed(None, "silent.voter.wait.ms"))
     }
 
     /// By the word of the running broker that has applied the most.

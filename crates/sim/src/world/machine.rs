@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use shoal_auth::Entropy;
 use shoal_base::{BrokerId, Incarnation};
+use shoal_disk::Disk;
 use shoal_metadata::{Endpoint, Registration};
 use shoal_node::{
     Config, ControlInput, ControlOutput, ControlPlane, DataInput, DataPlane, Passwords, Policy,
@@ -228,6 +229,9 @@ impl World {
     pub(super) fn exit(&mut self, broker: BrokerId, outcome: Result<(), String>) {
         let Some(&Process { terminating, saw_failing_disk, .. }) = self.process(broker) else { return };
         info!("exits: {outcome:?}");
+        if outcome.is_err() {
+            self.machine(broker).device(Drive::Metadata).disk.discard_memo();
+        }
         let says = |words| outcome.as_ref().is_err_and(|why| why.contains(words));
         if says("has been removed from the cluster") && self.checks.order.was_drained(broker)
             || says("put back to a snapshot") && self.machine_mut(broker).reverts_to.take().is_some()

@@ -330,6 +330,7 @@ fn read_from_a_leader_that_missed_a_purge(pass_takes: Duration) {
         sim.delay_jobs(B, JobKind::Segments, pass_takes);
         sim.terminate(A);
         sim.terminate(C);
+        sim.expect(FAILOVER, "B leads", || sim.leader_of(&partition) == Some(B)).await;
 
         let served = || sim.tally_of("clients: records read");
         let (mut consumer, before) = (sim.consumer(&partition), served());

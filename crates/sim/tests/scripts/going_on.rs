@@ -6,9 +6,11 @@ use shoal_sim::{Drive, Producer, Setup, Sim, TopicPartition, ms, script, secs};
 
 use crate::cast::*;
 
+/// For a reboot, so that no receipt helps it back in.
 async fn stop(sim: &Sim, broker: BrokerId) {
     sim.terminate(broker);
     sim.expect(FAILOVER, "it exits", || !sim.is_up(broker)).await;
+    sim.clear_memory(broker);
 }
 
 async fn await_fence(sim: &Sim, broker: BrokerId) {
@@ -41,6 +43,7 @@ fn the_voters_that_outlive_a_minority_survive_every_kind_of_restart() {
                     3 => sim.wipe(survivors[1], Drive::BOTH),
                     _ => blackout(sim),
                 }
+                survivors.iter().filter(|it| !sim.is_up(**it)).for_each(|&broker| sim.clear_memory(broker));
                 sim.sleep(secs(2)).await;
                 survivors.iter().for_each(|&broker| sim.start(broker));
                 goes_on(sim, &mut producer).await;
@@ -84,11 +87,12 @@ fn a_voter_with_a_slow_disk_stays_until_the_others_can_take_it_back() {
 }
 
 #[test]
-fn a_voter_survives_a_crash_once_another_has_long_been_silent() {
+fn a_voter_survives_a_rollback_once_another_has_been_silent_for_as_long_as_the_operator_allows() {
     for is_controller in [false, true] {
         script(Setup::of(3), async move |sim| {
             let [controller, other, silent] = voters(sim).await;
             let (_, mut producer) = written(sim, "t", &[other, controller, silent]).await;
+            sim.configure_cluster(&[("silent.voter.wait.ms", "12000".to_owned())]).await;
             let crashing = if is_controller { controller } else { other };
             let copy = sim.copy_disks(crashing);
             sim.cut_power(silent);
@@ -101,9 +105,22 @@ fn a_voter_survives_a_crash_once_another_has_long_been_silent() {
     }
 }
 
-/// An open fault: see `journal/bug-crash-beside-silent-voter.md`.
+/// An open fault: see `journal/bug-reboot-beside-silent-voter.md`.
 #[test]
 #[should_panic(expected = "two voters of three answer, and take a write")]
+fn a_voter_survives_a_power_cut_while_another_is_silent() {
+    script(Setup::of(3), async |sim| {
+        let [controller, other, silent] = voters(sim).await;
+        let (_, mut producer) = written(sim, "t", &[other, controller, silent]).await;
+        sim.cut_power(silent);
+        sim.sleep(secs(20)).await;
+        sim.cut_power(other);
+        sim.start(other);
+        sim.within(FAILOVER, "two voters of three answer, and take a write", producer.write()).await;
+    });
+}
+
+#[test]
 fn a_voter_survives_a_crash_just_after_another_has_fallen_silent() {
     script(Setup::of(3), async |sim| {
         let [controller, other, silent] = voters(sim).await;
@@ -116,9 +133,7 @@ fn a_voter_survives_a_crash_just_after_another_has_fallen_silent() {
     });
 }
 
-/// The price of the first of those: see `journal/bug-long-silent-voter-cannot-stand-in.md`.
 #[test]
-#[should_panic(expected = "the voter that returns stands in for the controller")]
 fn a_voter_that_was_long_cut_off_stands_in_for_one_that_fails_as_it_returns() {
     script(Setup::of(3), async |sim| {
         let [controller, other, silent] = voters(sim).await;
@@ -130,6 +145,31 @@ fn a_voter_that_was_long_cut_off_stands_in_for_one_that_fails_as_it_returns() {
             sim.controller().is_some()
         })
         .await;
+    });
+}
+
+#[test]
+fn two_clean_stops_beside_a_silent_voter_leave_a_controller() {
+    script(Setup::of(3), async |sim| {
+        let [first, second, silent] = voters::<3>(sim).await;
+        sim.cut_power(silent);
+        sim.sleep(secs(1)).await;
+        [first, second].into_iter().for_each(|voter| sim.terminate(voter));
+        sim.sleep(secs(5)).await;
+        [first, second].into_iter().for_each(|voter| sim.start(voter));
+        let what = "two clean stops beside a silent voter leave a controller";
+        sim.expect(FAILOVER, what, || sim.controller().is_some()).await;
+    });
+}
+
+#[test]
+fn a_crash_in_the_instant_of_another_leaves_a_controller() {
+    script(Setup::of(3), async |sim| {
+        let [first, second, _] = voters::<3>(sim).await;
+        [first, second].into_iter().for_each(|voter| sim.crash(voter));
+        sim.start(first);
+        let what = "a crash in the instant of another voter's leaves a controller";
+        sim.expect(FAILOVER, what, || sim.controller().is_some()).await;
     });
 }
 

@@ -48,6 +48,8 @@ fn half_a_year_of_use_leaves_a_week_of_records_and_moves_nothing_by_itself() {
 
             let mut coordinator = sim.connect(sim.coordinator(&bookmark).await);
             assert!(sim.committed(&mut coordinator, &bookmark).await.unwrap().is_some());
+            // A pass of compaction has more files while it runs.
+            sim.sleep(secs(4)).await;
             files.push(sim.files(everyone[0], Drive::Logs).len());
         }
         for &broker in &everyone {

@@ -26,33 +26,6 @@ fn clocks_wrong_together() {
 }
 
 #[test]
-#[should_panic(expected = "two clean stops beside a silent voter leave a controller")]
-fn two_clean_stops() {
-    script(Setup::of(3), async |sim| {
-        let [first, second, silent] = voters::<3>(sim).await;
-        sim.cut_power(silent);
-        sim.sleep(secs(1)).await;
-        [first, second].into_iter().for_each(|voter| sim.terminate(voter));
-        sim.sleep(secs(5)).await;
-        [first, second].into_iter().for_each(|voter| sim.start(voter));
-        let what = "two clean stops beside a silent voter leave a controller";
-        sim.expect(FAILOVER, what, || sim.controller().is_some()).await;
-    });
-}
-
-#[test]
-#[should_panic(expected = "a crash in the instant of another voter's leaves a controller")]
-fn anchors_window() {
-    script(Setup::of(3), async |sim| {
-        let [first, second, _] = voters::<3>(sim).await;
-        [first, second].into_iter().for_each(|voter| sim.crash(voter));
-        sim.start(first);
-        let what = "a crash in the instant of another voter's leaves a controller";
-        sim.expect(FAILOVER, what, || sim.controller().is_some()).await;
-    });
-}
-
-#[test]
 #[should_panic(expected = "starved voters fence a dead broker")]
 fn slow_voters_demote_nobody() {
     apart(async |sim| {

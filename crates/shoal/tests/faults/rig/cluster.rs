@@ -127,6 +127,7 @@ impl Cluster {
         for &id in brokers {
             self.machines[id as usize].host = None;
             self.disk(id).remount();
+            self.disk(id).clear_memory();
         }
     }
 

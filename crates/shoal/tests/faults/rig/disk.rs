@@ -59,6 +59,11 @@ impl Disk {
         self.mount();
     }
 
+    /// What a reboot does to the broker's receipts.
+    pub fn clear_memory(&self) {
+        _ = fs::remove_file(shoal_disk::memo_path(&self.data().join("metadata")));
+    }
+
     /// Takes every free byte.
     pub fn fill(&self) {
         let mut ballast = File::options().create(true).append(true).open(self.ballast()).unwrap();
@@ -115,8 +120,14 @@ impl Disk {
 
     /// Puts back only this part of the data folder.
     pub fn restore_part(&self, part: &str) {
+        let (log, kept) = (self.data().join("metadata/log"), self.root.join("kept"));
+        let keeps_log = log.starts_with(self.data().join(part)) && fs::rename(&log, &kept).is_ok();
         fs::remove_dir_all(self.data().join(part)).unwrap();
         copy(&self.backup().join(part), &self.data().join(part));
+        // As after a snapshot of the device, the voter cannot tell by the birth of its file.
+        if keeps_log && fs::copy(&log, &kept).is_ok() {
+            fs::rename(kept, log).unwrap();
+        }
     }
 
     fn unmounted(&self) -> PathBuf {
@@ -128,8 +139,7 @@ impl Disk {
     }
 
     pub fn restore(&self) {
-        self.wipe();
-        copy(&self.backup(), &self.data());
+        self.restore_part("");
     }
 
     fn mount(&self) {

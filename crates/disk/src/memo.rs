@@ -1,0 +1,97 @@
+//! A few bytes about a folder that the machine keeps in its memory, as a file in `/dev/shm`.
+//!
+//! They outlive the process, but no backup of the folder has them, and a reboot ends them. Having none is always safe.
+
+use std::fs::{self, File};
+use std::io;
+use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt};
+use std::path::{Path, PathBuf};
+
+const LARGEST: usize = 512;
+const LONGEST_NAME: usize = 200;
+
+pub struct Memo {
+    path: PathBuf,
+    file: File,
+}
+
+/// Where the memo of the folder with this absolute path is. If two folders share it, only one has it at a time.
+pub fn memo_path(folder: &Path) -> PathBuf {
+    let name = folder.to_string_lossy().replace(|it: char| !it.is_ascii_alphanumeric(), "-");
+    format!("/dev/shm/shoal{}", &name[name.len().saturating_sub(LONGEST_NAME)..]).into()
+}
+
+impl Memo {
+    /// Anybody may make a file there, so one that is not ours alone is refused.
+    pub fn open(folder: &Path) -> io::Result<Self> {
+        let path = memo_path(folder);
+        let mut options = File::options();
+        options.read(true).write(true).create(true).mode(0o600).custom_flags(libc::O_NOFOLLOW);
+        let file = options.open(&path)?;
+        let found = file.metadata()?;
+        let is_private = found.uid() == rustix::process::geteuid().as_raw() && found.mode() & 0o077 == 0;
+        if !(found.is_file() && found.nlink() == 1 && is_private && is_in_memory(&file)?) {
+            return Err(io::Error::other("it is not a private file in memory"));
+        }
+        file.try_lock()?;
+        if found.len() < LARGEST as u64 {
+            // With its room taken now, no later write can lack any.
+            file.write_all_at(&[0; LARGEST], 0)?;
+        }
+        Ok(Self { path, file })
+    }
+
+    pub fn read(&self) -> Vec<u8> {
+        let mut bytes = vec![0; LARGEST];
+        self.file.read_exact_at(&mut bytes, 0).map_or(Vec::new(), |()| bytes)
+    }
+
+    pub fn write(&self, bytes: &[u8]) {
+        assert!(bytes.len() <= LARGEST);
+        if self.file.write_all_at(bytes, 0).is_err() {
+            self.discard();
+        }
+    }
+
+    /// Whatever is still written goes to a file without a name.
+    pub fn discard(&self) {
+        let is_gone = fs::remove_file(&self.path).err().is_none_or(|it| it.kind() == io::ErrorKind::NotFound);
+        assert!(is_gone, "{} is out of date, and cannot be removed", self.path.display());
+    }
+}
+
+#[cfg(target_os = "linux")]
+fn is_in_memory(file: &File) -> io::Result<bool> {
+    Ok(rustix::fs::fstatfs(file)?.f_type == libc::TMPFS_MAGIC as rustix::fs::FsWord)
+}
+
+#[cfg(not(target_os = "linux"))]
+fn is_in_memory(_: &File) -> io::Result<bool> {
+    Ok(false)
+}
+
+#[cfg(all(test, target_os = "linux"))]
+mod tests {
+    use std::os::unix::fs::PermissionsExt;
+
+    use super::*;
+
+    #[test]
+    fn a_memo_outlives_its_writer_unless_it_was_discarded_or_others_could_write_it() {
+        let folder = tempfile::tempdir().unwrap();
+        let open = || Memo::open(folder.path());
+        open().unwrap().write(b"kept");
+        let memo = open().unwrap();
+        assert!(memo.read().starts_with(b"kept") && open().is_err());
+
+        memo.discard();
+        memo.write(b"late");
+        let memo = open().unwrap();
+        assert_eq!(memo.read(), [0; LARGEST]);
+
+        memo.file.set_permissions(fs::Permissions::from_mode(0o666)).unwrap();
+        memo.file.unlock().unwrap();
+        assert!(open().is_err());
+        memo.discard();
+    }
+}

@@ -1,0 +1,99 @@
+//! A restarted voter counts in full if it has forgotten nothing since its last trusted run.
+//!
+//! Its machine can say so only of the runs that it has seen (`store/receipt.rs`). The same broker may since have run
+//! elsewhere, or without a receipt, and have promised more. But such a run was trusted only once its registration had
+//! committed, and every later leader holds that entry. So whoever counts an heir looks in its own log, to the very end.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use shoal_base::{BrokerId, Incarnation, Moment};
+use shoal_metadata::Delta;
+
+use super::Consensus;
+use crate::state::State;
+use crate::store::{LONGEST_LINE, Past};
+
+/// An heir that has been silent for this long is no reason to read the end of the log twice.
+const GONE: Duration = Duration::from_secs(3);
+
+/// The last few runs of each voter that a log registers, the newest last.
+#[derive(Clone, Default)]
+pub struct Runs(BTreeMap<BrokerId, Vec<Incarnation>>);
+
+impl Runs {
+    pub fn of(state: &State) -> Self {
+        let mut runs = Self::default();
+        runs.note(state);
+        runs
+    }
+
+    /// Call after every entry. Returns whether it names a voter's run for the first time.
+    fn note(&mut self, state: &State) -> bool {
+        let registered = || state.voters.iter().filter_map(|seat| state.image.broker(seat.id));
+        self.0.retain(|id, _| registered().any(|voter| voter.id() == *id));
+        let known = self.0.len();
+        for voter in registered() {
+            let runs = self.0.entry(voter.id()).or_default();
+            if runs.last() != Some(&voter.incarnation()) {
+                runs.drain(..runs.len().saturating_sub(LONGEST_LINE - 1));
+                runs.push(voter.incarnation());
+            }
+        }
+        self.0.len() > known
+    }
+
+    /// Whether the first of the line has registered, and since then no run but the others of the line.
+    fn is_unbroken(&self, id: BrokerId, line: &[Incarnation]) -> bool {
+        let Some((trusted, heirs)) = line.split_first() else { return false };
+        self.0.get(&id).and_then(|runs| runs.iter().rfind(|run| !heirs.contains(run))) == Some(trusted)
+    }
+}
+
+impl Consensus {
+    pub(super) fn past_of(&self, id: BrokerId) -> Option<&Past> {
+        if id == self.me.id { Some(&self.past) } else { self.peers.get(&id).map(|peer| &peer.past) }
+    }
+
+    pub(super) fn is_heir(&self, id: BrokerId) -> bool {
+        let runs = self.runs_at_end.as_ref().filter(|(end, _)| *end == self.log().end());
+        self.past_of(id)
+            .zip(runs)
+            .is_some_and(|(past, (_, runs))| past.line.len() > 1 && runs.is_unbroken(id, &past.line))
+    }
+
+    /// Call after every entry that is applied.
+    pub fn note_entry(&mut self, state: &State) {
+        if self.runs.note(state) && self.is_voter() {
+            // If that voter comes back empty, our disk must know that it had something to forget.
+            self.writer.note_change(None);
+        }
+    }
+
+    /// Reads the entries that are not applied yet, for as long as there is an heir to count.
+    pub(super) fn review_runs(&mut self, now: Moment, state: &State) {
+        let end = self.log().end();
+        let is_needed = self.past.line.len() > 1
+            || self.peers.values().any(|it| !it.trusted && it.past.line.len() > 1 && now - it.heard < GONE);
+        if !is_needed || !self.is_voter() || self.runs_at_end.as_ref().is_some_and(|(at, _)| *at == end) {
+            return;
+        }
+        let (mut state, mut runs) = (state.clone(), self.runs.clone());
+        for index in state.index() + 1..=end.index {
+            let entry = self.log().entry(index).expect("only applied entries are dropped");
+            if state.apply(entry.term, &entry.data, &mut Delta::for_holder(self.me.id)).is_err() {
+                return;
+            }
+            runs.note(&state);
+        }
+        self.runs_at_end = Some((end, runs));
+    }
+
+    /// A run that is trusted begins a line of its own, and has that put in a receipt.
+    pub(super) fn begin_line(&mut self) {
+        if self.is_voter() && self.is_trusted() && self.past.line != [self.me.incarnation] {
+            self.past.line = vec![self.me.incarnation];
+            self.writer.note_change(None);
+        }
+    }
+}
