@@ -11,6 +11,10 @@ use clap::Parser;
 use shoal_sim::{run_calm_seed, run_seed_with, run_seeds, traced};
 use tracing::Level;
 
+/// A mark is rare if fewer than one seed in this many reach it. Other seeds would miss a mark that 3 of 2,000 reach one
+/// time in twenty, and one that 16 reach once in nine million.
+const RARE: u64 = 125;
+
 /// Runs simulated clusters through faults, and checks every promise.
 #[derive(Parser)]
 struct Args {
@@ -32,7 +36,7 @@ struct Args {
     /// Begin no more seeds once one has failed.
     #[arg(long)]
     fail_fast: bool,
-    /// Fail unless the seeds, taken together, reach every coverage mark in the brokers' code.
+    /// Fail unless the seeds, taken together, reach every coverage mark in the brokers' code, and name the rare ones.
     #[arg(long)]
     every_mark: bool,
 }
@@ -57,7 +61,13 @@ fn main() -> ExitCode {
         None => run_seeds(seeds, args.threads, run),
     };
     println!("{tally}{} of {count} seeds passed in {:.1?}", count - failures.len(), began.elapsed());
-    let missed = if args.every_mark { tally.missed_marks() } else { Default::default() };
-    missed.iter().for_each(|mark| println!("no seed reached the mark \"{mark}\""));
-    if failures.is_empty() && missed.is_empty() { ExitCode::SUCCESS } else { ExitCode::FAILURE }
+    let marks = if args.every_mark { tally.marks() } else { Vec::new() };
+    for &(seeds, mark) in marks.iter().filter(|&&(seeds, _)| seeds * RARE < count as u64 || seeds == 0) {
+        match seeds {
+            0 => println!("no seed reached the mark \"{mark}\""),
+            _ => println!("only {seeds} of the seeds reached the mark \"{mark}\""),
+        }
+    }
+    let has_missed = marks.iter().any(|&(seeds, _)| seeds == 0);
+    if failures.is_empty() && !has_missed { ExitCode::SUCCESS } else { ExitCode::FAILURE }
 }

@@ -42,7 +42,12 @@ pub fn script_from_nothing(setup: Setup, story: impl AsyncFnOnce(&Sim) + 'static
         sim.heal();
         sim.audit().await;
     };
-    traced(Level::DEBUG, || Sim::run(setup, main))
+    traced(Level::DEBUG, || Sim::run(Setup { seed: setup.seed ^ reshuffle(), ..setup }, main))
+}
+
+/// Any change to the brokers may deal a script other dice. `RESHUFFLE=N` does that now, to show whether it leans on them.
+fn reshuffle() -> u64 {
+    std::env::var("RESHUFFLE").map_or(0, |number| number.parse::<u64>().expect("RESHUFFLE is a number") << 32)
 }
 
 impl Sim {

@@ -1,32 +1,44 @@
 //! Counts of what happened, which show that a run that passed had something to survive.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::fmt;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
-pub struct Tally(BTreeMap<&'static str, u64>);
+pub struct Tally {
+    counts: BTreeMap<&'static str, u64>,
+    /// In how many of the merged runs each thing happened at all.
+    runs: BTreeMap<&'static str, u64>,
+}
 
 impl Tally {
     pub fn add(&mut self, what: &'static str, count: u64) {
-        *self.0.entry(what).or_default() += count;
+        *self.counts.entry(what).or_default() += count;
     }
 
-    pub fn merge(&mut self, other: &Self) {
-        other.0.iter().for_each(|(what, &count)| self.add(what, count));
+    /// Adds the tally of one run.
+    pub fn merge(&mut self, run: &Self) {
+        for (what, &count) in &run.counts {
+            self.add(what, count);
+            *self.runs.entry(what).or_default() += u64::from(count > 0);
+        }
     }
 
     pub fn get(&self, what: &str) -> u64 {
-        self.0.get(what).copied().unwrap_or(0)
+        self.counts.get(what).copied().unwrap_or(0)
     }
 
-    /// The modes that the brokers' code names with [`shoal_base::mark`], and that no run entered.
-    pub fn missed_marks(&self) -> BTreeSet<&'static str> {
-        shoal_base::marks::all().filter(|mark| self.get(mark) == 0).collect()
+    /// Each mode that the brokers' code names with [`shoal_base::mark`], with the number of runs that entered it, the rarest first.
+    pub fn marks(&self) -> Vec<(u64, &'static str)> {
+        let runs = |mark| self.runs.get(mark).copied().unwrap_or(0);
+        let mut marks = Vec::from_iter(shoal_base::marks::all().map(|mark| (runs(mark), mark)));
+        marks.sort_unstable();
+        marks.dedup();
+        marks
     }
 }
 
 impl fmt::Display for Tally {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        self.0.iter().try_for_each(|(what, count)| writeln!(f, "{count:>12}  {what}"))
+        self.counts.iter().try_for_each(|(what, count)| writeln!(f, "{count:>12}  {what}"))
     }
 }

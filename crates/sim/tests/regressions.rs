@@ -359,7 +359,7 @@ fn a_change_of_voters_is_finished_before_a_stopping_voter_exits() {
             let stopping = sim.all_but(&[silent])[stopping];
             sim.cut_power(silent);
             sim.sleep(secs(15)).await;
-            sim.drain(leaver).await.unwrap();
+            sim.drain_at(leaver, leaver).await.unwrap();
             sim.expect(secs(5), "the newcomer has a seat", || sim.voters().len() == 4).await;
             sim.terminate(stopping);
             sim.expect(secs(5), "it exits", || !sim.is_up(stopping)).await;
@@ -460,6 +460,8 @@ fn a_forced_leader_gets_no_epoch_that_forgotten_metadata_gave_to_another() {
                 restart(sim, sim.leader_of(&partition).unwrap()).await;
                 sim.sleep(secs(1)).await;
             }
+            // A replica stores that a record is committed with the next write, and only then raises an alarm for it.
+            producer.write().await;
             producer.write().await;
             sim.sleep(secs(1)).await;
 

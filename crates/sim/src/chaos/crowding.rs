@@ -1,6 +1,8 @@
 //! Runs on disks that are mostly used. First brokers fail, are drained and get reassignments, while clients write
 //! so little that they alone could fill no disk. Then clients do fill the disks, and an operator keeps less.
 
+use shoal_base::BrokerId;
+use shoal_metadata::Motion;
 use shoal_storage::Limits;
 use tracing::info;
 
@@ -18,6 +20,8 @@ const LEAST_ROOM: u64 = 384 << 10;
 const BATCH_BYTES: u64 = 16 << 10;
 /// Bytes a second, at which a rebuild fills a disk before the controller hears of it.
 const FAST: u64 = 50_000_000;
+/// And at which one lasts for many seconds.
+const SLOW: u64 = 20_000;
 
 pub fn adapt(setup: Setup) -> Setup {
     Setup { brokers: setup.brokers.clamp(4, 6), storage: Limits::tiny(), floating: None, ..setup }
@@ -65,7 +69,7 @@ async fn stock_up(sim: &Sim, dice: &mut Dice) -> (Vec<TopicPartition>, i16) {
     }
     let settings = [
         ("rebuild.after.ms", dice.scale(500, 3000).to_string()),
-        ("rebuild.bytes.per.second", dice.pick(&[20_000, 20_000, 1_000_000, FAST]).to_string()),
+        ("rebuild.bytes.per.second", dice.pick(&[SLOW, SLOW, 1_000_000, FAST]).to_string()),
     ];
     sim.configure_cluster(&settings).await;
     sim.settle().await;
@@ -96,8 +100,12 @@ async fn repair(sim: &Sim, dice: &mut Dice, copies: i16) {
         kinds.iter().any(|kind| mishap.name.contains(kind))
     };
     let (absent, away_for) = (sim.any_broker(), dice.span(secs(4), secs(16)));
-    sim.cut_power(absent);
-    sim.sleep(away_for).await;
+    if dice.chance(0.7) {
+        upset_a_rebuild(sim, dice, absent).await;
+    } else {
+        sim.cut_power(absent);
+        sim.sleep(away_for).await;
+    }
     if dice.chance(0.7) {
         sim.start(absent);
     }
@@ -106,6 +114,41 @@ async fn repair(sim: &Sim, dice: &mut Dice, copies: i16) {
     sim.sleep(secs(5)).await;
     sim.configure_cluster(&[("rebuild.bytes.per.second", FAST.to_string())]).await;
     sim.settle().await;
+}
+
+/// Just as a broker is chosen for a new copy, it loses most of its room or its power, or is drained for a
+/// moment, or the absent one returns.
+async fn upset_a_rebuild(sim: &Sim, dice: &mut Dice, absent: BrokerId) {
+    sim.configure_cluster(&[("rebuild.bytes.per.second", SLOW.to_string())]).await;
+    sim.cut_power(absent);
+    let Some(arrival) = sim.timeout(secs(16), first_arrival(sim)).await else { return };
+    match dice.between(0, 4) {
+        0 | 1 => {
+            sim.leave_room(arrival, LEAST_ROOM);
+            sim.configure_cluster(&[("rebuild.bytes.per.second", FAST.to_string())]).await;
+        }
+        2 => sim.cut_power(arrival),
+        3 => {
+            _ = sim.drain_at(arrival, arrival).await;
+            sim.sleep(secs(2)).await;
+            _ = sim
+                .ask_as_shoal(arrival, &format!(r#""ask":"drain","broker":{arrival},"cancel":true"#))
+                .await;
+        }
+        _ => sim.start(absent),
+    }
+    sim.sleep(secs(8)).await;
+}
+
+async fn first_arrival(sim: &Sim) -> BrokerId {
+    loop {
+        let image = sim.image();
+        let mut replicas = image.partitions().flat_map(|(_, partition)| partition.replicas.iter());
+        if let Some(replica) = replicas.find(|it| it.motion == Motion::Arriving) {
+            return replica.broker;
+        }
+        sim.sleep(ms(5)).await;
+    }
 }
 
 async fn fill_up_and_keep_less(sim: &Sim, dice: &mut Dice, partitions: &[TopicPartition]) {

@@ -33,7 +33,7 @@ pub async fn strike(sim: &Sim) {
         return;
     }
     let mut dice = sim.dice();
-    let forgets_topic = dice.chance(0.2);
+    let forgets_topic = dice.chance(0.35);
     let kinds = [Kind::BlankLogs, Kind::OldOrBlankLogs, Kind::OldMetadata];
     let kind = if forgets_topic { Kind::OldMetadata } else { dice.pick(&kinds) };
     let config =

@@ -32,7 +32,7 @@ use crate::{Dice, Floating, Report, Setup, Sim, ms, secs};
 pub fn run(seed: u64, brokers: Option<usize>) -> Report {
     let drawn = draw_setup(seed);
     let setup = Setup { brokers: brokers.unwrap_or(drawn.brokers), ..drawn };
-    match Dice::new(!seed).chance(0.04) {
+    match Dice::new(!seed).chance(0.06) {
         true => Sim::run(crowding::adapt(setup), crowding::story),
         false => Sim::run(setup, storm),
     }

@@ -187,9 +187,14 @@ impl Sim {
 
     /// Asks once that the broker give up its copies and its vote for good.
     pub async fn drain(&self, broker: BrokerId) -> Result<(), Trouble> {
+        self.drain_at(self.any_broker(), broker).await
+    }
+
+    /// Asks the first broker, once.
+    pub async fn drain_at(&self, at: BrokerId, broker: BrokerId) -> Result<(), Trouble> {
         info!("* b{broker} is drained");
         let request = UnregisterBrokerRequest::default().with_broker_id(broker.0.into());
-        outcome(self.connect(self.any_broker()).call(&request, 0, secs(2)).await?.error_code)
+        outcome(self.connect(at).call(&request, 0, secs(2)).await?.error_code)
     }
 
     /// Asks once, as `shoal retire-address` does, about the address that this broker should have.

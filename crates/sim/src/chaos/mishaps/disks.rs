@@ -25,9 +25,21 @@ impl Blow {
     }
 
     pub(super) async fn hang_segments(&mut self) {
-        self.sim.delay_jobs(self.victim, JobKind::Segments, HANG);
+        self.hang_jobs(JobKind::Segments).await;
+    }
+
+    /// A voter's metadata disk is idle until something is decided.
+    pub(super) async fn hang_metadata(&mut self) {
+        self.victim = self.dice.pick_any(self.sim.voters()).unwrap_or(self.victim);
+        self.sim.delay_jobs(self.victim, JobKind::Metadata, HANG);
+        self.configure_topic().await;
+        self.hang_jobs(JobKind::Metadata).await;
+    }
+
+    async fn hang_jobs(&mut self, kind: JobKind) {
+        self.sim.delay_jobs(self.victim, kind, HANG);
         self.hold().await;
-        self.sim.delay_jobs(self.victim, JobKind::Segments, Duration::ZERO);
+        self.sim.delay_jobs(self.victim, kind, Duration::ZERO);
     }
 
     async fn delay_jobs_of(&mut self, brokers: &[BrokerId], delay: Duration) {

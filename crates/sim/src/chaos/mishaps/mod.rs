@@ -97,7 +97,8 @@ pub const MISHAPS: &[Mishap] = mishaps![
 /// comes due later still, so a storm that has one begins with it and keeps it to the end.
 pub const LINGERING: &[Mishap] = mishaps![
     2 "writes of segments hang, for long" hang_segments,
-    6 "one kind of disk work crawls or hangs, for long" delay_jobs,
+    2 "a voter's metadata disk hangs, for long" hang_metadata,
+    9 "one kind of disk work crawls or hangs, for long" delay_jobs,
     1 "every disk crawls, for long" delay_everyones_jobs,
     3 "metadata withheld, for long" withhold_metadata,
     5 "metadata withheld from a leader that is not the controller, for long" withhold_from_a_leader,

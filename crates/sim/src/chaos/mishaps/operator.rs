@@ -98,7 +98,7 @@ impl Blow {
         let all = self.sim.partitions();
         let Some(TopicPartition { topic, .. }) = self.dice.pick_any(&all) else { return };
         let total = all.iter().filter(|partition| partition.topic == *topic).count() as i32 + 1;
-        if self.sim.grow_topic(topic, total, self.dice.chance(0.2)).await.is_ok() {
+        if self.sim.grow_topic(topic, total, self.dice.chance(0.35)).await.is_ok() {
             self.count();
         }
     }
