@@ -57,9 +57,17 @@ pub fn is_readable_within(file: &File, milliseconds: i32) -> bool {
 }
 
 /// For threads that stand in for hardware, which does not wait for a processor.
+///
+/// A low `nice` is only the second choice. Linux spreads a session's share of the machine over the cores by the weights of
+/// its threads, so beside other work a few very heavy ones leave almost none to the cores on which brokers wait.
 pub fn run_ahead_of_others() {
-    // SAFETY: it takes no pointer.
-    unsafe { libc::setpriority(libc::PRIO_PROCESS, 0, -20) };
+    let lowest = libc::sched_param { sched_priority: 1 };
+    // SAFETY: the one pointer is to the parameters that the call reads.
+    unsafe {
+        if libc::sched_setscheduler(0, libc::SCHED_RR, &lowest) != 0 {
+            libc::setpriority(libc::PRIO_PROCESS, 0, -20);
+        }
+    }
 }
 
 /// `words` are split at spaces, and `paths` are not.
