@@ -7,6 +7,7 @@ import subprocess
 import time
 from contextlib import contextmanager
 
+import probe
 import systems
 from cluster import CLIENTS, ROUTER, Cluster, add_host, each, ip, on_host, run
 
@@ -107,11 +108,13 @@ class Proxied(Plain):
 
     def tempt(self):
         """Reloads the proxy, as `systemctl reload` does after a broker has been added, and then stalls a broker."""
+        idle = probe.idle_connection(PROXY)
         self.proxy.send_signal(signal.SIGUSR2)
         while (self.logs / "haproxy.log").read_text().count("Loading success") < 2:
             time.sleep(0.1)
         with self.pause(self.brokers[-1:]):
             time.sleep(2)
+        assert probe.ends_in_a_reset(idle), "the reload has closed an idle connection without a reset"
 
     def cut_off(self):
         return set(map(int, re.findall(r"/broker(\d+) is DOWN", (self.logs / "haproxy.log").read_text())))

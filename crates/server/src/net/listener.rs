@@ -21,6 +21,7 @@ const RETRY_AFTER: Duration = Duration::from_millis(50);
 pub struct Port {
     socket: Socket,
     pub address: SocketAddr,
+    is_floating: bool,
 }
 
 impl Port {
@@ -32,7 +33,7 @@ impl Port {
     pub fn bind_absent(address: SocketAddr) -> io::Result<Self> {
         let socket = Socket::new(Domain::for_address(address), Type::STREAM, None)?;
         socket.set_freebind_v4(true)?; // Linux has one such option for both families.
-        Self::bind_socket(socket, address)
+        Ok(Self { is_floating: true, ..Self::bind_socket(socket, address)? })
     }
 
     fn bind_socket(socket: Socket, address: SocketAddr) -> io::Result<Self> {
@@ -40,18 +41,24 @@ impl Port {
         socket.set_nonblocking(true)?;
         socket.bind(&address.into())?;
         let address = socket.local_addr()?.as_socket().expect("it is an internet socket");
-        Ok(Self { socket, address })
+        Ok(Self { socket, address, is_floating: false })
     }
 
     /// A second handle to the same port.
     pub fn try_clone(&self) -> io::Result<Self> {
-        Ok(Self { socket: self.socket.try_clone()?, address: self.address })
+        Ok(Self { socket: self.socket.try_clone()?, ..*self })
     }
 
     /// From now on the kernel queues connections, until a [`Listener`] takes them. It may be called again.
     pub fn open(&self) -> io::Result<()> {
         // The kernel lowers this to its limit. A stalled broker looks alive only while there is room.
-        self.socket.listen(i32::MAX)
+        self.socket.listen(i32::MAX)?;
+        // Nobody could tickle a newcomer yet, so the kernel is to acknowledge its bytes with their answer, or else after 40 ms.
+        // If the machine dies first, the client sends them again, and the heir resets it. Connections inherit the option.
+        if self.is_floating {
+            self.socket.set_tcp_quickack(false)?;
+        }
+        Ok(())
     }
 
     pub fn is_open(&self) -> bool {
@@ -98,5 +105,21 @@ impl Listener {
             }
         }
         accepted
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::net::TcpStream;
+
+    use super::*;
+
+    #[test]
+    fn a_newcomers_bytes_are_not_acknowledged_at_once_at_a_floating_address() {
+        let port = Port::bind_absent(([127, 0, 0, 1], 0).into()).unwrap();
+        port.try_clone().unwrap().open().unwrap();
+        let _client = TcpStream::connect(port.address).unwrap();
+        port.socket.set_nonblocking(false).unwrap();
+        assert!(!port.socket.accept().unwrap().0.tcp_quickack().unwrap());
     }
 }
