@@ -2,7 +2,7 @@
 
 **Status:** partly fixed. **Kind:** A.
 
-**What is left:** A record is lost, with an alarm, if a disk dies or is wiped while every other copy has unseen damage in that same record. With two copies one bad bit is enough, and Healthy does not rule it out. Keep three copies, and drain a broker before you wipe it. No fix is possible for this part. The script `a_wipe_costs_nothing_while_no_damage_is_known` is expected to fail.
+**What is left:** A record is lost, with an alarm, if a disk dies or is wiped while every other copy has unseen damage in that same record. With two copies one bad bit is enough, and Healthy does not rule it out. Keep three copies, and drain a broker before you wipe it. No fix is possible for this part. `a_wipe_costs_nothing_while_no_damage_is_known` is expected to fail.
 
 Damage that nobody had read used up the one forgetful disk that is allowed, because finding it later cost the whole rest of that copy. And a move could remove the only sound copy of a record.
 

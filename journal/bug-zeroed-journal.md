@@ -16,7 +16,8 @@ The zeroed records themselves are gone, since no other disk had them. A leader a
 `a_power_cut_around_a_receipt_…`. All three fail with the planted bug `receipts-are-not-read`. About a tenth of the simulator's seeds now end with harm to a single copy's write-ahead log
 (`sim/src/chaos/bad_start.rs`), and seed 10 caught `single-copy-gets-no-receipt`.
 
-**Cost.** Each write to a single copy waits for two syncs in a row where it waited for one, and so do other partitions' writes in the same frame. In two short runs each of a lone broker
+**Cost.** Each write to a single copy waits for one sync more, and so do other partitions' writes in the same frame. With [the second round](bug-lone-replica-hides-the-tail.md) that makes three.
+The figures are from before that round. In two short runs each of a lone broker
 at 500 writes a second, the median went from about 4 ms to 5 and 9 ms. That is only a rough figure: the machine was busy, and the new binary was not a release build.
 A broker with no single copy pays nothing. An older folder is read as before, and has no receipts until its first such write.
 

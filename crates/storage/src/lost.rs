@@ -56,7 +56,13 @@ impl<'a> LostFile<'a> {
         let partial = self.disk.open(PARTIAL)?;
         for at in range.clone().step_by(BYTES_A_STEP as usize) {
             let mut bytes = vec![0; BYTES_A_STEP.min(range.end - at) as usize];
-            from.read_at(at, &mut bytes)?;
+            from.read_at(at, &mut bytes).map_err(|error| {
+                let advice = "if that lasts, replace it by a copy with zeros there";
+                io::Error::new(
+                    error.kind(),
+                    format!("its source is unreadable from byte {at} on ({error}); {advice}"),
+                )
+            })?;
             let write = || partial.write_at(self.size, &bytes);
             Reserve::default().make_room_for(self.disk, self.keep, is_full, write)?;
             self.size += bytes.len() as u64;
@@ -68,7 +74,7 @@ impl<'a> LostFile<'a> {
     pub fn finish(self, copied: io::Result<()>, name: &str) -> io::Result<()> {
         if let Err(error) = copied {
             _ = self.disk.remove(PARTIAL);
-            let why = format!("cannot write {name}, which may hold the last copy of some records: {error}");
+            let why = format!("cannot make {name}, which may hold the last copy of some records: {error}");
             return Err(io::Error::new(error.kind(), why));
         }
         self.disk.open_existing(PARTIAL)?.sync()?;

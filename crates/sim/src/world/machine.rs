@@ -120,6 +120,9 @@ impl World {
         }
         // What lies behind damage is kept before it is erased, and that takes room.
         let waits_for_room = logs.rotten && data.as_ref().is_err_and(shoal_disk::is_full);
+        // It also takes reading what is to be kept.
+        let is_unreadable = |why: &std::io::Error| why.to_string().contains("its source is unreadable");
+        let waits_for_reads = logs.rotten && logs.unreadable && data.as_ref().is_err_and(is_unreadable);
         let planes = control
             .map_err(|why| why.to_string())
             .and_then(|control| Ok((control, data.map_err(|why| why.to_string())?)));
@@ -145,7 +148,7 @@ impl World {
                 self.nudge(broker, Plane::Data);
                 self.give_cue(Cue::BrokerStarted);
             }
-            Err(why) if saw_failing_disk || waits_for_room => info!("cannot start: {why}"),
+            Err(why) if saw_failing_disk || waits_for_room || waits_for_reads => info!("cannot start: {why}"),
             Err(why) => broken!(Survival, "broker {broker} cannot start: {why}"),
         }
         Stamp { at: now, broker: None }.set();

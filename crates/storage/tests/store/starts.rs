@@ -130,6 +130,24 @@ fn what_segments_hold_beyond_the_checkpoint_is_kept_when_the_journal_is_gone() {
 }
 
 #[test]
+fn a_start_that_cannot_read_what_it_must_keep_says_so_and_keeps_it_later() {
+    let mut refusals = 0;
+    for batches in 40..60 {
+        let (rig, _) = written(batches);
+        ["journal-0", "journal-1"].into_iter().for_each(|name| rig.disk.remove(name).unwrap());
+        let expected = offsets_kept(&Rig::on(rig.disk.copy()).disk);
+        rig.segment_files().iter().for_each(|(name, size)| rig.disk.fail_reads(name, 0..*size, 5));
+        if let Err(refusal) = Store::recover_with(&rig.disk, Limits::tiny()) {
+            assert!(refusal.to_string().contains("its source is unreadable"), "{refusal}");
+            refusals += 1;
+        }
+        rig.disk.stop_failing_reads();
+        assert_eq!(offsets_kept(&Rig::on(rig.disk.copy()).disk), expected);
+    }
+    assert!(refusals > 0);
+}
+
+#[test]
 fn a_damaged_last_write_is_a_loss_after_a_clean_stop_and_is_kept_after_a_crash() {
     for is_clean in [true, false] {
         let (rig, _) = written(3);
