@@ -14,4 +14,6 @@ We did not make it automatic. Reads that fail for a quarter of a minute look lik
 Tests: the scripts `writes_go_on_when_one_disk_is_wiped_and_the_other_is_damaged_once_the_record_is_given_up`, also for the very last record, and `a_move_that_waits_for_a_dead_copy_ends_once_the_record_is_given_up`.
 The first is the script that was expected to fail, with the override added. The wait is meant, so no test is expected to fail now.
 
+On real processes, with two records given up, writes came back, and librdkafka read all offsets but those two.
+
 **Cost.** Readers pass those offsets with no error. In a compacted topic, a key whose newest record is given up has an older value again, or none. A copy that is built afterwards does not know the producer's sequence in the lost batch.

@@ -17,6 +17,9 @@ Damage that nobody had read used up the one forgetful disk that is allowed, beca
 Tests: the scripts `a_move_to_fewer_copies_keeps_what_the_others_cannot_read` and `a_move_to_fewer_copies_waits_for_the_only_sound_one_to_come_back` fail with the planted bug `move-drops-a-copy-unread`, and
 `a_replica_that_returns_to_its_old_log_…` with `old-log-arrives-unread`. The seeds now damage every copy of a partition and then take copies away (`sim/src/chaos/rot.rs`), and seed 33 caught the first.
 
+Seed 8000184 broke the first form of this. The scrub had read a segment just before a bit flipped, and the check was answered from that read. It now forgets all earlier reads first
+(`a_log_is_verified_on_its_disk_although_it_has_just_been_read`, which failed before).
+
 **Cost.** A move to fewer copies takes as long as one read of the log, a log at a time on each broker, and not throttled. Where it is meant to bring writes back because the other copy is dead, they wait that
 long too. If the copy that stays is damaged and the other is gone for good, the move waits for [an override](bug-lost-record-strands-new-copies.md). An arriving replica reads what it has so far again
 after each restart and each change of leader. Brokers have one more request to the controller.

@@ -19,6 +19,8 @@ impl Store {
         let on_disk = self.logs[&id].start()..self.logs[&id].tail.from();
         self.stop_verifying(id);
         if !on_disk.is_empty() {
+            // What an earlier read has left in memory says nothing of the disk as it is now.
+            self.forget_past(id);
             self.unverified.0.insert(id, on_disk);
         }
     }

@@ -183,3 +183,18 @@ fn a_corrupt_file_that_cannot_be_removed_holds_up_nothing() {
     assert_eq!(unreadable(&mut one, &batches), []);
     assert!(one.store.can_store(100));
 }
+
+/// Seed 8000184, on the first form of this check.
+#[test]
+fn a_log_is_verified_on_its_disk_although_it_has_just_been_read() {
+    let mut rig = Rig::new(keep_all());
+    rig.fill(40);
+    rig.wait(5);
+    rig.read_all(P);
+    let (name, size) = rig.segment_files().remove(0);
+    rig.disk.flip_bit(&name, 8 * (size - 1));
+    rig.store.verify(P);
+    assert!(rig.store.is_verifying(P));
+    rig.settle();
+    assert!(!rig.store.is_verifying(P) && rig.log().is_damaged());
+}
