@@ -27,8 +27,7 @@ pub type Verifications = BTreeMap<PartitionId, Verification>;
 impl Context {
     /// Whether no leader may vouch for this log, since it lacks or may lack something that another copy has.
     pub fn may_need_mending(&self, id: PartitionId) -> bool {
-        let is_unproven = self.store.is_verifying(id) || self.log(id).is_damaged();
-        self.needs_mending(id) || is_unproven && self.is_arriving(id)
+        self.needs_mending(id) || !self.store.is_sound(id) && self.is_arriving(id)
     }
 
     pub fn is_arriving(&self, id: PartitionId) -> bool {
@@ -67,8 +66,7 @@ impl Replicas {
                     let is_trusted =
                         partition.replica(cx.me.id).is_some_and(|it| it.standing == Standing::Trusted);
                     // Not even what counts as lost is let through, since reads may only be failing for a while.
-                    let is_sound = !cx.store.is_verifying(id) && !cx.log(id).is_damaged();
-                    if is_trusted && is_sound && asked.again(cx) {
+                    if is_trusted && cx.store.is_sound(id) && asked.again(cx) {
                         verified.push((id, partition.version));
                     }
                     true

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use shoal_base::BrokerId;
 use shoal_metadata::Standing;
-use shoal_sim::{Drive, HANG, JobKind, Producer, Sim, TopicPartition, secs};
+use shoal_sim::{Drive, HANG, JobKind, Producer, Setup, Sim, TopicPartition, ms, secs};
 
 use crate::cast::*;
 
@@ -372,5 +372,23 @@ fn a_damaged_leader_that_has_yielded_in_vain_raises_an_alarm_and_can_be_overridd
         give_up(sim, &partition, A).await;
         await_mending(sim, &partition, &[A, B]).await;
         sim.producer(&partition).await.write().await;
+    });
+}
+
+/// Seed 9001123, on the first form of the check. A mend lasts only once a checkpoint has named the new file.
+#[test]
+fn a_move_to_fewer_copies_waits_until_a_mend_would_outlast_a_power_cut() {
+    apart_on(Setup { disk_delay: ms(15), ..Setup::of(8) }, async |sim| {
+        let (partition, _) = on_disk(sim, &[A, B]).await;
+        flip(sim, B, 1000);
+        sim.reassign(&partition, Some(&[B])).await.unwrap();
+        await_finding(sim, &partition, B).await;
+        while !sim.damage_of(B, &partition).is_empty() {
+            sim.sleep(ms(1)).await;
+        }
+        sim.delay_jobs(B, JobKind::Segments, ms(500));
+        await_move(sim, &partition).await;
+        assert_eq!(sim.records_on_disk(B, &partition), 101, "the move ended before the mend was saved");
+        sim.heal();
     });
 }

@@ -30,6 +30,8 @@ pub(super) struct Mending {
     /// At most one for each log. They take turns.
     mends: VecDeque<Mend>,
     in_flight: bool,
+    /// Damaged files that have been replaced, but to which a start would go back until a checkpoint says so.
+    unsaved: Vec<FileId>,
     /// `None` while no log is damaged.
     test_at: Option<Moment>,
     /// Zero after any change, which the next poll answers with the shortest pause.
@@ -139,6 +141,16 @@ impl Store {
                 _ = self.mend(now, id, Patch { offsets, batches, compacted, is_hole: true });
             }
         }
+    }
+
+    pub(super) fn has_unsaved_mend(&self, id: PartitionId) -> bool {
+        self.mending.unsaved.iter().any(|file| file.partition == id)
+    }
+
+    /// A checkpoint has been saved that no longer names these segments.
+    pub(super) fn note_saved_mends(&mut self, freed: &[Segment]) {
+        let saved = self.mending.unsaved.extract_if(.., |file| freed.iter().any(|it| it.file == *file));
+        self.notices.extend(saved.map(|file| Notice::Mended(file.partition)));
     }
 
     fn has_room_to_copy(&self, bytes: u64) -> bool {
@@ -307,6 +319,7 @@ impl Store {
         holes.into_iter().for_each(|hole| _ = log.note_damage(output.file, hole));
         self.background.sync_with_checkpoint(output.file);
         self.remove_after_checkpoint(now, [input].into_iter().chain((!is_useful).then_some(output)));
+        self.mending.unsaved.push(input.file);
         self.hasten_checkpoint(now);
         self.sweep.touched = true;
         self.forget_past(id);

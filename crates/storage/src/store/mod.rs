@@ -56,7 +56,7 @@ pub enum Notice {
     Loaded(PartitionId),
     /// The log had no known damage until now.
     Damaged(PartitionId),
-    /// Some or all of its damage is gone.
+    /// Some or all of its damage is gone. After a mend this is said again, once that would outlast a crash.
     Mended(PartitionId),
     /// Whoever asked for records to be set aside should ask again.
     SetAside(PartitionId),

@@ -34,6 +34,11 @@ impl Store {
         self.unverified.0.contains_key(&id)
     }
 
+    /// Whether the log has no damage that is known, or that [`Store::verify`] has yet to find, or that a crash would bring back.
+    pub fn is_sound(&self, id: PartitionId) -> bool {
+        !self.is_verifying(id) && !self.logs[&id].is_damaged() && !self.has_unsaved_mend(id)
+    }
+
     pub(super) fn go_on_verifying(&mut self) {
         while let Some((id, mut rest)) = self.unverified.0.pop_first() {
             if !self.read_through(id, &mut rest) {
