@@ -11,6 +11,7 @@ const THREE: Voters = Voters {
     entries: 2,
     crashes: 0,
     rollbacks: 2,
+    moves: 0,
     anchors: 0,
     anchorings: 0,
     tries_recovery: false,
@@ -27,6 +28,8 @@ const ANCHORED_FOR_GOOD: Voters = Voters { anchorings: 2, entries: 1, ..ANCHORED
 const ONE_ANCHOR: Voters = Voters { anchors: 1, ..ANCHORED_FOR_GOOD };
 const ANCHORS_RESTART: Voters =
     Voters { campaigns: 0, entries: 0, crashes: 2, tries_recovery: true, ..ANCHORED_FOR_GOOD };
+/// A voter goes on elsewhere, and may return to the disk and the receipt that it left.
+const MOVED: Voters = Voters { moves: 1, rollbacks: 0, campaigns: 1, ..THREE };
 
 holds! {
     three_voters_survive_two_rollbacks_in_turn: THREE;
@@ -42,6 +45,14 @@ holds! {
     one_anchor_recovers_with_either_other_voter: Voters { anchors: 1, ..ANCHORS_RESTART };
     three_anchors_recover_without_the_other_two_voters: Voters { voters: 5, anchors: 3, crashes: 1, ..ANCHORS_RESTART };
     two_anchors_of_five_recover_with_any_third_voter: Voters { voters: 5, crashes: 0, ..ANCHORS_RESTART };
+    an_heir_of_three_may_return_at_any_time: MOVED;
+    an_heir_of_five_may_return_at_any_time: Voters { voters: 5, ..MOVED };
+    a_bare_majority_of_heirs_recovers: Voters { moves: 2, campaigns: 0, entries: 1, tries_recovery: true, ..MOVED };
+    an_heir_survives_two_campaigns: Voters { campaigns: 2, ..MOVED };
+    an_heir_may_return_to_two_anchors: Voters { moves: 1, rollbacks: 0, ..ANCHORED_FOR_GOOD };
+    an_heir_may_return_to_one_anchor: Voters { moves: 1, rollbacks: 0, ..ONE_ANCHOR };
+    an_heir_survives_a_second_move: Voters { moves: 2, ..MOVED };
+    an_heir_survives_a_rollback: Voters { rollbacks: 1, ..MOVED };
     #[ignore = "takes up to a few minutes"]
     three_voters_survive_a_crash_as_well: Voters { crashes: 1, ..THREE };
     #[ignore = "takes up to a few minutes"]
@@ -86,6 +97,9 @@ needs! {
     a_deposed_leader_would_vouch: TrustAwaitsTheCommit, THREE;
     a_voter_would_be_trusted_with_an_empty_log: TrustAwaitsTheOwnLog, FIVE;
     a_blackout_would_be_for_good: SuspectsStillVote, BLACKOUT;
+    a_receipt_would_vouch_for_an_old_disk: ReceiptsAreCompared, THREE;
+    an_heir_would_forget_what_it_promised_elsewhere: HeirsAreLookedUp, MOVED;
+    a_candidate_would_overlook_its_own_last_entry: HeirsAreLookedUpToTheEnd, MOVED;
     two_disks_at_once_are_too_many: ForgetfulWhileSuspect, THREE;
     a_lingering_rival_adds_up_two_rollbacks: ForgetfulWhileRivalsRemain, FIVE;
     /// This is why a voter that has never restarted cannot simply vouch for one that has, even after a clean

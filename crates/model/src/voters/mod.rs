@@ -7,6 +7,7 @@
 //! sends entries before it syncs them, so it appends to its own disk as it does to any other.
 
 mod anchors;
+mod heirs;
 mod recovery;
 mod state;
 mod steps;
@@ -54,6 +55,12 @@ pub enum Rule {
     AnchorsAreRequiredLast,
     /// A voter that stores a proposal stores with it that all earlier entries are committed.
     ProposalsCarryTheCommit,
+    /// A receipt vouches only for a disk that has all that it names.
+    ReceiptsAreCompared,
+    /// An heir does not count where the log registers a run that came between it and its receipt...
+    HeirsAreLookedUp,
+    /// ...whether or not that entry is known to be committed.
+    HeirsAreLookedUpToTheEnd,
     /// The assumption: no disk forgets while the last that did is still suspect...
     ForgetfulWhileSuspect,
     /// ...or while a leader or candidate that it has left behind still counts its replies.
@@ -73,6 +80,8 @@ pub struct Voters {
     pub crashes: u8,
     /// Restarts with an old or an empty disk.
     pub rollbacks: u8,
+    /// Restarts that leave a disk and its receipt behind, to which the voter may return.
+    pub moves: u8,
     /// How many of the voters a leader may make anchors.
     pub anchors: usize,
     /// Entries that set or lift the anchors, on top of the other `entries`.
@@ -130,6 +139,9 @@ impl Model for Voters {
             }),
             Property::always("a majority plus one can recover", |model: &Self, state| {
                 !model.tries_recovery || model.can_recover(state)
+            }),
+            Property::always("a majority that has forgotten nothing can recover", |model: &Self, state| {
+                !model.tries_recovery || model.heirs_can_recover(state)
             }),
             Property::always("sufficient anchors can recover", |model: &Self, state| {
                 !model.tries_recovery || model.anchors_can_recover(state)

@@ -1,5 +1,5 @@
 //! No state is a dead end: once the faults stop, any majority plus one can elect a leader and become trusted.
-//! So can sufficient anchors, with only as many others as make a majority.
+//! So can sufficient anchors, with only as many others as make a majority. And so can a bare majority of heirs.
 
 use super::Voters;
 use super::anchors::Anchoring;
@@ -10,6 +10,15 @@ impl Voters {
     pub(super) fn can_recover(&self, state: &State) -> bool {
         let needed = self.voters.min(self.majority() + 1);
         self.sets_of(needed).all(|live| self.recovers_with(*state, &live))
+    }
+
+    pub(super) fn heirs_can_recover(&self, state: &State) -> bool {
+        let counts = |&voter: &usize| {
+            let me = &state.voters[voter];
+            me.trusted || me.is_heir && me.successor.is_none()
+        };
+        let mut sets = self.sets_of(self.majority()).filter(|live| live.iter().all(counts));
+        self.anchors > 0 || self.moves == 0 || sets.all(|live| self.recovers_with(*state, &live))
     }
 
     /// Anchors that are a majority may all have restarted, and one may have forgotten everything.

@@ -3,6 +3,7 @@
 use std::hash::{Hash, Hasher};
 
 use super::anchors::Anchoring;
+use super::heirs::Parked;
 use super::{Rule, Voters};
 use crate::list::List;
 
@@ -29,6 +30,14 @@ pub struct Voter {
     /// How many restarts had happened once it had started.
     pub incarnation: u8,
     pub trusted: bool,
+    /// Its run began on a disk for which a receipt vouches.
+    pub is_heir: bool,
+    /// What it has left behind on another machine.
+    pub parked: Option<Parked>,
+    /// The registration of the first run that was trusted since then, with its place.
+    pub successor: Option<(u8, Entry)>,
+    /// No entry before this place is its registration.
+    pub registers_from: u8,
     /// Whenever the log has anchors, it is one of them.
     pub is_anchor: bool,
     /// It lost synced writes and the cluster has not yet made up for that. No rule may read this.
@@ -68,6 +77,8 @@ pub struct State {
     pub anchorings: u8,
     pub crashes: u8,
     pub rollbacks: u8,
+    pub moves: u8,
+    pub returns: u8,
 }
 
 /// Nothing refers to a voter by its place, so states that differ only in their order are explored once.
@@ -76,6 +87,7 @@ impl Hash for State {
         let mut voters = self.voters;
         voters.sort_unstable();
         (voters, self.campaigns, self.entries, self.anchorings, self.crashes, self.rollbacks).hash(hasher);
+        (self.moves, self.returns).hash(hasher);
     }
 }
 
@@ -97,7 +109,7 @@ impl State {
     }
 
     pub fn restarts(&self) -> u8 {
-        self.crashes + self.rollbacks
+        self.crashes + self.rollbacks + self.moves + self.returns
     }
 
     pub fn reigns(&self) -> impl Iterator<Item = (usize, &Campaign)> {

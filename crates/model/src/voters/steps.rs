@@ -13,6 +13,8 @@ pub enum Step {
     Append { voter: usize, campaign: usize, end: u8 },
     Crash { voter: usize },
     RollBack { voter: usize, log: Log },
+    Leave { voter: usize, registers_from: u8 },
+    Return { voter: usize },
 }
 
 impl Voters {
@@ -37,7 +39,8 @@ impl Voters {
             if state.crashes < self.crashes {
                 steps.push(Step::Crash { voter });
             }
-            if self.may_roll_back(state, voter) {
+            self.possible_moves(state, voter, steps);
+            if state.rollbacks < self.rollbacks && self.may_forget(state, voter) {
                 // Any log that it could ever have held, whether or not it did.
                 for (_, reign) in state.reigns().filter(|(_, reign)| reign.term <= me.term) {
                     let logs = (0..=reign.log.end()).map(|end| reign.log.prefix(end));
@@ -76,9 +79,9 @@ impl Voters {
         state.is_run(campaign) && !abstains && is_free && rank(&it.log) >= rank(&me.log)
     }
 
-    fn may_roll_back(&self, state: &State, voter: usize) -> bool {
+    pub(super) fn may_forget(&self, state: &State, voter: usize) -> bool {
         let alone = state.voters.iter().enumerate().all(|(other, it)| other == voter || !it.forgetful);
-        state.rollbacks < self.rollbacks && (alone || !self.keeps(Rule::ForgetfulWhileSuspect))
+        alone || !self.keeps(Rule::ForgetfulWhileSuspect)
     }
 
     pub(super) fn take(&self, mut state: State, step: Step) -> State {
@@ -105,7 +108,10 @@ impl Voters {
                 (me.term, me.vote, me.log, me.forgetful) = (rank(&log).0, None, log, true);
                 state.rollbacks += 1;
                 self.restart(&mut state, voter);
+                state.voters[voter].is_heir = !self.keeps(Rule::ReceiptsAreCompared);
             }
+            Step::Leave { voter, registers_from } => self.leave(&mut state, voter, registers_from),
+            Step::Return { voter } => self.come_back(&mut state, voter),
         }
         self.trust_the_registered(&mut state);
         self.forget_what_cannot_matter(&mut state);
@@ -133,19 +139,22 @@ impl Voters {
     }
 
     fn vote(&self, state: &mut State, voter: usize, campaign: usize) {
+        let counts_in_full = self.counts_in_full(state, voter, campaign);
         let me = &mut state.voters[voter];
         me.hear_of(state.campaigns[campaign].term);
         me.vote = Some(campaign as u8);
         let part = &mut me.parts[campaign];
         part.voted = true;
-        part.voted_trusted |= me.trusted || !(self.keeps(Rule::SuspectVotesCountLess) || part.is_candidate);
+        part.voted_trusted |=
+            counts_in_full || !(self.keeps(Rule::SuspectVotesCountLess) || part.is_candidate);
 
         state.campaigns[campaign].won =
             self.is_quorum(state, campaign, |part| part.voted, |part| part.voted_trusted);
     }
 
     fn append(&self, state: &mut State, voter: usize, campaign: usize, end: u8) {
-        let reign = state.campaigns[campaign];
+        let (reign, counts_in_full) =
+            (state.campaigns[campaign], self.counts_in_full(state, voter, campaign));
         let me = &mut state.voters[voter];
         me.hear_of(reign.term);
         me.runs = me.runs.filter(|&mine| mine as usize == campaign);
@@ -155,7 +164,7 @@ impl Voters {
         let part = &mut me.parts[campaign];
         part.matched = part.matched.max(end);
         part.acked = part.acked.max(end);
-        if me.trusted || !self.keeps(Rule::SuspectAcksCountLess) {
+        if counts_in_full || !self.keeps(Rule::SuspectAcksCountLess) {
             part.acked_trusted = part.acked_trusted.max(end);
         }
 
@@ -170,10 +179,10 @@ impl Voters {
         }
     }
 
-    fn restart(&self, state: &mut State, voter: usize) {
+    pub(super) fn restart(&self, state: &mut State, voter: usize) {
         let restarts = state.restarts();
         let me = &mut state.voters[voter];
-        (me.trusted, me.runs) = (false, None);
+        (me.trusted, me.is_heir, me.runs, me.registers_from) = (false, false, None, 0);
         me.parts.iter_mut().for_each(|part| part.matched = 0);
         if self.keeps(Rule::IncarnationsNeverRepeat) {
             me.incarnation = restarts;
@@ -189,7 +198,9 @@ impl Voters {
                 Some(Rule::TrustAwaitsTheOwnLog) => state.committed_by(u8::MAX),
                 _ => me.log.prefix(me.log.agreement(&state.committed_by(me.term))),
             };
-            let trusted = me.trusted || known.iter().any(|entry| entry.written_after >= me.incarnation);
+            let mut entries = (0..).zip(known.iter().copied()).skip(me.registers_from.into());
+            let registration = entries.find(|(_, entry)| entry.written_after >= me.incarnation);
+            let trusted = me.trusted || registration.is_some();
             let rival_remains = self.keeps(Rule::ForgetfulWhileRivalsRemain)
                 && state.voters.iter().filter_map(|other| other.runs).any(|campaign| {
                     let it = &state.campaigns[campaign as usize];
@@ -199,6 +210,10 @@ impl Voters {
                 });
             let me = &mut state.voters[voter];
             me.trusted = trusted;
+            if trusted {
+                me.successor = me.parked.and(me.successor.or(registration));
+                (me.is_heir, me.registers_from) = (false, 0);
+            }
             me.forgetful &= !trusted || rival_remains;
         }
     }

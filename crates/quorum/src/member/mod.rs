@@ -162,6 +162,7 @@ impl Member {
                 .outbox
                 .push((from.address, Body::Present { dialed, to: by, remembers: self.remembers() })),
             Body::Present { dialed, to, remembers } if to == self.me.incarnation => {
+                self.note_answer(now, from, news);
                 self.handle_present(from, dialed, news, remembers)
             }
             Body::Present { .. } => {}

@@ -10,7 +10,7 @@ use shoal_metadata::{Delta, Event, Record};
 
 use super::Member;
 use crate::log::{Position, Run};
-use crate::message::Body;
+use crate::message::{Body, News};
 use crate::state::{Anchors, Seat};
 
 /// Before taking over, a broker gathers what its peers hold, and gives an election its chance.
@@ -28,11 +28,13 @@ pub struct TakeOver {
     next_ask: Moment,
     /// The end of the furthest log that a peer has offered, and when it last did.
     offer: Option<(Run, Moment)>,
+    /// A run whose pulse we hold, but whose last answer to this run had none of its own. That pulse came late.
+    deposed: Option<Sender>,
 }
 
 impl TakeOver {
     pub fn new(now: Moment, term: u64) -> Self {
-        Self { term, at: now + TAKE_OVER_AFTER, next_ask: now, offer: None }
+        Self { term, at: now + TAKE_OVER_AFTER, next_ask: now, offer: None, deposed: None }
     }
 
     pub fn deadline(&self) -> Moment {
@@ -61,6 +63,13 @@ impl Member {
         }
     }
 
+    pub(super) fn note_answer(&mut self, now: Moment, from: Sender, news: News) {
+        let is_taken_for_controller = self.controller(now) == Some(from);
+        if let Some(plan) = self.take_over.as_mut().filter(|_| is_taken_for_controller) {
+            plan.deposed = news.pulse.is_none().then_some(from);
+        }
+    }
+
     /// Returns the take-over once its time has come, and no peer that still answers is left to pull from.
     fn gather(&mut self, now: Moment) -> Option<TakeOver> {
         let plan = self.take_over.as_mut().filter(|plan| plan.next_ask <= now)?;
@@ -73,15 +82,21 @@ impl Member {
         }
         let (log_end, peers) = (self.consensus.log().end(), BTreeSet::from_iter(self.known()));
         self.outbox.extend(peers.into_iter().map(|address| (address, Body::AskTail { log_end })));
+        self.call_roll(self.controller(now).filter(|it| *it != self.me).map(|it| it.address));
         None
     }
 
     pub(super) fn take_over(&mut self, Now { at: now, unix_ms }: Now) -> Result<(), String> {
-        let Some(TakeOver { term, offer, .. }) = self.gather(now) else { return Ok(()) };
-        if self.controller(now).is_some() || self.consensus.term() > term || self.state.index() == 0 {
-            tracing::warn!(
-                "not taking over: the cluster has moved on, or this broker has none of its metadata"
-            );
+        let Some(TakeOver { term, offer, deposed, .. }) = self.gather(now) else { return Ok(()) };
+        let refusal = if let Some(controller) = self.controller(now).filter(|it| Some(*it) != deposed) {
+            Some(format!("broker {} was the controller a moment ago", controller.id))
+        } else if self.consensus.term() > term {
+            Some(format!("the cluster has moved on to term {}", self.consensus.term()))
+        } else {
+            (self.state.index() == 0).then(|| "this broker has none of the metadata".to_owned())
+        };
+        if let Some(why) = refusal {
+            tracing::warn!("not taking over: {why}");
             return Ok(());
         }
         // By Raft's order the furthest log holds every committed entry that any of them holds.
@@ -109,6 +124,7 @@ impl Member {
         state.seat(vec![Seat { id: self.me.id, address: self.me.address }]);
         state.anchors = Anchors::None;
         self.is_restart = false;
+        self.pulses.expire(now);
         self.consensus.give_up_forgotten();
         self.consensus.enter_term(now, state.term);
         self.install(now, state);

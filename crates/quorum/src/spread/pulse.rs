@@ -53,6 +53,11 @@ impl Pulses {
         }
     }
 
+    /// Only a newer pulse is believed again.
+    pub fn expire(&mut self, now: Moment) {
+        self.expires_at = self.expires_at.min(now);
+    }
+
     pub fn take_unrelayed(&mut self) -> bool {
         mem::take(&mut self.unrelayed)
     }

@@ -318,3 +318,29 @@ fn two_former_voters_and_two_empty_disks_wait_for_a_successor_that_they_never_kn
     world.run(ms(20_000));
     assert!(world.leader().is_none(), "the former voters have elected");
 }
+
+/// The last pulses of the leader are held up on their way, and reach the run that is about to take over.
+#[test]
+fn a_take_over_is_not_called_off_by_the_late_words_of_a_leader_that_has_stepped_down() {
+    let mut world = World::formed(1, 5, 5);
+    let [_, heir, lost @ ..]: [_; 5] = std::array::from_fn(|n| (world.leader().unwrap() + n) % 5);
+    world.machines[heir].paused_until = world.now + ms(12_000);
+    world.run(ms(500));
+    lost.into_iter().for_each(|n| world.cut_power(n));
+    world.run(ms(9500));
+    world.machines[heir].take_over = Some(term(&world, heir));
+    world.machines[heir].paused_until = world.now;
+    world.start(heir);
+    world.until(ms(4000), |world| world.leader() == Some(heir));
+}
+
+#[test]
+fn a_take_over_is_called_off_by_a_leader_that_can_only_be_heard() {
+    let mut world = World::formed(1, 3, 3);
+    let heir = (world.leader().unwrap() + 1) % 3;
+    world.cuts.extend((0..3).map(|n| (heir, n)));
+    world.machines[heir].take_over = Some(term(&world, heir));
+    world.start(heir);
+    world.run(ms(10_000));
+    assert_eq!(world.quorum(heir).voters().len(), 3);
+}

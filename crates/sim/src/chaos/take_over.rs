@@ -8,7 +8,7 @@ use std::rc::Rc;
 use shoal_base::{BrokerId, mark};
 
 use super::load::Crowd;
-use crate::check::{Demands, Survivors, TIME_TO_MEND};
+use crate::check::{Demands, Survivors, TIME_TO_MEND, check_take_over};
 use crate::promise::broken;
 use crate::{Drive, NewTopic, Sim, ms, secs};
 
@@ -46,9 +46,9 @@ async fn unfold(sim: &Sim) {
     let has_noticed = |&broker: &BrokerId| sim.belief_of(broker).quorum.controller.is_none();
     sim.expect(secs(15), "the survivors miss the controller", || left.iter().all(has_noticed)).await;
 
-    let known =
-        left.iter().filter_map(|&broker| Some(sim.world().process(broker)?.control.image().index)).max();
-    let has_lost_decisions = known < Some(sim.image().index);
+    let best = left.iter().filter_map(|&broker| sim.image_of(broker)).max_by_key(|image| image.index);
+    let (best, last) = (best.expect("the heir runs"), sim.image());
+    let has_lost_decisions = best.index < last.index;
     let are_gone = has_lost_decisions || dice.chance(0.3);
     let mut survivors = Survivors::of(sim, &partitions);
     if are_gone {
@@ -65,6 +65,8 @@ async fn unfold(sim: &Sim) {
     sim.restart_with_take_over(heir);
     let has_taken_over = || sim.controller() == Some(heir) && take_overs(&sim.image()) == 1;
     sim.expect(secs(5), "the survivor takes over, with an alarm", has_taken_over).await;
+    sim.expect(secs(5), "it registers", || sim.belief_of(heir).is_trusted).await;
+    check_take_over(&last, &best, &sim.image(), heir);
     // Two that returned together could elect each other, which is why the documents say that they must stay off.
     for broker in lost {
         sim.start(broker);
@@ -79,7 +81,8 @@ async fn unfold(sim: &Sim) {
         sim.settle().await;
         sim.sleep(secs(8)).await;
         survivors.check(sim, Demands { knows_what_is_blank: true, serves_survivors: false });
-        return sim.expect_addresses_in_place().await;
+        sim.expect_addresses_in_place().await;
+        return keeps_its_promises_again(sim).await;
     }
 
     // The flag has been left in place, and the broker restarts where it hears of no controller.
@@ -96,6 +99,21 @@ async fn unfold(sim: &Sim) {
     }
     sim.audit().await;
     mark!("operator: takes over, and nothing is lost");
+}
+
+async fn keeps_its_promises_again(sim: &Sim) {
+    let config = vec![("retention.ms", "-1".to_owned()), ("min.insync.replicas", "2".to_owned())];
+    let topic = NewTopic { name: "afterwards".to_owned(), partitions: 1, copies: 3, config };
+    let partition = sim.create_topic(&topic).await.remove(0);
+    let mut producer = sim.producer(&partition).await;
+    producer.write().await;
+    sim.settle().await;
+    let leader = sim.leader_of(&partition).expect("it has settled");
+    sim.cut_power(leader);
+    sim.start(leader);
+    let last = producer.write().await;
+    sim.consumer(&partition).read_to(last + 1).await;
+    mark!("operator: writes go on after a take-over that lost disks");
 }
 
 fn take_overs(image: &shoal_metadata::Image) -> usize {

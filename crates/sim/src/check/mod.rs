@@ -27,6 +27,7 @@ pub(crate) use audit::TIME_TO_MEND;
 pub(crate) use commands::note_command;
 pub(crate) use fairness::{Shares, Wait, check_debts};
 pub(crate) use ledger::{Attempt, RecordId};
+pub(crate) use overrides::check_take_over;
 pub(crate) use ownership::{Exchange, MemberNumber};
 use shoal_base::BrokerId;
 pub(crate) use survivors::{Demands, Survivors};

@@ -1,8 +1,32 @@
 //! What `force-leader` excuses. To ask for it excuses nothing, since a partition that has a leader must stay as it is.
+//! And what `--take-over` owes: it keeps all that a survivor knew, and gives out no number again that anybody has seen.
 
+use shoal_base::BrokerId;
 use shoal_metadata::Image;
 
+use crate::promise::broken;
 use crate::world::World;
+
+/// `last` is the furthest that the cluster had got, and `best` the furthest that a survivor had. The heir has registered.
+pub fn check_take_over(last: &Image, best: &Image, after: &Image, heir: BrokerId) {
+    if let Some(event) = best.events().next_back().filter(|event| after.events().all(|it| it != *event)) {
+        broken!(OneOrder, "the take-over has dropped a decision that a survivor held: {event:?}");
+    }
+    for (id, was) in last.partitions() {
+        let is_same_topic = after.topic(id.topic).map(|it| it.uuid) == last.topic(id.topic).map(|it| it.uuid);
+        if let Some(is) = after.partition(id).filter(|is| is_same_topic && is.epoch <= was.epoch) {
+            broken!(
+                OneLeader,
+                "after the take-over, partition {id} is at epoch {}, which is not new",
+                is.epoch
+            );
+        }
+    }
+    let ordinal = after.broker(heir).expect("it has registered").ordinal;
+    if after.index <= last.index || last.brokers().any(|it| it.ordinal >= ordinal) {
+        broken!(OneOrder, "the take-over gives out index {} or registration {ordinal} again", after.index);
+    }
+}
 
 impl World {
     /// Nothing more is promised of a partition that the operator named, once it has got a new epoch together with
