@@ -114,3 +114,45 @@ def hangs_up_without_controller(cluster):
     time.sleep(8)
     write = struct.pack(">hhi", -1, -1, 5000) + about("t", struct.pack(">i", len(ONE)) + ONE)
     return not until(10, lambda: ask(1, 0, 3, write)) and "the write gets a closed connection, and no Kafka error"
+
+
+@case
+def restored_voters_outvote(cluster):
+    """After a blackout four voters of five get their metadata back from a copy. The fifth, which knows better, starts 10 s later."""
+    cluster.grow(3), cluster.grow(5)
+    assert until(20, lambda: len(voters(cluster, 5)) == 5) and cluster.healthy()
+    metadata, copy = lambda broker: cluster.data(broker) / "metadata", lambda broker: cluster.folder / f"copy-{broker}"
+    for broker in range(1, 5):
+        shutil.copytree(metadata(broker), copy(broker))
+    cluster.create("t")
+    assert put(cluster, "t", batch(b"k", b"v", 100))
+    cluster.end(*cluster.running)
+    for broker in range(1, 5):
+        FAULT and (shutil.rmtree(metadata(broker)), copy(broker).rename(metadata(broker)))
+        cluster.start(broker)
+    time.sleep(10)
+    cluster.start(5)
+    settle(cluster, 10)
+    return lost(cluster, "t", 100)
+
+
+@case
+def lagging_voter_leads_empty_ones(cluster):
+    """One broker of three is down while a topic is written. All then start, the other two before their disks are mounted."""
+    cluster.grow(3)
+    FAULT and cluster.end(1)
+    time.sleep(5)
+    place(cluster, "t", [2, 3])
+    assert put(cluster, "t", batch(b"k", b"v", 100))
+    cluster.end(*cluster.running)
+    for broker in (2, 3):
+        cluster.data(broker).rename(cluster.folder / f"disk-{broker}")
+    for broker in (1, 2, 3):
+        cluster.start(broker)
+    time.sleep(10)
+    for broker in (2, 3):
+        cluster.end(broker), cluster.wipe(broker), (cluster.folder / f"disk-{broker}").rename(cluster.data(broker))
+        cluster.start(broker)
+        time.sleep(3)
+    settle(cluster, 10)
+    return lost(cluster, "t", 100)
