@@ -1,7 +1,6 @@
 //! A replica that copies its leader's log.
 
 use shoal_base::{Batch, BrokerId, LeaderEpoch, Offset, PartitionId, mark};
-use shoal_metadata::Motion;
 use shoal_storage::{Certainty, Cutoffs, PastProducers};
 
 use crate::context::{AfterSync, Context, Copying};
@@ -14,11 +13,13 @@ pub struct Follower {
     pub session: Session,
     /// Known once the leader has found our log to be a prefix of its own. Until then we take no batch.
     epoch_start: Option<Offset>,
+    /// The last high watermark that we have saved in this session. The leader is told once it is synced.
+    saved: Option<Offset>,
     /// The leader wants records dropped, and the session rests until they have been set aside.
     is_setting_aside: bool,
     /// It has left its session, because a batch of this size did not fit.
     unfit_bytes: Option<usize>,
-    /// The log needed mending when the session was opened.
+    /// The log needed mending, or had yet to be verified, when the session was opened.
     was_damaged: bool,
     /// The leader's batches do not fit the damage, so the log must be cut and fetched again.
     is_beyond_mending: bool,
@@ -31,6 +32,7 @@ impl Follower {
             leader,
             session,
             epoch_start: None,
+            saved: None,
             is_setting_aside: false,
             unfit_bytes: None,
             was_damaged: false,
@@ -60,7 +62,7 @@ impl Follower {
 
     /// Only a new session tells the leader whether it may vouch for us.
     pub fn review_damage(&mut self, cx: &mut Context) {
-        if self.was_damaged != cx.needs_mending(self.session.partition) {
+        if self.was_damaged != cx.may_need_mending(self.session.partition) {
             self.open_session(cx);
         }
     }
@@ -68,7 +70,7 @@ impl Follower {
     /// Ends any earlier session, and tells the leader where we stand.
     pub fn open_session(&mut self, cx: &mut Context) {
         self.end_session(cx);
-        self.was_damaged = cx.needs_mending(self.session.partition);
+        self.was_damaged = cx.may_need_mending(self.session.partition);
         self.is_beyond_mending &= self.was_damaged;
         if self.is_beyond_mending {
             cx.links.send(self.leader, &Message::ToLeader(self.session, FromFollower::Damaged));
@@ -79,7 +81,7 @@ impl Follower {
 
     fn end_session(&mut self, cx: &mut Context) {
         cx.attempts = cx.attempts.wrapping_add(1);
-        self.session.attempt = cx.attempts;
+        (self.session.attempt, self.saved) = (cx.attempts, None);
         (self.epoch_start, self.is_setting_aside, self.unfit_bytes) = (None, false, None);
     }
 
@@ -116,6 +118,7 @@ impl Follower {
                 cx.store.continue_from(id, cutoffs, purged);
                 self.epoch_start = Some(epoch_start);
                 note_match(cx, id, self.session.epoch);
+                self.save_commit(cx);
                 return self.confirm_when_synced(cx);
             }
             FromLeader::Committed(high_watermark) => return self.commit(cx, high_watermark),
@@ -186,6 +189,8 @@ impl Follower {
             cx.links.send(self.leader, &Message::ToLeader(self.session, leave));
             return Ok(());
         }
+        // As far as the log reaches already, the high watermark rides along with the batch.
+        cx.store.commit(id, high_watermark);
         cx.store.append(cx.now, id, batch);
         self.commit(cx, high_watermark);
         self.confirm_when_synced(cx);
@@ -196,15 +201,10 @@ impl Follower {
     /// hears of the disk seconds late, or may be gone.
     fn has_room_for(&self, cx: &Context, bytes: usize) -> bool {
         // The journal, a segment and the reserve may each grow by the batch, which must not come out of that room.
-        let must_yield =
-            cx.store.usable_bytes() < cx.room_for_writes + 3 * bytes as u64 && self.is_arriving(cx);
+        let must_yield = cx.store.usable_bytes() < cx.room_for_writes + 3 * bytes as u64
+            && cx.is_arriving(self.session.partition);
         mark!("replication: an arriving replica leaves the last room to new writes", if must_yield);
         !must_yield && cx.store.can_store(bytes)
-    }
-
-    fn is_arriving(&self, cx: &Context) -> bool {
-        let ours = cx.image.partition(self.session.partition).and_then(|it| it.replica(cx.me.id));
-        ours.is_some_and(|replica| replica.motion == Motion::Arriving && !replica.is_in_sync())
     }
 
     /// Goes on, if it had left its session for lack of room and there is some now.
@@ -225,10 +225,21 @@ impl Follower {
         cx.after_sync(AfterSync::FollowerDeleted(self.leader, self.session, cutoffs.start));
     }
 
-    fn commit(&self, cx: &mut Context, high_watermark: Offset) {
+    /// While the log is still catching up, no acknowledgement waits for it, and the next batch saves the high watermark.
+    fn commit(&mut self, cx: &mut Context, high_watermark: Offset) {
         let id = self.session.partition;
         if self.epoch_start.is_some() {
-            cx.store.commit(id, high_watermark.min(cx.log(id).end()));
+            cx.store.commit(id, high_watermark);
+            if high_watermark <= cx.log(id).end() {
+                self.save_commit(cx);
+            }
+        }
+    }
+
+    fn save_commit(&mut self, cx: &mut Context) {
+        let saved = cx.store.save_commit(self.session.partition);
+        if self.saved.replace(saved) != Some(saved) {
+            cx.after_sync(AfterSync::FollowerSaved(self.leader, self.session, saved));
         }
     }
 

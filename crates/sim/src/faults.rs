@@ -316,6 +316,14 @@ impl Sim {
         self.rot(broker, drive).truncate(file, size);
     }
 
+    /// From this byte to its end, as a discard or a file system's repair may.
+    pub fn zero_file(&self, broker: BrokerId, drive: Drive, file: &str, from: u64) {
+        info!("* b{broker}'s {file} has zeros from byte {from} on");
+        let file = self.rot(broker, drive).open_existing(file).expect("the file exists");
+        let zeroed = file.size().and_then(|size| file.write_at(from, &vec![0; (size - from) as usize]));
+        zeroed.and_then(|()| file.sync()).expect("the disk is well");
+    }
+
     /// Until the disk is repaired, the files of old records that it has now give this error. No byte is harmed.
     pub fn fail_reads(&self, broker: BrokerId, error: i32) {
         info!("* b{broker}'s segments give the error {error}");
