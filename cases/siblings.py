@@ -1,12 +1,13 @@
 """Faults that an independent check found next to those that had just been fixed."""
 
+import shutil
 import struct
 import time
 
-from quorums import ONE, cli_at, found_by_names, look_through, name_hosts, new_producer, no_writes, place, start, verdict
+from quorums import ONE, cli_at, found_by_names, look_through, lost, name_hosts, new_producer, no_writes, place, put, settle, start, verdict, voters
 from replicas import eight_brokers
 from replicas import place as place_with
-from rig import FAULT, about, ask, case, host, hundred_records, sh, until
+from rig import FAULT, about, ask, batch, case, host, hundred_records, sh, until
 
 
 @case

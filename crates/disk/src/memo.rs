@@ -7,6 +7,7 @@ use std::io;
 use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 
+const FOLDER: &str = "/dev/shm";
 const LARGEST: usize = 512;
 const LONGEST_NAME: usize = 200;
 
@@ -18,7 +19,17 @@ pub struct Memo {
 /// Where the memo of the folder with this absolute path is. If two folders share it, only one has it at a time.
 pub fn memo_path(folder: &Path) -> PathBuf {
     let name = folder.to_string_lossy().replace(|it: char| !it.is_ascii_alphanumeric(), "-");
-    format!("/dev/shm/shoal{}", &name[name.len().saturating_sub(LONGEST_NAME)..]).into()
+    format!("{FOLDER}/shoal{}", &name[name.len().saturating_sub(LONGEST_NAME)..]).into()
+}
+
+/// For whoever deletes the folders under this absolute path. Nothing else removes a memo before the next reboot.
+pub fn remove_memos_under(folder: &Path) {
+    let prefix = memo_path(&folder.join(""));
+    for memo in fs::read_dir(FOLDER).into_iter().flatten().flatten().map(|it| it.path()) {
+        if memo.to_string_lossy().starts_with(&*prefix.to_string_lossy()) {
+            _ = fs::remove_file(memo);
+        }
+    }
 }
 
 impl Memo {
@@ -79,7 +90,7 @@ mod tests {
     #[test]
     fn a_memo_outlives_its_writer_unless_it_was_discarded_or_others_could_write_it() {
         let folder = tempfile::tempdir().unwrap();
-        let open = || Memo::open(folder.path());
+        let open = || Memo::open(&folder.path().join("metadata"));
         open().unwrap().write(b"kept");
         let memo = open().unwrap();
         assert!(memo.read().starts_with(b"kept") && open().is_err());
@@ -92,6 +103,7 @@ mod tests {
         memo.file.set_permissions(fs::Permissions::from_mode(0o666)).unwrap();
         memo.file.unlock().unwrap();
         assert!(open().is_err());
-        memo.discard();
+        remove_memos_under(folder.path());
+        assert!(!memo.path.exists());
     }
 }

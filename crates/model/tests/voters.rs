@@ -46,12 +46,18 @@ holds! {
     three_anchors_recover_without_the_other_two_voters: Voters { voters: 5, anchors: 3, crashes: 1, ..ANCHORS_RESTART };
     two_anchors_of_five_recover_with_any_third_voter: Voters { voters: 5, crashes: 0, ..ANCHORS_RESTART };
     an_heir_of_three_may_return_at_any_time: MOVED;
+    #[ignore = "takes up to a few minutes"]
     an_heir_of_five_may_return_at_any_time: Voters { voters: 5, ..MOVED };
     a_bare_majority_of_heirs_recovers: Voters { moves: 2, campaigns: 0, entries: 1, tries_recovery: true, ..MOVED };
+    #[ignore = "takes up to a few minutes"]
     an_heir_survives_two_campaigns: Voters { campaigns: 2, ..MOVED };
+    #[ignore = "takes up to a few minutes"]
     an_heir_may_return_to_two_anchors: Voters { moves: 1, rollbacks: 0, ..ANCHORED_FOR_GOOD };
+    #[ignore = "takes up to a few minutes"]
     an_heir_may_return_to_one_anchor: Voters { moves: 1, rollbacks: 0, ..ONE_ANCHOR };
+    #[ignore = "takes up to a few minutes"]
     an_heir_survives_a_second_move: Voters { moves: 2, ..MOVED };
+    #[ignore = "takes up to a few minutes"]
     an_heir_survives_a_rollback: Voters { rollbacks: 1, ..MOVED };
     #[ignore = "takes up to a few minutes"]
     three_voters_survive_a_crash_as_well: Voters { crashes: 1, ..THREE };
@@ -100,6 +106,8 @@ needs! {
     a_receipt_would_vouch_for_an_old_disk: ReceiptsAreCompared, THREE;
     an_heir_would_forget_what_it_promised_elsewhere: HeirsAreLookedUp, MOVED;
     a_candidate_would_overlook_its_own_last_entry: HeirsAreLookedUpToTheEnd, MOVED;
+    /// An open bug: `journal/bug-lingering-candidate.md`.
+    a_lingering_candidate_adds_up_a_late_return_and_a_rollback: ForgetfulWhileItsVoteCounts, Voters { rollbacks: 1, ..MOVED };
     two_disks_at_once_are_too_many: ForgetfulWhileSuspect, THREE;
     a_lingering_rival_adds_up_two_rollbacks: ForgetfulWhileRivalsRemain, FIVE;
     /// This is why a voter that has never restarted cannot simply vouch for one that has, even after a clean

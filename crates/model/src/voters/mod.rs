@@ -65,7 +65,7 @@ pub enum Rule {
     ForgetfulWhileSuspect,
     /// ...or while a leader or candidate that it has left behind still counts its replies.
     ForgetfulWhileRivalsRemain,
-    /// Where there are anchors, that includes a candidate of a term that it has forgotten.
+    /// Where there are anchors or heirs, that includes a candidate of a term that it has forgotten.
     ForgetfulWhileItsVoteCounts,
 }
 

@@ -206,7 +206,9 @@ impl Voters {
                     let it = &state.campaigns[campaign as usize];
                     let has_its_vote = !it.won && me.parts[campaign as usize].voted;
                     (it.term, it.won) < (me.term, true)
-                        || has_its_vote && self.anchors > 0 && self.keeps(Rule::ForgetfulWhileItsVoteCounts)
+                        || has_its_vote
+                            && (self.anchors > 0 || self.moves > 0)
+                            && self.keeps(Rule::ForgetfulWhileItsVoteCounts)
                 });
             let me = &mut state.voters[voter];
             me.trusted = trusted;

@@ -58,10 +58,13 @@ const WAIT_FOR_ALL: Duration = Duration::from_secs(3);
 /// What a real ballot gets for its syncs. It grows with each that fails, to suit slow disks, links and voters.
 const BALLOTS: [Duration; 2] = [Duration::from_millis(150), Duration::from_millis(600)];
 const LONGEST_BALLOT: Duration = Duration::from_millis(2400);
+/// The votes of suspects add up only within this time. Over a longer one, their disks could have forgotten in turn.
+const VOTES_LAST: Duration = Duration::from_secs(10);
 
 pub struct Election {
     /// When this run began.
     started: Moment,
+    term_began: Moment,
     /// Of this term.
     leader: Option<Sender>,
     loyal_until: Moment,
@@ -105,6 +108,7 @@ impl Election {
     pub fn new(seed: u64, now: Moment) -> Self {
         Self {
             started: now,
+            term_began: now,
             leader: None,
             loyal_until: now,
             hurried_since: None,
@@ -130,6 +134,7 @@ impl Election {
         (self.leader, self.voted_for, self.invited) = (None, None, false);
         (self.backed, self.put_off) = (None, None);
         self.votes.clear();
+        self.term_began = now;
         self.loyal_until = now;
         self.stand_at = now;
         self.quiet_until = now + self.ballot_time();
@@ -347,6 +352,9 @@ impl Consensus {
     /// raft-rs would win on a bare majority, so it is shown the votes only once they are enough.
     fn close_ballot(&mut self, now: Moment) {
         let Some((term, trial)) = self.ballot() else { return };
+        if !trial && now - self.election.term_began > VOTES_LAST {
+            self.election.votes.retain(|_, vote| vote.trusted);
+        }
         let votes = Vec::from_iter(self.election.votes.values().copied().chain([self.vote_of(self.me.id)]));
         let has_waited = now - self.election.started >= WAIT_FOR_ALL
             || !rests_on_restarted(self.voters.len(), &self.anchors, &votes);

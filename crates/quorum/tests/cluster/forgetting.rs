@@ -293,3 +293,26 @@ fn a_lone_voter_that_knows_of_nobody_listens_while_it_hears_of_a_controller() {
     world.run(ms(6000));
     assert_eq!(world.quorum(0).leading(), None);
 }
+
+/// While it was paused, those who voted may have forgotten that one after the other, and decided something in between.
+#[test]
+fn a_candidate_that_was_paused_does_not_win_on_the_old_votes_of_suspects() {
+    let mut world = World::formed(1, 3, 3);
+    let term = |world: &World, n: usize| world.quorum(n).status(world.time()).term;
+    let before = term(&world, 0);
+    (0..3).for_each(|n| world.cut_power(n));
+    world.run(ms(10));
+    world.sync_time = ms(20)..ms(21);
+    world.start_all();
+    while (0..3).all(|n| term(&world, n) == before) {
+        world.run(ms(1) / 10);
+    }
+    let candidate = (0..3).find(|&n| term(&world, n) > before).unwrap();
+    world.machines[candidate].paused_until = world.now + ms(30_000);
+    world.run(ms(100));
+    world.isolate(&[candidate]);
+    world.run(ms(30_000));
+    assert_eq!(world.leader(), None);
+    world.cuts.clear();
+    world.settle();
+}

@@ -164,6 +164,12 @@ impl Disk {
     }
 }
 
+impl Drop for Disk {
+    fn drop(&mut self) {
+        self.clear_memory();
+    }
+}
+
 fn copy(from: &Path, to: &Path) {
     run("cp -a -T", [from, to]);
 }
