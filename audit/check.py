@@ -51,6 +51,7 @@ CHECKS = [
     ("docs", records.committed_offsets_stay),
     ("docs", records.the_group_skips_nothing),
     ("docs", timing.brokers_do_not_die_by_themselves),
+    ("docs", timing.no_consumer_deadlocks),
     ("run", timing.each_kind_of_request_succeeds),
     ("run", timing.the_run_was_whole),
 ]
@@ -77,7 +78,6 @@ def describe(history):
           f"of {sum(len(note['writes']) for note in history.notes['keyed writes'])}")
     print(f"answered: {', '.join(f'{len(history.answered(what))} {what}' for what in ('probe', 'latest', 'fetch', 'commit', 'committed', 'create'))}")
     print(f"{len(history.views)} views; consumers' errors: {tally(note['error'] for note in history.notes['reader error']) or 'none'}")
-    print(f"consumers that deadlocked and were replaced: {tally(note['client'] for note in history.notes['deadlock']) or 'none'}")
     print(f"longest wait where 15 s are promised: {waits[-1][0]:.1f} s, from {history.when(waits[-1][1])}")
     print(f"load average: median {median(loads):.0f}, most {max(loads):.0f}; "
           f"a 1 s sleep was at most {max(note['late'] for note in history.notes['machine']):.2f} s late\n")

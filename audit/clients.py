@@ -50,7 +50,7 @@ def write(run, writer):
 
 def outliving_deadlocks(run, read):
     """librdkafka's consumer can deadlock (journal/independent-check.md). Its main thread then stops sending statistics,
-    which it does every second whatever the brokers do. Only such a client is replaced: one that lives and starves is not."""
+    which it does every second whatever the brokers do. Such a client is replaced, and fails the run."""
     while time.time() < run.end:
         run.pulse = Value("d", time.time(), lock=False)
         client = Process(target=read, args=(run,))

@@ -87,7 +87,8 @@ def no_fetch_is_out_of_range(history):
 
 
 def a_lone_replica_serves_reads(history):
-    history.faults[:] = [fault(history, broker, "crash") for broker in history.views[-1]["partitions"][f"{TOPIC}/0"][2][1:]]
+    early = [view for view in history.views if view["at"] < history.run["start"] + 15][-1]
+    history.faults[:] = [fault(history, broker, "crash") for broker in early["partitions"][f"{TOPIC}/0"][2][1:]]
     for fetch in history.notes["fetch"]:
         fetch["error"] = 6
 
@@ -167,6 +168,10 @@ def committed_offsets_stay(history):
 
 def brokers_do_not_die_by_themselves(history):
     history.notes["died"].append({"broker": 0, "at": history.run["end"], "code": 1})
+
+
+def no_consumer_deadlocks(history):
+    history.notes["deadlock"].append({"client": "tail", "at": history.run["end"]})
 
 
 def the_run_was_whole(history):

@@ -11,14 +11,17 @@ ANY = [*NETWORK, "crash", "crash", "stop", "pause", "pause", "power", "power", "
 FORGETFUL = ["empty", "old"]
 CUT_OFF, FULL, SLOW = ("isolate", "replicas", 0, 25), ("full", "all", 0, 25), ("slow", "leader", 0, 25)  # kind, aim, delay and seconds
 LONG_FULL = ("full", "all", 0, 37)
+STALL, TWO_DEAD = ("pause", "leader", 0, 2), [("crash", "first replica", 0, 20), ("power", "second replica", 0, 20)]
 LONE = [[CUT_OFF], [LONG_FULL, ("crash", "controller's rack", 8, 6)], [SLOW],  # in turn, each after a long rest
         [LONG_FULL, ("power", "all", 10, 2)], [CUT_OFF], [FULL]]
+OPENING = [[STALL], TWO_DEAD]  # Their checks need a cluster that is well, which is sure only at the start.
+LONE_SECONDS, REST = 65, 17  # the most that a lone round takes with its rests, and the rest before it
 
 
 @dataclass
 class Fault:
     kind: str
-    aim: str  # at "leader", "controller", "broker", "rack", "controller's rack", "replicas" or "all"
+    aim: str  # at "leader", "controller", "broker", "rack", "controller's rack", "replicas", one of a partition's, or "all"
     number: int  # which partition's leader, which broker or rack, or which aging topic's replicas
     at: float
     lasts: float
@@ -27,6 +30,9 @@ class Fault:
     def victims(self, brokers, view):
         if self.aim == "replicas":
             return view["partitions"].get(f"{AGING[self.number % len(AGING)]}/{self.seed % AGING_PARTITIONS}", [0, 0, []])[2]
+        if self.aim.endswith(" replica"):
+            replicas = view["partitions"].get(f"audit/{self.number % PARTITIONS}", [0, 0, [0, 1]])[2]
+            return [replicas[self.aim == "second replica"]]
         leader = view["partitions"].get(f"audit/{self.number % PARTITIONS}", [-1])[0]
         one = {"leader": leader, "controller": view["controller"], "controller's rack": view["controller"]}.get(self.aim, -1)
         one = one if one >= 0 else self.number % brokers
@@ -69,11 +75,16 @@ def draw_round(dice, at):
 
 
 def rounds(seed, start, seconds, lone_every):
-    """Yields when each round is aimed, and its faults. The first twelfth of a run has none."""
-    dice, at, lone = random.Random(seed), start + max(5, seconds / 12), itertools.cycle(LONE)
+    """Yields when each round is aimed, and its faults. The first twelfth of a run has none.
+
+    A lone round comes early if it would otherwise not be reached, so that a run of ten minutes gives every check its cases."""
+    dice, at, lone, unmet = random.Random(seed), start + max(5, seconds / 12), itertools.cycle(LONE), len(LONE)
+    for faults in OPENING if seconds >= 600 else []:
+        yield at, [Fault(kind, aim, seed, at + 1.5, lasts, dice.getrandbits(32)) for kind, aim, _, lasts in faults]
+        at += faults[0][3] + 10
     for number in itertools.count(1):
-        alone = number % lone_every == 0
-        at += 17 if alone else 0
+        alone = number % lone_every == 0 or seconds >= 600 and unmet > 0 and at + unmet * LONE_SECONDS + 45 > start + seconds
+        at, unmet = at + REST * alone, unmet - alone
         if at >= start + seconds - 5:
             return
         turn = int(at + 1 - start) // TURN  # of the topic that has just been given the short retention

@@ -529,8 +529,16 @@ One is as strict as it was. The others keep an excuse, and for two of those a pa
 | `check-narrows-forgetful-voter` | Unchanged | It is a narrower assumption, which [the guarantees](../docs/guarantees.md#5-a-fault-may-cost-time-never-a-right-answer) state, and the model keeps the counter-example. | Not listed by itself: a second disk that forgets while the first one's old vote still counts. [metadata-goes-back](bug-metadata-goes-back.md) is the nearest. |
 | `check-eases-forgotten-topic` | Unchanged. The side topic of the blackouts now has `min.insync.replicas=3` too. | Yes. The old layout now waits, which `two_old_and_two_empty_voters_wait_for_the_fifth` demands, and no assertion changed. | [metadata-goes-back](bug-metadata-goes-back.md), and for the minimum [wiped-plus-dead-stops](bug-wiped-plus-dead-stops.md) |
 | `check-off-while-hook-unwell` | Narrowed: only a broker that is kept from its own address is excused, and only as a successor. | Yes. It goes by the faults of the run, and no client could reach such a broker. | [broken-hook-stops-brokers](bug-broken-hook-stops-brokers.md) |
-| `audit-excuses-exit` | Unchanged | Yes. It needs a start with no data folder and no free byte. | [no-start-without-room](bug-no-start-without-room.md) |
-| `audit-replaces-consumer` | Unchanged | Yes, towards the brokers. The deadlock is the library's, and a consumer that lives and gets nothing still fails the run. | [librdkafka-deadlock](bug-librdkafka-deadlock.md) |
+| `audit-excuses-exit` | **Restored** since: any exit that nobody asked for fails the run. | There is none left. | [no-start-without-room](bug-no-start-without-room.md) |
+| `audit-replaces-consumer` | **Restored** since: a deadlock fails `no_consumer_deadlocks`. The consumer is still replaced, so that the other checks have cases. | There is none left. | [librdkafka-deadlock](bug-librdkafka-deadlock.md) |
+
+## The audit's lone replica, and its schedule
+
+| Test | Change, and why | Verdict |
+|---|---|---|
+| `a_lone_replica_serves_reads` ([audit](../audit/README.md)) | It took a partition's replicas from the last view of the run, and now takes them from the time of the fault. With seed 620602 it blamed a broker that got its copy only later. | The old check was wrong once copies had moved. The demand is the same, and that record gives 30 cases where it gave 27. |
+| The audit's schedule | A run of ten minutes or more begins with a stall and with two deaths, and a lone round comes early if it would otherwise not be reached. Several runs had failed for a check without cases. | It is wider, and thinner: a run of 15 minutes has about 22 random rounds where it had 25. An old seed now draws another schedule. |
+| The storm's draws | It has one more fault and one more act, and its probes also read old records. The drills do not count towards its minutes. | It is wider. An old seed now draws other waves. |
 
 ## A crowd that missed a broker
 

@@ -69,10 +69,11 @@ def dead_leaders_are_replaced_within_15_s(history):
 
 def a_lone_replica_serves_reads(history):
     """Where two of a partition's three are dead. The first record was committed long before."""
-    replicas = [set(history.views[-1]["partitions"].get(f"{TOPIC}/{partition}", [0, 0, []])[2]) for partition in range(PARTITIONS)]
     for start, end, in_force, harmed in spells(history):
         if history.run["brokers"] >= 5 and len(harmed) == 2 and all(fault["kind"] in DEAD for fault in in_force):
             dead = {fault["broker"] for fault in in_force}
+            view = max((view for view in history.views if view["at"] < start + PROMISED), key=progress)  # Copies move during a run.
+            replicas = [set(view["partitions"].get(f"{TOPIC}/{partition}", [0, 0, []])[2]) for partition in range(PARTITIONS)]
             fetches = [f for f in history.notes["fetch"] if start + PROMISED < f["sent"] and f["at"] < end - SKEW and not f["wanted"]
                        and replicas[f["partition"]] - dead == {f["broker"]}]
             for fetch in history.counted(a_lone_replica_serves_reads, fetches):
@@ -130,14 +131,16 @@ def overdue_writes_time_out(history):
 
 
 def brokers_do_not_die_by_themselves(history):
-    """But one that has no data folder, on a disk with no room to make one, may decline to start."""
-    starts = history.counted(brokers_do_not_die_by_themselves, history.notes["start"])
+    history.counted(brokers_do_not_die_by_themselves, history.notes["start"])
     for death in history.notes["died"]:
-        start = [s for s in starts if s["broker"] == death["broker"] and s["at"] < death["at"]][-1]
-        faults = [fault for fault in history.faults_during(start["at"], start["at"]) if fault["broker"] == death["broker"]]
-        no_room = any(fault["kind"] == "full" and fault["detail"] == 0 for fault in faults)
-        if not (no_room and not start["folder"] and death["code"] == 1 and death["at"] < start["at"] + 2):
-            yield f"{history.when(death['at'])}: {death}"
+        yield f"{history.when(death['at'])}: {death}"
+
+
+def no_consumer_deadlocks(history):
+    """Unmodified clients are promised to work, whoever is to blame. One that hangs is replaced only so that the other checks have cases."""
+    history.counted(no_consumer_deadlocks, history.batches)
+    for note in history.notes["deadlock"]:
+        yield f"{history.when(note['at'])}: the consumer `{note['client']}` had shown no sign of life for 10 s"
 
 
 def each_kind_of_request_succeeds(history):

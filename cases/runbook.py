@@ -1,0 +1,138 @@
+"""The procedures that docs/operations.md gives in prose, followed to the letter. A test runs those that it gives as commands."""
+
+import re
+import shutil
+import subprocess
+import time
+
+from disks import FILLER, flip, named, push_out_of_memory, read_until
+from promises import copies, status
+from quorums import ONE, place, put, start, voters
+from rig import batch, case, hundred_records, lost, sh, until
+
+
+def is_whole(cluster, written, seconds=60):
+    """What is wrong, if the cluster is not Healthy with all its records and taking more."""
+    if not until(seconds, lambda: cluster.healthy(5)):
+        return f"it is not Healthy: {' '.join(cluster.cli('status').stdout.split()[:90])}"
+    return lost(cluster, "t", written) or not put(cluster, "t", ONE) and "it takes no writes"
+
+
+def set_aside(cluster, *brokers):
+    """The lines that `shoal losses read` prints."""
+    files = [file for broker in brokers for file in cluster.data(broker).glob("logs/set-aside.*")]
+    return subprocess.run([cluster.shoal, "losses", "read", *files], text=True, capture_output=True).stdout
+
+
+@case
+def runbook_rack_replaced(cluster):
+    """A lost rack, and P69: "if the rack will not return, start new brokers in a new rack and drain the old ids"."""
+    cluster.grow(6), cluster.create("t"), cluster.create("wide", "--partitions 24")
+    assert put(cluster, "t", batch(b"k", b"v", 100)) and until(20, lambda: len(voters(cluster, 6)) == 5)
+    cluster.end(1, 4), time.sleep(5)
+    start(cluster, 7, rack="new"), start(cluster, 8, rack="new"), time.sleep(5)
+    for broker in (1, 4):
+        if (ran := cluster.cli(f"drain {broker}")).returncode:
+            return f"shoal drain {broker}: {ran.stdout} {ran.stderr}"
+    racks = [{"new" if broker > 6 else broker % 3 for broker in it} for it in copies(cluster, "wide")]
+    forgotten = until(60, lambda: {it["id"] for it in status(cluster)["brokers"]} == set(cluster.running))
+    return is_whole(cluster, 100) or (not forgotten or min(map(len, racks)) < 3) and f"the old ids are forgotten: {forgotten}; the racks are {racks}"
+
+
+@case
+def runbook_seed_drained(cluster):
+    """Adding and draining: a join address is drained and stopped, the others name another, and all restart."""
+    hundred_records(cluster), cluster.grow(4)
+    assert cluster.cli("drain 1").returncode == 0
+    cluster.stop(1)
+    if not until(60, lambda: len(status(cluster)["brokers"]) == 3):
+        return "it is not forgotten after a minute"
+    cluster.size = 3
+    cluster.end(2, 3, 4)
+    for broker in (2, 3, 4):
+        start(cluster, broker, join=",".join(f"{cluster.network}.{seed}:9093" for seed in (2, 3, 4)))
+    return is_whole(cluster, 100)
+
+
+@case
+def runbook_single_copy_gone(cluster):
+    """A disk that was not mounted: a topic with a single copy waits, and once forced "goes on from what is left"."""
+    cluster.grow(3), place(cluster, "t", [3])
+    assert put(cluster, "t", batch(b"k", b"v", 100))
+    cluster.stop(3), cluster.wipe(3), cluster.start(3), time.sleep(8)
+    if cluster.cli("status").returncode != 4 or cluster.write("t", ONE):
+        return "the partition does not wait"
+    cluster.cli("force-leader --yes"), time.sleep(3)
+    if cluster.cli("status").returncode != 3:
+        return "after the override it is not Degraded"
+    cluster.cli("losses acknowledge")
+    return is_whole(cluster, 0)
+
+
+@case
+def runbook_voters_restored(cluster):
+    """Most voters were restored from a backup: "Stop it, move its `metadata` folder away, and start it again"."""
+    hundred_records(cluster)
+    cluster.end(1, 2, 3)
+    [sh(f"cp -a {cluster.data(broker)} {cluster.folder}/{broker}.backup") for broker in (1, 2)]
+    [cluster.start(broker) for broker in (1, 2, 3)]
+    assert cluster.healthy()
+    cluster.create("later"), cluster.cli("produce later", "forgotten\n"), time.sleep(2), cluster.end(1, 2, 3)
+    for broker in (1, 2):
+        cluster.wipe(broker), (cluster.folder / f"{broker}.backup").rename(cluster.data(broker)), cluster.start(broker)
+    forked = until(30, cluster.controller) and [cluster.create(f"other{n}") for n in range(3)]
+    cluster.start(3), time.sleep(15)
+    if forked and not cluster.healthy(1):
+        cluster.end(3), (cluster.data(3) / "metadata").rename(cluster.folder / "away"), cluster.start(3), time.sleep(15)
+    if cluster.read("later") != ["forgotten"] and not until(30, lambda: "forgotten" in set_aside(cluster, 3) and status(cluster)["losses"]["open"]):
+        return "the forgotten topic's record is neither served, nor set aside with an alarm"
+    cluster.cli("losses acknowledge")
+    return is_whole(cluster, 100)
+
+
+@case
+def runbook_metadata_gone(cluster):
+    """The metadata is gone on every broker. The old logs are set aside, and (P79) written again through `shoal produce`."""
+    cluster.grow(3), cluster.create("t")
+    lines = "".join(f"key{n % 7}:invoice {n}\n" for n in range(500))
+    assert cluster.cli("produce t -s :", lines).returncode == 0
+    cluster.end(1, 2, 3)
+    for broker in (1, 2, 3):
+        shutil.rmtree(cluster.data(broker) / "metadata"), sh(f"rm {cluster.data(broker)}/logs/id.cluster.*"), cluster.start(broker)
+    if not until(60, lambda: set_aside(cluster, 1) and status(cluster)["losses"]["open"]):
+        return "nothing was set aside with an alarm"
+    cluster.create("t"), time.sleep(5), cluster.cli("losses acknowledge")
+    sh(f"{cluster.shoal} losses read -s : {cluster.data(1)}/logs/set-aside.* | {cluster.shoal} produce t -s : --bootstrap {cluster.network}.1:9092")
+    return cluster.cli("consume t -s :").stdout != lines and "what was written again differs" or is_whole(cluster, 500)
+
+
+@case
+def runbook_name_is_held(cluster):
+    """A name that is held: its brokers are stopped, so it is reused by `unclean.topic.recreation.enable`, with an alarm."""
+    cluster.grow(5), until(20, lambda: len(voters(cluster, 5)) == 5), place(cluster, "t", [4, 5])
+    assert put(cluster, "t", batch(b"k", b"old", 100))
+    cluster.end(4, 5), time.sleep(6)
+    assert cluster.cli("topic delete t --yes").returncode == 0
+    if cluster.cli("topic create t").returncode == 0 or not re.search("4.*5", cluster.cli("status").stdout):
+        return "the name was not held"
+    steps = ["settings set unclean.topic.recreation.enable=true", "topic create t", "settings unset unclean.topic.recreation.enable"]
+    if any(cluster.cli(words).returncode for words in steps) or not status(cluster)["losses"]["open"]:
+        return "the steps failed, or raised no alarm"
+    cluster.start(4), cluster.start(5), time.sleep(8), cluster.cli("losses acknowledge")
+    return is_whole(cluster, 0) or "old" in cluster.read("t") and "the old records are back"
+
+
+@case
+def runbook_damage_everywhere(cluster):
+    """A damaged copy: no copy can read a record, so the operator deletes the records up to the end of the damage."""
+    cluster.grow(3), cluster.create("t")
+    assert put(cluster, "t", FILLER) and put(cluster, "t", named("spoilt"))
+    push_out_of_memory(cluster, "t"), push_out_of_memory(cluster, "t"), time.sleep(40)  # for a checkpoint, so that the journal is not needed
+    for broker in (1, 2, 3):
+        flip(cluster, broker, "spoilt")
+    if not until(90, lambda: read_until(cluster, "t", 802, 1) < 802 and status(cluster)["losses"]["open"]):
+        return "no alarm names the damage"
+    if read_until(cluster, "t", 802, 20, offset=2) < 802:
+        return "the records behind the damage are not served"
+    cluster.delete_records("t", 2), time.sleep(15), cluster.cli("losses acknowledge")
+    return is_whole(cluster, 800)
