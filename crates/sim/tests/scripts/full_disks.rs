@@ -183,7 +183,7 @@ fn if_both_restart_too_soon_the_follower_skips_the_write_once_it_has_expired() {
 
 /// The leader's own disk has room, and its log is never quiet.
 #[test]
-fn a_write_that_was_acknowledged_after_the_last_append_is_read_although_the_end_is_unknown() {
+fn a_write_that_was_committed_after_the_last_append_is_read_although_the_end_is_unknown() {
     apart(async |sim| {
         let (partition, mut producer) = stock_up(sim, &[A, B]).await;
         let other = sim.producer(&partition).await;
@@ -192,7 +192,7 @@ fn a_write_that_was_acknowledged_after_the_last_append_is_read_although_the_end_
         producer.work_for(ms(20)).await;
         sim.cut_one_way(&[A], &[B]);
         write_in_vain(sim, &partition, other, 50).await;
-        producer.flush().await;
+        sim.consumer(&partition).read_to(WRITTEN + 1).await;
         sim.crash(B);
         // Long enough for a sweep, and too short for a checkpoint.
         sim.sleep(ms(1200)).await;
@@ -202,5 +202,29 @@ fn a_write_that_was_acknowledged_after_the_last_append_is_read_although_the_end_
         [A, B].into_iter().for_each(|broker| sim.start(broker));
         sim.expect_readable(&partition).await;
         assert!(sim.lacks_room_to_vouch(&partition));
+    });
+}
+
+/// See `journal/bug-full-restart-hides-the-tail.md`. No broker can tell this story from the one in which B's disk is old.
+#[test]
+#[should_panic(expected = "the latest offset is known")]
+fn the_end_is_known_although_both_restart_with_a_write_that_b_has_no_room_for() {
+    apart(async |sim| {
+        let partition = restart_with_a_write_that_b_lacks(sim, 50).await;
+        expect_the_end_at(sim, &partition, WRITTEN).await;
+    });
+}
+
+/// See `journal/bug-full-cluster-stays-full.md`.
+#[test]
+#[should_panic(expected = "a topic is deleted from disks that keep no reserve")]
+fn full_disks_that_keep_no_reserve_can_be_freed() {
+    apart(async |sim| {
+        stock_up(sim, &[A, B]).await;
+        for broker in sim.brokers() {
+            Drive::BOTH.iter().for_each(|&drive| sim.fill_disk_despite_reserve(broker, drive, 0));
+        }
+        sim.within(FOR_GOOD, "a topic is deleted from disks that keep no reserve", sim.delete_topic("t"))
+            .await;
     });
 }
