@@ -2,6 +2,7 @@
 
 import fcntl
 import os
+import re
 import shutil
 import signal
 import struct
@@ -130,6 +131,12 @@ class Broker:
             os.close(root)
             shell("umount", self.disk)
             self.mount()
+            self.lose_memory()
+
+    def lose_memory(self):
+        """What the broker keeps in its machine's memory outlives a crash, and not a power cut."""
+        for memo in Path("/dev/shm").glob(f"shoal{re.sub('[^a-zA-Z0-9]', '-', str(self.data.resolve()))}-*"):
+            memo.unlink()
 
     def back_up(self):
         with self.lock, self.paused():

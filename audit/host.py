@@ -44,6 +44,8 @@ class Host:
             case "empty" | "old":
                 hold(broker.outage())
                 broker.forget(restore=fault.kind == "old")
+                if dice.random() < 0.5:
+                    broker.lose_memory()
             case "rot":
                 hold(broker.outage())
                 return broker.rot(dice)
@@ -155,6 +157,7 @@ def main():
         host.note_busiest_thread()
         host.broker.revive()
     host.broker.end(signal.SIGKILL)
+    host.broker.lose_memory()
     shell("umount", host.broker.disk)
 
 
