@@ -10,3 +10,7 @@ a controller refused or granted that.
 A leader now admits nobody while it knows no controller. `lost_leaders::a_follower_that_catches_up_and_dies_while_there_is_no_controller_stops_no_write` shows it. It fails with the fix taken out. The case holds.
 
 A proposal that has been sent may have been granted, and the follower could then be elected. So the leader cannot safely stop waiting for it.
+
+**Why the rest stays.** Take two histories. In the first the proposal was lost, and the voters are down. In the second it was granted, and the voters and the follower are only cut off from the leader and the other follower.
+Those two see the same in both. In the first the promise wants writes acknowledged. In the second the controller elects the proposed follower, and every write that was acknowledged without it is lost.
+A further round of messages would only move the moment from which the leader must wait. Making a newly admitted follower unelectable until a second round has the same window before that round.

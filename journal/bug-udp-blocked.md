@@ -1,11 +1,19 @@
 # udp-blocked
 
-**Status:** partly fixed. **Kind:** E.
+**Status:** fixed. **Kind:** E.
 
-**What is left:** While UDP is blocked between brokers, nobody is fenced, demoted or let back after a fence, no dead broker is rebuilt, and `shoal status` does not say why. Writes go on, but a leader whose disk crawls keeps them waiting (the case `crawling-leader-without-udp`). Open UDP on the peer port. `lost_leaders::a_dead_broker_is_fenced_while_udp_is_cut` is expected to fail.
+**How it showed.** A firewall dropped UDP between brokers, a leader crashed, and no write was acknowledged for all 30 s of the case. [The followers' word](lost-leaders.md) then moved such a leader.
+But nobody was fenced, demoted or let back after a fence, so a leader whose disk crawled kept writes waiting while `shoal status` said Healthy (the case `crawling-leader-without-udp`).
 
-A firewall dropped UDP between brokers, a leader crashed, and no write was acknowledged for all 30 s of the case. The witnesses ping and report only by UDP, so no verdict had a majority.
+**The cause.** The witnesses pinged and reported only by UDP, so no verdict had a majority.
 
-[The followers' word](lost-leaders.md) now moves the leader, which then drops the dead broker. `lost_leaders::a_leader_that_crashes_while_no_witness_can_see_is_replaced` shows it. It fails with the fix taken out. The case holds.
-An independent check found that a leader whose disk hung still kept its partition. It now resigns after 8 s.
-We did not send the witnesses' pings by TCP. Starved voters look blind too, and would be given that work when they can least do it.
+**The fix** (`membership/src/fallback.rs`). When a machine that takes connections has answered no ping for 300 ms, one ping goes by TCP too. A pong returns the way that its ping came. While only TCP works,
+everything between that witness and that broker goes both ways: pings, reports, hints, complaints and questions about the date. The first pong by UDP ends that.
+`shoal status` says Degraded at either of the two, and names the other. Gossip has no such fallback, since it would need a connection between every two brokers.
+
+We had rejected this once, because starved voters look blind too, and would get more work. A peer that is only starved answers by UDP no later than by TCP, so it costs one trial for each 300 ms at most.
+
+**The tests.** The four scripts of `sim/tests/scripts/without_udp.rs`, each of which we saw fail without the fix. The seeds now draw cuts of UDP, and their check of the 15 s takes no such cut for an excuse.
+
+**The cost.** Two new kinds of message, which a broker of an older version ignores with a warning. A broker that is stalled gets a few pings by TCP. While UDP is blocked, each voter keeps a connection to every broker, a lost packet delays the
+pings behind it, and the cluster is not called Healthy. This has run with three real brokers and with up to twelve simulated ones, and not at 300.

@@ -30,7 +30,10 @@ connection after 3 s. The simulator's streams now end so too, and showed the sam
 
 `sim/tests/scripts/lost_leaders.rs` cuts everything, TCP, UDP or large packets, in either direction or both. It does so around a leader without a vote, a
 voter and the controller, and demands that no write waits for 15 s. The planted bug `followers-word-is-ignored` takes the rule out.
-The seeded storms do not yet draw cuts by protocol or size.
+
+The seeded storms draw the same cuts: in one direction or both, around a broker, between a leader and one or all of its followers, and for UDP everywhere. One storm in twenty keeps such a cut throughout.
+`sim/src/check/cuts.rs` fails a run in which a leader and an in-sync follower stay cut from each other for 15 s, while enough trusted replicas and voters are well. A loss of large packets counts while a link hangs for it and
+the partition is written to. A cut of UDP excuses nothing. The check found [a leader that limped on](bug-limping-leader.md).
 
 ## An independent check
 
@@ -40,7 +43,7 @@ No leader moved in a cluster that was well, through pauses of 2 s, 3% loss, bloc
 - With UDP blocked, a leader whose write-ahead log hung kept its partition, since its links still answered. A leader now resigns once writes have waited 8 s for its disk alone.
 - With `min.insync.replicas=3` and one link cut, the leader stayed although another replica reached both. That is the third case above.
 
-It then found that [status hid a needed follower that was cut off](bug-needed-follower-yet-healthy.md), and that a leader whose disk only crawls while UDP is blocked [still stays](bug-udp-blocked.md).
+It then found that [status hid a needed follower that was cut off](bug-needed-follower-yet-healthy.md), and that a leader whose disk only crawls while UDP is blocked [stayed](bug-udp-blocked.md).
 
 ## The cost, and the limits
 

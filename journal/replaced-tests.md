@@ -495,7 +495,15 @@ The verdicts are those of an independent check, by reading only.
 | `old_age::retries_are_recognised_while_a_producers_sequence_wraps` | Its four batches had to reach the leader within 50 ms of attempts that each hang up at once. It now goes on until they have. The assertions are the same. | As strict. The 50 ms were the story's premise, and no demand. |
 | The simulator's clients | `force_leader` asks a broker that runs, since a script failed by asking one without power. A client asks no silent broker for the leader again until another has answered, since a script's limit of 3 s failed twice after the cluster had named new leaders in 0.3 s. | The first is as strict. The second keeps every limit, but is **a little weaker:** a client was changed after a script had failed, for the second time. The limits of all scripts now hold only for a client that remembers which brokers were silent, and [stock clients may not](bug-stock-clients-wait-a-minute.md). |
 | `open_bugs::slow_voters_demote_nobody` | It was expected to fail at the demand that a dead leader is replaced. When that held for its seed, it got a further demand: that the dead broker is fenced. It then ran eight seeds, with the remark that the followers' word gets through now and then. Since `98b8f07` it runs one, and makes only the second demand. | **Weaker.** It still shows the open bug. But no test now demands that a dead leader is replaced while all voters are starved, so that part of the fix is not shown, and must not be relied on. **Restored** after this verdict: it makes both demands again, for one seed. |
-| The planted bug `stranded-leader-never-resigns` | It now makes the controller ignore both kinds of word, since either would hide the lack of the other. | It is a wider bug than before, and so easier to catch. It no longer shows that the leader's own resignation is needed. |
+| The planted bug `stranded-leader-never-resigns` | It now makes the controller ignore both kinds of word, since either would hide the lack of the other. | It is a wider bug than before, and so easier to catch. It no longer shows that the leader's own resignation is needed. **Restored** after this verdict: it takes out only the leader's own word again. |
+
+## Cuts in the seeds, and starved voters
+
+| Test | Change, and why | Verdict |
+|---|---|---|
+| `old_age::half_a_year_of_use_…` | It demanded that a broker has no more files in the last 20 rounds than ever in the 20 before. Two logs each go round between one and three files, by the random sizes of their records, and it failed when their peaks first met in round 46. It now makes that demand of each log, and of the other files, by themselves. | Not yet checked independently. A log that grows can no longer hide behind another, but two peaks may now meet. |
+| `open_bugs::slow_voters_demote_nobody` | Its story holds, and is now `starvation::starved_voters_replace_and_fence_a_dead_leader`, for eight seeds. The name has a new story, for what is left. | Not yet checked independently. The demands are the same. |
+| The simulator's check of a new leader | A cut of UDP no longer excuses a wait, and a leader whose links hang at large packets counts as gone. | Not yet checked independently. It only demands more. |
 
 ## Other changes since `a1e97be`
 
@@ -509,7 +517,7 @@ An independent check, by reading only, found these in the diff, where no row had
 | The simulator's exits and starts | A twin may exit if the run gave it another's id, and a broker if the run reverted its machine. A disk that has lost nothing must keep its id. | Each excuse is tied to a new fault of the run, and the new demand is stricter. |
 | The API's rig, and `large_answers_that_had_to_wait…` | The rig answers echoes, and the test demands more. | As strict, and stricter |
 | The property test of balancing by load | It lost its own fixed seed, and takes the one that all property tests get in CI. | As many inputs, but other ones. |
-| The case `nobody-demotes` | Its flood is heavier. It failed on any broker's demotion, and now fails if the flooded broker is demoted or lags. A new controller still fails it. | **A little weaker,** since the demotion of another broker now passes. |
+| The case `nobody-demotes` | Its flood is heavier. It failed on any broker's demotion, and now fails if the flooded broker is demoted or lags. A new controller still fails it. | **A little weaker,** since the demotion of another broker now passes. **Restored** after this verdict: any broker's demotion fails it again. |
 | The case `plain-lock-out` | Each guess is another password, since a repeated one is now refused from memory. | As strict: otherwise it would no longer reach the queue. |
 | The audit | A check without cases fails the run. A write that the library refuses at once is recorded as failed. It has more checks. | Stricter |
 

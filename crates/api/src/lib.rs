@@ -82,6 +82,8 @@ pub struct Troubles {
     /// What keeps it from a controller, in words for an operator.
     pub waiting: Option<String>,
     pub stall: Option<shoal_base::Stall>,
+    /// The peers with which it can exchange no datagrams.
+    pub without_udp: Vec<BrokerId>,
     /// Its peers have long had metadata that does not reach it.
     pub lacks_metadata: bool,
     pub busiest: Option<shoal_view::Busiest>,

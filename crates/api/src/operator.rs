@@ -89,6 +89,7 @@ fn status(api: &Api, image: &Image, is_confirmed: bool) -> Status {
         },
         waiting: api.troubles.waiting.as_deref().or(is_doubtful.then_some(UNCONFIRMED)),
         stall: api.troubles.stall,
+        without_udp: &api.troubles.without_udp,
     })
 }
 

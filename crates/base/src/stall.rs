@@ -2,12 +2,13 @@
 //!
 //! One rule judges every kind of work, whatever delays it. A job is late once it has taken longer than its
 //! kind is allowed, and a *stall* lasts from the start of the first late job until a job ends in time.
+//! Stalls that go on following each other with hardly a break are one stall.
 
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use crate::Moment;
+use crate::{Moment, earliest};
 
 /// What clients wait for a broker to do, directly or in the end. New kinds go at the end.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -115,11 +116,31 @@ pub struct JobTimer {
     running: Vec<Moment>,
     /// When the first job began of those that have ended late since the last one that ended in time.
     late_since: Option<Moment>,
+    spell: Option<Spell>,
+}
+
+/// Late jobs, with only moments between them in which jobs were in time.
+#[derive(Clone, Copy, Debug)]
+struct Spell {
+    began: Moment,
+    last_late: Moment,
+    stalls: u32,
+}
+
+impl Spell {
+    /// Stalls of 2 s must move no leader, however many they are, even with only 300 ms between them.
+    const ENDS_AFTER: Duration = Duration::from_millis(150);
+    /// More than four stalls of 2 s.
+    const CHRONIC_AFTER: Duration = Duration::from_secs(9);
+
+    fn is_chronic(&self) -> bool {
+        self.stalls > 1 && self.last_late - self.began >= Self::CHRONIC_AFTER
+    }
 }
 
 impl JobTimer {
     pub fn new(work: Work) -> Self {
-        Self { work, running: Vec::new(), late_since: None }
+        Self { work, running: Vec::new(), late_since: None, spell: None }
     }
 
     pub fn begin(&mut self, now: Moment) {
@@ -131,7 +152,18 @@ impl JobTimer {
         let place = self.running.iter().position(|&at| at == began).expect("only a running job ends");
         self.running.remove(place);
         let was_late = now - began >= self.work.allowance();
+        self.spell.take_if(|spell| began - spell.last_late >= Spell::ENDS_AFTER);
+        if was_late {
+            let spell = self.spell.get_or_insert(Spell { began, last_late: began, stalls: 0 });
+            spell.stalls += u32::from(self.late_since.is_none());
+            spell.last_late = now;
+        }
         self.late_since = was_late.then(|| self.late_since.unwrap_or(began));
+    }
+
+    fn stalled_since(&self) -> Option<Moment> {
+        let chronic = self.spell.filter(Spell::is_chronic).map(|spell| spell.began);
+        earliest([chronic, self.late_since])
     }
 
     /// Takes a time that was not their fault off the jobs in flight.
@@ -144,19 +176,19 @@ impl JobTimer {
         self.running.first().copied()
     }
 
-    /// Whether the last job was late, and none is running that could show a recovery.
+    /// Whether there is a stall, and no job is running that could show a recovery.
     pub fn needs_probe(&self) -> bool {
-        self.late_since.is_some() && self.running.is_empty()
+        self.stalled_since().is_some() && self.running.is_empty()
     }
 
     /// Forgets the jobs that ended late, for work that cannot be probed.
     pub fn forgive(&mut self) {
-        self.late_since = None;
+        (self.late_since, self.spell) = (None, None);
     }
 
     pub fn stall(&self, now: Moment) -> Option<Stall> {
         let oldest_job = self.busy_since().map_or(Duration::ZERO, |since| now - since);
-        match self.late_since {
+        match self.stalled_since() {
             Some(since) => Some(Stall { work: self.work, lasted: oldest_job.max(now - since), oldest_job }),
             None => Stall::of_job(self.work, oldest_job),
         }
@@ -186,6 +218,29 @@ mod tests {
         assert!(timer.stall(at(5200)).unwrap().is_serious());
         run(&mut timer, 5200, 5210);
         assert_eq!((timer.stall(at(5210)), timer.needs_probe()), (None, false));
+    }
+
+    #[test]
+    fn a_prompt_job_now_and_then_does_not_end_a_stall_that_keeps_coming_back() {
+        let mut timer = JobTimer::new(Work::Journal);
+        for from in (0..5).map(|round| round * 2100) {
+            assert_eq!(timer.stall(at(from)), None);
+            run(&mut timer, from, from + 2000);
+            run(&mut timer, from + 2000, from + 2010);
+        }
+        assert!(timer.needs_probe() && timer.stall(at(10_500)).unwrap().is_serious());
+        run(&mut timer, 11_400, 11_410);
+        assert_eq!((timer.stall(at(11_410)), timer.needs_probe()), (None, false));
+    }
+
+    #[test]
+    fn stalls_with_300_ms_between_them_never_add_up() {
+        let mut timer = JobTimer::new(Work::Journal);
+        for from in (0..50).map(|round| round * 2300) {
+            run(&mut timer, from, from + 2000);
+            run(&mut timer, from + 2000, from + 2010);
+            assert_eq!(timer.stall(at(from + 2010)), None);
+        }
     }
 
     #[test]

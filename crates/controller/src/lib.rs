@@ -175,7 +175,10 @@ impl Controller {
                 }
                 Request::Resign(led) => self.resignations.hear(&mut draft, from.id, &led),
                 Request::ReportLostLeaders { followed, peers } => {
-                    self.resignations.hear_follower(&mut draft, from.id, &followed, peers)
+                    self.resignations.hear_follower(&mut draft, from.id, &followed, peers);
+                    for id in self.resignations.long_lost(now.at, from.id, &followed) {
+                        self.repair.handle_cut_off(now.at, id, from.id);
+                    }
                 }
                 Request::RenewEpochs(led) => leadership::renew_epochs(&mut draft, from.id, &led),
                 Request::RaiseFloors(deleted) => floors::hear(&mut draft, from.id, &deleted),

@@ -20,6 +20,21 @@ struct Share {
     firsts: u32,
 }
 
+/// Which gaps between the hosts' numbers of copies are closed.
+#[derive(Clone, Copy)]
+enum Zeal {
+    /// Also those that the next topic may widen, by dealing a leader to the fuller host. But no other wish may suffer.
+    Gentle,
+    /// Those that balancing would close at once, whatever became of the topic's evenness and of the peers.
+    AsBalancing,
+}
+
+impl Zeal {
+    fn closes(self, more: u32, fewer: u32) -> bool {
+        is_worth_evening(more + u32::from(matches!(self, Self::Gentle)), fewer)
+    }
+}
+
 /// Needs `copies` hosts that are not draining. `growing` is the topic, if it exists.
 pub fn place(layout: &mut Layout, growing: Option<&Topic>, count: u32, copies: usize) -> Vec<Vec<BrokerId>> {
     let mut shares = vec![Share::default(); layout.hosts.len()];
@@ -47,20 +62,21 @@ pub fn place(layout: &mut Layout, growing: Option<&Topic>, count: u32, copies: u
         group
     };
     let mut groups = Vec::from_iter(leaders.into_iter().map(place_one));
-    close_gaps(layout, &mut shares, &mut groups);
+    close_gaps(layout, &mut shares, &mut groups, Zeal::Gentle);
+    close_gaps(layout, &mut shares, &mut groups, Zeal::AsBalancing);
     groups.iter().map(|group| layout.brokers(group)).collect()
 }
 
 /// The last partitions have little choice of followers, and can leave a gap that balancing would close by moving a
 /// copy. Here that costs nothing, since no copy exists yet.
-fn close_gaps(layout: &mut Layout, shares: &mut [Share], groups: &mut [Seats]) {
+fn close_gaps(layout: &mut Layout, shares: &mut [Share], groups: &mut [Seats], zeal: Zeal) {
     let open = layout.hosts.iter().filter(|host| !host.draining);
     let Some(fewest) = open.map(|host| host.copies).min() else { return };
     for group in groups.iter_mut().rev() {
         for position in 1..group.len() {
             let from = group[position];
-            if is_worth_closing(layout.hosts[from].copies, fewest)
-                && let Some(to) = emptier_follower(layout, shares, group, from)
+            if zeal.closes(layout.hosts[from].copies, fewest)
+                && let Some(to) = emptier_follower(layout, shares, group, from, zeal)
             {
                 layout.remove(group);
                 group[position] = to;
@@ -72,26 +88,27 @@ fn close_gaps(layout: &mut Layout, shares: &mut [Share], groups: &mut [Seats]) {
     }
 }
 
-/// The next topic may deal a leader to the fuller host, and so widen the gap by one.
-fn is_worth_closing(more: u32, fewer: u32) -> bool {
-    is_worth_evening(more + 1, fewer)
-}
-
-/// One that meets every other wish as well as `from` does, and leaves the topic itself no less even.
-fn emptier_follower(layout: &Layout, shares: &[Share], group: &[Seat], from: Seat) -> Option<Seat> {
+/// One that is as fit as `from`, and in as good a rack.
+fn emptier_follower(
+    layout: &Layout,
+    shares: &[Share],
+    group: &[Seat],
+    from: Seat,
+    zeal: Zeal,
+) -> Option<Seat> {
     let (giver, rest) =
         (&layout.hosts[from], Seats::from_iter(group.iter().copied().filter(|&it| it != from)));
+    let harm = |seat: Seat| (layout.needless_pairs(seat, &rest), shares[seat].copies >= shares[from].copies);
     let is_better = |&seat: &Seat| {
         let host = &layout.hosts[seat];
-        is_worth_closing(giver.copies, host.copies)
-            && shares[seat].copies < shares[from].copies
+        zeal.closes(giver.copies, host.copies)
             && !host.draining
             && host.fitness >= giver.fitness
             && !group.contains(&seat)
             && layout.rack_mates(seat, &rest) <= layout.rack_mates(from, &rest)
-            && layout.needless_pairs(seat, &rest) == 0
+            && (matches!(zeal, Zeal::AsBalancing) || harm(seat) == (0, false))
     };
-    (0..layout.hosts.len()).filter(is_better).min_by_key(|&seat| layout.hosts[seat].copies)
+    (0..layout.hosts.len()).filter(is_better).min_by_key(|&seat| (harm(seat), layout.hosts[seat].copies))
 }
 
 fn deal_leaders(layout: &Layout, shares: &mut [Share], count: u32) -> Vec<Seat> {

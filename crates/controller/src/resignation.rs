@@ -30,6 +30,8 @@ const DESPERATE_AFTER: Duration = Duration::from_secs(5);
 /// A broker that has resigned gets no leadership back for this long.
 const HOLD_DOWN: Duration = Duration::from_secs(30);
 const NOT_BACK_WITHIN: Duration = Duration::from_secs(10);
+/// A move is called off once its new copy has not reached the leader for this long. What it has copied is then lost.
+const MOVE_WAITS: Duration = Duration::from_secs(60);
 
 /// Whose it is. Only that of restarted followers shows that they could hold an election.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -99,6 +101,18 @@ impl Resignations {
         for (leader, led) in deserted {
             self.replace(draft, leader, &led, Word::Followers);
         }
+    }
+
+    /// Those of the partitions whose leader the follower has failed to reach for longer than a move waits.
+    pub fn long_lost(
+        &self,
+        now: Moment,
+        follower: BrokerId,
+        lost: &[(PartitionId, LeaderEpoch)],
+    ) -> impl Iterator<Item = PartitionId> {
+        lost.iter()
+            .filter(move |&&led| self.lost_for(now, follower, led) >= Some(MOVE_WAITS))
+            .map(|&(id, _)| id)
     }
 
     /// Whether the broker has just had to give the partition up.

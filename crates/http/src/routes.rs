@@ -13,10 +13,8 @@ use bytes::Bytes;
 use http_body_util::Full;
 use hyper::body::Incoming;
 use hyper::{Method, Request, StatusCode, header};
-use shoal_base::Stall;
 use shoal_client::{Login, Security};
 use shoal_node::Policy;
-use shoal_view::{BrokerState, Status};
 
 use crate::door::{Door, Visitor};
 use crate::sampler::{Sampler, Snapshot};
@@ -90,7 +88,7 @@ impl Site {
             return say(status, text);
         }
         match request.uri().path() {
-            "/readyz" => match unready(snapshot.status(), snapshot.sample.stall) {
+            "/readyz" => match snapshot.sample.unready(snapshot.status()) {
                 Some(why) => say(StatusCode::SERVICE_UNAVAILABLE, &why),
                 None => say(StatusCode::OK, "ready"),
             },
@@ -148,19 +146,6 @@ impl Site {
             })
         })
     }
-}
-
-/// Ready means that the next broker may be stopped, which is what a rolling restart needs to know.
-fn unready(status: &Status, stall: Option<Stall>) -> Option<String> {
-    if let Some(stall) = stall.filter(|stall| stall.is_serious() && status.registered) {
-        return Some(format!("too slow at {} for {} s", stall.work.in_words(), stall.lasted.as_secs()));
-    }
-    let Some(me) = status.own_broker().filter(|_| status.controller.is_some()) else {
-        return Some(status.findings.first().map_or(&status.headline, |finding| &finding.what).clone());
-    };
-    // A broker that is only slower than its peers may stay so for good, and must not hold up every upgrade.
-    (me.state != BrokerState::Up && me.lag_ms.is_none())
-        .then(|| format!("{}; {} of {} copies are behind", me.state.name(), me.copies_behind, me.copies))
 }
 
 fn say(status: StatusCode, text: &str) -> Response {

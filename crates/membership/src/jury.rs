@@ -3,12 +3,15 @@
 //! A verdict takes the fresh word of a majority of the voters, and no fresh word against. So a cut between
 //! two racks fences neither, since the third speaks for both; and a controller that was isolated finds
 //! nobody to second what it saw.
+//!
+//! Starved voters have no fresh word. Older word will do if it is unanimous, and rests on one of the long waits.
 
 use std::collections::BTreeMap;
 
 use shoal_base::{BrokerId, Incarnation, Moment};
 
 use crate::message::{Grade, Ordinal, RackGrade, Report};
+use crate::timing::LATE_WORD_LASTS;
 
 /// Each other voter's latest report.
 #[derive(Default)]
@@ -19,20 +22,39 @@ pub struct Testimony {
 struct Statement {
     run: Incarnation,
     /// By our own clock, from the ping that it echoes.
+    asked: Moment,
     fresh_until: Moment,
     report: Report,
 }
 
 impl Testimony {
-    pub fn record(&mut self, witness: BrokerId, run: Incarnation, fresh_until: Moment, report: Report) {
+    pub fn record(
+        &mut self,
+        witness: BrokerId,
+        run: Incarnation,
+        asked: Moment,
+        fresh_until: Moment,
+        report: Report,
+    ) {
         let held = self.latest.get(&witness);
-        if held.is_none_or(|held| held.run != run || held.report.written <= report.written) {
-            self.latest.insert(witness, Statement { run, fresh_until, report });
+        let is_newer = |held: &Statement| match held.run == run {
+            true => held.report.written <= report.written,
+            false => held.asked <= asked,
+        };
+        if held.is_none_or(is_newer) {
+            self.latest.insert(witness, Statement { run, asked, fresh_until, report });
         }
     }
 
     pub fn keep_only(&mut self, voters: &[BrokerId]) {
         self.latest.retain(|witness, _| voters.contains(witness));
+    }
+
+    /// How many other witnesses have lately found the broker of no use for a long wait, if all that have spoken did.
+    pub fn unanimous_against(&self, now: Moment, id: BrokerId, ordinal: Ordinal) -> Option<usize> {
+        let lately =
+            self.latest.iter().filter(|&(&witness, it)| witness != id && now - it.asked < LATE_WORD_LASTS);
+        lately.map(|(_, it)| it.report.grade(ordinal).filter(|it| it.keeps()).map(|_| 1)).sum()
     }
 
     pub fn fresh(&self, now: Moment) -> impl Iterator<Item = (BrokerId, Incarnation, &Report)> {

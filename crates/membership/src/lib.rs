@@ -20,10 +20,12 @@
 //!
 //! A broker that is merely slower than the rest is judged on the `complaints` of its peers.
 //!
-//! The same datagrams let every broker compare its wall clock with the voters' (`clocks`).
+//! The same datagrams let every broker compare its wall clock with the voters' (`clocks`). Where a firewall drops
+//! them, they go by TCP (`fallback`).
 
 mod clocks;
 mod complaints;
+mod fallback;
 mod gossip;
 mod hints;
 mod jury;
@@ -60,10 +62,17 @@ pub enum Presence {
     Gone,
 }
 
+/// How a message travels. Either way it may be lost, or come late.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Way {
+    Udp,
+    Tcp,
+}
+
 #[derive(Clone, Debug)]
 pub enum Output {
-    /// One datagram.
-    Send { to: SocketAddr, message: Message },
+    /// It fits one datagram.
+    Send { to: SocketAddr, message: Message, way: Way },
     /// Connect to this peer port, report what its kernel says, and hang up.
     Knock(SocketAddr),
     /// Enough evidence to hold an election or to find another source of metadata, but not to fence.

@@ -1,5 +1,6 @@
 //! One broker's part: it gossips, answers pings, passes hints on, and is a witness while it is a voter.
 
+use std::collections::BTreeSet;
 use std::net::SocketAddr;
 use std::time::Duration;
 
@@ -8,12 +9,13 @@ use shoal_metadata::{Duty, Image};
 
 use crate::clocks::{Clocks, Comparison};
 use crate::complaints::Complaints;
+use crate::fallback::Fallback;
 use crate::gossip::Gossip;
 use crate::hints::Hints;
 use crate::message::{Body, COMPLAINTS_PER_MESSAGE, IDS_PER_MESSAGE, Outbox};
 use crate::timing::ms;
 use crate::witness::Witness;
-use crate::{Knock, Message, Output, Presence};
+use crate::{Knock, Message, Output, Presence, Way};
 
 /// How soon we repeat that a peer is ahead of us.
 const NEWER_INDEX_REPEAT: Duration = ms(100);
@@ -39,8 +41,9 @@ pub struct Membership {
     controller: Option<BrokerId>,
     hints: Hints,
     clocks: Clocks,
+    fallback: Fallback,
     /// What the next poll sends, and whom it reports lost.
-    replies: Vec<(SocketAddr, Body)>,
+    replies: Vec<(Way, SocketAddr, Body)>,
     lost: Vec<BrokerId>,
     /// The peer that is furthest ahead of us, and the last index that we reported as such.
     ahead: Option<(u64, Sender)>,
@@ -63,6 +66,7 @@ impl Membership {
             controller: None,
             hints: Hints::default(),
             clocks: Clocks::new(me, now),
+            fallback: Fallback::default(),
             replies: Vec::new(),
             lost: Vec::new(),
             ahead: None,
@@ -94,6 +98,8 @@ impl Membership {
         if let Some(me) = image.broker(self.me.id).filter(|it| it.incarnation() == self.me.incarnation) {
             self.gossip.get_or_insert_with(|| Gossip::new(me, self.seed)).introduce(image);
         }
+        let addresses = BTreeSet::from_iter(image.brokers().map(|broker| broker.registration.peer_address));
+        self.fallback.keep_only(|peer| addresses.contains(peer));
         self.spread_fences(&before);
     }
 
@@ -108,11 +114,11 @@ impl Membership {
         let audience = image.brokers().filter(|it| it.is_live() && !self.voters.contains(&it.id()));
         for broker in audience.skip(place).step_by(heralds.len()) {
             let news = fenced.chunks(IDS_PER_MESSAGE).map(|ids| Body::Fenced(ids.to_vec()));
-            self.replies.extend(news.map(|body| (broker.registration.peer_address, body)));
+            self.replies.extend(news.map(|body| (Way::Udp, broker.registration.peer_address, body)));
         }
     }
 
-    pub fn handle_message(&mut self, now: Now, from: Sender, message: Message) {
+    pub fn handle_message(&mut self, now: Now, from: Sender, message: Message, way: Way) {
         let is_ahead = message.index > self.image.index;
         if is_ahead && self.ahead.is_none_or(|(index, _)| message.index > index) {
             self.ahead = Some((message.index, from));
@@ -124,10 +130,16 @@ impl Membership {
             (Body::Ping(echo, _), witness) if self.replies.len() < MOST_REPLIES => {
                 self.pongs += 1;
                 let report = witness.as_mut().and_then(|witness| witness.handle_ping(from.id, echo));
-                self.replies
-                    .push((from.address, Body::Pong { echo, count: self.pongs, stall: self.stall, report }));
+                self.replies.push((
+                    way,
+                    from.address,
+                    Body::Pong { echo, count: self.pongs, stall: self.stall, report },
+                ));
             }
             (Body::Pong { echo, count, stall, report }, Some(witness)) if echo.incarnation == mine => {
+                if self.fallback.handle_pong(now.at, from.address, echo.at, way) {
+                    self.replies.push((Way::Tcp, from.address, Body::UdpIsBlocked));
+                }
                 witness.note_count(from, count);
                 witness.handle_pong(now.at, from, echo.at, stall);
                 if let Some(report) = report {
@@ -148,20 +160,37 @@ impl Membership {
                 self.lost.extend(ids.into_iter().filter(|&id| self.image.is_live(id)));
             }
             (Body::AskDate(echo), _) if self.replies.len() < MOST_REPLIES => {
-                self.replies.push((from.address, Body::Date { echo, unix_ms: now.unix_ms }));
+                self.replies.push((way, from.address, Body::Date { echo, unix_ms: now.unix_ms }));
             }
             (Body::Date { echo, unix_ms }, _) if echo.incarnation == mine => {
                 self.clocks.handle_answer(now, from.id, echo.at, unix_ms);
             }
+            (Body::UdpIsBlocked, _) => self.fallback.handle_blocked(now.at, from.address),
             // Meant for an earlier run of ours, or for a role that we do not have.
             _ => {}
         }
     }
 
     pub fn handle_knock(&mut self, now: Now, address: SocketAddr, knock: Knock) {
+        if knock == Knock::Accepted {
+            self.fallback.handle_sign_of_life(address);
+        }
         if let Some(witness) = &mut self.witness {
             witness.handle_knock(now.at, address, knock);
         }
+    }
+
+    /// Something has come from this broker by TCP. A fenced one is not knocked at, and has only this way to show that it lives.
+    pub fn handle_sign_of_life(&mut self, from: Sender) {
+        self.fallback.handle_sign_of_life(from.address);
+    }
+
+    /// The live brokers between which and this one only TCP passes. Of any two, at least one is a voter.
+    pub fn peers_without_udp(&self, now: Moment) -> Vec<BrokerId> {
+        let live = self.image.brokers().filter(|broker| broker.is_live());
+        live.filter(|it| self.fallback.is_blocked(now, it.registration.peer_address))
+            .map(|it| it.id())
+            .collect()
     }
 
     /// A link to this broker broke or went quiet: have the witnesses look at once.
@@ -193,7 +222,8 @@ impl Membership {
         let others =
             self.voters.iter().filter(|&&id| id != self.me.id).filter_map(|&id| self.image.broker(id));
         let room = MOST_REPLIES.saturating_sub(self.replies.len());
-        self.replies.extend(others.take(room).map(|voter| (voter.registration.peer_address, body.clone())));
+        self.replies
+            .extend(others.take(room).map(|voter| (Way::Udp, voter.registration.peer_address, body.clone())));
     }
 
     /// The worst of this broker's own stalls. While there is one, call this a few times a second.
@@ -264,8 +294,9 @@ impl Membership {
     }
 
     pub fn poll(&mut self, now: Now, outputs: &mut Vec<Output>) {
+        let first = outputs.len();
         let outbox = &mut Outbox { index: self.image.index, outputs };
-        self.replies.drain(..).for_each(|(to, body)| outbox.send(to, body));
+        self.replies.drain(..).for_each(|(way, to, body)| outbox.send_by(way, to, body));
         self.lost.drain(..).for_each(|id| outbox.push(Output::Lost(id)));
         if let Some((index, at)) = self.ahead.take().filter(|&(index, _)| index > self.image.index) {
             let (reported, when) = self.reported_ahead;
@@ -291,6 +322,7 @@ impl Membership {
             verdicts.into_iter().for_each(|verdict| outbox.push(Output::Verdict(verdict)));
         }
         self.clocks.poll(now.at, outbox);
+        self.fallback.copy(now.at, outputs, first);
     }
 
     pub fn deadline(&self) -> Option<Moment> {

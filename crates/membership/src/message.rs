@@ -6,7 +6,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use shoal_base::{BrokerId, Complaint, Incarnation, Moment, Stall};
 
-use crate::Output;
+use crate::{Output, Way};
 
 /// What the variable part of a message may take, so that the whole stays under 1,200 bytes.
 pub const PAYLOAD_BYTES: usize = 1100;
@@ -57,6 +57,8 @@ pub enum Body {
     Complaints(Vec<Complaint>),
     /// To the voters: clients have kept my data thread for so much of a second.
     KeptBusy(Duration),
+    /// From a witness: your pongs reach me only by TCP, so use that for whatever you tell me.
+    UdpIsBlocked,
 }
 
 /// A clock reading, which only the process that took it can read. Whatever echoes it is younger.
@@ -130,6 +132,11 @@ impl Grade {
     pub fn condemns(self) -> bool {
         !matches!(self, Self::Well | Self::Doubted)
     }
+
+    /// Whether it condemns, and is still worth something some seconds later.
+    pub fn keeps(self) -> bool {
+        self.condemns() && self != Self::Dark
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -148,7 +155,11 @@ pub struct Outbox<'a> {
 
 impl Outbox<'_> {
     pub fn send(&mut self, to: SocketAddr, body: Body) {
-        self.push(Output::Send { to, message: Message { index: self.index, body } });
+        self.send_by(Way::Udp, to, body);
+    }
+
+    pub fn send_by(&mut self, way: Way, to: SocketAddr, body: Body) {
+        self.push(Output::Send { to, message: Message { index: self.index, body }, way });
     }
 
     pub fn push(&mut self, output: Output) {

@@ -11,7 +11,7 @@ use shoal_metadata::{Broker, Duty};
 
 use crate::Knock;
 use crate::message::{Grade, Ordinal};
-use crate::timing::{BEAT, LONG_WAIT, STALL_OF_NOTE, TIME_TO_REGISTER, is_due, ms};
+use crate::timing::{BEAT, LONG_WAIT, LONG_WAIT_IF_STARVED, STALL_OF_NOTE, TIME_TO_REGISTER, is_due, ms};
 use crate::witness::presence::Search;
 
 /// Silence that a few lost datagrams do not explain.
@@ -30,6 +30,8 @@ pub struct Watch {
     pub pongs: u64,
     /// While a process at another address claims its id.
     pub search: Option<Search>,
+    /// When we sent the latest of the pings that it has answered.
+    pub answered_up_to: Moment,
     pinged: Option<Moment>,
     answer: Option<Answer>,
     doubt: Option<Doubt>,
@@ -52,9 +54,13 @@ struct Answer {
 /// A question that is still open.
 #[derive(Default)]
 struct Doubt {
+    /// Unlike `opened`, it is not moved by a long blindness.
+    asked: Moment,
     opened: Moment,
     /// Later than `opened` by the time in which we were not listening.
     since: Moment,
+    /// For so much of the time since it was asked, a majority of the voters have answered what we asked them.
+    outlasted: Duration,
     /// Somebody saw its link break, so knock without waiting, and trust no pong to an older ping.
     hinted: Option<Moment>,
     pings: u32,
@@ -67,7 +73,7 @@ struct Doubt {
 
 impl Doubt {
     fn new(now: Moment) -> Self {
-        Self { opened: now, since: now, ..Self::default() }
+        Self { asked: now, opened: now, since: now, ..Self::default() }
     }
 }
 
@@ -89,6 +95,7 @@ impl Watch {
             is_voter: false,
             pongs: 0,
             search: None,
+            answered_up_to: Moment::START,
             pinged: None,
             answer: None,
             doubt: None,
@@ -140,6 +147,7 @@ impl Watch {
         pinged: Moment,
         stall: Option<Stall>,
     ) -> bool {
+        self.answered_up_to = self.answered_up_to.max(pinged);
         let doubt = self.doubt.take_if(|doubt| doubt.hinted.is_none() || pinged >= doubt.opened);
         let was_stalled = doubt.as_ref().is_some_and(|doubt| doubt.accepted > 0);
         let lapsed = doubt.is_some_and(|doubt| now - doubt.since > STALL_OF_NOTE);
@@ -169,11 +177,25 @@ impl Watch {
         }
     }
 
+    /// We have heard no majority of the voters for long. Old silence must not condemn without our asking anew.
+    pub fn note_isolation(&mut self) {
+        if let Some(doubt) = &mut self.doubt {
+            doubt.outlasted = doubt.outlasted.min(LONG_WAIT_IF_STARVED / 2);
+        }
+    }
+
     /// Takes a time in which we could not have heard an answer off every clock.
     pub fn excuse(&mut self, now: Moment, blind: Duration) {
         if let Some(doubt) = &mut self.doubt {
             doubt.since = (doubt.since + blind).min(now);
             doubt.ignored = doubt.ignored.map(|(first, count)| ((first + blind).min(now), count));
+        }
+    }
+
+    /// A majority of the voters have answered the pings that we sent in the time `gained` before `horizon`.
+    pub fn note_others_answered(&mut self, horizon: Moment, gained: Duration) {
+        if let Some(doubt) = &mut self.doubt {
+            doubt.outlasted += gained.min(horizon - doubt.asked);
         }
     }
 
@@ -189,7 +211,8 @@ impl Watch {
     pub fn reopen(&mut self, now: Moment) {
         if let Some(doubt) = &mut self.doubt {
             let excess = (now - doubt.since).saturating_sub(LONG_WAIT - ms(500));
-            *doubt = Doubt { since: doubt.since + excess, ..Doubt::new(now) };
+            let (asked, outlasted) = (doubt.asked, doubt.outlasted);
+            *doubt = Doubt { since: doubt.since + excess, asked, outlasted, ..Doubt::new(now) };
         }
     }
 
@@ -299,7 +322,9 @@ impl Watch {
             Some(Grade::Gone)
         } else if replaced_for.is_some_and(|time| time >= TIME_TO_REGISTER) {
             Some(Grade::Replaced)
-        } else if silence >= LONG_WAIT {
+        } else if silence >= LONG_WAIT
+            || self.doubt.as_ref().is_some_and(|it| it.outlasted >= LONG_WAIT_IF_STARVED)
+        {
             Some(Grade::Silent)
         } else if let Some(stall) = long_stall {
             Some(if stall.is_total() { Grade::Hung } else { Grade::Stalled })

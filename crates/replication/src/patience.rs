@@ -10,9 +10,11 @@ pub const REVIEW: Duration = Duration::from_millis(25);
 pub const PROMPT: Duration = Duration::from_millis(100);
 /// A link this quiet is worth a look by the failure detector.
 pub const QUIET: Duration = Duration::from_millis(150);
-/// A follower this far behind does not keep up. It is dropped if it is joining, has restarted or has no session.
-/// Any other gets `follower.lag.max.ms`.
+/// A follower this far behind does not keep up. It is dropped if it is joining or has restarted.
+/// One that is trusted and in session gets `follower.lag.max.ms`.
 pub const SLOW: Duration = Duration::from_millis(250);
+/// For a trusted follower to open a session. With a new link that takes several round trips, and the leader may be the slow one.
+pub const NEW_SESSION: Duration = Duration::from_secs(1);
 /// Before a request to the controller is repeated.
 pub const ASK_AGAIN: Duration = Duration::from_millis(300);
 /// The same, if no write waits for it. When a rack returns there is one for every partition, and a

@@ -7,7 +7,7 @@
 use std::time::Duration;
 
 use shoal_base::{BrokerId, Now};
-use shoal_metadata::Request;
+use shoal_metadata::{Motion, Request};
 
 use crate::Replicas;
 use crate::patience::UNREACHABLE;
@@ -57,9 +57,12 @@ impl Replicas {
         if lost.is_empty() {
             return None;
         }
-        let is_in_sync = |id| cx.image.partition(id).is_some_and(|it| it.in_sync().any(|it| it == cx.me.id));
+        let is_awaited = |id| {
+            let ours = cx.image.partition(id).and_then(|partition| partition.replica(cx.me.id));
+            ours.is_some_and(|it| it.is_in_sync() || it.motion == Motion::Arriving)
+        };
         let followed = self.roles.iter().filter_map(|(&id, role)| match role {
-            Role::Follower(it) if lost.contains(&it.leader) && is_in_sync(id) => Some((id, it.session.epoch)),
+            Role::Follower(it) if lost.contains(&it.leader) && is_awaited(id) => Some((id, it.session.epoch)),
             _ => None,
         });
         let followed = Vec::from_iter(followed);

@@ -71,6 +71,14 @@ impl Sim {
         Belief { cluster: control.cluster(), image, quorum, is_trusted: control.is_trusted() }
     }
 
+    /// Why `/readyz` would fail at this broker.
+    pub fn unready(&self, broker: BrokerId) -> Option<String> {
+        let world = self.world();
+        let control = &world.process(broker).expect("only a running broker answers").control;
+        let sample = control.sample(world.machine(broker).clock.read(world.now).at);
+        sample.unready(&sample.status())
+    }
+
     /// Whether a control message from the present run of `from` has reached the present run of `broker`.
     pub fn has_heard(&self, broker: BrokerId, from: BrokerId) -> bool {
         let world = self.world();

@@ -33,6 +33,8 @@ pub fn verdict(from: Viewpoint<'_>, partitions: Counts, brokers: &[BrokerStatus]
         (Health::Degraded, "Every partition takes writes, but the brokers' clocks disagree.".to_owned())
     } else if brokers.iter().any(|broker| broker.hook_fails) {
         (Health::Degraded, "Every partition takes writes, but floating addresses may not move.".to_owned())
+    } else if !from.without_udp.is_empty() {
+        (Health::Degraded, "Every partition takes writes, but UDP is blocked between brokers.".to_owned())
     } else {
         (Health::Healthy, "Every partition takes writes, and has all its copies.".to_owned())
     }
@@ -264,6 +266,12 @@ pub fn list(from: Viewpoint<'_>, partitions: Counts, brokers: &[BrokerStatus]) -
         found(
             format!("{who} failing to add or remove floating addresses"),
             "The broker's log has the reason. Meanwhile others are preferred as heirs, and a restart may keep it out of service.",
+        );
+    }
+    if !from.without_udp.is_empty() {
+        found(
+            format!("UDP does not pass between broker {} and {}", from.me, words::brokers(from.without_udp)),
+            "Open the peer port for UDP. Meanwhile the brokers watch each other by TCP, where a lost packet delays more.",
         );
     }
     let refuses = |id| from.image.broker(BrokerId(id)).is_some_and(|it| it.refuses_evicted && it.is_live());

@@ -6,7 +6,10 @@ use std::time::Duration;
 use shoal_base::{BrokerId, Stall};
 use shoal_metadata::{Image, QuorumStatus, QuotaKey};
 
-use crate::{Status, Traffic, Viewpoint};
+use crate::{BrokerState, Status, Traffic, Viewpoint};
+
+/// A leader keeps a follower that it has dropped for slowness out for up to 16 s.
+const TIME_TO_REJOIN: Duration = Duration::from_secs(20);
 
 #[derive(Default)]
 pub struct Sample {
@@ -16,6 +19,9 @@ pub struct Sample {
     pub quorum: QuorumStatus,
     pub waiting: Option<String>,
     pub stall: Option<Stall>,
+    pub without_udp: Vec<BrokerId>,
+    /// How long ago it was last on record as slower than its peers, if it has served ever since.
+    pub lagged_ago: Option<Duration>,
     pub load: Load,
     /// What it has moved for their load as the controller, in its present term.
     pub leaders_moved_for_load: usize,
@@ -130,8 +136,32 @@ pub struct Modes {
 }
 
 impl Sample {
+    /// Ready means that the next broker may be stopped, which is what a rolling restart needs to know.
+    pub fn unready(&self, status: &Status) -> Option<String> {
+        if let Some(stall) = self.stall.filter(|stall| stall.is_serious() && status.registered) {
+            return Some(format!("too slow at {} for {} s", stall.work.in_words(), stall.lasted.as_secs()));
+        }
+        let Some(me) = status.own_broker().filter(|_| status.controller.is_some()) else {
+            return Some(status.findings.first().map_or(&status.headline, |finding| &finding.what).clone());
+        };
+        // A broker that is only slower than its peers may stay so for good, and must not hold up every upgrade.
+        // Nor is it less ready for having got better.
+        let is_rejoining =
+            me.state == BrokerState::CatchingUp && self.lagged_ago.is_some_and(|ago| ago < TIME_TO_REJOIN);
+        (me.state != BrokerState::Up && me.lag_ms.is_none() && !is_rejoining)
+            .then(|| format!("{}; {} of {} copies are behind", me.state.name(), me.copies_behind, me.copies))
+    }
+
     pub fn status(&self) -> Status {
-        let Self { me, registered, ref image, ref quorum, stall, .. } = *self;
-        Status::of(Viewpoint { me, registered, image, quorum, waiting: self.waiting.as_deref(), stall })
+        let Self { me, registered, ref image, ref quorum, stall, ref without_udp, .. } = *self;
+        Status::of(Viewpoint {
+            me,
+            registered,
+            image,
+            quorum,
+            waiting: self.waiting.as_deref(),
+            stall,
+            without_udp,
+        })
     }
 }

@@ -18,6 +18,8 @@ pub struct Viewpoint<'a> {
     pub waiting: Option<&'a str>,
     /// The worst of its own stalls.
     pub stall: Option<Stall>,
+    /// The peers with which it can exchange no datagrams.
+    pub without_udp: &'a [BrokerId],
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -25,7 +27,7 @@ pub struct Viewpoint<'a> {
 pub enum Health {
     Healthy,
     /// Every partition takes writes, but something is down or short of copies, a loss is unacknowledged, or a
-    /// clock or a hook is wrong.
+    /// clock, a hook or a firewall is wrong.
     Degraded,
     /// Some partition takes no writes, or there is no controller to tell.
     Failing,

@@ -148,6 +148,7 @@ impl Market {
                         && !skews_leaders
                         && !group.contains(&to)
                         && mover.has_room(id, to)
+                        && !mover.is_shunned(id, to)
                     {
                         let gap = i64::from(hosts[to].copies) - i64::from(giver.copies);
                         let offer = (mover.layout.strangers(to, &rest), mover.is_busy(to), gap, from, to);

@@ -15,7 +15,7 @@ use std::collections::BTreeSet;
 use std::mem;
 use std::time::Duration;
 
-use shoal_base::{BrokerId, Moment, Sender, Threshold, earliest, threshold};
+use shoal_base::{BrokerId, Moment, PartitionId, Sender, Threshold, earliest, threshold};
 use shoal_metadata::{Broker, BrokerHealth, Duty, Image, Record, Task, UsageReport};
 
 use self::leaders::Homecoming;
@@ -135,6 +135,12 @@ impl Repair {
         }
     }
 
+    /// The broker has long failed to reach this partition's leader.
+    pub fn handle_cut_off(&mut self, now: Moment, id: PartitionId, broker: BrokerId) {
+        self.recall.handle_cut_off(now, id, broker);
+        self.wake(now);
+    }
+
     pub fn is_swamped(&self, now: Moment, image: &Image, id: BrokerId) -> bool {
         load::is_swamped(now, image, &self.samples, id)
     }
@@ -183,6 +189,7 @@ impl Repair {
         let mut mover = Mover::new(&image, Room::of(&image, &self.samples), |broker| {
             alarm.is_steady(draft, broker, Task::FillGap)
         });
+        mover.shunned = self.recall.shunned(draft.now());
         mover.evacuate(draft, &lost);
         mover.relieve(draft);
         mover.widen_groups_topic(draft);

@@ -28,6 +28,8 @@ pub struct Mover<'a> {
     pub room: Room<'a>,
     /// The arrivals that it has begun in place of a replica that is out of service.
     pub forced: BTreeSet<(PartitionId, BrokerId)>,
+    /// The hosts that lately failed to reach a partition's leader, and so are the last choice for its copies.
+    pub shunned: BTreeSet<(PartitionId, BrokerId)>,
     pub racks: Vec<Rack>,
     /// By seat.
     arrivals: Vec<u32>,
@@ -52,7 +54,16 @@ impl<'a> Mover<'a> {
             }
             in_flight += 1;
         }
-        Self { layout, room, forced: BTreeSet::new(), racks, arrivals, in_flight, begun: 0 }
+        Self {
+            layout,
+            room,
+            forced: BTreeSet::new(),
+            shunned: BTreeSet::new(),
+            racks,
+            arrivals,
+            in_flight,
+            begun: 0,
+        }
     }
 
     /// The moves that follow are not forced, so they go only to brokers that are fit for any work.
@@ -92,6 +103,10 @@ impl<'a> Mover<'a> {
 
     pub fn has_room(&self, id: PartitionId, seat: Seat) -> bool {
         self.room.fits(id, self.layout.hosts[seat].id)
+    }
+
+    pub fn is_shunned(&self, id: PartitionId, seat: Seat) -> bool {
+        self.shunned.contains(&(id, self.layout.hosts[seat].id))
     }
 
     /// Moves copies off the `lost` and the draining brokers.
@@ -187,7 +202,13 @@ impl<'a> Mover<'a> {
         let hosts = self.best_racks(rest).flat_map(|rack| &self.racks[rack].steady).copied();
         let free =
             hosts.filter(|&seat| !self.is_busy(seat) && !group.contains(&seat) && self.has_room(id, seat));
-        free.min_by_key(|&seat| (self.layout.needless_pairs(seat, rest), self.layout.hosts[seat].copies))
+        free.min_by_key(|&seat| {
+            (
+                self.is_shunned(id, seat),
+                self.layout.needless_pairs(seat, rest),
+                self.layout.hosts[seat].copies,
+            )
+        })
     }
 
     /// The racks where one more copy would have the fewest of the `rest` beside it.

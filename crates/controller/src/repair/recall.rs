@@ -2,18 +2,24 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::mem;
+use std::time::Duration;
 
-use shoal_base::{BrokerId, PartitionId, mark};
+use shoal_base::{BrokerId, Moment, PartitionId, mark};
 use shoal_metadata::{Duty, Image, Motion, Partition, Standing};
 
 use super::mover::Mover;
 use crate::draft::Draft;
 use crate::words;
 
+/// Word that an arrival does not reach its leader is repeated twice a second, and holds for this long.
+const CUT_OFF_FOR: Duration = Duration::from_secs(3);
+const SHUNNED_FOR: Duration = Duration::from_mins(10);
+
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum Reason {
     NoRoom,
     HostIsGone,
+    CutOff,
     NotNeeded,
 }
 
@@ -22,6 +28,7 @@ impl Reason {
         match self {
             Self::NoRoom => "the new copy would leave too little room on its disk",
             Self::HostIsGone => "the new copy's broker is lost or being drained",
+            Self::CutOff => "the new copy's broker has not reached the leader for a minute",
             Self::NotNeeded => "the old copy is in service again",
         }
     }
@@ -32,9 +39,20 @@ pub struct Recall {
     /// The arrivals that stand in for a replica which is out of service. The image does not say why a move began,
     /// so a new controller lets one end if that replica is back already.
     stand_ins: BTreeSet<(PartitionId, BrokerId)>,
+    /// When each broker last said that it has long failed to reach that partition's leader.
+    cut_off: BTreeMap<(PartitionId, BrokerId), Moment>,
 }
 
 impl Recall {
+    pub fn handle_cut_off(&mut self, now: Moment, id: PartitionId, broker: BrokerId) {
+        self.cut_off.insert((id, broker), now);
+    }
+
+    pub fn shunned(&mut self, now: Moment) -> BTreeSet<(PartitionId, BrokerId)> {
+        self.cut_off.retain(|_, at| now - *at < SHUNNED_FOR);
+        self.cut_off.keys().copied().collect()
+    }
+
     /// To be called once the survey has begun the moves that are forced. Returns how many it has called off.
     pub fn step(&mut self, draft: &mut Draft, mover: &mut Mover, lost: &BTreeSet<BrokerId>) -> usize {
         let earlier = &mem::take(&mut self.stand_ins) | &mover.forced;
@@ -52,10 +70,14 @@ impl Recall {
                 partition.replica(from).is_some_and(|it| it.standing == Standing::Trusted)
                     && mover.is_steady(from)
             };
+            let is_cut_off =
+                |to| self.cut_off.get(&(id, to)).is_some_and(|&at| draft.now() - at < CUT_OFF_FOR);
             let reason = if awaited(partition).any(|to| is_full(to) || mover.room.is_overbooked(to)) {
                 Reason::NoRoom
             } else if awaited(partition).any(is_gone) {
                 Reason::HostIsGone
+            } else if awaited(partition).any(is_cut_off) {
+                Reason::CutOff
             } else if awaited(partition).any(|to| stands_in(&to)) && leavers(partition).all(is_back) {
                 Reason::NotNeeded
             } else {

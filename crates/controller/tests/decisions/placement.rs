@@ -50,12 +50,20 @@ fn a_topic_whose_last_partitions_have_little_choice_leaves_no_gap_to_close() {
     }
 }
 
-/// See `journal/bug-placement-leaves-a-gap.md`.
 #[test]
-#[should_panic(expected = "a new topic's copy is moved at once")]
 fn nor_does_it_in_a_larger_cluster() {
     let mut world = World::new(72, 6);
     [1, 235, 63, 306, 24, 78].into_iter().for_each(|partitions| world.create(1, partitions));
+    world.run_to_rest();
+    assert_eq!(world.copies_begun, 0, "a new topic's copy is moved at once");
+}
+
+/// See `journal/bug-placement-leaves-a-gap.md`.
+#[test]
+#[should_panic(expected = "a new topic's copy is moved at once")]
+fn nor_does_a_small_topic_after_large_ones() {
+    let mut world = World::new(78, 6);
+    [309, 197, 19, 2].into_iter().for_each(|partitions| world.create(1, partitions));
     world.run_to_rest();
     assert_eq!(world.copies_begun, 0, "a new topic's copy is moved at once");
 }

@@ -170,12 +170,23 @@ impl Witness {
             return;
         }
         let jury = self.jury(now);
-        let condemned = accused.filter(|&(ordinal, ..)| jury.condemns_broker(ordinal));
+        let condemned =
+            accused.filter(|&(ordinal, broker, _)| self.conviction(now, &jury, broker.id, ordinal).is_some());
         let verdicts = condemned.map(|(_, broker, stall)| Verdict::Stalled(broker, stall));
         for verdict in verdicts.collect::<Vec<_>>() {
             self.announced.stalled = Some(now);
             outbox.push(Output::Verdict(verdict));
         }
+    }
+
+    /// How many witnesses condemn the broker, if they are enough.
+    fn conviction(&self, now: Moment, jury: &Jury, id: BrokerId, ordinal: Ordinal) -> Option<usize> {
+        if jury.condemns_broker(ordinal) {
+            return Some(jury.witnesses_against(ordinal));
+        }
+        self.report.grade(ordinal).filter(|grade| grade.keeps())?;
+        let witnesses = 1 + self.testimony.unanimous_against(now, id, ordinal)?;
+        (witnesses >= self.majority()).then_some(witnesses)
     }
 
     fn jury(&self, now: Moment) -> Jury<'_> {
@@ -263,11 +274,11 @@ impl Witness {
                 Some(Grade::Hung) => "its data thread has been stuck for 3 s",
                 Some(Grade::Well | Grade::Stalled | Grade::Doubted) | None => continue,
             };
-            if jury.condemns_broker(watch.ordinal) {
+            if let Some(witnesses) = self.conviction(now, &jury, watch.broker.id, watch.ordinal) {
                 mark!("membership: a machine gets the short wait", if self.report.grade(watch.ordinal) == Some(Grade::Dark));
                 dead.push((watch.broker.id, watch.broker.incarnation));
                 if !evidence.iter().any(|(given, _)| given == reason) {
-                    evidence.push((reason.to_owned(), jury.witnesses_against(watch.ordinal)));
+                    evidence.push((reason.to_owned(), witnesses));
                 }
             }
         }

@@ -3,22 +3,26 @@
 //! A witness counts only the time in which it could have heard an answer. While it is stalled itself, or
 //! out of touch with a majority of the voters, its clocks stand still. While its own work is late, it holds
 //! nobody else's late work against them: so a cause that most voters share, such as overload, demotes nobody.
+//!
+//! A witness that is starved of CPU is stalled nearly all the time. So it has a second, slower clock, which runs only as
+//! far as a majority of the voters have answered its pings: a broker that was asked as early could have answered too.
 
 mod findings;
 pub mod presence;
 
+use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use shoal_base::{BrokerId, Moment, Sender, Stall};
+use shoal_base::{BrokerId, Moment, Sender, Stall, Work};
 use shoal_metadata::{Duty, Image};
 
 use crate::jury::Testimony;
 use crate::machines::Machines;
 use crate::message::{Body, Grade, Outbox, Reading, Report};
 use crate::rack::Rack;
-use crate::timing::{BEAT, ms};
+use crate::timing::{BEAT, LATE_WORD_LASTS, ms};
 use crate::watch::{Pace, Watch};
 use crate::{Knock, Output};
 
@@ -28,6 +32,8 @@ const ALERT_BEAT: Duration = ms(4);
 const FRESH: Duration = ms(120);
 /// After this long without sight, what we saw before must be seen again.
 const LONG_BLINDNESS: Duration = ms(500);
+/// The most that one round of the voters' answers adds to the slower clock. A longer gap was a pause or a cut.
+const LONGEST_ROUND: Duration = ms(1500);
 
 pub struct Witness {
     me: Sender,
@@ -52,6 +58,8 @@ pub struct Witness {
     woke: Moment,
     blind_for: Duration,
     sighted_for: Duration,
+    /// The slower clock: a majority of the voters have answered pings that we sent this late.
+    horizon: Moment,
     /// Whether this broker's own work is late.
     pub is_stalled: bool,
     pub own_stall: Option<Stall>,
@@ -79,6 +87,7 @@ impl Witness {
             woke: now,
             blind_for: Duration::ZERO,
             sighted_for: Duration::ZERO,
+            horizon: now,
             is_stalled: false,
             own_stall: None,
         }
@@ -150,7 +159,12 @@ impl Witness {
             self.next_review = now;
         }
         let is_prompt = watch.handle_pong(now, from.incarnation, pinged, stall);
-        if self.is_stalled {
+        // A shortage of CPU makes our own turns late, and explains no late syncs of another's disk.
+        let is_unrelated = self
+            .own_stall
+            .zip(stall)
+            .is_some_and(|(ours, theirs)| (ours.work, theirs.work) == (Work::DataThread, Work::Journal));
+        if self.is_stalled && !is_unrelated {
             watch.excuse_stall();
         }
         let were_we_awake = pinged >= self.woke && now - self.reviewed <= BEAT * 2;
@@ -164,7 +178,7 @@ impl Witness {
 
     pub fn handle_report(&mut self, now: Moment, from: Sender, pinged: Moment, report: Report) {
         let fresh_until = pinged.min(now) + FRESH + self.round_trip(from.id) * 2;
-        if now >= fresh_until || !self.voters.contains(&from.id) {
+        if now - pinged >= LATE_WORD_LASTS || !self.voters.contains(&from.id) {
             return;
         }
         if !report.brokers.is_empty() || !report.racks.is_empty() {
@@ -175,7 +189,7 @@ impl Witness {
             }
             self.next_review = now;
         }
-        self.testimony.record(from.id, from.incarnation, fresh_until, report);
+        self.testimony.record(from.id, from.incarnation, pinged, fresh_until, report);
     }
 
     pub fn handle_hint(&mut self, now: Moment, id: BrokerId) {
@@ -201,6 +215,7 @@ impl Witness {
             return;
         }
         self.discount_blindness(now);
+        self.advance_horizon();
         if now >= self.next_beat {
             self.next_beat = now + BEAT;
             self.ask_sentinels(now);
@@ -235,6 +250,26 @@ impl Witness {
         if blind < elapsed && std::mem::take(&mut self.blind_for) >= LONG_BLINDNESS {
             self.watches.values_mut().for_each(|watch| watch.reopen(now));
             self.racks.values_mut().for_each(Rack::close_question);
+        }
+    }
+
+    fn advance_horizon(&mut self) {
+        let others = self.voters.iter().filter_map(|id| self.watches.get(id));
+        let mut answered = Vec::from_iter(others.map(|watch| Reverse(watch.answered_up_to)));
+        answered.sort_unstable();
+        let Some(&Reverse(horizon)) = self.majority().checked_sub(2).and_then(|last| answered.get(last))
+        else {
+            return;
+        };
+        let gained = horizon - self.horizon;
+        self.horizon = self.horizon.max(horizon);
+        if gained > LONGEST_ROUND {
+            self.watches.values_mut().for_each(Watch::note_isolation);
+        }
+        if !gained.is_zero() {
+            self.watches
+                .values_mut()
+                .for_each(|it| it.note_others_answered(horizon, gained.min(LONGEST_ROUND)));
         }
     }
 

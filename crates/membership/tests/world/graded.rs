@@ -6,7 +6,7 @@ use std::time::Duration;
 use rand::RngExt;
 use rand::rngs::SmallRng;
 use shoal_base::{BrokerId, Incarnation, Moment, Now, Sender, Stall, Verdict, Work, earliest};
-use shoal_membership::{Membership, Output};
+use shoal_membership::{Membership, Output, Way};
 use shoal_metadata::{Delta, Duty, Endpoint, Image, Record, Registration, Settings};
 
 use super::{Action, Detector, Input, Layout, World, ms};
@@ -136,7 +136,7 @@ impl Detector for Graded {
                     bytes[place] = rng.random();
                 }
                 match shoal_base::decode(&bytes) {
-                    Ok(message) => membership.handle_message(clock(now), from, message),
+                    Ok(message) => membership.handle_message(clock(now), from, message, Way::Udp),
                     Err(error) => assert!(self.mangler.is_some(), "{error}"),
                 }
             }
@@ -164,7 +164,9 @@ impl Detector for Graded {
         for output in outputs {
             let broker = &mut self.brokers[number];
             match output {
-                Output::Send { to, message } => {
+                // This world has no firewalls, so a copy would tell nobody anything.
+                Output::Send { way: Way::Tcp, .. } => {}
+                Output::Send { to, message, way: Way::Udp } => {
                     let bytes = shoal_base::encode(&message);
                     assert!(bytes.len() <= 1200, "{message:?} is too long");
                     actions.push(Action::Send(to.port().into(), (broker.me, bytes)));

@@ -47,6 +47,8 @@ pub enum Letter {
     NewClients(ClientList),
     /// Answers a registration: the witnesses still hear the run on record, at this address.
     IdInUse(SocketAddr),
+    /// A copy of a datagram, since those do not seem to get through.
+    Datagram(shoal_membership::Message),
 }
 
 /// Names an admin request. The incarnation keeps a late reply from reaching a later run's client.

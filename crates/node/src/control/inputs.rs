@@ -4,7 +4,7 @@ use std::net::{IpAddr, SocketAddr};
 
 use bytes::Bytes;
 use shoal_base::{ClusterId, Now, Sender};
-use shoal_membership::{Knock, Presence};
+use shoal_membership::{Knock, Presence, Way};
 use shoal_metadata::Request;
 
 use super::echoes::Echo;
@@ -38,11 +38,12 @@ impl ControlPlane {
                 if let Some(envelope) =
                     envelope::open(&bytes).filter(|envelope| self.is_ours(envelope.cluster))
                 {
-                    self.membership.handle_message(now, envelope.from, envelope.body);
+                    self.membership.handle_message(now, envelope.from, envelope.body, Way::Udp);
                 }
             }
             ControlInput::Message(bytes) => {
                 if let Some(Envelope { from, cluster, body, .. }) = envelope::open(&bytes) {
+                    self.membership.handle_sign_of_life(from);
                     self.handle_letter(now, from, cluster, body);
                 }
             }
@@ -125,6 +126,7 @@ impl ControlPlane {
                 }
             }
             Letter::IdInUse(address) => self.life.handle_id_in_use(now.at, address),
+            Letter::Datagram(message) => self.membership.handle_message(now, from, message, Way::Tcp),
             Letter::Heard => self.detour.handle_heard(),
             Letter::Detour(origin, request) => match self.quorum.controller() {
                 Some(controller) if controller != self.me && from == origin => {

@@ -22,7 +22,7 @@ use bytes::Bytes;
 use shoal_api::Troubles;
 use shoal_base::{BrokerId, ClusterId, Moment, Now, Sender, Stall, Work, earliest};
 use shoal_disk::Disk;
-use shoal_membership::{self as membership, Membership};
+use shoal_membership::{self as membership, Membership, Way};
 use shoal_metadata::{AgeClock, Delta, Duty, Image, Issued, QuorumStatus, Request};
 use shoal_quorum::{self as quorum, Quorum, StartError};
 use shoal_view::Sample;
@@ -149,6 +149,8 @@ impl ControlPlane {
             quorum: self.status.clone(),
             waiting: self.waiting_for(),
             stall: self.stall(now),
+            without_udp: self.membership.peers_without_udp(now),
+            lagged_ago: self.vitals.lagged_at.map(|at| now - at),
             load: self.vitals.load.clone(),
             leaders_moved_for_load: moves.leaders,
             copies_moved_for_load: moves.replicas,
@@ -237,6 +239,7 @@ impl ControlPlane {
         let troubles = Troubles {
             waiting: self.waiting_for(),
             stall: self.stall(now),
+            without_udp: self.membership.peers_without_udp(now),
             lacks_metadata: self.vitals.metadata_stall(now).is_some_and(|stall| stall.lasted > STALE_AFTER),
             busiest: self.vitals.load.busiest.clone(),
         };
@@ -290,6 +293,8 @@ impl ControlPlane {
     fn spread_news(&mut self, now: Now) {
         let delta = self.quorum.take_delta();
         let image = self.quorum.image();
+        let me = image.broker(self.me.id).filter(|it| it.incarnation() == self.me.incarnation);
+        self.vitals.note_duty(now.at, me.map(|it| it.health.duty));
         let roster = (self.quorum.voters(), self.quorum.controller().map(|controller| controller.id));
         if delta.is_some() || roster != self.roster {
             self.membership.handle_roster(now, image, &roster.0, roster.1);
@@ -320,7 +325,10 @@ impl ControlPlane {
         self.membership.poll(now, &mut outputs);
         for output in outputs {
             match output {
-                membership::Output::Send { to, message } => {
+                membership::Output::Send { to, message, way: Way::Tcp } => {
+                    self.post(to, &Letter::Datagram(message))
+                }
+                membership::Output::Send { to, message, way: Way::Udp } => {
                     self.outputs
                         .push(ControlOutput::Datagram(to, envelope::seal(Some(cluster), self.me, message)));
                 }

@@ -7,6 +7,7 @@
 use std::time::Duration;
 
 use shoal_base::{JobTimer, Moment, Stall, Work};
+use shoal_metadata::Duty;
 use shoal_storage::Health;
 use shoal_view::Load;
 
@@ -27,6 +28,8 @@ pub struct Vitals {
     pub has_started: bool,
     pub disk_full: bool,
     pub load: Load,
+    /// When it was last on record as slower than its peers, if it has served ever since.
+    pub lagged_at: Option<Moment>,
 }
 
 /// An entry of the metadata log that a peer has applied, and this broker has not.
@@ -47,6 +50,7 @@ impl Default for Vitals {
             has_started: false,
             disk_full: false,
             load: Load::default(),
+            lagged_at: None,
         }
     }
 }
@@ -68,6 +72,13 @@ impl Vitals {
     /// The control thread itself took this long over a turn, in which it could neither ask nor hear the answer.
     pub fn excuse_turn(&mut self, took: Duration) {
         self.checkups.excuse(took.saturating_sub(WHEN_STALLED));
+    }
+
+    /// What the metadata says of this run.
+    pub fn note_duty(&mut self, now: Moment, duty: Option<Duty>) {
+        if duty != Some(Duty::Serving) {
+            self.lagged_at = duty.and_then(Duty::lag).map(|_| now);
+        }
     }
 
     /// A peer has applied the metadata log up to `index`.

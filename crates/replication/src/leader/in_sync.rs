@@ -13,7 +13,8 @@ use crate::context::{Asked, Context};
 use crate::message::{FromLeader, Message};
 use crate::notice::Refusal;
 use crate::patience::{
-    ASK_AGAIN, ASK_AGAIN_AT_LEISURE, GIVE_UP, LOST_FOR_GOOD, OWN_DISK_HANGS, PROMPT, SLOW, UNREACHABLE,
+    ASK_AGAIN, ASK_AGAIN_AT_LEISURE, GIVE_UP, LOST_FOR_GOOD, NEW_SESSION, OWN_DISK_HANGS, PROMPT, SLOW,
+    UNREACHABLE,
 };
 use crate::review::Asks;
 
@@ -40,7 +41,10 @@ impl Leader {
 
         // An arriving copy that still answers confirms no write.
         let mut awaited = self.followers.iter().zip(&lags).filter(|(follower, _)| follower.counts());
-        let alone = self.stuck && awaited.all(|(follower, &lag)| lag > UNREACHABLE && !is_fed(cx, follower));
+        let is_unreachable = |(follower, &lag): (&Progress, _)| {
+            self.stuck && lag > UNREACHABLE && !is_fed(cx, follower) || lag > SLOW && is_lost(cx, follower)
+        };
+        let alone = (self.stuck || awaited.clone().next().is_some()) && awaited.all(is_unreachable);
         // What cost the cluster its controller may have silenced every link, and a successor's too.
         let is_our_fault =
             (alone || self.is_only_one_late(cx, &lags)) && cx.now.at - cx.controller_since > UNREACHABLE;
@@ -162,9 +166,12 @@ impl Leader {
 
     fn fitness(&self, cx: &mut Context, follower: &Progress, lag: Duration, needed: bool) -> Fitness {
         // A third copy is worth waiting for. Whether one broker is to blame is for the controller to say.
-        let is_member =
-            follower.standing == Standing::Trusted && matches!(follower.feed, Feed::Streaming { .. });
-        let patience = if is_member { cx.image.settings().longest_follower_lag } else { SLOW };
+        let longest = cx.image.settings().longest_follower_lag;
+        let patience = match (follower.standing, &follower.feed) {
+            (Standing::Trusted, Feed::Streaming { .. }) => longest,
+            (Standing::Trusted, Feed::None) if !follower.is_full => longest.min(NEW_SESSION),
+            _ => SLOW,
+        };
         if !follower.live || lag >= patience || follower.is_damaged {
             return Fitness::Unfit;
         }
@@ -247,6 +254,11 @@ fn is_fed(cx: &mut Context, follower: &Progress) -> bool {
             .links
             .peer(follower.broker)
             .is_some_and(|peer| peer.silence(&cx.clock) < UNREACHABLE / 2 && !peer.is_lost(&cx.clock))
+}
+
+/// Links that hang again and again let a write through now and then, and only the end that waits in vain may know of it.
+fn is_lost(cx: &mut Context, follower: &Progress) -> bool {
+    cx.links.peer(follower.broker).is_some_and(|peer| peer.is_on_trial() && peer.is_lost(&cx.clock))
 }
 
 fn put_on_probation(cx: &mut Context, follower: &Progress) {

@@ -9,6 +9,7 @@ use std::time::Duration;
 use shoal_base::{BrokerId, LeaderEpoch, PartitionId};
 use shoal_metadata::{Partition, Replica, Standing};
 
+use super::cuts::Cuts;
 use super::order::describe;
 use crate::promise::broken;
 use crate::world::{Drive, JobKind, World};
@@ -27,6 +28,7 @@ pub struct Liveness {
     majority_since: Option<Duration>,
     /// Since when each has lacked a working leader, and the epoch of the last leader that it had.
     leaderless: BTreeMap<PartitionId, (Duration, LeaderEpoch)>,
+    pub(super) cuts: Cuts,
 }
 
 impl Liveness {
@@ -37,6 +39,7 @@ impl Liveness {
             kept_out_at: never,
             majority_since: None,
             leaderless: BTreeMap::new(),
+            cuts: Cuts::default(),
         }
     }
 
@@ -61,6 +64,7 @@ impl World {
         self.checks.liveness.majority_since =
             self.has_majority(|voter| core.contains(&voter)).then_some(since);
         self.check_leaders();
+        self.check_cuts();
     }
 
     fn check_answers(&self) {
@@ -112,7 +116,7 @@ impl World {
         let image = self.checks.order.newest.clone();
         let before = std::mem::take(&mut self.checks.liveness.leaderless);
         for (id, partition) in image.partitions() {
-            if partition.leader.is_some_and(|leader| !self.is_gone(leader, partition)) {
+            if partition.leader.is_some_and(|leader| !self.is_gone(leader, id, partition)) {
                 continue;
             }
             let same_outage = |&(_, epoch): &(_, _)| partition.leader.is_none() || partition.epoch == epoch;
@@ -133,13 +137,13 @@ impl World {
     }
 
     /// A broker whose disk hangs, or that its peers or its clients cannot reach, is not live.
-    fn is_gone(&self, leader: BrokerId, partition: &Partition) -> bool {
+    fn is_gone(&self, leader: BrokerId, id: PartitionId, partition: &Partition) -> bool {
         let mut peers = partition.brokers().filter(|&peer| peer != leader);
         self.process(leader).is_none_or(|process| process.data_thread.has_been_paused(self.now))
             || self.machine(leader).device(Drive::Logs).hung
             || self.is_useless(leader)
             || self.has_lost_its_address(leader)
-            || peers.all(|peer| !self.network.connects(leader, peer))
+            || peers.all(|peer| self.is_cut_off(id, leader, peer))
     }
 
     /// Whether a broker is too slow to acknowledge a write within a second, sits on a job that will never end, or
@@ -158,12 +162,12 @@ impl World {
             .is_some_and(|since| self.now - since > NEW_LEADER_WITHIN)
     }
 
-    fn could_serve(&self, broker: BrokerId) -> bool {
+    pub(super) fn could_serve(&self, broker: BrokerId) -> bool {
         let kept_out_at = self.checks.liveness.kept_out_at[broker.0 as usize];
         self.is_steady(broker) && kept_out_at.is_none_or(|at| self.now - at > NEW_LEADER_WITHIN)
     }
 
-    fn is_registered(&self, broker: BrokerId) -> bool {
+    pub(super) fn is_registered(&self, broker: BrokerId) -> bool {
         self.process(broker)
             .is_some_and(|process| self.checks.order.newest.is_current(broker, process.incarnation))
     }
@@ -193,7 +197,7 @@ impl World {
     }
 
     /// Brokers that have long been well are not enough: they may only just have become voters, or trusted.
-    fn has_steady_majority(&self) -> bool {
+    pub(super) fn has_steady_majority(&self) -> bool {
         self.checks.liveness.majority_since.is_some_and(|since| self.now - since > NEW_LEADER_WITHIN)
             && self.has_majority(|voter| self.is_steady(voter))
     }

@@ -7,6 +7,7 @@ mod addresses;
 mod audit;
 mod bookmarks;
 mod commands;
+mod cuts;
 mod deletion;
 mod fairness;
 mod forgetting;

@@ -1,5 +1,6 @@
 //! Which machine hears which, and the traffic that promises nothing: datagrams, control messages, knocks.
 
+use std::collections::BTreeMap;
 use std::hash::Hasher;
 use std::net::{Ipv4Addr, SocketAddr, SocketAddrV4};
 use std::time::Duration;
@@ -38,6 +39,8 @@ pub enum Cut {
 }
 
 const SMALL_PACKET: usize = 1400;
+/// A stream that still hangs has tried again within this.
+const STILL_HANGS: Duration = ms(3500);
 
 #[derive(Clone, Copy)]
 pub enum Traffic {
@@ -49,11 +52,17 @@ pub struct Network {
     pub weather: Weather,
     /// By sender, then receiver.
     cuts: Vec<Vec<Option<Cut>>>,
+    /// When a stream from the one to the other last hung at a cut.
+    hung_at: BTreeMap<(BrokerId, BrokerId), Duration>,
 }
 
 impl Network {
     pub fn new(brokers: usize) -> Self {
-        Self { weather: Weather::default(), cuts: vec![vec![None; brokers]; brokers] }
+        Self {
+            weather: Weather::default(),
+            cuts: vec![vec![None; brokers]; brokers],
+            hung_at: BTreeMap::new(),
+        }
     }
 
     pub fn set_cut(&mut self, from: BrokerId, to: BrokerId, cut: Option<Cut>) {
@@ -70,10 +79,22 @@ impl Network {
         }
     }
 
-    /// Whether all traffic passes, both ways.
+    /// Whether all of TCP passes, both ways. Brokers must do without UDP.
     pub fn joins(&self, one: BrokerId, other: BrokerId) -> bool {
-        let is_whole = |from: BrokerId, to: BrokerId| self.cuts[from.0 as usize][to.0 as usize].is_none();
-        is_whole(one, other) && is_whole(other, one)
+        let anything = Traffic::Tcp { bytes: usize::MAX };
+        self.passes(one, other, anything) && self.passes(other, one, anything)
+    }
+
+    pub fn note_hanging(&mut self, now: Duration, from: BrokerId, to: BrokerId) {
+        self.hung_at.insert((from, to), now);
+    }
+
+    /// Whether a stream between the two is held up by a cut that is still there.
+    pub fn hangs(&self, now: Duration, one: BrokerId, other: BrokerId) -> bool {
+        [(one, other), (other, one)].into_iter().any(|(from, to)| {
+            self.hung_at.get(&(from, to)).is_some_and(|&at| now - at < STILL_HANGS)
+                && !self.passes(from, to, Traffic::Tcp { bytes: usize::MAX })
+        })
     }
 
     /// Whether the two can open a connection.

@@ -190,6 +190,9 @@ impl World {
             }
             if is_cut || end.host.is_some_and(|to| !self.machines[to.0 as usize].powered) {
                 let wait = end.retransmit_after;
+                if let Some((from, to)) = from.zip(end.host).filter(|_| is_cut) {
+                    self.network.note_hanging(self.now, from, to);
+                }
                 // The sender's kernel gives up on bytes that are never acknowledged, and here its reset gets through.
                 let passes_a_reset = |(from, to)| self.network.passes(from, to, Traffic::Tcp { bytes: 0 });
                 if is_cut && wait == LAST_RETRANSMISSION && from.zip(end.host).is_some_and(passes_a_reset) {

@@ -287,15 +287,3 @@ fn a_follower_that_is_proposed_as_the_controller_is_lost_stops_no_write() {
         sim.within(FAILOVER, "the in-sync set goes on without the proposed follower", producer.write()).await;
     });
 }
-
-/// An open fault: see `journal/bug-udp-blocked.md`.
-#[test]
-#[should_panic(expected = "a dead broker is fenced without UDP")]
-fn a_dead_broker_is_fenced_while_udp_is_cut() {
-    apart(async |sim| {
-        sim.filter(&sim.brokers(), &sim.brokers(), Cut::Udp);
-        sim.sleep(secs(5)).await;
-        sim.crash(A);
-        sim.expect(FOR_GOOD, "a dead broker is fenced without UDP", || !sim.image().is_live(A)).await;
-    });
-}

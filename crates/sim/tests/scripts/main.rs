@@ -33,3 +33,4 @@ mod slow_brokers;
 mod stalls;
 mod starvation;
 mod voters;
+mod without_udp;

@@ -1,8 +1,8 @@
 //! Copies on their way: to a disk without room, at a set pace, or through a slow link.
 
 use shoal_base::BrokerId;
-use shoal_metadata::Standing;
-use shoal_sim::{BadLink, HANG, JobKind, Sim, TopicPartition, secs};
+use shoal_metadata::{Motion, Standing};
+use shoal_sim::{BadLink, HANG, JobKind, NewTopic, Setup, Sim, TopicPartition, script, secs};
 
 use crate::cast::*;
 
@@ -114,9 +114,7 @@ fn a_demoted_follower_that_the_topics_minimum_needs_stays_in_sync_while_it_is_re
     });
 }
 
-/// An open fault: see `journal/bug-arrival-cannot-reach-leader.md`.
 #[test]
-#[should_panic(expected = "the move is finished or called off")]
 fn a_move_whose_arrival_cannot_reach_the_leader_ends() {
     apart(async |sim| {
         let (partition, _) = written(sim, "t", &[A, B]).await;
@@ -124,5 +122,38 @@ fn a_move_whose_arrival_cannot_reach_the_leader_ends() {
         sim.reassign(&partition, Some(&[A, C])).await.unwrap();
         let has_ended = || !sim.state_of(&partition).unwrap().is_moving();
         sim.expect(secs(120), "the move is finished or called off", has_ended).await;
+    });
+}
+
+#[test]
+fn a_move_outlasts_a_cut_of_under_a_minute() {
+    apart(async |sim| {
+        let (partition, _) = written(sim, "t", &[A, B]).await;
+        sim.cut(&[A], &[C]);
+        sim.reassign(&partition, Some(&[A, C])).await.unwrap();
+        sim.sleep(secs(50)).await;
+        sim.heal();
+        let has_moved = || sim.state_of(&partition).unwrap().brokers().eq([A, C]);
+        sim.expect(FAILOVER, "the move is finished", has_moved).await;
+    });
+}
+
+#[test]
+fn a_rebuild_whose_arrival_cannot_reach_the_leader_goes_to_another_broker() {
+    script(Setup::of(9), async |sim| {
+        voters::<5>(sim).await;
+        sim.configure_cluster(&[("rebuild.after.ms", 5000.to_string())]).await;
+        sim.configure_cluster(&[("rebuild.bytes.per.second", 100_000.to_string())]).await;
+        let topic = NewTopic { name: "t".into(), partitions: 1, copies: 3, config: Vec::new() };
+        let partition = sim.create_topic(&topic).await.remove(0);
+        let state = || sim.state_of(&partition).unwrap();
+        let (leader, dead) = (state().leader.unwrap(), state().brokers().last().unwrap());
+        sim.crash(dead);
+        write_batches(sim, &partition, 10).await;
+        sim.expect(secs(60), "the rebuild begins", || state().is_moving()).await;
+        let arrival = state().replicas.iter().find(|it| it.motion == Motion::Arriving).unwrap().broker;
+        sim.cut(&[leader], &[arrival]);
+        let is_rebuilt = || state().brokers().all(|it| it != dead && it != arrival);
+        sim.expect(secs(90), "the copy is rebuilt elsewhere", is_rebuilt).await;
     });
 }

@@ -1,7 +1,10 @@
 //! Months of time, with every default wait as it is, and the counters that only age brings to their limits.
 
+use std::collections::BTreeMap;
+use std::ops::Range;
 use std::time::Duration;
 
+use shoal_base::BrokerId;
 use shoal_sim::{Bookmark, Drive, NewTopic, Setup, Sim, ms, script, secs};
 
 use crate::cast::*;
@@ -13,6 +16,16 @@ async fn pass(sim: &Sim, time: Duration) {
     sim.settle().await;
     sim.skip(time);
     sim.sleep(secs(3)).await;
+}
+
+/// How many files each log has. Those of no log count under the empty name.
+fn files_by_log(sim: &Sim, broker: BrokerId) -> BTreeMap<String, usize> {
+    let mut counts = BTreeMap::new();
+    for (name, _) in sim.files(broker, Drive::Logs) {
+        let of_log = name.rsplit_once('-').filter(|_| name.ends_with(".log") || name.ends_with(".index"));
+        *counts.entry(of_log.map_or("", |(log, _)| log).to_owned()).or_default() += 1;
+    }
+    counts
 }
 
 #[test]
@@ -48,14 +61,17 @@ fn half_a_year_of_use_leaves_a_week_of_records_and_moves_nothing_by_itself() {
 
             let mut coordinator = sim.connect(sim.coordinator(&bookmark).await);
             assert!(sim.committed(&mut coordinator, &bookmark).await.unwrap().is_some());
-            files.push(sim.files(everyone[0], Drive::Logs).len());
+            files.push(files_by_log(sim, everyone[0]));
         }
         for &broker in &everyone {
             let log = sim.log_of(broker, &partition).unwrap();
             // Retention takes a segment of up to a week whole, and a round writes three records at most.
             assert!((4..=18).contains(&(log.end - log.start)), "{log:?}");
         }
-        assert!(files[40..].iter().max() <= files[20..40].iter().max(), "{files:?}");
+        for log in files[40..].iter().flat_map(BTreeMap::keys) {
+            let most = |rounds: Range<usize>| files[rounds].iter().filter_map(|it| it.get(log)).max();
+            assert!(most(40..60) <= most(20..40), "{files:?}");
+        }
     });
 }
 

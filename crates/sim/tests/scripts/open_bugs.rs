@@ -1,9 +1,7 @@
 //! Bugs that are still open. Each story demands what the brief promises, and is expected to fail at that demand.
 //! When one passes, take its mark away, and bring its entry in the journal and the README's known issues up to date.
 
-use shoal_sim::{
-    Drive, Floating, HookFault, Setup, Sim, Starvation, TopicPartition, Trouble, ms, script, secs,
-};
+use shoal_sim::{Drive, Floating, HookFault, JobKind, Setup, Sim, TopicPartition, Trouble, ms, script, secs};
 
 use crate::cast::*;
 
@@ -49,20 +47,6 @@ fn anchors_window() {
         sim.start(first);
         let what = "a crash in the instant of another voter's leaves a controller";
         sim.expect(FAILOVER, what, || sim.controller().is_some()).await;
-    });
-}
-
-#[test]
-#[should_panic(expected = "starved voters fence a dead broker")]
-fn slow_voters_demote_nobody() {
-    apart(async |sim| {
-        let (partition, _) = written(sim, "t", &[A, B, C]).await;
-        let starvation = Starvation { wait: ms(700), per_kilobyte: ms(400) };
-        sim.voters().into_iter().for_each(|voter| sim.starve(voter, Some(starvation)));
-        sim.sleep(secs(10)).await;
-        sim.cut_power(A);
-        sim.expect(FAILOVER, "starved voters replace a dead leader", || is_led(sim, &partition)).await;
-        sim.expect(FAILOVER, "starved voters fence a dead broker", || !sim.image().is_live(A)).await;
     });
 }
 
@@ -130,5 +114,44 @@ fn demoted_leader_keeps_it() {
         sim.start(B);
         let what = "the restarted replica leads in place of a useless leader";
         sim.expect(secs(14), what, || sim.leader_of(&partition) == Some(B)).await;
+    });
+}
+
+#[test]
+#[should_panic(expected = "a leader whose disk crawls is replaced beside voters whose disks do")]
+fn slow_voters_demote_nobody() {
+    apart(async |sim| {
+        let (partition, mut producer) = written(sim, "t", &[A, B, C]).await;
+        written(sim, "u", &sim.voters()).await;
+        sim.configure_cluster(&[("slow.broker.detection.enable", false.to_string())]).await;
+        sim.voters().into_iter().for_each(|voter| sim.delay_jobs(voter, JobKind::Journal, ms(2500)));
+        sim.sleep(secs(10)).await;
+        sim.delay_jobs(A, JobKind::Journal, ms(2500));
+        producer.enqueue(1).await;
+        let what = "a leader whose disk crawls is replaced beside voters whose disks do";
+        sim.expect(FAILOVER, what, || sim.leader_of(&partition) != Some(A)).await;
+    });
+}
+
+#[test]
+#[should_panic(expected = "a leader whose journal is late most of the time is replaced")]
+fn sometimes_in_time() {
+    apart(async |sim| {
+        let (partition, mut producer) = written(sim, "t", &[A, B]).await;
+        sim.spawn(async move |_| {
+            loop {
+                producer.write().await;
+            }
+        });
+        sim.spawn(async |sim| {
+            loop {
+                sim.delay_jobs(A, JobKind::Journal, ms(2800));
+                sim.sleep(ms(2700)).await;
+                sim.delay_jobs(A, JobKind::Journal, ms(0));
+                sim.sleep(ms(400)).await;
+            }
+        });
+        let what = "a leader whose journal is late most of the time is replaced";
+        sim.expect(FOR_GOOD, what, || sim.leader_of(&partition) == Some(B)).await;
     });
 }

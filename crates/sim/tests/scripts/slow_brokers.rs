@@ -640,3 +640,40 @@ fn a_follower_whose_link_keeps_failing_is_taken_back_ever_later() {
         load.stop(sim);
     });
 }
+
+/// The machines then get so busy that it is no longer slow by the standard of the others.
+#[test]
+fn a_slow_broker_stays_ready_while_it_rejoins() {
+    for (victim, slow_for) in [(BrokerId(1), secs(2)), (BrokerId(2), secs(5))] {
+        script(Setup { brokers: 3, ..nine() }, async move |sim| {
+            let load = Load::placed(sim).await;
+            let fault = Illness::Delay(100).befall(sim, victim);
+            let are_ready = || sim.brokers().into_iter().all(|broker| sim.unready(broker).is_none());
+            sim.expect_throughout(slow_for, "all are ready", are_ready).await;
+            assert!(lags(sim, victim));
+            sim.brokers().into_iter().for_each(|broker| sim.slow_disk(broker, Drive::Logs, ms(60)));
+            sim.expect_throughout(secs(10), "all are ready", are_ready).await;
+            assert!(!lags(sim, victim));
+            sim.cancel(fault);
+            load.stop(sim);
+        });
+    }
+}
+
+#[test]
+fn no_broker_leaves_an_isr_while_the_links_of_a_slow_one_are_made_anew() {
+    for seed in 0..3 {
+        script(Setup { brokers: 3, seed, ..nine() }, async move |sim| {
+            let (load, victim) = (Load::placed(sim).await, BrokerId(seed as i32));
+            sim.brokers().into_iter().for_each(|broker| sim.slow_disk(broker, Drive::Logs, ms(60)));
+            sim.sleep(secs(2)).await;
+            let fault = Illness::Delay(100).befall(sim, victim);
+            sim.sleep(secs(1)).await;
+            sim.reset_connections(victim, 1.0);
+            let are_ready = || sim.brokers().into_iter().all(|broker| sim.unready(broker).is_none());
+            sim.expect_throughout(secs(3), "all are ready", are_ready).await;
+            sim.cancel(fault);
+            load.stop(sim);
+        });
+    }
+}

@@ -437,3 +437,26 @@ fn the_record_says_that_a_disk_is_full_although_its_reads_hang() {
         });
     }
 }
+
+/// With two copies it has only one peer, whose complaints count for nothing.
+#[test]
+fn a_leader_whose_journal_is_in_time_only_now_and_then_is_replaced() {
+    apart(async |sim| {
+        let (partition, mut producer) = written(sim, "t", &[A, B]).await;
+        let load = sim.spawn(async move |_| {
+            loop {
+                producer.write().await;
+            }
+        });
+        let fault = sim.spawn(async |sim| {
+            loop {
+                sim.delay_jobs(A, JobKind::Journal, secs(2));
+                sim.sleep(ms(1900)).await;
+                sim.delay_jobs(A, JobKind::Journal, ms(0));
+                sim.sleep(ms(100)).await;
+            }
+        });
+        sim.expect(FAILOVER, "B leads", || sim.leader_of(&partition) == Some(B)).await;
+        [load, fault].into_iter().for_each(|task| sim.cancel(task));
+    });
+}

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use shoal_base::BrokerId;
-use shoal_sim::{NewTopic, Setup, Sim, Starvation, ms, script, secs};
+use shoal_sim::{HANG, JobKind, NewTopic, Setup, Sim, Starvation, ms, script, secs};
 
 use crate::cast::*;
 
@@ -92,6 +92,59 @@ fn a_controller_that_alone_is_too_starved_to_fence_is_replaced() {
             sim.cut_power(A);
             sim.expect(FAILOVER, "another leads", || sim.leader_of(&partition).is_some_and(|it| it != A))
                 .await;
+        });
+    }
+}
+
+#[test]
+fn starved_voters_replace_and_fence_a_dead_leader() {
+    for seed in 0..8 {
+        apart_on(Setup { seed, ..Setup::of(8) }, async |sim| {
+            let (partition, _) = written(sim, "t", &[A, B, C]).await;
+            let starvation = Starvation { wait: ms(700), per_kilobyte: ms(400) };
+            sim.voters().into_iter().for_each(|voter| sim.starve(voter, Some(starvation)));
+            sim.sleep(secs(10)).await;
+            sim.cut_power(A);
+            let is_led = || sim.leader_of(&partition).is_some_and(|leader| sim.is_up(leader));
+            sim.expect(FAILOVER, "starved voters replace a dead leader", is_led).await;
+            sim.expect(FAILOVER, "starved voters fence a dead broker", || !sim.image().is_live(A)).await;
+        });
+    }
+}
+
+#[test]
+fn a_leader_whose_journal_hangs_is_demoted_although_the_controller_or_every_voter_is_starved() {
+    for (wait, count) in [(ms(140), 1), (ms(500), 1), (ms(140), 5), (ms(300), 5), (ms(700), 5)] {
+        apart(async move |sim| {
+            let voters = voters::<5>(sim).await;
+            let (_, mut producer) = written(sim, "t", &[A, B, C]).await;
+            let starvation = Starvation { wait, per_kilobyte: ms(400) };
+            voters[..count].iter().for_each(|&voter| sim.starve(voter, Some(starvation)));
+            sim.sleep(secs(10)).await;
+            sim.delay_jobs(A, JobKind::Journal, HANG);
+            producer.enqueue(1).await;
+            let is_demoted = || sim.image().duty(A).is_some_and(|duty| duty.is_demoted());
+            sim.expect(FAILOVER, "it is demoted", is_demoted).await;
+        });
+    }
+}
+
+#[test]
+fn starved_voters_fence_nobody_for_a_stall_or_for_a_cut_that_spares_one_of_them() {
+    for wait in [ms(140), ms(400), ms(700)] {
+        apart(async move |sim| {
+            let voters = voters::<5>(sim).await;
+            voters
+                .iter()
+                .for_each(|&voter| sim.starve(voter, Some(Starvation { wait, per_kilobyte: ms(400) })));
+            sim.cut(&[B], &voters[..4]);
+            let are_live = || sim.brokers().into_iter().all(|broker| sim.image().is_live(broker));
+            for stalled in [A, voters[1], voters[0], A, C, voters[4]] {
+                sim.pause(stalled);
+                sim.expect_throughout(secs(2), "nobody is fenced", are_live).await;
+                sim.resume(stalled);
+                sim.expect_throughout(secs(4), "nobody is fenced", are_live).await;
+            }
         });
     }
 }

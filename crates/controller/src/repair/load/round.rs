@@ -240,7 +240,8 @@ impl<'a> Round<'a> {
             let candidate = &self.candidates[index];
             let is_called_for = self.calls_for_move(from, to, Measure::OF_REPLICAS)
                 || for_leaders && leader == to && self.calls_for_move(giver, to, Measure::OF_LEADERS);
-            let is_possible = is_called_for && mover.has_room(candidate.id, to);
+            let is_possible =
+                is_called_for && mover.has_room(candidate.id, to) && !mover.is_shunned(candidate.id, to);
             let gain = is_possible.then(|| self.scales.gain(self.shifts_of(relocation), self.least))??;
             // A taker that already shares partitions with the others needs no new links.
             let strangers = mover.layout.strangers(to, &without(&candidate.group, from));

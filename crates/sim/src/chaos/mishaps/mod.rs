@@ -55,6 +55,7 @@ pub const MISHAPS: &[Mishap] = mishaps![
     2 "cut, racks" cut_racks,
     2 "cut, any split" split,
     1 "cut, a leader from its followers" strand_leader,
+    3 "cut by direction, protocol or size" firewall,
     1 "connections reset" reset_connections,
     3 "loss, delay and duplication" bad_weather,
     1 "slow link" slow_link,
@@ -103,6 +104,7 @@ pub const LINGERING: &[Mishap] = mishaps![
     5 "metadata withheld from a leader that is not the controller, for long" withhold_from_a_leader,
     3 "stutter, for long" stutter,
     2 "slow link, for long" slow_link,
+    6 "cut by direction, protocol or size, for long" firewall,
 ];
 
 /// For a storm whose oldest backup is of a broker that was the only voter then.

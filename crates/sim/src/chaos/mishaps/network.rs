@@ -5,7 +5,7 @@ use std::time::Duration;
 use shoal_base::BrokerId;
 
 use super::Blow;
-use crate::{BadLink, Weather, ms, secs};
+use crate::{BadLink, Cut, Weather, ms, secs};
 
 impl Blow {
     pub(super) async fn slow_link(&mut self) {
@@ -51,6 +51,30 @@ impl Blow {
         let others = if self.dice.chance(0.5) { self.sim.brokers() } else { self.some_brokers() };
         let sides = self.dice.several(2, vec![vec![self.victim], others]);
         self.sim.cut_one_way(&sides[0], &sides[1]);
+        self.hold().await;
+        self.sim.mend(&sides[0], &sides[1]);
+    }
+
+    /// Around the victim, between it and some or all of the replicas that it leads, or everywhere.
+    pub(super) async fn firewall(&mut self) {
+        let cut =
+            self.dice.pick(&[Cut::Everything, Cut::Tcp, Cut::Udp, Cut::LargePackets, Cut::LargePackets]);
+        let (image, all) = (self.sim.image(), self.sim.brokers());
+        let led = self.dice.pick_any(image.partitions().filter(|(_, it)| it.leader == Some(self.victim)));
+        let followers =
+            Vec::from_iter(led.iter().flat_map(|(_, it)| it.brokers()).filter(|&it| it != self.victim));
+        let sides = match self.dice.between(0, 4) {
+            0 | 1 if cut == Cut::Udp => vec![all.clone(), all],
+            0 => vec![vec![self.victim], Vec::from_iter(self.dice.pick_any(followers))],
+            1 => vec![vec![self.victim], followers],
+            2 => vec![vec![self.victim], self.some_brokers()],
+            _ => vec![vec![self.victim], all],
+        };
+        let sides = self.dice.several(2, sides);
+        self.sim.filter(&sides[0], &sides[1], cut);
+        if self.dice.chance(0.4) {
+            self.sim.filter(&sides[1], &sides[0], cut);
+        }
         self.hold().await;
         self.sim.mend(&sides[0], &sides[1]);
     }
