@@ -130,6 +130,8 @@ class Broker:
             os.close(root)
             shell("umount", self.disk)
             self.mount()
+            # The machine's memory is lost too, and the voter's memo with it.
+            shell("rm", "-f", "/dev/shm/shoal" + "".join(it if it.isalnum() else "-" for it in str(self.data.absolute() / "metadata"))[-200:])
 
     def back_up(self):
         with self.lock, self.paused():

@@ -1,7 +1,8 @@
 # anchors-window
 
-**Status:** open, no time. **Kind:** E.
+**Status:** fixed. **Kind:** E.
 
-**What is left:** A voter that crashes within two commits of another's fault leaves no controller until the other returns, although a majority runs. `open_bugs::anchors_window` is expected to fail.
+A voter that crashed within two commits of another's fault left no controller until the other returned. It counted only under [anchors](needless-stops.md), and those were not set yet.
 
-A voter that has restarted may have an old disk, so it counts only towards more than a majority, unless anchors were committed before it went down ([needless-stops](needless-stops.md)). A fault that comes before those two commits finds none. No fix was tried in this round.
+A voter whose process has crashed now needs no anchors ([heirs](heirs.md)). `going_on::a_crash_in_the_instant_of_another_leaves_a_controller` was expected to fail, and passes. `heirs::a_bare_majority_survives_crashes_at_any_moment` tries every millisecond of a registration.
+If the machine restarts too, [the wait remains](bug-reboot-beside-silent-voter.md). For two commits after a voter has returned, the quorum [still needs its anchors](bug-anchors-outlast-a-return.md).

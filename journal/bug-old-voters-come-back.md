@@ -2,7 +2,7 @@
 
 **Status:** partly fixed. **Kind:** A.
 
-**What is left:** If every later voter joined after the old one went down, is not on `--join`, and is still down, the old one and two empty disks begin a second history. Wipe a replaced voter's disk, and start brokers with empty disks last. `a_former_voter_and_two_empty_disks_wait_for_a_successor_that_they_never_knew` shows it.
+**What is left:** If two voters of three come back empty, and two other brokers kept metadata from before the same later voter joined, they begin a second history while that voter is down and not on `--join`. Wipe a replaced voter's disk, and start brokers with empty disks last. `two_former_voters_and_two_empty_disks_wait_for_a_successor_that_they_never_knew` is expected to fail.
 
 A voter that had been replaced while it was down started beside two empty disks. They copied its state and elected it. When the good copy returned,
 50 of 150 acknowledged records were gone, and brokers exited. A unanimous vote counted however many voters were blank, but it was a vote of outdated voters.
@@ -15,8 +15,17 @@ The second held up every election while two voters were blank, even one that did
 
 `a_former_voter_and_two_empty_disks_wait_for_every_broker_that_they_know_of` in `crates/quorum/tests/cluster/own_word.rs` fails with the planted bug `empty-voters-call-no-roll`.
 
-The cost: with two empty voters, any dead broker holds up the election, until `--take-over`. The status says so.
+That costs a wait: with two empty voters, any dead broker holds up the election, until `--take-over`. The status says so.
 
-An independent check on real processes let the successor join only after the old voter had died, and lost 100 of 150 records. No disk that is up then names the successor, and the three see just what they
-would after a blackout that cost a current voter its two fellows' disks. The only rule left is that two blank votes never elect without `--take-over`. That was not built: the case itself, and
-`two_of_three_voters_come_back_empty_and_wait_for_the_third`, demand that the one good copy restores the cluster by itself.
+An independent check on real processes let the successor join only after the old voter had died, and lost 100 of 150 records. No disk that is up then names the successor. A simpler story needs no successor at all:
+one broker of three lags, and the other two start before their disks are mounted. The case `lagging-voter-leads-empty-ones` lost 100 of 100 records that way.
+
+**Now one disk's word never leads voters that have lost theirs.** A second broker must answer the roll call that has a log of its own, or has been registered all along. Otherwise the cluster waits for a disk, or for `--take-over`,
+which raises the alarm and gives out no epoch twice. Founders are blank too until they have registered, so each disk records whether the first state that it was given named its broker. If not, it has had nothing to forget.
+
+`a_former_voter_and_two_empty_disks_wait_for_a_successor_that_they_never_knew` was expected to fail, and passes. It and `a_lagging_voter_and_two_empty_disks_wait_until_one_of_those_is_mounted` fail with the planted bug `one-disk-leads-empty-voters`. Both cases hold.
+
+**The cost:** a cluster of three that has really lost two disks no longer comes back by itself, even if the third is up to date. It cannot know that. It needs `--take-over`.
+
+**Why the rest stays.** The whole rule is that two blank votes never elect. But the case `old-voters-come-back` demands that one good disk, one outdated disk and two empty ones go on by themselves. Had the good one been replaced in its turn,
+by a broker that joined after it died, those four would see just the same. That is the test that is expected to fail. So that case and a whole fix exclude each other.

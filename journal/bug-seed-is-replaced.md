@@ -1,6 +1,6 @@
 # seed-is-replaced
 
-**Status:** partly fixed. **Kind:** B.
+**Status:** no fix possible. **Kind:** B.
 
 **What is left:** If every seed is replaced by an empty machine at a new address, and the members' resolvers give the old addresses for more than about 2 s, the seeds found a second cluster. Pin the cluster's id with `SHOAL_CLUSTER_ID`. The case `members-learn-the-name-late` is expected to fail.
 
@@ -14,3 +14,8 @@ A founder whose list has names listens for 5 s, and begins again whenever one ch
 An independent check let the members' resolvers lag by 12 s, and got a second cluster.
 
 **Cost.** A cluster whose list has names is founded 4 s later. Each broker asks its resolver once for each name every 2 s. A list of bare addresses costs nothing.
+
+**Why the rest cannot be fixed.** Until the members' resolvers change, no member knows the new address, so the seed gets no packet from them. Its folder is empty, its machine is new, and its list resolves to itself. All of that is
+the same at the first start of a new cluster, which must be founded and serve with no further flag. If it listens for a time T, a resolver that lags for longer defeats it. It is [the same argument](bug-wiped-seeds-found-again.md) as for seeds that are cut off.
+
+The second cluster could dissolve itself when the members call, if it holds nothing yet. That would make the case hold, but its clients would have been told all the same that their topic does not exist, and their first write would end the chance. It was not built.

@@ -1,8 +1,6 @@
 # stop-during-change-of-voters
 
-**Status:** partly fixed. **Kind:** C.
-
-**What is left:** A voter that crashes in the milliseconds of a change of voters, while another is down, can leave no controller until one of them returns. Nothing is lost. Do not restart brokers while the voters change. `open_bugs::anchors_window` shows the same wait without a change of voters.
+**Status:** fixed. **Kind:** C.
 
 In seeds 7006366, 7311670 and 7316128 of `a6a1108`, one voter was down, another stopped cleanly while there were four, and no controller followed. There were three causes.
 
@@ -13,3 +11,7 @@ In seeds 7006366, 7311670 and 7316128 of `a6a1108`, one voter was down, another 
   `a_live_voter_is_not_unseated_on_the_last_answers_of_the_dead` failed without that. Both seeds pass when only this is changed.
 
 **Cost.** Each such step takes one more round trip.
+
+A crash in the milliseconds of a change still left no controller, since four voters can have no anchors. [Heirs](heirs.md) need none. `heirs::a_crash_at_any_moment_of_a_change_of_voters_is_survived` fails with the planted bug `heirs-do-not-count`. If the machine restarts too, [the wait remains](bug-reboot-beside-silent-voter.md).
+
+The first of the two scripts then failed again. The voters were chosen anew only when the controller could propose, and the quorum proposes its own steps back to back. They are now chosen after every commit, as was meant.

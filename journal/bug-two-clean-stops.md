@@ -1,7 +1,7 @@
 # two-clean-stops
 
-**Status:** open, no time. **Kind:** E.
+**Status:** fixed. **Kind:** E.
 
-**What is left:** Two voters that stop cleanly at once, just after a third has fallen silent, leave no controller until the silent one returns. Restart one broker at a time. `open_bugs::two_clean_stops` is expected to fail.
+Two voters that stopped cleanly at once, beside a silent third, left no controller until the silent one returned. Nobody was left to commit the [anchors](needless-stops.md) that would let them back in.
 
-A voter that has restarted may have an old disk, so it counts only towards more than a majority, unless anchors were committed before it went down ([needless-stops](needless-stops.md)). Two that stop together leave nobody to commit those. No fix was tried in this round.
+Both now return as [heirs](heirs.md), and count at once. `going_on::two_clean_stops_beside_a_silent_voter_leave_a_controller` was expected to fail, and passes. If the machine restarts too, [the wait remains](bug-reboot-beside-silent-voter.md).

@@ -10,3 +10,5 @@ the flags, the folders and every message are the same in both. Whatever founds a
 Only something from outside tells them apart, and that is the pin. We narrowed what can be narrowed: any call from a cluster now stops a founding ([joins-another-cluster](bug-joins-another-cluster.md)),
 and members follow a seed's name to a new address ([seed-is-replaced](bug-seed-is-replaced.md)). An independent check showed that a member which then meets the second cluster exited with the advice to empty its own folder. That message now says how to bring the seeds back.
 The two clusters have different ids, so neither ever takes the other's records or metadata.
+
+A second look asked what else differs. A machine that has not been rebooted has the [memo](heirs.md) of the folder that was wiped. But an operator who wipes every folder to begin anew leaves the same memo, and expects a new cluster. So the argument stands.

@@ -36,7 +36,7 @@ Its next run would be suspect anyway.
 
 **A crash beside a silent voter still waits.** A machine without power looks like one that is cut off. To survive B's crash, the
 quorum would have to rule out B and C as a majority beforehand, and then a healed C could not stand in for A. That is the fourth
-promise, and we did not trade it. Setting anchors after some minutes of silence would be safe, and is a matter of policy that we left at first ([it is now done after 15 s](bug-crash-beside-silent-voter.md)).
+promise, and we did not trade it. Setting anchors after some minutes of silence would be safe, and is a matter of policy that we left at first (an operator [can ask for it](bug-reboot-beside-silent-voter.md), and a crash of the process alone [no longer waits](heirs.md)).
 The counter-example is a model test, and the script `a_crash_is_not_vouched_for_while_the_silent_voter_may_have_decided_something`.
 
 ### The model
@@ -119,6 +119,8 @@ the others restart, and after each restart it demands all the progress that is s
 The twelve bugs that were planted for this are listed in [planted-bugs](planted-bugs.md#stopping-without-need).
 
 ## Stops that remain
+
+Since [heirs](heirs.md), the first two need a reboot.
 
 - A voter that crashes while a bare majority remains and the others are silent, as above. So does one that stops cleanly while another has.
 - A second fault within two commits of the first, before anchors are in place, or while they are lifted for a change of voters.

@@ -28,7 +28,7 @@ const ANCHORED_FOR_GOOD: Voters = Voters { anchorings: 2, entries: 1, ..ANCHORED
 const ONE_ANCHOR: Voters = Voters { anchors: 1, ..ANCHORED_FOR_GOOD };
 const ANCHORS_RESTART: Voters =
     Voters { campaigns: 0, entries: 0, crashes: 2, tries_recovery: true, ..ANCHORED_FOR_GOOD };
-/// A voter goes on elsewhere, and may return to the disk and the receipt that it left.
+/// A voter goes on elsewhere, and may return to the disk and the memo that it left.
 const MOVED: Voters = Voters { moves: 1, rollbacks: 0, campaigns: 1, ..THREE };
 
 holds! {
@@ -103,7 +103,7 @@ needs! {
     a_deposed_leader_would_vouch: TrustAwaitsTheCommit, THREE;
     a_voter_would_be_trusted_with_an_empty_log: TrustAwaitsTheOwnLog, FIVE;
     a_blackout_would_be_for_good: SuspectsStillVote, BLACKOUT;
-    a_receipt_would_vouch_for_an_old_disk: ReceiptsAreCompared, THREE;
+    a_memo_would_vouch_for_an_old_disk: MemosAreCompared, THREE;
     an_heir_would_forget_what_it_promised_elsewhere: HeirsAreLookedUp, MOVED;
     a_candidate_would_overlook_its_own_last_entry: HeirsAreLookedUpToTheEnd, MOVED;
     /// An open bug: `journal/bug-lingering-candidate.md`.

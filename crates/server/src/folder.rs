@@ -52,7 +52,7 @@ impl Folder {
             }
         }
         if let Err(why) = metadata.keep_memos() {
-            tracing::info!("no receipts are kept in /dev/shm ({why}), so every restart counts as a reboot");
+            tracing::info!("no memos are kept in /dev/shm ({why}), so every restart counts as a reboot");
         }
         if format.is_none() {
             // The marks say the same, so a full disk need not keep the broker from starting.

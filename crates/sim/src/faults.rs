@@ -42,9 +42,9 @@ impl Sim {
         self.world().cut_power(broker);
     }
 
-    /// What a reboot does to a broker that is down, but for the silence: its next run finds no receipt.
+    /// What a reboot does to a broker that is down, but for the silence: its next run finds no memo.
     pub fn clear_memory(&self, broker: BrokerId) {
-        info!("* b{broker}'s machine forgets its receipts");
+        info!("* b{broker}'s machine forgets its memos");
         self.world().machine(broker).device(Drive::Metadata).disk.discard_memo();
     }
 

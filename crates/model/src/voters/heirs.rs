@@ -1,14 +1,14 @@
 //! Heirs: restarted voters whose machines vouch that their disks have lost nothing since a trusted run.
 //!
-//! A voter *leaves* a machine, which keeps its disk and its receipt, and goes on elsewhere from a copy as a suspect. It
+//! A voter *leaves* a machine, which keeps its disk and its memo, and goes on elsewhere from a copy as a suspect. It
 //! may *return* at any time. If it does so at once, that is a crash of its process. If it has promised anything
-//! meanwhile, that is a rollback of which the receipt knows nothing.
+//! meanwhile, that is a rollback of which the memo knows nothing.
 
 use super::state::{Entry, Log, State, Voter};
 use super::steps::Step;
 use super::{Rule, Voters};
 
-/// A disk for which a receipt vouches.
+/// A disk for which a memo vouches.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct Parked {
     term: u8,

@@ -55,9 +55,9 @@ pub enum Rule {
     AnchorsAreRequiredLast,
     /// A voter that stores a proposal stores with it that all earlier entries are committed.
     ProposalsCarryTheCommit,
-    /// A receipt vouches only for a disk that has all that it names.
-    ReceiptsAreCompared,
-    /// An heir does not count where the log registers a run that came between it and its receipt...
+    /// A memo vouches only for a disk that has all that it names.
+    MemosAreCompared,
+    /// An heir does not count where the log registers a run that came between it and its memo...
     HeirsAreLookedUp,
     /// ...whether or not that entry is known to be committed.
     HeirsAreLookedUpToTheEnd,
@@ -80,7 +80,7 @@ pub struct Voters {
     pub crashes: u8,
     /// Restarts with an old or an empty disk.
     pub rollbacks: u8,
-    /// Restarts that leave a disk and its receipt behind, to which the voter may return.
+    /// Restarts that leave a disk and its memo behind, to which the voter may return.
     pub moves: u8,
     /// How many of the voters a leader may make anchors.
     pub anchors: usize,

@@ -30,7 +30,7 @@ pub struct Voter {
     /// How many restarts had happened once it had started.
     pub incarnation: u8,
     pub trusted: bool,
-    /// Its run began on a disk for which a receipt vouches.
+    /// Its run began on a disk for which a memo vouches.
     pub is_heir: bool,
     /// What it has left behind on another machine.
     pub parked: Option<Parked>,

@@ -108,7 +108,7 @@ impl Voters {
                 (me.term, me.vote, me.log, me.forgetful) = (rank(&log).0, None, log, true);
                 state.rollbacks += 1;
                 self.restart(&mut state, voter);
-                state.voters[voter].is_heir = !self.keeps(Rule::ReceiptsAreCompared);
+                state.voters[voter].is_heir = !self.keeps(Rule::MemosAreCompared);
             }
             Step::Leave { voter, registers_from } => self.leave(&mut state, voter, registers_from),
             Step::Return { voter } => self.come_back(&mut state, voter),

@@ -1,7 +1,7 @@
 //! A restarted voter counts in full if it has forgotten nothing since its last trusted run.
 //!
-//! Its machine can say so only of the runs that it has seen (`store/receipt.rs`). The same broker may since have run
-//! elsewhere, or without a receipt, and have promised more. But such a run was trusted only once its registration had
+//! Its machine can say so only of the runs that it has seen (`store/memo.rs`). The same broker may since have run
+//! elsewhere, or without a memo, and have promised more. But such a run was trusted only once its registration had
 //! committed, and every later leader holds that entry. So whoever counts an heir looks in its own log, to the very end.
 
 use std::collections::BTreeMap;
@@ -89,7 +89,7 @@ impl Consensus {
         self.runs_at_end = Some((end, runs));
     }
 
-    /// A run that is trusted begins a line of its own, and has that put in a receipt.
+    /// A run that is trusted begins a line of its own, and has that put in a memo.
     pub(super) fn begin_line(&mut self) {
         if self.is_voter() && self.is_trusted() && self.past.line != [self.me.incarnation] {
             self.past.line = vec![self.me.incarnation];

@@ -57,6 +57,7 @@ pub struct Consensus {
     /// Whether this run began with no log, a damaged one, or one that a blank run had left.
     began_blank: bool,
     past: Past,
+    had_later_voters: bool,
     /// As of the last entry applied.
     runs: Runs,
     /// As of an end that the log has had.
@@ -83,7 +84,7 @@ struct Peer {
 
 impl Consensus {
     pub fn new(me: Sender, stored: Stored, writer: Writer, seed: u64, now: Moment) -> (Self, State) {
-        let Stored { state, log, promise, past } = stored;
+        let Stored { state, log, promise, past, had_later_voters } = stored;
         let mut consensus = Self {
             me,
             raft: learning::instance(me.id, log, promise),
@@ -96,6 +97,7 @@ impl Consensus {
             registered: None,
             began_blank: promise.blank || state.index() == 0,
             past,
+            had_later_voters,
             runs: Runs::of(&state),
             runs_at_end: None,
             is_roll_complete: false,
@@ -155,6 +157,11 @@ impl Consensus {
     /// comes after all that was committed before this run.
     pub fn is_blank(&self) -> bool {
         self.began_blank && self.registered.is_none()
+    }
+
+    /// To be called at the start, if the disk says that we are the only voter.
+    pub fn doubt_being_alone(&mut self) {
+        self.began_blank |= self.had_later_voters;
     }
 
     /// An operator has said that our log is all that there is.

@@ -274,6 +274,9 @@ impl Member {
     pub fn start(&mut self, now: Moment) -> Result<(), String> {
         if self.state.index() > 0 {
             self.apply(now)?;
+            if self.is_only_voter() {
+                self.consensus.doubt_being_alone();
+            }
             self.remember_names();
             self.note_applied(now, Delta::everything(), true);
         }

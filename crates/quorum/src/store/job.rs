@@ -2,10 +2,10 @@
 
 use std::io;
 
-use shoal_base::{Incarnation, encode};
+use shoal_base::{ClusterId, Incarnation, encode};
 use shoal_disk::{Disk, File, Reserve};
 
-use super::{IDENTITY, Identity, LOG, Origin, Step, frames, receipt};
+use super::{IDENTITY, Identity, LOG, Origin, Step, frames, memo};
 use crate::state::{State, pack};
 
 #[derive(Debug)]
@@ -16,8 +16,9 @@ pub(super) struct Writes {
     pub identity: Identity,
     pub identity_changed: bool,
     pub log: Option<(Place, Step)>,
-    /// For the receipt of that step.
+    /// For the memo of that step.
     pub line: Vec<Incarnation>,
+    pub shared: Option<ClusterId>,
     pub reserve: Reserve,
     /// What the reserve should hold afterwards.
     pub reserve_bytes: u64,
@@ -67,7 +68,7 @@ impl Writes {
     fn write(&self, disk: &dyn Disk) -> Result<Option<u64>, Failure> {
         let length = self.log.as_ref().map(|(place, step)| self.write_log(disk, place, step)).transpose()?;
         if let Some((_, step)) = &self.log {
-            receipt::leave(disk, &self.line, step.promise, step.run.end());
+            memo::leave(disk, &self.line, step.promise, step.run.end(), self.shared);
         }
         if self.identity_changed {
             // Replacing the identity syncs the folder, and so makes the reserve's name durable too.

@@ -5,7 +5,7 @@
 
 mod frames;
 mod job;
-mod receipt;
+mod memo;
 mod recover;
 mod writer;
 
@@ -15,7 +15,7 @@ use serde::{Deserialize, Serialize};
 use shoal_base::{BrokerId, ClusterId, Incarnation, or_default};
 
 pub use self::job::{Done, Job};
-pub use self::receipt::LONGEST_LINE;
+pub use self::memo::LONGEST_LINE;
 pub use self::recover::{Found, StartError, recover};
 pub use self::writer::{Ticket, Writer};
 use crate::log::{Log, Position, Run};
@@ -50,7 +50,7 @@ pub struct Past {
     pub is_copy: bool,
     /// The first state that it was given did not name its broker. So if it is blank, it has had nothing to forget.
     pub is_first: bool,
-    /// The last trusted run and its heirs, if the disk has lost nothing since. Only a receipt keeps this, never the log.
+    /// The last trusted run and its heirs, if the disk has lost nothing since. Only a memo keeps this, never the log.
     pub line: Vec<Incarnation>,
 }
 
@@ -84,6 +84,8 @@ pub struct Stored {
     pub log: Log,
     pub promise: Promise,
     pub past: Past,
+    /// The machine remembers more than this, from a time when there were several voters.
+    pub had_later_voters: bool,
 }
 
 impl Stored {
@@ -92,6 +94,7 @@ impl Stored {
         Self {
             promise: Promise { term: state.term, vote: None, blank: false, committed: state.index() },
             past: Past::default(),
+            had_later_voters: false,
             log,
             state,
         }

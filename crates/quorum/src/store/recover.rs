@@ -9,7 +9,7 @@ use std::io;
 use shoal_base::{BrokerId, ClusterId, decode};
 use shoal_disk::Disk;
 
-use super::{IDENTITY, Identity, LOG, Step, Stored, Writer, frames, receipt};
+use super::{IDENTITY, Identity, LOG, Step, Stored, Writer, frames, memo};
 use crate::Config;
 use crate::log::Run;
 use crate::state::{State, unpack};
@@ -124,7 +124,8 @@ pub fn recover(config: &Config, disk: &dyn Disk) -> Result<Found, StartError> {
             }
             file.sync()?;
             disk.sync_names()?;
-            stored.past.line = receipt::inherit(disk, stored, config.me.incarnation);
+            stored.had_later_voters = memo::knows_of_later_voters(disk, stored);
+            stored.past.line = memo::inherit(disk, stored, config.me.incarnation);
         }
     }
     let stored = stored.unwrap_or_else(|| Stored::at(State::blank(identity.cluster)));

@@ -8,7 +8,7 @@ use shoal_base::{Moment, Threshold, mark, threshold};
 use shoal_disk::Reserve;
 
 use super::job::{Failure, Place, Writes};
-use super::{Done, Identity, Job, Past, Promise, Step};
+use super::{Done, Identity, Job, Past, Promise, Step, memo};
 use crate::log::{Log, Position};
 use crate::state::State;
 
@@ -160,6 +160,7 @@ impl Writer {
                 identity_changed,
                 log,
                 line: past.line.clone(),
+                shared: memo::shared(state),
                 reserve,
                 reserve_bytes,
             }))

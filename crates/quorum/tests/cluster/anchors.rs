@@ -43,6 +43,20 @@ fn a_voter_behind_a_firewall_that_refuses_stands_in_for_the_leader() {
     assert!(decides_without(&mut world, leader), "the voter that was refused stands in");
 }
 
+/// A known bug: `journal/bug-anchors-outlast-a-return.md`.
+#[test]
+#[should_panic(expected = "the voter that has returned stands in")]
+fn a_voter_that_returns_stands_in_for_an_anchor_at_once() {
+    let (mut world, [leader, _, outsider]) = one_voter_fenced();
+    world.has_memos = true;
+    world.crash(outsider);
+    world.with(leader, |process, now| process.quorum.handle_knock_refused(now, address(outsider)));
+    world.run(ms(500));
+    world.start(outsider);
+    world.cut_power(leader);
+    assert!(decides_without(&mut world, leader), "the voter that has returned stands in");
+}
+
 /// The follower may still go by the anchors as they were, while the leader goes by the next.
 #[test]
 fn anchors_that_are_being_set_let_nothing_be_decided_that_they_could_forget() {

@@ -7,7 +7,7 @@ use crate::world::{World, ms};
 /// The leader comes first.
 fn formed<const N: usize>() -> (World, [usize; N]) {
     let mut world = World::formed(1, N, N);
-    world.has_receipts = true;
+    world.has_memos = true;
     let roles = std::array::from_fn(|n| (world.leader().unwrap() + n) % N);
     (world, roles)
 }
@@ -33,7 +33,7 @@ fn a_bare_majority_survives_crashes_at_any_moment() {
 fn a_crash_at_any_moment_of_a_change_of_voters_is_survived() {
     for moment in 0..60 {
         let mut world = World::formed(1, 4, 3);
-        world.has_receipts = true;
+        world.has_memos = true;
         let [leader, other, silent] = [0, 1, 2].map(|n| (world.leader().unwrap() + n) % 3);
         world.cut_power(silent);
         let wanted = [leader, other, 3].map(crate::world::id).into();
@@ -48,7 +48,7 @@ fn a_crash_at_any_moment_of_a_change_of_voters_is_survived() {
 }
 
 #[test]
-fn a_receipt_does_not_vouch_for_a_disk_that_lacks_a_decision() {
+fn a_memo_does_not_vouch_for_a_disk_that_lacks_a_decision() {
     let (mut world, [leader, forgetful, lagging]) = formed();
     let copy = world.machines[forgetful].disk.copy();
     world.isolate(&[lagging]);
@@ -59,10 +59,10 @@ fn a_receipt_does_not_vouch_for_a_disk_that_lacks_a_decision() {
     assert_waits_for(&mut world, decision);
 }
 
-/// The broker is moved to another machine, and later started on the first again, whose disk and receipt still agree.
+/// The broker is moved to another machine, and later started on the first again, whose disk and memo still agree.
 /// The voter that has seen its registration does not know that this has committed.
 #[test]
-fn a_receipt_does_not_vouch_for_a_broker_that_has_since_run_elsewhere() {
+fn a_memo_does_not_vouch_for_a_broker_that_has_since_run_elsewhere() {
     let mut has_tried_the_tail = false;
     for moment in 0..40 {
         let (mut world, [leader, moved, lagging, far, other]) = formed();
@@ -92,7 +92,7 @@ fn a_receipt_does_not_vouch_for_a_broker_that_has_since_run_elsewhere() {
 }
 
 #[test]
-fn a_receipt_does_not_vouch_for_a_run_that_was_a_suspect() {
+fn a_memo_does_not_vouch_for_a_run_that_was_a_suspect() {
     let (mut world, [leader, forgetful, lagging]) = formed();
     let copy: MemoryDisk = world.machines[forgetful].disk.copy();
     world.isolate(&[lagging]);

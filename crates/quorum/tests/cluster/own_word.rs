@@ -195,19 +195,36 @@ fn old_voters_wait_for_a_fifth_that_returns_much_later() {
 #[test]
 #[should_panic(expected = "a second history has begun")]
 fn a_disk_from_a_cluster_of_one_that_knows_of_nobody_waits_for_the_later_voters() {
+    restore_a_disk_from_a_cluster_of_one(World::cut_power);
+}
+
+#[test]
+fn a_disk_from_a_cluster_of_one_waits_if_its_machine_remembers_the_later_voters() {
+    let mut world = restore_a_disk_from_a_cluster_of_one(World::crash);
+    world.start(0);
+    world.run(ms(5000));
+    assert_eq!(world.leader(), None);
+    world.start_all();
+    world.settle();
+    assert_eq!(world.quorum(0).voters().len(), 3);
+}
+
+fn restore_a_disk_from_a_cluster_of_one(knock_down: fn(&mut World, usize)) -> World {
     let mut world = World::new(1, 3, 1);
+    world.has_memos = true;
     world.start(0);
     world.settle();
     let copy = world.machines[0].disk.copy();
     world.start_all();
     world.settle();
     world.move_voters(&[0, 1, 2]);
-    (0..3).for_each(|n| world.cut_power(n));
+    (0..3).for_each(|n| knock_down(&mut world, n));
     world.run(ms(10));
     world.ledger = Default::default();
     world.restart_with(0, copy);
     world.run(ms(20_000));
     assert!(world.leader().is_none(), "a second history has begun");
+    world
 }
 
 /// The three have seen the empty ones stand, and must not wait for them, since they do not need their votes.

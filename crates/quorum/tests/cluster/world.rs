@@ -73,8 +73,8 @@ pub struct World {
     pub cuts: BTreeSet<(usize, usize)>,
     /// The share of messages that has one byte changed.
     pub garbling: f64,
-    /// Whether a machine keeps its receipts when its process ends. Without them every restart is a reboot.
-    pub has_receipts: bool,
+    /// Whether a machine keeps its memos when its process ends. Without them every restart is a reboot.
+    pub has_memos: bool,
     events: BTreeMap<(Moment, u64), (usize, Event)>,
     counter: u64,
 }
@@ -94,7 +94,7 @@ impl World {
             mishaps: 0.0,
             cuts: BTreeSet::new(),
             garbling: 0.0,
-            has_receipts: false,
+            has_memos: false,
             events: BTreeMap::new(),
             counter: 0,
         }
@@ -125,7 +125,7 @@ impl World {
         let (pinned, take_over, seed) = (machine.pinned, machine.take_over, self.rng.random());
         let config = Config { me, rack: rack_of(me.id), join, pinned, logs_of: None, take_over, seed };
         machine.process = None;
-        if !self.has_receipts {
+        if !self.has_memos {
             machine.disk.discard_memo();
         }
         machine.process = Some(Process::new(me, Quorum::recover(config, &machine.disk, now)?));

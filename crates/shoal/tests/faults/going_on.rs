@@ -15,7 +15,7 @@ fn assert_resumes(cluster: &mut Cluster, restarted: &[Broker]) {
     assert!(start.elapsed() <= FAILOVER, "writes resumed only after {:?}", start.elapsed());
 }
 
-/// No receipt then helps the broker back in.
+/// No memo then helps the broker back in.
 fn reboot_cleanly(cluster: &mut Cluster, broker: Broker) {
     cluster.stop(broker);
     cluster.disk(broker).clear_memory();

@@ -59,7 +59,7 @@ impl Disk {
         self.mount();
     }
 
-    /// What a reboot does to the broker's receipts.
+    /// What a reboot does to the broker's memos.
     pub fn clear_memory(&self) {
         _ = fs::remove_file(shoal_disk::memo_path(&self.data().join("metadata")));
     }

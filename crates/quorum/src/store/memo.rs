@@ -1,0 +1,76 @@
+//! What the machine remembers of its disk, so that a restart need not cast doubt on it.
+//!
+//! After each sync of the log, and before anything is promised on it, a memo is left in the machine's memory. A run
+//! that finds on its disk all that the memo names has forgotten nothing, and is an *heir* of the run that left it.
+//! `consensus/heirs.rs` says when that counts.
+
+use serde::{Deserialize, Serialize};
+use shoal_base::{ClusterId, Incarnation, decode, encode};
+use shoal_disk::Disk;
+
+use super::{Promise, Stored, frames};
+use crate::log::Position;
+use crate::state::State;
+
+/// The longest line of runs. A voter that restarts more often without being trusted is a suspect like any other.
+pub const LONGEST_LINE: usize = 4;
+
+#[derive(Serialize, Deserialize)]
+struct Memo {
+    line: Vec<Incarnation>,
+    promise: Promise,
+    log_end: Position,
+    /// The cluster, if it had several voters.
+    shared: Option<ClusterId>,
+}
+
+pub fn shared(state: &State) -> Option<ClusterId> {
+    (state.voters.len() > 1).then_some(state.image.cluster)
+}
+
+fn read(disk: &dyn Disk) -> Option<Memo> {
+    decode(frames::take(&mut disk.memo().as_slice())?.payload).ok()
+}
+
+/// Whether the machine has seen this cluster go on beyond this disk, and with other voters.
+pub fn knows_of_later_voters(disk: &dyn Disk, stored: &Stored) -> bool {
+    read(disk)
+        .is_some_and(|it| it.shared == Some(stored.state.image.cluster) && it.log_end > stored.log.end())
+}
+
+pub fn leave(
+    disk: &dyn Disk,
+    line: &[Incarnation],
+    promise: Promise,
+    log_end: Position,
+    shared: Option<ClusterId>,
+) {
+    let mut bytes = Vec::new();
+    frames::push(&mut bytes, &encode(&Memo { line: line.to_vec(), promise, log_end, shared }));
+    disk.leave_memo(&bytes);
+}
+
+/// The line that this run continues, with itself at the end. It is empty if the disk may have forgotten something.
+pub fn inherit(disk: &dyn Disk, stored: &Stored, me: Incarnation) -> Vec<Incarnation> {
+    let Some(Memo { mut line, shared, .. }) = read(disk).filter(|it| it.is_honoured_by(stored)) else {
+        return Vec::new();
+    };
+    line.retain(|run| *run != me);
+    if !(1..LONGEST_LINE).contains(&line.len()) {
+        return Vec::new();
+    }
+    line.push(me);
+    leave(disk, &line, stored.promise, stored.log.end(), shared);
+    line
+}
+
+impl Memo {
+    /// The disk may hold more, since a process can die between a write and its memo.
+    fn is_honoured_by(&self, Stored { log, promise: found, .. }: &Stored) -> bool {
+        let Promise { term, vote, committed, .. } = self.promise;
+        let keeps_vote = found.term > term || found.term == term && (vote.is_none() || found.vote == vote);
+        let keeps_log =
+            log.position(self.log_end.index) == Some(self.log_end) && found.committed >= committed;
+        keeps_vote && keeps_log && !found.blank
+    }
+}
