@@ -8,6 +8,7 @@ mod audit;
 mod bookmarks;
 mod commands;
 mod copies;
+mod cuts;
 mod deletion;
 mod fairness;
 mod forgetting;
