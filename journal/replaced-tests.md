@@ -580,7 +580,7 @@ Every in-sync replica now [knows of an acknowledged record that it is committed]
 
 ## Heirs, and empty voters
 
-A restart of the process [no longer makes a voter a suspect](heirs.md). So that no test of suspects loses its fault, the quorum's world keeps no memos unless a test asks, and the clean stops in `going_on` (scripts and faults) clear the machine's memory.
+A restart of the process [no longer makes a voter a suspect](heirs.md). So that no test of suspects loses its fault, the quorum's world keeps no memos unless a test asks, and the clean stops in `going_on` (scripts and faults) and the voters' restarts in `regressions` clear the machine's memory.
 
 | Test | Change, and why | Verdict |
 |---|---|---|

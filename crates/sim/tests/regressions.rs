@@ -32,6 +32,7 @@ async fn restart(sim: &Sim, broker: BrokerId) {
     let run = || sim.image().broker(broker).map(|it| it.incarnation());
     let before = run();
     sim.crash(broker);
+    sim.clear_memory(broker);
     sim.start(broker);
     sim.expect(secs(15), "it registers", || run() != before).await;
 }
@@ -334,20 +335,25 @@ fn a_demoted_leader_that_made_way_is_not_elected_again_for_its_longer_log() {
 /// The voter is replaced only if it has been away for long, and its own return is what lets the controller decide that.
 #[test]
 fn a_voter_that_returns_to_a_bare_majority_is_not_replaced_for_having_been_away() {
-    let lowered = [("controller: time before a voter is replaced", 1)].into();
-    script(Setup { lowered, ..Setup::of(4) }, async |sim| {
-        let (returning, silent) = voters_with_and_without_a_spare(sim).await;
-        sim.cut_power(silent);
-        sim.sleep(secs(5)).await;
-        let voters = sim.voters();
-        for away in (300..=1000).step_by(100) {
-            sim.terminate(returning);
-            sim.expect(secs(5), "it exits", || !sim.is_up(returning)).await;
-            sim.sleep(ms(away)).await;
-            sim.start(returning);
-            sim.expect_throughout(secs(3), "the voters stay", || sim.voters() == voters).await;
-        }
-    });
+    for is_rebooted in [true, false] {
+        let lowered = [("controller: time before a voter is replaced", 1)].into();
+        script(Setup { lowered, ..Setup::of(4) }, async move |sim| {
+            let (returning, silent) = voters_with_and_without_a_spare(sim).await;
+            sim.cut_power(silent);
+            sim.sleep(secs(5)).await;
+            let voters = sim.voters();
+            for away in (300..=1000).step_by(100) {
+                sim.terminate(returning);
+                sim.expect(secs(5), "it exits", || !sim.is_up(returning)).await;
+                if is_rebooted {
+                    sim.clear_memory(returning);
+                }
+                sim.sleep(ms(away)).await;
+                sim.start(returning);
+                sim.expect_throughout(secs(3), "the voters stay", || sim.voters() == voters).await;
+            }
+        });
+    }
 }
 
 /// Four voters have no anchors, so of the three that answer none could restart.
@@ -363,6 +369,7 @@ fn a_change_of_voters_is_finished_before_a_stopping_voter_exits() {
             sim.expect(secs(5), "the newcomer has a seat", || sim.voters().len() == 4).await;
             sim.terminate(stopping);
             sim.expect(secs(5), "it exits", || !sim.is_up(stopping)).await;
+            sim.clear_memory(stopping);
             sim.start(stopping);
             sim.expect_progress().await;
         });
