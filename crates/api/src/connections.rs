@@ -5,11 +5,13 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use rustc_hash::FxHashMap;
-use shoal_base::{Frame, Moment};
+use shoal_base::{Frame, Moment, ProducerOwner};
 use shoal_metadata::{Issued, QuotaKey};
 use shoal_wire::{Encodable, Header, Writer};
 
-use crate::data::Gaps;
+use crate::admin::unconfirmed;
+use crate::data::{Gaps, GivenUp};
+use crate::failure::Failure;
 use crate::quotas::{Limits, Throttle, Throttles};
 use crate::security::{Rights, is_for_strangers};
 use crate::{Output, Request};
@@ -54,6 +56,13 @@ pub(crate) struct Responder {
     turn: u64,
 }
 
+impl Responder {
+    /// Fails unless the request may be answered from the image.
+    pub fn confirmed(&self) -> Result<(), Failure> {
+        self.echo.map(drop).ok_or_else(unconfirmed)
+    }
+}
+
 /// All that is known of a client because of its connection.
 struct Connection {
     origin: Origin,
@@ -66,6 +75,7 @@ struct Connection {
     /// Until then its writes are refused for its quota.
     refused_until: Moment,
     gaps: Gaps,
+    given_up: GivenUp,
     answered: u64,
     /// A place for each unanswered request. The first is never filled: its reply leaves at once.
     replies: VecDeque<Option<Frame>>,
@@ -104,6 +114,7 @@ impl Connections {
             limits: None,
             refused_until: Moment::START,
             gaps: Gaps::default(),
+            given_up: GivenUp::default(),
             answered: 0,
             replies: VecDeque::new(),
         };
@@ -171,6 +182,16 @@ impl Connections {
 
     pub fn gaps(&mut self, id: ConnectionId) -> Option<&mut Gaps> {
         self.open.get_mut(&id).map(|connection| &mut connection.gaps)
+    }
+
+    pub fn given_up(&mut self, id: ConnectionId) -> Option<&mut GivenUp> {
+        self.open.get_mut(&id).map(|connection| &mut connection.given_up)
+    }
+
+    pub fn producer_owner(&self, id: ConnectionId) -> ProducerOwner {
+        let user =
+            self.open.get(&id).and_then(|it| it.logged_in_as.as_ref().or(it.origin.certificate.as_ref()));
+        user.map_or(ProducerOwner::NOBODY, |user| ProducerOwner::of_user(user))
     }
 
     pub fn welcome(&mut self, id: ConnectionId, user: String, rights: Rights) {

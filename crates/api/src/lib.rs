@@ -164,9 +164,8 @@ impl Api {
                 .connections
                 .close(to, "its user has no rights, and its request is too large to refuse part by part");
         }
-        // Only our own questions can answer that they are unconfirmed. Another broker may do better.
-        let is_description = request.echo_need == EchoNeed::Preferred && to.header.key != ApiKey::Envelope;
-        if is_description && echo.is_none() && self.quorum.controller.is_some() {
+        // Kafka's clients ask another broker after a hang-up, and not after an error. Another may do better.
+        if request.echo_need == EchoNeed::Description && echo.is_none() && self.quorum.controller.is_some() {
             return self.connections.close(to, "the controller has not confirmed this broker's metadata");
         }
         match request.handler.refusal(&to.rights, replicas.image(), to.header.version) {

@@ -15,12 +15,14 @@ mod edits;
 mod files;
 mod kafka;
 mod large;
+mod lies;
 mod peers;
 mod requests;
 
 use std::time::Duration;
 
 use crate::cost::Cost;
+pub use crate::lies::tell_lie;
 
 pub struct Target {
     pub name: &'static str,

@@ -27,7 +27,8 @@ pub fn replication(input: &[u8]) {
     run(input, Wire::Replication);
 }
 
-fn run(input: &[u8], target: Wire) {
+/// How many the story has, if it is left alone.
+pub fn messages_on(wire: Wire) -> usize {
     static MESSAGES: LazyLock<[usize; 3]> = LazyLock::new(|| {
         let mut counts = [0; 3];
         let acknowledged = story(|wire, bytes| {
@@ -37,7 +38,11 @@ fn run(input: &[u8], target: Wire) {
         assert!(acknowledged, "left alone, the story ends with a write");
         counts
     });
-    let (edits, mut passed) = (Edits::read(input, MESSAGES[target as usize]), 0);
+    MESSAGES[wire as usize]
+}
+
+fn run(input: &[u8], target: Wire) {
+    let (edits, mut passed) = (Edits::read(input, messages_on(target)), 0);
     story(|wire, bytes| {
         if wire != target {
             return bytes;
@@ -52,7 +57,7 @@ fn run(input: &[u8], target: Wire) {
 }
 
 /// Whether the last write was acknowledged.
-fn story(meddle: impl FnMut(Wire, Bytes) -> Bytes) -> bool {
+pub fn story(meddle: impl FnMut(Wire, Bytes) -> Bytes) -> bool {
     let mut cluster = Cluster::start(empty_disks(BROKERS), meddle);
     cluster.await_serving(10 * A_WHILE);
     cluster.ask(0, encode(&create(TOPICS[0], 3, 3), 7));

@@ -63,6 +63,18 @@ impl Replicas {
         leader.append_first(cx, batch, waiter)
     }
 
+    /// As [`Self::append`], for a producer that was told [`Refusal::EvictedProducer`] of a batch with this sequence.
+    pub fn append_replacement(
+        &mut self,
+        now: Now,
+        id: PartitionId,
+        batch: NewBatch,
+        waiter: Waiter,
+    ) -> Result<(), Refusal> {
+        let (leader, cx) = self.leader_for(now, id, &batch)?;
+        leader.append_replacement(cx, batch, waiter)
+    }
+
     fn leader_for(
         &mut self,
         now: Now,

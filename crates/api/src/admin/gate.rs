@@ -23,8 +23,10 @@ const LONGEST_DELAY: Duration = Duration::from_millis(50);
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum EchoNeed {
     None,
-    /// Without a controller, what was last known is better than no answer.
+    /// Its answer can say that it is unconfirmed, so without a controller it does not wait.
     Preferred,
+    /// It is required, but another broker may have one sooner.
+    Description,
     Required,
 }
 
@@ -59,6 +61,7 @@ impl Gate {
     ) -> Duration {
         let patience = match need {
             EchoNeed::Required => PATIENCE,
+            EchoNeed::Description => SHORT_PATIENCE,
             EchoNeed::Preferred if has_controller => SHORT_PATIENCE,
             _ => return Duration::ZERO,
         };

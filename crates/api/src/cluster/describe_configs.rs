@@ -16,7 +16,7 @@ use crate::handler::{Call, Handler};
 
 impl Handler for DescribeConfigsRequest {
     fn echo_need(&self) -> EchoNeed {
-        EchoNeed::Preferred
+        EchoNeed::Description
     }
 
     fn handle(self: Box<Self>, api: &mut Api, call: Call<'_>) {
@@ -26,13 +26,15 @@ impl Handler for DescribeConfigsRequest {
         let distinct =
             self.resources.iter().filter(|asked| seen.insert((asked.resource_type, &asked.resource_name)));
         let results = distinct.map(|asked| {
-            let resource = Resource::find(
-                image,
-                &call.to.rights,
-                Operation::DescribeConfigs,
-                asked.resource_type,
-                &asked.resource_name,
-            );
+            let resource = call.to.confirmed().and_then(|()| {
+                Resource::find(
+                    image,
+                    &call.to.rights,
+                    Operation::DescribeConfigs,
+                    asked.resource_type,
+                    &asked.resource_name,
+                )
+            });
             let keys = asked.configuration_keys.as_deref().unwrap_or_default();
             let configs = resource.iter().flat_map(|resource| resource.configs(image));
             let configs =

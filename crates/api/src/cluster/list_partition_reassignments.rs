@@ -9,7 +9,7 @@ use shoal_wire::messages::list_partition_reassignments_response::{
 };
 use shoal_wire::messages::{ListPartitionReassignmentsRequest, ListPartitionReassignmentsResponse};
 
-use crate::admin::{EchoNeed, unconfirmed};
+use crate::admin::EchoNeed;
 use crate::failure::Outcome;
 use crate::handler::{Call, Handler};
 use crate::{Api, topics};
@@ -21,8 +21,7 @@ impl Handler for ListPartitionReassignmentsRequest {
 
     fn handle(self: Box<Self>, api: &mut Api, call: Call<'_>) {
         // Whoever hears that nothing moves goes on to retire the old brokers.
-        if call.to.echo.is_none() {
-            let outcome = Err::<(), _>(unconfirmed());
+        if let outcome @ Err(_) = call.to.confirmed() {
             let response = ListPartitionReassignmentsResponse::default().with_error_code(outcome.code());
             return api.connections.respond(call.to, &response.with_error_message(outcome.message()));
         }

@@ -1,7 +1,8 @@
-//! InitProducerId. An id is this broker's registration ordinal and then a counter. No ordinal is given
-//! twice, so ids are unique without a word to the controller or the disk. Metadata that was rolled back
-//! does give one twice, so each run counts from a random place.
+//! InitProducerId. An id is its owner, this broker's registration ordinal and then a counter. No ordinal is given
+//! twice, so ids are unique without a word to the controller or the disk. Metadata that was rolled back does give one
+//! twice, and an id has room for only half a million, so each run counts from a random place.
 
+use shoal_base::ProducerOwner;
 use shoal_replication::Replicas;
 use shoal_wire::ErrorCode;
 use shoal_wire::messages::{InitProducerIdRequest, InitProducerIdResponse};
@@ -15,24 +16,25 @@ pub(crate) struct ProducerIds {
 }
 
 impl ProducerIds {
-    fn next(&mut self, replicas: &Replicas) -> Option<i64> {
+    fn next(&mut self, replicas: &Replicas, owner: ProducerOwner) -> Option<i64> {
         let run = replicas.own_registration()?;
         self.given = self.given.checked_add(1)?;
         let count = ((run.incarnation().0 >> 33) as u32).checked_add(self.given)?;
-        Some(i64::from(run.ordinal) << 32 | i64::from(count))
+        Some(owner.id(run.ordinal, count))
     }
 }
 
 impl Handler for InitProducerIdRequest {
     /// A producer that already has an id gets a new one, as it does from Kafka.
     fn handle(self: Box<Self>, api: &mut Api, call: Call<'_>) {
+        let owner = api.connections.producer_owner(call.to.connection);
         let id = match self.transactional_id.as_deref() {
             Some(id) if id.is_empty() => Err(ErrorCode::InvalidRequest),
             None if (self.producer_id.0 == -1) != (self.producer_epoch == -1) => {
                 Err(ErrorCode::InvalidRequest)
             }
             Some(_) => Err(ErrorCode::UnsupportedVersion),
-            None => api.producer_ids.next(call.replicas).ok_or(ErrorCode::CoordinatorLoadInProgress),
+            None => api.producer_ids.next(call.replicas, owner).ok_or(ErrorCode::CoordinatorLoadInProgress),
         };
         let response = InitProducerIdResponse::default();
         let response = match id {

@@ -3,6 +3,7 @@
 mod congestion;
 mod fetch;
 mod gaps;
+mod given_up;
 mod init_producer_id;
 mod leadership;
 mod list_offsets;
@@ -15,6 +16,7 @@ mod timestamps;
 pub(crate) use fetch::Fetches;
 pub use gaps::GAP_MESSAGE;
 pub(crate) use gaps::Gaps;
+pub(crate) use given_up::GivenUp;
 pub(crate) use init_producer_id::ProducerIds;
 pub(crate) use list_offsets::Lookups;
 pub(crate) use pace::Pace;

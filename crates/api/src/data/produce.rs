@@ -14,16 +14,14 @@ use shoal_wire::{Decoded, ErrorCode, Header, Malformed, Writer};
 use slab::Slab;
 use smallvec::SmallVec;
 
-use super::Gaps;
 use super::leadership::Hints;
 use super::throttling::ProduceQuota;
 use super::timestamps;
 use crate::Api;
-use crate::connections::Responder;
+use crate::connections::{Connections, Responder};
 use crate::failure::Failure;
 use crate::handler::{Call, Handler};
 use crate::request::Unparsed;
-use crate::security::Rights;
 use crate::topics::{self, TopicKey};
 
 /// In one request. This bounds the memory taken by entries that hold no records.
@@ -32,6 +30,7 @@ const MAX_ENTRIES: usize = 1 << 16;
 const MOST_INFLATED: usize = 2 * MAX_INFLATED_BYTES;
 const ALLOWANCE_SPENT: &str =
     "The request's earlier batches took all that it may cost to decompress. Send this one again.";
+const ID_OF_ANOTHER: &str = "This producer id was not given to this user. Start a new producer.";
 /// What an entry takes in memory, with the words of a refusal and its part of the response.
 const ENTRY_BYTES: usize = 256;
 
@@ -137,10 +136,10 @@ impl Handler for Produce {
             sound.for_each(|entry| entry.stage = Stage::Failed(refusal.clone()));
         }
         let vacancy = api.produces.waiting.vacant_entry();
-        let (mut unwritten, mut gaps) = (0, api.connections.gaps(to.connection));
+        let mut unwritten = 0;
         for (position, entry) in self.entries.iter_mut().enumerate() {
             let waiter = Waiter((vacancy.key() * MAX_ENTRIES + position) as u64);
-            match entry.append(now, replicas, &to.rights, gaps.as_deref_mut(), waiter) {
+            match entry.append(now, replicas, &to, &mut api.connections, waiter) {
                 Ok(()) => unwritten += 1,
                 Err(failure) => entry.stage = Stage::Failed(failure),
             }
@@ -166,11 +165,11 @@ impl Entry {
         &mut self,
         now: Now,
         replicas: &mut Replicas,
-        rights: &Rights,
-        gaps: Option<&mut Gaps>,
+        to: &Responder,
+        connections: &mut Connections,
         waiter: Waiter,
     ) -> Result<(), Failure> {
-        rights.on_topic_key(replicas.image(), Operation::Write, &self.topic)?;
+        to.rights.on_topic_key(replicas.image(), Operation::Write, &self.topic)?;
         let topic = self.topic.find(replicas.image())?;
         let id = topics::partition_of(topic, self.index)?;
         let broker_time = topic.config.log_append_time;
@@ -192,8 +191,19 @@ impl Entry {
         let (records, bytes) = (batch.header().record_count() as u32, batch.len() as u32);
         self.stage = Stage::Appended { broker_time, records, bytes };
         self.sequence = batch.header().sequence();
-        if gaps.zip(self.sequence).is_some_and(|(gaps, it)| gaps.lets_begin(now.at, replicas, id, it)) {
-            return Ok(replicas.append_first(now, id, batch, waiter)?);
+        if let Some(sequence) = self.sequence {
+            if !to.rights.is_unbound()
+                && !connections.producer_owner(to.connection).may_use(sequence.producer)
+            {
+                return Err(Failure::new(ErrorCode::ClusterAuthorizationFailed, ID_OF_ANOTHER));
+            }
+            if connections.gaps(to.connection).is_some_and(|it| it.lets_begin(now.at, replicas, id, sequence))
+            {
+                return Ok(replicas.append_first(now, id, batch, waiter)?);
+            }
+            if connections.given_up(to.connection).is_some_and(|it| it.is_replaced_by(id, sequence)) {
+                return Ok(replicas.append_replacement(now, id, batch, waiter)?);
+            }
         }
         Ok(replicas.append(now, id, batch, waiter)?)
     }
@@ -233,6 +243,9 @@ impl Api {
         // A refusal for the quota leaves a gap, and what comes behind it must not be paid for twice.
         if let (Some(quota), Err(Refusal::OutOfOrderSequence)) = (quota, &outcome) {
             quota.refund(&mut self.connections, bytes as usize);
+        }
+        if let (Some((id, batch)), Err(Refusal::EvictedProducer)) = (id.zip(*sequence), &outcome) {
+            self.connections.given_up(waiting.to.connection).into_iter().for_each(|it| it.note(id, batch));
         }
         let gaps = id.zip(*sequence).and_then(|it| Some((self.connections.gaps(waiting.to.connection)?, it)));
         *stage = match outcome {

@@ -18,11 +18,11 @@ const MATCH_SPECIFIED: i8 = 2;
 
 impl Handler for DescribeClientQuotasRequest {
     fn echo_need(&self) -> EchoNeed {
-        EchoNeed::Preferred
+        EchoNeed::Description
     }
 
     fn handle(self: Box<Self>, api: &mut Api, call: Call<'_>) {
-        let entries = check(&self.components).map(|()| {
+        let entries = check(&self.components).and(call.to.confirmed()).map(|()| {
             let matching = call.replicas.image().quotas().iter().filter(|(entity, _)| matches(&self, entity));
             matching.map(|(entity, rates)| describe(entity, rates)).collect()
         });

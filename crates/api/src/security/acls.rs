@@ -30,7 +30,7 @@ const MOST_TRIES: usize = 250_000;
 
 impl Handler for DescribeAclsRequest {
     fn echo_need(&self) -> EchoNeed {
-        EchoNeed::Preferred
+        EchoNeed::Description
     }
 
     fn handle(self: Box<Self>, api: &mut Api, call: Call<'_>) {
@@ -42,7 +42,7 @@ impl Handler for DescribeAclsRequest {
             .with_host_filter(self.host_filter)
             .with_operation(self.operation)
             .with_permission_type(self.permission_type);
-        let filter = enforced(api).and_then(|()| filter(&asked));
+        let filter = enforced(api).and(call.to.confirmed()).and_then(|()| filter(&asked));
         let found = matching(call.replicas.image(), &filter);
         let resources = found.chunk_by(|a, b| (a.kind, &a.name, a.prefixed) == (b.kind, &b.name, b.prefixed));
         let response = DescribeAclsResponse::default()

@@ -27,10 +27,14 @@ const MAX_FIELD_BYTES: usize = 1024;
 
 impl Handler for DescribeUserScramCredentialsRequest {
     fn echo_need(&self) -> EchoNeed {
-        EchoNeed::Preferred
+        EchoNeed::Description
     }
 
     fn handle(self: Box<Self>, api: &mut Api, call: Call<'_>) {
+        if let outcome @ Err(_) = call.to.confirmed() {
+            let response = DescribeUserScramCredentialsResponse::default().with_error_code(outcome.code());
+            return api.connections.respond(call.to, &response.with_error_message(outcome.message()));
+        }
         let access = call.replicas.image().access();
         let asked = match self.users.filter(|users| !users.is_empty()) {
             Some(users) => tally(users.into_iter().map(|user| user.name)),

@@ -1,10 +1,11 @@
 use shoal_base::{NewBatch, Sequence};
-use shoal_metadata::{Record, Registration};
+use shoal_metadata::{Operation, Record, Registration, ResourceKind, Settings};
 use shoal_records::Codec;
 use shoal_wire::ErrorCode;
 use shoal_wire::messages::{InitProducerIdRequest, ProduceRequest, ProduceResponse, TransactionalId};
 
 use crate::cluster::{Client, Cluster, TOPIC, partition, registration};
+use crate::locked::allowing;
 use crate::requests::{batch, produce, small};
 
 fn outcomes(response: &ProduceResponse) -> Vec<(i16, i64)> {
@@ -243,4 +244,36 @@ fn a_batch_that_is_sent_again_in_a_new_epoch_is_stored_once() {
         cluster.write(0, &batch(&[1], 5, Codec::None, Some(sequence))).base_offset
     });
     assert!(offsets != [0, 1], "a batch that was renumbered is stored twice");
+}
+
+fn write_one(cluster: &mut Cluster, client: Client, producer: i64, epoch: i16, timestamp: i64) -> i16 {
+    let batch = batch(&[timestamp], 5, Codec::None, Some(Sequence { producer, epoch, first: 0, last: 0 }));
+    outcomes(&cluster.call(client, 9, &produce(&[(0, &batch)])))[0].0
+}
+
+#[test]
+fn no_user_can_fence_the_producer_of_another() {
+    let mut cluster = Cluster::locked(1);
+    let [(ann, id), (mallory, _)] = ["ann", "mallory"].map(|user| {
+        cluster.commit([Record::AclAdded(allowing(user, Operation::Write, ResourceKind::Topic, TOPIC))]);
+        let (client, request) = (cluster.connect_as(user), InitProducerIdRequest::default());
+        (client, cluster.call(client, 4, &request.with_transactional_id(None)).producer_id.0)
+    });
+    assert_eq!(write_one(&mut cluster, mallory, id, 9, 1), ErrorCode::ClusterAuthorizationFailed.code());
+    assert_eq!(write_one(&mut cluster, ann, id, 0, 1), 0);
+    assert_eq!(write_one(&mut cluster, ann, 1 << 32 | 7, 0, 1), 0, "an earlier version gave it out");
+}
+
+#[test]
+fn a_retry_with_a_new_date_is_refused_after_an_eviction_and_only_its_hearer_may_use_its_sequence_again() {
+    const EVICTED: i16 = ErrorCode::UnknownServerError.code();
+    let mut cluster = Cluster::new(1);
+    let settings = Settings::parse([("producer.state.max.bytes".into(), "4096".into())].into()).unwrap();
+    cluster.commit([Record::SettingsChanged(Box::new(settings))]);
+    let [first, second, third] = [0; 3].map(|broker| cluster.connect(broker));
+    (0..200).for_each(|producer| assert_eq!(write_one(&mut cluster, first, producer, 0, 1), 0));
+    assert_eq!(write_one(&mut cluster, second, 7, 0, 2), EVICTED);
+    assert_eq!(write_one(&mut cluster, third, 7, 0, 3), EVICTED);
+    assert_eq!(write_one(&mut cluster, third, 7, 0, 1), EVICTED, "it has the date of the first");
+    assert_eq!(write_one(&mut cluster, third, 7, 0, 4), 0);
 }

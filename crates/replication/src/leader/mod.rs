@@ -144,6 +144,16 @@ impl Leader {
         self.take(cx, batch, check, waiter)
     }
 
+    pub fn append_replacement(
+        &mut self,
+        cx: &mut Context,
+        batch: NewBatch,
+        waiter: Waiter,
+    ) -> Result<(), Refusal> {
+        let check = cx.log(self.id).check_replacement(batch.header());
+        self.take(cx, batch, check, waiter)
+    }
+
     fn take(
         &mut self,
         cx: &mut Context,

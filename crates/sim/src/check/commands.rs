@@ -1,7 +1,9 @@
 //! That the operator uses every command which changes the cluster. A new kind does not compile until it has a mark
 //! here, and CI then fails until some seed reaches that. And that the operator is not answered from the past.
 
-use shoal_base::mark;
+use std::time::Duration;
+
+use shoal_base::{BrokerId, TopicId, mark};
 use shoal_metadata::{Admin, Image};
 use shoal_view::Status;
 
@@ -19,6 +21,25 @@ impl Sim {
         let decided = before.brokers().map(|it| (it.id().0, it.health.since_unix_ms, it.draining));
         if !told.eq(decided) || status.topics.len() != before.topics().count() {
             broken!(OneOrder, "broker {} has given an old status for a current one", status.seen_by);
+        }
+    }
+
+    pub(crate) fn id_of_topic(&self, name: &str) -> Option<TopicId> {
+        self.image().topic_named(name).map(|topic| topic.id)
+    }
+
+    /// `value` is what broker `at` has given for the config, or has left it at, when it was asked at that time.
+    pub(crate) fn check_is_not_past(
+        &self,
+        at: BrokerId,
+        asked: Duration,
+        topic: (&str, TopicId),
+        name: &str,
+        value: &Option<String>,
+    ) {
+        let is_past = self.world().checks.registers.is_past(asked, topic, name, value);
+        if is_past && self.id_of_topic(topic.0) == Some(topic.1) && !self.world().checks.may_have_lost {
+            broken!(OneOrder, "by broker {at}, {name} of {} is {value:?}, which had been replaced", topic.0);
         }
     }
 }

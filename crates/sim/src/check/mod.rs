@@ -8,6 +8,7 @@ mod audit;
 mod bookmarks;
 mod commands;
 mod deletion;
+mod evictions;
 mod fairness;
 mod forgetting;
 mod ledger;
@@ -16,6 +17,7 @@ mod order;
 mod overrides;
 mod ownership;
 mod progress;
+mod registers;
 mod replicas;
 mod room;
 mod survivors;
@@ -25,6 +27,7 @@ use std::collections::BTreeSet;
 
 pub(crate) use audit::TIME_TO_MEND;
 pub(crate) use commands::note_command;
+pub(crate) use evictions::Reach;
 pub(crate) use fairness::{Shares, Wait, check_debts};
 pub(crate) use ledger::{Attempt, RecordId};
 pub(crate) use ownership::{Exchange, MemberNumber};
@@ -33,17 +36,21 @@ pub(crate) use survivors::{Demands, Survivors};
 
 use self::addresses::Admissions;
 use self::bookmarks::Bookmarks;
+use self::evictions::Evictions;
 use self::ledger::Ledger;
 use self::liveness::Liveness;
 use self::order::Order;
 use self::ownership::Ownership;
+use self::registers::Registers;
 use crate::TopicPartition;
 
 pub(crate) struct Checks {
     pub ledger: Ledger,
     pub bookmarks: Bookmarks,
     pub ownership: Ownership,
+    pub evictions: Evictions,
     pub order: Order,
+    pub registers: Registers,
     liveness: Liveness,
     admissions: Admissions,
     /// The broker that last lost something that it had synced.
@@ -63,7 +70,9 @@ impl Checks {
             ledger: Ledger::default(),
             bookmarks: Bookmarks::default(),
             ownership: Ownership::default(),
+            evictions: Evictions::default(),
             order,
+            registers: Registers::default(),
             liveness,
             admissions: Admissions::new(brokers),
             forgetful: None,

@@ -10,12 +10,13 @@ use kafka_protocol::messages::create_topics_request::{
     CreatableReplicaAssignment, CreatableTopic, CreatableTopicConfig,
 };
 use kafka_protocol::messages::delete_records_request::{DeleteRecordsPartition, DeleteRecordsTopic};
+use kafka_protocol::messages::describe_configs_request::DescribeConfigsResource;
 use kafka_protocol::messages::incremental_alter_configs_request::{AlterConfigsResource, AlterableConfig};
 use kafka_protocol::messages::produce_request::{PartitionProduceData, TopicProduceData};
 use kafka_protocol::messages::{
     AlterPartitionReassignmentsRequest, CreatePartitionsRequest, CreateTopicsRequest, DeleteRecordsRequest,
-    DeleteTopicsRequest, ElectLeadersRequest, EnvelopeRequest, IncrementalAlterConfigsRequest,
-    ProduceRequest, UnregisterBrokerRequest,
+    DeleteTopicsRequest, DescribeConfigsRequest, ElectLeadersRequest, EnvelopeRequest,
+    IncrementalAlterConfigsRequest, ProduceRequest, UnregisterBrokerRequest,
 };
 use kafka_protocol::protocol::Request;
 use shoal_base::{BrokerId, Offset};
@@ -28,6 +29,7 @@ use crate::world::floating_ip_of;
 use crate::{Lost, Sim, ms, secs};
 
 const TIMEOUT_MS: i32 = 2000;
+const GIVEN_TO_TOPIC: i8 = 1;
 const TOPIC_RESOURCE: i8 = 2;
 const BROKER_RESOURCE: i8 = 4;
 const SET: i8 = 0;
@@ -328,7 +330,42 @@ impl Sim {
             .with_resource_name(text(topic.unwrap_or_default()))
             .with_configs(changes.iter().map(change).collect());
         let request = IncrementalAlterConfigsRequest::default().with_resources(vec![resource]);
-        outcome(self.connect(at).call(&request, 1, secs(2)).await?.responses[0].error_code)
+        let (sent, before) = (self.now(), topic.and_then(|name| Some((name, self.id_of_topic(name)?))));
+        let send = |topic, (name, value): &(&str, Option<String>)| {
+            self.world().checks.registers.send(sent, topic, name, value.clone())
+        };
+        let numbers = Vec::from_iter(changes.iter().filter_map(|change| Some(send(topic?, change))));
+        outcome(self.connect(at).call(&request, 1, secs(2)).await?.responses[0].error_code)?;
+        let (now, image) = (self.now(), self.image());
+        if let Some((topic, stored)) = before.and_then(|it| Some((it, image.topic(it.1)?))) {
+            for ((name, _), number) in changes.iter().zip(numbers) {
+                self.world().checks.registers.acknowledge(now, topic, name, number);
+                self.check_is_not_past(
+                    at,
+                    now + ms(1),
+                    topic,
+                    name,
+                    &stored.config.given.get(*name).cloned(),
+                );
+            }
+        }
+        Ok(())
+    }
+
+    /// Asks this broker, once, for one config of a topic. `None` if the topic has not been given it.
+    pub async fn config_at(&self, at: BrokerId, topic: &str, name: &str) -> Result<Option<String>, Trouble> {
+        let resource = DescribeConfigsResource::default()
+            .with_resource_type(TOPIC_RESOURCE)
+            .with_resource_name(text(topic))
+            .with_configuration_keys(Some(vec![text(name)]));
+        let request = DescribeConfigsRequest::default().with_resources(vec![resource]);
+        let (asked, id) = (self.now(), self.id_of_topic(topic));
+        let answer = self.connect(at).call(&request, 4, secs(3)).await?;
+        outcome(answer.results[0].error_code)?;
+        let given = answer.results[0].configs.iter().find(|config| config.config_source == GIVEN_TO_TOPIC);
+        let value = given.and_then(|config| config.value.as_deref()).map(str::to_owned);
+        id.into_iter().for_each(|id| self.check_is_not_past(at, asked, (topic, id), name, &value));
+        Ok(value)
     }
 }
 

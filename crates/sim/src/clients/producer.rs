@@ -14,7 +14,7 @@ use tracing::debug;
 
 use super::routing::Route;
 use super::{Lost, TopicPartition, Trouble, outcome};
-use crate::check::{Attempt, RecordId};
+use crate::check::{Attempt, Reach, RecordId};
 use crate::promise::broken;
 use crate::world::Cue;
 use crate::{Sim, ms, secs};
@@ -68,6 +68,8 @@ struct LeftBehind {
 
 struct Batch {
     first: RecordId,
+    /// Among this producer's batches.
+    number: usize,
     count: u32,
     bytes: Bytes,
     attempts: u32,
@@ -177,13 +179,13 @@ impl Producer {
             self.next.number += 1;
         }
         let (from, to) = (self.sequence_of(first.number), self.sequence_of(self.next.number - 1));
-        let batch = builder.finish(
-            self.codec,
-            Some(Sequence { producer: self.id, epoch: self.epoch, first: from, last: to }),
-        );
+        let sequence = Sequence { producer: self.id, epoch: self.epoch, first: from, last: to };
+        let batch = builder.finish(self.codec, Some(sequence));
+        let reach = Reach { sequence, timestamp: batch.header().base_timestamp() };
+        let number = self.sim.world().checks.evictions.note_batch(&self.partition, reach);
         let bytes = Bytes::copy_from_slice(&batch);
         self.sim.world().checks.ledger.weigh(first, bytes.len());
-        self.window.push_back(Batch { first, count, bytes, attempts: 0, acknowledged: false });
+        self.window.push_back(Batch { first, number, count, bytes, attempts: 0, acknowledged: false });
     }
 
     /// Until every batch is acknowledged.
@@ -313,6 +315,12 @@ impl Producer {
             if answer.error_message.as_deref() == Some(shoal_api::EVICTED_MESSAGE)
                 && world.checks.ledger.allows_evictions
             {
+                let new = self.window.iter().find(|batch| batch.first == first && batch.attempts == 1);
+                if new
+                    .is_some_and(|it| !world.checks.evictions.may_be_mistaken(partition, self.id, it.number))
+                {
+                    broken!(Refusal, "broker {broker} refused {first} of {partition}, which is no retry");
+                }
                 world.tally.add("clients: evicted producers that gave up", 1);
                 (self.was_evicted, self.left_behind) = (true, None);
                 self.window.clear();

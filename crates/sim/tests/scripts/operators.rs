@@ -98,9 +98,7 @@ fn a_broker_whose_metadata_is_late_describes_no_old_config() {
     });
 }
 
-/// See journal/bug-stale-descriptions.md.
 #[test]
-#[should_panic(expected = "an old config is described")]
 fn a_broker_that_reaches_no_controller_describes_no_old_config() {
     apart(async |sim| {
         sim.create_partition_with("t", &[A, B], &[("retention.ms", "-1")]).await;

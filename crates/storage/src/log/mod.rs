@@ -172,6 +172,15 @@ impl Log {
     /// Whether a leader may append the batch. It never says `Next` of a batch that the log has taken, unless
     /// that batch's producer has expired.
     pub fn check_batch(&self, header: BatchHeader<'_>) -> SequenceCheck {
+        if header.sequence().is_some_and(|sequence| self.state.producers.may_have_evicted(sequence)) {
+            mark!("storage: a batch may be an evicted producer's retry");
+            return SequenceCheck::Unknowable;
+        }
+        self.check_replacement(header)
+    }
+
+    /// The same, if the producer has given up on an earlier batch with this sequence, and uses that again.
+    pub fn check_replacement(&self, header: BatchHeader<'_>) -> SequenceCheck {
         match header.sequence() {
             None => SequenceCheck::Next,
             Some(sequence) if self.state.producers.is_unknowable(sequence, header.base_timestamp()) => {

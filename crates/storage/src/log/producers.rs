@@ -115,6 +115,15 @@ impl Producer {
         }
     }
 
+    /// Of the batches that it may send again. One that wraps has the highest there is.
+    fn highest_sequence(&self) -> i32 {
+        self.sent
+            .iter()
+            .map(|sent| sent.first.saturating_add_unsigned(sent.count.saturating_sub(1)))
+            .max()
+            .unwrap_or(0)
+    }
+
     /// Whether the batch comes before its newest. Sequences wrap, so half of them count as earlier.
     fn has_passed(&self, sequence: Sequence) -> bool {
         let is_earlier = |newest: &Sent| newest.first.wrapping_sub(sequence.first) & i32::MAX < 1 << 30;
@@ -224,13 +233,18 @@ impl Producers {
     /// Whether eviction has left the log unable to tell if the batch may be stored.
     pub fn is_unknowable(&self, sequence: Sequence, first_timestamp: i64) -> bool {
         match self.known.get(&sequence.producer) {
-            None => self.evicted.may_hold(sequence, first_timestamp),
+            None => self.evicted.may_hold_date(sequence, first_timestamp),
             Some(producer) => {
                 (producer.has_skipped || producer.has_lately_skipped())
                     && producer.has_passed(sequence)
                     && self.check(sequence) == SequenceCheck::OutOfOrder
             }
         }
+    }
+
+    /// Whether an evicted producer may have used the batch's sequence. If so, it may be a retry with a new date.
+    pub fn may_have_evicted(&self, sequence: Sequence) -> bool {
+        !self.evicted.is_empty() && !self.knows(sequence.producer) && self.evicted.may_hold_sequence(sequence)
     }
 
     pub fn check(&self, sequence: Sequence) -> SequenceCheck {
@@ -307,7 +321,7 @@ impl Producers {
             let known = Arc::make_mut(&mut self.known);
             for (id, producer) in members[..count].iter().filter_map(|(.., id)| known.remove_entry(id)) {
                 self.bytes[tier] -= producer.bytes();
-                self.evicted.add(id, producer.bounds());
+                self.evicted.add(id, producer.bounds(), producer.highest_sequence());
             }
         }
         self.bytes[Tier::IDS] = self.forgotten.bytes() + self.evicted.bytes();

@@ -1,6 +1,6 @@
 //! Producer state stays within its budget, the right producers give way, and none is taken for a new one.
 
-use shoal_base::{Batch, LeaderEpoch, NewBatch, Offset, PartitionId, Retention, Sequence};
+use shoal_base::{Batch, LeaderEpoch, NewBatch, Offset, PartitionId, ProducerOwner, Retention, Sequence};
 use shoal_disk::MemoryDisk;
 use shoal_records::{BatchBuilder, Codec};
 use shoal_storage::SequenceCheck::{self, Duplicate, Next, OutOfOrder, Unknowable};
@@ -195,9 +195,35 @@ fn a_gap_that_compaction_left_is_not_taken_for_an_eviction() {
     }
 }
 
-/// `journal/bug-evicted-retry-stored-twice.md`
 #[test]
-#[should_panic(expected = "a retry with a new timestamp passes for a new batch")]
+fn a_forged_flood_gets_no_producer_of_another_user_refused() {
+    const AHEAD: i64 = 3_000_000;
+    let [forger, honest] = ["mallory", "ann"].map(ProducerOwner::of_user);
+    for (forger, honest) in [(forger, honest), (honest, forger), (ProducerOwner::NOBODY, honest)] {
+        let mut rig = rig(1, keep_all());
+        write(&mut rig, P, [honest.id(1, 5)], 1);
+        for giver in 0..10_000 {
+            append(&mut rig, P, batch(forger.id(giver, u32::MAX), i16::MAX, i32::MAX, AHEAD));
+        }
+        assert_eq!(check(&rig, P, batch(honest.id(1, 6), 0, 0, 101)), Next, "it is new");
+        assert_eq!(check(&rig, P, batch(honest.id(1, 5), 0, 0, 100)), Unknowable, "it was evicted");
+        assert_eq!(check(&rig, P, batch(honest.id(1, 5), 0, 1, 101)), Next, "it goes on");
+    }
+}
+
+#[test]
+fn an_evicted_producers_retry_is_refused_however_it_is_cut() {
+    let mut rig = rig(1, keep_all());
+    let sequence = Sequence { producer: 7, epoch: 0, first: 0, last: 2 };
+    let mut three = BatchBuilder::default();
+    (0..3).for_each(|_| three.push(100, Some(b"key"), Some(b"value")));
+    append(&mut rig, P, three.finish(Codec::None, Some(sequence)));
+    write(&mut rig, P, 8..1000, 1);
+    assert_eq!(check(&rig, P, batch(7, 0, 2, 101)), Unknowable);
+    assert_eq!(check(&rig, P, batch(7, 0, 3, 101)), Next);
+}
+
+#[test]
 fn an_evicted_producers_retry_is_refused_whatever_its_date() {
     let mut leader = rig(1, keep_all());
     write(&mut leader, P, 0..1000, 1);

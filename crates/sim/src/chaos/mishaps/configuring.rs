@@ -47,6 +47,8 @@ impl Blow {
         _ = sim.configure_at(at, Some(&partition.topic), &[(name, Some(lenient.to_owned()))]).await;
         for &broker in deaf.iter().chain([&at]) {
             sim.spawn(async move |sim| _ = sim.status_at(broker).await);
+            let topic = partition.topic.clone();
+            sim.spawn(async move |sim| _ = sim.config_at(broker, &topic, name).await);
         }
         self.lasts += secs(2);
         self.hold().await;

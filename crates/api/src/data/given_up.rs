@@ -1,0 +1,34 @@
+//! The batches that a connection was told to give up, because their producers were evicted.
+//!
+//! Some clients then use the same sequence for their next records. To the log that looks like a retry with a new date,
+//! and it would refuse them for days. But no client retries after that error, and none sends a sequence twice on one
+//! connection before it has read the first answer. So here, and only here, the sequence is known to be free.
+
+use std::collections::BTreeMap;
+
+use shoal_base::{PartitionId, Sequence};
+
+/// A producer that is pushed out is refused once more.
+const MOST_NOTED: usize = 256;
+
+/// By partition and producer, the epoch and the first sequence of the earliest such batch.
+#[derive(Default)]
+pub(crate) struct GivenUp(BTreeMap<(PartitionId, i64), (i16, i32)>);
+
+impl GivenUp {
+    pub fn note(&mut self, id: PartitionId, batch: Sequence) {
+        if self.0.len() == MOST_NOTED {
+            self.0.pop_first();
+        }
+        let earliest = self.0.entry((id, batch.producer)).or_insert((batch.epoch, batch.first));
+        if earliest.0 != batch.epoch || batch.first < earliest.1 {
+            *earliest = (batch.epoch, batch.first);
+        }
+    }
+
+    /// It is so only once, since what replaces a batch may be stored, and then be retried like any other.
+    pub fn is_replaced_by(&mut self, id: PartitionId, batch: Sequence) -> bool {
+        let key = (id, batch.producer);
+        self.0.get(&key) == Some(&(batch.epoch, batch.first)) && self.0.remove(&key).is_some()
+    }
+}
