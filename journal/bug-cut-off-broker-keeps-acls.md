@@ -1,7 +1,12 @@
 # cut-off-broker-keeps-acls
 
-**Status:** open, no time. **Kind:** D.
+**Status:** no fix possible. **Kind:** D.
 
-**What is left:** A broker that is cut off from the controller goes on serving reads and writes by ACLs that were taken back meanwhile. `open_bugs::cut_off_broker_keeps_acls` is expected to fail.
+**What is left:** A broker that is cut off from the controller goes on admitting users, and serving them, by passwords and ACLs that were taken back meanwhile. After taking a right away, see in `shoal status` that no broker is out of touch, or stop it. `writes.need.controller` stops the writes of such a broker. `open_bugs::cut_off_broker_keeps_acls` is expected to fail.
 
-It checks them against its own metadata, since the brief wants a whole in-sync set to go on without a controller. No fix was tried in this round.
+Take two runs, in which three brokers hold a partition and hear nothing more from any voter. In the first, the voters have lost their power. In the second, they are cut off, and delete a user.
+The three brokers get the same messages in both, for as long as it lasts. In the first, the brief wants the partition to go on (P29), and so they must serve that user. In the second they must not.
+`open_bugs::a_user_logs_in_while_no_voter_is_heard` demands the one, and the expected failure the other.
+
+A lease on the rights would decide for the second run, and end all reading and writing some seconds into every outage of the controller. Making the deletion wait for every broker would take no right away sooner,
+and would let one dead broker block it. The promise is that a change holds on a broker once it hears of it (P86). What a cut-off broker cannot do is [change the cluster](bug-revoked-admin.md), or [describe old rights](bug-stale-descriptions.md).

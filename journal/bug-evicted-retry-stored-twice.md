@@ -2,15 +2,27 @@
 
 **Status:** partly fixed. **Kind:** B.
 
-**What is left:** After an eviction, a client that gives a retry new timestamps, cuts its batches anew, or takes over ten epochs meanwhile can still store records twice. The broker has nothing left to know them by. Raise `producer.state.max.bytes` if status shows refusals. `producer_budget::an_evicted_producers_retry_is_refused_whatever_its_date` shows it, and is expected to fail.
+**What is left:** A producer's first batch in a partition can be stored twice if the producer is evicted, its client gives the retry new timestamps, and even the list of evicted ids has had to be shortened. That takes a sixteenth of `producer.state.max.bytes` for the list alone, so raise that if status shows refusals. `producer_budget::a_first_batch_is_stored_once_although_ids_were_coarsened` is expected to fail.
 
-An evicted producer's retry fails, since it may have been stored. Its client then takes a new epoch and sends the batches behind it again. A
-higher epoch counted as proof that a batch was new, so those could be stored twice.
+An evicted producer's retry fails, since it may have been stored. The log told a retry by its id, its epoch and its first timestamp, and so missed two kinds.
 
-Renumbering keeps the records' timestamps. So a batch that is dated no later than the evicted ones is now refused unless its epoch is over
-ten higher, which is one for each batch that a producer can have in doubt (`storage/src/log/evicted.rs`). Each batch in doubt then fails by
-itself, and the application hears of it.
+**Renumbered.** The client takes a new epoch after that failure, and sends the batches behind it again. Renumbering keeps the timestamps, so a batch that is dated no later than the evicted ones
+is refused unless its epoch is over ten higher, which is one for each batch that a producer can have in doubt. `producer_budget::only_a_batch_that_may_be_an_evicted_one_is_refused_wherever_the_state_has_been` shows it.
+What a client sends under a new epoch and a new date, or ten epochs later, [no broker can know](bug-new-epoch-stores-twice.md), with or without an eviction.
 
-`producer_budget::only_a_batch_that_may_be_an_evicted_one_is_refused_wherever_the_state_has_been` shows it, and failed without the fix. It
-was not tried with a stock client. An evicted producer that dates new records in the past now has up to eleven batches refused, where it had
-one.
+**Dated or cut anew.** Such a retry keeps its epoch, and begins at a sequence that its producer has used. So the bounds now have the highest evicted sequence too, and a batch that does not pass it is
+refused whatever its date (`storage/src/log/evicted.rs`). By itself that would refuse some honest producers for two days, since a client that has been refused uses the same sequence again, or begins a new epoch at 0. A connection that
+has had the refusal may therefore send one such batch, which goes by its date alone (`api/src/data/given_up.rs`).
+`producer_budget::an_evicted_producers_retry_is_refused_whatever_its_date`, `…_however_it_is_cut` and `produce::a_retry_with_a_new_date_is_refused_after_an_eviction_…` show it. All three failed with `redated-retry-is-taken-for-new` planted.
+On a real broker, a librdkafka producer that had written one record and was evicted had its next record refused, and the four after it stored. No stock client was made to date a retry anew.
+
+**The attempt that failed.** At first the new rule also held for ids that are only covered because their list was coarsened. Those include ids that are yet to be given out, so no new producer could begin: a seed
+refused 41,300 batches, and the partition took no write for 90 s. The log is in the same state whether this producer has written or its neighbour has, so within a bounded memory it must either refuse every
+newcomer or store this retry. A first batch there goes by its date. Keeping the evicted ids on disk would close it, and was not tried.
+
+**The simulator's excuse.** Once a run had lowered the budget, any refusal for an eviction passed. Now a batch that is sent for the first time, and exceeds all that was sent before, must not be refused (`sim/src/check/evictions.rs`).
+Seed 9 caught `every-evicted-producer-is-refused`. The check does not ask whether the eviction itself was needed; scripts and the store's tests do.
+
+**Cost.** For up to two days after evictions in a partition, a producer that the log does not know gets one error there if its id is no newer than an evicted one of the same user and broker, and
+its sequence is no higher than theirs. That includes an old producer that is new to the partition. Before, a later timestamp spared it. The bounds have a new format in checkpoints and between brokers. The old one is still read,
+but `51b49a6` cannot read the state of a log that has evicted under this version.

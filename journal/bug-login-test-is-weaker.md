@@ -1,12 +1,12 @@
 # login-test-is-weaker
 
-**Status:** open, tried. **Kind:** E.
+**Status:** fixed. **Kind:** E.
 
-**What is left:** CI lets a login beside a flood from 2,000 addresses take 4 s on real processes, where the goal is 1 s, so a slower login path could go unnoticed; `hostile::strangers_at_thousands…` prints the time, and no test can show the gap.
+`hostile::strangers_at_thousands…` first demanded a login within 1 s beside a flood from 2,000 addresses. It failed on a busy machine, was ignored, and came back with 4 s. The scheduler's model still demanded 1 s, but has no parser or passwords.
+Counting the second in the data thread's CPU time did not help, since the flood keeps that thread busy while the test waits for a core.
 
-The test first demanded 1 s, failed on a busy machine, and was then ignored. It runs again, with the limit of the other floods. The scheduler's model still demands 1 s, on a clock of its own, but has no sockets or passwords.
+The simulator's `floods::strangers_at_thousands_of_addresses_hold_up_no_login_for_a_second` now tells the same story with the real parser, scheduler and login, and its clock counts the broker's work. It has no kernel, and logs in by PLAIN.
+It failed at once, with 3.7 s, so the goal was missed by the system and not only by the machine: each of the flood's connections kept its place among the logins for five requests, however dear.
 
-With a development build, the longest login of a run took 0.3 to 1.0 s where the test had cores, and up to 2.9 s where it had to share them.
-
-We tried counting the second in the data thread's CPU time, which was 250 to 690 ms. An independent check pointed out that the flood keeps that thread busy while the test's own thread waits for a core,
-so the verdict would still have depended on the machine.
+A request that is larger than any step of a login now counts as several, so such a connection loses its place after one (`node/src/scheduler/connection.rs`). The first login then takes 0.6 s, and later ones about 10 ms.
+The test on real processes stays, with its 4 s. With a development build and five times more work than cores, its longest login still took 2.3 s. It was not run on a quiet machine. The change cost nothing. A flood that connects anew for each request is not helped.

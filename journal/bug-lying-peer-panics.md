@@ -1,7 +1,18 @@
 # lying-peer-panics
 
-**Status:** open, no time. **Kind:** C.
+**Status:** partly fixed. **Kind:** C.
 
-**What is left:** A peer that holds the cluster's secret and lies can probably still panic a broker. Guard the secret. No test is marked for this.
+**What is left:** A peer that holds the cluster's secret and lies can still stop a broker, for one by sending it a metadata entry that it cannot read. It could as well delete every topic. Guard the secret. `state::tests::a_record_of_the_next_version_does_not_stop_a_broker` is expected to fail.
 
-Peers are trusted to follow the protocol, and the fuzzers reach only some of its states ([fuzzing](fuzzing.md#limits)). No fix was tried in this round.
+Peers are trusted to follow the protocol, and [the fuzzers](fuzzing.md#limits) mostly make messages that do not decode. `fuzz/src/lies.rs` puts one number in the place of another, behind the signature, so that
+the message stays well-formed. It picks rare kinds of message as often as common ones, tells up to three lies in a story, and repeats some. `cargo run --package shoal-fuzz --example lies 0 10000` runs it.
+
+A first form, which picked messages evenly, found no panic in 300,000 stories. The present one found three faults in its first 2,000:
+
+| Lie | What happened | Fix | Test |
+|---|---|---|---|
+| A record pins four billion partitions. | Every broker that applied it ran out of memory. | Only partitions that exist are pinned. | `packed::a_record_pins_only_partitions_that_exist` |
+| A leader reports a log of 2^64 bytes. | The controller's sums overflowed, which is a panic in a development build. | Sizes are bounded where they come in. | `room::sizes_that_no_disk_could_have_overflow_no_sum` |
+| Peers take a broker for down under a name that beats its own. | It came back under a new name, was told that it was down, and so on, as fast as the network went. | After ten comebacks at once, it ignores gossip for 100 ms after each. | `gossip::tests::a_broker_whose_later_run_…` |
+
+Each test failed without its fix. With them, 25,000 stories found nothing. The story has three brokers, no groups, no damage and no logins, and a lie that changes the length of a packed entry only makes it unreadable. The fixes cost nothing.

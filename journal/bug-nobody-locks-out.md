@@ -2,9 +2,11 @@
 
 **Status:** partly fixed. **Kind:** D.
 
-**What is left:** Strangers at more addresses than there are places (an eighth of a full broker's connections) still push out a login that is slower than they are. Nothing is lost, and standing connections go on; a firewall avoids it. `nor_does_a_flood_from_more_addresses_than_there_are_places` shows it.
+**What is left:** Strangers at more addresses than there are places (an eighth of a full broker's connections) still push out a login that is slower than they are. Nothing is lost, and standing connections go on; a firewall avoids it. `nor_does_a_flood_from_more_addresses_than_there_are_places` is expected to fail.
 
 A user without rights filled a broker with idle connections, and strangers that connected over and over then pushed out every login. At the limit, strangers evicted each other whatever their address.
 
 The address that has most now loses its oldest, as [at every other door](bug-crowd-lock-out.md). The test is `at_a_full_broker_a_flood_of_strangers_does_not_push_out_a_login_from_another_address`,
 which failed without that. The case failed, and holds. It cost nothing.
+
+The rest cannot be closed for a newcomer: until it speaks, it differs in nothing from one more address of the flood, and there are only so many places. Sparing addresses from which somebody has logged in before would help the others, and was not tried.

@@ -45,8 +45,8 @@ Ten minutes of each target after those fixes found nothing, on one core each of 
 
 ## Limits
 
-- The three peer targets tell a whole story for each input, at about 70 a second. That is shallow: a peer that holds the
-  secret and lies can probably still panic a broker.
+- The three peer targets tell a whole story for each input, at about 70 a second. That is shallow. [Well-formed lies](bug-lying-peer-panics.md)
+  go deeper, and a peer that holds the secret can still stop a broker.
 - An edit names its message or frame by number. When the protocol or a format changes, a kept input may land elsewhere
   and no longer reach its bug.
 - Not fuzzed: TLS, a port that demands a login, and the splitting of a TCP stream into frames.

@@ -426,7 +426,7 @@ form of the test of logins, which it had asked for, and the row about the fence,
 | `thousands_of_dead_clients…` | It no longer waits for the broker to accept the connections. | **Restored** to its form at `a6a1108`. |
 | `a_broker_that_leads_all_the_traffic…` | The 60 s for relief no longer pause. The load still lasts as long as the story. | **Restored** |
 | `all_that_was_acknowledged_is_read_from_disks…` | A leader that cannot be reached is forgiven only after the restart. | **Restored** |
-| `strangers_at_thousands_of_addresses_do_not_hold_up_a_login` | It is no longer ignored, but has the 4 s of the other floods, where it had 1 s. | **Still weaker** than its first form: [a bug](bug-login-test-is-weaker.md). |
+| `strangers_at_thousands_of_addresses_do_not_hold_up_a_login` | It is no longer ignored, but has the 4 s of the other floods, where it had 1 s. | Weaker than its first form. The 1 s is now demanded in the simulator, [in work and not in time](bug-login-test-is-weaker.md). |
 | `a_machine_without_power_gets_the_short_wait…` | It looked for the fence in one broker's log, but only the controller logs events. It now asks that broker for the events. | As strict: the words are the same. |
 | The operator's take-over, in the simulator | The run waits until no packet of the lost voters is under way. The survivors then have 15 s to miss the controller, and one try of 5 s must succeed. | **Restored:** no belief of a broker excuses anything. |
 | The three tests of `stock_clients` | Each runs beside no other story. Their limit times some 170 clients of other people's libraries, which wait for cores too. | Limits and loads are the same. They no longer show those clients on a saturated machine, where [they do miss the limit](steady-tests.md#runs). |
@@ -480,7 +480,7 @@ A broker that is cut off or behind no longer passes an admin request on, so two 
 | `cleanup::a_deletion_does_not_make_a_deposed_leaders_tail_pass_for_written` | The leader's metadata begins to be late only when its echo is on its way. The assertions are the same. | As strict, by an independent check's reading. |
 | `voters::a_tail_that_only_a_dead_controller_held_…` | The entry that only the cut-off controller holds is the creation of the groups' topic, which needs no echo. The assertions are the same. | As strict, by an independent check's reading. But neither form asserts that the tail arose. |
 | `full_disks::if_both_restart_too_soon_the_follower_skips_…` | The write that must not fit has 200 records, not 50. Their sizes are random, and the script failed to reach its danger with 3 of 8 seeds. It now does with 16 of 16. | As strict, by an independent check's reading. |
-| `admin::a_list_config_is_appended_to_and_subtracted_from` | It demands that the edit is passed on. The resulting lists are demanded of the controller, in `warrants::a_list_is_edited_…`. | As strict, by an independent check's reading. The item that is there already is appended in that test too. Subtracting the last item is no longer tried. |
+| `admin::a_list_config_is_appended_to_and_subtracted_from` | It demands that the edit is passed on. The resulting lists are demanded of the controller, in `warrants::a_list_is_edited_…`. | As strict, by an independent check's reading. The item that is there already is appended in that test too. Subtracting the last item was left out, and has been put back there. |
 
 ## The followers' word, and the long wait for one machine
 
@@ -522,7 +522,7 @@ One is as strict as it was. The others keep an excuse, and for two of those a pa
 |---|---|---|---|
 | `check-excuses-lost-anchors` | Unchanged | The wait is needed for safety. But the excuse takes the brokers' own word for who the anchors are. `settle` limits that, since anchors must be gone 2 s after all else is well. | [anchors-window](bug-anchors-window.md), [stop-during-change-of-voters](bug-stop-during-change-of-voters.md) |
 | `check-excuses-blank-successor` | Wider: it now also excuses a blank single copy, and one restarted copy of two. | Yes. A blank copy is no evidence, and the excuse needs a disk that the run has harmed. | [wiped-plus-dead-stops](bug-wiped-plus-dead-stops.md). The two new waits are the stated costs of [single-copy-unmounted](bug-single-copy-unmounted.md) and [election-while-widening](bug-election-while-widening.md). |
-| `check-excuses-evictions` | Unchanged | Only in part. Once the run has lowered the budget, any such refusal passes, also a needless one. Scripts and the store's tests demand that steady producers are spared. | [forged-producers](bug-forged-producers.md), [evicted-retry-stored-twice](bug-evicted-retry-stored-twice.md) |
+| `check-excuses-evictions` | Narrowed since: a batch that is surely new must not be refused. | Only in part. Once the run has lowered the budget, nothing asks whether an eviction was needed. Scripts and the store's tests demand that steady producers are spared. | [forged-producers](bug-forged-producers.md), [evicted-retry-stored-twice](bug-evicted-retry-stored-twice.md) |
 | `check-heals-clocks` | A run still ends with one wrong clock. Early deletion is excused only by wrong clocks at a majority of the voters, and no longer by any two. | Yes. No broker can tell such a majority from the truth. | [clocks-wrong-together](bug-clocks-wrong-together.md) |
 | `check-accepts-set-aside` | The excuse is unchanged, but single copies are no longer exempt. | Yes. It needs a disaster beyond the one forgetful disk, and the records must still be in a file. | Not listed: records that only a removed replica held are set aside, and not served. |
 | `check-drops-lower-limit` | **Restored:** by default one machine is fenced no sooner than after 2.9 s, and one that is frozen for 2 s not at all. | There is none left for one machine. | Nothing: [frozen-machine-loses-leaders](bug-frozen-machine-loses-leaders.md) is fixed. A whole rack that is frozen still loses its leaders, [by design](failure-detection.md). |

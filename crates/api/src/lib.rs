@@ -25,6 +25,7 @@ mod operator;
 mod quotas;
 mod request;
 mod security;
+mod shares;
 mod table;
 mod topics;
 

@@ -7,6 +7,7 @@ use std::time::Duration;
 use shoal_base::{BrokerId, Moment, Sender, Threshold, Verdict, earliest, mark, threshold};
 use shoal_metadata::{Admin, Image, Refusal, RefusalKind, Request, Warrant};
 
+use crate::admin::queue::{Asked, Queue};
 use crate::in_sync;
 use crate::routine::{ROUTINE_WAIT, RoutineProposals};
 
@@ -30,7 +31,7 @@ pub struct Inbox {
     /// When the oldest request has waited long enough.
     deadline: Option<Moment>,
     pub proposals: RoutineProposals,
-    admins: VecDeque<(u64, Admin, Option<Warrant>)>,
+    admins: Queue,
     /// When the admin requests were first postponed, if some have waited ever since.
     backlog_since: Option<Moment>,
     postponed_until: Option<Moment>,
@@ -125,21 +126,21 @@ impl Inbox {
     }
 
     pub fn add_admin(&mut self, token: u64, admin: Admin, warrant: Option<Warrant>) {
-        if self.admins.len() < MOST_ADMINS {
-            self.admins.push_back((token, admin, warrant));
-        } else if self.turned_away.len() < MOST_ADMINS {
-            self.turned_away.push(token);
+        self.admins.push((token, admin, warrant));
+        if self.admins.len() > MOST_ADMINS {
+            let shed = self.admins.shed_one().filter(|_| self.turned_away.len() < MOST_ADMINS);
+            self.turned_away.extend(shed);
         }
     }
 
-    pub fn next_admin(&mut self, now: Moment) -> Option<(u64, Admin, Option<Warrant>)> {
+    pub fn next_admin(&mut self, now: Moment) -> Option<Asked> {
         if self.postponed_until.is_some_and(|until| until > now) {
             return None;
         }
         if self.admins.len() <= 1 {
             self.backlog_since = None;
         }
-        self.admins.pop_front()
+        self.admins.pop()
     }
 
     /// Leaves the thread to gossip and Raft for a while, if more admin requests are waiting.
@@ -151,7 +152,7 @@ impl Inbox {
             self.postponed_until = Some(now + rest);
         } else {
             self.backlog_since = None;
-            self.turned_away.extend(self.admins.drain(..).map(|(token, ..)| token));
+            self.turned_away.extend(self.admins.shed_line());
         }
     }
 

@@ -4,10 +4,9 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use shoal_base::{BrokerId, Moment};
-use shoal_metadata::{
-    Admin, DeletionReport, Image, NameHold, Record, Refusal, RefusalKind, Topic, Warrant, words,
-};
+use shoal_metadata::{Admin, DeletionReport, Image, NameHold, Record, Refusal, RefusalKind, Topic, words};
 
+use crate::admin::queue::Asked;
 use crate::draft::Draft;
 use crate::inbox::Inbox;
 
@@ -79,7 +78,6 @@ fn record(draft: &mut Draft, name: String, hold: NameHold) {
 }
 
 /// A request, between its token and its warrant.
-type Asked = (u64, Admin, Option<Warrant>);
 
 /// Creations that came so soon after a deletion that its name was still held.
 #[derive(Default)]

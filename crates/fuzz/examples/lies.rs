@@ -14,6 +14,6 @@ fn main() {
     }));
     for lie in number(1)..number(2) {
         LIE.store(lie, Relaxed);
-        _ = panic::catch_unwind(|| shoal_fuzz::tell_lie(lie));
+        _ = panic::catch_unwind(|| shoal_fuzz::tell_lies(lie));
     }
 }

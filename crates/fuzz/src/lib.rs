@@ -22,7 +22,7 @@ mod requests;
 use std::time::Duration;
 
 use crate::cost::Cost;
-pub use crate::lies::tell_lie;
+pub use crate::lies::tell_lies;
 
 pub struct Target {
     pub name: &'static str,

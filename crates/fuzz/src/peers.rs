@@ -13,7 +13,7 @@ use crate::edits::Edits;
 use crate::requests::{BY_NAME, TOPICS, create, encode, fetch, find_time, produce};
 
 const BROKERS: usize = 3;
-const A_WHILE: Duration = Duration::from_millis(200);
+pub const A_WHILE: Duration = Duration::from_millis(200);
 
 pub fn gossip(input: &[u8]) {
     run(input, Wire::Gossip);
@@ -27,8 +27,7 @@ pub fn replication(input: &[u8]) {
     run(input, Wire::Replication);
 }
 
-/// How many the story has, if it is left alone.
-pub fn messages_on(wire: Wire) -> usize {
+fn run(input: &[u8], target: Wire) {
     static MESSAGES: LazyLock<[usize; 3]> = LazyLock::new(|| {
         let mut counts = [0; 3];
         let acknowledged = story(|wire, bytes| {
@@ -38,11 +37,7 @@ pub fn messages_on(wire: Wire) -> usize {
         assert!(acknowledged, "left alone, the story ends with a write");
         counts
     });
-    MESSAGES[wire as usize]
-}
-
-fn run(input: &[u8], target: Wire) {
-    let (edits, mut passed) = (Edits::read(input, messages_on(target)), 0);
+    let (edits, mut passed) = (Edits::read(input, MESSAGES[target as usize]), 0);
     story(|wire, bytes| {
         if wire != target {
             return bytes;
@@ -56,8 +51,12 @@ fn run(input: &[u8], target: Wire) {
     });
 }
 
-/// Whether the last write was acknowledged.
-pub fn story(meddle: impl FnMut(Wire, Bytes) -> Bytes) -> bool {
+fn story(meddle: impl FnMut(Wire, Bytes) -> Bytes) -> bool {
+    story_and(meddle, |_| {})
+}
+
+/// Whether the last write before the sequel was acknowledged.
+pub fn story_and(meddle: impl FnMut(Wire, Bytes) -> Bytes, sequel: impl FnOnce(&mut Cluster)) -> bool {
     let mut cluster = Cluster::start(empty_disks(BROKERS), meddle);
     cluster.await_serving(10 * A_WHILE);
     cluster.ask(0, encode(&create(TOPICS[0], 3, 3), 7));
@@ -84,5 +83,7 @@ pub fn story(meddle: impl FnMut(Wire, Bytes) -> Bytes) -> bool {
     write(&mut cluster);
     cluster.restart(1);
     cluster.await_serving(10 * A_WHILE);
-    write(&mut cluster)
+    let acknowledged = write(&mut cluster);
+    sequel(&mut cluster);
+    acknowledged
 }

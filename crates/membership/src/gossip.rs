@@ -11,7 +11,7 @@ use foca::{AccumulatingRuntime, Foca, Member, NoCustomBroadcast, PeriodicParams,
 use rand::SeedableRng;
 use rand::rngs::SmallRng;
 use serde::{Deserialize, Serialize};
-use shoal_base::{BrokerId, Moment};
+use shoal_base::{BrokerId, Moment, TokenBucket};
 use shoal_metadata::{Broker, Image};
 
 use crate::message::{Body, Ordinal, Outbox, PAYLOAD_BYTES};
@@ -19,6 +19,9 @@ use crate::timing::ms;
 
 /// A timer that fires later than this shows that we were stalled ourselves.
 const LATE: Duration = ms(100);
+/// Each comeback is announced. A peer that knows of a later run as down answers each announcement with another "down",
+/// and nothing but this would end that.
+const COMEBACK_EVERY: Duration = ms(100);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 struct Identity {
@@ -58,13 +61,19 @@ pub struct Gossip {
     /// Soonest first.
     timers: VecDeque<(Moment, Timer<Identity>)>,
     newest_introduced: Ordinal,
+    comebacks: TokenBucket<1000>,
 }
 
 // foca's errors are about a peer's bad packet or a probe cut short, and it has recovered when it returns one.
 impl Gossip {
     pub fn new(me: &Broker, seed: u64) -> Self {
-        let foca = Foca::new(Identity::of(me), config(), SmallRng::seed_from_u64(seed), PostcardCodec);
-        Self { foca, work: AccumulatingRuntime::new(), timers: VecDeque::new(), newest_introduced: 0 }
+        Self::named(Identity::of(me), seed)
+    }
+
+    fn named(me: Identity, seed: u64) -> Self {
+        let foca = Foca::new(me, config(), SmallRng::seed_from_u64(seed), PostcardCodec);
+        let (timers, newest_introduced, comebacks) = Default::default();
+        Self { foca, work: AccumulatingRuntime::new(), timers, newest_introduced, comebacks }
     }
 
     /// Every broker reads of a registration in the log, so this is not worth a rumour.
@@ -75,8 +84,15 @@ impl Gossip {
         self.newest_introduced = image.brokers().map(|broker| broker.ordinal).fold(known, Ordinal::max);
     }
 
-    pub fn handle_packet(&mut self, packet: &[u8]) {
+    pub fn handle_packet(&mut self, now: Moment, packet: &[u8]) {
+        if !self.comebacks.debt(now).is_zero() {
+            return;
+        }
+        let before = *self.foca.identity();
         _ = self.foca.handle_data(packet, &mut self.work);
+        if *self.foca.identity() != before {
+            self.comebacks.take(now, COMEBACK_EVERY);
+        }
     }
 
     /// Returns the brokers that failed a probe, both direct and through others.
@@ -121,5 +137,33 @@ fn config() -> foca::Config {
         periodic_announce: None,
         periodic_gossip: None,
         ..foca::Config::new_lan(const { NonZeroU32::new(300).unwrap() })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_broker_whose_later_run_is_said_to_be_down_does_not_come_back_without_end() {
+        let run = |id, ordinal| Identity {
+            id: BrokerId(id),
+            address: ([10, 0, 0, id as u8], 9093).into(),
+            ordinal,
+            comebacks: 0,
+        };
+        let [mut victim, mut misled] = [run(0, 1), run(1, 2)].map(|me| Gossip::named(me, 1));
+        _ = misled.foca.apply_many([Member::down(run(0, 9))].into_iter(), false, &mut misled.work);
+        _ = victim.foca.apply_many([Member::alive(run(1, 2))].into_iter(), false, &mut victim.work);
+        _ = victim.foca.gossip(&mut victim.work);
+        let mut packets = 0;
+        while let Some((_, packet)) = victim.work.to_send() {
+            misled.handle_packet(Moment::START, &packet);
+            while let Some((_, answer)) = misled.work.to_send() {
+                victim.handle_packet(Moment::START, &answer);
+            }
+            packets += 1;
+            assert!(packets < 100, "they spin");
+        }
     }
 }

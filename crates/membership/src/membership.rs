@@ -119,7 +119,9 @@ impl Membership {
         }
         let mine = self.me.incarnation;
         match (message.body, &mut self.witness) {
-            (Body::Swim(packet), _) => self.gossip.iter_mut().for_each(|it| it.handle_packet(&packet)),
+            (Body::Swim(packet), _) => {
+                self.gossip.iter_mut().for_each(|it| it.handle_packet(now.at, &packet))
+            }
             (Body::Ping(_, (run, count)), _) if run == mine && count > self.pongs => self.is_reverted = true,
             (Body::Ping(echo, _), witness) if self.replies.len() < MOST_REPLIES => {
                 self.pongs += 1;

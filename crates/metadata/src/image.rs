@@ -287,9 +287,9 @@ impl Image {
                 self.edit_topic(id.topic, |topic| topic.raise_floor(id.index, floor));
                 delta.partitions.push(id);
             }
-            Record::PartitionsPinned(id, indexes) => {
-                self.edit_topic(id, |topic| topic.pinned.extend(indexes))
-            }
+            Record::PartitionsPinned(id, indexes) => self.edit_topic(id, |topic| {
+                topic.pinned.extend(indexes.start..indexes.end.min(topic.partitions.len() as u32))
+            }),
             Record::SettingsChanged(settings) => {
                 if settings.retention_grace != self.settings.retention_grace {
                     delta.topics.extend(self.topics.keys());

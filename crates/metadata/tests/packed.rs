@@ -133,3 +133,15 @@ fn no_altered_byte_gets_into_a_page_unless_it_decodes() {
         }
     }
 }
+
+#[test]
+fn a_record_pins_only_partitions_that_exist() {
+    let (id, mut image) = (TopicId(0), Image::default());
+    let records = [
+        Record::TopicCreated { id, uuid: Uuid::nil(), name: "t".into() },
+        Record::PartitionsAdded(id, vec![Partition::new([HOLDER])]),
+        Record::PartitionsPinned(id, 0..1_000_000),
+    ];
+    records.into_iter().for_each(|record| image.apply(record, &mut Delta::default()));
+    assert!(encode(&image).len() < 1000);
+}

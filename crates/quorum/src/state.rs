@@ -171,6 +171,15 @@ mod tests {
 
     const PARTITIONS: u32 = 200_000;
 
+    /// `journal/bug-upgrade-never-run.md`. Nothing keeps a newer controller from writing one.
+    #[test]
+    #[should_panic(expected = "an older broker exits")]
+    fn a_record_of_the_next_version_does_not_stop_a_broker() {
+        let (count, unknown_kind) = (1_u8, 127_u8);
+        let (mut state, entry) = (State::blank(ClusterId::default()), pack(&[RECORDS, count, unknown_kind]));
+        assert!(state.apply(1, &entry, &mut Delta::default()).is_ok(), "an older broker exits");
+    }
+
     #[test]
     #[ignore = "a measurement"]
     fn applying_entries_that_change_every_partition() {

@@ -63,7 +63,7 @@ impl Replicas {
         leader.append_first(cx, batch, waiter)
     }
 
-    /// As [`Self::append`], for a producer that was told [`Refusal::EvictedProducer`] of a batch with this sequence.
+    /// As [`Self::append`], for a producer that was told [`Refusal::EvictedProducer`] of the batch that this replaces.
     pub fn append_replacement(
         &mut self,
         now: Now,

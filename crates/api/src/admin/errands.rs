@@ -13,13 +13,14 @@ use super::{named_twice, unconfirmed};
 use crate::alarms::Alarms;
 use crate::connections::{Connections, Responder};
 use crate::failure::Failure;
+use crate::shares::{Account, Shares};
 use crate::{ConnectionId, Output, topics};
 
 /// With the wait at the gate, less than clients wait by default, so that they hear why.
 const PATIENCE: Duration = Duration::from_secs(20);
 /// Steps that the controller has yet to answer. A client that hangs up does not take its own back.
 const MAX_STEPS: usize = 250_000;
-/// While the requests that wait take more memory than this, no other is passed on.
+/// While the requests that wait take more memory than this, only those of users who have few are passed on.
 const MAX_MEMORY: usize = 64 << 20;
 /// Topics being created on first use, at one time.
 const MAX_FIRST_USES: usize = 256;
@@ -40,6 +41,7 @@ impl Outcomes {
 type Finish = Box<dyn FnOnce(&Image, Outcomes, &mut Connections) + Send>;
 
 struct Errand {
+    account: Account,
     /// A step that the controller has not answered shows a time-out.
     outcomes: Vec<Result<(), Failure>>,
     deleted_acls: Vec<Acl>,
@@ -59,8 +61,10 @@ pub(crate) struct Errands {
     /// Whose errand each unanswered token is part of.
     tokens: BTreeMap<u64, ConnectionId>,
     next_token: u64,
+    /// How many of those each user has.
+    steps: Shares<MAX_STEPS>,
     /// What the requests of all the errands take.
-    memory: usize,
+    memory: Shares<MAX_MEMORY>,
     first_uses: BTreeMap<u64, Arc<str>>,
     /// Errands that the controller has answered in full.
     answered: Vec<ConnectionId>,
@@ -83,7 +87,9 @@ impl Errands {
             // Refusals too were worked out from an image that may be old.
             steps.fill(Err(unconfirmed()));
         }
-        let room = if self.memory > MAX_MEMORY { 0 } else { MAX_STEPS - self.tokens.len() };
+        let account = to.rights.account();
+        let fits = self.memory.total() <= MAX_MEMORY || to.memory <= self.memory.reserved(account);
+        let room = if fits { self.steps.room(account) } else { 0 };
         for step in steps.iter_mut().filter(|step| step.is_ok()).skip(room) {
             *step = Err(Failure::new(ErrorCode::ThrottlingQuotaExceeded, "Too many changes are under way."));
         }
@@ -92,7 +98,8 @@ impl Errands {
         let unanswered = steps.iter().flatten().count();
         // One that was refused outright does not wait, and must not take room from those who have rights.
         let memory = if unanswered > 0 { to.memory } else { 0 };
-        self.memory += memory;
+        self.memory.change(account, 0, memory);
+        self.steps.change(account, 0, unanswered);
         let outcomes = (first_token..).zip(steps).map(|(token, step)| {
             self.unsent.push(Output::Admin { token, admin: step?, warrant: warrant.clone() });
             self.tokens.insert(token, connection);
@@ -104,6 +111,7 @@ impl Errands {
         self.errands.insert(
             connection,
             Errand {
+                account,
                 outcomes,
                 deleted_acls: Vec::new(),
                 first_token,
@@ -155,6 +163,7 @@ impl Errands {
             })
             .map_err(Failure::from);
         errand.unanswered -= 1;
+        self.steps.change(errand.account, 1, 0);
         if errand.unanswered == 0 {
             self.answered.push(connection);
         }
@@ -186,7 +195,8 @@ impl Errands {
     ) {
         while let Some(connection) = next(self) {
             let mut errand = self.errands.remove(&connection).expect("an errand ends once");
-            self.memory -= errand.memory;
+            self.memory.change(errand.account, errand.memory, 0);
+            self.steps.change(errand.account, errand.unanswered, 0);
             self.answered.retain(|&other| other != connection);
             self.alarms.cancel(errand.expires, connection);
             for (token, outcome) in (errand.first_token..).zip(&mut errand.outcomes) {

@@ -1,8 +1,8 @@
 //! The batches that a connection was told to give up, because their producers were evicted.
 //!
-//! Some clients then use the same sequence for their next records. To the log that looks like a retry with a new date,
-//! and it would refuse them for days. But no client retries after that error, and none sends a sequence twice on one
-//! connection before it has read the first answer. So here, and only here, the sequence is known to be free.
+//! A client then uses the same sequence for its next records, or begins a new epoch. To the log either can look like a
+//! retry with a new date, and it would refuse them for days. But no client retries after that error, and none does
+//! either on one connection before it has read the answer. So here, and only here, the sequence is known to be free.
 
 use std::collections::BTreeMap;
 
@@ -29,6 +29,9 @@ impl GivenUp {
     /// It is so only once, since what replaces a batch may be stored, and then be retried like any other.
     pub fn is_replaced_by(&mut self, id: PartitionId, batch: Sequence) -> bool {
         let key = (id, batch.producer);
-        self.0.get(&key) == Some(&(batch.epoch, batch.first)) && self.0.remove(&key).is_some()
+        let follows = |&(epoch, first): &(i16, i32)| {
+            (batch.epoch, batch.first) == (epoch, first) || batch.epoch > epoch && batch.first == 0
+        };
+        self.0.get(&key).is_some_and(follows) && self.0.remove(&key).is_some()
     }
 }

@@ -15,12 +15,21 @@ use crate::handler::{Call, Handler};
 use crate::security::Rights;
 use crate::{Api, topics};
 
+/// Four bytes ask for an entry in the answer, which is built in one piece. So a request may name only so many
+/// partitions that its user cannot see, and its cost is bounded by what the cluster holds.
+const MOST_UNKNOWN: usize = 20_000;
+
 impl Handler for OffsetFetchRequest {
     fn handle(self: Box<Self>, api: &mut Api, call: Call<'_>) {
         let version = call.to.header.version;
         let mut groups = if version >= 8 { self.groups } else { vec![only_group(*self)] };
         let mut seen = BTreeSet::new();
         groups.retain(|group| seen.insert(group.group_id.clone()));
+        let named = groups.iter().flat_map(|group| group.topics.iter().flatten());
+        let unknown = named.map(|asked| count_unknown(call.replicas.image(), &call.to.rights, asked));
+        if unknown.sum::<usize>() > MOST_UNKNOWN {
+            return api.connections.close(call.to, "it asks for the offsets of too many unknown partitions");
+        }
         let questions = Vec::from_iter(groups.iter().map(|asked| question(call.replicas.image(), asked)));
         let ids = Vec::from_iter(groups.iter().map(|asked| asked.group_id.clone()));
         let parts = ids.iter().map(|id| id.as_str()).zip(questions).map(Ok);
@@ -37,6 +46,12 @@ impl Handler for OffsetFetchRequest {
             }
         });
     }
+}
+
+fn count_unknown(image: &Image, rights: &Rights, asked: &OffsetFetchRequestTopics) -> usize {
+    let topic = rights.topic(image, Operation::Describe, &asked.name);
+    let is_unknown = |&&index: &&i32| topic.and_then(|topic| topics::partition_of(topic, index)).is_err();
+    asked.partition_indexes.iter().filter(is_unknown).count()
 }
 
 fn question(image: &Image, asked: &OffsetFetchRequestGroup) -> Question {
@@ -74,8 +89,9 @@ fn group(
     let mut told = BTreeSet::new();
     let topics = named.into_iter().map(|(name, indexes)| {
         let hidden = rights.on_topic(image, Operation::Describe, &name).err();
+        let topic = rights.topic(image, Operation::Describe, &name);
         let partitions = indexes.into_iter().filter_map(|index| {
-            let id = rights.partition(image, Operation::Describe, &name, index).ok();
+            let id = topic.and_then(|topic| topics::partition_of(topic, index)).ok();
             let position = id.and_then(|id| committed.get(&id));
             let repeated = id.is_some_and(|id| !told.insert(id));
             (!repeated).then(|| {

@@ -8,6 +8,7 @@ use shoal_metadata::{Caller, Image, Operation, ResourceKind, Topic};
 use shoal_wire::ErrorCode;
 
 use super::Policy;
+use crate::shares::Account;
 use crate::topics::{self, TopicKey};
 
 /// `None` is one whom no ACL binds, and for whom every check is one branch.
@@ -25,6 +26,11 @@ impl Rights {
     /// For the controller and for groups, which check by themselves.
     pub fn caller(&self) -> Option<Caller> {
         self.0.as_deref().cloned()
+    }
+
+    /// All whom no ACL binds have one together.
+    pub fn account(&self) -> Account {
+        Account(self.0.as_deref().map_or(0, |bound| shoal_base::crc32c(bound.principal.as_bytes())))
     }
 
     pub fn is_unbound(&self) -> bool {

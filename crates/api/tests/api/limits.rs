@@ -1,16 +1,18 @@
 //! What clients can make a broker keep, or do in one poll. Each limit holds, and the room comes back.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use shoal_api::{Malformed, Output, Request};
-use shoal_metadata::{Operation, Record, ResourceKind};
+use shoal_base::BrokerId;
+use shoal_metadata::{Operation, Partition, Record, ResourceKind};
 use shoal_records::Codec;
 use shoal_wire::ErrorCode;
 use shoal_wire::messages::fetch_request::ForgottenTopic;
 use shoal_wire::messages::*;
 use uuid::Uuid;
 
-use crate::cluster::{Client, Cluster, UUID, frame_of};
+use crate::cluster::{Client, Cluster, TOPIC, UUID, frame_of};
 use crate::groups::{self, commit};
 use crate::locked::allowing;
 use crate::requests::{batch, fetch, fetched, produce, small, topic};
@@ -53,6 +55,44 @@ fn sessions_have_room_for_six_consumers_of_forty_thousand_partitions() {
     assert_eq!(granted, [true, true, true, true, true, true, false]);
     hang_up(&mut cluster, clients[0]);
     assert_ne!(cluster.call(clients[6], 12, &request).session_id, 0);
+}
+
+/// Both may do this to the topic.
+fn greedy_and_modest(operation: Operation) -> Cluster {
+    let mut cluster = Cluster::locked(1);
+    let acl = |user| Record::AclAdded(allowing(user, operation, ResourceKind::Topic, "*"));
+    cluster.commit(["greedy", "modest"].map(acl));
+    cluster
+}
+
+#[test]
+fn a_user_who_has_taken_the_room_for_sessions_leaves_another_its_own() {
+    let mut cluster = greedy_and_modest(Operation::Read);
+    let mut open = |user, partitions| {
+        let client = cluster.connect_as(user);
+        cluster.call(client, 12, &session_on(partitions)).session_id != 0
+    };
+    for partitions in [40_000, 1000] {
+        while open("greedy", partitions) {}
+    }
+    assert!(open("modest", 1000));
+}
+
+#[test]
+fn a_user_whose_changes_fill_the_room_does_not_have_anothers_refused() {
+    let mut cluster = greedy_and_modest(Operation::Create);
+    let mut is_passed_on = |user, configs| {
+        let request = of(|it: &mut CreateTopicsRequest| {
+            let new = add(&mut it.topics);
+            (new.num_partitions, new.replication_factor) = (1, 1);
+            (0..configs).for_each(|_| add(&mut new.configs).value = Some("v".repeat(30_000).into()));
+        });
+        let client = cluster.connect_as(user);
+        cluster.send(client, 7, &request);
+        cluster.asked.pop_front().is_some()
+    };
+    while is_passed_on("greedy", 700) {}
+    assert!(!is_passed_on("greedy", 1) && is_passed_on("modest", 1));
 }
 
 #[test]
@@ -199,7 +239,7 @@ fn a_group_and_a_broker_each_have_only_so_much_room() {
 #[test]
 fn large_answers_wait_their_turn_and_small_ones_do_not() {
     let mut cluster = groups::cluster(NOTED as usize);
-    assert_eq!(commit_notes(&mut cluster, "large", crate::cluster::TOPIC), 0);
+    assert_eq!(commit_notes(&mut cluster, "large", TOPIC), 0);
     cluster.ask(0, 9, &commit(&[(0, 1)]));
     let offsets_of = |group: &'static str| {
         of(|it: &mut OffsetFetchRequest| {
@@ -218,4 +258,66 @@ fn large_answers_wait_their_turn_and_small_ones_do_not() {
     let codes = clients.map(|it| cluster.receive::<OffsetFetchRequest>(it, 8).unwrap().groups[0].error_code);
     assert_eq!(codes, [0, 0, 0, 0, ErrorCode::CoordinatorLoadInProgress.code(), 0]);
     assert_eq!(cluster.ask(0, 8, &offsets_of("large")).groups[0].error_code, 0);
+}
+
+/// `journal/bug-shared-limits-used-up.md`
+#[test]
+#[should_panic(expected = "many groups have left no room for another")]
+fn many_groups_leave_room_for_a_small_one() {
+    let mut cluster = groups::cluster(NOTED as usize);
+    (0..).find(|number| commit_notes(&mut cluster, &format!("group{number}"), TOPIC) != 0);
+    let mut commit_some = |group: String, count| {
+        let mut request = commit(&Vec::from_iter((0..count).map(|index| (index, 0))));
+        request.group_id = GroupId(group.into());
+        let note = Some("n".repeat(4096).into());
+        request.topics[0].partitions.iter_mut().for_each(|it| it.committed_metadata.clone_from(&note));
+        cluster.ask(0, 9, &request).topics[0].partitions[0].error_code
+    };
+    for count in [500, 10] {
+        (0..).find(|number| commit_some(format!("group{count}-{number}"), count) != 0);
+    }
+    assert!(commit_some("modest".into(), 20) == 0, "many groups have left no room for another");
+}
+
+#[test]
+fn offsets_of_more_partitions_than_anybody_has_are_not_listed_one_by_one() {
+    let mut cluster = groups::cluster(1);
+    let answered = [20_001, 20_002].map(|count| {
+        let request = of(|it: &mut OffsetFetchRequest| {
+            let asked = add(it.topics.get_or_insert_default());
+            (asked.name, asked.partition_indexes) = (topic(), (0..count).collect());
+        });
+        let client = cluster.connect(0);
+        cluster.send(client, 1, &request.with_group_id(GroupId("dispatch".into())));
+        !cluster.has_closed(client)
+    });
+    assert_eq!(answered, [true, false]);
+}
+
+/// `journal/bug-bounds-can-be-passed.md`
+#[test]
+#[should_panic(expected = "a coordinator holds 280 MB of groups")]
+fn a_coordinator_takes_over_no_more_groups_than_it_has_room_for() {
+    let mut cluster = groups::cluster(NOTED as usize);
+    let homes = (0..100)
+        .map(|number| format!("group{number}"))
+        .map(|name| (shoal_groups::home_of(&cluster.image, &name).unwrap(), name));
+    let groups = Vec::from_iter(BTreeMap::from_iter(homes).into_iter().take(14));
+    let move_to = |cluster: &mut Cluster, leader| {
+        for &(home, _) in &groups[..7] {
+            let before = cluster.image.partition(home).unwrap().clone();
+            let (leader, epoch, version) = (Some(BrokerId(leader)), before.epoch.next(), before.version + 1);
+            cluster.commit([Record::PartitionChanged(home, Partition { leader, epoch, version, ..before })]);
+        }
+        cluster.wait(1000);
+    };
+    for (half, next_leader) in groups.chunks(7).zip([1, 0]) {
+        half.iter().for_each(|(_, name)| assert_eq!(commit_notes(&mut cluster, name, TOPIC), 0));
+        move_to(&mut cluster, next_leader);
+    }
+    let is_held = |(_, name): &(_, String)| {
+        let request = commit(&[(0, 1)]).with_group_id(GroupId(name.clone().into()));
+        cluster.ask(0, 9, &request).topics[0].partitions[0].error_code == 0
+    };
+    assert!(!groups.iter().all(is_held), "a coordinator holds 280 MB of groups");
 }

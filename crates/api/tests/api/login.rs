@@ -259,3 +259,21 @@ fn strangers_are_bounded_in_number_and_time() {
     assert_eq!(cluster.closed.len(), strangers.len());
     assert!(!cluster.has_closed(known));
 }
+
+/// `journal/bug-guessing-not-slowed.md`
+#[test]
+#[should_panic(expected = "twenty guesses were judged in no time")]
+fn scram_guesses_are_checked_slowly() {
+    let mut cluster = Cluster::locked(1);
+    let judged = (0..20).filter(|guess| {
+        let (client, opening) =
+            (cluster.connect_from(0, origin(1, false)), Opening::new("admin", "nonce".into()));
+        cluster.announce(client, "SCRAM-SHA-256");
+        let challenge = cluster.call(client, 2, &saying(opening.write())).auth_bytes;
+        let stretch =
+            |salt: &[u8], rounds| Hash::Sha256.stretch(&Password::new(guess.to_string()), salt, rounds);
+        cluster.send(client, 2, &saying(opening.prove(Hash::Sha256, &challenge, stretch).unwrap().0));
+        cluster.verdict(client).is_some()
+    });
+    assert!(judged.count() < 20, "twenty guesses were judged in no time");
+}

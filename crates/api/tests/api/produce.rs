@@ -271,9 +271,14 @@ fn a_retry_with_a_new_date_is_refused_after_an_eviction_and_only_its_hearer_may_
     let settings = Settings::parse([("producer.state.max.bytes".into(), "4096".into())].into()).unwrap();
     cluster.commit([Record::SettingsChanged(Box::new(settings))]);
     let [first, second, third] = [0; 3].map(|broker| cluster.connect(broker));
-    (0..200).for_each(|producer| assert_eq!(write_one(&mut cluster, first, producer, 0, 1), 0));
+    (0..200).for_each(|producer| assert_eq!(write_one(&mut cluster, first, producer, 5, 1), 0));
     assert_eq!(write_one(&mut cluster, second, 7, 0, 2), EVICTED);
     assert_eq!(write_one(&mut cluster, third, 7, 0, 3), EVICTED);
     assert_eq!(write_one(&mut cluster, third, 7, 0, 1), EVICTED, "it has the date of the first");
     assert_eq!(write_one(&mut cluster, third, 7, 0, 4), 0);
+    assert_eq!(
+        [0, 1].map(|epoch| write_one(&mut cluster, second, 8, epoch, 5)),
+        [EVICTED, 0],
+        "it bumps its epoch"
+    );
 }

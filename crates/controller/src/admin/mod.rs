@@ -5,6 +5,7 @@ mod access;
 mod configs;
 mod effort;
 mod partitions;
+pub(crate) mod queue;
 mod quotas;
 mod size_limit;
 mod topics;

@@ -1,7 +1,7 @@
 //! Moves and the room on disks.
 
 use shoal_base::BrokerId;
-use shoal_metadata::{Admin, RefusalKind, Request};
+use shoal_metadata::{Admin, RefusalKind, Request, Usage, UsageReport};
 
 use crate::world::{P, World, ids};
 
@@ -166,4 +166,17 @@ fn an_operators_move_from_a_lost_broker_goes_on_when_that_returns() {
     world.propose(2, [1, 2, 3]);
     world.wait(10_000);
     assert_eq!(world.show(), "4-+ 2* 3 1>");
+}
+
+#[test]
+fn sizes_that_no_disk_could_have_overflow_no_sum() {
+    let mut world = with_disks_of(100 * GB);
+    for broker in ids(0..4) {
+        let huge = Usage { stored_bytes: u64::MAX, ..Usage::default() };
+        let partitions = world.image.partitions().map(|(id, _)| (id, huge)).collect();
+        let report = UsageReport { partitions, ..UsageReport::default() };
+        world.controller.handle_usage(world.now, &world.image, world.sender(broker.0), &report);
+    }
+    world.fence([1]);
+    world.wait(2000);
 }

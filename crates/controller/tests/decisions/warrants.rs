@@ -4,8 +4,8 @@ use std::time::Duration;
 
 use shoal_base::Moment;
 use shoal_metadata::{
-    Acl, AclFilter, Admin, Caller, Issued, ListEdit, NameFilter, Operation, RefusalKind, ResourceKind, Rule,
-    Warrant,
+    Acl, AclFilter, Admin, Caller, Issued, ListEdit, NameFilter, NewPartitions, Operation, RefusalKind,
+    ResourceKind, Rule, Warrant,
 };
 
 use crate::world::{P, World};
@@ -99,6 +99,7 @@ fn a_list_is_edited_as_it_is_when_the_request_is_decided() {
         (ListEdit::Append("compact".into()), "delete,compact"),
         (ListEdit::Subtract("delete".into()), "compact"),
         (ListEdit::Append("compact".into()), "compact"),
+        (ListEdit::Subtract("compact".into()), ""),
     ] {
         world.admin(edit("cleanup.policy", change)).unwrap();
         assert_eq!(world.image.topic(P.topic).unwrap().config.given["cleanup.policy"], expected);
@@ -107,4 +108,21 @@ fn a_list_is_edited_as_it_is_when_the_request_is_decided() {
         world.admin(edit("retention.ms", ListEdit::Append("1".into()))),
         Err(RefusalKind::InvalidConfig)
     );
+}
+
+#[test]
+fn one_users_backlog_neither_delays_nor_crowds_out_the_request_of_another() {
+    let mut world = World::with_one_partition(4);
+    world.admin(Admin::CreateAcl(right(Operation::Create))).unwrap();
+    let issued = Issued { term: 1, at: world.now.at };
+    let ann = Caller { principal: "User:ann".into(), host: [10, 0, 0, 1].into() };
+    let partitions = NewPartitions::Placed { count: Some(30_000), copies: Some(3) };
+    let costly = Admin::CreateTopic { name: "large".into(), partitions, config: [].into() };
+    for _ in 0..250_000 {
+        let warrant = Warrant { issued, caller: Some(ann.clone()) };
+        world.controller.handle_warranted(0, Admin::Rehearse(Box::new(costly.clone())), warrant);
+    }
+    world.controller.handle_warranted(1, retention("1"), Warrant { issued, caller: None });
+    let replies = world.controller.decide(world.now, &world.image).replies;
+    assert!(replies.iter().any(|(token, reply)| *token == 1 && reply.is_ok()));
 }

@@ -15,6 +15,8 @@ use super::light::Allowance;
 use super::tenants::TenantId;
 
 const MAX_UNWRITTEN_BYTES: usize = 64 << 10;
+/// In [`Request::memory`].
+const LARGEST_STEP_OF_A_LOGIN: usize = 4096;
 /// Of one connection's unanswered produce requests.
 const MAX_PRODUCING_BYTES: usize = 16 << 20;
 /// How long writes that want no answer wait behind a request that their client has hung up on. Long polls are usually shorter.
@@ -75,7 +77,7 @@ pub struct Connection<S> {
     pub lingers_until: Option<Moment>,
     /// That time has passed.
     pub has_lingered: bool,
-    /// How many of its requests have gone in.
+    /// How many of its requests have gone in. One that is larger than any step of a login counts as several.
     pub requests: u64,
     /// Its last request was a write that wanted an answer, so what is unread probably is too. An admin request
     /// counts as one, since it must not be carried out for a client that has given up.
@@ -154,7 +156,7 @@ impl<S: Socket> Connection<S> {
     }
 
     pub fn begin(&mut self, now: Moment, request: &Request) {
-        self.requests += 1;
+        self.requests += request.memory().div_ceil(LARGEST_STEP_OF_A_LOGIN) as u64;
         if request.pipelines() {
             self.writes_blindly |= !request.is_awaited_write();
             self.producing.push_back((request.memory(), now));

@@ -33,7 +33,7 @@ use std::time::Duration;
 
 use rustc_hash::FxHashMap;
 use shoal_api::ConnectionId;
-use shoal_base::{Moment, Strangers, Threshold, earliest, mark, threshold};
+use shoal_base::{Moment, Strangers, Threshold, TokenBucket, earliest, mark, threshold};
 use shoal_view::{Load, Shedding};
 use slab::Slab;
 
@@ -112,6 +112,8 @@ pub struct Scheduler<S> {
     room: Room,
     room_is_next: bool,
     turn_left: Duration,
+    /// Pays for the long visits of all tenants.
+    long_visits: TokenBucket<800>,
     busy_parsers: usize,
     held_bytes: usize,
     counts: Shedding,
@@ -134,6 +136,7 @@ impl<S: Socket> Scheduler<S> {
             room: Room::new(limits.producing_bytes),
             room_is_next: false,
             turn_left: Duration::ZERO,
+            long_visits: TokenBucket::default(),
             busy_parsers: 0,
             held_bytes: 0,
             counts: Shedding::default(),

@@ -33,8 +33,8 @@ impl fmt::Display for Tenant {
 }
 
 /// Strangers take turns by address, or each step of a login would wait for every connection of a flood. In IPv6 one
-/// machine may have a whole /64, so that stands in one line. So do all connections that have made more requests than
-/// any login takes, wherever they are from.
+/// machine may have a whole /64, so that stands in one line. So do all connections that have made more or larger requests
+/// than any login takes, wherever they are from.
 pub fn line_of(address: IpAddr, requests: u64) -> u64 {
     /// ApiVersions twice, the handshake, and the two steps of SCRAM.
     const LONGEST_LOGIN: u64 = 5;

@@ -30,6 +30,8 @@ const OVERHEAD: Duration = Duration::from_micros(10);
 /// them is empty, until they are one part in so many of the time.
 pub const LONG_VISIT: Duration = Duration::from_millis(20);
 const TIME_TO_LONG_VISITS: u32 = 4;
+/// The same for all tenants together, or four of them would fill each other's pauses.
+const TIME_TO_ALL_LONG_VISITS: u32 = 2;
 /// Even while its bucket lasts, it pauses for the few turns that a write needs. Otherwise each of those would wait for a visit.
 const AFTER_A_LONG_VISIT: Duration = Duration::from_millis(5);
 /// A visit that takes longer than this holds up the broker's answers to its peers, who are therefore told that it is
@@ -177,7 +179,9 @@ impl<S: Socket> Scheduler<S> {
         }
         if here > LONG_VISIT {
             usage.long_visits.take(now, TIME_TO_LONG_VISITS * here);
-            let (debt, least) = (usage.long_visits.debt(now), here + AFTER_A_LONG_VISIT);
+            self.long_visits.take(now, TIME_TO_ALL_LONG_VISITS * here);
+            let debt = usage.long_visits.debt(now).max(self.long_visits.debt(now));
+            let least = here + AFTER_A_LONG_VISIT;
             mark!("node: a tenant is throttled for its long visits", if debt > least);
             let until = now + debt.max(least);
             let before = mem::replace(&mut usage.throttled_until, until);

@@ -65,7 +65,7 @@ fn a_broker_that_strangers_keep_busy_names_them_and_is_not_taken_for_ill() {
     );
 }
 
-/// The goal of a second is held by the scheduler's model, whose clock does not depend on the machine.
+/// The goal of a second is held by the simulator's `floods::strangers_at_thousands…`, whose clock counts the broker's work.
 #[test]
 fn strangers_at_thousands_of_addresses_do_not_hold_up_a_login() {
     let locked = Locked::of(1);

@@ -64,6 +64,7 @@ fn draw_setup(seed: u64) -> Setup {
         lowered: draw_thresholds(dice),
         floating: dice.pick(&[None, None, None, None, Some(Floating::Hook), Some(Floating::Leased)]),
         has_logins: dice.chance(0.4),
+        strangers_addresses: 2,
     }
 }
 

@@ -6,8 +6,8 @@ use bytes::Bytes;
 use kafka_protocol::ResponseError;
 use kafka_protocol::messages::alter_client_quotas_request::{EntityData, EntryData, OpData};
 use kafka_protocol::messages::{
-    AlterClientQuotasRequest, AlterUserScramCredentialsRequest, CreateAclsRequest, DeleteAclsRequest,
-    MetadataRequest, SaslAuthenticateRequest, SaslHandshakeRequest,
+    AlterClientQuotasRequest, AlterUserScramCredentialsRequest, ApiVersionsRequest, CreateAclsRequest,
+    DeleteAclsRequest, MetadataRequest, SaslAuthenticateRequest, SaslHandshakeRequest,
 };
 use shoal_auth::{Hash, Password, plain};
 use shoal_base::BrokerId;
@@ -78,6 +78,17 @@ impl Sim {
         Ok(connection)
     }
 
+    /// The same in the four steps that stock clients take, each after the answer to the last.
+    pub async fn log_in_step_by_step(&self, at: BrokerId, user: &str) -> Result<(), Trouble> {
+        let (mut connection, patience) = (self.connect_as(at, Some(Tenant::Strangers)), secs(10));
+        for _ in 0..2 {
+            connection.call(&ApiVersionsRequest::default(), 0, patience).await?;
+        }
+        let (handshake, password) = login_of(user);
+        outcome(connection.call(&handshake, 1, patience).await?.error_code)?;
+        outcome(connection.call(&password, 2, patience).await?.error_code)
+    }
+
     /// The default quota of a user, at each broker. `None` removes it.
     pub async fn set_quota(&self, key: &str, bytes_a_second: Option<u64>) {
         let anyone = QuotaEntity { user: EntityName::Default, client_id: EntityName::Absent };
@@ -105,12 +116,18 @@ impl Sim {
     }
 }
 
+fn login_of(user: &str) -> (SaslHandshakeRequest, SaslAuthenticateRequest) {
+    let handshake = SaslHandshakeRequest::default().with_mechanism(text(plain::MECHANISM));
+    let words = plain::write(user, &Password::new(PASSWORD));
+    (handshake, SaslAuthenticateRequest::default().with_auth_bytes(words.into()))
+}
+
 impl Connection {
     /// Two requests.
     pub(super) fn send_login(&mut self, user: &str) {
-        self.send(&SaslHandshakeRequest::default().with_mechanism(text(plain::MECHANISM)), 1);
-        let words = plain::write(user, &Password::new(PASSWORD));
-        self.send(&SaslAuthenticateRequest::default().with_auth_bytes(words.into()), 2);
+        let (handshake, password) = login_of(user);
+        self.send(&handshake, 1);
+        self.send(&password, 2);
     }
 
     /// It succeeds for a topic that is gone, too, since only one who has the right is told so.

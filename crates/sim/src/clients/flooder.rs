@@ -30,6 +30,8 @@ pub const USER_WITHOUT_RIGHTS: &str = "mallory";
 pub enum Junk {
     /// It is cheap, and even a stranger may send it.
     ApiVersions,
+    /// The same with 500 tagged fields, which make it far dearer than any step of a login.
+    TaggedApiVersions,
     /// It takes long.
     ManyTopics,
     /// It overlaps with others, and needs room.
@@ -62,6 +64,10 @@ impl Junk {
         let none = || topic_name("none");
         match self {
             Self::ApiVersions => connection.send(&ApiVersionsRequest::default(), 0),
+            Self::TaggedApiVersions => {
+                let tags = (128..628).map(|tag| (tag, Bytes::new())).collect();
+                connection.send(&ApiVersionsRequest::default().with_unknown_tagged_fields(tags), 3);
+            }
             Self::ManyTopics | Self::HugeList => {
                 let count = if matches!(self, Self::HugeList) { 4000 } else { 400 };
                 let topics = vec![MetadataRequestTopic::default().with_name(Some(none())); count];

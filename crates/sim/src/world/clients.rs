@@ -35,7 +35,7 @@ pub(super) const HONEST_USERS: [&str; 2] = ["app0", "app1"];
 #[derive(Default)]
 pub struct Port {
     /// The last part of its address.
-    host: u8,
+    host: u16,
     /// What is in the kernel, and what has been read from there.
     unread: VecDeque<Bytes>,
     read: VecDeque<Bytes>,
@@ -60,7 +60,7 @@ impl Port {
 
 impl shoal_node::Socket for Port {
     fn address(&self) -> IpAddr {
-        [10, 1, 0, self.host].into()
+        [10, 1, (self.host >> 8) as u8, self.host as u8].into()
     }
 
     fn has_input(&self) -> bool {
@@ -179,7 +179,9 @@ impl Driver<Port> for Visitor<'_> {
 impl World {
     /// Clients that do not flood are spread over two addresses, or two users. A user shows its certificate.
     pub(super) fn admit_client(&mut self, host: BrokerId, socket: Socket, flooder: Option<Tenant>) -> Origin {
-        let port = Port { host: (socket.stream % 2) as u8, is_flooder: flooder.is_some(), ..Port::default() };
+        let hosts = if flooder == Some(Tenant::Strangers) { self.setup.strangers_addresses } else { 2 };
+        let port =
+            Port { host: socket.stream as u16 % hosts, is_flooder: flooder.is_some(), ..Port::default() };
         let encrypted = self.setup.has_logins;
         let tenant = flooder.unwrap_or_else(|| match encrypted {
             true => Tenant::User(HONEST_USERS[port.host as usize].to_owned()),

@@ -59,6 +59,8 @@ pub struct Setup {
     pub floating: Option<Floating>,
     /// Whether clients must say who they are, and are bound by ACLs. The honest ones are super users with certificates.
     pub has_logins: bool,
+    /// How many addresses strangers come from, in turn.
+    pub strangers_addresses: u16,
     /// A link that is given a longer frame is closed, as a real broker's would be by the receiver.
     pub largest_frame: usize,
 }
@@ -76,6 +78,7 @@ impl Setup {
             lowered: Lowered::new(),
             floating: None,
             has_logins: false,
+            strangers_addresses: 2,
             largest_frame: shoal_node::LARGEST_FRAME,
         }
     }

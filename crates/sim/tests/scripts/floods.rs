@@ -129,3 +129,23 @@ fn long_requests_neither_get_a_broker_demoted_nor_hide_its_slow_disk() {
         load.stop(sim);
     });
 }
+
+/// As `hostile::strangers_at_thousands_of_addresses_do_not_hold_up_a_login` does to a process, but the second is counted
+/// in the broker's work. Each request of the flood takes it over 200 µs.
+#[test]
+fn strangers_at_thousands_of_addresses_hold_up_no_login_for_a_second() {
+    script(Setup { has_logins: true, strangers_addresses: u16::MAX, ..Setup::of(1) }, async |sim| {
+        let (broker, tenant, junk) = (sim.brokers()[0], Tenant::Strangers, vec![Junk::TaggedApiVersions]);
+        sim.set_user(broker, "good", true).await.unwrap();
+        let flood =
+            Flood { tenant, junk, topic: "t".into(), connections: 2000, pipelined: 4, reconnecting: 0.0 };
+        sim.spawn(async move |sim| sim.flood(broker, &flood, secs(9)).await);
+        let until = sim.now() + secs(8);
+        while sim.now() < until {
+            sim.sleep(secs(1)).await;
+            let began = sim.now();
+            sim.log_in_step_by_step(broker, "good").await.unwrap();
+            assert!(sim.now() - began < secs(1), "a login took {:?}", sim.now() - began);
+        }
+    });
+}

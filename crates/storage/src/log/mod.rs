@@ -179,7 +179,7 @@ impl Log {
         self.check_replacement(header)
     }
 
-    /// The same, if the producer has given up on an earlier batch with this sequence, and uses that again.
+    /// The same, if the producer was told to give up a batch, and this one takes its place.
     pub fn check_replacement(&self, header: BatchHeader<'_>) -> SequenceCheck {
         match header.sequence() {
             None => SequenceCheck::Next,

@@ -233,3 +233,32 @@ fn an_evicted_producers_retry_is_refused_whatever_its_date() {
         "a retry with a new timestamp passes for a new batch"
     );
 }
+
+/// The ids of so many runs of brokers do not fit, and are coarsened.
+fn after_a_flood_from_many_givers() -> Rig {
+    let mut rig = rig(1, keep_all());
+    write(&mut rig, P, (1..1000).map(|giver| giver << 32 | 7), 1);
+    rig
+}
+
+#[test]
+fn a_new_producer_can_begin_although_ids_were_coarsened() {
+    assert_eq!(check(&after_a_flood_from_many_givers(), P, batch(1 << 32 | 8, 0, 0, 101)), Next);
+}
+
+/// `journal/bug-evicted-retry-stored-twice.md`. The log is in the same state whether id 7 or id 8 has written.
+#[test]
+#[should_panic(expected = "a first batch with a new timestamp passes for a new one")]
+fn a_first_batch_is_stored_once_although_ids_were_coarsened() {
+    let check = check(&after_a_flood_from_many_givers(), P, batch(1 << 32 | 7, 0, 0, 101));
+    assert!(check != Next, "a first batch with a new timestamp passes for a new one");
+}
+
+/// `journal/bug-forged-producers.md`
+#[test]
+#[should_panic(expected = "a forged flood gets a new producer refused")]
+fn without_logins_a_forged_flood_gets_no_new_producer_refused() {
+    let (mut rig, id) = (rig(1, keep_all()), |count| ProducerOwner::NOBODY.id(1, count));
+    write(&mut rig, P, (u32::MAX - 1000..=u32::MAX).map(id), 1);
+    assert!(check(&rig, P, batch(id(5), 0, 0, 101)) == Next, "a forged flood gets a new producer refused");
+}

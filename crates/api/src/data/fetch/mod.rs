@@ -29,6 +29,7 @@ use self::short_polls::ShortPolls;
 use crate::alarms::Alarms;
 use crate::connections::Connections;
 use crate::handler::{Call, Handler};
+use crate::shares::{Account, Shares};
 use crate::{Api, ConnectionId};
 
 /// The memory of all sessions together, which is enough for about 250,000 partitions. Beyond this, consumers
@@ -63,7 +64,7 @@ struct Watch {
 pub(crate) struct Fetches {
     sessions: FxHashMap<ConnectionId, Session>,
     /// The sum of [`Session::kept_bytes`].
-    session_bytes: usize,
+    session_bytes: Shares<MAX_SESSION_BYTES>,
     /// The sum of [`Session::gathered_bytes`].
     gathered_bytes: usize,
     last_session: i32,
@@ -81,7 +82,7 @@ impl Handler for FetchRequest {
         let (fetches, connection) = (&mut api.fetches, to.connection);
         // Small requests can grow a session until each fetch is a long one, and the room for sessions is shared.
         let may_open = self.session_epoch == OPENING_EPOCH && !to.rights.are_none(replicas.image());
-        match fetches.session_for(&self, connection, to.header.version >= 13, may_open) {
+        match fetches.session_for(&self, connection, to.rights.account(), to.header.version >= 13, may_open) {
             Ok(session) => {
                 let wait = if self.min_bytes > 0 { self.max_wait_ms.max(0) } else { 0 };
                 let due = now.at + Duration::from_millis(wait as u64);
@@ -106,7 +107,7 @@ impl Fetches {
     pub fn new(seed: u64) -> Self {
         Self {
             sessions: FxHashMap::default(),
-            session_bytes: 0,
+            session_bytes: Shares::default(),
             gathered_bytes: 0,
             last_session: i32::MAX - (seed % SESSIONS_BEFORE_A_WRAP.get()) as i32,
             watch: Watch::default(),
@@ -148,7 +149,7 @@ impl Fetches {
 
     pub fn forget(&mut self, connection: ConnectionId) {
         if let Some(session) = self.sessions.remove(&connection) {
-            self.session_bytes -= session.kept_bytes();
+            self.session_bytes.change(session.account, session.kept_bytes(), 0);
             self.gathered_bytes -= session.gathered_bytes();
             session.end(&mut self.watch, &mut self.alarms);
         }
@@ -182,6 +183,7 @@ impl Fetches {
         &mut self,
         request: &FetchRequest,
         connection: ConnectionId,
+        account: Account,
         by_id: bool,
         may_open: bool,
     ) -> Result<&mut Session, ErrorCode> {
@@ -191,12 +193,14 @@ impl Fetches {
         if afresh {
             self.forget(connection);
             let mut id = NO_SESSION;
-            if may_open && self.session_bytes + named_bytes <= MAX_SESSION_BYTES {
+            if may_open && named_bytes < self.session_bytes.room(account) {
                 self.last_session = successor(self.last_session);
                 id = self.last_session;
             }
-            self.sessions.insert(connection, Session::new(connection, id, by_id));
-        } else if self.session_bytes + named_bytes > 2 * MAX_SESSION_BYTES {
+            self.sessions.insert(connection, Session::new(connection, account, id, by_id));
+        } else if self.session_bytes.total() + named_bytes > 2 * MAX_SESSION_BYTES
+            && named_bytes >= self.session_bytes.reserved(account)
+        {
             // Sessions have grown far past the room that they were opened in, so this one starts over.
             self.forget(connection);
         }
@@ -204,9 +208,9 @@ impl Fetches {
         if !afresh {
             session.advance(request.session_id, request.session_epoch, by_id)?;
         }
-        self.session_bytes -= session.kept_bytes();
+        let before = session.kept_bytes();
         session.update(request, &mut self.watch);
-        self.session_bytes += session.kept_bytes();
+        self.session_bytes.change(session.account, before, session.kept_bytes());
         Ok(session)
     }
 

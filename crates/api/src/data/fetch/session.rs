@@ -16,6 +16,7 @@ use super::{NO_SESSION, Watch, response, successor};
 use crate::ConnectionId;
 use crate::alarms::Alarms;
 use crate::connections::Responder;
+use crate::shares::Account;
 use crate::topics::TopicKey;
 
 /// How long past its time an empty response waits for an answer that is on its way from a disk or a peer.
@@ -37,6 +38,7 @@ pub(super) fn cursor_bytes(name_bytes: usize) -> usize {
 
 pub(super) struct Session {
     connection: ConnectionId,
+    pub account: Account,
     pub id: i32,
     next_epoch: i32,
     pub topics_by_id: bool,
@@ -92,10 +94,11 @@ impl Poll {
 }
 
 impl Session {
-    pub fn new(connection: ConnectionId, id: i32, topics_by_id: bool) -> Self {
+    pub fn new(connection: ConnectionId, account: Account, id: i32, topics_by_id: bool) -> Self {
         let (cursors, keys, marked, parts) = Default::default();
         Self {
             connection,
+            account,
             id,
             next_epoch: 1,
             topics_by_id,

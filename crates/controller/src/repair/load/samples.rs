@@ -13,6 +13,9 @@ use super::weight::{Measure, Weight};
 const LONGEST_AVERAGE: u32 = 60;
 /// A broker that has missed this many reports takes no part in balancing.
 const MISSED_REPORTS: u32 = 3;
+/// No log or disk comes near these, and below them no sum of sizes can overflow.
+const LARGEST_LOG: u64 = 1 << 45;
+const LARGEST_DISK: u64 = 1 << 60;
 
 #[derive(Clone, Copy, Default)]
 pub struct Sample {
@@ -46,6 +49,9 @@ pub struct Samples {
 impl Samples {
     /// Returns whether the report tells something new about the room for moves.
     pub fn add(&mut self, now: Moment, image: &Image, from: Sender, report: &UsageReport) -> bool {
+        if report.disk.stored_bytes > LARGEST_DISK {
+            return false;
+        }
         let earlier = self.reporters.get(&from.id).filter(|it| it.incarnation == from.incarnation);
         let noted = earlier.map(|it| it.noted).filter(|noted| noted.is_near(report.disk));
         let mut is_news = noted.is_none();
@@ -68,7 +74,7 @@ impl Samples {
     }
 
     fn add_sample(&mut self, id: PartitionId, usage: Usage) {
-        let (latest, size) = (Weight::of(usage), Some(usage.stored_bytes));
+        let (latest, size) = (Weight::of(usage), Some(usage.stored_bytes.min(LARGEST_LOG)));
         let samples = self.topics.entry(id.topic).or_default();
         samples.resize(samples.len().max(id.index as usize + 1), Sample::default());
         let sample = &mut samples[id.index as usize];

@@ -189,6 +189,28 @@ fn long_visits_get_a_quarter_of_the_thread_and_their_tenant_is_named() {
 }
 
 #[test]
+fn the_long_visits_of_many_tenants_get_half_of_the_thread_together() {
+    for users in [4, 12, 50] {
+        let mut broker = Broker::new();
+        (0..users).for_each(|number| _ = broker.add_greedy(user(number), 10, ms(100)));
+        broker.run(ms(20_000));
+        let share = broker.run(ms(20_000)).div_duration_f64(ms(20_000));
+        assert!((0.45..0.55).contains(&share), "{share} for {users}");
+    }
+}
+
+/// `journal/bug-many-users-stop-writes.md`
+#[test]
+#[should_panic(expected = "long visits follow each other for")]
+fn many_tenants_that_begin_together_leave_turns_for_replication() {
+    let mut broker = Broker::new();
+    (0..50).for_each(|number| _ = broker.add_greedy(user(number), 1, ms(100)));
+    let unbroken: Duration =
+        std::iter::repeat_with(|| broker.turn()).take(50).take_while(|&took| took > ms(20)).sum();
+    assert!(unbroken < ms(2000), "long visits follow each other for {unbroken:?}");
+}
+
+#[test]
 fn a_tenant_does_not_escape_its_debt_by_connecting_again() {
     let mut broker = Broker::new();
     let first = broker.connect(user("greedy"), Pipe { takes: ms(3000), ..Pipe::default() });
