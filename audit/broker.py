@@ -2,6 +2,7 @@
 
 import fcntl
 import os
+import re
 import shutil
 import signal
 import struct
@@ -41,7 +42,7 @@ class Broker:
                    "--listen", f"{host}:{CLIENT_PORT}", "--peer-listen", f"{host}:{PEER_PORT}", "--http", f"{host}:{HTTP_PORT}",
                    "--join", ",".join(f"{seed}:{PEER_PORT}" for seed in run.hosts[:3])]
         settings = {"SHOAL_CLUSTER_SECRET": "nothing in an audit is secret", "LD_PRELOAD": run.scratch / "clock.so", "AUDIT_CLOCK": self.clock}
-        self.recorder.note("start", broker=run.id, folder=self.data.exists())
+        self.recorder.note("start", broker=run.id)
         with open(run.out / f"broker{run.id}.log", "a") as log:
             self.process = subprocess.Popen(command, env={**os.environ, **settings}, stdout=log, stderr=log)
 
@@ -130,6 +131,12 @@ class Broker:
             os.close(root)
             shell("umount", self.disk)
             self.mount()
+            self.lose_memory()
+
+    def lose_memory(self):
+        """What the broker keeps in its machine's memory outlives a crash, and not a power cut."""
+        for memo in Path("/dev/shm").glob(f"shoal{re.sub('[^a-zA-Z0-9]', '-', str(self.data.resolve()))}-*"):
+            memo.unlink()
 
     def back_up(self):
         with self.lock, self.paused():

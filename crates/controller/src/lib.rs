@@ -175,12 +175,18 @@ impl Controller {
                 }
                 Request::Resign(led) => self.resignations.hear(&mut draft, from.id, &led),
                 Request::ReportLostLeaders { followed, peers } => {
-                    self.resignations.hear_follower(&mut draft, from.id, &followed, peers)
+                    self.resignations.hear_follower(&mut draft, from.id, &followed, peers);
+                    for id in self.resignations.long_lost(now.at, from.id, &followed) {
+                        self.repair.handle_cut_off(now.at, id, from.id);
+                    }
                 }
                 Request::RenewEpochs(led) => leadership::renew_epochs(&mut draft, from.id, &led),
                 Request::RaiseFloors(deleted) => floors::hear(&mut draft, from.id, &deleted),
                 Request::ReportLogs(reports) => self.reports.hear(&draft, from, &reports),
                 Request::ReportDamage(damaged) => in_sync::distrust(&mut draft, from.id, &damaged),
+                Request::ReportVerified(verified) => {
+                    reassignment::hear_verified(&mut draft, from.id, &verified)
+                }
                 Request::ReportUnreadable(found) => losses::hear_unreadable(&mut draft, from.id, found),
                 Request::ReportDeletions(report) => deletions.push((from.id, report)),
                 Request::ReportSetAside(files) => losses::hear_set_aside(&mut draft, from.id, files),

@@ -13,7 +13,8 @@ use crate::context::{Asked, Context};
 use crate::message::{FromLeader, Message};
 use crate::notice::Refusal;
 use crate::patience::{
-    ASK_AGAIN, ASK_AGAIN_AT_LEISURE, GIVE_UP, LOST_FOR_GOOD, OWN_DISK_HANGS, PROMPT, SLOW, UNREACHABLE,
+    ASK_AGAIN, ASK_AGAIN_AT_LEISURE, GIVE_UP, LOST_FOR_GOOD, NEW_SESSION, OWN_DISK_HANGS, PROMPT, SLOW,
+    UNREACHABLE,
 };
 use crate::review::Asks;
 
@@ -40,7 +41,10 @@ impl Leader {
 
         // An arriving copy that still answers confirms no write.
         let mut awaited = self.followers.iter().zip(&lags).filter(|(follower, _)| follower.counts());
-        let alone = self.stuck && awaited.all(|(follower, &lag)| lag > UNREACHABLE && !is_fed(cx, follower));
+        let is_unreachable = |(follower, &lag): (&Progress, _)| {
+            self.stuck && lag > UNREACHABLE && !is_fed(cx, follower) || lag > SLOW && is_lost(cx, follower)
+        };
+        let alone = (self.stuck || awaited.clone().next().is_some()) && awaited.all(is_unreachable);
         // What cost the cluster its controller may have silenced every link, and a successor's too.
         let is_our_fault =
             (alone || self.is_only_one_late(cx, &lags)) && cx.now.at - cx.controller_since > UNREACHABLE;
@@ -60,13 +64,10 @@ impl Leader {
         self.watched = is_deleting
             || self.stuck
             || log.committed() < log.end()
+            || !self.waiting.is_empty()
             || self.confirmations.oldest_wait(cx).is_some()
             || !awaits_only_the_controller
                 && (self.proposal.is_some() || self.followers.iter().any(Progress::is_unsettled));
-        // While batches flow they carry it.
-        if log.committed() == log.end() || self.stuck {
-            self.tell_high_watermark(cx);
-        }
         if !self.watched && self.proposal.is_some() {
             cx.parked.push(self.id);
         }
@@ -119,6 +120,7 @@ impl Leader {
             }
         }
         self.advance(cx);
+        self.tell_high_watermark(cx);
         self.finish_confirmations(cx);
 
         let judged =
@@ -127,7 +129,7 @@ impl Leader {
             judged().any(|(f, fitness, _)| fitness == Fitness::Fit && f.standing != Standing::Trusted);
         // A proposal can only vouch for a member or drop it, so one that is nearly fit is worth a moment.
         let undecided = judged().any(|(f, fitness, _)| fitness == Fitness::Nearly && f.is_in_sync());
-        let heard = judged().filter(|(follower, ..)| follower.durability.synced.is_some());
+        let heard = judged().filter(|(follower, ..)| follower.durability.records.synced.is_some());
         let prompt = heard.filter(|&(_, fitness, lag)| fitness == Fitness::Fit && lag < PROMPT).count();
         // If too few would remain to take writes, dropping the slow gains nothing and costs a copy. But one
         // that is full will not catch up, and may keep acknowledged records from being read.
@@ -162,17 +164,22 @@ impl Leader {
 
     fn fitness(&self, cx: &mut Context, follower: &Progress, lag: Duration, needed: bool) -> Fitness {
         // A third copy is worth waiting for. Whether one broker is to blame is for the controller to say.
-        let is_member =
-            follower.standing == Standing::Trusted && matches!(follower.feed, Feed::Streaming { .. });
-        let patience = if is_member { cx.image.settings().longest_follower_lag } else { SLOW };
+        let longest = cx.image.settings().longest_follower_lag;
+        let patience = match (follower.standing, &follower.feed) {
+            (Standing::Trusted, Feed::Streaming { .. }) => longest,
+            (Standing::Trusted, Feed::None) if !follower.is_full => longest.min(NEW_SESSION),
+            _ => SLOW,
+        };
         if !follower.live || lag >= patience || follower.is_damaged {
             return Fitness::Unfit;
         }
         let log = cx.log(self.id);
         // Being stamped, it has reached the epoch's start as well: our own high watermark may be lower
         // than what the last leader acknowledged.
-        let holds_all =
-            follower.durability.synced >= Some(log.committed()) && follower.has_deleted(log.start());
+        let holds_all = follower.durability.records.synced >= Some(log.committed())
+            && follower.durability.high_watermark.synced
+                >= Some(self.acknowledged.max(log.committed().min(self.epoch_start)))
+            && follower.has_deleted(log.start());
         let at_the_tail = matches!(follower.feed, Feed::Streaming { sent, .. } if sent == log.end());
         let fit_or_nearly = if holds_all { Fitness::Fit } else { Fitness::Nearly };
         match follower.standing {
@@ -186,7 +193,7 @@ impl Leader {
                 let now = cx.now.at;
                 let welcome =
                     needed || cx.links.peer(follower.broker).is_some_and(|p| !p.is_on_probation(now));
-                let close = at_the_tail && lag < PROMPT && follower.durability.synced.is_some();
+                let close = at_the_tail && lag < PROMPT && follower.durability.records.synced.is_some();
                 // A demoted broker may be slow only at work that no write waits for.
                 let allowed = serving || needed && cx.is_sidelined(follower.broker);
                 mark!("replication: a demoted follower is needed in the ISR", if allowed && !serving && close);
@@ -204,7 +211,8 @@ impl Leader {
             let spare = !follower.counts() || (irreplaceable && follower.standing == Standing::Suspect);
             let Some(session) = follower.would_cut else { continue };
             let answer = if spare {
-                (follower.would_cut, follower.durability.synced) = (None, None);
+                follower.would_cut = None;
+                follower.durability.forget();
                 FromLeader::Discard
             } else if follower.standing == Standing::Suspect && matches!(follower.feed, Feed::Damaged) {
                 FromLeader::CarryOn
@@ -247,6 +255,11 @@ fn is_fed(cx: &mut Context, follower: &Progress) -> bool {
             .links
             .peer(follower.broker)
             .is_some_and(|peer| peer.silence(&cx.clock) < UNREACHABLE / 2 && !peer.is_lost(&cx.clock))
+}
+
+/// Links that hang again and again let a write through now and then, and only the end that waits in vain may know of it.
+fn is_lost(cx: &mut Context, follower: &Progress) -> bool {
+    cx.links.peer(follower.broker).is_some_and(|peer| peer.is_on_trial() && peer.is_lost(&cx.clock))
 }
 
 fn put_on_probation(cx: &mut Context, follower: &Progress) {

@@ -130,6 +130,24 @@ fn what_segments_hold_beyond_the_checkpoint_is_kept_when_the_journal_is_gone() {
 }
 
 #[test]
+fn a_start_that_cannot_read_what_it_must_keep_says_so_and_keeps_it_later() {
+    let mut refusals = 0;
+    for batches in 40..60 {
+        let (rig, _) = written(batches);
+        ["journal-0", "journal-1"].into_iter().for_each(|name| rig.disk.remove(name).unwrap());
+        let expected = offsets_kept(&Rig::on(rig.disk.copy()).disk);
+        rig.segment_files().iter().for_each(|(name, size)| rig.disk.fail_reads(name, 0..*size, 5));
+        if let Err(refusal) = Store::recover_with(&rig.disk, Limits::tiny()) {
+            assert!(refusal.to_string().contains("its source is unreadable"), "{refusal}");
+            refusals += 1;
+        }
+        rig.disk.stop_failing_reads();
+        assert_eq!(offsets_kept(&Rig::on(rig.disk.copy()).disk), expected);
+    }
+    assert!(refusals > 0);
+}
+
+#[test]
 fn a_damaged_last_write_is_a_loss_after_a_clean_stop_and_is_kept_after_a_crash() {
     for is_clean in [true, false] {
         let (rig, _) = written(3);
@@ -270,11 +288,58 @@ fn zeros_in_place_of_frames_that_are_a_few_seconds_old_are_a_loss_even_after_a_c
     assert!(is_disowned(&Rig::on(rig.disk.copy()).disk));
 }
 
-/// See `journal/bug-zeroed-journal.md`.
+/// As [`written`], for a log that no other disk holds.
+fn written_alone(batches: usize) -> Rig {
+    let (mut rig, _) = written(0);
+    for _ in 0..batches {
+        rig.store.demand_receipt();
+        rig.append(None);
+    }
+    rig
+}
+
 #[test]
-#[should_panic(expected = "zeros in place of the last frames went unnoticed")]
 fn zeros_in_place_of_the_last_frames_are_a_loss_even_after_a_crash() {
-    let (rig, _) = written(3);
-    rig.disk.open_existing("journal-0").unwrap().write_at(0, &[0; 3 * BLOCK]).unwrap();
-    assert!(is_disowned(&Rig::on(rig.disk.copy()).disk), "zeros in place of the last frames went unnoticed");
+    for (batches, zeroed) in [(1, 1), (3, 1), (3, 3), (4, 1), (4, 2)] {
+        let rig = written_alone(batches);
+        rig.disk.cut_power(0);
+        let journal = rig.disk.open_existing("journal-0").unwrap();
+        journal.write_at(((batches - zeroed) * BLOCK) as u64, &vec![0; zeroed * BLOCK]).unwrap();
+        let after = Rig::on(rig.disk.copy());
+        assert!(is_disowned(&after.disk), "zeros in place of the last frames went unnoticed");
+        Identity::claim(&after.disk, BrokerId(1), 2).unwrap();
+        assert!(!is_disowned(&after.after_power_cut(0).disk), "the loss is found twice");
+    }
+}
+
+#[test]
+fn a_damaged_last_write_with_a_receipt_is_a_loss_even_after_a_crash() {
+    let rig = written_alone(3);
+    damage_frame(&rig.disk, 2);
+    assert!(is_disowned(&rig.after_power_cut(0).disk));
+}
+
+#[test]
+fn unreadable_frames_behind_a_zeroed_header_are_not_overwritten() {
+    let rig = written_alone(4);
+    rig.disk.open_existing("journal-0").unwrap().write_at(BLOCK as u64, &[0; 512]).unwrap();
+    rig.disk.fail_reads("journal-0", 2 * BLOCK as u64..4 * BLOCK as u64, 5);
+    assert!(Store::recover_with(&rig.disk, Limits::tiny()).is_err());
+    rig.disk.stop_failing_reads();
+    assert_eq!(offsets_kept(&rig.after_power_cut(0).disk), [2, 3].into());
+}
+
+#[test]
+fn a_power_cut_around_a_receipt_is_no_loss_and_leaves_the_receipt_before_it() {
+    for (call, seed) in (0..8).flat_map(|call| (0..20).map(move |seed| (call, seed))) {
+        let mut rig = written_alone(3);
+        rig.disk.fail_calls(rig.disk.calls() + call..u64::MAX);
+        rig.store.demand_receipt();
+        rig.append(None);
+        rig.disk.fail_calls(0..0);
+        rig.disk.cut_power(seed);
+        assert!(!is_disowned(&Rig::on(rig.disk.copy()).disk), "call {call}");
+        rig.disk.open_existing("journal-0").unwrap().write_at(2 * BLOCK as u64, &[0; 2 * BLOCK]).unwrap();
+        assert!(is_disowned(&Rig::on(rig.disk.copy()).disk), "call {call}");
+    }
 }
