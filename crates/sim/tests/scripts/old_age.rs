@@ -1,5 +1,6 @@
 //! Months of time, with every default wait as it is, and the counters that only age brings to their limits.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use shoal_sim::{Bookmark, Drive, NewTopic, Setup, Sim, ms, script, secs};
@@ -25,7 +26,7 @@ fn half_a_year_of_use_leaves_a_week_of_records_and_moves_nothing_by_itself() {
         let partition = sim.create_topic(&topic).await.remove(0);
         let bookmark = Bookmark { group: "g".into(), partition: partition.clone() };
         let mut steady = sim.producer(&partition).await;
-        let mut files = Vec::new();
+        let (mut segments, mut other_files) = (Vec::new(), Vec::new());
         for round in 0..60 {
             steady.write().await;
             sim.producer(&partition).await.write().await;
@@ -48,14 +49,20 @@ fn half_a_year_of_use_leaves_a_week_of_records_and_moves_nothing_by_itself() {
 
             let mut coordinator = sim.connect(sim.coordinator(&bookmark).await);
             assert!(sim.committed(&mut coordinator, &bookmark).await.unwrap().is_some());
-            files.push(sim.files(everyone[0], Drive::Logs).len());
+            let names = sim.files(everyone[0], Drive::Logs).into_iter().map(|(name, _)| name);
+            let (of_segments, others): (BTreeSet<_>, _) =
+                names.partition(|name| name.ends_with(".log") || name.ends_with(".index"));
+            segments.push(of_segments);
+            other_files.push(others.len());
         }
         for &broker in &everyone {
             let log = sim.log_of(broker, &partition).unwrap();
             // Retention takes a segment of up to a week whole, and a round writes three records at most.
             assert!((4..=18).contains(&(log.end - log.start)), "{log:?}");
         }
-        assert!(files[40..].iter().max() <= files[20..40].iter().max(), "{files:?}");
+        // The number of segments swings as they roll and expire, but none is left after three weeks.
+        assert!(segments.iter().zip(&segments[7..]).all(|(then, now)| then.is_disjoint(now)), "{segments:?}");
+        assert!(other_files[40..].iter().max() <= other_files[20..40].iter().max(), "{other_files:?}");
     });
 }
 
