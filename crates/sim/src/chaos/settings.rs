@@ -45,8 +45,10 @@ fn draw_value<T>(dice: &mut Dice, key: &ConfigKey<T>) -> Option<String> {
         | "max.compaction.lag.ms"
         | "remote.storage.enable"
         | "unclean.leader.election.enable" => return Some(key.default.to_owned()),
-        // An override, which voids a promise.
-        "unclean.topic.recreation.enable" => return Some(key.default.to_owned()),
+        // Overrides, which void a promise.
+        "unclean.record.skip.enable" | "unclean.topic.recreation.enable" => {
+            return Some(key.default.to_owned());
+        }
         _ if key.kind == ConfigKind::Boolean => return Some(dice.chance(0.5).to_string()),
 
         "retention.ms" | "retention.bytes" if dice.chance(0.3) => return Some("-1".to_owned()),
@@ -65,8 +67,7 @@ fn draw_value<T>(dice: &mut Dice, key: &ConfigKey<T>) -> Option<String> {
 
         "num.partitions" => dice.between(1, 4),
         "offsets.retention.minutes" => dice.scale(1, 4),
-        // Below the default, a voter that was cut off might not stand in within the 15 s that are checked.
-        "silent.voter.wait.ms" => dice.scale(12_000, 60_000),
+        "silent.voter.wait.ms" => dice.scale(1, 60_000) - 1,
         "rebuild.after.ms" => dice.scale(500, 8000),
         "rebuild.bytes.per.second" => dice.scale(50_000, 1_000_000),
         "move.max.disk.percent" => dice.between(10, 100),

@@ -49,6 +49,8 @@ fn half_a_year_of_use_leaves_a_week_of_records_and_moves_nothing_by_itself() {
 
             let mut coordinator = sim.connect(sim.coordinator(&bookmark).await);
             assert!(sim.committed(&mut coordinator, &bookmark).await.unwrap().is_some());
+            // A pass of compaction has more files while it runs.
+            sim.sleep(secs(4)).await;
             let names = sim.files(everyone[0], Drive::Logs).into_iter().map(|(name, _)| name);
             let (of_segments, others): (BTreeSet<_>, _) =
                 names.partition(|name| name.ends_with(".log") || name.ends_with(".index"));

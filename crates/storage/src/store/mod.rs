@@ -14,6 +14,7 @@ mod sharing;
 mod sweep;
 mod timing;
 mod upkeep;
+mod verifying;
 
 use std::collections::VecDeque;
 
@@ -36,6 +37,7 @@ use self::sharing::Sharing;
 use self::sweep::Sweep;
 use self::timing::Timers;
 use self::upkeep::Upkeep;
+use self::verifying::Unverified;
 use crate::background::{Background, Garbage};
 use crate::change::{Change, Stored};
 use crate::identity::Identity;
@@ -91,6 +93,7 @@ pub struct Store {
     sweep: Sweep,
     sharing: Sharing,
     scrub: Scrub,
+    unverified: Unverified,
     mending: Mending,
     producers: ProducerBudget,
     set_aside: SetAside,
@@ -136,6 +139,12 @@ impl Store {
     pub fn append(&mut self, now: Now, id: PartitionId, batch: Batch) {
         let (committed, arrived) = (self.logs[&id].committed(), self.timekeeper.time(now));
         self.record(id, Change::Append { batch: Stored(batch), arrived, committed });
+    }
+
+    /// For changes that no other disk will hold. If the next change or any before it is damaged once it has been reported
+    /// synced, a start knows of the loss, also after a crash. It costs that change a second sync.
+    pub fn demand_receipt(&mut self) {
+        self.journal.demand_receipt();
     }
 
     /// Drops the batches that end after `to`, and keeps the stamp. Unless it is the log's start, `to` must
@@ -192,6 +201,15 @@ impl Store {
     /// Only ever rises. Retention and compaction stay below it.
     pub fn commit(&mut self, id: PartitionId, high_watermark: Offset) {
         self.sweep.touched |= self.logs.get_mut(&id).is_some_and(|log| log.commit(high_watermark));
+    }
+
+    /// Puts the high watermark into the journal, unless it is there already, and returns it.
+    pub fn save_commit(&mut self, id: PartitionId) -> Offset {
+        let committed = self.logs[&id].committed();
+        if committed != self.logs[&id].journaled_commit {
+            self.record(id, Change::Commit(committed));
+        }
+        committed
     }
 
     /// A change is durable once [`Store::synced`] has reached what this returned after it.
@@ -257,6 +275,7 @@ impl Store {
     fn hand_out(&mut self, now: Now, may_write_journal: bool, jobs: &mut Vec<Job>) {
         self.timers.note_congestion(now.at, self.is_congested());
         self.scrub(now);
+        self.go_on_verifying();
         self.test_damage_again(now.at);
         while let Some(load) = self.reads.poll(now.at, &self.limits) {
             jobs.push(self.begin(now, Work::Read(load)));
@@ -296,11 +315,10 @@ impl Store {
         earliest([reading, self.timers.deadline(), writing.filter(|_| self.failed.is_none())])
     }
 
-    /// The last append of a quiet log carried an older high watermark. After a restart, only the newer one
-    /// can tell that cutting those last records would be a loss. On full disks it may also be all that makes them
-    /// readable, since a follower may lack the room for the records that follow. A leader cannot know whether one will.
+    /// The last append of a log that was still catching up carried an older high watermark. After a restart, only the
+    /// newer one can tell that cutting those last records would be a loss. On full disks it may also be all that makes them readable.
     fn journal_high_watermarks(&mut self) {
-        let may_be_last = |log: &Log| log.committed() == log.end() || log.leads || self.is_full();
+        let may_be_last = |log: &Log| log.committed() == log.end() || self.is_full();
         let is_news = |log: &Log| log.committed() != log.journaled_commit && may_be_last(log);
         let news = self.logs.iter().filter(|(_, log)| is_news(log) && self.can_store(0));
         for (id, committed) in news.map(|(&id, log)| (id, log.committed())).collect::<Vec<_>>() {
