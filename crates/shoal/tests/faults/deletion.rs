@@ -238,7 +238,7 @@ fn shortening_retention_frees_disks_that_are_all_full() {
 
         assert!(cluster.shoal(0, &["topic", "set", "t", "retention.ms=1000"]).status.success());
         cluster.everyone().into_iter().for_each(|broker| _ = cluster.await_log(broker, "has room again"));
-        assert_eq!(topic.write(cluster, &[("key", Some(&value))]), 200);
+        assert_eq!(topic.write_once(cluster, &[("key", Some(&value))]), 200);
         assert_no_false_alarm(cluster);
     });
 }

@@ -13,7 +13,7 @@ use kafka_protocol::messages::metadata_response::{MetadataResponsePartition, Met
 use kafka_protocol::messages::produce_request::{PartitionProduceData, TopicProduceData};
 use kafka_protocol::messages::*;
 use kafka_protocol::protocol::Request;
-use shoal_base::{Batch, LeaderEpoch};
+use shoal_base::{Batch, LeaderEpoch, Sequence};
 use shoal_client::{Client, Config, Edge, NewTopic, Result, Target, check};
 use shoal_records::{BatchBuilder, Codec, Records};
 
@@ -61,17 +61,34 @@ impl OwnTopic {
         self.write_dated(cluster, true_time_ms(), records).unwrap()
     }
 
+    /// As a new idempotent producer. Any other write may be stored twice if the leader moves while it is under way.
+    pub fn write_once(&self, cluster: &Cluster, records: &[(&str, Option<&str>)]) -> i64 {
+        let (ProducerId(producer), epoch) = cluster.block_on(patient_client(cluster).new_producer()).unwrap();
+        let sequence = Sequence { producer, epoch, first: 0, last: records.len() as i32 - 1 };
+        self.send(cluster, true_time_ms(), records, Some(sequence)).unwrap()
+    }
+
     pub fn write_dated(
         &self,
         cluster: &Cluster,
         time_ms: i64,
         records: &[(&str, Option<&str>)],
     ) -> Result<i64> {
+        self.send(cluster, time_ms, records, None)
+    }
+
+    fn send(
+        &self,
+        cluster: &Cluster,
+        time_ms: i64,
+        records: &[(&str, Option<&str>)],
+        sequence: Option<Sequence>,
+    ) -> Result<i64> {
         let mut batch = BatchBuilder::default();
         for (key, value) in records {
             batch.push(time_ms, Some(key.as_bytes()), value.map(str::as_bytes));
         }
-        let records = batch.finish(Codec::None, None).place(0, LeaderEpoch(-1)).bytes().clone();
+        let records = batch.finish(Codec::None, sequence).place(0, LeaderEpoch(-1)).bytes().clone();
         let topic = TopicProduceData::default()
             .with_topic_id(self.describe(cluster).topic_id)
             .with_partition_data(vec![PartitionProduceData::default().with_records(Some(records))]);
