@@ -153,3 +153,4 @@ last commit was not met. About one seed in 10,000 failed, each for a new reason,
 | `06c5daa` | 21000000..21020000 | 21001178 and 21007003, a fault of the check |
 | The same brokers, with that check replaced | 22000000..22020000 | **22001574, 22004795, 22011089 and 22019406,** of which the first and third were [a voter unseated too soon](bug-stop-during-change-of-voters.md), and the second [a move that ended too soon](bug-move-ends-below-minimum.md). The last is a check that looks a second too early, and is left as it is |
 | `5f19665` | 31000000..31012000 | [31003883](bug-damaged-leader-yields-in-vain.md) and [31008981](bug-take-over-declined.md), neither mended |
+| `51b49a6` | 41000000..41015000 | 41010934: a broker does not start while it can neither read a segment's damaged end nor therefore set it aside |

@@ -578,6 +578,21 @@ Every in-sync replica now [knows of an acknowledged record that it is committed]
 | `read_from_a_leader_that_missed_a_purge` | Its consumer now starts once B leads. With other timing it read from the leader that was stopping, and so tested nothing. | Not checked yet |
 | `the_last_batch_that_it_takes_leaves_a_twentieth_of_the_disk_to_new_writes` | It pauses before each of the last three of its 80 batches. With other timing, a checkpoint freed 4 MB after the test had set the disk's size, and the test failed because everything fitted. | Not checked yet |
 
+## Scripts that leant on their dice, and the rig's routers
+
+[steady-tests](steady-tests.md#the-rig-starved-its-own-brokers) has the runs. The verdicts are the author's until an independent check is named.
+
+| Test | Change, and why | Verdict |
+|---|---|---|
+| Every fault test with a network | Its routers run under `SCHED_RR`, where they had `nice` -20, which took the brokers' share of a busy machine. | As strict: no limit, load or company changed, and the brokers' priority is the usual one. |
+| The three tests of `stock_clients` | They still run beside no other story. Beside the others, the clients themselves wait for cores: Sarama's consumers took up to 27 s, and the guide gives 20 s on saturated cores. | The limit of 10 s is there to show that no client's time-out ended a wait. On saturated cores it cannot show that, and nothing promises it. |
+| `a_reloaded_proxy_frees_every_client…` | It also demands that the reload resets an idle connection. | Stricter |
+| `shortening_retention_frees_disks…` | Its last write is idempotent. The brokers return to service just then, so the leader may move under it, and its retry was once stored again. | As strict: the same offset is demanded, without a wait. |
+| `a_change_of_voters_is_finished…` | The drain goes to a broker that runs, and not to any. | As strict |
+| `a_forced_leader_gets_no_epoch…` | It writes twice where it wrote once, so that a replica has stored that the first is committed. | As strict: it still fails if a forced election does not leap. |
+| `half_a_year_of_use…` | It compared the greatest count of files in two spans, which swings by three as segments roll. It now does that for all other files, and demands that no file of a segment outlasts three weeks. | Stricter for a file that is left behind. Short-lived segments are no longer counted, but their records are. |
+| The simulator's seeds | 6% run on crowded disks, where it was 4%, and most of those upset a rebuild in place of waiting 4 to 16 s. A voter's metadata disk may hang for long. Three rare faults are likelier. | No check changed. |
+
 ## What we learnt
 
 Four of the nine tests that were restored had not been touched. A new mechanism, the reserve, had quietly taken their fault away. So when the

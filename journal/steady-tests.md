@@ -46,9 +46,11 @@ These are the runs of `.ci/run` itself, each from a fresh clone:
 |---|---|---|
 | `4d73120` | Beside builds and other tests, at a load of up to 315 | **Failed:** the deaf broker took 8.4 s, while turns of the control threads waited up to 0.5 s for a core. We ended the run after the tests on processes. |
 | `835c4c2` | Beside storms and audits | **Failed:** a consumer group, by [a bug](bug-lost-assignment.md) that is now fixed |
-| `26eda01` | Beside two storms and two audits | **Failed:** behind the proxy, one consumer of franz-go waited 11.3 s, where 10 s are allowed. [The cause is not known.](bug-franz-go-waits.md) |
+| `26eda01` | Beside two storms and two audits | **Failed:** behind the proxy, one consumer of franz-go waited 11.3 s, where 10 s are allowed. [That is now fixed.](bug-franz-go-waits.md) |
 | `26eda01` | The same, for its first half | **Failed:** a crowd's topic was made while a broker lagged. [The test now waits for its premise.](replaced-tests.md#a-crowd-that-missed-a-broker) We ended the run after the tests on processes. |
 | `762b891` | Quiet during the tests on real processes | Passed, in 713 s |
+| `51b49a6` | Quiet | Passed, in 718 s |
+| `51b49a6` | Quiet | Passed, in 721 s |
 
 So the suite has not yet passed five times out of five, nor once beside other work.
 
@@ -62,17 +64,65 @@ No core was idle, and other work took half of them. No test failed on the histor
 | The three of `slow` | The victim was never singled out. All three brokers were probably slow, and then nobody is blamed. |
 | The deaf broker (6.08 s), two dead racks, `thousands_of_dead_clients…`, `a_broker_that_leads_all…`, one of `stock_clients` | Each missed a limit of time. We did not trace them further. |
 
-So **the fault tests still need most of the machine:** by themselves they keep about 20 cores busy. Run nothing beside them.
+So **the fault tests still need most of the machine:** by themselves they keep about 20 cores busy.
+
+## The rig starved its own brokers
+
+Beside other work, control threads logged turns of 250 to 460 ms in which they used no processor at all. That is far more than the load explains. The cause was the rig's routers, which ran at `nice` -20.
+Linux gives each session one share of the machine, and spreads it over the cores by the weights of the session's threads there. A router weighed as much as 87 other threads, so the few that were running held nearly
+all of the suite's share, and a broker on any other core stood behind every other session. A witness's clock stands still while it waits, which stretched the deaf broker's 3 s to over 8.
+
+The routers now run under `SCHED_RR`, which is outside that reckoning. Brokers get no more than any session's threads would, and nothing changes for them on a quiet machine. Where that policy is refused, the rig does as before.
+
+We ran the 18 tests of `failover`, `stalls`, the dead clients and the load in both ways at once, ten at a time each, on the same eight cores, beside four loops that spun and other builds:
+
+| Routers | Turns logged as slow, in each of three runs | The deaf broker's longest failover | Failed, of 54 |
+|---|--:|--:|--:|
+| `nice` -20 | 406, 708 and 770 | 10.0, 7.0 and 8.3 s | 9 |
+| `SCHED_RR` | 32, 29 and 97 | 5.5, 4.9 and 6.8 s | 1, the deaf broker |
+
+We left the witnesses alone. Counting the time in which they could not listen would fence brokers just when a whole cluster is overloaded.
+
+These runs were of all fault tests but those of `stock_clients`, confined to eight cores of a busy machine:
+
+| Code | Tests at once | Beside | Seconds | Failed, of 128 |
+|---|--:|---|--:|---|
+| `51b49a6` | 16 | Builds, at a load of up to 136 | 220 | None |
+| The same, with `SCHED_RR` | 8 | Four spinning sessions on those cores, and builds at a load of 170 to 190 | 567 | Five |
+
+In the second, the suite had far less than half of its cores. The three of `slow` never saw their victim singled out, which is right when all are slow. Two of the 100 live clients among the dead ones got no tickle,
+probably since the broker had [not yet accepted them](bug-unlisted-client-waits.md). And `shortening_retention_frees_disks…` had its last write stored twice, which was [the test's fault](replaced-tests.md#scripts-that-leant-on-their-dice-and-the-rigs-routers).
+
+## Marks and scripts, when the dice change
+
+`--every-mark` now names each mark that fewer than 16 of 2,000 seeds reach. At `51b49a6` the rarest had 7, 9, 9, 12 and 12 seeds, so other dice would have missed one about once in 800 commits. The run on crowded disks now
+upsets a rebuild on purpose, a new fault hangs a voter's metadata disk, and three others are likelier. The rarest marks then had 15 seeds.
+
+`RESHUFFLE=N` deals the scripts other dice. We ran all 288 with eight values, and then each that had failed with 20 or 30, but for the last of this table. A script gives one verdict at one commit, so these cost work and cannot refuse a commit by chance.
+
+| Script | Failed | Why | Now |
+|---|--:|---|---|
+| `nor_does_one_that_takes_long_to_compact` | 18 of 20 | Its consumer read from the old leader, before the handover. | It waits for the new one. |
+| `half_a_year_of_use…` | 2 of 8 | It compared the greatest of two swinging counts of files. | Replaced, 0 of 20 |
+| `a_change_of_voters_is_finished…` | 4 of 20 | It could send the drain to the broker without power. | Replaced, 0 of 20 |
+| `a_forced_leader_gets_no_epoch…` | 3 of 20 | It demanded an alarm for a last write, which [then raised none](bug-last-second-cut-without-alarm.md). | Replaced, 0 of 20 |
+| `a_machine_that_is_reverted_with_its_memory…` | 4 of 30 | The check of trusted replicas may look before the reverted run has been noticed. | Unchanged |
+| `a_broker_puts_a_lost_address_back…` | 1 of 20 | The interface may go while a hook runs, and that failure is rightly an event. | Unchanged |
+| `brokers_keep_word_of_a_controller…` | 1 of 30 | Not traced | Unchanged |
+| `a_new_controller_is_not_deposed…` | 1 of 8 | Not traced | Unchanged |
+
+`slow_voters_demote_nobody` gave the same verdict with all 20.
+
+`cargo xtask fresh` has now run from end to end, and needed no change. With the number 1799163378 it found nothing.
 
 ## What can still fail by chance
 
-- **A connection that is younger than 10 ms gets no tickle,** as [the documents say](../docs/stock-clients.md#clients-that-have-nothing-to-send). A quiet Java producer in `stock_clients` can open one just as the rack loses power.
-  We saw one wait 38 s, in the first run, when brokers' turns took up to 400 ms.
-- **Sarama threw one EOF** behind the proxy in that run. We did not find out why.
-- **Three tests of `slow`** wait 41 to 51 s of their 60, nearly all of it for a probation and a hold-down. One more lag verdict in that time would fail them.
-- **The deaf broker** must be replaced in 6 s. That takes 3.3 s, where it took 0.5 to 1.8 s while the short wait for a silent machine was on by default. A witness's clock stands still while
-  it waits for a core. In the run that took 8.4 s, every witness logged turns of 250 to 460 ms without CPU.
-- **The two tests that were restored,** of the dead clients and of the broker that leads all traffic, are among the first to fail when the suite is starved. They passed every other run here.
+- **A client that connects to a stalled broker just before the power fails [gets no tickle](bug-unlisted-client-waits.md).** The stall must now outlast 40 ms. A quiet Java producer in `stock_clients` once waited 38 s.
+- **Sarama threw one EOF** behind the proxy in that run. [The proxy's resets](bug-franz-go-waits.md) may have cured that, but we never saw it again, with or without them.
+- **Three tests of `slow`** wait 43 to 47 s of their 60, nearly all of it for a probation and a hold-down of 40 s. A lag verdict on the same broker rightly begins that hold-down anew, and would fail them. We have not seen one.
+  They also fail if all three brokers are starved so that the victim does not stand out.
+- **The deaf broker** must be replaced in 6 s. That takes 3.3 s, and longer by the time in which the witnesses wait for a core: up to 6.8 s when twenty stories shared what others left of eight cores.
+- **The two tests that were restored,** of the dead clients and of the broker that leads all traffic, are among the first to fail when the suite is starved.
 - **librdkafka read a record twice** in two of about 700 runs of the consumer group's test, [on a very busy machine](bug-librdkafka-rereads.md).
 - **The flood of the peer port** once had the controller replaced in one of 16 runs. It passed all of these.
 
