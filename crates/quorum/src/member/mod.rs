@@ -162,6 +162,7 @@ impl Member {
                 .outbox
                 .push((from.address, Body::Present { dialed, to: by, remembers: self.remembers() })),
             Body::Present { dialed, to, remembers } if to == self.me.incarnation => {
+                self.note_answer(now, from, news);
                 self.handle_present(from, dialed, news, remembers)
             }
             Body::Present { .. } => {}
@@ -273,6 +274,9 @@ impl Member {
     pub fn start(&mut self, now: Moment) -> Result<(), String> {
         if self.state.index() > 0 {
             self.apply(now)?;
+            if self.is_only_voter() {
+                self.consensus.doubt_being_alone();
+            }
             self.remember_names();
             self.note_applied(now, Delta::everything(), true);
         }
