@@ -2,6 +2,11 @@
 
 **Status:** open, no time. **Kind:** E.
 
-**What is left:** A demoted leader keeps a partition whose only other in-sync replica has restarted. If it cannot vouch for that one, the partition waits. `open_bugs::demoted_leader_keeps_it` is expected to fail.
+**What is left:** A demoted leader keeps a partition whose only other in-sync replica has restarted. If it cannot vouch for that one, the partition waits, and `shoal force-leader` applies once the leader is stopped. `open_bugs::demoted_leader_keeps_it` is expected to fail.
 
-Only the leader can show that the restarted replica holds every acknowledged write ([useless-brokers](useless-brokers.md)). No fix was tried in this round.
+Only the leader can show that the restarted replica holds every acknowledged write ([useless-brokers](useless-brokers.md)). It does so whenever the two have a link and its data thread runs.
+
+If its data thread is stuck, nobody can tell a sound disk from an old one, and the brief rules that promise 5 wins, as in [wiped-plus-dead-stops](bug-wiped-plus-dead-stops.md).
+
+The test has the case in between: the two are cut off from each other, and both reach the controller. The leader could send its high watermark there, and the follower its stamp and end, and the controller could do the vouching.
+That was not built. It would move the leadership to the one working copy, which could serve reads, but could take no writes until a second had caught up.

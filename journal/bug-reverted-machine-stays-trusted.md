@@ -2,14 +2,20 @@
 
 **Status:** partly fixed. **Kind:** A.
 
-**What is left:** Until a witness that remembers pings it, a reverted broker is trusted, and if it is elected just then, the records that it lacks are only set aside. Take snapshots without memory. `a_reverted_machine_is_noticed_though_every_witness_has_restarted` shows it.
+**What is left:** A broker that is reverted to a snapshot with its memory is still trusted if it had written for less than 25 s since, until a witness that remembers pings it. If it is elected just then, the records that it lacks are set aside, with an alarm. Take snapshots without memory. `own_word::a_reverted_machine_is_noticed_though_every_witness_has_restarted` is expected to fail.
 
 A virtual machine that is put back to a snapshot with its memory goes on as the same run. It stayed trusted with an old disk, and could succeed its leader or vote in full. This was found by reading, and a script then showed it.
 
-The process cannot know by itself, but others remember what it has forgotten. Each pong now carries a count of the run's pongs, and each ping the highest count that the witness has had.
-A run that is told of more than it remembers exits. Its next run is a suspect, as after any restart.
+The process cannot know by itself, but others remember what it has forgotten. A run that is told of more than it remembers exits, and its next run is a suspect, as after any restart.
 
-`a_machine_that_is_reverted_with_its_memory_restarts_and_must_be_vouched_for` in `crates/sim/tests/scripts/own_word.rs` fails with the planted bug `reverted-run-goes-on`. The simulator cannot copy a process's memory,
-so it starts the same incarnation on the old disk. No real virtual machine was tried. Pings and pongs have new fields, so brokers of the last version cannot run beside these.
+- **The witnesses.** Each pong carries a count of the run's pongs, and each ping the highest count that the witness has had. An independent check found by reading that this fails while UDP is blocked,
+  or if every witness has restarted since.
+- **The metadata.** It records [how many frames each disk has synced](bug-two-old-disks-outvote.md#the-fix). A run that finds more there than it has told of exits before its data thread sees that metadata.
+  It can lead in a new epoch only by that metadata, so this needs no witness and no timing. It does not cover the run's vote.
 
-An independent check found by reading that nothing notices while UDP is blocked, or if every witness has restarted or been seated since the revert.
+`a_machine_that_is_reverted_with_its_memory_restarts_and_must_be_vouched_for` and `a_reverted_machine_is_noticed_by_what_the_metadata_knows_of_its_disk`, in `crates/sim/tests/scripts/own_word.rs`, fail with the planted bugs
+`reverted-run-goes-on` and `frames-are-not-recorded`. The simulator cannot copy a process's memory, so it starts the same incarnation on the old disk. No real virtual machine was tried.
+
+**The rest cannot be fixed without breaking another promise.** Let A lead and B follow. In one history B is frozen, and A dies. In the other B's snapshot is taken at that moment, both acknowledge a write, A dies, and B is reverted.
+If no third broker has heard of that write, all that run are in the same state in both. P23 and P6 demand that B leads in the first, and P2 that it does not in the second. To have a third broker
+store something before each acknowledgement would make every write depend on the controller, which P29 rules out.

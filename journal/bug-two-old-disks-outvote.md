@@ -2,18 +2,42 @@
 
 **Status:** partly fixed. **Kind:** A.
 
-**What is left:** If two copies are rolled back and the third is over 5 s late or is demoted, its records are only set aside. After restoring disks, start the other brokers first. `two_old_disks_do_not_outvote_a_third_copy_that_returns_much_later` shows it.
+**What is left:** Two copies can still outvote a third that is over 5 s late, if both disks were put back as snapshots of their devices, and the metadata cannot tell: the snapshots are from the last 25 s of writes, or most voters went back with them. The third's records are then set aside, with an alarm. After restoring snapshots, start the other brokers first. `own_word::two_old_disks_do_not_outvote_a_third_copy_that_returns_much_later` is expected to fail.
 
-After a blackout, two restarted copies elect one of themselves. If both disks are old, the third copy's records leave the log.
+After a blackout, two restarted copies elected one of themselves. If both disks were old, the third copy's records left the log.
 
-**The attempt that failed** was to wait for every in-sync replica. The two copies cannot be told from two sound ones beside a broker that is dead for good, so it waits there too. That broke
-the first and fourth promises: `two_replicas_are_enough_after_a_blackout` and three more scripts found no leader within 15 s, among them one without a blackout, whose leader was merely useless.
-With the same wait among the voters, 5 of 1,000 seeds found none either. Every partition of a machine that does not survive a power cut would be offline until an operator forced it.
-No rule can serve both histories, since every broker that runs sees the same in each. Writing each log's end into the metadata would tell them apart, at one commit for each write.
+## What the promises allow
 
-**What was done** is to wait for as long as the fourth promise allows. Two reports used to wait 1 s for a third member that was up, and not at all for one that was fenced, as a broker is that takes
-a few seconds longer to start. They now wait 5 s for one that is up, and in the 10 s after a blackout also for one that is fenced.
-`two_old_disks_give_a_third_copy_the_time_to_start_after_a_blackout` in `crates/sim/tests/scripts/own_word.rs` fails with the planted bug `election-does-not-wait-for-a-late-third`.
+Two sound copies beside a broker that is dead for good must elect within 15 s (P3 and P23). Two old copies beside a late broker must wait (P37). So the election must wait
+exactly if something that is up shows that both disks may be old. If nothing does, every running broker sees the same in both histories, and no rule serves both.
+**The attempt that failed** was to wait for every in-sync replica regardless. `two_replicas_are_enough_after_a_blackout` and three more scripts then found no leader within 15 s.
 
-The cost: after a blackout, the partitions of a broker that stays down get their leaders up to 5 s later.
-An independent check on real processes, with the leader of five voters staying dark, had its first write after 8.3 s.
+## The fix
+
+A disk is no longer believed about its own age. The metadata keeps a mark of each broker's disk (`metadata/src/log_disk.rs`), and the controller compares it at every registration.
+
+- **When its files were made.** A backup that is put back with `cp`, `tar` or the like has newer files. This works even if the metadata was restored too. It does not on a file system that
+  keeps no birth times, or for a copy that overwrites the old files in place.
+- **How many frames it has synced.** It is recorded at each start, and within about 25 s of a write while there is a controller. A disk with fewer has gone back, however it was restored.
+
+Two copies now elect without the third only if one of their disks continues its mark. If every in-sync copy is known to have gone back, nobody is elected: the partition waits for a newer
+disk or for `shoal force-leader`, as it does when all are blank. The status says so. The doubt ends when the broker's replicas have been vouched for, or when the disk that was expected is back.
+
+Two reports also wait 5 s for a third member that is up, and in the 10 s after a blackout for one that is fenced. That covers some of the rest.
+
+To close the last 25 s, each write would have to be committed to the metadata before it is acknowledged, which ends P29. Nothing can cover a cluster whose running brokers have all gone back.
+
+## Tests
+
+In `crates/sim/tests/scripts/own_word.rs`, `two_disks_that_were_copied_from_backups_wait_for_the_third`, `two_snapshots_that_the_metadata_has_left_behind_wait_for_the_third` and
+`copies_that_have_all_gone_back_wait_for_a_newer_disk`. On real processes, `losses::two_restored_disks_wait_for_the_third_copy`.
+About one seed in twenty ends with a blackout after which any number of logs are copied from backups or long outdated, and one broker is late. Whatever an in-sync copy still held must then be served.
+The planted bugs are `two-restored-disks-elect`, `old-in-sync-set-elects`, `frames-are-not-recorded` and `election-does-not-wait-for-a-late-third`.
+
+## Costs
+
+- While records are written, the metadata log gets one entry about every 20 s, with a few bytes for each broker. An idle cluster writes none.
+- Two brokers whose folders were moved by copying, and that lack nothing, wait for the third all the same.
+- A disk goes back as a whole. So a partition whose copies have all gone back waits for the override even if nothing was written to it meanwhile. That includes a single copy.
+- There are two new kinds of record and a longer registration. Older folders are read as they are, and their disks get a mark at the next start. An older broker cannot read the new records.
+- After a blackout, the partitions of a broker that stays down get their leaders up to 5 s later.

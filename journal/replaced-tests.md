@@ -559,6 +559,19 @@ Every in-sync replica now [knows of an acknowledged record that it is committed]
 | `read_from_a_leader_that_missed_a_purge` | Its consumer now starts once B leads. With other timing it read from the leader that was stopping, and so tested nothing. | Not checked yet |
 | `the_last_batch_that_it_takes_leaves_a_twentieth_of_the_disk_to_new_writes` | It pauses before each of the last three of its 80 batches. With other timing, a checkpoint freed 4 MB after the test had set the disk's size, and the test failed because everything fitted. | Not checked yet |
 
+## Restored disks, and four excuses
+
+| Test | Change, and why | Verdict |
+|---|---|---|
+| The simulator's check of false alarms | The excuse for logs that are set aside after a take-over is gone, since [its cause is](bug-false-loss-alarms.md). | Not checked yet |
+| The simulator's excuse at a start | It now also needs a start that, given room, does put something into a `.lost` file. What it hides is [a bug](bug-damaged-full-disk-stays-down.md). | Not checked yet |
+| `check-accepts-set-aside` | It excused whatever only a replica outside a move's destination held. Now a replica that is still leaving must be served too. What it hides is [a bug](bug-removed-copy-is-only-set-aside.md). | Not checked yet |
+| `check-excuses-blank-successor` | It took the metadata's word that a disk is missing, for any broker that had ever forgotten anything. Now the machine must also be running on another disk than the one named. What it hides is [wiped-plus-dead-stops](bug-wiped-plus-dead-stops.md). | Not checked yet |
+| `has_successor` | It has a new excuse: no leader is due from two copies whose disks [may both be old](bug-two-old-disks-outvote.md), or from copies that have all gone back. It needs both the metadata's word and a fault of the run on each of those disks. | Not checked yet |
+| `check_succession` | A registration had to stay the same within a run. Its count of frames may now rise, and the doubt about its disk may end. | Not checked yet |
+| `losses::the_last_copy_is_set_aside_when_two_old_disks_have_outvoted_it` (faults) | It demanded that the two elect, which is the bug. It demands that they wait, and then forces a leader. The demands on the file and its alarm are the same. | Not checked yet |
+| `deletion::an_old_delete_records_holds_for_a_restored_disk_…` (faults) | Its single copy is now seen to have gone back if the metadata has had the time, which depends on the machine's speed. The test restarts the broker first, so that it always is, and forces a leader. The demands are the same. | Not checked yet |
+
 ## What we learnt
 
 Four of the nine tests that were restored had not been touched. A new mechanism, the reserve, had quietly taken their fault away. So when the

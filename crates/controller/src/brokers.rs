@@ -6,9 +6,8 @@ use shoal_base::{BrokerId, DiskId, Incarnation, Sender, Verdict, mark};
 use shoal_metadata::{Broker, Duty, Image, Record, Registration, Replica, Request, Standing};
 
 use crate::draft::Draft;
-use crate::health;
 use crate::leadership::{self, Tally};
-use crate::words;
+use crate::{disks, health, words};
 
 /// Returns those that were fenced.
 pub fn fence(draft: &mut Draft, verdicts: &[Verdict]) -> Vec<BrokerId> {
@@ -37,6 +36,7 @@ pub fn fence(draft: &mut Draft, verdicts: &[Verdict]) -> Vec<BrokerId> {
 enum Change {
     Joined,
     Restarted,
+    Restored,
     ChangedDisk,
     Returned,
     Filled,
@@ -48,6 +48,7 @@ impl Change {
         match self {
             Self::Joined => "joined",
             Self::Restarted => "restarted, and must be vouched for",
+            Self::Restored => "restarted with a restored or copied disk, and must be vouched for",
             Self::ChangedDisk => "restarted with an empty or a different disk",
             Self::Returned => "returned to service",
             Self::Filled => "ran out of disk space",
@@ -64,10 +65,10 @@ pub fn change_duties(draft: &mut Draft, requests: &[(Sender, Request)]) {
             if let (Change::Restarted | Change::ChangedDisk, Some(before)) =
                 (change, draft.image().broker(from.id))
             {
-                restarted.entry(from.id).or_insert(before.registration.disk);
+                restarted.entry(from.id).or_insert(before.registration.disk_id());
             }
             if let Request::Register { registration, .. } = request {
-                draft.push(Record::BrokerRegistered(Box::new(registration.clone())));
+                disks::register(draft, registration);
             }
             mark!("controller: a demoted broker returns to service", if change == Change::Returned && draft.is_demoted(from.id));
             let (duty, cause) = match change {
@@ -76,7 +77,8 @@ pub fn change_duties(draft: &mut Draft, requests: &[(Sender, Request)]) {
                 _ => (Duty::Serving, ""),
             };
             draft.set_duty(from.id, duty, cause.to_owned());
-            changes.push((change, from.id));
+            let is_restored = change == Change::Restarted && draft.image().may_be_old(from.id);
+            changes.push((if is_restored { Change::Restored } else { change }, from.id));
         }
     }
     if changes.is_empty() {
@@ -124,7 +126,7 @@ fn judge(image: &Image, from: Sender, request: &Request) -> Option<Change> {
 fn register(image: &Image, new: &Registration, replaces: Option<Incarnation>) -> Option<Change> {
     let registered = image.broker(new.id).map(Broker::incarnation);
     let change = match image.broker(new.id) {
-        Some(before) if before.registration.disk != new.disk => Change::ChangedDisk,
+        Some(before) if before.registration.disk_id() != new.disk_id() => Change::ChangedDisk,
         Some(_) => Change::Restarted,
         None => Change::Joined,
     };
@@ -168,6 +170,6 @@ pub fn sweep(
 /// The disk on which a restarted replica was last vouched for, unless its broker has that disk now. So a disk
 /// that was left unmounted is as good as before once it is back.
 fn missing_disk(image: &Image, replica: &Replica, last_disk: Option<DiskId>) -> Option<DiskId> {
-    let present = image.broker(replica.broker)?.registration.disk;
+    let present = image.broker(replica.broker)?.registration.disk_id();
     replica.missing_disk.or(last_disk).filter(|&vouched| Some(vouched) != present)
 }

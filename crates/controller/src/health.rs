@@ -161,5 +161,6 @@ pub fn can_elect_another(draft: &Draft, partition: &Partition) -> bool {
     let followers = partition.replicas.iter().filter(|it| Some(it.broker) != partition.leader);
     let can_vouch =
         |it: &&Replica| it.is_in_sync() && it.missing_disk.is_none() && draft.is_serving(it.broker);
-    followers.filter(can_vouch).count() >= 2
+    let mut witnesses = followers.filter(can_vouch);
+    witnesses.clone().count() >= 2 && witnesses.any(|it| !draft.image().may_be_old(it.broker))
 }

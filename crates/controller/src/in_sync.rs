@@ -5,7 +5,7 @@ use shoal_metadata::{Image, InSyncProposal, Partition, Standing};
 
 use crate::draft::Draft;
 use crate::leadership::{self, Tally};
-use crate::words;
+use crate::{disks, words};
 
 pub fn change(draft: &mut Draft, leader: Sender, proposal: &InSyncProposal) {
     let Some(before) = subject(draft.image(), leader, proposal).cloned() else { return };
@@ -45,6 +45,7 @@ fn is_sound(image: &Image, partition: &Partition, leader: BrokerId, proposal: &I
 }
 
 pub fn distrust(draft: &mut Draft, broker: BrokerId, damaged: &[PartitionId]) {
+    disks::end_doubt(draft, broker);
     let (mut news, mut tally) = (Vec::new(), Tally::default());
     for &id in damaged {
         let Some(before) = draft.image().partition(id).cloned() else { continue };

@@ -108,6 +108,7 @@ impl Inbox {
             | Request::Echo(_)
             | Request::EchoForAdmin(_)
             | Request::ReportClock(_)
+            | Request::ReportFrames(_)
             | Request::ReportUnreadable(_)
             | Request::ReportSetAside(_) => 0,
         };

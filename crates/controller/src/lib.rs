@@ -11,6 +11,7 @@ mod admin;
 mod brokers;
 mod budget;
 mod clocks;
+mod disks;
 mod draft;
 mod floating;
 mod floors;
@@ -38,6 +39,7 @@ use shoal_base::{BrokerId, Moment, Now, Sender, Threshold, Verdict, earliest, th
 use shoal_metadata::{Acl, Admin, AgeClock, Image, Record, Refusal, Request, UsageReport, Warrant, words};
 
 use crate::admin::{Desk, EFFORT_A_DECISION, SizeLimit, Warrants};
+use crate::disks::Frames;
 use crate::draft::Draft;
 use crate::floating::Floating;
 use crate::history::History;
@@ -66,6 +68,7 @@ pub struct Controller {
     creations: Creations,
     history: History,
     reports: Reports,
+    frames: Frames,
     resignations: Resignations,
     repair: Repair,
     floating: Floating,
@@ -85,6 +88,7 @@ impl Controller {
             creations: Creations::default(),
             history: History::new(me, now.at, clock),
             reports: Reports::default(),
+            frames: Frames::default(),
             resignations: Resignations::default(),
             repair: Repair::new(now.at),
             floating: Floating::default(),
@@ -139,6 +143,7 @@ impl Controller {
     pub fn decide(&mut self, now: Now, image: &Image) -> Decision {
         let is_due = self.repair.is_due(now.at)
             || self.floating.is_due(now.at)
+            || self.frames.deadline().is_some_and(|at| at <= now.at)
             || self.creations.deadline().is_some_and(|at| at <= now.at)
             || self.refill_at.is_some_and(|at| at <= now.at);
         if !self.inbox.is_ripe(now.at, image) && !is_due {
@@ -179,6 +184,7 @@ impl Controller {
                 }
                 Request::RenewEpochs(led) => leadership::renew_epochs(&mut draft, from.id, &led),
                 Request::RaiseFloors(deleted) => floors::hear(&mut draft, from.id, &deleted),
+                Request::ReportFrames(frames) => self.frames.hear(&draft, from, frames),
                 Request::ReportLogs(reports) => self.reports.hear(&draft, from, &reports),
                 Request::ReportDamage(damaged) => in_sync::distrust(&mut draft, from.id, &damaged),
                 Request::ReportVerified(verified) => {
@@ -243,6 +249,7 @@ impl Controller {
         if draft.len() > 0 {
             self.repair.wake(now.at);
         }
+        self.frames.record(&mut draft);
         self.refill_at = budget::refill(&mut draft);
         Decision { records: draft.into_records(), replies, deleted_acls }
     }
@@ -267,6 +274,7 @@ impl Controller {
             self.creations.deadline(),
             self.repair.deadline(),
             self.floating.deadline(),
+            self.frames.deadline(),
             self.refill_at,
         ])
     }

@@ -7,6 +7,9 @@
 //! A blank copy is no evidence, however many there are. With fewer than two others, the election waits until
 //! every member has reported. If all are blank, even a single copy, it waits for a disk to return, or for an operator.
 //!
+//! Nor do two copies vouch for each other if the metadata shows that both of their disks may be old. They wait for every
+//! member too. A disk that is known to have gone back is no better than a blank one when it comes to that.
+//!
 //! A demoted broker may be unable to feed the others, so it wins only if they cannot do without it. The same goes for
 //! one that has just had to give the partition up.
 
@@ -185,14 +188,17 @@ impl Reports {
         let covered = |member: &Replica| report(member).filter(|its| reach(its) <= reach(&furthest));
         let is_witness = |member: &&Replica| self.is_witness(image, id, member, &furthest);
         let wins = if members().all(|member| covered(member).is_some()) {
-            !partition.is_all_blank()
+            !image.has_only_forgetful_disks(partition)
         } else {
             let has_waited = self.current(image, id).any(|heard| draft.now() - heard.since >= WAIT_FOR_ALL);
             let may_report = |member: &Replica| match image.is_live(member.broker) {
                 true => allowed(member.broker),
                 false => draft.history.is_after_blackout(draft.now()),
             };
+            let has_sound_disk = members().filter(is_witness).any(|member| !image.may_be_old(member.broker));
+            mark!("controller: an election waits because two disks may be old", if !has_sound_disk && members().filter(is_witness).count() > 1);
             members().filter(is_witness).count() >= Partition::WITNESSES
+                && has_sound_disk
                 && (has_waited || members().all(|member| report(member).is_some() || !may_report(member)))
         };
         mark!("controller: an election waits because copies are blank", if !wins && partition.blank().count() > 1);

@@ -5,7 +5,7 @@ use std::net::{IpAddr, SocketAddr};
 use serde::{Deserialize, Serialize};
 use shoal_base::{BrokerId, DiskId, Incarnation, Sender};
 
-use crate::{BrokerHealth, SetAside, Unreadable};
+use crate::{BrokerHealth, LogDisk, SetAside, Unreadable};
 
 /// Where clients are told to connect.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -23,12 +23,17 @@ pub struct Registration {
     pub client_endpoint: Endpoint,
     pub peer_address: SocketAddr,
     /// The disk that holds its logs. It is known once they have been recovered.
-    pub disk: Option<DiskId>,
+    #[serde(with = "crate::log_disk")]
+    pub disk: Option<LogDisk>,
     /// The address at which it takes clients, if another broker is to hold that while this one is down.
     pub floating_ip: Option<IpAddr>,
 }
 
 impl Registration {
+    pub fn disk_id(&self) -> Option<DiskId> {
+        self.disk.map(|disk| disk.mark.id)
+    }
+
     pub fn sender(&self) -> Sender {
         Sender { id: self.id, incarnation: self.incarnation, address: self.peer_address }
     }

@@ -16,7 +16,7 @@ use crate::packed::Packed;
 use crate::partitions::PAGE;
 use crate::{
     Access, Broker, BrokerHealth, Budget, ClockState, DeletedNames, Delta, Event, FloatingIp, Lineage,
-    Losses, Partition, Quotas, Record, Settings, Topic,
+    LogDisk, Losses, Partition, Quotas, Record, Settings, Standing, Topic,
 };
 
 const DELETED_TOPICS_KEPT: usize = 1000;
@@ -74,6 +74,25 @@ impl Image {
 
     pub fn is_live(&self, id: BrokerId) -> bool {
         self.broker(id).is_some_and(Broker::is_live)
+    }
+
+    pub fn disk_of(&self, id: BrokerId) -> Option<LogDisk> {
+        self.broker(id)?.registration.disk
+    }
+
+    /// Whether the broker has come back with a disk that does not continue the one that it had.
+    pub fn may_be_old(&self, id: BrokerId) -> bool {
+        self.disk_of(id).is_some_and(LogDisk::may_be_old)
+    }
+
+    /// Whether every in-sync replica is on another disk than it was, or on one that has gone back.
+    pub fn has_only_forgetful_disks(&self, partition: &Partition) -> bool {
+        let has_gone_back = |id| self.disk_of(id).is_some_and(LogDisk::has_gone_back);
+        partition.replicas.iter().all(|replica| match replica.standing {
+            Standing::Trusted => false,
+            Standing::Suspect => replica.missing_disk.is_some() || has_gone_back(replica.broker),
+            Standing::Behind => true,
+        })
     }
 
     /// Whether this is the broker's newest registered run.
@@ -188,7 +207,7 @@ impl Image {
             let epoch = LeaderEpoch(partition.epoch.0.saturating_add_unsigned(LEAP));
             let version = partition.version.wrapping_add(LEAP);
             let mut lineage = self.lineage(id).cloned().unwrap_or_default();
-            lineage.add_recovery(epoch, 0);
+            lineage.add_take_over(epoch);
             let changed = Record::PartitionChanged(id, Partition { epoch, version, ..partition.clone() });
             [changed, Record::LineageChanged(id, Box::new(lineage))]
         };
@@ -240,6 +259,18 @@ impl Image {
             Record::FloatingIpChanged(ip, Some(address)) => _ = self.floating_ips.insert(ip, *address),
             Record::FloatingIpChanged(ip, None) => _ = self.floating_ips.remove(&ip),
             Record::AddressRetired(id) => self.edit_broker(id, |it| it.registration.floating_ip = None),
+            Record::FramesSynced(synced) => {
+                for (id, frames) in synced {
+                    self.edit_broker(id, |it| {
+                        it.registration
+                            .disk
+                            .iter_mut()
+                            .for_each(|disk| disk.mark.frames = disk.mark.frames.max(frames))
+                    });
+                }
+            }
+            Record::DiskVouchedFor(id) => self
+                .edit_broker(id, |it| it.registration.disk.iter_mut().for_each(|disk| disk.expected = None)),
             Record::BrokerRemoved(id) => {
                 self.brokers.remove(&id);
                 delta.brokers.push(id);

@@ -5,6 +5,8 @@ use shoal_base::{BrokerId, LeaderEpoch, Offset};
 
 const RECOVERIES_KEPT: usize = 8;
 const REMOVALS_KEPT: usize = 8;
+/// In place of a recovery's offset. It doubts a log from its beginning, as zero does.
+const TAKE_OVER: Offset = -1;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Lineage {
@@ -23,8 +25,13 @@ impl Lineage {
         self.recoveries.push((epoch, end));
         if self.recoveries.len() > RECOVERIES_KEPT {
             let (_, oldest_end) = self.recoveries.remove(0);
-            self.recoveries[0].1 = self.recoveries[0].1.min(oldest_end);
+            self.recoveries[0].1 = self.recoveries[0].1.min(oldest_end).max(0);
         }
+    }
+
+    /// The epoch follows decisions that were lost, of which nothing is known.
+    pub fn add_take_over(&mut self, epoch: LeaderEpoch) {
+        self.add_recovery(epoch, TAKE_OVER);
     }
 
     pub fn recovery_epochs(&self) -> impl Iterator<Item = LeaderEpoch> {
@@ -45,7 +52,23 @@ impl Lineage {
     /// The offset from which today's leader may lack committed records of a log that last agreed with
     /// the leader of `epoch`. `None` if every leader since then was vouched for, and so holds them all.
     pub fn doubtful_from(&self, epoch: Option<LeaderEpoch>) -> Option<Offset> {
-        self.recoveries.iter().filter(|&&(began, _)| Some(began) > epoch).map(|&(_, end)| end).min()
+        self.recoveries.iter().filter(|&&(began, _)| Some(began) > epoch).map(|&(_, end)| end.max(0)).min()
+    }
+
+    /// The same for the log of a replica that has been removed, and that knows its records below `committed` to be committed.
+    /// If the removal came before a take-over, every replica that the take-over trusted had those.
+    pub fn doubtful_in_removed(
+        &self,
+        broker: BrokerId,
+        epoch: Option<LeaderEpoch>,
+        committed: Offset,
+    ) -> Option<Offset> {
+        let removed_in = self.removals.iter().filter(|it| it.0 == broker).map(|it| it.1).max();
+        let from = |&(began, end): &(LeaderEpoch, Offset)| match removed_in {
+            Some(without) if end == TAKE_OVER && epoch < Some(without) && without < began => committed,
+            _ => end.max(0),
+        };
+        self.recoveries.iter().filter(|&&(began, _)| Some(began) > epoch).map(from).min()
     }
 
     /// The offset from which the leader of `later` may have had other records than a log that last agreed with the
@@ -56,7 +79,7 @@ impl Lineage {
         let between = (0..)
             .zip(&self.recoveries)
             .filter(|&(place, &(began, _))| began > earlier && (began <= later || may_be_merged(place)));
-        between.map(|(_, &(_, end))| end).min()
+        between.map(|(_, &(_, end))| end.max(0)).min()
     }
 
     /// Whether the broker's replica was removed after `epoch`, or may have been before all removals on record.

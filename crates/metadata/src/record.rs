@@ -67,4 +67,8 @@ pub enum Record {
     UnreadableChanged(BrokerId, Box<Unreadable>),
     /// Who has yet to confirm the deletion of the topic of this name. `None` frees the name.
     NameHeld(String, Option<Box<NameHold>>),
+    /// The write-ahead log of each of these brokers has synced at least so many frames.
+    FramesSynced(Vec<(BrokerId, u64)>),
+    /// The broker's disk may have been old, but each of its replicas has since been vouched for or dropped.
+    DiskVouchedFor(BrokerId),
 }

@@ -69,6 +69,8 @@ pub enum Request {
     RaiseFloors(Vec<(PartitionId, LeaderEpoch, Floor)>),
     /// In these versions, moves wait for the sender, which has read its copies through since and found no damage.
     ReportVerified(Vec<(PartitionId, u32)>),
+    /// The sender's write-ahead log has synced so many frames, which hold records that its [mark](crate::DiskMark) lacks.
+    ReportFrames(u64),
 }
 
 impl Request {
@@ -84,7 +86,7 @@ impl Request {
     pub fn is_routine(&self, image: &Image) -> bool {
         match self {
             Self::ChangeInSync(proposals) => proposals.iter().all(|proposal| proposal.is_routine(image)),
-            Self::ReportClock(_) | Self::ReportRefusals { .. } => true,
+            Self::ReportClock(_) | Self::ReportRefusals { .. } | Self::ReportFrames(_) => true,
             _ => false,
         }
     }
@@ -127,6 +129,8 @@ pub struct LogReport {
     /// The last epoch whose start this log has reached.
     pub stamp: Option<LeaderEpoch>,
     pub start: Offset,
+    /// The high watermark, as far as the log knows it.
+    pub committed: Offset,
     pub end: Offset,
 }
 

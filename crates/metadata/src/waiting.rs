@@ -18,8 +18,18 @@ impl Image {
         let others_up = up.iter().filter(|broker| !blank.contains(broker)).count();
         Some(if partition.is_all_blank() {
             format!("waiting for a disk to be mounted again: {came_back}, and no other copy was in sync")
+        } else if self.has_only_forgetful_disks(partition) {
+            let all = list(&Vec::from_iter(partition.in_sync()), "and");
+            format!(
+                "waiting for a newer disk: {all} came back with less than before, and no other copy was in sync"
+            )
         } else if !blank.is_empty() && !down.is_empty() && others_up < Partition::WITNESSES {
             format!("waiting for {} to return, which may hold more: {came_back}", list(&down, "or"))
+        } else if !up.is_empty() && !down.is_empty() && up.iter().all(|&broker| self.may_be_old(broker)) {
+            let (down, up) = (list(&down, "or"), list(&up, "and"));
+            format!(
+                "waiting for {down} to return, which may hold more: {up} came back with a restored or copied disk"
+            )
         } else if up.len() >= Partition::WITNESSES || down.is_empty() {
             let hearing = format!("waiting to hear how far the log reaches on {}", list(&up, "and"));
             match down.is_empty() {

@@ -104,6 +104,8 @@ fn one_of_each_kind() -> Vec<Record> {
                 NameHold { topic, in_sync_sets: [vec![broker].into()].into(), coordinators: vec![28] }.into(),
             ),
         ),
+        Record::FramesSynced(vec![(broker, 31)]),
+        Record::DiskVouchedFor(broker),
     ]
 }
 
@@ -149,6 +151,8 @@ fn records_and_images_keep_their_bytes() {
         kind 28: 76d80c0f
         kind 29: 83158694
         kind 30: 1c8a6676
+        kind 31: 820e780d
+        kind 32: 6fd1e427
         image: f1f52d8d
     "#]]
     .assert_eq(&checksums);

@@ -8,6 +8,7 @@ use bytes::Bytes;
 use shoal_api::{self as api, Api, ConnectionId};
 use shoal_base::{Frame, Moment, Now, earliest, mark};
 use shoal_disk::Disk;
+use shoal_metadata::DiskMark;
 use shoal_replication::{self as replication, LinkId, Replicas};
 use shoal_storage::{Done, Identity, Job, Limits, Store};
 use shoal_view::Modes;
@@ -84,7 +85,8 @@ impl DataPlane {
     /// Blocks while it reads the journal.
     pub fn recover(config: &Config, disk: &dyn Disk, limits: Limits) -> io::Result<Self> {
         let store = Store::recover_with(disk, limits)?;
-        let disk = Identity::claim(disk, config.registration.id, config.registration.incarnation.0)?;
+        let id = Identity::claim(disk, config.registration.id, config.registration.incarnation.0)?;
+        let disk = DiskMark { id, birth: Store::birth(disk), frames: store.frames() };
         Ok(Self {
             api: Api::new(config.registration.id, config.seed, config.policy.clone()),
             replicas: Replicas::new(config.registration.sender(), store),
@@ -152,6 +154,7 @@ impl DataPlane {
                     FromData::Checkup(replicas.disk_health(now), Box::new(api.load(now, replicas, modes)));
                 self.outputs.push(DataOutput::Control(checkup));
                 let reports = replicas.unreported_set_aside().into_iter().chain(replicas.unreported_damage());
+                let reports = reports.chain(replicas.unreported_frames());
                 self.outputs.extend(reports.map(FromData::Ask).map(DataOutput::Control));
                 if self.has_floating_ip {
                     self.outputs

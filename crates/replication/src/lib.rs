@@ -19,6 +19,7 @@ mod deleted_topics;
 mod echo;
 mod expiry;
 mod follower;
+mod frames;
 mod inbox;
 mod isolation;
 mod leader;

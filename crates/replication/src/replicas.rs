@@ -10,7 +10,7 @@ use shoal_storage::{self as storage, Done, Health, Job, ProducerUsage, Store};
 
 use crate::catch_up::Throttle;
 use crate::comparison::Comparison;
-use crate::context::{AfterSync, Context, Copying};
+use crate::context::{AfterSync, Asked, Context, Copying};
 use crate::damage::Damage;
 use crate::deleted_topics::DeletionReporter;
 use crate::echo::Echoes;
@@ -44,6 +44,7 @@ pub struct Replicas {
     pub(crate) unparked_at: Moment,
     pub(crate) sounded_at: Moment,
     pub(crate) usage_reporter: UsageReporter,
+    pub(crate) frames_reported: Asked,
     review_at: Option<Moment>,
     comparison: Comparison,
     stride: Stride,
@@ -95,6 +96,7 @@ impl Replicas {
             unparked_at: Moment::START,
             sounded_at: Moment::START,
             usage_reporter: UsageReporter::default(),
+            frames_reported: Asked::default(),
             review_at: None,
             comparison: Comparison::default(),
             stride: Stride::default(),

@@ -91,6 +91,7 @@ impl Replicas {
                         epoch: *epoch,
                         stamp,
                         start: log.start(),
+                        committed: log.committed(),
                         end,
                     });
                 }

@@ -48,6 +48,12 @@ pub fn may_discard(cx: &mut Context, id: PartitionId, from: Offset) -> bool {
     cx.store.set_aside(id, from, certainty(log, from))
 }
 
+fn may_discard_removed(cx: &mut Context, id: PartitionId) -> bool {
+    let log = cx.log(id);
+    let of_removed = |it: &Lineage| it.doubtful_in_removed(cx.me.id, log.agreed_epoch(), log.committed());
+    may_discard(cx, id, cx.image.lineage(id).and_then(of_removed).unwrap_or(0))
+}
+
 /// Raises the log's start, but not over records that a later leader's offsets may not stand for. Those are
 /// dealt with when the two logs are compared.
 pub fn delete_before(cx: &mut Context, id: PartitionId, start: Offset) {
@@ -94,7 +100,7 @@ impl Replicas {
         } else if !is_foreign && image.lineage(id).is_some_and(was_removed) {
             let since = *self.removed_at.entry(id).or_insert(cx.now.at);
             let has_leader = image.partition(id).is_some_and(|partition| partition.leader.is_some());
-            cx.now.at - since >= KEEP_REMOVED && has_leader && may_discard(cx, id, 0)
+            cx.now.at - since >= KEEP_REMOVED && has_leader && may_discard_removed(cx, id)
         } else {
             mark!("replication: the metadata has forgotten a topic", if image.topic(id.topic).is_none());
             mark!("replication: a forgotten topic's id was given out again", if is_foreign);

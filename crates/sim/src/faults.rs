@@ -366,6 +366,13 @@ impl Sim {
         }
     }
 
+    /// Kills the broker, and puts a copy of the backup's files in place of its logs.
+    pub fn restore_files(&self, backup: &Backup) {
+        info!("* b{} is killed, and the files of its logs copied from a backup", backup.broker);
+        let (disk, rotten) = &backup.disks[Drive::Logs as usize];
+        self.replace_disk(backup.broker, Drive::Logs, disk.copy_files(), *rotten);
+    }
+
     /// Puts a running broker's disks back, and lets the same run go on from them with nothing else in its memory.
     pub fn revert(&self, backup: &Backup) {
         let run = self.world().process(backup.broker).expect("the broker runs").incarnation;

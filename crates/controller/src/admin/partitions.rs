@@ -111,6 +111,9 @@ pub fn elect_unvouched(draft: &mut Draft, reports: &Reports, id: PartitionId) ->
     for replica in after.replicas.iter_mut().filter(|replica| replica.is_in_sync()) {
         replica.standing = Standing::Suspect;
     }
-    reports.crown(draft, id, &before, after, best.broker, Some(0));
+    // Committed records are the same in every log, unless a decision that parted their histories has been forgotten.
+    let report =
+        reports.of(image, id, best.broker).filter(|it| it.stamp < Some(before.epoch) && !it.is_blank());
+    reports.crown(draft, id, &before, after, best.broker, Some(report.map_or(0, |it| it.committed)));
     Ok(())
 }

@@ -126,7 +126,14 @@ impl Chaos {
     fn report(&mut self, broker: i32) {
         let reports = self.world.image.partitions().map(|(id, partition)| {
             let end = self.held.get(&(id, BrokerId(broker))).copied().unwrap_or(0);
-            LogReport { partition: id, epoch: partition.epoch, stamp: Some(LeaderEpoch(0)), start: 0, end }
+            LogReport {
+                partition: id,
+                epoch: partition.epoch,
+                stamp: Some(LeaderEpoch(0)),
+                start: 0,
+                committed: 0,
+                end,
+            }
         });
         self.world.queue(broker, Request::ReportLogs(reports.collect()));
     }

@@ -156,7 +156,8 @@ fn two_reports_elect_by_stamp_before_length() {
 fn a_report_dies_with_its_epoch_and_with_its_process() {
     let mut world = world();
     world.restart([1, 2, 3]);
-    let early = LogReport { partition: P, epoch: LeaderEpoch(0), stamp: None, start: 0, end: 0 };
+    let early =
+        LogReport { partition: P, epoch: LeaderEpoch(0), stamp: None, start: 0, committed: 0, end: 0 };
     world.send(3, Request::ReportLogs(vec![early]));
     world.report(1, 0, 5);
     world.restart([1]);
@@ -235,7 +236,8 @@ fn a_damaged_log_does_not_yield_to_a_blank_one() {
     world.fence([3]);
     world.restart([1, 2]);
     for (broker, end) in [(1, LogReport::YIELDS), (2, 0)] {
-        let report = LogReport { partition: P, epoch: world.p().epoch, stamp: None, start: 0, end };
+        let report =
+            LogReport { partition: P, epoch: world.p().epoch, stamp: None, start: 0, committed: 0, end };
         world.send(broker, Request::ReportLogs(vec![report]));
     }
     assert_eq!(world.show(), "1? 2? 3-");

@@ -276,8 +276,14 @@ impl World {
     }
 
     pub fn report(&mut self, from: i32, stamp: i32, end: i64) {
-        let report =
-            LogReport { partition: P, epoch: self.p().epoch, stamp: Some(LeaderEpoch(stamp)), start: 0, end };
+        let report = LogReport {
+            partition: P,
+            epoch: self.p().epoch,
+            stamp: Some(LeaderEpoch(stamp)),
+            start: 0,
+            committed: 0,
+            end,
+        };
         self.send(from, Request::ReportLogs(vec![report]));
     }
 

@@ -62,7 +62,10 @@ impl ControlPlane {
             }
             ControlInput::JoinList(list) => self.quorum.handle_join_list(now, list),
             ControlInput::Disk(done) => self.quorum.handle_done(now, done),
-            ControlInput::Data(FromData::Ask(request)) => self.ask(now, request),
+            ControlInput::Data(FromData::Ask(request)) => {
+                self.life.note_request(&request);
+                self.ask(now, request)
+            }
             ControlInput::Data(FromData::Admin(token, admin, warrant)) => {
                 self.errands.add(now.at, token, admin, warrant)
             }

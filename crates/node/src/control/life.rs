@@ -4,8 +4,8 @@
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use shoal_base::{BrokerId, DiskId, Incarnation, Moment, earliest};
-use shoal_metadata::{Claim, Duty, Image, Registration, Request};
+use shoal_base::{BrokerId, Incarnation, Moment, earliest};
+use shoal_metadata::{Claim, DiskMark, Duty, Image, LogDisk, Registration, Request};
 
 use super::addresses::OwnAddress;
 
@@ -37,6 +37,7 @@ pub enum Step {
 
 pub struct Life {
     me: Registration,
+    frames_told: Option<u64>,
     registered: bool,
     handed_over: bool,
     twin: Option<Twin>,
@@ -58,6 +59,7 @@ impl Life {
     pub fn new(me: Registration) -> Self {
         Self {
             me,
+            frames_told: None,
             registered: false,
             handed_over: false,
             twin: None,
@@ -72,8 +74,23 @@ impl Life {
     }
 
     /// This comes before the first checkup, and so before the broker registers.
-    pub fn handle_disk(&mut self, disk: DiskId) {
-        self.me.disk = Some(disk);
+    pub fn handle_disk(&mut self, disk: DiskMark) {
+        (self.me.disk, self.frames_told) = (Some(LogDisk::new(disk)), Some(disk.frames));
+    }
+
+    /// To be called with whatever the data thread asks of the controller.
+    pub fn note_request(&mut self, request: &Request) {
+        if let &Request::ReportFrames(frames) = request {
+            self.frames_told = self.frames_told.max(Some(frames));
+        }
+    }
+
+    /// Whether this run is on record with more frames than it remembers having told of. Only a machine that was put back
+    /// to a snapshot with its memory forgets that.
+    pub fn is_reverted(&self, image: &Image) -> bool {
+        let on_record =
+            image.disk_of(self.me.id).filter(|_| image.is_current(self.me.id, self.me.incarnation));
+        on_record.zip(self.frames_told).is_some_and(|(disk, told)| disk.mark.frames > told)
     }
 
     /// The controller has refused our registration. Only its word counts: a firewall may hide the twin from us, and

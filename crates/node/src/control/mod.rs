@@ -165,10 +165,7 @@ impl ControlPlane {
 
     pub fn poll(&mut self, now: Now, outputs: &mut Vec<ControlOutput>) {
         if self.membership.is_reverted() {
-            // Only a new run is a suspect, which others must vouch for.
-            let reason =
-                "this machine was put back to a snapshot while the broker ran; start the broker again";
-            return outputs.push(ControlOutput::Exit(Err(reason.to_owned())));
+            return outputs.push(exit_of_a_reverted_run());
         }
         self.excuse_last_turn(now.at);
         self.polled_at = now.at;
@@ -192,6 +189,10 @@ impl ControlPlane {
             let defers = self.membership.is_unfit_to_control() && self.quorum.controller().is_some();
             self.quorum.step_aside(defers || self.life.has_handed_over());
             self.poll_quorum(now);
+            // The data thread must not see this image, by which it may lead.
+            if self.life.is_reverted(self.quorum.image()) {
+                return outputs.push(exit_of_a_reverted_run());
+            }
             self.spread_news(now);
             self.poll_membership(now);
             self.poll_addresses(now);
@@ -451,4 +452,10 @@ impl ControlPlane {
     fn post(&mut self, to: SocketAddr, letter: &Letter) {
         self.outputs.push(ControlOutput::Message(to, envelope::seal(self.quorum.cluster(), self.me, letter)));
     }
+}
+
+/// Only a new run is a suspect, which others must vouch for.
+fn exit_of_a_reverted_run() -> ControlOutput {
+    let reason = "this machine was put back to a snapshot while the broker ran; start the broker again";
+    ControlOutput::Exit(Err(reason.to_owned()))
 }

@@ -64,8 +64,14 @@ fn an_old_delete_records_spares_what_is_written_after_a_single_copy_lost_its_dis
 #[test]
 fn an_old_delete_records_holds_for_a_restored_disk_and_spares_what_is_written_to_it() {
     delete_records_and_forget(|cluster, holder| {
+        // Its registration tells the metadata how far the disk has got, however little time has passed.
+        cluster.start(&[holder]);
+        cluster.await_healthy();
+        cluster.stop(holder);
         cluster.disk(holder).restore();
         cluster.start(&[holder]);
+        cluster.await_status(holder, &["waiting for a newer disk"]);
+        cluster.run(holder, "force-leader --yes");
     });
 }
 

@@ -30,20 +30,41 @@ fn await_metric(cluster: &Cluster, name: &str, value: f64) {
     wait_for(&format!("{name} is {value}"), || cluster.metric(2, name).filter(|&it| it == value));
 }
 
+/// Brokers 0 and 1 come back from a blackout on backups, and 2 stays down. Returns what only that one holds.
+fn restore_two_of_three(cluster: &mut Cluster) -> Vec<String> {
+    cluster.await_voters(5);
+    create(cluster, &[0, 1, 2]);
+    [0, 1].into_iter().for_each(|broker| cluster.back_up(broker));
+    // Enough to reach segments, as well as memory.
+    let newer = values(&"x".repeat(5000), 3000);
+    cluster.produce(0, "t", &newer);
+    sleep(SETTLED);
+    cluster.cut_power(&cluster.everyone());
+    [0, 1].into_iter().for_each(|broker| cluster.disk(broker).restore_part("logs"));
+    cluster.start(&[0, 1, 3, 4]);
+    cluster.await_status(0, &["Failing.", "Broker 2 is dead", "came back with"]);
+    newer
+}
+
+#[test]
+fn two_restored_disks_wait_for_the_third_copy() {
+    without_load(5, |cluster| {
+        let newer = restore_two_of_three(cluster);
+        sleep(Duration::from_secs(8));
+        cluster.await_status(0, &["Failing.", "came back with"]);
+        cluster.start(&[2]);
+        cluster.run(0, "status --wait 60");
+        assert_eq!(cluster.consume(0, "t").len(), 1 + newer.len());
+    });
+}
+
 #[test]
 fn the_last_copy_is_set_aside_when_two_old_disks_have_outvoted_it() {
     without_load(5, |cluster| {
-        cluster.await_voters(5);
-        create(cluster, &[0, 1, 2]);
-        [0, 1].into_iter().for_each(|broker| cluster.back_up(broker));
-        // Enough to reach segments, as well as memory.
-        let lost = values(&"x".repeat(5000), 3000);
-        cluster.produce(0, "t", &lost);
-        sleep(SETTLED);
-        cluster.cut_power(&cluster.everyone());
-        [0, 1].into_iter().for_each(|broker| cluster.disk(broker).restore_part("logs"));
-        cluster.start(&[0, 1, 3, 4]);
+        let lost = restore_two_of_three(cluster);
+        cluster.run(0, "force-leader t --yes");
         cluster.await_status(0, &["Every partition takes writes", "Broker 2 is dead"]);
+        cluster.run(0, "losses acknowledge");
         cluster.produce(0, "t", &values("y", 10));
 
         cluster.start(&[2]);

@@ -2,6 +2,7 @@
 //! and never by a broker's own hand: `check::survivors` says what is still demanded.
 
 use std::rc::Rc;
+use std::time::Duration;
 
 use shoal_base::BrokerId;
 use tracing::info;
@@ -15,7 +16,14 @@ enum Kind {
     BlankLogs,
     OldOrBlankLogs,
     OldMetadata,
+    /// Logs are put back file by file.
+    CopiedLogs,
+    /// Logs are put back from snapshots of their devices, which the metadata has had time to leave behind.
+    LongOutdatedLogs,
 }
+
+/// For brokers to report how far their disks have got, and for the controller to record that.
+const TIME_TO_OUTDATE: Duration = secs(30);
 
 struct Disaster<'a> {
     sim: &'a Sim,
@@ -35,7 +43,12 @@ pub async fn strike(sim: &Sim) {
     let mut dice = sim.dice();
     let forgets_topic = dice.chance(0.35);
     let kinds = [Kind::BlankLogs, Kind::OldOrBlankLogs, Kind::OldMetadata];
-    let kind = if forgets_topic { Kind::OldMetadata } else { dice.pick(&kinds) };
+    let restored = [Kind::CopiedLogs, Kind::CopiedLogs, Kind::LongOutdatedLogs];
+    let kind = match dice.chance(0.3) {
+        _ if forgets_topic => Kind::OldMetadata,
+        true => dice.pick(&restored),
+        false => dice.pick(&kinds),
+    };
     let config =
         vec![("retention.ms", "-1".to_owned()), ("segment.bytes", dice.scale(1024, 8192).to_string())];
     let (partitions, copies) = (dice.scale(1, 4) as i32, dice.pick(&[1, 2, 3, 3, 3, 3]));
@@ -53,6 +66,10 @@ impl Disaster<'_> {
         sim.brokers().into_iter().for_each(|broker| sim.cut_power(broker));
         crowd.disperse(sim);
         let mut survivors = Survivors::of(sim, &self.partitions);
+        let is_restored = matches!(self.kind, Kind::CopiedLogs | Kind::LongOutdatedLogs);
+        if is_restored {
+            survivors.count_only_in_sync();
+        }
         sim.waive_all();
 
         let unmounted = self.forget(&old_disks);
@@ -73,8 +90,8 @@ impl Disaster<'_> {
         // The logs of removed replicas are kept for a while, and files are reported with the next checkup.
         sim.sleep(secs(8)).await;
 
-        let knows_what_is_blank = self.kind != Kind::OldOrBlankLogs;
-        let serves_survivors = self.kind == Kind::BlankLogs && !is_impatient;
+        let knows_what_is_blank = matches!(self.kind, Kind::BlankLogs | Kind::OldMetadata);
+        let serves_survivors = (self.kind == Kind::BlankLogs || is_restored) && !is_impatient;
         survivors.check(sim, Demands { knows_what_is_blank, serves_survivors });
     }
 
@@ -88,6 +105,9 @@ impl Disaster<'_> {
         sim.sleep(self.dice.span(ms(100), secs(1))).await;
         if !self.forgets_topic && self.dice.chance(0.6) {
             old_disks = back_up();
+        }
+        if self.kind == Kind::LongOutdatedLogs {
+            sim.sleep(TIME_TO_OUTDATE).await;
         }
         // It may miss writes, or that its replica is removed.
         if self.dice.chance(0.5) {
@@ -117,12 +137,15 @@ impl Disaster<'_> {
             if !self.dice.chance(share) {
                 continue;
             }
-            if self.kind == Kind::OldOrBlankLogs && self.dice.chance(0.7) {
-                sim.restore(old, &[Drive::Logs]);
-                continue;
+            match self.kind {
+                Kind::CopiedLogs => sim.restore_files(old),
+                Kind::LongOutdatedLogs => sim.restore(old, &[Drive::Logs]),
+                Kind::OldOrBlankLogs if self.dice.chance(0.7) => sim.restore(old, &[Drive::Logs]),
+                _ => {
+                    unmounted.extend(self.dice.chance(0.3).then(|| sim.copy_disks(old.broker)));
+                    sim.wipe(old.broker, &[Drive::Logs]);
+                }
             }
-            unmounted.extend(self.dice.chance(0.3).then(|| sim.copy_disks(old.broker)));
-            sim.wipe(old.broker, &[Drive::Logs]);
         }
         unmounted
     }

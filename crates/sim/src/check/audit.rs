@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use shoal_base::{BrokerId, Now, Offset, PartitionId};
 use shoal_disk::MemoryDisk;
-use shoal_metadata::{Duty, Standing};
+use shoal_metadata::{Duty, LogDisk, Standing};
 use shoal_storage::{Lookup, Store};
 
 use super::order::describe;
@@ -137,12 +137,14 @@ impl World {
 
     /// Within the promises nothing is lost, so only an operator's override may raise an alarm.
     pub fn audit_alarms(&self) {
-        // After a take-over nobody knows what the in-sync sets were, so a log that cannot be compared is set aside.
-        let mut was_taken_over = false;
-        let mut alarms = self.checks.order.newest.losses().texts().filter(|text| {
-            was_taken_over |= text.contains("took over");
-            !(text.contains("override") || was_taken_over && text.contains("set them aside"))
-        });
+        let is_doubted_in_vain = |&it: &BrokerId| {
+            self.checks.order.newest.disk_of(it).is_some_and(LogDisk::has_gone_back)
+                && !self.checks.ever_forgetful.contains(&it)
+        };
+        if let Some(broker) = self.brokers().find(is_doubted_in_vain) {
+            broken!(NoSilentLoss, "broker {broker} has lost nothing, but its disk is said to have gone back");
+        }
+        let mut alarms = self.checks.order.newest.losses().texts().filter(|text| !text.contains("override"));
         if let Some(alarm) = alarms.next().filter(|_| !self.checks.may_have_lost) {
             broken!(NoSilentLoss, "nothing was lost, but an alarm says that {alarm}");
         }

@@ -7,7 +7,8 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use shoal_base::{BrokerId, LeaderEpoch, PartitionId};
-use shoal_metadata::{Partition, Replica, Standing};
+use shoal_metadata::{LogDisk, Partition, Replica, Standing};
+use shoal_storage::Identity;
 
 use super::order::describe;
 use crate::promise::broken;
@@ -187,7 +188,7 @@ impl World {
     }
 
     /// A replica that has restarted needs a second to vouch for it. A blank copy vouches for nobody, and then
-    /// every member must be heard.
+    /// every member must be heard. So must they if both disks are restored ones.
     fn has_successor(&self, id: PartitionId, partition: &Partition) -> bool {
         let steady = || {
             partition
@@ -200,14 +201,28 @@ impl World {
             let mut logs = self.process(broker).into_iter().flat_map(|it| it.data.replicas().logs());
             logs.all(|(held, log)| held != id || log.stamp().is_some())
         };
-        // The metadata's word that a disk is missing excuses a wait only if a fault bears it out.
-        let has_its_disk =
-            |it: &&Replica| it.missing_disk.is_none() || !self.checks.ever_forgetful.contains(&it.broker);
-        let witnesses = members().filter(has_its_disk).filter(|it| is_stamped(it.broker));
-        let needs_no_override = members().any(|it| has_its_disk(&it));
+        let has_its_disk = |it: &&Replica| !self.lacks_its_disk(it);
+        let witnesses = || members().filter(has_its_disk).filter(|it| is_stamped(it.broker));
+        let needs_no_override =
+            members().filter(has_its_disk).any(|it| !self.is_restored(it.broker, LogDisk::has_gone_back));
         steady().any(|replica| replica.standing == Standing::Trusted && self.is_registered(replica.broker))
-            || witnesses.count() >= Partition::WITNESSES
+            || witnesses().count() >= Partition::WITNESSES
+                && witnesses().any(|it| !self.is_restored(it.broker, LogDisk::may_be_old))
             || (members().count() == partition.in_sync().count() && needs_no_override)
+    }
+
+    /// The metadata's word that a disk is missing excuses a wait only if a fault bears it out, and only while it is so.
+    fn lacks_its_disk(&self, replica: &Replica) -> bool {
+        let present =
+            || Identity::read(&self.machine(replica.broker).device(Drive::Logs).disk.copy()).ok()?.disk;
+        self.checks.ever_forgetful.contains(&replica.broker)
+            && replica.missing_disk.is_some_and(|missing| present() != Some(missing))
+    }
+
+    /// Likewise its word that a disk is old.
+    fn is_restored(&self, broker: BrokerId, is_old: fn(LogDisk) -> bool) -> bool {
+        self.checks.ever_forgetful.contains(&broker)
+            && self.checks.order.newest.disk_of(broker).is_some_and(is_old)
     }
 
     /// Brokers that have long been well are not enough: they may only just have become voters, or trusted.

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use shoal_base::{BrokerId, LeaderEpoch, PartitionId};
-use shoal_metadata::{Image, Partition, Registration, Standing};
+use shoal_metadata::{DiskMark, Image, LogDisk, Partition, Registration, Standing};
 use tracing::info;
 
 use super::room::check_moves;
@@ -109,11 +109,11 @@ fn check_succession(earlier: &Image, later: &Image) {
         later.partition(id).is_none_or(|is| is == was || (is_later(is.version) && is.epoch >= was.epoch))
     });
     let brokers_grew = earlier.brokers().all(|was| {
-        let retired = Registration { floating_ip: None, ..was.registration.clone() };
         later.broker(was.id()).is_none_or(|is| {
-            is.ordinal > was.ordinal
-                || is.registration == was.registration
-                || is.registration == retired && !is.is_live()
+            let disk = was.registration.disk.zip(is.registration.disk).map(|(was, is)| gone_on(was, is));
+            let same = Registration { disk, ..was.registration.clone() };
+            let retired = Registration { floating_ip: None, ..same.clone() };
+            is.ordinal > was.ordinal || is.registration == same || is.registration == retired && !is.is_live()
         })
     });
     if earlier.cluster != later.cluster
@@ -129,6 +129,12 @@ fn check_succession(earlier: &Image, later: &Image) {
             earlier.index
         );
     }
+}
+
+/// Within one run, a disk can only sync more frames, and be vouched for.
+fn gone_on(was: LogDisk, is: LogDisk) -> LogDisk {
+    let mark = DiskMark { frames: was.mark.frames.max(is.mark.frames), ..was.mark };
+    LogDisk { mark, expected: is.expected.and(was.expected) }
 }
 
 fn narrate(before: &Image, after: &Image) {

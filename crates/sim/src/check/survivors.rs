@@ -27,7 +27,7 @@ type Placed = (Offset, RecordId);
 pub struct Demands {
     /// No log was rolled back, so every loss can be known.
     pub knows_what_is_blank: bool,
-    /// Disks were only blank and the operator waited, so whatever a replica still held must be served.
+    /// Disks were blank or could be seen to be old, and the operator waited, so whatever a replica still held must be served.
     pub serves_survivors: bool,
 }
 
@@ -58,7 +58,7 @@ impl Survivors {
             (id, entries.map(|(offset, entry)| (offset, entry.record)).collect())
         };
         let replicas =
-            topic.partitions().map(|(id, partition)| (id, partition.destination().collect())).collect();
+            topic.partitions().map(|(id, partition)| (id, partition.brokers().collect())).collect();
         Self {
             acknowledged: partitions.iter().map(of_partition).collect(),
             topic,
@@ -66,6 +66,11 @@ impl Survivors {
             held: BTreeMap::new(),
             taken_away: BTreeSet::new(),
         }
+    }
+
+    /// A replica that was out of sync may be outvoted by copies that are old and cannot be known to be.
+    pub fn count_only_in_sync(&mut self) {
+        self.replicas = self.topic.partitions().map(|(id, it)| (id, it.in_sync().collect())).collect();
     }
 
     /// To be called whenever the broker is about to start on another disk.
@@ -111,7 +116,7 @@ impl Survivors {
                 }
                 let holds = |broker: &BrokerId| self.held[broker].contains_key(placed);
                 if self.replicas[&id].iter().any(holds) && demands.serves_survivors {
-                    broken!(Durability, "{what} survived, but was outvoted by blank disks");
+                    broken!(Durability, "{what} survived, but was outvoted by blank or old disks");
                 }
                 if image.losses().open() == 0
                     && (demands.knows_what_is_blank || known_committed == Some(true))

@@ -5,12 +5,12 @@ use std::time::Duration;
 
 use shoal_auth::Entropy;
 use shoal_base::{BrokerId, Incarnation};
-use shoal_disk::Disk;
+use shoal_disk::{Disk, MemoryDisk};
 use shoal_metadata::{Endpoint, Registration};
 use shoal_node::{
     Config, ControlInput, ControlOutput, ControlPlane, DataInput, DataPlane, Passwords, Policy,
 };
-use shoal_storage::Identity;
+use shoal_storage::{Identity, Limits, Store};
 use tracing::info;
 
 use super::clients::{Clients, HONEST_USERS};
@@ -119,7 +119,9 @@ impl World {
             broken!(NoSilentLoss, "broker {broker} has disowned a disk that has lost nothing");
         }
         // What lies behind damage is kept before it is erased, and that takes room.
-        let waits_for_room = logs.rotten && data.as_ref().is_err_and(shoal_disk::is_full);
+        let waits_for_room = logs.rotten
+            && data.as_ref().is_err_and(shoal_disk::is_full)
+            && has_records_to_keep(&logs.disk, limits);
         let planes = control
             .map_err(|why| why.to_string())
             .and_then(|control| Ok((control, data.map_err(|why| why.to_string())?)));
@@ -251,4 +253,19 @@ impl World {
         _ = process.data.replicas().store().note_stop(&self.machine(broker).device(Drive::Logs).disk);
         self.kill(broker);
     }
+}
+
+/// Whether a start that had the room would put anything into a new file of what it cannot use.
+fn has_records_to_keep(disk: &MemoryDisk, limits: Limits) -> bool {
+    let disk = disk.copy();
+    let kept = || {
+        disk.files()
+            .into_iter()
+            .filter(|(name, _)| name.ends_with(".lost"))
+            .map(|(_, size)| size)
+            .sum::<u64>()
+    };
+    let before = kept();
+    disk.set_capacity(None);
+    Store::recover_with(&disk, limits).is_ok() && kept() > before
 }

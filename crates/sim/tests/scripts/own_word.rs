@@ -1,8 +1,10 @@
 //! An old disk, a new one or a new process is not believed on its own word, and an override loses no more than it must.
 
+use std::time::Duration;
+
 use shoal_base::BrokerId;
 use shoal_metadata::Standing;
-use shoal_sim::{Drive, Setup, ms, script_from_nothing, secs};
+use shoal_sim::{Backup, Drive, Setup, Sim, ms, script_from_nothing, secs};
 
 use crate::cast::*;
 
@@ -139,14 +141,16 @@ fn a_machine_that_is_reverted_with_its_memory_restarts_and_must_be_vouched_for()
     });
 }
 
-/// A known bug: `journal/bug-reverted-machine-stays-trusted.md`.
-#[test]
-#[should_panic(expected = "the reverted copy does not lead")]
-fn a_reverted_machine_is_noticed_though_every_witness_has_restarted() {
-    apart(async |sim| {
+/// By then the metadata shows that a disk has synced a write.
+const RECORDED: Duration = secs(26);
+
+/// No witness remembers B, and the only other copy is down.
+fn revert_unwitnessed(since_the_write: Duration) {
+    apart(async move |sim| {
         let (partition, mut producer) = written(sim, "t", &[A, B]).await;
         let snapshot = sim.copy_disks(B);
         producer.write().await;
+        sim.sleep(since_the_write).await;
         sim.waive(&partition.topic);
         sim.isolate(&[B]);
         sim.crash(A);
@@ -161,36 +165,176 @@ fn a_reverted_machine_is_noticed_though_every_witness_has_restarted() {
     });
 }
 
-/// Two disks are rolled back after a write. The third broker starts this much later than the others.
-fn two_old_disks_and_a_late_third(late_by: std::time::Duration) {
+#[test]
+fn a_reverted_machine_is_noticed_by_what_the_metadata_knows_of_its_disk() {
+    revert_unwitnessed(RECORDED);
+}
+
+/// A known bug: `journal/bug-reverted-machine-stays-trusted.md`.
+#[test]
+#[should_panic(expected = "the reverted copy does not lead")]
+fn a_reverted_machine_is_noticed_though_every_witness_has_restarted() {
+    revert_unwitnessed(Duration::ZERO);
+}
+
+fn restore_device(sim: &Sim, backup: &Backup) {
+    sim.restore(backup, Drive::BOTH);
+}
+
+/// Two disks are rolled back some time after a write. The third broker starts this much later than the others.
+fn two_old_disks_and_a_late_third(restore: fn(&Sim, &Backup), since_the_write: Duration, late_by: Duration) {
     apart(async move |sim| {
         let (partition, mut producer) = written(sim, "t", &[C, A, B]).await;
         let copies = [A, B].map(|broker| sim.copy_disks(broker));
         let last = producer.write().await;
+        sim.sleep(since_the_write).await;
         blackout(sim);
         sim.waive(&partition.topic);
-        copies.iter().for_each(|copy| sim.restore(copy, Drive::BOTH));
+        copies.iter().for_each(|copy| restore(sim, copy));
         sim.all_but(&[C]).into_iter().for_each(|broker| sim.start(broker));
         sim.sleep(late_by).await;
+        let waiting = waiting_for(sim, &partition);
         sim.start(C);
         sim.settle().await;
         sim.sleep(secs(2)).await;
         let is_kept = sim.log_of(A, &partition).is_some_and(|log| log.end > last);
         assert!(is_kept || sim.image().losses().open() > 0, "the last write is gone with no alarm");
         assert!(is_kept, "the good copy was outvoted");
+        assert!(
+            late_by < FOR_GOOD || waiting.starts_with("waiting for broker 7 to return, which may hold more")
+        );
     });
 }
 
 #[test]
 fn two_old_disks_give_a_third_copy_the_time_to_start_after_a_blackout() {
-    two_old_disks_and_a_late_third(secs(4));
+    two_old_disks_and_a_late_third(restore_device, Duration::ZERO, secs(4));
+}
+
+#[test]
+fn two_disks_that_were_copied_from_backups_wait_for_the_third() {
+    two_old_disks_and_a_late_third(Sim::restore_files, Duration::ZERO, FOR_GOOD);
+}
+
+#[test]
+fn two_snapshots_that_the_metadata_has_left_behind_wait_for_the_third() {
+    two_old_disks_and_a_late_third(restore_device, RECORDED, FOR_GOOD);
 }
 
 /// A known bug: `journal/bug-two-old-disks-outvote.md`.
 #[test]
 #[should_panic(expected = "the good copy was outvoted")]
 fn two_old_disks_do_not_outvote_a_third_copy_that_returns_much_later() {
-    two_old_disks_and_a_late_third(FOR_GOOD);
+    two_old_disks_and_a_late_third(restore_device, Duration::ZERO, FOR_GOOD);
+}
+
+#[test]
+fn one_restored_disk_beside_a_sound_one_needs_no_third() {
+    apart(async |sim| {
+        let (_, mut producer) = written(sim, "t", &[C, A, B]).await;
+        let copy = sim.copy_disks(A);
+        let last = producer.write().await;
+        sim.sleep(RECORDED).await;
+        blackout(sim);
+        sim.restore_files(&copy);
+        sim.all_but(&[C]).into_iter().for_each(|broker| sim.start(broker));
+        assert_eq!(sim.within(FAILOVER, "writes resume", producer.write()).await, last + 1);
+    });
+}
+
+#[test]
+fn copies_that_have_all_gone_back_wait_for_a_newer_disk() {
+    apart(async |sim| {
+        let (partition, mut producer) = written(sim, "t", &[A, B, C]).await;
+        let copies = [A, B, C].map(|broker| sim.copy_disks(broker));
+        let last = producer.write().await;
+        sim.sleep(RECORDED).await;
+        blackout(sim);
+        let newer = sim.copy_disks(C);
+        copies.iter().for_each(|copy| sim.restore_files(copy));
+        sim.heal();
+        sim.expect(FAILOVER, "the election begins", || sim.leader_of(&partition).is_none()).await;
+        sim.expect_throughout(FOR_GOOD, "nobody leads", || sim.leader_of(&partition).is_none()).await;
+        assert!(waiting_for(sim, &partition).starts_with("waiting for a newer disk"));
+
+        sim.restore(&newer, &[Drive::Logs]);
+        sim.start(C);
+        assert_eq!(sim.within(FAILOVER, "writes resume", producer.write()).await, last + 1);
+    });
+}
+
+/// Its log is never compared with the leader's, since it has been replaced by the time that it returns.
+#[test]
+fn a_copy_that_missed_an_override_raises_no_alarm_for_what_the_winner_had() {
+    apart(async |sim| {
+        let (partition, mut producer) = written(sim, "t", &[A, B]).await;
+        producer.write().await;
+        [A, B].into_iter().for_each(|broker| sim.cut_power(broker));
+        sim.start(B);
+        sim.sleep(FAILOVER).await;
+        sim.force_leader(&partition).await.unwrap();
+        sim.reassign_at(B, &partition, Some(&[B, C])).await.unwrap();
+        sim.expect(FAILOVER, "A is replaced", || sim.state_of(&partition).unwrap().replica(A).is_none())
+            .await;
+        sim.start(A);
+        sim.sleep(FOR_GOOD).await;
+        assert_eq!(sim.image().losses().raised, 1, "only the override raises an alarm");
+    });
+}
+
+#[test]
+fn a_copy_that_was_removed_before_a_take_over_raises_no_alarm() {
+    apart(async |sim| {
+        let [lost @ .., heir] = voters::<5>(sim).await;
+        let (partition, _) = written(sim, "t", &[A, B, C]).await;
+        sim.reassign(&partition, Some(&[A, B])).await.unwrap();
+        sim.expect(FAILOVER, "C is removed", || sim.state_of(&partition).unwrap().replica(C).is_none()).await;
+        sim.sleep(ms(500)).await;
+        sim.crash(C);
+        lost.iter().for_each(|&broker| sim.cut_power(broker));
+        sim.sleep(secs(5)).await;
+        sim.restart_with_take_over(heir);
+        sim.expect(FAILOVER, "it takes over", || sim.controller() == Some(heir)).await;
+        sim.start(C);
+        sim.sleep(FOR_GOOD).await;
+        assert_eq!(sim.image().losses().raised, 1, "only the take-over raises an alarm");
+        lost.iter().for_each(|&broker| sim.wipe(broker, Drive::BOTH));
+    });
+}
+
+/// A known bug: `journal/bug-removed-copy-is-only-set-aside.md`.
+#[test]
+#[should_panic(expected = "the records that the removed copy held are served")]
+fn an_override_falls_back_on_a_copy_that_was_just_removed() {
+    apart(async |sim| {
+        let (partition, _) = written(sim, "t", &[A]).await;
+        sim.reassign(&partition, Some(&[B])).await.unwrap();
+        sim.expect(FAILOVER, "A is removed", || sim.state_of(&partition).unwrap().replica(A).is_none()).await;
+        sim.waive(&partition.topic);
+        sim.wipe(B, &[Drive::Logs]);
+        sim.start(B);
+        sim.sleep(FAILOVER).await;
+        sim.force_leader(&partition).await.unwrap();
+        let holds = |leader| sim.log_of(leader, &partition).is_some_and(|log| log.committed == 1);
+        let what = "the records that the removed copy held are served";
+        sim.expect(FAILOVER, what, || sim.leader_of(&partition).is_some_and(holds)).await;
+    });
+}
+
+#[test]
+fn an_operator_can_bring_back_a_copy_that_was_just_removed() {
+    apart(async |sim| {
+        let (partition, mut producer) = written(sim, "t", &[A]).await;
+        sim.reassign(&partition, Some(&[B])).await.unwrap();
+        sim.expect(FAILOVER, "A is removed", || sim.state_of(&partition).unwrap().replica(A).is_none()).await;
+        sim.wipe(B, &[Drive::Logs]);
+        sim.start(B);
+        sim.sleep(FAILOVER).await;
+        sim.reassign(&partition, Some(&[A, B])).await.unwrap();
+        sim.sleep(secs(1)).await;
+        sim.force_leader(&partition).await.unwrap();
+        assert_eq!(sim.within(FAILOVER, "writes resume", producer.write()).await, 1);
+    });
 }
 
 /// A known bug: `journal/bug-rollback-unseen.md`.

@@ -119,6 +119,8 @@ pub(crate) struct Journal {
     cut_meanwhile: [bool; 2],
     /// The number of the last frame that was synced on this disk, or zero.
     last_synced: u64,
+    /// The same, of the frames with records that this run has written.
+    last_with_records: u64,
     /// Bytes of frames since the last checkpoint began.
     length: u64,
     gathering: Vec<Entry>,
@@ -150,6 +152,7 @@ impl Journal {
             shrinking: None,
             cut_meanwhile: [false; 2],
             last_synced: next.number - 1,
+            last_with_records: 0,
             length,
             gathering: Vec::new(),
             gathered_weight: 0,
@@ -202,6 +205,20 @@ impl Journal {
     /// for all that is left of a store that has lost both.
     pub fn has_begun(&self) -> bool {
         self.last_synced > 0
+    }
+
+    /// How many frames are synced. It goes back only if the disk does.
+    pub fn frames(&self) -> u64 {
+        self.last_synced
+    }
+
+    pub fn last_frame_with_records(&self) -> u64 {
+        self.last_with_records
+    }
+
+    /// A copy of the folder has another. The file is never made anew for as long as the disk keeps its id.
+    pub fn birth(disk: &dyn Disk) -> Option<u64> {
+        disk.open_existing(FILES[0]).ok()?.birth()
     }
 
     /// Blocks. After this, a start knows that the last synced frame was whole.
@@ -323,6 +340,9 @@ impl Journal {
         }
         (self.retry_at, self.last_synced) = (None, write.frame.mark.number);
         let Frame { mark, size, is_shared, entries, weight, last, .. } = write.frame;
+        if entries.iter().any(|(_, change)| matches!(change, Change::Append { .. })) {
+            self.last_with_records = mark.number;
+        }
         self.weight -= weight;
         self.synced = self.synced.max(last);
         Ok(Written { entries, shared_at: is_shared.then_some((mark.shared, size)) })

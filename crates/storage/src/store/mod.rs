@@ -22,6 +22,7 @@ use rustc_hash::FxHashMap;
 use shoal_base::{
     Batch, ClusterId, LeaderEpoch, Moment, Now, Offset, PartitionId, Retention, Stall, Timekeeper, earliest,
 };
+use shoal_disk::Disk;
 
 use self::checkpointing::Checkpoints;
 use self::flushing::Tails;
@@ -219,6 +220,21 @@ impl Store {
 
     pub fn synced(&self) -> Ticket {
         self.journal.synced()
+    }
+
+    /// How many frames the write-ahead log has synced. It goes back only if the disk does.
+    pub fn frames(&self) -> u64 {
+        self.journal.frames()
+    }
+
+    /// The same, up to the last frame with records. It is zero until this run has written some.
+    pub fn frames_with_records(&self) -> u64 {
+        self.journal.last_frame_with_records()
+    }
+
+    /// When the files of the write-ahead log were made, if the file system says.
+    pub fn birth(disk: &dyn Disk) -> Option<u64> {
+        Journal::birth(disk)
     }
 
     pub fn health(&self, now: Now) -> Health {

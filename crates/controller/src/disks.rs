@@ -1,0 +1,57 @@
+//! Keeps a record of how far each broker's disk has got, and compares it with the disk that the broker comes back with.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use shoal_base::{BrokerId, Incarnation, Moment, Sender, mark};
+use shoal_metadata::{Partition, Record, Registration, Standing};
+
+use crate::draft::Draft;
+
+/// The reports of so long share one record, however many brokers there are. A cluster without writes has none.
+const GATHER_FOR: Duration = Duration::from_secs(20);
+
+#[derive(Default)]
+pub struct Frames {
+    reported: BTreeMap<BrokerId, (Incarnation, u64)>,
+    due: Option<Moment>,
+}
+
+impl Frames {
+    pub fn hear(&mut self, draft: &Draft, from: Sender, frames: u64) {
+        self.reported.insert(from.id, (from.incarnation, frames));
+        self.due.get_or_insert(draft.now() + GATHER_FOR);
+    }
+
+    pub fn deadline(&self) -> Option<Moment> {
+        self.due
+    }
+
+    pub fn record(&mut self, draft: &mut Draft) {
+        if self.due.take_if(|at| *at <= draft.now()).is_some() {
+            let reported = std::mem::take(&mut self.reported).into_iter();
+            let current = reported.filter(|&(id, (run, _))| draft.image().is_current(id, run));
+            let frames = current.map(|(id, (_, frames))| (id, frames)).collect();
+            draft.push(Record::FramesSynced(frames));
+        }
+    }
+}
+
+/// Ends the doubt about a broker's disk, if no replica is left that it could be about. To be called before any more of
+/// them become suspects.
+pub fn end_doubt(draft: &mut Draft, broker: BrokerId) {
+    let is_suspect =
+        |partition: &Partition| partition.replica(broker).is_some_and(|it| it.standing == Standing::Suspect);
+    if draft.image().may_be_old(broker) && !draft.image().partitions().any(|(_, it)| is_suspect(it)) {
+        draft.push(Record::DiskVouchedFor(broker));
+    }
+}
+
+/// Records a new run, with what its disk is worth.
+pub fn register(draft: &mut Draft, registration: &Registration) {
+    end_doubt(draft, registration.id);
+    let vouched = draft.image().disk_of(registration.id).map(|last| last.expected.unwrap_or(last.mark));
+    let disk = registration.disk.map(|disk| vouched.map_or(disk, |vouched| disk.compared_with(vouched)));
+    mark!("controller: a broker's disk has gone back", if disk.is_some_and(|it| it.has_gone_back()));
+    draft.push(Record::BrokerRegistered(Box::new(Registration { disk, ..registration.clone() })));
+}
