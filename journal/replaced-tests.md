@@ -426,7 +426,7 @@ form of the test of logins, which it had asked for, and the row about the fence,
 | `thousands_of_dead_clients…` | It no longer waits for the broker to accept the connections. | **Restored** to its form at `a6a1108`. |
 | `a_broker_that_leads_all_the_traffic…` | The 60 s for relief no longer pause. The load still lasts as long as the story. | **Restored** |
 | `all_that_was_acknowledged_is_read_from_disks…` | A leader that cannot be reached is forgiven only after the restart. | **Restored** |
-| `strangers_at_thousands_of_addresses_do_not_hold_up_a_login` | It is no longer ignored, but has the 4 s of the other floods, where it had 1 s. | **Still weaker** than its first form: [a bug](bug-login-test-is-weaker.md). |
+| `strangers_at_thousands_of_addresses_do_not_hold_up_a_login` | It is no longer ignored, but has the 4 s of the other floods, where it had 1 s. | Weaker than its first form. The 1 s is now demanded in the simulator, [in work and not in time](bug-login-test-is-weaker.md). |
 | `a_machine_without_power_gets_the_short_wait…` | It looked for the fence in one broker's log, but only the controller logs events. It now asks that broker for the events. | As strict: the words are the same. |
 | The operator's take-over, in the simulator | The run waits until no packet of the lost voters is under way. The survivors then have 15 s to miss the controller, and one try of 5 s must succeed. | **Restored:** no belief of a broker excuses anything. |
 | The three tests of `stock_clients` | Each runs beside no other story. Their limit times some 170 clients of other people's libraries, which wait for cores too. | Limits and loads are the same. They no longer show those clients on a saturated machine, where [they do miss the limit](steady-tests.md#runs). |
@@ -480,7 +480,7 @@ A broker that is cut off or behind no longer passes an admin request on, so two 
 | `cleanup::a_deletion_does_not_make_a_deposed_leaders_tail_pass_for_written` | The leader's metadata begins to be late only when its echo is on its way. The assertions are the same. | As strict, by an independent check's reading. |
 | `voters::a_tail_that_only_a_dead_controller_held_…` | The entry that only the cut-off controller holds is the creation of the groups' topic, which needs no echo. The assertions are the same. | As strict, by an independent check's reading. But neither form asserts that the tail arose. |
 | `full_disks::if_both_restart_too_soon_the_follower_skips_…` | The write that must not fit has 200 records, not 50. Their sizes are random, and the script failed to reach its danger with 3 of 8 seeds. It now does with 16 of 16. | As strict, by an independent check's reading. |
-| `admin::a_list_config_is_appended_to_and_subtracted_from` | It demands that the edit is passed on. The resulting lists are demanded of the controller, in `warrants::a_list_is_edited_…`. | As strict, by an independent check's reading. The item that is there already is appended in that test too. Subtracting the last item is no longer tried. |
+| `admin::a_list_config_is_appended_to_and_subtracted_from` | It demands that the edit is passed on. The resulting lists are demanded of the controller, in `warrants::a_list_is_edited_…`. | As strict, by an independent check's reading. The item that is there already is appended in that test too. Subtracting the last item was left out, and has been put back there. |
 
 ## The followers' word, and the long wait for one machine
 
@@ -495,7 +495,15 @@ The verdicts are those of an independent check, by reading only.
 | `old_age::retries_are_recognised_while_a_producers_sequence_wraps` | Its four batches had to reach the leader within 50 ms of attempts that each hang up at once. It now goes on until they have. The assertions are the same. | As strict. The 50 ms were the story's premise, and no demand. |
 | The simulator's clients | `force_leader` asks a broker that runs, since a script failed by asking one without power. A client asks no silent broker for the leader again until another has answered, since a script's limit of 3 s failed twice after the cluster had named new leaders in 0.3 s. | The first is as strict. The second keeps every limit, but is **a little weaker:** a client was changed after a script had failed, for the second time. The limits of all scripts now hold only for a client that remembers which brokers were silent, and [stock clients may not](bug-stock-clients-wait-a-minute.md). |
 | `open_bugs::slow_voters_demote_nobody` | It was expected to fail at the demand that a dead leader is replaced. When that held for its seed, it got a further demand: that the dead broker is fenced. It then ran eight seeds, with the remark that the followers' word gets through now and then. Since `98b8f07` it runs one, and makes only the second demand. | **Weaker.** It still shows the open bug. But no test now demands that a dead leader is replaced while all voters are starved, so that part of the fix is not shown, and must not be relied on. **Restored** after this verdict: it makes both demands again, for one seed. |
-| The planted bug `stranded-leader-never-resigns` | It now makes the controller ignore both kinds of word, since either would hide the lack of the other. | It is a wider bug than before, and so easier to catch. It no longer shows that the leader's own resignation is needed. |
+| The planted bug `stranded-leader-never-resigns` | It now makes the controller ignore both kinds of word, since either would hide the lack of the other. | It is a wider bug than before, and so easier to catch. It no longer shows that the leader's own resignation is needed. **Restored** after this verdict: it takes out only the leader's own word again. |
+
+## Cuts in the seeds, and starved voters
+
+| Test | Change, and why | Verdict |
+|---|---|---|
+| `old_age::half_a_year_of_use_…` | It demanded that a broker has no more files in the last 20 rounds than ever in the 20 before. Two logs each go round between one and three files, by the random sizes of their records, and it failed when their peaks first met in round 46. It now makes that demand of each log, and of the other files, by themselves. | Not yet checked independently. A log that grows can no longer hide behind another, but two peaks may now meet. |
+| `open_bugs::slow_voters_demote_nobody` | Its story holds, and is now `starvation::starved_voters_replace_and_fence_a_dead_leader`, for eight seeds. The name has a new story, for what is left. | Not yet checked independently. The demands are the same. |
+| The simulator's check of a new leader | A cut of UDP no longer excuses a wait, and a leader whose links hang at large packets counts as gone. | Not yet checked independently. It only demands more. |
 
 ## Other changes since `a1e97be`
 
@@ -509,7 +517,7 @@ An independent check, by reading only, found these in the diff, where no row had
 | The simulator's exits and starts | A twin may exit if the run gave it another's id, and a broker if the run reverted its machine. A disk that has lost nothing must keep its id. | Each excuse is tied to a new fault of the run, and the new demand is stricter. |
 | The API's rig, and `large_answers_that_had_to_wait…` | The rig answers echoes, and the test demands more. | As strict, and stricter |
 | The property test of balancing by load | It lost its own fixed seed, and takes the one that all property tests get in CI. | As many inputs, but other ones. |
-| The case `nobody-demotes` | Its flood is heavier. It failed on any broker's demotion, and now fails if the flooded broker is demoted or lags. A new controller still fails it. | **A little weaker,** since the demotion of another broker now passes. |
+| The case `nobody-demotes` | Its flood is heavier. It failed on any broker's demotion, and now fails if the flooded broker is demoted or lags. A new controller still fails it. | **A little weaker,** since the demotion of another broker now passes. **Restored** after this verdict: any broker's demotion fails it again. |
 | The case `plain-lock-out` | Each guess is another password, since a repeated one is now refused from memory. | As strict: otherwise it would no longer reach the queue. |
 | The audit | A check without cases fails the run. A write that the library refuses at once is recorded as failed. It has more checks. | Stricter |
 
@@ -522,13 +530,23 @@ One is as strict as it was. The others keep an excuse, and for two of those a pa
 |---|---|---|---|
 | `check-excuses-lost-anchors` | Unchanged | The wait is needed for safety. But the excuse takes the brokers' own word for who the anchors are. `settle` limits that, since anchors must be gone 2 s after all else is well. | [anchors-window](bug-anchors-window.md), [stop-during-change-of-voters](bug-stop-during-change-of-voters.md) |
 | `check-excuses-blank-successor` | Wider: it now also excuses a blank single copy, and one restarted copy of two. | Yes. A blank copy is no evidence, and the excuse needs a disk that the run has harmed. | [wiped-plus-dead-stops](bug-wiped-plus-dead-stops.md). The two new waits are the stated costs of [single-copy-unmounted](bug-single-copy-unmounted.md) and [election-while-widening](bug-election-while-widening.md). |
-| `check-excuses-evictions` | Unchanged | Only in part. Once the run has lowered the budget, any such refusal passes, also a needless one. Scripts and the store's tests demand that steady producers are spared. | [forged-producers](bug-forged-producers.md), [evicted-retry-stored-twice](bug-evicted-retry-stored-twice.md) |
+| `check-excuses-evictions` | Narrowed since: a batch that is surely new must not be refused. | Only in part. Once the run has lowered the budget, nothing asks whether an eviction was needed. Scripts and the store's tests demand that steady producers are spared. | [forged-producers](bug-forged-producers.md), [evicted-retry-stored-twice](bug-evicted-retry-stored-twice.md) |
 | `check-heals-clocks` | A run still ends with one wrong clock. Early deletion is excused only by wrong clocks at a majority of the voters, and no longer by any two. | Yes. No broker can tell such a majority from the truth. | [clocks-wrong-together](bug-clocks-wrong-together.md) |
 | `check-accepts-set-aside` | The excuse is unchanged, but single copies are no longer exempt. | Yes. It needs a disaster beyond the one forgetful disk, and the records must still be in a file. | Not listed: records that only a removed replica held are set aside, and not served. |
 | `check-drops-lower-limit` | **Restored:** by default one machine is fenced no sooner than after 2.9 s, and one that is frozen for 2 s not at all. | There is none left for one machine. | Nothing: [frozen-machine-loses-leaders](bug-frozen-machine-loses-leaders.md) is fixed. A whole rack that is frozen still loses its leaders, [by design](failure-detection.md). |
 | `check-narrows-forgetful-voter` | Unchanged | It is a narrower assumption, which [the guarantees](../docs/guarantees.md#5-a-fault-may-cost-time-never-a-right-answer) state, and the model keeps the counter-example. | Not listed by itself: a second disk that forgets while the first one's old vote still counts. [metadata-goes-back](bug-metadata-goes-back.md) is the nearest. |
 | `check-eases-forgotten-topic` | Unchanged. The side topic of the blackouts now has `min.insync.replicas=3` too. | Yes. The old layout now waits, which `two_old_and_two_empty_voters_wait_for_the_fifth` demands, and no assertion changed. | [metadata-goes-back](bug-metadata-goes-back.md), and for the minimum [wiped-plus-dead-stops](bug-wiped-plus-dead-stops.md) |
 | `check-off-while-hook-unwell` | Narrowed: only a broker that is kept from its own address is excused, and only as a successor. | Yes. It goes by the faults of the run, and no client could reach such a broker. | [broken-hook-stops-brokers](bug-broken-hook-stops-brokers.md) |
+| `audit-excuses-exit` | **Restored** since: any exit that nobody asked for fails the run. | There is none left. | [no-start-without-room](bug-no-start-without-room.md) |
+| `audit-replaces-consumer` | **Restored** since: a deadlock fails `no_consumer_deadlocks`. The consumer is still replaced, so that the other checks have cases. | There is none left. | [librdkafka-deadlock](bug-librdkafka-deadlock.md) |
+
+## The audit's lone replica, and its schedule
+
+| Test | Change, and why | Verdict |
+|---|---|---|
+| `a_lone_replica_serves_reads` ([audit](../audit/README.md)) | It took a partition's replicas from the last view of the run, and now takes them from the time of the fault. With seed 620602 it blamed a broker that got its copy only later. | The old check was wrong once copies had moved. The demand is the same, and that record gives 30 cases where it gave 27. |
+| The audit's schedule | A run of ten minutes or more begins with a stall and with two deaths, and a lone round comes early if it would otherwise not be reached. Several runs had failed for a check without cases. | It is wider, and thinner: a run of 15 minutes has about 22 random rounds where it had 25. An old seed now draws another schedule. |
+| The storm's draws | It has one more fault and one more act, and its probes also read old records. The drills do not count towards its minutes. | It is wider. An old seed now draws other waves. |
 | `audit-excuses-exit` | Unchanged then, and since removed | Yes. It needs a start with no data folder and no free byte. | [no-start-without-room](bug-no-start-without-room.md) |
 | `audit-replaces-consumer` | Unchanged | Yes, towards the brokers. The deadlock is the library's, and a consumer that lives and gets nothing still fails the run. | [librdkafka-deadlock](bug-librdkafka-deadlock.md) |
 
@@ -546,6 +564,7 @@ One is as strict as it was. The others keep an excuse, and for two of those a pa
 | `zeros_in_place_of_the_last_frames_…` (storage) | It was expected to fail. Its writes now ask for receipts, as a single copy's do, and it has more cases and a power cut. | Not checked yet |
 | `writes_go_on_when_one_disk_is_wiped_…` (script) | It was expected to fail. It now demands a wait, and writes within 15 s of [the override](bug-lost-record-strands-new-copies.md). It no longer asks for writes without one. | Not checked yet |
 | The controller's `World`, `no_copy_leaves_while_…` and `a_move_that_was_changed_…` | Their brokers now say that they have verified their copies, since [a move to fewer waits for that](bug-unseen-damage-is-a-second-disk.md). The assertions are the same. | Not checked yet |
+| The simulator's check that a broker starts | It excuses [a start that cannot read what it must keep](bug-start-blames-the-write.md), only for that very refusal, and only while the run has both harmed that disk and made its reads fail. | Not checked yet |
 | The audit's `brokers_do_not_die_by_themselves` | It no longer excuses [an exit on a full disk](bug-no-start-without-room.md). | Not checked yet |
 ## Two rounds for a write
 
@@ -571,6 +590,34 @@ Every in-sync replica now [knows of an acknowledged record that it is committed]
 | `check_succession` | A registration had to stay the same within a run. Its count of frames may now rise, and the doubt about its disk may end. | Not checked yet |
 | `losses::the_last_copy_is_set_aside_when_two_old_disks_have_outvoted_it` (faults) | It demanded that the two elect, which is the bug. It demands that they wait, and then forces a leader. The demands on the file and its alarm are the same. | Not checked yet |
 | `deletion::an_old_delete_records_holds_for_a_restored_disk_…` (faults) | Its single copy is now seen to have gone back if the metadata has had the time, which depends on the machine's speed. The test restarts the broker first, so that it always is, and forces a leader. The demands are the same. | Not checked yet |
+## Heirs, and empty voters
+
+A restart of the process [no longer makes a voter a suspect](heirs.md). So that no test of suspects loses its fault, the quorum's world keeps no memos unless a test asks, and the clean stops in `going_on` (scripts and faults) and the voters' restarts in `regressions` clear the machine's memory.
+
+| Test | Change, and why | Verdict |
+|---|---|---|
+| `going_on::while_one_voter_of_three_has_no_power_…` (faults) | It runs with the default wait again. The crash that must wait now loses its memo too, and one that keeps it must go on. | Not checked yet |
+| The simulator's settings | They draw `silent.voter.wait.ms` from 0 upwards. A majority that lacks its anchors is excused once the operator has set it, since that is what the setting buys. | Not checked yet |
+| `check-excuses-lost-anchors` | Otherwise the excuse now also needs a voter that is no anchor to have really exited, by the run's own record. It hides [anchors-outlast-a-return](bug-anchors-outlast-a-return.md). | Not checked yet |
+| `check-narrows-forgetful-voter` | The narrower assumption now covers heirs too. It hides [lingering-candidate](bug-lingering-candidate.md), whose counter-example runs in CI. | Not checked yet |
+| `check-eases-forgotten-topic` | Unchanged. The old layout must wait. The new one hides nothing: it is [metadata-goes-back](bug-metadata-goes-back.md). The rig now restores a voter's log in place, so that voters still cannot tell. | Not checked yet |
+| `two_of_three_voters_come_back_empty_and_wait_for_the_third` (faults) | It demanded that one disk leads two empty voters, which [loses records](bug-old-voters-come-back.md) if that disk lags. It now demands the wait and its reason, then mounts one disk, and ends as before. | Not checked yet |
+| `a_voter_survives_a_crash_once_another_has_long_been_silent` | It sets the wait that was the default, and has a new name. With the default, the same story [is expected to fail](bug-reboot-beside-silent-voter.md). | Not checked yet |
+| `half_a_year_of_use_…` | It counts the files 4 s later. It had counted them during passes of compaction, so its largest count was a matter of luck. | Not checked yet |
+## Scripts that leant on their dice, and the rig's routers
+
+[steady-tests](steady-tests.md#the-rig-starved-its-own-brokers) has the runs. The verdicts are the author's until an independent check is named.
+
+| Test | Change, and why | Verdict |
+|---|---|---|
+| Every fault test with a network | Its routers run under `SCHED_RR`, where they had `nice` -20, which took the brokers' share of a busy machine. | As strict: no limit, load or company changed, and the brokers' priority is the usual one. |
+| The three tests of `stock_clients` | They still run beside no other story. Beside the others, the clients themselves wait for cores: Sarama's consumers took up to 27 s, and the guide gives 20 s on saturated cores. | The limit of 10 s is there to show that no client's time-out ended a wait. On saturated cores it cannot show that, and nothing promises it. |
+| `a_reloaded_proxy_frees_every_client…` | It also demands that the reload resets an idle connection. | Stricter |
+| `shortening_retention_frees_disks…` | Its last write is idempotent. The brokers return to service just then, so the leader may move under it, and its retry was once stored again. | As strict: the same offset is demanded, without a wait. |
+| `a_change_of_voters_is_finished…` | The drain goes to a broker that runs, and not to any. | As strict |
+| `a_forced_leader_gets_no_epoch…` | It writes twice where it wrote once, so that a replica has stored that the first is committed. | As strict: it still fails if a forced election does not leap. |
+| `half_a_year_of_use…` | It compared the greatest count of files in two spans, which swings by three as segments roll. It now does that for all other files, and demands that no file of a segment outlasts three weeks. | Stricter for a file that is left behind. Short-lived segments are no longer counted, but their records are. |
+| The simulator's seeds | 6% run on crowded disks, where it was 4%, and most of those upset a rebuild in place of waiting 4 to 16 s. A voter's metadata disk may hang for long. Three rare faults are likelier. | No check changed. |
 
 ## What we learnt
 

@@ -195,19 +195,36 @@ fn old_voters_wait_for_a_fifth_that_returns_much_later() {
 #[test]
 #[should_panic(expected = "a second history has begun")]
 fn a_disk_from_a_cluster_of_one_that_knows_of_nobody_waits_for_the_later_voters() {
+    restore_a_disk_from_a_cluster_of_one(World::cut_power);
+}
+
+#[test]
+fn a_disk_from_a_cluster_of_one_waits_if_its_machine_remembers_the_later_voters() {
+    let mut world = restore_a_disk_from_a_cluster_of_one(World::crash);
+    world.start(0);
+    world.run(ms(5000));
+    assert_eq!(world.leader(), None);
+    world.start_all();
+    world.settle();
+    assert_eq!(world.quorum(0).voters().len(), 3);
+}
+
+fn restore_a_disk_from_a_cluster_of_one(knock_down: fn(&mut World, usize)) -> World {
     let mut world = World::new(1, 3, 1);
+    world.has_memos = true;
     world.start(0);
     world.settle();
     let copy = world.machines[0].disk.copy();
     world.start_all();
     world.settle();
     world.move_voters(&[0, 1, 2]);
-    (0..3).for_each(|n| world.cut_power(n));
+    (0..3).for_each(|n| knock_down(&mut world, n));
     world.run(ms(10));
     world.ledger = Default::default();
     world.restart_with(0, copy);
     world.run(ms(20_000));
     assert!(world.leader().is_none(), "a second history has begun");
+    world
 }
 
 /// The three have seen the empty ones stand, and must not wait for them, since they do not need their votes.
@@ -317,4 +334,30 @@ fn two_former_voters_and_two_empty_disks_wait_for_a_successor_that_they_never_kn
     (1..3).for_each(|n| world.restart_with(n, MemoryDisk::new()));
     world.run(ms(20_000));
     assert!(world.leader().is_none(), "the former voters have elected");
+}
+
+/// The last pulses of the leader are held up on their way, and reach the run that is about to take over.
+#[test]
+fn a_take_over_is_not_called_off_by_the_late_words_of_a_leader_that_has_stepped_down() {
+    let mut world = World::formed(1, 5, 5);
+    let [_, heir, lost @ ..]: [_; 5] = std::array::from_fn(|n| (world.leader().unwrap() + n) % 5);
+    world.machines[heir].paused_until = world.now + ms(12_000);
+    world.run(ms(500));
+    lost.into_iter().for_each(|n| world.cut_power(n));
+    world.run(ms(9500));
+    world.machines[heir].take_over = Some(term(&world, heir));
+    world.machines[heir].paused_until = world.now;
+    world.start(heir);
+    world.until(ms(4000), |world| world.leader() == Some(heir));
+}
+
+#[test]
+fn a_take_over_is_called_off_by_a_leader_that_can_only_be_heard() {
+    let mut world = World::formed(1, 3, 3);
+    let heir = (world.leader().unwrap() + 1) % 3;
+    world.cuts.extend((0..3).map(|n| (heir, n)));
+    world.machines[heir].take_over = Some(term(&world, heir));
+    world.start(heir);
+    world.run(ms(10_000));
+    assert_eq!(world.quorum(heir).voters().len(), 3);
 }
