@@ -29,7 +29,7 @@ impl World {
         // A disk that has gone back may win an election with all the records and an older high watermark.
         let entries = self.checks.ledger.entries(partition).filter(|_| self.checks.ever_forgetful.is_empty());
         let acknowledged =
-            entries.filter(|(_, it)| it.acknowledged.is_some()).last().map_or(0, |(at, _)| at + 1);
+            entries.filter(|(_, it)| it.acknowledged.is_some()).map(|(at, _)| at + 1).max().unwrap_or(0);
         let trusted = state.replicas.iter().filter(|replica| replica.standing == Standing::Trusted);
         for broker in trusted.map(|replica| replica.broker) {
             let is_current = self.process(broker).is_some_and(|it| image.is_current(broker, it.incarnation));
