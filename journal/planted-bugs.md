@@ -137,6 +137,16 @@ Each was applied by hand and tried against the scripts of `damage.rs`, or the te
 After the rig and the simulator had changed, four bugs were planted again, near `419010f`, and each was caught: `a-pipeline-freezes-the-broker` by seed 19, `a-request-without-room-is-overtaken` by seed 6,
 `send-turn-acknowledges-unsynced-writes` by seed 2 and on real processes, and `real-folder-sync-does-nothing` on real processes. The others still apply, but the whole set has not been run on this code.
 
+## Heirs, empty voters and take-overs
+
+The seeds now hold each take-over to its rule (`check_take_over`): it keeps what a survivor had applied, gives out no epoch, index or registration again, and afterwards writes are kept as before. These were applied by hand, and not by the task.
+
+| Bug | Caught by |
+|---|---|
+| `take-over-reuses-epochs`, `take-over-reuses-registrations` | Seed 46 |
+| `heirs-do-not-count`, `heir-is-not-looked-up`, `heir-is-looked-up-only-in-what-is-applied`, `memo-vouches-for-any-disk` | The quorum's `heirs` |
+| `one-disk-leads-empty-voters`, `founders-count-as-emptied`, `copied-log-passes-for-its-original`, `lone-voter-ignores-its-memo` | The quorum's `own_word` |
+
 ## What the misses taught
 
 - **`old-reports-count` first got through everything,** even the script of execution 7: the controller drops a

@@ -24,13 +24,13 @@ pub struct Runs(BTreeMap<BrokerId, Vec<Incarnation>>);
 impl Runs {
     pub fn of(state: &State) -> Self {
         let mut runs = Self::default();
-        runs.note(state);
+        runs.note(state, &state.voter_ids());
         runs
     }
 
     /// Call after every entry. Returns whether it names a voter's run for the first time.
-    fn note(&mut self, state: &State) -> bool {
-        let registered = || state.voters.iter().filter_map(|seat| state.image.broker(seat.id));
+    fn note(&mut self, state: &State, voters: &[BrokerId]) -> bool {
+        let registered = || voters.iter().filter_map(|id| state.image.broker(*id));
         self.0.retain(|id, _| registered().any(|voter| voter.id() == *id));
         let known = self.0.len();
         for voter in registered() {
@@ -64,7 +64,7 @@ impl Consensus {
 
     /// Call after every entry that is applied.
     pub fn note_entry(&mut self, state: &State) {
-        if self.runs.note(state) && self.is_voter() {
+        if self.runs.note(state, &state.voter_ids()) && self.is_voter() {
             // If that voter comes back empty, our disk must know that it had something to forget.
             self.writer.note_change(None);
         }
@@ -84,16 +84,20 @@ impl Consensus {
             if state.apply(entry.term, &entry.data, &mut Delta::for_holder(self.me.id)).is_err() {
                 return;
             }
-            runs.note(&state);
+            // A voter is needed for the very entry that unseats it.
+            runs.note(&state, &self.voters);
         }
         self.runs_at_end = Some((end, runs));
     }
 
-    /// A run that is trusted begins a line of its own, and has that put in a memo.
+    /// A run that is trusted begins a line of its own, and has that put in a memo. A newcomer does so with the
+    /// very write that makes it trusted, since the quorum may need it from its first moment.
     pub(super) fn begin_line(&mut self) {
-        if self.is_voter() && self.is_trusted() && self.past.line != [self.me.incarnation] {
+        let is_invited =
+            !self.is_voter() && self.registered.is_some_and(|(index, _)| index <= self.leaders_commit);
+        if (self.is_trusted() || is_invited) && self.past.line != [self.me.incarnation] {
             self.past.line = vec![self.me.incarnation];
-            self.writer.note_change(None);
+            if self.is_voter() { self.writer.note_change(None) } else { self.writer.note_new_log() }
         }
     }
 }

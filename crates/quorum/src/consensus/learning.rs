@@ -145,5 +145,6 @@ impl Consensus {
         self.peers.retain(|id, _| is_voter && voters.contains(id));
         self.election.lost.retain(|id| voters.contains(id));
         self.voters = voters;
+        self.runs_at_end = None;
     }
 }

@@ -75,6 +75,7 @@ pub struct Consensus {
 /// The run of another voter that we heard from last.
 struct Peer {
     sender: Sender,
+    met: Moment,
     heard: Moment,
     trusted: bool,
     blank: bool,
@@ -203,6 +204,7 @@ impl Consensus {
         }
         let peer = Peer {
             sender: from,
+            met: now,
             heard: now,
             trusted: false,
             blank: false,

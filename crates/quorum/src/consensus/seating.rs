@@ -86,7 +86,8 @@ impl Consensus {
         }
         let mut seats = state.voters.clone();
         let mut relied_on = self.voters.clone();
-        let may_move = self.is_amid_change() || !self.is_a_voter_leaving(now, state);
+        let may_move = self.is_amid_change()
+            || !self.is_a_voter_leaving(now, state) && !self.is_a_voter_returning(now, state);
         let asked = self.leadership.as_mut().and_then(|leadership| leadership.seating.leaver.take());
         match self.next_move(now, state).filter(|_| may_move) {
             None => return self.move_anchors(now, state, false),
@@ -122,6 +123,13 @@ impl Consensus {
         let is_confirmed = self.round_confirmed_by(rest) >= round;
         self.leadership.as_mut().expect("we lead").seating.leaver = (!is_confirmed).then_some((id, round));
         is_confirmed
+    }
+
+    /// Its registration is on its way, and may end the reason for a change.
+    fn is_a_voter_returning(&self, now: Moment, state: &State) -> bool {
+        self.peers
+            .values()
+            .any(|it| now - it.met < LATELY && !state.image.is_current(it.sender.id, it.sender.incarnation))
     }
 
     /// There are four or six voters only between the two steps of a change.

@@ -2,7 +2,7 @@
 
 use shoal_disk::{Disk, MemoryDisk};
 
-use crate::world::{World, ms};
+use crate::world::{World, id, ms};
 
 /// The leader comes first.
 fn formed<const N: usize>() -> (World, [usize; N]) {
@@ -31,12 +31,12 @@ fn a_bare_majority_survives_crashes_at_any_moment() {
 
 #[test]
 fn a_crash_at_any_moment_of_a_change_of_voters_is_survived() {
-    for moment in 0..60 {
+    for (moment, leaver) in (0..180).flat_map(|moment| [(moment, 1), (moment, 2)]) {
         let mut world = World::formed(1, 4, 3);
         world.has_memos = true;
-        let [leader, other, silent] = [0, 1, 2].map(|n| (world.leader().unwrap() + n) % 3);
+        let roles @ [leader, other, silent] = [0, 1, 2].map(|n| (world.leader().unwrap() + n) % 3);
         world.cut_power(silent);
-        let wanted = [leader, other, 3].map(crate::world::id).into();
+        let wanted = [leader, roles[3 - leaver], 3].map(id).into();
         world.run(ms(500));
         world.with(leader, |process, _| process.quorum.want_voters(wanted));
         world.run(ms(moment));

@@ -2,14 +2,17 @@
 //! And what `--take-over` owes: it keeps all that a survivor knew, and gives out no number again that anybody has seen.
 
 use shoal_base::BrokerId;
-use shoal_metadata::Image;
+use shoal_metadata::{Event, Image};
 
 use crate::promise::broken;
 use crate::world::World;
 
 /// `last` is the furthest that the cluster had got, and `best` the furthest that a survivor had. The heir has registered.
 pub fn check_take_over(last: &Image, best: &Image, after: &Image, heir: BrokerId) {
-    if let Some(event) = best.events().next_back().filter(|event| after.events().all(|it| it != *event)) {
+    let is_replaced = |(number, event): &(u64, &Event)| {
+        after.numbered_events().any(|it| it.0 == *number && it.1.text != event.text)
+    };
+    if let Some((_, event)) = best.numbered_events().find(is_replaced) {
         broken!(OneOrder, "the take-over has dropped a decision that a survivor held: {event:?}");
     }
     for (id, was) in last.partitions() {
