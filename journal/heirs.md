@@ -43,7 +43,7 @@ A voter may leave a machine, go on elsewhere as a suspect that registers early, 
 | 3 | 2 | 1 | | 5,502,794* |
 | 3 | 1 | 1 | Two anchors / one | 4,933,237 / 6,308,446* |
 | 5 | 1 | 1 | | 4,851,365* |
-| 3 | 1 | 1 | A rollback | ROLLBACKSTATES* |
+| 3 | 1 | 1 | A rollback | 2,121,000* |
 
 \* Only with `--ignored`. All but the last were counted before the assumption below was extended to heirs.
 
