@@ -117,7 +117,7 @@ pub struct RaftMessage {
     pub term: u64,
     pub rpc: Rpc,
     #[serde(deserialize_with = "or_default")]
-    pub past: Past,
+    pub past: Box<Past>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

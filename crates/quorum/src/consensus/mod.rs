@@ -229,7 +229,7 @@ impl Consensus {
         peer.blank = blank;
         peer.willing = willing;
         let is_copy = past.is_copy;
-        peer.past = past;
+        peer.past = *past;
 
         let (current, end) = (term == self.raft.term, self.log().end().index);
         match rpc {
@@ -380,7 +380,7 @@ impl Consensus {
             willing: self.is_willing(now),
             term: message.term,
             rpc,
-            past: self.past.clone(),
+            past: self.past.clone().into(),
         };
         self.outbox.push((ticket, to, ours));
     }
