@@ -75,6 +75,7 @@ pub struct Consensus {
 /// The run of another voter that we heard from last.
 struct Peer {
     sender: Sender,
+    met: Moment,
     heard: Moment,
     trusted: bool,
     blank: bool,
@@ -203,6 +204,7 @@ impl Consensus {
         }
         let peer = Peer {
             sender: from,
+            met: now,
             heard: now,
             trusted: false,
             blank: false,
@@ -227,7 +229,7 @@ impl Consensus {
         peer.blank = blank;
         peer.willing = willing;
         let is_copy = past.is_copy;
-        peer.past = past;
+        peer.past = *past;
 
         let (current, end) = (term == self.raft.term, self.log().end().index);
         match rpc {
@@ -378,7 +380,7 @@ impl Consensus {
             willing: self.is_willing(now),
             term: message.term,
             rpc,
-            past: self.past.clone(),
+            past: self.past.clone().into(),
         };
         self.outbox.push((ticket, to, ours));
     }
