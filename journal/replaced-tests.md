@@ -501,7 +501,6 @@ The verdicts are those of an independent check, by reading only.
 
 | Test | Change, and why | Verdict |
 |---|---|---|
-| `old_age::half_a_year_of_use_…` | It demanded that a broker has no more files in the last 20 rounds than ever in the 20 before. Two logs each go round between one and three files, by the random sizes of their records, and it failed when their peaks first met in round 46. It now makes that demand of each log, and of the other files, by themselves. | Not yet checked independently. A log that grows can no longer hide behind another, but two peaks may now meet. |
 | `open_bugs::slow_voters_demote_nobody` | Its story holds, and is now `starvation::starved_voters_replace_and_fence_a_dead_leader`, for eight seeds. The name has a new story, for what is left. | Not yet checked independently. The demands are the same. |
 | The simulator's check of a new leader | A cut of UDP no longer excuses a wait, and a leader whose links hang at large packets counts as gone. | Not yet checked independently. It only demands more. |
 
