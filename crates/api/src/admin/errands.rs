@@ -156,6 +156,7 @@ impl Errands {
         self.first_uses.remove(&token);
         let Some(connection) = self.tokens.remove(&token) else { return };
         let errand = self.errands.get_mut(&connection).expect("an errand takes its tokens with it");
+        self.steps.change(errand.account, 1, 0);
         errand.outcomes[(token - errand.first_token) as usize] = reply
             .map(|Done { index, deleted_acls }| {
                 errand.index = errand.index.max(index);
@@ -163,7 +164,6 @@ impl Errands {
             })
             .map_err(Failure::from);
         errand.unanswered -= 1;
-        self.steps.change(errand.account, 1, 0);
         if errand.unanswered == 0 {
             self.answered.push(connection);
         }
@@ -196,11 +196,10 @@ impl Errands {
         while let Some(connection) = next(self) {
             let mut errand = self.errands.remove(&connection).expect("an errand ends once");
             self.memory.change(errand.account, errand.memory, 0);
-            self.steps.change(errand.account, errand.unanswered, 0);
             self.answered.retain(|&other| other != connection);
             self.alarms.cancel(errand.expires, connection);
             for (token, outcome) in (errand.first_token..).zip(&mut errand.outcomes) {
-                self.tokens.remove(&token);
+                self.steps.change(errand.account, usize::from(self.tokens.remove(&token).is_some()), 0);
                 if outcome.is_ok() && image.index < errand.index {
                     *outcome = Err(timed_out());
                 }

@@ -27,6 +27,7 @@ use crate::{Api, ConnectionId, Origin, Output};
 const PATIENCE: Duration = Duration::from_secs(10);
 const MAX_STRANGERS: usize = 16_384;
 const WARN_EVERY: Duration = Duration::from_secs(10);
+const KNOWS_NO_USERS: &str = "this broker has not registered, and does not know the users yet";
 
 pub(crate) fn is_for_strangers(key: ApiKey) -> bool {
     matches!(key, ApiKey::ApiVersions | ApiKey::SaslHandshake | ApiKey::SaslAuthenticate)
@@ -258,8 +259,11 @@ impl Handler for SaslAuthenticateRequest {
             return connections
                 .respond(to, &failing(ErrorCode::IllegalSaslState, "No login is under way.".into()));
         };
+        // Clients give up for good on a failed login, and try again after a hang-up.
+        let cannot_judge = |user: &str| !api.registered && !passwords.is_fixed(user);
         let outcome = match mem::replace(&mut login.stage, Stage::Unannounced) {
             Stage::Scram(hash) => match Opening::read(&self.auth_bytes) {
+                Ok(opening) if cannot_judge(&opening.user) => return connections.close(to, KNOWS_NO_USERS),
                 Ok(opening) => {
                     let credential = passwords.credential(image, &opening.user, hash);
                     let claim = Claim { user: opening.user.clone(), credential: credential.clone() };
@@ -273,6 +277,7 @@ impl Handler for SaslAuthenticateRequest {
                 challenge.judge(&self.auth_bytes).map(|(_, last_word)| (claim, last_word))
             }
             Stage::Plain => match plain::read(&self.auth_bytes) {
+                Ok((user, _)) if cannot_judge(user) => return connections.close(to, KNOWS_NO_USERS),
                 Ok((user, password)) => {
                     let credential = passwords.any_credential(image, user);
                     logins.checks.ask(

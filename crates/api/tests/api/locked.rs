@@ -20,11 +20,16 @@ pub fn allowing(user: &str, operation: Operation, kind: ResourceKind, name: &str
 
 impl Cluster {
     pub fn locked(partitions: usize) -> Self {
+        let mut cluster = Self::locked_and_unregistered(partitions);
+        cluster.show_image(0, &Delta::everything());
+        cluster
+    }
+
+    pub fn locked_and_unregistered(partitions: usize) -> Self {
         let passwords = Some(Passwords::new(Entropy([1; 32]), Some(&Password::new(ADMIN_PASSWORD))));
         let policy = Policy { passwords, certificates: true, super_users: ["User:admin".into()].into() };
         let mut cluster = Self::new(partitions);
         cluster.brokers[0].api = Api::new(BrokerId(0), 1, policy);
-        cluster.show_image(0, &Delta::everything());
         cluster
     }
 

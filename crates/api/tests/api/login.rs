@@ -87,6 +87,19 @@ fn a_wrong_password_and_an_unknown_user_get_the_same_answer_and_no_second_try() 
 }
 
 #[test]
+fn a_broker_that_knows_no_users_yet_calls_no_password_wrong_but_the_first_administrators() {
+    let mut cluster = Cluster::locked_and_unregistered(1);
+    let by_scram = cluster.connect_from(0, origin(1, false));
+    cluster.announce(by_scram, "SCRAM-SHA-256");
+    cluster.send(by_scram, 2, &saying(Opening::new("ann", "nonce".into()).write()));
+    for client in [by_scram, cluster.offer_plain(1, "ann", "pencil")] {
+        assert!(cluster.verdict(client).is_none() && cluster.has_closed(client));
+    }
+    let verdicts = [ADMIN_PASSWORD, "wrong"].map(|it| cluster.scram(Hash::Sha256, "admin", it).2.error_code);
+    assert_eq!(verdicts, [0, FAILED]);
+}
+
+#[test]
 fn a_recorded_login_does_not_work_again() {
     let mut cluster = Cluster::locked(1);
     let (_, proof, _) = cluster.scram(Hash::Sha256, "admin", ADMIN_PASSWORD);
