@@ -77,8 +77,6 @@ fn record(draft: &mut Draft, name: String, hold: NameHold) {
     draft.push(Record::NameHeld(name, (!hold.is_over()).then(|| Box::new(hold))));
 }
 
-/// A request, between its token and its warrant.
-
 /// Creations that came so soon after a deletion that its name was still held.
 #[derive(Default)]
 pub struct Creations {

@@ -5,7 +5,7 @@ use std::ops::Bound::{Excluded, Unbounded};
 
 use shoal_metadata::{Admin, Warrant};
 
-/// With its token.
+/// A request, between its token and its warrant.
 pub type Asked = (u64, Admin, Option<Warrant>);
 
 #[derive(Clone, Default, PartialEq, Eq, PartialOrd, Ord)]
