@@ -219,7 +219,7 @@ def offsets_expire_when_told(cluster):
     assert cluster.cli("settings set offsets.retention.minutes=1").returncode == 0
     member = Consumer({"bootstrap.servers": host(1), "group.id": "staying", "enable.auto.commit": False, "log_level": 0})
     member.subscribe(["t"])
-    assert until(30, lambda: member.poll(0.1) and 0 or member.assignment())
+    assert until(30, lambda: (member.poll(0.1), member.assignment())[1])
     member.commit(offsets=[TopicPartition("t", 0, 7)], asynchronous=False)
     assert commit(cluster, "empty", 7)
     seen = []

@@ -124,7 +124,7 @@ def runbook_name_is_held(cluster):
 
 @case
 def runbook_damage_everywhere(cluster):
-    """A damaged copy: no copy can read a record, so the operator deletes the records up to the end of the damage."""
+    """A damaged copy: no copy can read a record, so the operator gives it up. Then a disk is replaced."""
     cluster.grow(3), cluster.create("t")
     assert put(cluster, "t", FILLER) and put(cluster, "t", named("spoilt"))
     push_out_of_memory(cluster, "t"), push_out_of_memory(cluster, "t"), time.sleep(40)  # for a checkpoint, so that the journal is not needed
@@ -134,5 +134,9 @@ def runbook_damage_everywhere(cluster):
         return "no alarm names the damage"
     if read_until(cluster, "t", 802, 20, offset=2) < 802:
         return "the records behind the damage are not served"
-    cluster.delete_records("t", 2), time.sleep(15), cluster.cli("losses acknowledge")
-    return is_whole(cluster, 800)
+    assert cluster.cli("topic set t unclean.record.skip.enable=true").returncode == 0
+    if not until(60, lambda: cluster.cli("losses acknowledge") and cluster.healthy(2) and not lost(cluster, "t", 801)):
+        return f"the record is not skipped: {cluster.cli('status').stdout[:400]}"
+    cluster.cli("topic set t unclean.record.skip.enable=false")
+    cluster.stop(leader := cluster.leader("t")), cluster.wipe(leader), cluster.start(leader)
+    return is_whole(cluster, 801)

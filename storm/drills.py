@@ -9,7 +9,7 @@ import time
 from contextlib import contextmanager
 from pathlib import Path
 
-from rig import host, sh, until
+from rig import host, put_back, sh, until
 from talk import in_sync, note, now, producer_id
 
 DRILLS = ["long_cut", "rolling_restart", "hostile_client", "read_errors", "two_old_disks", "forced_past_blank", "forced_past_old", "take_over"]
@@ -86,8 +86,9 @@ class Drills:
         return copies
 
     def restore(self, copies):
+        """As snapshots, which a broker cannot tell by the age of its files."""
         for folder, copy in copies.items():
-            shutil.rmtree(folder), copy.rename(folder)
+            put_back(folder, copy), shutil.rmtree(copy)
 
     def after_an_override(self, lost):
         """The lost brokers return with empty disks. The alarm must stand until it is acknowledged."""
