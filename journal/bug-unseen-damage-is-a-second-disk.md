@@ -2,7 +2,7 @@
 
 **Status:** partly fixed. **Kind:** A.
 
-**What is left:** A record is lost, with an alarm, if a disk dies or is wiped while every other copy has unseen damage in that same record. With two copies one bad bit is enough, and Healthy does not rule it out. Keep three copies, and drain a broker before you wipe it. No fix is possible for this part. The script `a_wipe_costs_nothing_while_no_damage_is_known` is expected to fail.
+**What is left:** A record is lost, with an alarm, if a disk dies or is wiped while every other copy has unseen damage in that same record. With two copies one bad bit is enough, and Healthy does not rule it out. Keep three copies, and drain a broker before you wipe it. No fix is possible for this part. `a_wipe_costs_nothing_while_no_damage_is_known` is expected to fail.
 
 Damage that nobody had read used up the one forgetful disk that is allowed, because finding it later cost the whole rest of that copy. And a move could remove the only sound copy of a record.
 
@@ -16,6 +16,9 @@ Damage that nobody had read used up the one forgetful disk that is allowed, beca
 
 Tests: the scripts `a_move_to_fewer_copies_keeps_what_the_others_cannot_read` and `a_move_to_fewer_copies_waits_for_the_only_sound_one_to_come_back` fail with the planted bug `move-drops-a-copy-unread`, and
 `a_replica_that_returns_to_its_old_log_…` with `old-log-arrives-unread`. The seeds now damage every copy of a partition and then take copies away (`sim/src/chaos/rot.rs`), and seed 33 caught the first.
+
+Seed 8000184 broke the first form of this. The scrub had read a segment just before a bit flipped, and the check was answered from that read. It now forgets all earlier reads first
+(`a_log_is_verified_on_its_disk_although_it_has_just_been_read`, which failed before).
 
 **Cost.** A move to fewer copies takes as long as one read of the log, a log at a time on each broker, and not throttled. Where it is meant to bring writes back because the other copy is dead, they wait that
 long too. If the copy that stays is damaged and the other is gone for good, the move waits for [an override](bug-lost-record-strands-new-copies.md). An arriving replica reads what it has so far again

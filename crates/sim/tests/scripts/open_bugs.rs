@@ -1,9 +1,7 @@
 //! Bugs that are still open. Each story demands what the brief promises, and is expected to fail at that demand.
 //! When one passes, take its mark away, and bring its entry in the journal and the README's known issues up to date.
 
-use shoal_sim::{
-    Drive, Floating, HookFault, Setup, Sim, Starvation, TopicPartition, Trouble, ms, script, secs,
-};
+use shoal_sim::{Drive, Floating, HookFault, JobKind, Setup, Sim, TopicPartition, Trouble, ms, script, secs};
 
 use crate::cast::*;
 
@@ -22,20 +20,6 @@ fn clocks_wrong_together() {
         sim.brokers().into_iter().for_each(|broker| sim.set_wall_clock_error(broker, 20 * 86_400_000));
         let is_kept = || sim.log_of(sim.brokers()[0], &partition).is_some_and(|log| log.start == 0);
         sim.expect_throughout(secs(60), "clocks that are wrong together delete nothing", is_kept).await;
-    });
-}
-
-#[test]
-#[should_panic(expected = "starved voters fence a dead broker")]
-fn slow_voters_demote_nobody() {
-    apart(async |sim| {
-        let (partition, _) = written(sim, "t", &[A, B, C]).await;
-        let starvation = Starvation { wait: ms(700), per_kilobyte: ms(400) };
-        sim.voters().into_iter().for_each(|voter| sim.starve(voter, Some(starvation)));
-        sim.sleep(secs(10)).await;
-        sim.cut_power(A);
-        sim.expect(FAILOVER, "starved voters replace a dead leader", || is_led(sim, &partition)).await;
-        sim.expect(FAILOVER, "starved voters fence a dead broker", || !sim.image().is_live(A)).await;
     });
 }
 
@@ -78,6 +62,18 @@ fn broken_hook_stops_brokers() {
     });
 }
 
+/// To the broker this looks just as the next story does, and here it must serve the user.
+#[test]
+fn a_user_logs_in_while_no_voter_is_heard() {
+    apart_on(Setup { has_logins: true, ..Setup::of(8) }, async |sim| {
+        sim.set_user(sim.controller().unwrap(), "ann", true).await.unwrap();
+        sim.sleep(secs(1)).await;
+        sim.cut(&[A, B, C], &sim.voters());
+        sim.sleep(secs(30)).await;
+        assert!(sim.log_in(A, "ann").await.is_ok());
+    });
+}
+
 #[test]
 #[should_panic(expected = "a deleted user logs in at a broker that is cut off")]
 fn cut_off_broker_keeps_acls() {
@@ -103,5 +99,44 @@ fn demoted_leader_keeps_it() {
         sim.start(B);
         let what = "the restarted replica leads in place of a useless leader";
         sim.expect(secs(14), what, || sim.leader_of(&partition) == Some(B)).await;
+    });
+}
+
+#[test]
+#[should_panic(expected = "a leader whose disk crawls is replaced beside voters whose disks do")]
+fn slow_voters_demote_nobody() {
+    apart(async |sim| {
+        let (partition, mut producer) = written(sim, "t", &[A, B, C]).await;
+        written(sim, "u", &sim.voters()).await;
+        sim.configure_cluster(&[("slow.broker.detection.enable", false.to_string())]).await;
+        sim.voters().into_iter().for_each(|voter| sim.delay_jobs(voter, JobKind::Journal, ms(2500)));
+        sim.sleep(secs(10)).await;
+        sim.delay_jobs(A, JobKind::Journal, ms(2500));
+        producer.enqueue(1).await;
+        let what = "a leader whose disk crawls is replaced beside voters whose disks do";
+        sim.expect(FAILOVER, what, || sim.leader_of(&partition) != Some(A)).await;
+    });
+}
+
+#[test]
+#[should_panic(expected = "a leader whose journal is late most of the time is replaced")]
+fn sometimes_in_time() {
+    apart(async |sim| {
+        let (partition, mut producer) = written(sim, "t", &[A, B]).await;
+        sim.spawn(async move |_| {
+            loop {
+                producer.write().await;
+            }
+        });
+        sim.spawn(async |sim| {
+            loop {
+                sim.delay_jobs(A, JobKind::Journal, ms(2800));
+                sim.sleep(ms(2700)).await;
+                sim.delay_jobs(A, JobKind::Journal, ms(0));
+                sim.sleep(ms(400)).await;
+            }
+        });
+        let what = "a leader whose journal is late most of the time is replaced";
+        sim.expect(FOR_GOOD, what, || sim.leader_of(&partition) == Some(B)).await;
     });
 }
