@@ -42,7 +42,8 @@ impl Frames {
 pub fn end_doubt(draft: &mut Draft, broker: BrokerId) {
     let is_suspect =
         |partition: &Partition| partition.replica(broker).is_some_and(|it| it.standing == Standing::Suspect);
-    if draft.image().may_be_old(broker) && !draft.image().partitions().any(|(_, it)| is_suspect(it)) {
+    let is_doubted = draft.image().disk_of(broker).is_some_and(|disk| disk.expected.is_some());
+    if is_doubted && !draft.image().partitions().any(|(_, it)| is_suspect(it)) {
         draft.push(Record::DiskVouchedFor(broker));
     }
 }
@@ -50,8 +51,8 @@ pub fn end_doubt(draft: &mut Draft, broker: BrokerId) {
 /// Records a new run, with what its disk is worth.
 pub fn register(draft: &mut Draft, registration: &Registration) {
     end_doubt(draft, registration.id);
-    let vouched = draft.image().disk_of(registration.id).map(|last| last.expected.unwrap_or(last.mark));
-    let disk = registration.disk.map(|disk| vouched.map_or(disk, |vouched| disk.compared_with(vouched)));
+    let last = draft.image().disk_of(registration.id);
+    let disk = registration.disk.map(|disk| last.map_or(disk, |last| disk.following(last)));
     mark!("controller: a broker's disk has gone back", if disk.is_some_and(|it| it.has_gone_back()));
     draft.push(Record::BrokerRegistered(Box::new(Registration { disk, ..registration.clone() })));
 }

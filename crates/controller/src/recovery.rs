@@ -10,6 +10,8 @@
 //! Nor do two copies vouch for each other if the metadata shows that both of their disks may be old. They wait for every
 //! member too. A disk that is known to have gone back is no better than a blank one when it comes to that.
 //!
+//! Replicas that are out of sync cannot win, but they are heard: nobody wins who lacks what one of them knows to be committed.
+//!
 //! A demoted broker may be unable to feed the others, so it wins only if they cannot do without it. The same goes for
 //! one that has just had to give the partition up.
 
@@ -137,6 +139,16 @@ impl Reports {
         report.is_some_and(|report| replica.missing_disk.is_none() && !report.is_blank())
     }
 
+    /// Whether some copy, in sync or not, knows of committed records beyond this log's end. Those that an earlier election
+    /// gave up do not count, and a high watermark that is no more than its log's start shows nothing.
+    fn is_contradicted(&self, image: &Image, id: PartitionId, winner: &LogReport) -> bool {
+        self.current(image, id).map(|heard| heard.report).any(|other| {
+            let given_up = image.lineage(id).and_then(|lineage| lineage.doubtful_from(other.stamp));
+            let committed = given_up.map_or(other.committed, |from| from.min(other.committed));
+            committed > other.start && committed > winner.end.max(winner.committed)
+        })
+    }
+
     fn current(&self, image: &Image, id: PartitionId) -> impl Iterator<Item = &Heard> {
         self.heard.get(&id).into_iter().flatten().filter(|heard| counts(image, heard.from, &heard.report))
     }
@@ -177,7 +189,9 @@ impl Reports {
         // A log yields to one that held all it had committed, which a blank one has since lost. But if two members
         // have kept their disks and have never caught up with a leader, nothing has ever been acknowledged.
         let yields = |member: &Replica| report(member).is_some_and(|it| it.end == LogReport::YIELDS);
-        let is_new = |it: &&Replica| it.missing_disk.is_none() && report(it).is_some() && !yields(it);
+        let is_new = |it: &&Replica| {
+            it.missing_disk.is_none() && !image.may_be_old(it.broker) && report(it).is_some() && !yields(it)
+        };
         if furthest.is_blank()
             && members().any(yields)
             && members().filter(is_new).count() < Partition::WITNESSES
@@ -187,10 +201,17 @@ impl Reports {
 
         let covered = |member: &Replica| report(member).filter(|its| reach(its) <= reach(&furthest));
         let is_witness = |member: &&Replica| self.is_witness(image, id, member, &furthest);
+        let has_waited = self.current(image, id).any(|heard| draft.now() - heard.since >= WAIT_FOR_ALL);
+        let mut outsiders =
+            partition.replicas.iter().filter(|it| !it.is_in_sync() && draft.is_serving(it.broker));
+        if !has_waited && outsiders.any(|it| report(it).is_none())
+            || self.is_contradicted(image, id, &furthest)
+        {
+            return None;
+        }
         let wins = if members().all(|member| covered(member).is_some()) {
             !image.has_only_forgetful_disks(partition)
         } else {
-            let has_waited = self.current(image, id).any(|heard| draft.now() - heard.since >= WAIT_FOR_ALL);
             let may_report = |member: &Replica| match image.is_live(member.broker) {
                 true => allowed(member.broker),
                 false => draft.history.is_after_blackout(draft.now()),

@@ -262,10 +262,7 @@ impl Image {
             Record::FramesSynced(synced) => {
                 for (id, frames) in synced {
                     self.edit_broker(id, |it| {
-                        it.registration
-                            .disk
-                            .iter_mut()
-                            .for_each(|disk| disk.mark.frames = disk.mark.frames.max(frames))
+                        it.registration.disk.iter_mut().for_each(|disk| disk.reach(frames))
                     });
                 }
             }

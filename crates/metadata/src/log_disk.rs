@@ -30,6 +30,8 @@ impl DiskMark {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct LogDisk {
     pub mark: DiskMark,
+    /// The count of frames that it was once found to be short of, and has since reached again with other contents.
+    pub overtaken: Option<u64>,
     /// The disk on which the broker's replicas were vouched for, unless this one is known to continue it. The
     /// controller fills it in.
     pub expected: Option<DiskMark>,
@@ -37,28 +39,42 @@ pub struct LogDisk {
 
 impl LogDisk {
     pub fn new(mark: DiskMark) -> Self {
-        Self { mark, expected: None }
+        Self { mark, overtaken: None, expected: None }
     }
 
-    /// What to record when a broker registers with this disk, and its replicas were vouched for on that one.
-    pub fn compared_with(self, vouched: DiskMark) -> Self {
-        let expected = match (self.mark.has_files_of(vouched), self.mark.is_behind(vouched)) {
-            (true, false) => None,
-            // It will count those frames again, with other contents.
-            (true, true) => Some(DiskMark { frames: u64::MAX, ..vouched }),
-            (false, _) => Some(vouched),
+    /// What to record when a broker registers with this disk, after a run on `last`.
+    pub fn following(self, last: Self) -> Self {
+        let continues = |earlier: DiskMark| self.mark.has_files_of(earlier) && !self.mark.is_behind(earlier);
+        let expected = match last.expected {
+            Some(vouched) if vouched.id == self.mark.id => {
+                Some(vouched).filter(|_| !continues(vouched) || self.overtaken == Some(vouched.frames))
+            }
+            // The disk that is missing may yet be mounted again.
+            Some(missing) if last.mark.id != self.mark.id || continues(last.mark) => Some(missing),
+            _ => Some(last.mark).filter(|&vouched| !continues(vouched)),
         };
         Self { expected, ..self }
     }
 
-    /// Whether it is another disk, a copy, or one that has gone back.
+    /// Whether it is a copy of the expected disk, or has gone back. Of another disk, each replica keeps its own doubt.
     pub fn may_be_old(self) -> bool {
-        self.expected.is_some()
+        self.expected.is_some_and(|expected| expected.id == self.mark.id)
     }
 
-    /// Whether it is known to lack frames that it had synced.
+    /// The count of frames that it had synced, if it is known to lack some of them.
+    pub fn short_of(self) -> Option<u64> {
+        let expected = self.expected.filter(|_| self.may_be_old())?;
+        (self.mark.is_behind(expected) || self.overtaken == Some(expected.frames)).then_some(expected.frames)
+    }
+
     pub fn has_gone_back(self) -> bool {
-        self.expected.is_some_and(|expected| self.mark.is_behind(expected))
+        self.short_of().is_some()
+    }
+
+    /// The same run has synced so many frames by now.
+    pub(crate) fn reach(&mut self, frames: u64) {
+        self.overtaken = self.short_of().or(self.overtaken);
+        self.mark.frames = self.mark.frames.max(frames);
     }
 }
 
@@ -95,23 +111,27 @@ mod tests {
     }
 
     /// Whether the last of these may be old and has gone back, when nobody has vouched since the first.
-    fn verdict(starts: &[DiskMark]) -> (bool, bool) {
-        let register =
-            |before: LogDisk, &next| LogDisk::new(next).compared_with(before.expected.unwrap_or(before.mark));
-        let last = starts[1..].iter().fold(LogDisk::new(starts[0]), register);
+    fn verdict(starts: &[LogDisk]) -> (bool, bool) {
+        let last = starts[1..].iter().fold(starts[0], |last, next| next.following(last));
         (last.may_be_old(), last.has_gone_back())
     }
 
     #[test]
     fn a_disk_may_be_old_unless_it_continues_the_one_that_was_vouched_for() {
-        let vouched = mark(1, 1, 10);
+        let disk = |id, birth, frames| LogDisk::new(mark(id, birth, frames));
+        let (vouched, older, blank) = (disk(1, 1, 10), disk(1, 1, 9), disk(2, 2, 5));
         assert_eq!(verdict(&[vouched, vouched]), (false, false));
-        assert_eq!(verdict(&[vouched, mark(1, 2, 10)]), (true, false));
-        assert_eq!(verdict(&[vouched, mark(1, 2, 9)]), (true, true));
-        assert_eq!(verdict(&[vouched, mark(1, 1, 9), mark(1, 1, 11)]), (true, true));
-        assert_eq!(verdict(&[vouched, mark(2, 2, 0), mark(1, 1, 9)]), (true, true));
-        assert_eq!(verdict(&[vouched, mark(2, 2, 0), vouched]), (false, false));
-        assert_eq!(verdict(&[vouched, mark(1, 2, 9), vouched]), (false, false));
+        assert_eq!(verdict(&[vouched, disk(1, 2, 10)]), (true, false));
+        assert_eq!(verdict(&[vouched, disk(1, 2, 9)]), (true, true));
+        assert_eq!(
+            verdict(&[vouched, older, LogDisk { overtaken: Some(10), ..disk(1, 1, 11) }]),
+            (true, true)
+        );
+        assert_eq!(verdict(&[vouched, older, vouched]), (false, false));
+        assert_eq!(verdict(&[vouched, blank, blank, older]), (true, true));
+        assert_eq!(verdict(&[vouched, blank, blank, vouched]), (false, false));
+        assert_eq!(verdict(&[vouched, blank, blank]), (false, false));
+        assert_eq!(verdict(&[vouched, blank, disk(2, 2, 4)]), (true, true));
     }
 
     #[test]
@@ -120,6 +140,6 @@ mod tests {
         struct Field(#[serde(with = "super")] Option<LogDisk>);
         let present = mark(300, 1, 10);
         let Field(stored) = decode(&encode(&Some(present.id))).unwrap();
-        assert!(!LogDisk::new(present).compared_with(stored.unwrap().mark).may_be_old());
+        assert!(!LogDisk::new(present).following(stored.unwrap()).may_be_old());
     }
 }

@@ -32,9 +32,18 @@ impl Image {
             )
         } else if up.len() >= Partition::WITNESSES || down.is_empty() {
             let hearing = format!("waiting to hear how far the log reaches on {}", list(&up, "and"));
-            match down.is_empty() {
+            let hearing = match down.is_empty() {
                 true => hearing,
                 false => format!("{hearing}, or for {} to return if a log is blank", list(&down, "or")),
+            };
+            let outsiders =
+                partition.replicas.iter().filter(|it| !it.is_in_sync() && self.is_live(it.broker));
+            match Vec::from_iter(outsiders.map(|it| it.broker)).as_slice() {
+                [] => hearing,
+                outsiders => format!(
+                    "{hearing}; if this lasts, they have less than {}, which is out of sync",
+                    list(outsiders, "or")
+                ),
             }
         } else if up.is_empty() {
             format!("waiting for {} to return: no in-sync replica is up", list(&down, "or"))

@@ -5,7 +5,7 @@ use std::net::SocketAddr;
 use shoal_api::Troubles;
 use shoal_base::{BrokerId, Complaint, Date};
 use shoal_metadata::{
-    Admin, Delta, DiskMark, Image, Issued, QuorumStatus, Reply, Request, UsageReport, Warrant,
+    Admin, Delta, Image, Issued, LogDisk, QuorumStatus, Reply, Request, UsageReport, Warrant,
 };
 use shoal_storage::Health;
 use shoal_view::Load;
@@ -34,7 +34,7 @@ pub enum ToData {
 
 pub enum FromData {
     /// Comes first: the logs on this disk have been recovered.
-    Recovered(DiskMark),
+    Recovered(LogDisk),
     Ask(Request),
     Admin(u64, Admin, Option<Warrant>),
     Suspect(BrokerId),

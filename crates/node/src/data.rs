@@ -8,7 +8,7 @@ use bytes::Bytes;
 use shoal_api::{self as api, Api, ConnectionId};
 use shoal_base::{Frame, Moment, Now, earliest, mark};
 use shoal_disk::Disk;
-use shoal_metadata::DiskMark;
+use shoal_metadata::{DiskMark, LogDisk};
 use shoal_replication::{self as replication, LinkId, Replicas};
 use shoal_storage::{Done, Identity, Job, Limits, Store};
 use shoal_view::Modes;
@@ -86,7 +86,8 @@ impl DataPlane {
     pub fn recover(config: &Config, disk: &dyn Disk, limits: Limits) -> io::Result<Self> {
         let store = Store::recover_with(disk, limits)?;
         let id = Identity::claim(disk, config.registration.id, config.registration.incarnation.0)?;
-        let disk = DiskMark { id, birth: Store::birth(disk), frames: store.frames() };
+        let mark = DiskMark { id, birth: Store::birth(disk), frames: store.frames() };
+        let disk = LogDisk { overtaken: Identity::overtaken(disk, mark.frames)?, ..LogDisk::new(mark) };
         Ok(Self {
             api: Api::new(config.registration.id, config.seed, config.policy.clone()),
             replicas: Replicas::new(config.registration.sender(), store),

@@ -1,7 +1,7 @@
 //! What this broker is to each of its partitions, as the metadata dictates.
 
 use shoal_base::{BrokerId, LeaderEpoch, Now, PartitionId, Retention};
-use shoal_metadata::{Delta, Image, Partition};
+use shoal_metadata::{Delta, Image, LogDisk, Partition};
 use shoal_storage::{Label, Ticket};
 
 use crate::Replicas;
@@ -71,6 +71,9 @@ impl Replicas {
         self.set_time(now);
         if self.cx.image.index == 0 {
             self.cx.store.dedicate_to(image.cluster);
+            if let Some(frames) = image.disk_of(self.cx.me.id).and_then(LogDisk::short_of) {
+                self.cx.store.note_short_of(frames);
+            }
         }
         self.cx.image = image.clone();
         self.cx.store.set_producer_budget(image.settings().producer_state_bytes);

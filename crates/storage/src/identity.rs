@@ -16,6 +16,7 @@ use crate::trouble::Trouble;
 const BROKER: &str = "id.broker.";
 const CLUSTER: &str = "id.cluster.";
 const DISK: &str = "id.disk.";
+const SHORT_OF: &str = "id.was-short-of.";
 
 /// Each is `None` in a folder that has not been used yet.
 #[derive(Clone, Copy, Debug)]
@@ -61,6 +62,16 @@ impl Identity {
             disk.remove(name)?;
         }
         disk.sync_names()
+    }
+
+    /// The last count of frames that the disk was found to be short of, among those that it has reached again.
+    pub fn overtaken(disk: &dyn Disk, frames: u64) -> io::Result<Option<u64>> {
+        let noted = disk.list()?.into_iter().filter_map(|name| name.strip_prefix(SHORT_OF)?.parse().ok());
+        Ok(noted.filter(|&count| count <= frames).max())
+    }
+
+    pub(crate) fn short_of_file(frames: u64) -> String {
+        format!("{SHORT_OF}{frames}")
     }
 
     pub(crate) fn cluster_file(cluster: ClusterId) -> String {

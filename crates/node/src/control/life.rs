@@ -5,7 +5,7 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use shoal_base::{BrokerId, Incarnation, Moment, earliest};
-use shoal_metadata::{Claim, DiskMark, Duty, Image, LogDisk, Registration, Request};
+use shoal_metadata::{Claim, Duty, Image, LogDisk, Registration, Request};
 
 use super::addresses::OwnAddress;
 
@@ -74,8 +74,8 @@ impl Life {
     }
 
     /// This comes before the first checkup, and so before the broker registers.
-    pub fn handle_disk(&mut self, disk: DiskMark) {
-        (self.me.disk, self.frames_told) = (Some(LogDisk::new(disk)), Some(disk.frames));
+    pub fn handle_disk(&mut self, disk: LogDisk) {
+        (self.me.disk, self.frames_told) = (Some(disk), Some(disk.mark.frames));
     }
 
     /// To be called with whatever the data thread asks of the controller.

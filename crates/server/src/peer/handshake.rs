@@ -21,8 +21,9 @@ use super::secret::{TAG_BYTES, Tag};
 use crate::clock;
 
 const MAGIC: &[u8] = b"SHOAL";
-/// Brokers send each other what they store, so one number serves for both.
-const VERSION: u8 = crate::folder::FORMAT;
+/// Brokers send each other what they store, so it rises with the folder's format, and with any other change after which
+/// old and new brokers cannot work together.
+const VERSION: u8 = 7;
 const GREETING_BYTES: usize = MAGIC.len() + 3 + 8 + 16;
 /// The flags of a greeting.
 const WOULD_ENCRYPT: u8 = 1;

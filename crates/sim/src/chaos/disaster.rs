@@ -62,7 +62,7 @@ pub async fn strike(sim: &Sim) {
 impl Disaster<'_> {
     async fn unfold(mut self) {
         let sim = self.sim;
-        let (crowd, old_disks) = self.write_and_back_up().await;
+        let (crowd, mut old_disks) = self.write_and_back_up().await;
         sim.brokers().into_iter().for_each(|broker| sim.cut_power(broker));
         crowd.disperse(sim);
         let mut survivors = Survivors::of(sim, &self.partitions);
@@ -72,10 +72,17 @@ impl Disaster<'_> {
         }
         sim.waive_all();
 
+        let mut late = sim.any_broker();
+        if is_restored && self.dice.chance(0.7) {
+            // It is to be the one that knows better.
+            let state = sim.state_of(&self.partitions[0]).expect("it was created");
+            late = self.dice.pick(&Vec::from_iter(state.in_sync()));
+            old_disks.retain(|old| old.broker != late);
+        }
         let unmounted = self.forget(&old_disks);
         sim.brokers().into_iter().for_each(|broker| survivors.look_at(sim, broker));
         let is_impatient = self.dice.chance(0.2);
-        self.return_in_turn(is_impatient).await;
+        self.return_in_turn(late, is_impatient).await;
         for disk in unmounted {
             survivors.lose_disk_of(sim, disk.broker);
             sim.restore(&disk, &[Drive::Logs]);
@@ -151,9 +158,8 @@ impl Disaster<'_> {
     }
 
     /// One broker stays away at first, and new records may take the offsets of those that it holds.
-    async fn return_in_turn(&mut self, is_impatient: bool) {
+    async fn return_in_turn(&mut self, late: BrokerId, is_impatient: bool) {
         let sim = self.sim;
-        let late: BrokerId = sim.any_broker();
         sim.all_but(&[late]).into_iter().for_each(|broker| sim.start(broker));
         sim.sleep(self.dice.span(ms(10), secs(12))).await;
         if is_impatient {

@@ -192,7 +192,8 @@ impl World {
     }
 
     /// A replica that has restarted needs a second to vouch for it. A blank copy vouches for nobody, and then
-    /// every member must be heard. So must they if both disks are restored ones.
+    /// every member must be heard. So must they if both disks are restored ones. Nobody is due to lead who has forgotten what
+    /// another copy knows to be committed.
     fn has_successor(&self, id: PartitionId, partition: &Partition) -> bool {
         let steady = || {
             partition
@@ -209,10 +210,16 @@ impl World {
         let witnesses = || members().filter(has_its_disk).filter(|it| is_stamped(it.broker));
         let needs_no_override =
             members().filter(has_its_disk).any(|it| !self.is_restored(it.broker, LogDisk::has_gone_back));
+        let logs = |it: &Replica| self.process(it.broker)?.data.replicas().log(id);
+        let committed = partition.replicas.iter().filter_map(logs).map(|log| log.committed()).max();
+        let have_all_forgotten = members().all(|it| {
+            self.checks.ever_forgetful.contains(&it.broker) && logs(it).map(|log| log.end()) < committed
+        });
         steady().any(|replica| replica.standing == Standing::Trusted && self.is_registered(replica.broker))
-            || witnesses().count() >= Partition::WITNESSES
-                && witnesses().any(|it| !self.is_restored(it.broker, LogDisk::may_be_old))
-            || (members().count() == partition.in_sync().count() && needs_no_override)
+            || !have_all_forgotten
+                && (witnesses().count() >= Partition::WITNESSES
+                    && witnesses().any(|it| !self.is_restored(it.broker, LogDisk::may_be_old))
+                    || (members().count() == partition.in_sync().count() && needs_no_override))
     }
 
     /// The metadata's word that a disk is missing excuses a wait only if a fault bears it out, and only while it is so.

@@ -134,7 +134,7 @@ fn check_succession(earlier: &Image, later: &Image) {
 /// Within one run, a disk can only sync more frames, and be vouched for.
 fn gone_on(was: LogDisk, is: LogDisk) -> LogDisk {
     let mark = DiskMark { frames: was.mark.frames.max(is.mark.frames), ..was.mark };
-    LogDisk { mark, expected: is.expected.and(was.expected) }
+    LogDisk { mark, expected: is.expected.and(was.expected), ..is }
 }
 
 fn narrate(before: &Image, after: &Image) {

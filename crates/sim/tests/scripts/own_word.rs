@@ -263,6 +263,74 @@ fn copies_that_have_all_gone_back_wait_for_a_newer_disk() {
     });
 }
 
+#[test]
+fn a_snapshot_stays_old_whatever_it_writes_and_the_right_disk_ends_the_wait() {
+    apart(async |sim| {
+        let (partition, mut producer) = written(sim, "t", &[A]).await;
+        let snapshot = sim.copy_disks(A);
+        producer.write().await;
+        sim.sleep(RECORDED).await;
+        sim.cut_power(A);
+        let right = sim.copy_disks(A);
+        sim.restore(&snapshot, &[Drive::Logs]);
+        for _ in 0..3 {
+            sim.start(A);
+            sim.sleep(RECORDED).await;
+            assert!(waiting_for(sim, &partition).starts_with("waiting for a newer disk"));
+            sim.crash(A);
+        }
+        let disk = sim.image().disk_of(A).unwrap();
+        assert!(Some(disk.mark.frames) >= disk.short_of(), "it has counted those frames again");
+
+        sim.restore(&right, &[Drive::Logs]);
+        sim.start(A);
+        assert_eq!(sim.within(FAILOVER, "writes resume", producer.write()).await, 2);
+    });
+}
+
+#[test]
+fn disks_that_were_replaced_and_rebuilt_are_witnesses_though_their_single_copies_still_wait() {
+    apart(async |sim| {
+        let (partition, mut producer) = written(sim, "t", &[C, A, B]).await;
+        for (topic, broker) in [("a", A), ("b", B)] {
+            written(sim, topic, &[broker]).await;
+            sim.waive(topic);
+        }
+        for broker in [A, B] {
+            sim.wipe(broker, &[Drive::Logs]);
+            sim.start(broker);
+            sim.sleep(secs(10)).await;
+            assert_eq!(standing(sim, &partition, broker), Standing::Trusted);
+        }
+        blackout(sim);
+        sim.all_but(&[C]).into_iter().for_each(|broker| sim.start(broker));
+        assert_eq!(sim.within(FAILOVER, "writes resume", producer.write()).await, 1);
+        sim.delete_topic("a").await;
+        sim.delete_topic("b").await;
+    });
+}
+
+/// Nothing but the copy that is out of sync shows that the two disks are old.
+#[test]
+fn two_old_disks_do_not_outvote_a_copy_that_is_up_and_out_of_sync() {
+    apart(async |sim| {
+        let [.., outsider] = voters::<5>(sim).await;
+        let (partition, mut producer) = written(sim, "t", &[C, A, B, outsider]).await;
+        let copies = [A, B].map(|broker| sim.copy_disks(broker));
+        let last = producer.write().await;
+        drop_follower(sim, &partition, outsider).await;
+        sim.cut_power(C);
+        copies.iter().for_each(|copy| sim.restore(copy, Drive::BOTH));
+        [outsider, A, B].into_iter().for_each(|broker| sim.start(broker));
+        sim.expect(FAILOVER, "the election begins", || sim.leader_of(&partition).is_none()).await;
+        sim.expect_throughout(FOR_GOOD, "nobody leads", || sim.leader_of(&partition).is_none()).await;
+        assert!(waiting_for(sim, &partition).ends_with("which is out of sync"));
+
+        sim.start(C);
+        assert_eq!(sim.within(FAILOVER, "writes resume", producer.write()).await, last + 1);
+    });
+}
+
 /// Its log is never compared with the leader's, since it has been replaced by the time that it returns.
 #[test]
 fn a_copy_that_missed_an_override_raises_no_alarm_for_what_the_winner_had() {

@@ -129,6 +129,11 @@ impl Store {
         self.background.create(Identity::cluster_file(cluster));
     }
 
+    /// Marks the folder as one that has gone back, since it will count these frames again.
+    pub fn note_short_of(&mut self, frames: u64) {
+        self.background.create(Identity::short_of_file(frames));
+    }
+
     pub fn remove(&mut self, id: PartitionId) {
         if self.logs.contains_key(&id) {
             self.record(id, Change::Remove);
