@@ -1,8 +1,14 @@
 # hangs-up-without-controller
 
-**Status:** open, no time. **Kind:** E.
+**Status:** fixed. **Kind:** E.
 
-**What is left:** A restarted broker that has found no controller yet closes the connection on a write or a read, where a retriable error is promised. Nothing is lost, and clients retry. The case `hangs-up-without-controller` is expected to fail.
+A restarted broker that had found no controller yet closed the connection on a write or a read, where the brief promises a retriable
+Kafka error. An independent check found this with the audit's check of refusals.
 
-An independent check found this with the audit's new check of refusals. A broker that has not registered has no metadata that it may answer from, so it closes the connection (`api/src/lib.rs`), which makes clients ask another broker.
-The brief promises a retriable Kafka error. No fix was tried in this round: Produce, Fetch and ListOffsets could be answered with NOT_LEADER_OR_FOLLOWER.
+A broker that has not registered has no metadata that it may answer from, so it closed the connection on everything. It now answers
+Produce, Fetch and ListOffsets with NOT_LEADER_OR_FOLLOWER (`Handler::turn_away`), as a broker that is cut off does. It still hangs up
+on ApiVersions, Metadata and whatever else another broker can answer, since nothing else makes a stock client ask elsewhere. So a stock
+client, which begins with ApiVersions, still sees such a broker as one that is down.
+
+`refusals::a_broker_that_restarts_alone_refuses_writes_and_reads` shows it, and failed without the fix. So does the case
+`hangs-up-without-controller`. The fix costs nothing.

@@ -12,6 +12,12 @@ use crate::security::Guarded;
 pub(crate) trait Handler: Guarded + Send {
     fn handle(self: Box<Self>, api: &mut Api, call: Call<'_>);
 
+    /// In place of [`Self::handle`], at a broker that has no metadata yet. What is meant for a partition's leader is
+    /// refused. Any other broker can answer the rest, and only a closed connection makes clients ask one.
+    fn turn_away(self: Box<Self>, api: &mut Api, call: Call<'_>) {
+        api.connections.close(call.to, "this broker has not registered");
+    }
+
     /// Whether it is a write whose client waits for the answer.
     fn is_awaited_write(&self) -> bool {
         false

@@ -153,16 +153,16 @@ impl Api {
     ) {
         let echo = request.awaits_echo().then(|| self.gate.leave(connection)).flatten();
         let Some(to) = self.connections.admit(connection, &request, echo) else { return };
-        // The first administrator needs no image to log in and ask what this broker is waiting for.
-        if !self.registered
-            && !matches!(to.header.key, ApiKey::Envelope | ApiKey::SaslHandshake | ApiKey::SaslAuthenticate)
-        {
-            return self.connections.close(to, "this broker has not registered");
-        }
         if request.memory() > LARGEST_WITHOUT_RIGHTS && to.rights.are_none(replicas.image()) {
             return self
                 .connections
                 .close(to, "its user has no rights, and its request is too large to refuse part by part");
+        }
+        // The first administrator needs no image to log in and ask what this broker is waiting for.
+        if !self.registered
+            && !matches!(to.header.key, ApiKey::Envelope | ApiKey::SaslHandshake | ApiKey::SaslAuthenticate)
+        {
+            return request.handler.turn_away(self, Call { now, replicas, to });
         }
         // Only our own questions can answer that they are unconfirmed. Another broker may do better.
         let is_description = request.echo_need == EchoNeed::Preferred && to.header.key != ApiKey::Envelope;

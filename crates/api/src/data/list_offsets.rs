@@ -83,6 +83,17 @@ impl Handler for ListOffsetsRequest {
             Lookup { to, questions, answers: Vec::new(), expires: now.at + PATIENCE, is_postponed: false };
         api.lookups.advance(now, lookup, replicas, &mut api.connections);
     }
+
+    fn turn_away(self: Box<Self>, api: &mut Api, call: Call<'_>) {
+        let refusal =
+            ListOffsetsPartitionResponse::default().with_error_code(ErrorCode::NotLeaderOrFollower.code());
+        let topics = self.topics.into_iter().map(|topic| {
+            let partitions =
+                topic.partitions.iter().map(|it| refusal.clone().with_partition_index(it.partition_index));
+            ListOffsetsTopicResponse::default().with_partitions(partitions.collect()).with_name(topic.name)
+        });
+        api.connections.respond(call.to, &ListOffsetsResponse::default().with_topics(topics.collect()));
+    }
 }
 
 struct Lookup {

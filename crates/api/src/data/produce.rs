@@ -156,6 +156,13 @@ impl Handler for Produce {
         }
     }
 
+    fn turn_away(mut self: Box<Self>, api: &mut Api, Call { now, replicas, to }: Call<'_>) {
+        for entry in &mut self.entries {
+            entry.stage = Stage::Failed(ErrorCode::NotLeaderOrFollower.into());
+        }
+        self.answer(to, now, replicas, api);
+    }
+
     fn is_awaited_write(&self) -> bool {
         self.acks != 0
     }

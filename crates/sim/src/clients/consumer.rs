@@ -61,6 +61,16 @@ impl Sim {
         list_offset(&mut self.connect(at), partition, EARLIEST).await
     }
 
+    /// Asks this broker, once.
+    pub async fn fetch_at(
+        &self,
+        at: BrokerId,
+        partition: &TopicPartition,
+        from: Offset,
+    ) -> Result<PartitionData, Trouble> {
+        fetch(&mut self.connect(at), partition, from, 1 << 20, Duration::ZERO).await
+    }
+
     /// Holds what a fetch from this offset brought against the ledger, and returns the next offset to read.
     pub(super) fn take_records(
         &self,
@@ -147,24 +157,33 @@ impl Consumer {
 
     async fn fetch(&mut self) -> Result<(), Trouble> {
         let (partition, from) = (&self.partition, self.position);
-        let wanted = FetchPartition::default()
-            .with_partition(partition.index)
-            .with_fetch_offset(from)
-            .with_partition_max_bytes(self.max_bytes);
-        let topic = FetchTopic::default().with_topic(partition.topic_name()).with_partitions(vec![wanted]);
-        let request = FetchRequest::default()
-            .with_max_wait_ms(self.max_wait.as_millis() as i32)
-            .with_min_bytes(1)
-            .with_topics(vec![topic]);
         let connection = self.route.connection().await;
-        let answer = connection.call(&request, 12, self.max_wait + PATIENCE).await?;
-        outcome(answer.error_code)?;
-
-        let (answer, broker) = (&answer.responses[0].partitions[0], connection.broker);
-        outcome(answer.error_code)?;
-        self.position = self.sim.take_records(broker, partition, from, answer);
+        let answer = fetch(connection, partition, from, self.max_bytes, self.max_wait).await?;
+        self.position = self.sim.take_records(connection.broker, partition, from, &answer);
         Ok(())
     }
+}
+
+async fn fetch(
+    connection: &mut Connection,
+    partition: &TopicPartition,
+    from: Offset,
+    max_bytes: i32,
+    max_wait: Duration,
+) -> Result<PartitionData, Trouble> {
+    let wanted = FetchPartition::default()
+        .with_partition(partition.index)
+        .with_fetch_offset(from)
+        .with_partition_max_bytes(max_bytes);
+    let topic = FetchTopic::default().with_topic(partition.topic_name()).with_partitions(vec![wanted]);
+    let request = FetchRequest::default()
+        .with_max_wait_ms(max_wait.as_millis() as i32)
+        .with_min_bytes(1)
+        .with_topics(vec![topic]);
+    let mut answer = connection.call(&request, 12, max_wait + PATIENCE).await?;
+    outcome(answer.error_code)?;
+    let answer = answer.responses.remove(0).partitions.remove(0);
+    outcome(answer.error_code).map(|()| answer)
 }
 
 async fn list_offset(

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use kafka_protocol::ResponseError;
 use shoal_base::BrokerId;
-use shoal_sim::{JobKind, Setup, Sim, ms, script, secs};
+use shoal_sim::{JobKind, Setup, Sim, Trouble, ms, script, secs};
 
 use crate::cast::*;
 
@@ -105,6 +105,21 @@ fn the_last_of_three_brokers_refuses_writes_until_the_others_return() {
             sim.within(FAILOVER, "writes resume", producer.flush()).await;
         });
     }
+}
+
+#[test]
+fn a_broker_that_restarts_alone_refuses_writes_and_reads() {
+    script(Setup::of(3), async |sim| {
+        let alone = BrokerId(0);
+        let (partition, mut producer) = written(sim, "t", &sim.brokers()).await;
+        blackout(sim);
+        sim.start(alone);
+        sim.sleep(secs(8)).await;
+        let not_leader = ResponseError::NotLeaderOrFollower;
+        assert_eq!(refusal(sim, &mut producer, alone, AT_ONCE).await, not_leader);
+        assert_eq!(sim.earliest_offset(alone, &partition).await, Err(Trouble::Refused(not_leader)));
+        assert_eq!(sim.fetch_at(alone, &partition, 0).await.err(), Some(Trouble::Refused(not_leader)));
+    });
 }
 
 /// Whichever is left, and whether the other two go together or one after the other.

@@ -20,6 +20,7 @@ use shoal_base::{Moment, Now, PartitionId, Threshold, earliest, mark, threshold}
 use shoal_metadata::{Delta, Image, QuotaKey};
 use shoal_replication::{Refusal, Replicas, Waiter};
 use shoal_wire::ErrorCode;
+use shoal_wire::messages::fetch_response::{FetchableTopicResponse, PartitionData};
 use shoal_wire::messages::{FetchRequest, FetchResponse};
 use slab::Slab;
 
@@ -99,6 +100,21 @@ impl Handler for FetchRequest {
                 api.connections.respond(to, &FetchResponse::default().with_error_code(error.code()))
             }
         }
+    }
+
+    fn turn_away(self: Box<Self>, api: &mut Api, call: Call<'_>) {
+        let refusal = PartitionData::default()
+            .with_error_code(ErrorCode::NotLeaderOrFollower.code())
+            .with_high_watermark(-1);
+        let topics = self.topics.into_iter().map(|topic| {
+            let partitions =
+                topic.partitions.iter().map(|it| refusal.clone().with_partition_index(it.partition));
+            FetchableTopicResponse::default()
+                .with_partitions(partitions.collect())
+                .with_topic(topic.topic)
+                .with_topic_id(topic.topic_id)
+        });
+        api.connections.respond(call.to, &FetchResponse::default().with_responses(topics.collect()));
     }
 }
 
