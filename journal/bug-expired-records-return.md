@@ -1,20 +1,35 @@
 # expired-records-return
 
-**Status:** partly fixed. **Kind:** B.
+**Status:** fixed. **Kind:** B.
 
-**What is left:** A deposed leader that has not heard of it may still give a lower earliest offset, and serve expired records. So may a successor to a client that saw the start only in a fetch's `log_start_offset`. Nothing is lost. `deletion::the_earliest_offset_does_not_go_back_at_a_deposed_leader` shows it, and is expected to fail.
+After a change of leader, records that had expired could be read again, and the earliest offset went back. There were three ways to it.
 
-A leader does not wait for an in-sync follower that is down or full before it deletes, and a new leader may have deleted what its followers
-have not. If such a follower was elected, the earliest offset went back.
-
-Waiting with the deletion itself was rejected, since deleting is what frees a full disk, and the metadata may be on that disk too. So
-records go as before, and only the telling waits (`replication/src/leader/settled_start.rs`). A leader gives the earliest offset, or says
+**A successor that had not deleted.** A leader does not wait for an in-sync follower that is down or full before it deletes, and a new leader
+may have deleted what its followers have not. Waiting with the deletion itself was rejected, since deleting is what frees a full disk, and the
+metadata may be on that disk too. So only the telling waits (`replication/src/leader/settled_start.rs`). A leader gives the earliest offset, or says
 that an offset is before it, only once every follower that counts has synced that start, or the metadata log has it as a floor. It asks for
-the floor at once if the follower is down or full, and otherwise after 2 s.
+the floor at once if the follower is down or full, and otherwise after 2 s. The scripts
+`deletion::the_earliest_offset_does_not_go_back_with_a_follower_that_was_not_waited_for` and `nor_when_two_leaders_fail_within_one_deletion` show it.
 
-The scripts `deletion::the_earliest_offset_does_not_go_back_with_a_follower_that_was_not_waited_for` and
-`nor_when_two_leaders_fail_within_one_deletion` show it, and failed without the fix. The planted bug is `unsettled-start-is-told`.
+**The start in the answer to a fetch or a write** went out before it was settled. It is now -1 until then
+(`deletion::a_fetch_tells_of_no_start_that_a_successor_may_lack`).
 
-**Cost.** After an election, those two answers are retriable errors until the followers have synced once. A leader whose in-sync follower is
-down needs one metadata record for each new start, and without a controller cannot give them until it has one. Reading from within the log
-is not affected.
+**A deposed leader that had not heard of it** served its old records and its old start for as long as it had any peer. A leader now needs a
+lease for both (`replication/src/leader/lease.rs`): a confirmation, or a write that was then committed, from at most 500 ms before the read arrived. A
+successor tells nobody of a deletion in its first second. `deletion::the_earliest_offset_does_not_go_back_at_a_deposed_leader` and
+`a_deposed_leader_serves_no_record_that_its_successor_has_said_is_deleted` show it.
+
+Each of these tests failed without its fix. The consumers of every seed now check that no start goes back, and that no record is served from
+before one, except in runs that may lose data. The planted bugs are `unsettled-start-is-told` and `deposed-leader-needs-no-lease`.
+
+The lease is the one place where an answer rests on monotonic clocks. If a deposed leader's clock stands still, or runs at under half the
+rate of its successor's, it can serve expired records for up to 500 ms of its own time. A confirmation for every read would need no clock, and was
+rejected for the round trip that it adds to each. A fetch that brings no records may still show a deposed leader's old start, as it shows its old high watermark.
+
+**Cost.**
+
+- **A partition cannot be read while an in-sync follower and the controller are both out of reach.** It could before. The leader cannot tell that from being deposed.
+- A read of a partition that has had no write and no read for 500 ms waits for a round trip to the followers, and so does the rest of its fetch. If a
+  follower does not answer in 100 ms the controller is asked. If neither answers, the fetch waits for 2.8 s, once.
+- In a leader's first second, DeleteRecords waits. So does the earliest offset if it is not 0, and a fetch from before it gets a retriable error.
+- A leader whose in-sync follower is down needs one metadata record for each new start.

@@ -35,6 +35,7 @@ mod sounding;
 mod stride;
 mod usage;
 
+pub use leader::Lease;
 pub use link::{LARGEST_FRAME, LinkId};
 pub use notice::{Notice, Output, Refusal, Waiter, Written};
 pub use replicas::Replicas;

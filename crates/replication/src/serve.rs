@@ -2,13 +2,13 @@
 
 use std::time::Duration;
 
-use shoal_base::{Batch, BrokerId, LeaderEpoch, NewBatch, Now, Offset, PartitionId};
+use shoal_base::{Batch, BrokerId, LeaderEpoch, Moment, NewBatch, Now, Offset, PartitionId};
 use shoal_metadata::{Broker, Image};
 use shoal_storage::{Log, Lookup};
 
 use crate::Replicas;
 use crate::context::Context;
-use crate::leader::Leader;
+use crate::leader::{Leader, Lease};
 use crate::notice::{Notice, Refusal, Waiter};
 use crate::role::Role;
 
@@ -97,9 +97,24 @@ impl Replicas {
         }
     }
 
-    /// Until then a successor may start earlier than we do, and clients are not to be told where the log starts.
-    pub fn is_start_settled(&self, id: PartitionId) -> bool {
-        matches!(self.roles.get(&id), Some(Role::Leader(leader)) if leader.is_start_settled(&self.cx))
+    /// Whether a read that arrived then may be given records, or the log's start.
+    pub fn lease(&mut self, now: Now, id: PartitionId, arrived: Moment) -> Lease {
+        self.leader(now, id).map_or(Lease::Lost, |(leader, cx)| leader.lease(cx, arrived))
+    }
+
+    /// Until then an earlier leader may still serve what we have deleted, and no client is to be told that it is gone.
+    pub fn predecessors_serve_until(&self, id: PartitionId) -> Moment {
+        match self.roles.get(&id) {
+            Some(Role::Leader(leader)) => leader.predecessors_serve_until(),
+            _ => Moment::START,
+        }
+    }
+
+    /// Where the log starts, once no other leader, earlier or later, can serve a record from before there.
+    pub fn settled_start(&self, now: Now, id: PartitionId) -> Option<Offset> {
+        let Some(Role::Leader(leader)) = self.roles.get(&id) else { return None };
+        let is_settled = || leader.predecessors_serve_until() <= now.at && leader.is_start_settled(&self.cx);
+        Some(self.cx.log(id).start()).filter(|&start| start == 0 || is_settled())
     }
 
     /// Whether a reader should wait for us to compact, because we were elected with values that it might never see deleted.

@@ -41,6 +41,15 @@ impl Handler for DeleteRecordsRequest {
                     .with_name(topic.name),
             );
         }
+        // Until then a deposed leader may serve what we would say is gone.
+        let leases = steps.iter().filter_map(|step| match step {
+            Ok(Admin::DeleteRecords { partition, .. }) => {
+                Some(call.replicas.predecessors_serve_until(*partition))
+            }
+            _ => None,
+        });
+        let (connection, held_until) =
+            (call.to.connection, leases.max().filter(|&until| call.now.at < until));
         api.errands.run(call.now, call.to, steps, move |_, mut outcomes| {
             for result in results.iter_mut().flat_map(|topic| &mut topic.partitions) {
                 result.error_code = outcomes.take().code();
@@ -50,6 +59,7 @@ impl Handler for DeleteRecordsRequest {
             }
             DeleteRecordsResponse::default().with_topics(results)
         });
+        held_until.into_iter().for_each(|until| api.errands.hold(connection, until));
     }
 }
 

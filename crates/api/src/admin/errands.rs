@@ -45,7 +45,9 @@ struct Errand {
     deleted_acls: Vec<Acl>,
     /// The tokens of its steps start here.
     first_token: u64,
+    /// Its steps that the controller has yet to answer, and one more while it is held.
     unanswered: usize,
+    held_until: Moment,
     /// Of the first image that shows every success.
     index: u64,
     expires: Moment,
@@ -65,6 +67,7 @@ pub(crate) struct Errands {
     /// Errands that the controller has answered in full.
     answered: Vec<ConnectionId>,
     alarms: Alarms,
+    holds: Alarms,
     unsent: Vec<Output>,
 }
 
@@ -108,6 +111,7 @@ impl Errands {
                 deleted_acls: Vec::new(),
                 first_token,
                 unanswered,
+                held_until: Moment::START,
                 index: 0,
                 expires,
                 memory,
@@ -117,6 +121,14 @@ impl Errands {
         self.alarms.set(expires, connection);
         if unanswered == 0 {
             self.answered.push(connection);
+        }
+    }
+
+    /// Keeps the errand that has just begun from being answered before then, unless it was refused outright.
+    pub fn hold(&mut self, connection: ConnectionId, until: Moment) {
+        if let Some(errand) = self.errands.get_mut(&connection).filter(|errand| errand.unanswered > 0) {
+            (errand.unanswered, errand.held_until) = (errand.unanswered + 1, until);
+            self.holds.set(until, connection);
         }
     }
 
@@ -154,6 +166,11 @@ impl Errands {
                 errand.deleted_acls.extend(deleted_acls);
             })
             .map_err(Failure::from);
+        self.count_answer(connection);
+    }
+
+    fn count_answer(&mut self, connection: ConnectionId) {
+        let errand = self.errands.get_mut(&connection).expect("an errand takes its hold with it");
         errand.unanswered -= 1;
         if errand.unanswered == 0 {
             self.answered.push(connection);
@@ -168,6 +185,9 @@ impl Errands {
         outputs: &mut Vec<Output>,
     ) {
         outputs.append(&mut self.unsent);
+        while let Some(connection) = self.holds.take_due(now.at) {
+            self.count_answer(connection);
+        }
         self.finish(image, connections, |it| it.next_visible(image).or_else(|| it.alarms.take_due(now.at)));
     }
 
@@ -189,6 +209,7 @@ impl Errands {
             self.memory -= errand.memory;
             self.answered.retain(|&other| other != connection);
             self.alarms.cancel(errand.expires, connection);
+            self.holds.cancel(errand.held_until, connection);
             for (token, outcome) in (errand.first_token..).zip(&mut errand.outcomes) {
                 self.tokens.remove(&token);
                 if outcome.is_ok() && image.index < errand.index {
@@ -205,7 +226,7 @@ impl Errands {
     }
 
     pub fn deadline(&self) -> Option<Moment> {
-        self.alarms.next()
+        shoal_base::earliest([self.alarms.next(), self.holds.next()])
     }
 
     fn next_visible(&self, image: &Image) -> Option<ConnectionId> {

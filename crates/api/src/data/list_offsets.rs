@@ -1,7 +1,7 @@
 //! ListOffsets: a partition's first offset, its last, or the one at a time.
 //!
-//! A deposed leader would give an end that the partition has left behind, so all answers but the first offset
-//! wait for the leadership to be confirmed. That is asked for all of a request's partitions at once.
+//! A deposed leader would give an end that the partition has left behind, so answers wait for the leadership to be
+//! confirmed, or for its lease in the case of the first offset. That is asked for all of a request's partitions at once.
 //!
 //! A look-up by time may need the disk. A request works through its partitions in order and parks at the
 //! first that must wait, so it never has more than one read in flight. It also parks when searching has
@@ -11,10 +11,10 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::mem;
 use std::time::Duration;
 
-use shoal_base::{Batch, Moment, Now, Offset, PartitionId};
+use shoal_base::{Batch, LeaderEpoch, Moment, Now, Offset, PartitionId};
 use shoal_metadata::Operation;
 use shoal_records::Records;
-use shoal_replication::{Refusal, Replicas, Waiter};
+use shoal_replication::{Leading, Lease, Refusal, Replicas, Waiter};
 use shoal_wire::ErrorCode;
 use shoal_wire::messages::list_offsets_response::{ListOffsetsPartitionResponse, ListOffsetsTopicResponse};
 use shoal_wire::messages::{ListOffsetsRequest, ListOffsetsResponse, TopicName};
@@ -68,20 +68,14 @@ impl Handler for ListOffsetsRequest {
                 let (index, epoch, time) =
                     (asked.partition_index, asked.current_leader_epoch, asked.timestamp);
                 let topic = topic.name.clone();
-                let mut question =
-                    Question { topic, index, id, epoch, time, unconfirmed: None, search: None };
-                if let (Ok(id), false) = (id, matches!(time, EARLIEST | EARLIEST_LOCAL)) {
-                    match api.lookups.confirm(now, replicas, id, epoch, (to.connection, questions.len())) {
-                        Ok(waiter) => question.unconfirmed = Some(waiter),
-                        Err(error) => question.id = Err(error),
-                    }
-                }
-                questions.push(question);
+                let wanted = match time {
+                    EARLIEST | EARLIEST_LOCAL => Wanted::Start,
+                    time => Wanted::Time(time),
+                };
+                questions.push(Question::new(topic, index, id, epoch, wanted));
             }
         }
-        let lookup =
-            Lookup { to, questions, answers: Vec::new(), expires: now.at + PATIENCE, is_postponed: false };
-        api.lookups.advance(now, lookup, replicas, &mut api.connections);
+        api.lookups.begin(Call { now, replicas, to }, questions, respond, &mut api.connections);
     }
 
     fn turn_away(self: Box<Self>, api: &mut Api, call: Call<'_>) {
@@ -101,9 +95,15 @@ struct Lookup {
     questions: Vec<Question>,
     /// To the first of the questions.
     answers: Vec<Result<Found, ErrorCode>>,
-    expires: Moment,
+    respond: Respond,
+    arrived: Moment,
+    /// When it is next looked at, if nothing wakes it.
+    alarm: Moment,
     is_postponed: bool,
 }
+
+/// Words the answers, of which there is one to each question.
+type Respond = fn(Responder, &[Question], &[Result<Found, ErrorCode>], &mut Connections);
 
 #[derive(Default)]
 pub(crate) struct Lookups {
@@ -121,6 +121,35 @@ pub(crate) struct Lookups {
 }
 
 impl Lookups {
+    pub(super) fn begin(
+        &mut self,
+        call: Call<'_>,
+        mut questions: Vec<Question>,
+        respond: Respond,
+        connections: &mut Connections,
+    ) {
+        let Call { now, replicas, to } = call;
+        let mut doubted = BTreeSet::new();
+        for (at, question) in questions.iter_mut().enumerate() {
+            let Ok(id) = question.id else { continue };
+            match question.wanted {
+                Wanted::Start => _ = replicas.lease(now, id, now.at),
+                Wanted::EndOfEpoch(asked) if replicas.leading(id).is_ok_and(|it| asked <= it.epoch.0) => {}
+                // Each costs a message to every follower.
+                _ if replicas.leading(id).is_ok() && !doubted.insert(id) => {
+                    question.id = Err(ErrorCode::InvalidRequest)
+                }
+                _ => match self.confirm(now, replicas, id, question.epoch, (to.connection, at)) {
+                    Ok(waiter) => question.unconfirmed = Some(waiter),
+                    Err(error) => question.id = Err(error),
+                },
+            }
+        }
+        let (answers, arrived, alarm) = (Vec::new(), now.at, now.at);
+        let lookup = Lookup { to, questions, answers, respond, arrived, alarm, is_postponed: false };
+        self.advance(now, lookup, replicas, connections);
+    }
+
     pub fn wake(&mut self, id: PartitionId) {
         let watchers = self.watchers.range((id, ConnectionId(0))..=(id, ConnectionId(u64::MAX)));
         self.woken.extend(watchers.map(|&(_, connection)| connection));
@@ -185,7 +214,7 @@ impl Lookups {
     fn unpark(&mut self, connection: ConnectionId) -> Option<Lookup> {
         let (id, lookup) = self.parked.remove(&connection)?;
         self.watchers.remove(&(id, connection));
-        self.alarms.cancel(lookup.expires, connection);
+        self.alarms.cancel(lookup.alarm, connection);
         Some(lookup)
     }
 
@@ -197,9 +226,15 @@ impl Lookups {
         connections: &mut Connections,
     ) {
         while let Some(question) = lookup.questions.get_mut(lookup.answers.len()) {
-            match (question.answer(replicas, &mut self.searched_bytes).transpose(), question.id) {
+            lookup.alarm = lookup.arrived + PATIENCE;
+            let answer = match question.wanted {
+                Wanted::Start => question.start(now, replicas, lookup.arrived, &mut lookup.alarm),
+                Wanted::Time(time) => question.at_time(time, replicas, &mut self.searched_bytes),
+                Wanted::EndOfEpoch(asked) => question.end_of_epoch(asked, replicas),
+            };
+            match (answer.transpose(), question.id) {
                 (Some(answer), _) => lookup.answers.push(answer),
-                (None, Ok(id)) if now.at < lookup.expires => {
+                (None, Ok(id)) if now.at < lookup.arrived + PATIENCE => {
                     let connection = lookup.to.connection;
                     if self.searched_bytes >= SEARCH_BYTES_A_POLL
                         && !mem::replace(&mut lookup.is_postponed, true)
@@ -208,81 +243,134 @@ impl Lookups {
                         self.postponed_at = now.at;
                     }
                     self.watchers.insert((id, connection));
-                    self.alarms.set(lookup.expires, connection);
+                    self.alarms.set(lookup.alarm, connection);
                     self.parked.insert(connection, (id, lookup));
                     return;
                 }
                 (None, _) => lookup.answers.push(Err(ErrorCode::OffsetNotAvailable)),
             }
         }
-        let response = lookup.response();
-        connections.respond(lookup.to, &response);
+        (lookup.respond)(lookup.to, &lookup.questions, &lookup.answers, connections);
     }
 }
 
-impl Lookup {
-    fn response(&self) -> ListOffsetsResponse {
-        let version = self.to.header.version;
-        let mut answers = self.answers.iter();
-        let topics = self.questions.chunk_by(|a, b| a.topic == b.topic).map(|questions| {
-            let partitions = questions.iter().zip(&mut answers).map(|(question, answer)| {
-                let partition = ListOffsetsPartitionResponse::default().with_partition_index(question.index);
-                match *answer {
-                    Ok(Found { offset, time, epoch }) => partition
-                        .with_offset(offset)
-                        .with_timestamp(time)
-                        .with_leader_epoch(if version >= 4 { epoch } else { -1 }),
-                    Err(ErrorCode::OffsetNotAvailable) if version < 5 => {
-                        partition.with_error_code(ErrorCode::LeaderNotAvailable.code())
-                    }
-                    Err(error) => partition.with_error_code(error.code()),
+fn respond(
+    to: Responder,
+    questions: &[Question],
+    answers: &[Result<Found, ErrorCode>],
+    connections: &mut Connections,
+) {
+    let version = to.header.version;
+    let mut answers = answers.iter();
+    let topics = questions.chunk_by(|a, b| a.topic == b.topic).map(|questions| {
+        let partitions = questions.iter().zip(&mut answers).map(|(question, answer)| {
+            let partition = ListOffsetsPartitionResponse::default().with_partition_index(question.index);
+            match *answer {
+                Ok(Found { offset, time, epoch }) => partition
+                    .with_offset(offset)
+                    .with_timestamp(time)
+                    .with_leader_epoch(if version >= 4 { epoch } else { -1 }),
+                Err(ErrorCode::OffsetNotAvailable) if version < 5 => {
+                    partition.with_error_code(ErrorCode::LeaderNotAvailable.code())
                 }
-            });
-            let name = questions[0].topic.clone();
-            ListOffsetsTopicResponse::default().with_name(name).with_partitions(partitions.collect())
+                Err(error) => partition.with_error_code(error.code()),
+            }
         });
-        ListOffsetsResponse::default().with_topics(topics.collect())
-    }
+        let name = questions[0].topic.clone();
+        ListOffsetsTopicResponse::default().with_name(name).with_partitions(partitions.collect())
+    });
+    connections.respond(to, &ListOffsetsResponse::default().with_topics(topics.collect()));
 }
 
-struct Question {
-    topic: TopicName,
-    index: i32,
+#[derive(Clone, Copy)]
+pub(super) enum Wanted {
+    Start,
+    /// A time, or one of the other negative constants.
+    Time(i64),
+    EndOfEpoch(i32),
+}
+
+pub(super) struct Question {
+    pub topic: TopicName,
+    pub index: i32,
     id: Result<PartitionId, ErrorCode>,
     epoch: i32,
-    /// A time, or one of the negative constants.
-    time: i64,
+    wanted: Wanted,
     unconfirmed: Option<Waiter>,
     search: Option<Search>,
 }
 
 #[derive(Clone, Copy)]
-struct Found {
-    offset: Offset,
+pub(super) struct Found {
+    pub offset: Offset,
     time: i64,
-    epoch: i32,
+    pub epoch: i32,
 }
 
 const NOTHING: Found = Found { offset: -1, time: -1, epoch: -1 };
 
 impl Question {
+    pub fn new(
+        topic: TopicName,
+        index: i32,
+        id: Result<PartitionId, ErrorCode>,
+        epoch: i32,
+        wanted: Wanted,
+    ) -> Self {
+        Self { topic, index, id, epoch, wanted, unconfirmed: None, search: None }
+    }
+
+    /// `None` until we hold the lease and no earlier leader does. It then sets the alarm.
+    fn start(
+        &self,
+        now: Now,
+        replicas: &mut Replicas,
+        arrived: Moment,
+        alarm: &mut Moment,
+    ) -> Result<Option<Found>, ErrorCode> {
+        let id = self.id?;
+        let Leading { epoch, log, .. } = leading_in(replicas, id, self.epoch)?;
+        let epoch = log.epoch_at(log.start()).unwrap_or(epoch).0;
+        *alarm = match (replicas.lease(now, id, arrived), replicas.settled_start(now, id)) {
+            (Lease::Held, Some(offset)) => return Ok(Some(Found { offset, time: -1, epoch })),
+            (Lease::Held, None) => Some(replicas.predecessors_serve_until(id))
+                .filter(|&until| now.at < until)
+                .ok_or(ErrorCode::OffsetNotAvailable)?,
+            (Lease::Renewing { until }, _) => until,
+            (Lease::Lost, _) => return Err(ErrorCode::NotLeaderOrFollower),
+        };
+        Ok(None)
+    }
+
+    /// To hear that its epoch never was makes a consumer skip or repeat records, so that waits for a confirmation.
+    fn end_of_epoch(&self, asked: i32, replicas: &Replicas) -> Result<Option<Found>, ErrorCode> {
+        let Leading { epoch, log, .. } = leading_in(replicas, self.id?, self.epoch)?;
+        let (epoch, offset) = match asked {
+            _ if self.unconfirmed.is_some() => return Ok(None),
+            _ if asked == epoch.0 => (asked, log.end()),
+            _ if !(0..epoch.0).contains(&asked) => return Ok(Some(NOTHING)),
+            _ => {
+                let end = log.first_batch_after(LeaderEpoch(asked));
+                match log.end_of_epoch(LeaderEpoch(asked)) {
+                    Some((found, _)) => (found.0, end),
+                    None => (asked, end.max(log.start())),
+                }
+            }
+        };
+        Ok(Some(Found { offset, time: -1, epoch }))
+    }
+
     /// `None` until our leadership is confirmed, the partition is readable again, or searching may go on.
-    fn answer(
+    fn at_time(
         &mut self,
+        asked: i64,
         replicas: &mut Replicas,
         searched_bytes: &mut usize,
     ) -> Result<Option<Found>, ErrorCode> {
         let id = self.id?;
         let leading = leading_in(replicas, id, self.epoch)?;
         let (start, end, committed) = (leading.log.start(), leading.log.end(), leading.high_watermark);
-        let time = match self.time {
-            EARLIEST | EARLIEST_LOCAL if !replicas.is_start_settled(id) => {
-                return Err(ErrorCode::OffsetNotAvailable);
-            }
-            EARLIEST | EARLIEST_LOCAL => {
-                let epoch = leading.log.epoch_at(start).unwrap_or(leading.epoch).0;
-                return Ok(Some(Found { offset: start, time: -1, epoch }));
-            }
+        let time = match asked {
             // Until then the last leader may have acknowledged more than our high watermark shows.
             _ if !leading.is_settled() => return Err(ErrorCode::OffsetNotAvailable),
             _ if self.unconfirmed.is_some() => return Ok(None),
@@ -295,7 +383,7 @@ impl Question {
             self.search.get_or_insert(Search { time, scan_from: None, log_end: end, greatest: None });
         loop {
             let found = search.resume(replicas, id, start..committed, searched_bytes)?;
-            if self.time != MAX_TIMESTAMP || found.is_none_or(|found| found.offset >= 0) {
+            if asked != MAX_TIMESTAMP || found.is_none_or(|found| found.offset >= 0) {
                 return Ok(found);
             }
             // The record with the greatest time may still be being replicated.

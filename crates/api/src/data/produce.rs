@@ -276,7 +276,7 @@ impl Produce {
         api.meter.at(now.unix_ms).refused += refused as u64;
         let connections = &mut api.connections;
         if self.acks != 0 {
-            let frame = self.encode(now.at, to.header, replicas);
+            let frame = self.encode(now, to.header, replicas);
             connections.reply(to, frame);
         } else if refused > 0 {
             // The only way to make a producer that reads no replies ask for metadata.
@@ -286,7 +286,7 @@ impl Produce {
         }
     }
 
-    fn encode(&self, now: Moment, header: Header, replicas: &Replicas) -> Frame {
+    fn encode(&self, now: Now, header: Header, replicas: &Replicas) -> Frame {
         let mut writer = Writer::responding(header, 16 + 72 * self.entries.len());
         let mut hints = Hints::new(replicas, header.version >= 10);
         let by_topic = || self.entries.chunk_by(|a, b| a.topic == b.topic);
@@ -294,17 +294,17 @@ impl Produce {
         for entries in by_topic() {
             entries[0].topic.write(&mut writer);
             writer.length(entries.len());
-            entries.iter().for_each(|entry| entry.write(&mut writer, replicas, &mut hints));
+            entries.iter().for_each(|entry| entry.write(now, &mut writer, replicas, &mut hints));
             writer.no_tags();
         }
-        writer.i32((self.throttled_until - now).as_millis() as i32);
+        writer.i32((self.throttled_until - now.at).as_millis() as i32);
         hints.end_response(&mut writer);
         writer.finish()
     }
 }
 
 impl Entry {
-    fn write(&self, writer: &mut Writer, replicas: &Replicas, hints: &mut Hints<'_>) {
+    fn write(&self, now: Now, writer: &mut Writer, replicas: &Replicas, hints: &mut Hints<'_>) {
         let (failure, base_offset, broker_time) = match &self.stage {
             Stage::Written { base_offset, broker_time } => (None, *base_offset, *broker_time),
             Stage::Failed(failure) => (Some(failure), -1, None),
@@ -316,8 +316,7 @@ impl Entry {
         writer.i64(base_offset);
         writer.i64(broker_time.unwrap_or(-1));
         if writer.version() >= 5 {
-            let leading = self.id.and_then(|id| replicas.leading(id).ok());
-            writer.i64(leading.map_or(-1, |leading| leading.log.start()));
+            writer.i64(self.id.and_then(|id| replicas.settled_start(now, id)).unwrap_or(-1));
         }
         if writer.version() >= 8 {
             writer.length(0); // errors of single records

@@ -12,6 +12,7 @@ use super::Leader;
 use crate::context::Context;
 use crate::message::Message;
 use crate::notice::{Notice, Refusal, Waiter};
+use crate::patience::PROMPT;
 
 #[derive(Clone, Copy)]
 pub(super) enum Purpose {
@@ -53,14 +54,18 @@ impl Leader {
     }
 
     pub(super) fn begin_confirmation(&mut self, cx: &mut Context, waiter: Waiter, purpose: Purpose) {
-        self.confirmations.round = cx.next_round();
-        let question = Question { round: self.confirmations.round, waiter, purpose, since: cx.now.at };
+        let question = Question { round: self.begin_round(cx), waiter, purpose, since: cx.now.at };
         self.confirmations.open.push_back(question);
+        self.finish_confirmations(cx);
+        self.watch(cx);
+    }
+
+    pub(super) fn begin_round(&mut self, cx: &mut Context) -> u64 {
+        self.confirmations.round = cx.next_round();
         for follower in &self.followers {
             self.check_with(cx, follower.broker);
         }
-        self.finish_confirmations(cx);
-        self.watch(cx);
+        self.confirmations.round
     }
 
     /// Also sent on every new link, which is how a leader with stale metadata learns that it is deposed.
@@ -86,10 +91,15 @@ impl Leader {
         while let Some(question) = self.confirmations.open.pop_front_if(|oldest| oldest.round <= round) {
             cx.notices.push_back(question.answer(Ok(())));
         }
+        self.finish_renewal(cx, round);
     }
 
-    pub(super) fn needs_echo(&self) -> bool {
-        !self.confirmations.open.is_empty() && self.followers.iter().any(|f| f.counts() && !f.live)
+    pub(super) fn needs_echo(&self, cx: &Context) -> bool {
+        let renewing_for = self.renewals.asked.map(|(_, since)| cx.now.at - since);
+        let is_any_down = || self.followers.iter().any(|f| f.counts() && !f.live);
+        // Readers need no follower, so one that is merely out of reach must not keep them waiting.
+        renewing_for >= Some(PROMPT)
+            || (renewing_for.is_some() || !self.confirmations.open.is_empty()) && is_any_down()
     }
 
     pub(super) fn fail_confirmations(&mut self, cx: &mut Context) {

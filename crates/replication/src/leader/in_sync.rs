@@ -36,7 +36,7 @@ impl Leader {
         }
         self.finish_confirmations(cx);
         self.give_up_if_stuck(cx, &lags);
-        asks.needs_echo |= self.needs_echo();
+        asks.needs_echo |= self.needs_echo(cx);
 
         // An arriving copy that still answers confirms no write.
         let mut awaited = self.followers.iter().zip(&lags).filter(|(follower, _)| follower.counts());
@@ -61,6 +61,7 @@ impl Leader {
             || self.stuck
             || log.committed() < log.end()
             || self.confirmations.oldest_wait(cx).is_some()
+            || self.renewals.asked.is_some()
             || !awaits_only_the_controller
                 && (self.proposal.is_some() || self.followers.iter().any(Progress::is_unsettled));
         // While batches flow they carry it.

@@ -3,6 +3,7 @@
 mod confirm;
 mod deletion;
 mod in_sync;
+mod lease;
 mod overhang;
 mod progress;
 mod sessions;
@@ -16,6 +17,8 @@ use shoal_storage::{Cutoffs, SequenceCheck};
 use smallvec::SmallVec;
 
 use self::confirm::{Confirmations, Purpose};
+pub use self::lease::Lease;
+use self::lease::Renewals;
 use self::progress::{Durability, Feed, Progress};
 pub use self::sessions::{BATCH_OVERHEAD, Fed};
 use self::settled_start::SettledStart;
@@ -41,6 +44,7 @@ pub struct Leader {
     /// In the order of their ends, all above the high watermark.
     waiting: VecDeque<Waiting>,
     confirmations: Confirmations,
+    renewals: Renewals,
     /// Stands until the metadata shows a later version, since until then it may still take effect.
     proposal: Option<InSyncProposal>,
     asked: Asked,
@@ -59,6 +63,8 @@ struct Waiting {
     waiter: Waiter,
     written: Written,
     since: Moment,
+    /// A retry of what the log held already shows nothing about who leads now.
+    is_new: bool,
 }
 
 impl Leader {
@@ -81,6 +87,7 @@ impl Leader {
             followers: SmallVec::new(),
             waiting: VecDeque::new(),
             confirmations: Confirmations::default(),
+            renewals: Renewals::default(),
             proposal: None,
             asked: Asked::default(),
             expired: Cutoffs::default(),
@@ -163,7 +170,7 @@ impl Leader {
             SequenceCheck::Duplicate { base_offset, end_offset: end, max_timestamp } => {
                 let place = self.waiting.partition_point(|earlier| earlier.end <= end);
                 let written = Written { base_offset, max_timestamp };
-                self.waiting.insert(place, Waiting { end, waiter, written, since: cx.now.at });
+                self.waiting.insert(place, Waiting { end, waiter, written, since: cx.now.at, is_new: false });
                 self.acknowledge(cx);
             }
             // Some producers give up for good on these answers, and a deposed leader would give them wrongly.
@@ -205,7 +212,7 @@ impl Leader {
         cx.after_sync(AfterSync::LeaderHolds(self.id, self.epoch, end));
         self.own.owe(end, now);
         let written = Written { base_offset, max_timestamp };
-        self.waiting.push_back(Waiting { end, waiter, written, since: now });
+        self.waiting.push_back(Waiting { end, waiter, written, since: now, is_new: true });
     }
 
     pub fn handle_own_sync(&mut self, cx: &mut Context, synced: Offset) {
@@ -243,6 +250,9 @@ impl Leader {
     fn acknowledge(&mut self, cx: &mut Context) {
         let high_watermark = cx.log(self.id).committed();
         while let Some(done) = self.waiting.pop_front_if(|first| first.end <= high_watermark) {
+            if done.is_new {
+                self.extend_lease(done.since);
+            }
             cx.notices.push_back(Notice::Written(done.waiter, Ok(done.written)));
         }
     }

@@ -6,7 +6,10 @@ use kafka_protocol::ResponseError;
 use kafka_protocol::messages::fetch_request::{FetchPartition, FetchTopic};
 use kafka_protocol::messages::fetch_response::PartitionData;
 use kafka_protocol::messages::list_offsets_request::{ListOffsetsPartition, ListOffsetsTopic};
-use kafka_protocol::messages::{FetchRequest, ListOffsetsRequest};
+use kafka_protocol::messages::offset_for_leader_epoch_request::{
+    OffsetForLeaderPartition, OffsetForLeaderTopic,
+};
+use kafka_protocol::messages::{FetchRequest, ListOffsetsRequest, OffsetForLeaderEpochRequest};
 use shoal_base::{Batch, BrokerId, Offset};
 use tracing::debug;
 
@@ -58,7 +61,27 @@ impl Sim {
 
     /// Asks this broker, once.
     pub async fn earliest_offset(&self, at: BrokerId, partition: &TopicPartition) -> Result<Offset, Trouble> {
-        list_offset(&mut self.connect(at), partition, EARLIEST).await
+        self.checked_start(&mut self.connect(at), partition).await
+    }
+
+    /// It can be no lower than any start that a client had been told of when it asked.
+    async fn checked_start(
+        &self,
+        connection: &mut Connection,
+        partition: &TopicPartition,
+    ) -> Result<Offset, Trouble> {
+        let buried = self.world().checks.ledger.buried(partition);
+        let start = list_offset(connection, partition, EARLIEST).await?;
+        let checks = &mut self.world().checks;
+        if start < buried && !checks.ledger.is_closed(partition) && !checks.may_have_lost {
+            broken!(
+                Deletion,
+                "broker {} says that {partition} starts at {start}, but it had started at {buried}",
+                connection.broker
+            );
+        }
+        checks.ledger.note_told_start(partition, start, checks.may_have_lost);
+        Ok(start)
     }
 
     /// Asks this broker, once.
@@ -69,6 +92,23 @@ impl Sim {
         from: Offset,
     ) -> Result<PartitionData, Trouble> {
         fetch(&mut self.connect(at), partition, from, 1 << 20, Duration::ZERO).await
+    }
+
+    /// Asks this broker, once. It is -1 for an epoch that never was.
+    pub async fn end_of_epoch(
+        &self,
+        at: BrokerId,
+        partition: &TopicPartition,
+        epoch: i32,
+    ) -> Result<Offset, Trouble> {
+        let wanted =
+            OffsetForLeaderPartition::default().with_partition(partition.index).with_leader_epoch(epoch);
+        let topic =
+            OffsetForLeaderTopic::default().with_topic(partition.topic_name()).with_partitions(vec![wanted]);
+        let request = OffsetForLeaderEpochRequest::default().with_topics(vec![topic]);
+        let answer = self.connect(at).call(&request, 4, PATIENCE).await?;
+        let answer = &answer.topics[0].partitions[0];
+        outcome(answer.error_code).map(|()| answer.end_offset)
     }
 
     /// Holds what a fetch from this offset brought against the ledger, and returns the next offset to read.
@@ -124,7 +164,7 @@ impl Consumer {
     /// Asks whoever seems to lead, until one answers.
     pub async fn start(&mut self) -> Offset {
         loop {
-            let start = list_offset(self.route.connection().await, &self.partition, EARLIEST).await;
+            let start = self.sim.checked_start(self.route.connection().await, &self.partition).await;
             if let Some(start) = self.note(start) {
                 self.sim.world().checks.ledger.check_start(&self.partition, start);
                 return start;
@@ -158,8 +198,18 @@ impl Consumer {
     async fn fetch(&mut self) -> Result<(), Trouble> {
         let (partition, from) = (&self.partition, self.position);
         let connection = self.route.connection().await;
+        let buried = self.sim.world().checks.ledger.buried(partition);
         let answer = fetch(connection, partition, from, self.max_bytes, self.max_wait).await?;
-        self.position = self.sim.take_records(connection.broker, partition, from, &answer);
+        let broker = connection.broker;
+        self.position = self.sim.take_records(broker, partition, from, &answer);
+        let checks = &mut self.sim.world().checks;
+        if from < buried.min(self.position) && !checks.ledger.is_closed(partition) && !checks.may_have_lost {
+            broken!(
+                Deletion,
+                "broker {broker} serves offset {from} of {partition}, which had started at {buried}"
+            );
+        }
+        checks.ledger.note_told_start(partition, answer.log_start_offset, checks.may_have_lost);
         Ok(())
     }
 }

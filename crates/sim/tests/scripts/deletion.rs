@@ -351,9 +351,20 @@ fn nor_does_one_that_takes_long_to_compact() {
     read_from_a_leader_that_missed_a_purge(secs(7));
 }
 
-/// `journal/bug-expired-records-return.md`
+/// A is deposed, and hears nothing of it. Its lease was renewed as late as can be.
+async fn depose_unheard(sim: &Sim) -> (TopicPartition, BrokerId) {
+    let (partition, mut producer) = written(sim, "t", &[A, B, C]).await;
+    written(sim, "other", &[A, BrokerId(0)]).await;
+    sim.delay_metadata(A, secs(60));
+    producer.write().await;
+    sim.cut(&[A], &[B, C]);
+    sim.reassign_at(BrokerId(0), &partition, Some(&[B, C, A])).await.unwrap();
+    let _ = sim.elect_preferred_leaders().await;
+    sim.expect(FAILOVER, "A is deposed", || sim.leader_of(&partition).is_some_and(|it| it != A)).await;
+    (partition.clone(), sim.leader_of(&partition).unwrap())
+}
+
 #[test]
-#[should_panic(expected = "a deposed leader gives an earliest offset from the past")]
 fn the_earliest_offset_does_not_go_back_at_a_deposed_leader() {
     apart(async |sim| {
         let (partition, mut producer) = written(sim, "t", &[A, B, C]).await;
@@ -364,5 +375,43 @@ fn the_earliest_offset_does_not_go_back_at_a_deposed_leader() {
         sim.delete_records(sim.leader_of(&partition).unwrap(), &partition, 1).await.unwrap();
         let earliest = sim.earliest_offset(A, &partition).await;
         assert!(earliest != Ok(0), "a deposed leader gives an earliest offset from the past");
+    });
+}
+
+#[test]
+fn a_deposed_leader_serves_no_record_that_its_successor_has_said_is_deleted() {
+    apart(async |sim| {
+        let (partition, successor) = depose_unheard(sim).await;
+        while sim.delete_records(successor, &partition, 1).await.is_err() {
+            sim.sleep(ms(1)).await;
+        }
+        assert!(sim.fetch_at(A, &partition, 0).await.is_err(), "a deleted record was served");
+    });
+}
+
+#[test]
+fn a_deposed_leader_does_not_tell_a_consumer_that_its_successors_epoch_never_was() {
+    apart(async |sim| {
+        let (partition, successor) = depose_unheard(sim).await;
+        let epoch = sim.state_of(&partition).unwrap().epoch.0;
+        assert!(sim.end_of_epoch(A, &partition, epoch).await.is_err(), "the consumer is told to reset");
+        assert_eq!(sim.end_of_epoch(successor, &partition, epoch + 1).await, Ok(-1));
+    });
+}
+
+#[test]
+fn a_fetch_tells_of_no_start_that_a_successor_may_lack() {
+    apart(async |sim| {
+        let partition = sim.create_partition_with("t", &[A, B], &[("retention.ms", "8000")]).await;
+        sim.producer(&partition).await.write().await;
+        sim.sleep(ms(100)).await;
+        sim.pause(B);
+        while start(sim, A, &partition) == 0 {
+            sim.sleep(ms(1) / 10).await;
+        }
+        sim.delay_metadata(A, secs(1));
+        assert_eq!(sim.fetch_at(A, &partition, 1).await.unwrap().log_start_offset, -1);
+        sim.sleep(secs(2)).await;
+        assert_eq!(sim.fetch_at(A, &partition, 1).await.unwrap().log_start_offset, 1);
     });
 }

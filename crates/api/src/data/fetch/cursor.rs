@@ -2,9 +2,9 @@
 
 use std::mem;
 
-use shoal_base::{Batch, Now, Offset, PartitionId};
+use shoal_base::{Batch, Moment, Now, Offset, PartitionId};
 use shoal_metadata::{Image, Operation};
-use shoal_replication::{Refusal, Replicas, Waiter};
+use shoal_replication::{Lease, Refusal, Replicas, Waiter};
 use shoal_wire::ErrorCode;
 use shoal_wire::messages::fetch_request::FetchPartition;
 
@@ -80,6 +80,8 @@ pub(super) struct Quota {
     pub bytes: usize,
     /// The client is over its `consumer_byte_rate`, and gets no records at all.
     pub is_throttled: bool,
+    /// When the fetch arrived, which is what a leader's lease must cover.
+    pub arrived: Moment,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -132,6 +134,22 @@ impl Cursor {
         awaited
     }
 
+    /// If it has records to read and its leader's lease is being renewed, how long that may take.
+    pub fn awaits_lease(
+        &mut self,
+        now: Now,
+        replicas: &mut Replicas,
+        watch: &mut Watch,
+        arrived: Moment,
+    ) -> Option<Moment> {
+        let id = self.id.or_else(|| self.locate(replicas, watch).ok())?;
+        replicas.leading(id).ok().filter(|leading| self.offset < leading.high_watermark)?;
+        match replicas.lease(now, id, arrived) {
+            Lease::Renewing { until } => Some(until),
+            Lease::Held | Lease::Lost => None,
+        }
+    }
+
     pub fn gather(
         &mut self,
         now: Now,
@@ -179,24 +197,26 @@ impl Cursor {
         let id = self.locate(replicas, watch)?;
         let leading = leading_in(replicas, id, self.epoch)?;
         let (start, high_watermark, end) = (leading.log.start(), leading.high_watermark, leading.log.end());
+        let settled_start = replicas.settled_start(now, id);
         if self.offset < start {
-            let is_for_good = replicas.is_start_settled(id);
-            return Err(if is_for_good {
-                ErrorCode::OffsetOutOfRange
-            } else {
-                ErrorCode::NotLeaderOrFollower
-            });
+            return Err(settled_start.map_or(ErrorCode::NotLeaderOrFollower, |_| ErrorCode::OffsetOutOfRange));
         }
         if replicas.must_compact_first(now, id, self.offset) {
             return Err(ErrorCode::NotLeaderOrFollower);
         }
         // A new leader's high watermark may lag the last one's, and must not pass for the partition's end.
         let misleading = self.offset >= high_watermark && !leading.is_settled();
-        part.bounds = Bounds { start, high_watermark: if misleading { -1 } else { high_watermark } };
+        part.bounds = Bounds {
+            start: settled_start.unwrap_or(-1),
+            high_watermark: if misleading { -1 } else { high_watermark },
+        };
         if self.offset > end {
             self.question_leadership(now, id, replicas, watch)?;
             part.expecting = true;
             return Ok(Progress::Waiting);
+        }
+        if self.offset < high_watermark && replicas.lease(now, id, quota.arrived) != Lease::Held {
+            return Err(ErrorCode::NotLeaderOrFollower);
         }
         self.read(id, high_watermark, replicas, part, quota)
     }

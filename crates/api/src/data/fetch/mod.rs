@@ -88,7 +88,8 @@ impl Handler for FetchRequest {
                 let due = now.at + Duration::from_millis(wait as u64);
                 let max_bytes = MAX_BYTES.get().min(self.max_bytes.max(0) as usize);
                 let incremental = self.session_epoch > 0;
-                let mut poll = Poll::new(to, incremental, due, self.min_bytes.max(1) as usize, max_bytes);
+                let mut poll =
+                    Poll::new(to, incremental, now.at, due, self.min_bytes.max(1) as usize, max_bytes);
                 if let Some(throttle) = api.connections.throttle(connection, QuotaKey::ConsumerByteRate) {
                     let debt = api.connections.throttles.debt(now.at, &throttle);
                     poll.throttle(now.at, debt, throttle.bytes_a_second());

@@ -66,12 +66,30 @@ pub(super) struct Poll {
     quota: Quota,
     /// Set once there is a reason not to wait for more.
     urgent: bool,
+    /// It has not gathered from its marked cursors, so news of any of them must wake it.
+    awaits_leases: bool,
 }
 
 impl Poll {
-    pub fn new(to: Responder, incremental: bool, due: Moment, min_bytes: usize, max_bytes: usize) -> Self {
-        let quota = Quota { min_bytes, max_bytes, bytes: 0, is_throttled: false };
-        Self { to, incremental, rests_until: Moment::START, due, alarm: None, quota, urgent: false }
+    pub fn new(
+        to: Responder,
+        incremental: bool,
+        arrived: Moment,
+        due: Moment,
+        min_bytes: usize,
+        max_bytes: usize,
+    ) -> Self {
+        let quota = Quota { min_bytes, max_bytes, bytes: 0, is_throttled: false, arrived };
+        Self {
+            to,
+            incremental,
+            rests_until: Moment::START,
+            due,
+            alarm: None,
+            quota,
+            urgent: false,
+            awaits_leases: false,
+        }
     }
 
     /// Makes the fetch wait out its client's debt. One that may not wait so long is answered without records.
@@ -174,11 +192,12 @@ impl Session {
 
     /// Whether this is the first news for a waiting fetch since it last looked.
     pub fn mark(&mut self, key: usize) -> bool {
+        let awaited_leases = self.poll.as_mut().is_some_and(|poll| mem::take(&mut poll.awaits_leases));
         if mem::replace(&mut self.cursors[key].marked, true) {
-            return false;
+            return awaited_leases;
         }
         self.marked.push(key);
-        self.poll.is_some() && self.marked.len() == 1
+        awaited_leases || self.poll.is_some() && self.marked.len() == 1
     }
 
     /// As `mark`. The cursor that asked may have gone or moved since.
@@ -201,6 +220,17 @@ impl Session {
         if now.at < poll.rests_until {
             mark!("api: a trickle of records rests");
             poll.set_alarm(Some(poll.rests_until), alarms);
+            return None;
+        }
+        // All wait, or a slow consumer would only ever get the partitions whose leases are kept up by writes.
+        let arrived = poll.quota.arrived;
+        let renewals = self
+            .marked
+            .iter()
+            .filter_map(|&key| self.cursors[key].awaits_lease(now, replicas, watch, arrived));
+        if let Some(until) = renewals.max() {
+            poll.awaits_leases = true;
+            poll.set_alarm(Some(until), alarms);
             return None;
         }
         self.marked.retain(|&key| {

@@ -51,6 +51,13 @@ impl Ledger {
         book.buried = book.buried.max(before);
     }
 
+    /// After a loss, the offsets before that start may be used again.
+    pub fn note_told_start(&mut self, partition: &TopicPartition, start: Offset, may_have_lost: bool) {
+        if !may_have_lost && !self.is_closed(partition) {
+            self.bury(partition, start);
+        }
+    }
+
     pub fn doomed(&self, partition: &TopicPartition) -> Offset {
         self.books.get(partition).map_or(0, |book| book.doomed)
     }

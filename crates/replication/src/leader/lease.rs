@@ -1,0 +1,73 @@
+//! A deposed leader may hold records that its successor has deleted, and must not serve them.
+//!
+//! To [confirm](super::confirm) the leadership for every read would cost each a round trip. So one confirmation, or one
+//! committed write, covers the reads that arrive within [`TERM`] of its beginning. In return a successor tells nobody
+//! of a deletion until every such lease has run out. This alone in replication rests on clocks: one must not run at
+//! twice the rate of another.
+
+use std::time::Duration;
+
+use shoal_base::{LeaderEpoch, Moment, mark};
+
+use super::Leader;
+use crate::context::Context;
+use crate::notice::Notice;
+use crate::patience::GIVE_UP;
+
+const TERM: Duration = Duration::from_millis(500);
+const OUTLIVED_AFTER: Duration = TERM.saturating_mul(2);
+
+/// Whether a read may be answered from a leader's log.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Lease {
+    Held,
+    /// A [`Notice::Readable`] follows if it is renewed. After this moment the reader should look for another leader.
+    Renewing {
+        until: Moment,
+    },
+    Lost,
+}
+
+#[derive(Default)]
+pub(super) struct Renewals {
+    /// No later epoch had begun by then.
+    confirmed_as_of: Option<Moment>,
+    /// The round that is under way, and when it began.
+    pub asked: Option<(u64, Moment)>,
+}
+
+impl Leader {
+    /// For a read that arrived then. It has the lease renewed if need be.
+    pub fn lease(&mut self, cx: &mut Context, arrived: Moment) -> Lease {
+        let covers = |it: &Renewals| it.confirmed_as_of.is_some_and(|as_of| arrived < as_of + TERM);
+        if !covers(&self.renewals) && self.renewals.asked.is_none() {
+            mark!("replication: a read waits for its leader's lease");
+            self.renewals.asked = Some((self.begin_round(cx), cx.now.at));
+            self.finish_confirmations(cx);
+            if self.renewals.asked.is_some() {
+                self.watch(cx);
+            }
+        }
+        match self.renewals.asked.map(|(_, since)| since + GIVE_UP) {
+            _ if covers(&self.renewals) => Lease::Held,
+            Some(until) if cx.now.at < until => Lease::Renewing { until },
+            _ => Lease::Lost,
+        }
+    }
+
+    /// Until then an earlier leader may still serve what we have deleted.
+    pub fn predecessors_serve_until(&self) -> Moment {
+        if self.epoch == LeaderEpoch(0) { Moment::START } else { self.elected_at + OUTLIVED_AFTER }
+    }
+
+    pub(super) fn extend_lease(&mut self, as_of: Moment) {
+        self.renewals.confirmed_as_of = self.renewals.confirmed_as_of.max(Some(as_of));
+    }
+
+    pub(super) fn finish_renewal(&mut self, cx: &mut Context, confirmed_round: u64) {
+        if let Some((_, since)) = self.renewals.asked.take_if(|(round, _)| *round <= confirmed_round) {
+            self.extend_lease(since);
+            cx.notices.push_back(Notice::Readable(self.id));
+        }
+    }
+}
