@@ -6,7 +6,7 @@ use shoal_storage::{Certainty, Cutoffs, PastProducers};
 
 use crate::context::{AfterSync, Context, Copying};
 use crate::link::BadFrame;
-use crate::message::{FromFollower, FromLeader, Message, Position, Session};
+use crate::message::{Compaction, FromFollower, FromLeader, Message, Position, Session};
 use crate::safekeeping::{delete_before, may_cut, may_discard, note_match};
 
 pub struct Follower {
@@ -22,6 +22,8 @@ pub struct Follower {
     was_damaged: bool,
     /// The leader's batches do not fit the damage, so the log must be cut and fetched again.
     is_beyond_mending: bool,
+    /// How far the leader has asked us to compact in this session.
+    asked_clean: Offset,
 }
 
 impl Follower {
@@ -35,6 +37,7 @@ impl Follower {
             unfit_bytes: None,
             was_damaged: false,
             is_beyond_mending: false,
+            asked_clean: 0,
         };
         follower.open_session(cx);
         follower
@@ -79,7 +82,7 @@ impl Follower {
 
     fn end_session(&mut self, cx: &mut Context) {
         cx.attempts = cx.attempts.wrapping_add(1);
-        self.session.attempt = cx.attempts;
+        (self.session.attempt, self.asked_clean) = (cx.attempts, 0);
         (self.epoch_start, self.is_setting_aside, self.unfit_bytes) = (None, false, None);
     }
 
@@ -112,8 +115,8 @@ impl Follower {
     pub fn handle(&mut self, cx: &mut Context, message: FromLeader) {
         let id = self.session.partition;
         let is_done = match message {
-            FromLeader::Begin { epoch_start, cutoffs, purged } => {
-                cx.store.continue_from(id, cutoffs, purged);
+            FromLeader::Begin { epoch_start, cutoffs, purged, clean_before } => {
+                cx.store.continue_from(id, cutoffs, purged, clean_before);
                 self.epoch_start = Some(epoch_start);
                 note_match(cx, id, self.session.epoch);
                 return self.confirm_when_synced(cx);
@@ -121,6 +124,7 @@ impl Follower {
             FromLeader::Committed(high_watermark) => return self.commit(cx, high_watermark),
             FromLeader::CarryOn => return self.ask_for_batches(cx),
             FromLeader::Delete(cutoffs) => return self.delete(cx, cutoffs),
+            FromLeader::Compact(compaction) => return self.compact(cx, compaction),
             FromLeader::Diverged { epoch_end, comparable_from } => {
                 self.cut_back(cx, epoch_end, comparable_from)
             }
@@ -223,6 +227,27 @@ impl Follower {
             cx.store.purge_before(id, cutoffs.purge);
         }
         cx.after_sync(AfterSync::FollowerDeleted(self.leader, self.session, cutoffs.start));
+    }
+
+    fn compact(&mut self, cx: &mut Context, Compaction { before, is_binding, aging_before }: Compaction) {
+        let id = self.session.partition;
+        if !self.has_begun() || cx.log(id).end() < before {
+            return;
+        }
+        self.asked_clean = before;
+        self.commit(cx, before);
+        cx.store.ask_to_compact(id, before);
+        cx.store.promise(id, if is_binding { before } else { 0 });
+        cx.store.age_tombstones(cx.now, id, aging_before.min(before));
+        self.promise_what_is_clean(cx);
+    }
+
+    pub fn promise_what_is_clean(&self, cx: &mut Context) {
+        let id = self.session.partition;
+        if self.asked_clean > 0 {
+            cx.store.promise(id, self.asked_clean.min(cx.log(id).clean_before()));
+            cx.after_sync(AfterSync::FollowerPromised(self.leader, self.session, cx.log(id).promised()));
+        }
     }
 
     fn commit(&self, cx: &mut Context, high_watermark: Offset) {

@@ -86,6 +86,8 @@ pub enum FromFollower {
     Leave(Position),
     /// Answers `Delete`: the log holds nothing before this start, and that is synced.
     Deleted(Offset),
+    /// Answers `Compact`: the log has [promised](shoal_storage::Log::promised) this much, and that is synced.
+    Promised(Offset),
 }
 
 /// What a leader must know of a follower's log, to tell whether it can be continued.
@@ -106,13 +108,26 @@ pub struct Position {
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum FromLeader {
-    /// Your log is a prefix of mine. Batches follow, from a log that is cut off and purged this far.
-    Begin { epoch_start: Offset, cutoffs: Cutoffs, purged: Offset },
+    /// Your log is a prefix of mine. Batches follow, from a log that is cut off, purged and clean this far.
+    Begin {
+        epoch_start: Offset,
+        cutoffs: Cutoffs,
+        purged: Offset,
+        clean_before: Offset,
+    },
     /// It is not. This is my newest epoch that is not after your last, and where it ends.
     /// See [`Log::comparable_from`](shoal_storage::Log::comparable_from) for the other field.
-    Diverged { epoch_end: Option<(LeaderEpoch, Offset)>, comparable_from: Offset },
+    Diverged {
+        epoch_end: Option<(LeaderEpoch, Offset)>,
+        comparable_from: Offset,
+    },
     /// What you would need is gone, or has expired: start afresh here, after a record of this epoch.
-    Restart { start: Offset, epoch: Option<LeaderEpoch>, past: PastProducers, comparable_from: Offset },
+    Restart {
+        start: Offset,
+        epoch: Option<LeaderEpoch>,
+        past: PastProducers,
+        comparable_from: Offset,
+    },
     /// Nothing rests on your copy: cut the damage away.
     Discard,
     /// The high watermark, when no batch is there to carry it.
@@ -121,6 +136,17 @@ pub enum FromLeader {
     CarryOn,
     /// This much of the log is to go. It is also said in a session that carries no batches.
     Delete(Cutoffs),
+    Compact(Compaction),
+}
+
+/// How far a follower is to remove the values that tombstones have replaced.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Compaction {
+    pub before: Offset,
+    /// It is to promise that at once, and not only when it has done it.
+    pub is_binding: bool,
+    /// The life of the tombstones before this has begun.
+    pub aging_before: Offset,
 }
 
 impl FromLeader {

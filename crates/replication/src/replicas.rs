@@ -228,6 +228,15 @@ impl Replicas {
                     }
                     _ => {}
                 },
+                AfterSync::LeaderPromised(id, epoch, before) => match self.roles.get_mut(&id) {
+                    Some(Role::Leader(leader)) if leader.epoch == epoch => {
+                        leader.handle_own_promise(cx, before)
+                    }
+                    _ => {}
+                },
+                AfterSync::FollowerPromised(leader, session, before) => {
+                    cx.links.send(leader, &Message::ToLeader(session, FromFollower::Promised(before)));
+                }
                 AfterSync::FollowerDeleted(leader, session, start) => {
                     cx.links.send(leader, &Message::ToLeader(session, FromFollower::Deleted(start)));
                 }
@@ -245,6 +254,14 @@ impl Replicas {
                 storage::Notice::Loaded(id) => id,
                 storage::Notice::Expired(id, expiry) => {
                     self.handle_expired(id, expiry);
+                    continue;
+                }
+                storage::Notice::Compacted(id) => {
+                    match self.roles.get_mut(&id) {
+                        Some(Role::Leader(leader)) => leader.handle_compacted(&mut self.cx),
+                        Some(Role::Follower(follower)) => follower.promise_what_is_clean(&mut self.cx),
+                        _ => {}
+                    }
                     continue;
                 }
                 storage::Notice::SetAside(id) => {

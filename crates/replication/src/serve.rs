@@ -1,7 +1,5 @@
 //! What clients can ask of the partitions that this broker leads.
 
-use std::time::Duration;
-
 use shoal_base::{Batch, BrokerId, LeaderEpoch, Moment, NewBatch, Now, Offset, PartitionId};
 use shoal_metadata::{Broker, Image};
 use shoal_storage::{Log, Lookup};
@@ -11,9 +9,6 @@ use crate::context::Context;
 use crate::leader::{Leader, Lease};
 use crate::notice::{Notice, Refusal, Waiter};
 use crate::role::Role;
-
-/// A pass may take minutes, or find no room, and readers must not be kept from a log for that long.
-const LONGEST_WAIT_FOR_A_PASS: Duration = Duration::from_secs(5);
 
 pub struct Leading<'a> {
     pub epoch: LeaderEpoch,
@@ -115,12 +110,6 @@ impl Replicas {
         let Some(Role::Leader(leader)) = self.roles.get(&id) else { return None };
         let is_settled = || leader.predecessors_serve_until() <= now.at && leader.is_start_settled(&self.cx);
         Some(self.cx.log(id).start()).filter(|&start| start == 0 || is_settled())
-    }
-
-    /// Whether a reader should wait for us to compact, because we were elected with values that it might never see deleted.
-    pub fn must_compact_first(&self, now: Now, id: PartitionId, from: Offset) -> bool {
-        let is_new = |role: &Role| matches!(role, Role::Leader(it) if now.at - it.elected_at < LONGEST_WAIT_FOR_A_PASS);
-        self.roles.get(&id).is_some_and(is_new) && self.cx.log(id).may_hold_purged_values(from)
     }
 
     /// Batches below the high watermark. `None` while they load: a [`Notice::Readable`] follows.

@@ -35,6 +35,8 @@ pub(crate) enum Change {
     Purged(Offset),
     /// The store's uptime had come this far. It changes no log.
     Uptime(u64),
+    /// Raises [`Log::promised`](crate::Log::promised).
+    Promise(Offset),
 }
 
 impl Change {

@@ -45,6 +45,8 @@ pub(crate) struct Plan {
     pub start: Offset,
     /// No two records before this share a key.
     pub cleaned: Offset,
+    /// Given if the records from here on are too young to replace anything.
+    pub note_before: Option<Offset>,
     /// Tombstones before this go, as far as the pass gets with removing the values that they replaced.
     pub horizon: Offset,
     /// In order, the base offsets of batches that a new replica needs to know their producers.
@@ -128,7 +130,9 @@ impl Pass {
             }
             return if self.cursor >= end { Err(Stop::Finished) } else { Ok(()) };
         }
-        if self.cursor >= end || self.latest.len() as u64 * KEY_BYTES >= self.limits.keys {
+        if self.cursor >= end.min(self.plan.note_before.unwrap_or(end))
+            || self.latest.len() as u64 * KEY_BYTES >= self.limits.keys
+        {
             let needed = self.plan.inputs.partition_point(|input| input.end < self.cursor) + 1;
             self.plan.inputs.truncate(needed);
             self.plan.horizon = self.plan.horizon.min(self.cursor);
@@ -148,6 +152,11 @@ impl Pass {
         while let Some(batch) = scan.next().map_err(stop)? {
             if scan.offset() <= self.cursor {
                 continue;
+            }
+            let limit = self.plan.note_before.filter(|_| self.noted_until.is_none());
+            if let Some(limit) = limit.filter(|&limit| batch.header().base_offset() >= limit) {
+                self.cursor = self.cursor.max(limit);
+                return Ok(batches);
             }
             // Stopping only when more is known to follow puts the last batch in the last slice.
             if bytes >= self.limits.slice {
@@ -251,10 +260,30 @@ mod tests {
     use super::*;
 
     fn pass(limits: Limits) -> Pass {
-        let (inputs, start, cleaned, horizon, pinned, evicted, segment_bytes, segment_age, keeps_all) =
-            Default::default();
-        let plan =
-            Plan { inputs, start, cleaned, horizon, pinned, evicted, segment_bytes, segment_age, keeps_all };
+        let (
+            inputs,
+            start,
+            cleaned,
+            note_before,
+            horizon,
+            pinned,
+            evicted,
+            segment_bytes,
+            segment_age,
+            keeps_all,
+        ) = Default::default();
+        let plan = Plan {
+            inputs,
+            start,
+            cleaned,
+            note_before,
+            horizon,
+            pinned,
+            evicted,
+            segment_bytes,
+            segment_age,
+            keeps_all,
+        };
         Pass { cursor: 20, ..Pass::new(plan, limits) }
     }
 

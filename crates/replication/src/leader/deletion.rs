@@ -15,7 +15,7 @@ use shoal_storage::{Cutoffs, Log};
 use super::Leader;
 use super::progress::{Feed, Progress};
 use crate::context::Context;
-use crate::message::{FromLeader, Message, Position, Session};
+use crate::message::{Compaction, FromLeader, Message, Position, Session};
 
 /// What a leader and one follower have said about deletion in their present session.
 pub struct Deletions {
@@ -25,11 +25,20 @@ pub struct Deletions {
     start: Offset,
     /// How far our log was purged when the session began, which is all that the follower has allowed for.
     pub purged: Offset,
+    /// What it was last told about [tombstones](super::tombstones), and what it has answered.
+    pub compaction: Option<Compaction>,
+    pub promised: Offset,
 }
 
 impl Deletions {
     pub fn new(session: Session) -> Self {
-        Self { session, told: Cutoffs::default(), start: 0, purged: 0 }
+        Self { session, told: Cutoffs::default(), start: 0, purged: 0, compaction: None, promised: 0 }
+    }
+
+    pub fn note_promise(&mut self, session: Session, before: Offset) {
+        if session == self.session {
+            self.promised = before;
+        }
     }
 
     pub fn confirm(&mut self, session: Session, start: Offset) {

@@ -52,7 +52,7 @@ impl Leader {
             asks.renewals.push((self.id, self.epoch));
         }
 
-        let is_deleting = self.review_deletion(cx) | self.review_start(cx, asks);
+        let is_deleting = self.review_deletion(cx) | self.review_start(cx, asks) | self.review_tombstones(cx);
         let log = cx.log(self.id);
         let awaits_only_the_controller = self.proposal.is_some()
             && lags.iter().all(Duration::is_zero)
@@ -172,8 +172,9 @@ impl Leader {
         let log = cx.log(self.id);
         // Being stamped, it has reached the epoch's start as well: our own high watermark may be lower
         // than what the last leader acknowledged.
-        let holds_all =
-            follower.durability.synced >= Some(log.committed()) && follower.has_deleted(log.start());
+        let holds_all = follower.durability.synced >= Some(log.committed())
+            && follower.has_deleted(log.start())
+            && follower.promised() >= log.promised();
         let at_the_tail = matches!(follower.feed, Feed::Streaming { sent, .. } if sent == log.end());
         let fit_or_nearly = if holds_all { Fitness::Fit } else { Fitness::Nearly };
         match follower.standing {

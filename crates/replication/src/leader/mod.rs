@@ -8,6 +8,7 @@ mod overhang;
 mod progress;
 mod sessions;
 mod settled_start;
+mod tombstones;
 
 use std::collections::VecDeque;
 
@@ -22,6 +23,7 @@ use self::lease::Renewals;
 use self::progress::{Durability, Feed, Progress};
 pub use self::sessions::{BATCH_OVERHEAD, Fed};
 use self::settled_start::SettledStart;
+use self::tombstones::OwnPromise;
 use crate::context::{AfterSync, Asked, Context};
 use crate::notice::{Notice, Refusal, Waiter, Written};
 use crate::usage::UsageCounter;
@@ -31,7 +33,7 @@ pub struct Leader {
     pub epoch: LeaderEpoch,
     /// The log's end when the epoch began. Earlier leaders acknowledged nothing beyond it.
     pub epoch_start: Offset,
-    pub elected_at: Moment,
+    elected_at: Moment,
     /// Of the metadata that `followers` reflect.
     version: u32,
     /// The smallest ISR that is safe, ourselves included. With so many we vouch for followers and raise the
@@ -51,6 +53,7 @@ pub struct Leader {
     /// How much of the log is to go. Our own log follows once the followers have been dealt with.
     expired: Cutoffs,
     settled_start: SettledStart,
+    own_promise: OwnPromise,
     /// Writes have waited too long, and new ones are refused until that changes.
     stuck: bool,
     /// It is listed for the next review.
@@ -92,6 +95,7 @@ impl Leader {
             asked: Asked::default(),
             expired: Cutoffs::default(),
             settled_start: SettledStart::default(),
+            own_promise: OwnPromise::default(),
             stuck: false,
             watched: false,
             usage: UsageCounter::default(),

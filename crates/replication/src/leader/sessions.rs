@@ -48,6 +48,8 @@ impl Leader {
             }
         } else if let FromFollower::Deleted(start) = said {
             follower.deletions.iter_mut().for_each(|deletions| deletions.confirm(session, start));
+        } else if let FromFollower::Promised(before) = said {
+            follower.deletions.iter_mut().for_each(|deletions| deletions.note_promise(session, before));
         } else {
             (follower.feed, follower.durability.synced) = (Feed::None, None);
             follower.would_cut.take_if(|told_in| *told_in != session);
@@ -63,7 +65,8 @@ impl Leader {
                 None => {
                     self.begin_streaming(cx, from, session, position.end);
                     let (cutoffs, purged) = self.compare_deletions(cx, from, position);
-                    let begin = FromLeader::Begin { epoch_start, cutoffs, purged };
+                    let clean_before = cx.log(id).clean_before();
+                    let begin = FromLeader::Begin { epoch_start, cutoffs, purged, clean_before };
                     cx.links.send(from, &Message::ToFollower(session, begin));
                 }
                 Some(Objection::Diverged(ours)) => {
@@ -93,7 +96,10 @@ impl Leader {
                     .into_iter()
                     .for_each(|f| f.feed = Feed::Unfit { session, end: position.end });
             }
-            FromFollower::Synced(_) | FromFollower::Deleted(_) | FromFollower::Leave(_) => {}
+            FromFollower::Synced(_)
+            | FromFollower::Deleted(_)
+            | FromFollower::Promised(_)
+            | FromFollower::Leave(_) => {}
         }
         self.watch(cx);
     }

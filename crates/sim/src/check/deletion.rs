@@ -33,6 +33,8 @@ impl World {
                     .iter()
                     .filter(|it| it.standing == Standing::Trusted || !self.checks.may_have_lost);
                 let highest = judged.filter_map(|it| log(it.broker)).map(|log| log.start()).max();
+                let purged = state.brokers().filter_map(log).map(|log| log.purged()).max();
+                self.checks.ledger.note_purged(&partition, purged.unwrap_or(0));
                 self.checks.ledger.check_start(&partition, highest.unwrap_or(0));
                 let gone = self.checks.ledger.gone(&partition);
                 for replica in state.replicas.iter().filter(|replica| replica.standing == Standing::Trusted) {

@@ -199,6 +199,7 @@ impl Consumer {
         let (partition, from) = (&self.partition, self.position);
         let connection = self.route.connection().await;
         let buried = self.sim.world().checks.ledger.buried(partition);
+        let purged = self.sim.world().checks.ledger.purged(partition);
         let answer = fetch(connection, partition, from, self.max_bytes, self.max_wait).await?;
         let broker = connection.broker;
         self.position = self.sim.take_records(broker, partition, from, &answer);
@@ -208,6 +209,16 @@ impl Consumer {
                 Deletion,
                 "broker {broker} serves offset {from} of {partition}, which had started at {buried}"
             );
+        }
+        let mut records =
+            answer.records.filter(|_| from < purged && !checks.may_have_lost).unwrap_or_default();
+        while let Ok(batch) = Batch::split_from(&mut records) {
+            if let Some(at) = checks.ledger.value_without_tombstone(partition, &batch, purged) {
+                broken!(
+                    Deletion,
+                    "broker {broker} serves offset {at} of {partition}, whose tombstone a replica has purged"
+                );
+            }
         }
         checks.ledger.note_told_start(partition, answer.log_start_offset, checks.may_have_lost);
         Ok(())

@@ -344,11 +344,65 @@ fn a_new_leader_serves_no_value_whose_tombstone_another_has_purged() {
     read_from_a_leader_that_missed_a_purge(ms(100));
 }
 
-/// `journal/bug-compacted-value-returns.md`
 #[test]
-#[should_panic(expected = "a value was served whose tombstone is gone from the other replicas")]
 fn nor_does_one_that_takes_long_to_compact() {
     read_from_a_leader_that_missed_a_purge(secs(7));
+}
+
+/// Whatever the leader in between has served, its reader has a tombstone's whole life in which to reach the tombstone.
+#[test]
+fn a_tombstone_outlives_the_last_read_of_its_value_from_any_leader() {
+    apart(async |sim| {
+        let life = secs(30);
+        let config = [PURGES_SOON[0], PURGES_SOON[1], ("delete.retention.ms", "30000")];
+        let partition = sim.create_partition_with("t", &[A, B, C], &config).await;
+        let mut producer = sim.producer(&partition).await;
+        producer.record_bytes = 1;
+        producer.enqueue(20).await;
+        producer.flush().await;
+        producer.tombstone_share = 1.0;
+        producer.enqueue(60).await;
+        producer.flush().await;
+        sim.sleep(ms(100)).await;
+        drop_follower(sim, &partition, B).await;
+        sim.sleep(life - secs(8)).await;
+        sim.start(B);
+        sim.expect(FAILOVER, "B is back", || standing(sim, &partition, B) == Standing::Trusted).await;
+        sim.delay_jobs(B, JobKind::Segments, secs(1));
+        sim.terminate(A);
+        sim.expect(FAILOVER, "B leads", || sim.leader_of(&partition) == Some(B)).await;
+
+        let served = || sim.tally_of("clients: records read");
+        let (mut consumer, before) = (sim.consumer(&partition), served());
+        consumer.max_bytes = 1;
+        consumer.read_to(1).await;
+        let has_read_a_value = served() > before && consumer.position <= 20;
+        sim.start(A);
+        sim.terminate(B);
+        sim.sleep(life - secs(5)).await;
+        assert!(
+            !has_read_a_value || sim.log_of(C, &partition).unwrap().purged == 0,
+            "the tombstone went early"
+        );
+    });
+}
+
+/// Its readers would have to wait, if it were bound to what it cannot do.
+#[test]
+fn tombstones_do_not_age_while_a_trusted_follower_has_yet_to_compact() {
+    apart(async |sim| {
+        let partition = sim.create_partition_with("t", &[A, B, C], PURGES_SOON).await;
+        sim.sleep(secs(1)).await;
+        sim.delay_jobs(B, JobKind::Segments, secs(2));
+        let mut producer = sim.producer(&partition).await;
+        producer.tombstone_share = 1.0;
+        producer.enqueue(20).await;
+        producer.flush().await;
+        let is_purged = |broker| sim.log_of(broker, &partition).unwrap().purged == 20;
+        sim.expect_throughout(secs(6), "the tombstones stay", || !is_purged(A)).await;
+        sim.delay_jobs(B, JobKind::Segments, Duration::ZERO);
+        sim.expect(FAILOVER, "they go everywhere", || [A, B, C].into_iter().all(is_purged)).await;
+    });
 }
 
 /// A is deposed, and hears nothing of it. Its lease was renewed as late as can be.

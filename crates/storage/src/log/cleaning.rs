@@ -17,17 +17,20 @@ use crate::segment::{FileId, Segment};
 
 /// Each of these costs a pass when it comes of age. Beyond them, the youngest waits longer.
 const MOST_GENERATIONS: usize = 16;
-/// The last leader may have served values that we had long removed, so a new one purges nothing for this long, or for a
-/// tenth of a tombstone's life if that is less. If it waited for a whole life, leaders that keep changing would never purge.
+/// The last leader may have had an old disk, and served values that we had long removed. So a new one purges nothing for
+/// this long, or for a tenth of a tombstone's life if that is less.
+/// If it waited for a whole life, leaders that keep changing would never purge.
 const SPARED_BY_A_NEW_LEADER: Duration = Duration::from_secs(600);
+/// A segment waits no longer than this, beyond `min.compaction.lag.ms`, for a pass to become worth the copying.
+const LONGEST_DIRTY: Duration = Duration::from_hours(24);
 
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub(super) struct Cleaning {
     /// No two records before this share a key.
     cleaned: Offset,
-    /// Generations of tombstones, oldest first: where each ends, and when it had replaced its values.
+    /// Generations of tombstones, oldest first: where each ends, and when no replica served its values any more.
     tombstones: Vec<(Offset, ClusterTime)>,
-    /// The log is to be compacted up to here without waiting for it to be worth the copying.
+    /// See [`Log::promised`].
     clean_before: Offset,
     /// The leader has said that tombstones before this are to go.
     pub purge_before: Offset,
@@ -104,12 +107,49 @@ impl Log {
         self.purged().max(self.state.cleaning.gaps_before)
     }
 
-    /// Whether the log may hold values from this offset on whose tombstones another replica has purged. It is then
-    /// about to be compacted.
-    pub fn may_hold_purged_values(&self, from: Offset) -> bool {
-        let Cleaning { clean_before, cleaned, purged, .. } = self.state.cleaning;
+    /// No client is to be served a value that a tombstone before this offset has replaced. The log is compacted that
+    /// far without waiting for it to be worth the copying.
+    pub fn promised(&self) -> Offset {
+        self.state.cleaning.clean_before
+    }
+
+    /// The log holds no value that a tombstone before this offset has replaced.
+    pub fn clean_before(&self) -> Offset {
+        self.state.cleaning.cleaned.max(self.purged()).max(self.copied_clean).max(self.start())
+    }
+
+    /// Whether to read from this offset on could break the log's promise. It is then about to be compacted.
+    pub fn must_compact_first(&self, from: Offset) -> bool {
         self.retention.is_some_and(|retention| retention.compact)
-            && from.max(cleaned).max(purged) < clean_before
+            && from.max(self.clean_before()) < self.promised()
+    }
+
+    /// The life of the tombstones before this offset has begun.
+    pub fn aging_before(&self) -> Offset {
+        let Cleaning { tombstones, purge_before, purged, .. } = &self.state.cleaning;
+        tombstones.last().map_or(0, |&(end, _)| end).max(*purge_before).max(*purged)
+    }
+
+    pub(super) fn promise(&mut self, before: Offset) {
+        // Only what is committed is ever compacted, and only then can we keep the promise.
+        self.commit(before);
+        self.state.cleaning.clean_before = self.promised().max(before.min(self.end()));
+    }
+
+    /// Returns whether that is news.
+    pub(crate) fn age_tombstones(&mut self, before: Offset, time: ClusterTime) -> bool {
+        let is_news = self.aging_before() < before;
+        if is_news {
+            self.state.cleaning.tombstones.truncate(MOST_GENERATIONS - 1);
+            self.state.cleaning.tombstones.push((before, time));
+        }
+        is_news
+    }
+
+    /// The next batches come from a log that is clean up to here.
+    pub(crate) fn copy_from_clean(&mut self, before: Offset) {
+        let is_empty = self.start() == self.end();
+        self.copied_clean = if is_empty { before } else { self.copied_clean.min(before.max(self.end())) };
     }
 
     pub(crate) fn set_purge_cutoff(&mut self, before: Offset) {
@@ -159,7 +199,9 @@ impl Log {
         let (clean, dirty) = ripe.split_at(ripe.partition_point(|segment| segment.end <= cleaned));
         let size = |segments: &[Segment]| segments.iter().map(Segment::bytes).sum::<u64>();
         // Waiting until half is new keeps the copying in proportion to the writing.
-        let is_worth_it = !dirty.is_empty() && size(clean) <= size(dirty).max(few_bytes);
+        let longest_dirty = retention.compaction_lag.saturating_add(LONGEST_DIRTY);
+        let due_in = dirty.first().map(|oldest| longest_dirty.saturating_sub(time.since(oldest.created)));
+        let is_worth_it = due_in.is_some_and(|it| it.is_zero() || size(clean) <= size(dirty).max(few_bytes));
         if let Some(last) = ripe.last().filter(|last| is_worth_it || overdue.is_some_and(|it| it <= last.end))
         {
             return Need::Pass { until: last.end };
@@ -171,26 +213,33 @@ impl Log {
             return Need::Flush;
         }
         let ripen_in = self.segments().get(ripe.len()).map(|next| time_until_ripe(next, &retention, time));
-        Need::Wait([flush_in, close_in, ripen_in].into_iter().flatten().filter(|it| !it.is_zero()).min())
+        Need::Wait(
+            [flush_in, close_in, ripen_in, due_in].into_iter().flatten().filter(|it| !it.is_zero()).min(),
+        )
     }
 
     /// The offset up to which the log must be compacted now, however little that gains.
     fn overdue_until(&self) -> Option<Offset> {
-        let Cleaning { clean_before, cleaned, purge_before, purged, .. } = self.state.cleaning;
-        let is_due =
-            |&(done, until): &(Offset, Offset)| done.max(self.start()) < until && until <= self.committed();
-        [(cleaned, clean_before), (purged, purge_before)]
-            .into_iter()
-            .filter(is_due)
-            .map(|(_, until)| until)
-            .max()
+        self.owed_until().max(self.if_due(self.purged(), self.state.cleaning.purge_before))
     }
 
+    /// The offset up to which another replica has been compacted, and this one has yet to be.
+    fn owed_until(&self) -> Option<Offset> {
+        let cleaned = self.state.cleaning.cleaned;
+        self.if_due(cleaned, self.promised()).max(self.if_due(cleaned, self.asked_clean))
+    }
+
+    fn if_due(&self, done: Offset, until: Offset) -> Option<Offset> {
+        (done.max(self.start()) < until && until <= self.committed()).then_some(until)
+    }
+
+    /// What is owed was old enough on the leader, even if it shares a segment with younger records here.
     fn ripe_segments(&self, retention: &Retention, time: ClusterTime) -> &[Segment] {
+        let owed_until = self.owed_until();
         let is_ripe = |segment: &&Segment| {
             !segment.open
                 && segment.end <= self.committed()
-                && time_until_ripe(segment, retention, time).is_zero()
+                && (Some(segment.base) < owed_until || time_until_ripe(segment, retention, time).is_zero())
         };
         &self.segments()[..self.segments().iter().take_while(is_ripe).count()]
     }
@@ -200,7 +249,9 @@ impl Log {
         let retention = self.retention.unwrap_or_default();
         let ripe = self.ripe_segments(&retention, time);
         let inputs = &ripe[..ripe.partition_point(|segment| segment.end <= until)];
+        let is_any_young = inputs.iter().any(|input| !time_until_ripe(input, &retention, time).is_zero());
         (!inputs.is_empty()).then(|| Plan {
+            note_before: self.owed_until().filter(|_| is_any_young),
             inputs: inputs.to_vec(),
             start: self.start(),
             cleaned: self.state.cleaning.cleaned,
@@ -227,6 +278,7 @@ impl Log {
             inputs,
             start,
             cleaned,
+            note_before: None,
             horizon,
             pinned,
             evicted,
@@ -249,6 +301,7 @@ impl Log {
         segments.splice(at..=at, new);
         cleaning.cleaned = cleaning.cleaned.min(compacted.cleaned);
         cleaning.purged = cleaning.purged.max(purged);
+        self.copied_clean = self.copied_clean.min(compacted.cleaned);
     }
 
     fn position_of(&self, plan: &Plan) -> usize {
@@ -267,7 +320,7 @@ impl Log {
     }
 
     /// Returns the outputs that the log's start has passed meanwhile.
-    pub(crate) fn finish_pass(&mut self, pass: &Pass, time: ClusterTime) -> Vec<Segment> {
+    pub(crate) fn finish_pass(&mut self, pass: &Pass) -> Vec<Segment> {
         let first = self.position_of(&pass.plan);
         let State { segments, start, cleaning, .. } = &mut self.state;
         let closed = pass.outputs.iter().map(|output| output.closed());
@@ -282,10 +335,6 @@ impl Log {
         mark!("storage: tombstones are purged", if pass.plan.horizon > cleaning.purged);
         cleaning.purged = cleaning.purged.max(pass.plan.horizon);
         cleaning.tombstones.retain(|&(end, _)| end > pass.plan.horizon);
-        if pass.kept_new_tombstone {
-            cleaning.tombstones.truncate(MOST_GENERATIONS - 1);
-            cleaning.tombstones.push((cleaning.cleaned, time));
-        }
         useless
     }
 }

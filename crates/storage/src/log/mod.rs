@@ -44,6 +44,10 @@ pub struct Log {
     pub(crate) leads: bool,
     /// The first sweep since it last began to lead.
     pub(crate) led_since: Option<ClusterTime>,
+    /// The leader would like the log compacted up to here.
+    pub(crate) asked_clean: Offset,
+    /// What it holds before here was copied from a log that was compacted that far, which only readers rely on.
+    copied_clean: Offset,
     trimming: Trimming,
     damage: Damage,
 }
@@ -233,6 +237,7 @@ impl Log {
             | Change::Match(_)
             | Change::Commit(_)
             | Change::Purged(_)
+            | Change::Promise(_)
             | Change::Uptime(_) => true,
         }
     }
@@ -274,6 +279,10 @@ impl Log {
                 self.state.cleaning.purged = *purged;
                 Vec::new()
             }
+            Change::Promise(before) => {
+                self.promise(*before);
+                Vec::new()
+            }
             Change::Uptime(_) => Vec::new(),
             Change::Truncate { to } => self.truncate(*to),
             Change::RaiseStart(start) => self.raise_start(*start),
@@ -301,6 +310,7 @@ impl Log {
         state.epochs.truncate(to);
         state.arrivals.truncate(to);
         state.cleaning.truncate(to);
+        (self.asked_clean, self.copied_clean) = (self.asked_clean.min(to), self.copied_clean.min(to));
         state.producers.truncate(to);
         self.tail.truncate(to);
         let kept = state.segments.partition_point(|segment| segment.base.max(state.start) < to);
@@ -327,7 +337,7 @@ impl Log {
         if let Some(epoch) = epoch.filter(|_| start > 0) {
             empty.epochs.note(epoch, start - 1, start - 1);
         }
-        self.tail = Tail::starting_at(start);
+        (self.tail, self.asked_clean, self.copied_clean) = (Tail::starting_at(start), 0, 0);
         std::mem::replace(&mut self.state, empty).segments
     }
 

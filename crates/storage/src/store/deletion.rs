@@ -1,7 +1,7 @@
 //! What the store is told about time and deletion. It finds out what has expired, and says so, but it deletes
 //! only on its caller's word, so that all the replicas of a partition delete the same.
 
-use shoal_base::{Date, Offset, PartitionId, Timekeeper};
+use shoal_base::{Date, Now, Offset, PartitionId, Timekeeper};
 
 use super::Store;
 use crate::change::Change;
@@ -29,9 +29,8 @@ impl Store {
 
     /// From now on, there is a [`Notice::Expired`](super::Notice::Expired) with cutoffs when part of this log may go.
     pub fn begin_leading(&mut self, id: PartitionId) {
-        self.continue_from(id, Cutoffs::default(), 0);
-        // We may still hold values that the last leader had long removed. Whoever reads one from us must have a
-        // tombstone's whole life in which to reach the tombstone, so that life begins again with our own pass.
+        self.continue_from(id, Cutoffs::default(), 0, 0);
+        // Our followers may not have been sent the tombstones that the last leader told us to purge.
         self.call_off_purge(id);
         let log = self.logs.get_mut(&id).expect("a leader's log is open");
         (log.leads, log.led_since) = (true, None);
@@ -42,14 +41,15 @@ impl Store {
         self.logs.get_mut(&id).into_iter().for_each(|log| log.leads = false);
     }
 
-    /// The log's next batches will come from one that has these cutoffs, and is purged this far.
+    /// The log's next batches will come from one that has these cutoffs, and is purged and clean this far.
     ///
     /// What an earlier source said about offsets that we never got from it no longer holds. If we have yet to
     /// reach `purged`, the caller has made sure that we hold no value whose tombstone we will miss.
-    pub fn continue_from(&mut self, id: PartitionId, cutoffs: Cutoffs, purged: Offset) {
+    pub fn continue_from(&mut self, id: PartitionId, cutoffs: Cutoffs, purged: Offset, clean_before: Offset) {
         self.raise_start(id, cutoffs.start);
         let log = self.logs.get_mut(&id).expect("only open logs are continued");
         log.set_purge_cutoff(log.cutoffs().purge.min(log.end()));
+        log.copy_from_clean(clean_before);
         let purged = if log.end() < purged { purged } else { log.purged().min(log.end()) };
         if purged != log.purged() {
             self.record(id, Change::Purged(purged));
@@ -61,6 +61,28 @@ impl Store {
     pub fn compact_before(&mut self, id: PartitionId, offset: Offset) {
         self.sweep.needy.push_back((id, offset));
         self.sweep.touched = true;
+    }
+
+    /// Has the log compacted this far soon, however little that gains. A crash forgets this.
+    pub fn ask_to_compact(&mut self, id: PartitionId, before: Offset) {
+        if let Some(log) = self.logs.get_mut(&id).filter(|log| log.asked_clean < before) {
+            log.asked_clean = before.min(log.end());
+            self.sweep.touched = true;
+        }
+    }
+
+    /// Raises [`Log::promised`](crate::Log::promised), no further than the log's end.
+    pub fn promise(&mut self, id: PartitionId, before: Offset) {
+        if self.logs.get(&id).is_some_and(|log| log.promised() < before.min(log.end())) {
+            self.record(id, Change::Promise(before));
+            self.sweep.touched = true;
+        }
+    }
+
+    /// Begins the life of the tombstones before this offset. A crash may forget this, and then it is said again.
+    pub fn age_tombstones(&mut self, now: Now, id: PartitionId, before: Offset) {
+        let time = self.timekeeper.time(now);
+        self.sweep.touched |= self.logs.get_mut(&id).is_some_and(|log| log.age_tombstones(before, time));
     }
 
     /// No further than the log's end.

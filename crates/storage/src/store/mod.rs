@@ -60,6 +60,8 @@ pub enum Notice {
     SetAside(PartitionId),
     /// The store deletes and compacts nothing until it is told to, since its retention may be out of date.
     Expired(PartitionId, Expiry),
+    /// A pass has ended. The life of its tombstones begins only with [`Store::age_tombstones`].
+    Compacted(PartitionId),
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -331,6 +333,7 @@ impl Store {
             | Change::Match(_)
             | Change::Commit(_)
             | Change::Purged(_)
+            | Change::Promise(_)
             | Change::Uptime(_) => {
                 return Vec::new();
             }

@@ -135,7 +135,11 @@ impl Store {
                 return Ok(());
             }
             (Some(Stop::Finished), Some(log)) => {
-                let useless = log.finish_pass(&pass, self.timekeeper.time(now));
+                let useless = log.finish_pass(&pass);
+                if let Some(cleaned) = pass.noted_until.filter(|_| pass.kept_new_tombstone) {
+                    self.promise(id, cleaned);
+                }
+                self.notices.extend((!pass.plan.keeps_all).then_some(Notice::Compacted(id)));
                 pass.outputs.iter().for_each(|output| self.background.sync_with_checkpoint(output.file));
                 self.remove_after_checkpoint(now.at, pass.plan.inputs.iter().copied().chain(useless));
                 self.sweep.wasteful = self.sweep_shared_files();

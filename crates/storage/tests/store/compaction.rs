@@ -284,3 +284,38 @@ fn a_leader_that_is_elected_again_does_not_at_once_purge_what_its_predecessors_r
     rig.wait(15);
     assert_eq!(records(&rig.read_all(P)), [(1, 2, Some(2))]);
 }
+
+#[test]
+fn a_deleted_value_goes_within_a_day_however_little_a_pass_gains() {
+    let mut rig = Rig::new(Retention { tombstone_life: Duration::from_hours(100), ..compacted() });
+    (0..=250).for_each(|key| drop(put(&mut rig, &[(key, Some(0))], Codec::None, None)));
+    rig.wait(5);
+    rig.commit_all();
+    rig.wait(20);
+    put(&mut rig, &[(1, None)], Codec::None, None);
+    rig.commit_all();
+    rig.wait(100);
+    let holds_the_value = |rig: &mut Rig| records(&rig.read_all(P)).contains(&(1, 1, Some(0)));
+    assert!(holds_the_value(&mut rig));
+    rig.tick(Duration::from_hours(24));
+    rig.wait(20);
+    assert!(!holds_the_value(&mut rig));
+}
+
+#[test]
+fn a_promise_outlasts_a_power_cut_and_is_kept_though_younger_records_share_its_segment() {
+    let lagging = Retention { compaction_lag: Duration::from_hours(1), ..compacted() };
+    let mut rig = Rig::new(lagging);
+    for pair in [(1, Some(1)), (1, None), (2, Some(1)), (2, Some(2))] {
+        put(&mut rig, &[pair], Codec::None, None);
+    }
+    rig.store.promise(P, 2);
+    rig.settle();
+    let mut rig = rig.after_power_cut(0);
+    rig.lead(P, lagging);
+    assert!(rig.log().must_compact_first(0));
+    rig.commit_all();
+    rig.wait(10);
+    assert!(!rig.log().must_compact_first(0));
+    assert_eq!(records(&rig.read_all(P)), [(1, 1, None), (2, 2, Some(1)), (3, 2, Some(2))]);
+}

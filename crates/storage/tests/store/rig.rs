@@ -87,6 +87,9 @@ impl Rig {
                 self.store.raise_start(id, cutoffs.start);
                 self.store.purge_before(id, cutoffs.purge);
                 self.store.poll(self.now, &mut self.jobs);
+            } else if let Notice::Compacted(id) = notice {
+                let promised = self.store.log(id).map_or(0, |log| log.promised());
+                self.store.age_tombstones(self.now, id, promised);
             } else {
                 self.notices.push_back(notice);
             }

@@ -197,11 +197,12 @@ impl Cursor {
         let id = self.locate(replicas, watch)?;
         let leading = leading_in(replicas, id, self.epoch)?;
         let (start, high_watermark, end) = (leading.log.start(), leading.high_watermark, leading.log.end());
+        let must_compact_first = leading.log.must_compact_first(self.offset);
         let settled_start = replicas.settled_start(now, id);
         if self.offset < start {
             return Err(settled_start.map_or(ErrorCode::NotLeaderOrFollower, |_| ErrorCode::OffsetOutOfRange));
         }
-        if replicas.must_compact_first(now, id, self.offset) {
+        if must_compact_first {
             return Err(ErrorCode::NotLeaderOrFollower);
         }
         // A new leader's high watermark may lag the last one's, and must not pass for the partition's end.

@@ -74,6 +74,39 @@ impl Ledger {
         self.books.entry(partition.clone()).or_default().gone = start;
     }
 
+    pub fn purged(&self, partition: &TopicPartition) -> Offset {
+        self.books.get(partition).map_or(0, |book| book.purged)
+    }
+
+    pub fn note_purged(&mut self, partition: &TopicPartition, purged: Offset) {
+        let book = self.books.entry(partition.clone()).or_default();
+        book.purged = book.purged.max(purged);
+    }
+
+    /// The first value in this batch that a tombstone before `purged` has replaced. A topic that is no longer
+    /// compacted keeps whatever its replicas hold.
+    pub fn value_without_tombstone(
+        &self,
+        partition: &TopicPartition,
+        batch: &Batch,
+        purged: Offset,
+    ) -> Option<Offset> {
+        if self.is_closed(partition) || self.was_ever(partition, |cleanup| !cleanup.compacts) {
+            return None;
+        }
+        let mut records = Records::of(batch).expect("it has been read before");
+        while let Some(record) = records.next_record().expect("it has been read before") {
+            let deletes_it =
+                |(id, it): (RecordId, &Written)| it.padding.is_none() && record.key == Some(&id.key());
+            let mut later =
+                (record.offset + 1..purged).filter_map(|offset| self.record_at(partition, offset));
+            if record.value.is_some() && later.any(deletes_it) {
+                return Some(record.offset);
+            }
+        }
+        None
+    }
+
     /// The age at which every record must go. A broker that cannot check its wrong clock may date some later.
     pub fn sure_retention(&self, partition: &TopicPartition) -> Option<Duration> {
         let may_be_postdated =

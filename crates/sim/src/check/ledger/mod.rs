@@ -74,6 +74,8 @@ struct Book {
     buried: Offset,
     /// Every in-sync replica has synced a start this high.
     gone: Offset,
+    /// Some replica has purged its tombstones up to here.
+    purged: Offset,
     /// Nothing more is promised of it, though its topic is open.
     is_closed: bool,
 }

@@ -1,0 +1,89 @@
+//! A tombstone's life begins only when no leader, now or later, can serve a value that it replaced.
+//!
+//! Replicas compact at different times. If each counted from its own pass, a consumer could read a value from one leader,
+//! and find its tombstone purged by the next. So a replica [promises](shoal_storage::Log::promised) on its disk to serve
+//! no such value, and the life begins once all that count have promised.
+//!
+//! - **A trusted follower is asked to compact,** and promises when it has. Its readers then need never wait.
+//! - **Any other must promise at once,** before it is vouched for, since tombstones may have aged without it. If it is
+//!   elected before it has compacted, its readers wait for that.
+
+use shoal_base::{BrokerId, Offset, mark};
+use shoal_metadata::Standing;
+
+use super::Leader;
+use super::progress::{Feed, Progress};
+use crate::context::{AfterSync, Context};
+use crate::message::{Compaction, FromLeader, Message};
+
+/// How far our own log has promised.
+#[derive(Default)]
+pub(super) struct OwnPromise {
+    written: Offset,
+    synced: Offset,
+}
+
+impl Progress {
+    /// What it has said in its present session.
+    pub(super) fn promised(&self) -> Offset {
+        self.deletions.as_ref().map_or(0, |deletions| deletions.promised)
+    }
+}
+
+impl Leader {
+    pub fn handle_compacted(&mut self, cx: &mut Context) {
+        self.watch(cx);
+    }
+
+    pub fn handle_own_promise(&mut self, cx: &mut Context, before: Offset) {
+        self.own_promise.synced = before;
+        self.watch(cx);
+    }
+
+    /// Returns whether to look again, though nobody says anything.
+    pub(super) fn review_tombstones(&mut self, cx: &mut Context) -> bool {
+        let (id, before) = (self.id, cx.log(self.id).promised());
+        if before == 0 {
+            return false;
+        }
+        if std::mem::replace(&mut self.own_promise.written, before) != before {
+            cx.after_sync(AfterSync::LeaderPromised(id, self.epoch, before));
+        }
+        let is_too_early = cx.now.at < self.predecessors_serve_until();
+        if !is_too_early {
+            let counted = self.followers.iter().filter(|follower| follower.counts());
+            cx.store.age_tombstones(
+                cx.now,
+                id,
+                counted.map(Progress::promised).fold(self.own_promise.synced, Offset::min),
+            );
+        }
+        let aging_before = cx.log(id).aging_before();
+        let mut is_any_untold = false;
+        for follower in &mut self.followers {
+            let is_binding = follower.standing != Standing::Trusted;
+            is_any_untold |= !tell(cx, follower, Compaction { before, is_binding, aging_before });
+        }
+        is_any_untold || is_too_early && aging_before < before
+    }
+}
+
+/// Returns false if the follower has yet to be sent the records in question.
+fn tell(cx: &mut Context, follower: &mut Progress, compaction: Compaction) -> bool {
+    let (Feed::Streaming { session, sent, .. } | Feed::Ended { session, sent, .. }) = follower.feed else {
+        return true;
+    };
+    if sent < compaction.before {
+        return !is_being_fed(cx, follower.broker, &follower.feed);
+    }
+    if let Some(deletions) = follower.deletions.as_mut().filter(|it| it.compaction != Some(compaction)) {
+        mark!("replication: a returning follower is bound to compact", if compaction.is_binding);
+        deletions.compaction = Some(compaction);
+        cx.links.send(follower.broker, &Message::ToFollower(session, FromLeader::Compact(compaction)));
+    }
+    true
+}
+
+fn is_being_fed(cx: &mut Context, broker: BrokerId, feed: &Feed) -> bool {
+    matches!(feed, Feed::Streaming { .. }) && cx.links.peer(broker).is_some_and(|peer| peer.link.is_some())
+}
