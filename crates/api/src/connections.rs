@@ -187,7 +187,8 @@ impl Connections {
 
     pub fn reply(&mut self, to: Responder, frame: Frame) {
         let Some(connection) = self.open.get_mut(&to.connection) else { return };
-        connection.replies[(to.turn - connection.answered) as usize] = Some(frame);
+        let Some(place) = to.turn.checked_sub(connection.answered) else { return };
+        connection.replies[place as usize] = Some(frame);
         while let Some(frame) = connection.replies.front_mut().and_then(Option::take) {
             connection.replies.pop_front();
             connection.answered += 1;
@@ -195,6 +196,15 @@ impl Connections {
         }
         if connection.rights.is_none() && connection.logged_in_as.is_some() {
             self.hang_up(to.connection, "its user's password was changed or deleted");
+        }
+    }
+
+    /// Answers the only open request with nothing. Its own answer is dropped, whenever that comes.
+    pub fn give_up(&mut self, id: ConnectionId) {
+        let Some(connection) = self.open.get_mut(&id) else { return };
+        if connection.replies.pop_front().is_some() {
+            connection.answered += 1;
+            self.outputs.push(Output::Reply(id, Frame::default()));
         }
     }
 

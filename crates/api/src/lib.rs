@@ -142,6 +142,13 @@ impl Api {
         self.gate.leave(connection);
     }
 
+    /// The client has hung up on a request that does not pipeline. Only writes that want no answer may follow.
+    pub fn handle_given_up(&mut self, connection: ConnectionId) {
+        self.connections.give_up(connection);
+        self.fetches.forget(connection);
+        self.lookups.forget(connection);
+    }
+
     /// A request that does not [pipeline](Request::pipelines) must be its connection's only unanswered one.
     /// Its [delay](Self::delay) must have ended.
     pub fn handle_request(

@@ -83,6 +83,13 @@ impl Request {
         frame.len() <= if is_produce { 2 << 20 } else { 256 << 10 }
     }
 
+    /// Whether a frame is a write that wants no answer, without a look at its records.
+    pub fn is_unawaited_write(frame: &[u8]) -> bool {
+        Header::read(frame).is_ok_and(|(header, _, mut body)| {
+            header.key == ApiKey::Produce && body.string().is_ok() && body.i16().is_ok_and(|acks| acks == 0)
+        })
+    }
+
     /// For a stranger, who must not be able to have records unpacked and checked.
     pub fn parse_login(frame: Bytes) -> Result<Self, Malformed> {
         if is_for_strangers(Header::read(&frame)?.0.key) {

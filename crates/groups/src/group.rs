@@ -161,7 +161,7 @@ impl Group {
             Key::ClassicMember(id) => self.classic.restore_member(id, read(value)?),
             Key::Consumer => self.consumer.restore(read(value)?),
             Key::ConsumerMember(id) => self.consumer.restore_member(id, read(value)?),
-            Key::Silence(id) => self.silences.restore(id, value.is_some()),
+            Key::Silence(id) => self.silences.restore(id, read(value)?),
         }
         Ok(())
     }

@@ -1,8 +1,8 @@
-//! The members that a new coordinator has waited for in vain, for half of their session.
+//! For how long new coordinators have waited for each member in vain.
 //!
 //! Heartbeats are not written down, so a new coordinator must give every member a whole session. A dead member would
-//! then keep its partitions for as long as the coordinator keeps moving. So once half of such a session has passed,
-//! that is written down, and whoever coordinates next waits only for the other half.
+//! then keep its partitions for as long as the coordinator keeps moving. So it is written down, step by step, how much of
+//! such a session has passed, and whoever coordinates next waits only for the rest.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -12,45 +12,49 @@ use shoal_base::Moment;
 use crate::context::Context;
 use crate::record::Key;
 
+/// With the usual session, a step is about the time between two heartbeats. In less, the live are as silent as the dead.
+const STEPS: u32 = 16;
+const SHORTEST_STEP: Duration = Duration::from_secs(1);
+
 /// A member's time-out as it runs.
 #[derive(Clone, Copy, Default, PartialEq)]
 pub struct Session {
-    /// Only of a session that the member was given without asking.
-    half_over: Option<Moment>,
+    /// Only of a session that the member was given without asking: its whole length.
+    unasked: Option<Duration>,
     pub expires: Moment,
 }
 
 impl Session {
     pub fn begin(cx: &mut Context, length: Duration) -> Self {
-        Self { half_over: None, expires: cx.wake_at(cx.now() + length) }
+        Self { unasked: None, expires: cx.wake_at(cx.now() + length) }
     }
 }
 
-/// By member, the session that is half over. Any other shows that the member has spoken since.
+/// By member, the session of which so much is on record as passed. Any other shows that the member has spoken since.
 #[derive(Default)]
-pub struct Silences(BTreeMap<String, Session>);
+pub struct Silences(BTreeMap<String, (Session, Duration)>);
 
 impl Silences {
-    pub fn restore(&mut self, member: &str, is_silent: bool) {
+    pub fn restore(&mut self, member: &str, passed_ms: Option<u64>) {
         self.0.remove(member);
-        self.0.extend(is_silent.then(|| (member.to_owned(), Session::default())));
+        self.0
+            .extend(passed_ms.map(|ms| (member.to_owned(), (Session::default(), Duration::from_millis(ms)))));
     }
 
-    /// Halves the sessions that a new coordinator has just given to the silent.
+    /// Shortens the sessions that a new coordinator has just given to the silent.
     pub fn resume<'a>(
         &mut self,
         cx: &mut Context,
         sessions: impl Iterator<Item = (&'a String, &'a mut Session)>,
     ) {
         for (member, session) in sessions {
-            let half_over = cx.wake_at(cx.now() + (session.expires - cx.now()) / 2);
-            match self.0.get_mut(member) {
-                Some(known) => {
-                    *session = Session { half_over: Some(cx.now()), expires: half_over };
-                    *known = *session;
-                }
-                None => session.half_over = Some(half_over),
+            let length = session.expires - cx.now();
+            session.unasked = Some(length);
+            if let Some((known, passed)) = self.0.get_mut(member) {
+                session.expires = cx.wake_at(cx.now() + length.saturating_sub(*passed));
+                *known = *session;
             }
+            cx.wake_at(cx.now() + step_of(length));
         }
     }
 
@@ -60,19 +64,26 @@ impl Silences {
         sessions: impl Iterator<Item = (&'a String, &'a mut Session)>,
     ) {
         for (member, &mut session) in sessions {
-            let Some(half_over) = session.half_over else { continue };
-            if half_over > cx.now() {
-                cx.wake_at(half_over);
-            } else if self.0.insert(member.clone(), session).is_none() {
-                cx.save(Key::Silence(member), &true);
+            let Some(length) = session.unasked.filter(|_| cx.now() < session.expires) else { continue };
+            let passed = length.saturating_sub(session.expires - cx.now());
+            let mut unwritten = passed.saturating_sub(self.0.get(member).map_or(Duration::ZERO, |it| it.1));
+            if unwritten >= step_of(length) {
+                self.0.insert(member.clone(), (session, passed));
+                cx.save(Key::Silence(member), &(passed.as_millis() as u64));
+                unwritten = Duration::ZERO;
             }
+            cx.wake_at(cx.now() + (step_of(length) - unwritten));
         }
     }
 
     /// Must follow whatever may have renewed a session, so that no member is answered while it is on record as silent.
     pub fn forget_ended(&mut self, cx: &mut Context, session_of: impl Fn(&str) -> Option<Session>) {
-        for (member, _) in self.0.extract_if(.., |member, known| session_of(member) != Some(*known)) {
+        for (member, _) in self.0.extract_if(.., |member, (known, _)| session_of(member) != Some(*known)) {
             cx.erase(Key::Silence(&member));
         }
     }
+}
+
+fn step_of(session: Duration) -> Duration {
+    (session / STEPS).max(SHORTEST_STEP)
 }

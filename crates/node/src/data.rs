@@ -25,6 +25,8 @@ pub enum DataInput {
     ClientConnected(ConnectionId, api::Origin),
     /// One that does not [`api::Request::pipelines`] must wait for all before it, and all after it for it.
     ClientRequest(ConnectionId, api::Request),
+    /// It has hung up on its unanswered request, and what it sent behind that is still being read.
+    ClientGaveUp(ConnectionId),
     ClientGone(ConnectionId),
     /// `dialed` is `None` if the peer called us.
     LinkUp {
@@ -111,6 +113,7 @@ impl DataPlane {
             DataInput::ClientRequest(connection, request) => {
                 api.handle_request(now, connection, request, replicas)
             }
+            DataInput::ClientGaveUp(connection) => api.handle_given_up(connection),
             DataInput::ClientGone(connection) => api.handle_gone(connection),
             DataInput::CheckedPassword(checked) => api.handle_checked_password(now, checked),
             DataInput::LinkUp { link, dialed } => replicas.handle_link_up(now, link, dialed),

@@ -264,3 +264,14 @@ fn a_topic_made_again_is_found_by_name_but_not_by_its_old_id() {
     assert_eq!(consumers[0].receive(&mut cluster), Some(vec![(0, 0, vec![0])]));
     assert_eq!(consumers[1].receive(&mut cluster), failed(ErrorCode::UnknownTopicId));
 }
+
+#[test]
+fn a_write_goes_in_behind_a_fetch_that_its_client_gave_up() {
+    let mut cluster = Cluster::new(1);
+    let client = cluster.connect(0);
+    cluster.send(client, 12, &fetch(&[(0, 0)]).with_min_bytes(1).with_max_wait_ms(i32::MAX));
+    cluster.brokers[0].api.handle_given_up(client.id);
+    cluster.send(client, 9, &produce(&[(0, &small())]).with_acks(0));
+    assert!([(); 2].map(|()| cluster.frame(client).unwrap()).iter().all(|frame| frame.is_empty()));
+    assert_eq!(cluster.brokers[0].replicas.leading(partition(0)).unwrap().high_watermark, 1);
+}

@@ -3,9 +3,10 @@
 //! Produce requests overlap, so that their syncs do. Any other request goes in alone, once all before it are answered
 //! and mostly written, so a client that does not read holds at most one large reply. While a request waits nothing
 //! more is read, and TCP pushes back on the client.
+//!
+//! A client that has hung up waits for nothing. Its writes that want no answer still go in, and all else is skipped.
 
 use std::collections::VecDeque;
-use std::time::Duration;
 
 use shoal_api::{ConnectionId, Malformed, Request};
 use shoal_base::Moment;
@@ -17,8 +18,6 @@ use super::tenants::TenantId;
 const MAX_UNWRITTEN_BYTES: usize = 64 << 10;
 /// Of one connection's unanswered produce requests.
 const MAX_PRODUCING_BYTES: usize = 16 << 20;
-/// How long writes that want no answer wait behind a request that their client has hung up on. Long polls are usually shorter.
-const LINGER: Duration = Duration::from_secs(2);
 
 /// What there can be too little of. Each has a fair queue.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -69,12 +68,10 @@ pub struct Connection<S> {
     pub allowance: Allowance,
     /// The cost of its last request, which is the best guess for the next.
     pub last_cost: usize,
-    /// It has sent a write that wanted no answer, so more of them may lie behind whatever is unanswered.
-    writes_blindly: bool,
-    /// Set once the client has hung up on the request that went in alone: until when its answer is waited for.
-    pub lingers_until: Option<Moment>,
-    /// That time has passed.
-    pub has_lingered: bool,
+    /// The client has hung up on the request that went in alone, which has until the next turn to be answered.
+    pub lingers: bool,
+    /// Nobody is left to hear the answers.
+    pub is_abandoned: bool,
     /// How many of its requests have gone in.
     pub requests: u64,
     /// Its last request was a write that wanted an answer, so what is unread probably is too. An admin request
@@ -101,9 +98,8 @@ impl<S: Socket> Connection<S> {
             next: None,
             allowance: Allowance::new(now),
             last_cost: super::SMALL_REQUEST,
-            writes_blindly: false,
-            lingers_until: None,
-            has_lingered: false,
+            lingers: false,
+            is_abandoned: false,
             requests: 0,
             awaits_writes: false,
             muted_until: now,
@@ -114,30 +110,38 @@ impl<S: Socket> Connection<S> {
         }
     }
 
-    /// Nobody is left to hear the answers. Produce requests that want none still go in.
-    pub fn is_abandoned(&self) -> bool {
-        self.socket.has_hung_up() && (self.socket.is_broken() || self.has_lingered || self.awaits_writes)
+    /// Whether the client has hung up on what must not be carried out without it, or cannot be answered.
+    pub fn has_given_up(&self) -> bool {
+        self.socket.has_hung_up() && (self.socket.is_broken() || self.awaits_writes)
     }
 
-    /// If the client has just hung up on a request, gives the time from which a turn gives the connection up. An answer
-    /// that comes in this turn, as that to a producer's Metadata does, is always in time.
-    pub fn begin_to_linger(&mut self, now: Moment) -> Option<Moment> {
-        if self.alone.is_none() || self.lingers_until.is_some() || !self.socket.has_hung_up() {
-            return None;
-        }
-        self.lingers_until = Some(if self.writes_blindly { now + LINGER } else { now });
-        self.lingers_until
+    /// Whether the client has just hung up on a request. One that only closes its own half still gets an answer that
+    /// comes in this turn, as that to Metadata does.
+    pub fn begin_to_linger(&mut self) -> bool {
+        self.is_asking() && self.socket.has_hung_up() && !std::mem::replace(&mut self.lingers, true)
+    }
+
+    /// Whether a request that went in alone is unanswered.
+    pub fn is_asking(&self) -> bool {
+        self.alone.is_some()
+    }
+
+    /// Drops what is next if its client is gone and it is no write that wants no answer. Gives its size.
+    pub fn skip(&mut self) -> Option<usize> {
+        let is_unwanted =
+            |next: &mut Result<Incoming, _>| next.as_ref().is_ok_and(|it| !it.is_unawaited_write());
+        Some(self.next.take_if(|next| self.is_abandoned && is_unwanted(next))?.ok()?.memory())
     }
 
     /// Whether its next request, whatever that is, must wait for an answer or for the client to read.
     pub fn is_blocked(&self) -> bool {
         let most_producing = match &self.next {
-            Some(Ok(Incoming::Request(request))) if !request.pipelines() => 0,
+            Some(Ok(Incoming::Request(request))) if !request.pipelines() && !self.is_abandoned => 0,
             _ => MAX_PRODUCING_BYTES,
         };
         self.alone.is_some()
             || self.producing_bytes > most_producing
-            || self.socket.unwritten_bytes() > MAX_UNWRITTEN_BYTES
+            || self.socket.unwritten_bytes() > MAX_UNWRITTEN_BYTES && !self.is_abandoned
     }
 
     pub fn wants_visit(&self) -> bool {
@@ -156,7 +160,6 @@ impl<S: Socket> Connection<S> {
     pub fn begin(&mut self, now: Moment, request: &Request) {
         self.requests += 1;
         if request.pipelines() {
-            self.writes_blindly |= !request.is_awaited_write();
             self.producing.push_back((request.memory(), now));
             self.producing_bytes += request.memory();
         } else {
@@ -166,7 +169,7 @@ impl<S: Socket> Connection<S> {
 
     /// Ends the oldest unanswered request. If that is a produce request, gives its cost and when it went in.
     pub fn end(&mut self) -> Option<(usize, Moment)> {
-        self.lingers_until = None;
+        self.lingers = false;
         if self.alone.take().is_some() {
             return None;
         }

@@ -33,6 +33,13 @@ pub enum Incoming {
 }
 
 impl Incoming {
+    pub fn is_unawaited_write(&self) -> bool {
+        match self {
+            Self::Request(request) => request.pipelines() && !request.is_awaited_write(),
+            Self::Costly(frame) => Request::is_unawaited_write(frame),
+        }
+    }
+
     pub fn memory(&self) -> usize {
         match self {
             Self::Request(request) => request.memory(),
@@ -59,6 +66,8 @@ pub trait Driver<S> {
     fn delay(&mut self, id: ConnectionId, request: &Request) -> Duration;
     /// Does the request's work at once, so that its time is charged to the right tenant.
     fn handle(&mut self, id: ConnectionId, request: Request);
+    /// Has the request that went in alone answered at once, with nothing, since its client has hung up.
+    fn give_up(&mut self, id: ConnectionId);
     /// The scheduler has closed the connection, and the data plane must be told.
     fn disconnect(&mut self, id: ConnectionId, socket: S, why: io::Error);
     /// Ends a visit to this socket.

@@ -106,8 +106,10 @@ pub struct Scheduler<S> {
     queues: Queues,
     timers: BTreeSet<(Moment, Timer)>,
     closing: Vec<ConnectionId>,
-    /// Those whose client has hung up on a request that may yet be answered, and until when.
-    lingering: BTreeSet<(Moment, ConnectionId)>,
+    /// Those whose client has hung up on a request that may yet be answered in this turn.
+    lingering: Vec<ConnectionId>,
+    /// Those whose unanswered request the driver is to give up.
+    abandoned: Vec<ConnectionId>,
     light: LightRate,
     room: Room,
     room_is_next: bool,
@@ -129,7 +131,8 @@ impl<S: Socket> Scheduler<S> {
             queues: Queues(Resource::QUANTA.map(FairQueue::new)),
             timers: BTreeSet::new(),
             closing: Vec::new(),
-            lingering: BTreeSet::new(),
+            lingering: Vec::new(),
+            abandoned: Vec::new(),
             light: LightRate::default(),
             room: Room::new(limits.producing_bytes),
             room_is_next: false,
@@ -214,13 +217,9 @@ impl<S: Socket> Scheduler<S> {
     /// To be called once a turn, before [`Self::serve`].
     pub fn begin_turn(&mut self, now: Moment) {
         self.turn_left = visit::TURN.get();
-        while let Some(&(until, id)) = self.lingering.first()
-            && until <= now
-        {
-            self.lingering.pop_first();
-            if let Some(&slot) = self.slots.get(&id) {
-                let connection = &mut self.connections[slot];
-                connection.has_lingered |= connection.lingers_until == Some(until);
+        for id in std::mem::take(&mut self.lingering) {
+            if let Some(&slot) = self.slots.get(&id).filter(|&&slot| self.connections[slot].lingers) {
+                self.abandon(slot);
                 self.settle(now, slot);
             }
         }
@@ -243,12 +242,13 @@ impl<S: Socket> Scheduler<S> {
 
     /// When the driver must next take a turn.
     pub fn deadline(&self) -> Option<Moment> {
-        if self.is_behind() || !self.closing.is_empty() || self.held_bytes > self.limits.held_bytes {
+        let is_any_leaving =
+            [&self.closing, &self.lingering, &self.abandoned].iter().any(|it| !it.is_empty());
+        if self.is_behind() || is_any_leaving || self.held_bytes > self.limits.held_bytes {
             return Some(Moment::START);
         }
         earliest([
             self.timers.first().map(|&(until, _)| until),
-            self.lingering.first().map(|&(until, _)| until),
             self.room.window.deadline(self.room.in_flight),
         ])
     }
@@ -285,17 +285,12 @@ impl<S: Socket> Scheduler<S> {
         let held_bytes = connection.held_bytes();
         self.held_bytes = self.held_bytes + held_bytes - connection.counted_bytes;
         connection.counted_bytes = held_bytes;
-        self.lingering.extend(connection.begin_to_linger(now).map(|until| (until, connection.id)));
+        self.lingering.extend(connection.begin_to_linger().then_some(connection.id));
+        if connection.has_given_up() {
+            self.abandon(slot);
+        }
+        let connection = &self.connections[slot];
         match connection.state {
-            State::Closing => {}
-            state if connection.is_abandoned() => {
-                let gave_up = matches!(state, State::Queued { resource: Resource::Room, .. });
-                mark!("node: a producer gives up while it waits for room", if gave_up);
-                self.counts.gave_up += u64::from(gave_up);
-                self.closing.push(connection.id);
-                self.withdraw(slot);
-                self.connections[slot].state = State::Closing;
-            }
             State::Idle if connection.wants_visit() => {
                 self.enqueue(now, slot, Resource::Thread, self.priority(now, slot));
             }
@@ -304,6 +299,26 @@ impl<S: Socket> Scheduler<S> {
                 self.enqueue(now, slot, Resource::Thread, Priority::Urgent)
             }
             _ => {}
+        }
+    }
+
+    /// From now on it is only searched for writes that want no answer. A stranger can have sent none.
+    fn abandon(&mut self, slot: usize) {
+        let connection = &mut self.connections[slot];
+        if std::mem::replace(&mut connection.is_abandoned, true) {
+            return;
+        }
+        let (id, is_stranger) = (connection.id, self.tenants[connection.tenant].tenant == Tenant::Strangers);
+        self.abandoned.extend(connection.is_asking().then_some(id));
+        let waited_for_room = matches!(connection.state, State::Queued { resource: Resource::Room, .. });
+        if connection.skip().is_some() || is_stranger {
+            mark!("node: a producer gives up while it waits for room", if waited_for_room);
+            self.counts.gave_up += u64::from(waited_for_room);
+            self.withdraw(slot);
+        }
+        if is_stranger {
+            self.closing.push(id);
+            self.connections[slot].state = State::Closing;
         }
     }
 

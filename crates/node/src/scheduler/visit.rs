@@ -44,6 +44,7 @@ impl<S: Socket> Scheduler<S> {
         while let Some(id) = self.closing.pop() {
             self.disconnect(id, ErrorKind::UnexpectedEof.into(), driver);
         }
+        self.abandoned.drain(..).for_each(|id| driver.give_up(id));
         while self.is_behind() && !self.turn_left.is_zero() {
             // The two queues alternate, so that neither can keep the thread from the other.
             self.room_is_next = !self.room_is_next;
@@ -83,8 +84,12 @@ impl<S: Socket> Scheduler<S> {
         let is_stranger = self.tenants[key.tenant].tenant == Tenant::Strangers;
         let (mut bytes_left, mut has_read) = (VISIT_BYTES, false);
         loop {
+            if self.connections[key.slot].has_given_up() {
+                self.abandon(key.slot);
+            }
             let connection = &mut self.connections[key.slot];
-            if bytes_left == 0 || connection.is_blocked() {
+            bytes_left = bytes_left.saturating_sub(connection.skip().unwrap_or(0));
+            if bytes_left == 0 || connection.state == State::Closing || connection.is_blocked() {
                 return Ok(());
             }
             if now < connection.muted_until {
@@ -99,7 +104,6 @@ impl<S: Socket> Scheduler<S> {
                 .transpose()
                 .map_err(|why| io::Error::new(ErrorKind::InvalidData, why))?
             {
-                Some(_) if connection.is_abandoned() => return Err(ErrorKind::UnexpectedEof.into()),
                 Some(Incoming::Request(request)) => {
                     let delay = driver.delay(connection.id, &request);
                     connection.muted_until = now + delay;

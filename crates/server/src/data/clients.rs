@@ -274,6 +274,10 @@ impl<P: Plane> Driver<Client> for Visitor<'_, P> {
         self.plane.handle(self.now, DataInput::ClientRequest(id, request));
     }
 
+    fn give_up(&mut self, id: ConnectionId) {
+        self.plane.handle(self.now, DataInput::ClientGaveUp(id));
+    }
+
     fn disconnect(&mut self, id: ConnectionId, client: Client, why: io::Error) {
         if matches!(why.kind(), ErrorKind::InvalidData | ErrorKind::OutOfMemory)
             && self.parting.nonsense.is_due()

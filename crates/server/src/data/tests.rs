@@ -117,6 +117,7 @@ impl Broker {
                 }
                 DataInput::ClientRequest(id, _) => self.seen.push(Seen::Ask(id)),
                 DataInput::ClientGone(id) => self.seen.push(Seen::Gone(id)),
+                DataInput::ClientGaveUp(id) => self.clients.scheduler.handle_reply(now.at, id, |_| {}),
                 _ => unreachable!(),
             }
         }

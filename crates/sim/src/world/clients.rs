@@ -162,6 +162,10 @@ impl Driver<Port> for Visitor<'_> {
         self.plane.handle(self.now, DataInput::ClientRequest(id, request));
     }
 
+    fn give_up(&mut self, id: ConnectionId) {
+        self.plane.handle(self.now, DataInput::ClientGaveUp(id));
+    }
+
     fn disconnect(&mut self, id: ConnectionId, port: Port, why: io::Error) {
         assert!(port.has_hung_up || port.is_flooder, "our clients speak the protocol, but {why}");
         self.closed.push(id);

@@ -291,9 +291,7 @@ fn a_member_that_was_long_silent_and_has_spoken_gets_a_whole_session_from_the_ne
     }
 }
 
-/// `journal/bug-dead-member-outlives-moves.md`
 #[test]
-#[should_panic(expected = "a dead member has outlived three sessions")]
 fn a_dead_member_is_expelled_though_no_coordinator_lasts_for_half_a_session() {
     let mut cluster = cluster(4);
     let [mut a, mut b] = pair(&mut cluster);
@@ -322,4 +320,17 @@ fn an_assignment_is_repeated_until_its_member_says_that_it_has_it() {
         assert_eq!(shares(&mut cluster, &mut [&mut b]), [2], "the lost answer was never made up for");
         assert_eq!(b.send(&mut cluster, b.epoch).assignment, None);
     }
+}
+
+#[test]
+fn coordinators_of_four_seconds_each_expel_the_dead_within_two_sessions_and_spare_the_living() {
+    let mut cluster = cluster(4);
+    let [mut a, mut b] = pair(&mut cluster);
+    shares(&mut cluster, &mut [&mut a, &mut b]);
+    for moves in 1..=2 * SESSION_MS / 4000 {
+        move_coordinator(&mut cluster, (moves % 2) as _);
+        cluster.wait(3500);
+        assert_eq!(a.beat(&mut cluster), OK);
+    }
+    assert_eq!(shares(&mut cluster, &mut [&mut a]), [4]);
 }

@@ -3,60 +3,66 @@
 use super::*;
 
 const API_VERSIONS: Bytes = Bytes::from_static(&[0, 18, 0, 0, 0, 0, 0, 1, 0, 0]);
+const UNAWAITED: usize = 2000;
+const ASKING: usize = 1034;
 
 fn unawaited_write() -> Bytes {
-    let mut frame = write_of(2000).to_vec();
+    let mut frame = write_of(UNAWAITED).to_vec();
     frame[12..14].fill(0);
     frame.into()
 }
 
-/// How many of the requests go in, if each is answered after so many turns. A pipe panics if it is given up.
-fn taken(frames: &[Bytes], turns_to_answer: usize) -> usize {
+fn closed(frames: &[Bytes]) -> Pipe {
+    Pipe { frames: frames.iter().cloned().collect(), has_hung_up: true, ..Pipe::default() }
+}
+
+/// The costs of the requests that go in, if none is answered unless `is_quick`. The connection must be closed in a
+/// few turns, with no time passing.
+fn taken(pipe: Pipe, is_quick: bool) -> Vec<usize> {
     let (mut scheduler, id, now) = (Scheduler::new(ClientLimits::default()), ConnectionId(1), Moment::START);
-    let pipe = Pipe { frames: frames.iter().cloned().collect(), has_hung_up: true, ..Pipe::default() };
     scheduler.open(now, id, user("ann"), pipe);
-    let mut taken = 0;
-    for _ in frames {
-        let handled: usize = (0..turns_to_answer).map(|_| Turn::of(&mut scheduler, now).handled.len()).sum();
-        (0..handled).for_each(|_| scheduler.handle_reply(now, id, |_| {}));
-        taken += handled;
+    let mut taken = Vec::new();
+    for _ in 0..20 {
+        assert!(scheduler.deadline().is_some_and(|at| at <= now), "a closed connection waits");
+        let Turn { handled, given_up, closed, .. } = Turn::of(&mut scheduler, now);
+        taken.extend(handled.iter().map(|&(_, cost)| cost));
+        if closed == [id] {
+            return taken;
+        }
+        let answers = given_up.len() + if is_quick { handled.len() } else { 0 };
+        (0..answers).for_each(|_| scheduler.handle_reply(now, id, |_| {}));
+        while let Some(job) = scheduler.next_parse_job(now) {
+            scheduler.handle_parsed(now, job.run(&|| false), Duration::ZERO);
+        }
     }
-    taken
+    panic!("a closed connection is kept");
 }
 
 #[test]
 fn they_go_in_behind_a_request_that_is_answered_at_once() {
-    assert_eq!(taken(&[API_VERSIONS, unawaited_write(), unawaited_write()], 1), 3);
+    let frames = [API_VERSIONS, API_VERSIONS, unawaited_write(), unawaited_write()];
+    assert_eq!(taken(closed(&frames), true), [ASKING, ASKING, UNAWAITED, UNAWAITED]);
 }
 
 #[test]
-fn they_go_in_behind_a_slower_request_if_the_client_has_sent_such_a_write_before() {
-    assert_eq!(taken(&[unawaited_write(), API_VERSIONS, unawaited_write()], 5), 3);
+fn they_go_in_behind_one_that_is_never_answered_and_nothing_else_does() {
+    let frames = [API_VERSIONS, unawaited_write(), API_VERSIONS, write_of(3000), unawaited_write()];
+    assert_eq!(taken(closed(&frames), false), [ASKING, UNAWAITED, UNAWAITED]);
 }
 
 #[test]
-fn a_connection_is_not_kept_long_for_their_sake() {
-    let (mut scheduler, id, now) = (Scheduler::new(ClientLimits::default()), ConnectionId(1), Moment::START);
-    let pipe =
-        Pipe { frames: [unawaited_write(), API_VERSIONS].into(), has_hung_up: true, ..Pipe::default() };
-    scheduler.open(now, id, user("ann"), pipe);
-    Turn::of(&mut scheduler, now);
-    scheduler.handle_reply(now, id, |_| {});
-    assert_eq!(Turn::of(&mut scheduler, now).handled.len(), 1);
-    assert_eq!(scheduler.deadline(), Some(now + ms(2000)));
-    scheduler.begin_turn(now + ms(2000));
-    assert_eq!(scheduler.closing, [id]);
+fn they_go_in_behind_a_write_that_is_dropped_and_nothing_else_does() {
+    let frames = [unawaited_write(), write_of(3000), API_VERSIONS, unawaited_write()];
+    assert_eq!(taken(closed(&frames), false), [UNAWAITED, UNAWAITED]);
 }
 
-/// `journal/bug-unawaited-write-dropped.md`
 #[test]
-#[should_panic(expected = "the connection is given up with a write unread")]
-fn even_the_first_goes_in_behind_a_slower_request() {
-    let (mut scheduler, id, now) = (Scheduler::new(ClientLimits::default()), ConnectionId(1), Moment::START);
-    let pipe =
-        Pipe { frames: [API_VERSIONS, unawaited_write()].into(), has_hung_up: true, ..Pipe::default() };
-    scheduler.open(now, id, user("ann"), pipe);
-    Turn::of(&mut scheduler, now);
-    scheduler.begin_turn(now);
-    assert!(scheduler.closing.is_empty(), "the connection is given up with a write unread");
+fn they_go_in_from_a_connection_that_was_reset_even_if_they_need_a_parser() {
+    for is_costly in [false, true] {
+        let frames = [write_of(3000), unawaited_write(), API_VERSIONS, unawaited_write()];
+        assert_eq!(
+            taken(Pipe { is_broken: true, is_costly, ..closed(&frames) }, false),
+            [UNAWAITED, UNAWAITED]
+        );
+    }
 }

@@ -37,6 +37,7 @@ struct Pipe {
     takes: Duration,
     is_costly: bool,
     has_hung_up: bool,
+    is_broken: bool,
     held_bytes: usize,
     unpaid: Duration,
 }
@@ -47,7 +48,7 @@ impl Socket for Pipe {
     }
 
     fn has_input(&self) -> bool {
-        !self.frames.is_empty()
+        !self.frames.is_empty() || self.has_hung_up
     }
 
     fn is_lent(&self) -> bool {
@@ -59,7 +60,7 @@ impl Socket for Pipe {
     }
 
     fn is_broken(&self) -> bool {
-        false
+        self.is_broken
     }
 
     fn unwritten_bytes(&self) -> usize {
@@ -79,6 +80,8 @@ impl Socket for Pipe {
 #[derive(Default)]
 struct Turn {
     handled: Vec<(ConnectionId, usize)>,
+    given_up: Vec<ConnectionId>,
+    closed: Vec<ConnectionId>,
     took: Duration,
 }
 
@@ -92,8 +95,9 @@ impl Turn {
 }
 
 impl Driver<Pipe> for Turn {
-    fn read(&mut self, _: ConnectionId, _: &mut Pipe, _: bool) -> io::Result<()> {
-        unreachable!("a pipe that has input has a frame")
+    fn read(&mut self, _: ConnectionId, pipe: &mut Pipe, _: bool) -> io::Result<()> {
+        assert!(pipe.has_hung_up, "any other pipe that has input has a frame");
+        Err(io::ErrorKind::UnexpectedEof.into())
     }
 
     fn take(&mut self, pipe: &mut Pipe, _: bool) -> io::Result<Option<Incoming>> {
@@ -115,8 +119,13 @@ impl Driver<Pipe> for Turn {
         self.handled.push((id, request.memory()));
     }
 
-    fn disconnect(&mut self, _: ConnectionId, _: Pipe, why: io::Error) {
-        panic!("{why}");
+    fn give_up(&mut self, id: ConnectionId) {
+        self.given_up.push(id);
+    }
+
+    fn disconnect(&mut self, id: ConnectionId, pipe: Pipe, why: io::Error) {
+        assert!(pipe.has_hung_up && pipe.frames.is_empty(), "{why}, with requests unread");
+        self.closed.push(id);
     }
 
     fn lap(&mut self, pipe: &mut Pipe) -> Lap {

@@ -44,7 +44,7 @@ impl Broker {
     }
 
     fn turn(&mut self) -> Duration {
-        let Turn { handled, took } = Turn::of(&mut self.scheduler, self.now);
+        let Turn { handled, took, .. } = Turn::of(&mut self.scheduler, self.now);
         self.now = self.now + took.max(ms(1));
         for (id, _) in handled {
             self.scheduler.handle_reply(self.now, id, |_| {});
