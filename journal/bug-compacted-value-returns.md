@@ -1,20 +1,32 @@
 # compacted-value-returns
 
-**Status:** partly fixed. **Kind:** B.
+**Status:** fixed. **Kind:** B.
 
-**What is left:** A consumer of a compacted topic can still read a value from a new leader, and miss its tombstone if the leader changes again: if that leader takes over 5 s to compact or has not heard of the purge, or if the consumer takes over 10 minutes (by default) to reach the tombstone. It then keeps a deleted key, until it reads the topic again. `deletion::nor_does_one_that_takes_long_to_compact` shows it, and is expected to fail.
+A consumer of a compacted topic could read a value from one leader, and miss its tombstone at the next. It then kept a deleted key. Replicas compact at
+different times, and each counted a tombstone's life from its own pass. So one replica could serve a value long after another had purged its tombstone.
 
-Replicas compact at different times, so a new leader may serve a value that the last had removed. That alone is a state that a compacted log may be
-in, as in Kafka. The harm is a tombstone that never follows, and there were two ways to it.
+The rule now is that a tombstone's life begins only when no leader, now or later, can serve a value that it replaced
+(`replication/src/leader/tombstones.rs`). So a consumer has all of `delete.retention.ms` to get from a value to its tombstone, however often the leader changes.
 
-- **The tombstone was purged elsewhere already.** A leader that was told of a purge before it had compacted that far now gives a retriable error to
-  fetches from before that offset, until its own pass is done. It does so for 5 s at most, since a pass needs room and a controller, and records must
-  stay readable without either. `deletion::a_new_leader_serves_no_value_whose_tombstone_another_has_purged` shows it.
-- **The next leader purged it at once,** its life having run out meanwhile. A new leader now purges nothing for 10 minutes, or for a tenth of
-  `delete.retention.ms` if that is less. A whole life was tried first, and kept tombstones for longer than a script of `old_settings.rs` allows.
-  `compaction::a_leader_that_is_elected_again_does_not_at_once_purge_…` shows it.
+- A replica promises, in its journal, to serve no such value before some offset. The life begins once every replica that counts has synced that promise.
+- A trusted follower is asked to compact as far as its leader has, and promises when it is done.
+- Any other promises at once, and is not vouched for until it has. If it is elected before it has compacted, reads from before that offset get a retriable error until it has.
+  A new replica that was copied from a compacted log knows that it is clean, so a move makes no reader wait.
 
-Both tests failed without the fix. It costs those waits, and a partition whose leader changes every 10 minutes keeps its tombstones.
+`deletion::a_new_leader_serves_no_value_whose_tombstone_another_has_purged`, `nor_does_one_that_takes_long_to_compact`,
+`a_tombstone_outlives_the_last_read_of_its_value_from_any_leader` and `tombstones_do_not_age_while_a_trusted_follower_has_yet_to_compact` show it, and
+each failed without its part of the fix. The consumers of every seed now check that no value is served whose tombstone some replica has purged. The planted bug is `promise-to-compact-is-not-kept`.
 
-A whole fix has three parts, and was not built. Followers are told to compact as far as the leader has, and report when they have. A tombstone's
-life counts only from the last of those reports. And no replica is vouched for before it has compacted as far as the leader has purged.
+**Attempts that fell short.** A new leader first held its readers off for at most 5 s, and only if it had heard of a purge. That left a slow pass, and a purge that came later. A new leader also purges
+nothing for 10 minutes, or for a tenth of the life. That is kept, for the sake of old disks. To begin the whole life anew with each leader would keep tombstones for ever where leaders keep changing.
+
+**Limits.** A disk that is rolled back forgets its promise, and if that replica is elected before it has followed anybody, nothing reminds it ([rollback-unseen](bug-rollback-unseen.md)).
+A topic that is no longer compacted serves whatever its leader holds.
+
+**Cost.**
+
+- Tombstones do not age while an in-sync follower is down or cannot compact, and a follower runs a pass whenever its leader's pass has met a new tombstone.
+- A replica of a topic with tombstones needs one more round trip before it is vouched for.
+- **A leader that has promised more than it has compacted refuses reads from before that offset until its pass is done, and a pass needs a controller, room on the disk and a log without damage.**
+  That takes a replica which missed a pass and is elected soon after its return, a crash between a pass and its checkpoint, or a mend from a copy that is less compacted. Writes and later reads go on.
+- The journal has a new kind of entry, and the brokers' protocol has two new messages. Older folders are read as before.

@@ -1,7 +1,11 @@
 # deleted-value-never-compacted
 
-**Status:** open, no time. **Kind:** E.
+**Status:** fixed. **Kind:** E.
 
-**What is left:** Nothing bounds how long a deleted key's old value stays in a compacted topic. No test is marked for this.
+Nothing bounded how long a deleted key's old value stayed in a compacted topic. A pass began only when half of the log was new
+([compaction](compaction.md)), which in a large topic with few writes may be never.
 
-A pass begins only when enough of the log is dirty ([compaction](compaction.md)). No fix was tried in this round.
+A closed segment now waits at most a day, beyond `min.compaction.lag.ms`, for a pass to become worth the copying (`storage/src/log/cleaning.rs`).
+`compaction::a_deleted_value_goes_within_a_day_however_little_a_pass_gains` shows it, and failed without the fix.
+
+**Cost.** A compacted log that has any new record is copied about once a day, or once for each `segment.ms` if that is longer.

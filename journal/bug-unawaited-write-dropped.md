@@ -1,15 +1,18 @@
 # unawaited-write-dropped
 
-**Status:** partly fixed. **Kind:** B.
+**Status:** fixed. **Kind:** B.
 
-**What is left:** A write with `acks=0` is still dropped if the connection is reset, if the client closes behind a write or an admin request that wanted an answer, or behind a long poll that goes on for 2 s (or at all, for the connection's first such write). Use `acks=all`. `hang_ups::even_the_first_goes_in_behind_a_slower_request` shows it, and is expected to fail.
+This was seen by reading. A write with `acks=0` was dropped if its client closed the connection while it lay behind a request of another kind,
+behind a write that wanted an answer, or if the connection was reset. A hang-up during any of those gave the whole connection up.
 
-This was seen by reading. A write with `acks=0` behind an unanswered request of another kind was dropped if the client then closed its
-connection, because a hang-up during any such request gave the connection up at once.
+Now only the requests are given up (`node/src/scheduler/connection.rs`). The one that is unanswered gets one turn, and is then answered with nothing. The rest of what has arrived is read to its end,
+and the writes that want no answer go in. All else is skipped, so that no commit goes in behind a write that was dropped. No timer is involved, so a closed connection is kept no longer than its writes take.
 
-Now the request gets one turn in which to be answered, as Metadata is, and 2 s if the connection has sent such a write before
-(`node/src/scheduler/connection.rs`). `scheduler/tests/hang_ups.rs` shows both, and failed without the fix.
+The tests in `scheduler/tests/hang_ups.rs` show it. The case `unawaited-behind-a-poll` stored 0 of 50 writes without the fix.
 
-The first fix waited for the answer however long that took. An independent check then left 500 sockets with a broker, each in a poll of
-24 days, without holding any itself. That is why the wait is bounded.
-With the bound, the same attack left none.
+**Attempts that failed.** The first fix waited for the answer however long that took. An independent check then left 500 sockets with a broker, each in a poll of
+24 days, without holding any itself. The second waited for 2 s at most, which only made the loss rarer.
+
+What never reached the broker cannot be stored, and a client's kernel drops what it has not sent when the connection is reset. As in Kafka, a write with `acks=0` that fails closes its connection.
+
+**Cost.** What a producer had in flight when it gave up is now read and checked before it is dropped, in its user's share of the time.

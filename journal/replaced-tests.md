@@ -538,6 +538,15 @@ One is as strict as it was. The others keep an excuse, and for two of those a pa
 |---|---|---|
 | The three tests of `heavy` that bring a crowd | Just before the crowd's topic is made, they wait until every copy is in sync and under its own leader, and no broker is held down. In one failure a broker lagged at that moment, and leaders go only to the fittest, so it presumably led none of the crowd, and rightly never paired its turns. Loads, limits and demands are the same. | An independent check, by reading only, found the old tests wrong, and the new ones as strict. It pointed out that a broker may be held down with its leaders in place, so that wait was added afterwards. |
 
+## Answers to clients
+
+| Test | Change, and why | Verdict |
+|---|---|---|
+| `members.py`, in both tests of `groups` | It failed on [two races inside librdkafka](bug-librdkafka-rereads.md). Offset 0 is now committed before the first member joins, and `auto.offset.reset` is `error`, which fails the test. A member may be given one record again: the last that it took before a rebalance, as its next of that partition. | Stricter about the brokers: any reset fails, and so does a committed offset of -1. A broker can make this client go back only by a reset or a truncation, and both are now errors. These tests no longer begin without a committed offset. |
+| `hang_ups.rs` | Its tests asked for a wait of 2 s behind a request, which is gone. They now demand that the writes go in behind a request that is never answered, and that the connection is closed with no time passing. | Stricter |
+| The store's test rig | It begins the life of tombstones when a pass ends, as a leader without followers does. The store used to do that by itself. | As strict |
+| `heal` | It leaves every wall clock wrong again. | **Restored** |
+
 ## What we learnt
 
 Four of the nine tests that were restored had not been touched. A new mechanism, the reserve, had quietly taken their fault away. So when the

@@ -384,19 +384,16 @@ impl Sim {
         self.repair_disk(broker, drive);
     }
 
-    /// Undoes every fault, and starts every broker that is down, stopping, or has seen a sync fail. One wall
-    /// clock is left wrong, if there is another to compare it with.
+    /// Undoes every fault, and starts every broker that is down, stopping, or has seen a sync fail. Wall clocks
+    /// stay as wrong as they are, but for that of a lone broker, which would refuse every timestamp.
     pub fn heal(&self) {
         let all = self.brokers();
         info!("* everything is healed");
         self.set_cut(&all, &all, None);
         self.world().network.weather = Weather::default();
-        let is_wrong = |&broker: &BrokerId| self.world().machine(broker).clock.wall_error_ms != 0;
-        let wrong: Vec<_> = all.iter().copied().filter(is_wrong).collect();
-        wrong
-            .iter()
-            .skip(usize::from(all.len() > 1))
-            .for_each(|&broker| self.set_wall_clock_error(broker, 0));
+        if let [alone] = all[..] {
+            self.set_wall_clock_error(alone, 0);
+        }
         for broker in all {
             Drive::BOTH.iter().for_each(|&drive| self.repair_disk(broker, drive));
             self.set_hook_fault(broker, None);

@@ -18,6 +18,8 @@ const SCRIPTS: &str = "--package shoal-sim --package shoal-quorum --profile sim 
 pub enum Catcher {
     /// `the simulator`: its seeds or its scripts. This is the catcher of a patch that names none.
     Simulator,
+    /// `the seeds`: those alone, which shows that they hold the fault as well as the check.
+    Seeds,
     /// `cargo test ARGUMENTS`
     Tests(String),
     /// `cargo xtask fuzz SECONDS TARGET`
@@ -34,12 +36,16 @@ impl Catcher {
     fn parse(name: &str) -> Result<Self> {
         if name == "the simulator" {
             Ok(Self::Simulator)
+        } else if name == "the seeds" {
+            Ok(Self::Seeds)
         } else if let Some(arguments) = name.strip_prefix("cargo test ") {
             Ok(Self::Tests(arguments.to_owned()))
         } else if let Some(arguments) = name.strip_prefix("cargo xtask fuzz ") {
             Ok(Self::Fuzzer(arguments.to_owned()))
         } else {
-            bail!("`{name}` is none of `the simulator`, `cargo test ...` and `cargo xtask fuzz ...`")
+            bail!(
+                "`{name}` is none of `the simulator`, `the seeds`, `cargo test ...` and `cargo xtask fuzz ...`"
+            )
         }
     }
 
@@ -50,6 +56,7 @@ impl Catcher {
                 let scripts = failed_tests(scratch, &format!("{SCRIPTS} -- --skip chaos::"))?;
                 Ok(lowest_failed_seed(scratch)?.into_iter().chain(scripts).collect())
             }
+            Self::Seeds => Ok(Vec::from_iter(lowest_failed_seed(scratch)?)),
             Self::Tests(arguments) => failed_tests(scratch, arguments),
             Self::Fuzzer(arguments) => fuzzer_findings(scratch, arguments),
         }
@@ -60,6 +67,7 @@ impl fmt::Display for Catcher {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         match self {
             Self::Simulator => write!(f, "the simulator"),
+            Self::Seeds => write!(f, "the seeds"),
             Self::Tests(arguments) => write!(f, "`cargo test {arguments}`"),
             Self::Fuzzer(arguments) => write!(f, "`cargo xtask fuzz {arguments}`"),
         }
@@ -67,7 +75,10 @@ impl fmt::Display for Catcher {
 }
 
 fn lowest_failed_seed(scratch: &Path) -> Result<Option<String>> {
-    stdout_of(&mut in_scratch(scratch, &format!("build {SCRIPTS} --bins")))?;
+    stdout_of(&mut in_scratch(
+        scratch,
+        "build --package shoal-sim --package shoal-quorum --profile sim --bins",
+    ))?;
     let run = Command::new(scratch.join("target/sim/shoal-sim")).args([SEEDS, "--fail-fast"]).output()?;
     let failed_seed = |line: &str| {
         let (seed, _) = line.strip_prefix("seed ")?.split_once(": ")?;

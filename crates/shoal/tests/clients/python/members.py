@@ -1,6 +1,7 @@
 """A consumer group that checks itself, with a thread for each member. See faults/rig/members.rs.
 
 It keeps as many members as a file says, and ends when that says 0. A failed check ends it with status 1.
+It steers clear of two races in librdkafka, which journal/bug-librdkafka-rereads.md tells of.
 """
 
 import os
@@ -11,7 +12,7 @@ import traceback
 from collections import defaultdict
 from pathlib import Path
 
-from confluent_kafka import Consumer, KafkaException, TopicPartition
+from confluent_kafka import Consumer, KafkaError, KafkaException, TopicPartition
 
 bootstrap, topic, group, protocol, count_path = sys.argv[1:]
 
@@ -26,32 +27,45 @@ class Member(threading.Thread):
         self.leaving = False
         # By partition that it owns: the lowest offset that it may begin at, and then the offset that is due.
         self.floor, self.due = {}, {}
+        # The last record that it took, and by partition one that it took just as a rebalance began.
+        self.last, self.may_repeat = {}, {}
         self.start()
 
     def run(self):
         settings = {"bootstrap.servers": bootstrap, "group.id": group, "group.protocol": protocol}
-        consumer = Consumer(settings | {"auto.offset.reset": "earliest", "enable.auto.commit": False})
+        consumer = Consumer(settings | {"auto.offset.reset": "error", "enable.auto.commit": False})
         consumer.subscribe([topic], on_assign=self.gain, on_revoke=self.lose, on_lost=self.lose)
         while not self.leaving:
             # One record at a time, so that no rebalance falls between reading a record and checking it.
             until = time.monotonic() + 0.1
             while time.monotonic() < until:
-                if (record := consumer.poll(0.05)) is not None and not record.error():
+                if (record := consumer.poll(0.05)) is None:
+                    continue
+                if error := record.error():
+                    assert error.code() != KafkaError._AUTO_OFFSET_RESET, f"{self.name} has lost its place: {error}"
+                else:
                     self.check(record.partition(), record.offset())
             self.commit(consumer)
         consumer.close()
 
     def gain(self, _, partitions):
         print(self.name, "gains", [it.partition for it in partitions], flush=True)
+        self.may_repeat |= self.last
         with lock:
             self.floor |= {it.partition: committed[it.partition] for it in partitions}
 
     def lose(self, _, partitions):
+        self.may_repeat |= self.last
         for it in partitions:
+            self.last.pop(it.partition, None)
+            self.may_repeat.pop(it.partition, None)
             self.floor.pop(it.partition, None)
             self.due.pop(it.partition, None)
 
     def check(self, partition, offset):
+        self.last = {partition: offset}
+        if self.may_repeat.pop(partition, None) == offset:
+            return print(self.name, "is given offset", offset, "of partition", partition, "again by its client", flush=True)
         with lock:
             where = f"{self.name} read offset {offset} of partition {partition}"
             assert offset >= self.floor[partition], f"{where}, though {self.floor[partition]} was committed"
@@ -69,7 +83,7 @@ class Member(threading.Thread):
             with lock:
                 known = committed.copy()
             for it in consumer.committed(offsets, timeout=1):
-                is_kept = it.error or max(it.offset, 0) >= known[it.partition]
+                is_kept = it.error or it.offset >= known[it.partition]
                 assert is_kept, f"partition {it.partition} is back at {it.offset} from {known[it.partition]}"
             answers = consumer.commit(offsets=offsets, asynchronous=False)
         except KafkaException as error:
@@ -78,6 +92,20 @@ class Member(threading.Thread):
             for it in answers:
                 if not it.error:
                     committed[it.partition] = max(committed[it.partition], it.offset)
+
+
+def commit_the_start():
+    """So that no member ever asks for the earliest offset, and any loss of its place is an error."""
+    outsider = Consumer({"bootstrap.servers": bootstrap, "group.id": group})
+    while True:
+        try:
+            partitions = outsider.list_topics(topic, timeout=5).topics[topic].partitions
+            offsets = [TopicPartition(topic, partition, 0) for partition in partitions]
+            if offsets and not any(it.error for it in outsider.commit(offsets=offsets, asynchronous=False)):
+                return outsider.close()
+        except KafkaException as error:
+            print("the start cannot be committed:", error, flush=True)
+        time.sleep(0.1)
 
 
 def fail(failure):
@@ -95,6 +123,7 @@ def wanted():
 
 
 threading.excepthook = fail
+commit_the_start()
 members = []
 while (count := wanted()) != 0:
     if count is not None and len(members) < count:
