@@ -58,10 +58,13 @@ const WAIT_FOR_ALL: Duration = Duration::from_secs(3);
 /// What a real ballot gets for its syncs. It grows with each that fails, to suit slow disks, links and voters.
 const BALLOTS: [Duration; 2] = [Duration::from_millis(150), Duration::from_millis(600)];
 const LONGEST_BALLOT: Duration = Duration::from_millis(2400);
+/// The votes of suspects add up only within this time. Over a longer one, their disks could have forgotten in turn.
+const VOTES_LAST: Duration = Duration::from_secs(10);
 
 pub struct Election {
     /// When this run began.
     started: Moment,
+    term_began: Moment,
     /// Of this term.
     leader: Option<Sender>,
     loyal_until: Moment,
@@ -105,6 +108,7 @@ impl Election {
     pub fn new(seed: u64, now: Moment) -> Self {
         Self {
             started: now,
+            term_began: now,
             leader: None,
             loyal_until: now,
             hurried_since: None,
@@ -130,6 +134,7 @@ impl Election {
         (self.leader, self.voted_for, self.invited) = (None, None, false);
         (self.backed, self.put_off) = (None, None);
         self.votes.clear();
+        self.term_began = now;
         self.loyal_until = now;
         self.stand_at = now;
         self.quiet_until = now + self.ballot_time();
@@ -347,6 +352,9 @@ impl Consensus {
     /// raft-rs would win on a bare majority, so it is shown the votes only once they are enough.
     fn close_ballot(&mut self, now: Moment) {
         let Some((term, trial)) = self.ballot() else { return };
+        if !trial && now - self.election.term_began > VOTES_LAST {
+            self.election.votes.retain(|_, vote| vote.trusted);
+        }
         let votes = Vec::from_iter(self.election.votes.values().copied().chain([self.vote_of(self.me.id)]));
         let has_waited = now - self.election.started >= WAIT_FOR_ALL
             || !rests_on_restarted(self.voters.len(), &self.anchors, &votes);
@@ -367,7 +375,19 @@ impl Consensus {
             true => self.is_blank(),
             false => self.peers.get(&from).is_some_and(|peer| peer.blank),
         };
-        Vote { from, trusted: self.trusts(from), blank }
+        Vote {
+            from,
+            trusted: self.trusts(from),
+            blank,
+            is_copy: self.past_of(from).is_some_and(|it| it.is_copy),
+        }
+    }
+
+    /// Whether more than one voter is blank on a disk that is not its first.
+    pub fn have_several_lost_their_disks(&self) -> bool {
+        let has_lost =
+            |id: &&BrokerId| self.vote_of(**id).blank && self.past_of(**id).is_some_and(|it| !it.is_first);
+        self.voters.iter().filter(has_lost).count() > 1
     }
 
     pub fn has_several_blank_voters(&self) -> bool {
@@ -387,8 +407,10 @@ impl Consensus {
             return None;
         }
         let why = if are_enough(&self.anchors) {
-            let blank = listed(votes.iter().filter(|vote| vote.blank).map(|vote| vote.from));
-            format!("some that answer ({blank}) came back with empty metadata folders, or damaged ones")
+            let blank = listed(votes.iter().filter(|vote| vote.may_have_forgotten()).map(|vote| vote.from));
+            format!(
+                "some that answer ({blank}) came back with empty metadata folders, or damaged or copied ones"
+            )
         } else if are_enough(&Anchors::None) {
             let anchors = listed(self.anchors.ids());
             format!("the quorum has rested on voters {anchors} since the others went down")

@@ -9,6 +9,7 @@ use std::time::Duration;
 use shoal_base::{BrokerId, LeaderEpoch, PartitionId};
 use shoal_metadata::{Partition, Replica, Standing};
 
+use super::cuts::Cuts;
 use super::order::describe;
 use crate::promise::broken;
 use crate::world::{Drive, JobKind, World};
@@ -23,10 +24,13 @@ pub struct Liveness {
     steady_since: Vec<Option<Duration>>,
     /// By broker: when it last lacked its floating address for a fault, or room. It could vote meanwhile, but not lead.
     kept_out_at: Vec<Option<Duration>>,
+    /// By broker: whether a run of it has ended since all were last on record, and none knew of anchors.
+    has_exited: Vec<bool>,
     /// Since when enough of the voters of the day have been among those.
     majority_since: Option<Duration>,
     /// Since when each has lacked a working leader, and the epoch of the last leader that it had.
     leaderless: BTreeMap<PartitionId, (Duration, LeaderEpoch)>,
+    pub(super) cuts: Cuts,
 }
 
 impl Liveness {
@@ -35,13 +39,16 @@ impl Liveness {
         Self {
             steady_since: never.clone(),
             kept_out_at: never,
+            has_exited: vec![false; brokers],
             majority_since: None,
             leaderless: BTreeMap::new(),
+            cuts: Cuts::default(),
         }
     }
 
     pub fn handle_start(&mut self, broker: BrokerId) {
         self.steady_since[broker.0 as usize] = None;
+        self.has_exited[broker.0 as usize] = true;
     }
 }
 
@@ -57,10 +64,25 @@ impl World {
                 self.checks.liveness.kept_out_at[broker.0 as usize] = Some(now);
             }
         }
+        self.note_exits();
         let since = self.checks.liveness.majority_since.unwrap_or(now);
         self.checks.liveness.majority_since =
             self.has_majority(|voter| core.contains(&voter)).then_some(since);
         self.check_leaders();
+        self.check_cuts();
+    }
+
+    fn note_exits(&mut self) {
+        let stays = |it| self.is_registered(it) && self.process(it).is_some_and(|it| !it.terminating);
+        let are_staying = Vec::from_iter(self.brokers().map(stays));
+        let is_whole = self.brokers().all(|it| stays(it) && self.anchors_of(it).is_empty());
+        for (has_exited, stays) in self.checks.liveness.has_exited.iter_mut().zip(are_staying) {
+            *has_exited = !is_whole && (*has_exited || !stays);
+        }
+    }
+
+    fn anchors_of(&self, believer: BrokerId) -> &[BrokerId] {
+        self.process(believer).map_or(&[], |process| &process.control.status().anchors)
     }
 
     fn check_answers(&self) {
@@ -112,7 +134,7 @@ impl World {
         let image = self.checks.order.newest.clone();
         let before = std::mem::take(&mut self.checks.liveness.leaderless);
         for (id, partition) in image.partitions() {
-            if partition.leader.is_some_and(|leader| !self.is_gone(leader, partition)) {
+            if partition.leader.is_some_and(|leader| !self.is_gone(leader, id, partition)) {
                 continue;
             }
             let same_outage = |&(_, epoch): &(_, _)| partition.leader.is_none() || partition.epoch == epoch;
@@ -133,13 +155,13 @@ impl World {
     }
 
     /// A broker whose disk hangs, or that its peers or its clients cannot reach, is not live.
-    fn is_gone(&self, leader: BrokerId, partition: &Partition) -> bool {
+    fn is_gone(&self, leader: BrokerId, id: PartitionId, partition: &Partition) -> bool {
         let mut peers = partition.brokers().filter(|&peer| peer != leader);
         self.process(leader).is_none_or(|process| process.data_thread.has_been_paused(self.now))
             || self.machine(leader).device(Drive::Logs).hung
             || self.is_useless(leader)
             || self.has_lost_its_address(leader)
-            || peers.all(|peer| !self.network.connects(leader, peer))
+            || peers.all(|peer| self.is_cut_off(id, leader, peer))
     }
 
     /// Whether a broker is too slow to acknowledge a write within a second, sits on a job that will never end, or
@@ -158,12 +180,12 @@ impl World {
             .is_some_and(|since| self.now - since > NEW_LEADER_WITHIN)
     }
 
-    fn could_serve(&self, broker: BrokerId) -> bool {
+    pub(super) fn could_serve(&self, broker: BrokerId) -> bool {
         let kept_out_at = self.checks.liveness.kept_out_at[broker.0 as usize];
         self.is_steady(broker) && kept_out_at.is_none_or(|at| self.now - at > NEW_LEADER_WITHIN)
     }
 
-    fn is_registered(&self, broker: BrokerId) -> bool {
+    pub(super) fn is_registered(&self, broker: BrokerId) -> bool {
         self.process(broker)
             .is_some_and(|process| self.checks.order.newest.is_current(broker, process.incarnation))
     }
@@ -193,7 +215,7 @@ impl World {
     }
 
     /// Brokers that have long been well are not enough: they may only just have become voters, or trusted.
-    fn has_steady_majority(&self) -> bool {
+    pub(super) fn has_steady_majority(&self) -> bool {
         self.checks.liveness.majority_since.is_some_and(|since| self.now - since > NEW_LEADER_WITHIN)
             && self.has_majority(|voter| self.is_steady(voter))
     }
@@ -211,12 +233,18 @@ impl World {
     }
 
     /// Anchors are lifted two entries after a voter's return has committed. A majority that lacks them is
-    /// excused if that was cut short, and never for the sake of a voter that was merely out of reach.
+    /// excused if that was cut short, and if a voter that is no anchor has really exited. It is excused for the sake of a
+    /// voter that was merely out of reach only if the operator has asked for that.
     fn still_needs_anchors(&self, believer: BrokerId, majority: &[BrokerId]) -> bool {
-        let anchors = self.process(believer).map_or(&[][..], |process| &process.control.status().anchors);
+        let anchors = self.anchors_of(believer);
         let (held, others): (Vec<BrokerId>, Vec<_>) = majority.iter().partition(|it| anchors.contains(it));
         let required = if 2 * anchors.len() > self.voters().len() { 2 } else { anchors.len().min(1) };
-        held.len() < required && others.iter().any(|&other| self.checks.order.newest.is_live(other))
+        let has_exited =
+            |it: &BrokerId| !anchors.contains(it) && self.checks.liveness.has_exited[it.0 as usize];
+        let is_cut_short = others.iter().any(|&other| self.checks.order.newest.is_live(other))
+            && self.voters().iter().any(has_exited);
+        held.len() < required
+            && (is_cut_short || self.checks.ledger.terms.may_have_changed(None, "silent.voter.wait.ms"))
     }
 
     /// By the word of the running broker that has applied the most.

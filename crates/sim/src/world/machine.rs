@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use shoal_auth::Entropy;
 use shoal_base::{BrokerId, Incarnation};
+use shoal_disk::Disk;
 use shoal_metadata::{Endpoint, Registration};
 use shoal_node::{
     Config, ControlInput, ControlOutput, ControlPlane, DataInput, DataPlane, Passwords, Policy,
@@ -119,6 +120,9 @@ impl World {
         }
         // What lies behind damage is kept before it is erased, and that takes room.
         let waits_for_room = logs.rotten && data.as_ref().is_err_and(shoal_disk::is_full);
+        // It also takes reading what is to be kept.
+        let is_unreadable = |why: &std::io::Error| why.to_string().contains("its source is unreadable");
+        let waits_for_reads = logs.rotten && logs.unreadable && data.as_ref().is_err_and(is_unreadable);
         let planes = control
             .map_err(|why| why.to_string())
             .and_then(|control| Ok((control, data.map_err(|why| why.to_string())?)));
@@ -144,7 +148,7 @@ impl World {
                 self.nudge(broker, Plane::Data);
                 self.give_cue(Cue::BrokerStarted);
             }
-            Err(why) if saw_failing_disk || waits_for_room => info!("cannot start: {why}"),
+            Err(why) if saw_failing_disk || waits_for_room || waits_for_reads => info!("cannot start: {why}"),
             Err(why) => broken!(Survival, "broker {broker} cannot start: {why}"),
         }
         Stamp { at: now, broker: None }.set();
@@ -228,6 +232,9 @@ impl World {
     pub(super) fn exit(&mut self, broker: BrokerId, outcome: Result<(), String>) {
         let Some(&Process { terminating, saw_failing_disk, .. }) = self.process(broker) else { return };
         info!("exits: {outcome:?}");
+        if outcome.is_err() {
+            self.machine(broker).device(Drive::Metadata).disk.discard_memo();
+        }
         let says = |words| outcome.as_ref().is_err_and(|why| why.contains(words));
         if says("has been removed from the cluster") && self.checks.order.was_drained(broker)
             || says("put back to a snapshot") && self.machine_mut(broker).reverts_to.take().is_some()
