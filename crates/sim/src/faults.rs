@@ -42,9 +42,9 @@ impl Sim {
         self.world().cut_power(broker);
     }
 
-    /// What a reboot does to a broker that is down, but for the silence: its next run finds no receipt.
+    /// What a reboot does to a broker that is down, but for the silence: its next run finds no memo.
     pub fn clear_memory(&self, broker: BrokerId) {
-        info!("* b{broker}'s machine forgets its receipts");
+        info!("* b{broker}'s machine forgets its memos");
         self.world().machine(broker).device(Drive::Metadata).disk.discard_memo();
     }
 
@@ -364,6 +364,13 @@ impl Sim {
             let (disk, rotten) = &backup.disks[drive as usize];
             self.replace_disk(backup.broker, drive, disk.copy(), *rotten);
         }
+    }
+
+    /// Kills the broker, and puts a copy of the backup's files in place of its logs.
+    pub fn restore_files(&self, backup: &Backup) {
+        info!("* b{} is killed, and the files of its logs copied from a backup", backup.broker);
+        let (disk, rotten) = &backup.disks[Drive::Logs as usize];
+        self.replace_disk(backup.broker, Drive::Logs, disk.copy_files(), *rotten);
     }
 
     /// Puts a running broker's disks back, and lets the same run go on from them with nothing else in its memory.

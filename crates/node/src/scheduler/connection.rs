@@ -16,6 +16,8 @@ use super::light::Allowance;
 use super::tenants::TenantId;
 
 const MAX_UNWRITTEN_BYTES: usize = 64 << 10;
+/// In [`Request::memory`].
+const LARGEST_STEP_OF_A_LOGIN: usize = 4096;
 /// Of one connection's unanswered produce requests.
 const MAX_PRODUCING_BYTES: usize = 16 << 20;
 
@@ -72,7 +74,7 @@ pub struct Connection<S> {
     pub lingers: bool,
     /// Nobody is left to hear the answers.
     pub is_abandoned: bool,
-    /// How many of its requests have gone in.
+    /// How many of its requests have gone in. One that is larger than any step of a login counts as several.
     pub requests: u64,
     /// Its last request was a write that wanted an answer, so what is unread probably is too. An admin request
     /// counts as one, since it must not be carried out for a client that has given up.
@@ -158,7 +160,7 @@ impl<S: Socket> Connection<S> {
     }
 
     pub fn begin(&mut self, now: Moment, request: &Request) {
-        self.requests += 1;
+        self.requests += request.memory().div_ceil(LARGEST_STEP_OF_A_LOGIN) as u64;
         if request.pipelines() {
             self.producing.push_back((request.memory(), now));
             self.producing_bytes += request.memory();

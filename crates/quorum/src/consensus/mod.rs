@@ -57,6 +57,7 @@ pub struct Consensus {
     /// Whether this run began with no log, a damaged one, or one that a blank run had left.
     began_blank: bool,
     past: Past,
+    had_later_voters: bool,
     /// As of the last entry applied.
     runs: Runs,
     /// As of an end that the log has had.
@@ -74,6 +75,7 @@ pub struct Consensus {
 /// The run of another voter that we heard from last.
 struct Peer {
     sender: Sender,
+    met: Moment,
     heard: Moment,
     trusted: bool,
     blank: bool,
@@ -83,7 +85,7 @@ struct Peer {
 
 impl Consensus {
     pub fn new(me: Sender, stored: Stored, writer: Writer, seed: u64, now: Moment) -> (Self, State) {
-        let Stored { state, log, promise, past } = stored;
+        let Stored { state, log, promise, past, had_later_voters } = stored;
         let mut consensus = Self {
             me,
             raft: learning::instance(me.id, log, promise),
@@ -96,6 +98,7 @@ impl Consensus {
             registered: None,
             began_blank: promise.blank || state.index() == 0,
             past,
+            had_later_voters,
             runs: Runs::of(&state),
             runs_at_end: None,
             is_roll_complete: false,
@@ -157,6 +160,11 @@ impl Consensus {
         self.began_blank && self.registered.is_none()
     }
 
+    /// To be called at the start, if the disk says that we are the only voter.
+    pub fn doubt_being_alone(&mut self) {
+        self.began_blank |= self.had_later_voters;
+    }
+
     /// An operator has said that our log is all that there is.
     pub fn give_up_forgotten(&mut self) {
         self.began_blank = false;
@@ -196,6 +204,7 @@ impl Consensus {
         }
         let peer = Peer {
             sender: from,
+            met: now,
             heard: now,
             trusted: false,
             blank: false,
@@ -220,7 +229,7 @@ impl Consensus {
         peer.blank = blank;
         peer.willing = willing;
         let is_copy = past.is_copy;
-        peer.past = past;
+        peer.past = *past;
 
         let (current, end) = (term == self.raft.term, self.log().end().index);
         match rpc {
@@ -371,7 +380,7 @@ impl Consensus {
             willing: self.is_willing(now),
             term: message.term,
             rpc,
-            past: self.past.clone(),
+            past: self.past.clone().into(),
         };
         self.outbox.push((ticket, to, ours));
     }

@@ -19,6 +19,8 @@ impl Store {
         let on_disk = self.logs[&id].start()..self.logs[&id].tail.from();
         self.stop_verifying(id);
         if !on_disk.is_empty() {
+            // What an earlier read has left in memory says nothing of the disk as it is now.
+            self.forget_past(id);
             self.unverified.0.insert(id, on_disk);
         }
     }
@@ -30,6 +32,11 @@ impl Store {
     /// Once it no longer is, the log knows of all damage that it had when [`Store::verify`] was called.
     pub fn is_verifying(&self, id: PartitionId) -> bool {
         self.unverified.0.contains_key(&id)
+    }
+
+    /// Whether the log has no damage that is known, or that [`Store::verify`] has yet to find, or that a crash would bring back.
+    pub fn is_sound(&self, id: PartitionId) -> bool {
+        !self.is_verifying(id) && !self.logs[&id].is_damaged() && !self.has_unsaved_mend(id)
     }
 
     pub(super) fn go_on_verifying(&mut self) {
