@@ -19,7 +19,7 @@ Tests: the scripts `a_move_to_fewer_copies_keeps_what_the_others_cannot_read` an
 
 Seed 8000184 broke the first form of this. The scrub had read a segment just before a bit flipped, and the check was answered from that read. It now forgets all earlier reads first
 (`a_log_is_verified_on_its_disk_although_it_has_just_been_read`, which failed before). Three of 3,000 seeds that were aimed at this broke the second form: the move ended after
-a mend, but before the checkpoint that makes it last. It now waits for that (`a_move_to_fewer_copies_waits_until_a_mend_would_outlast_a_power_cut`, which failed before).
+a mend, but before the checkpoint that makes it last. It now waits for that (`a_move_to_fewer_copies_waits_until_a_mend_would_outlast_a_power_cut`, which fails with the planted bug `move-ends-on-an-unsaved-mend`).
 
 **Cost.** A move to fewer copies takes as long as one read of the log, a log at a time on each broker, and not throttled. Where it is meant to bring writes back because the other copy is dead, they wait that
 long too. If the copy that stays is damaged and the other is gone for good, the move waits for [an override](bug-lost-record-strands-new-copies.md). An arriving replica reads what it has so far again

@@ -129,7 +129,7 @@ Each was applied by hand and tried against the scripts of `damage.rs`, or the te
 | `move-drops-a-copy-unread` | Seed 33, since no replica can read a record that had a sound copy. Two scripts. |
 | `damaged-copy-is-cut` | Seed 52, by Progress. Five scripts. |
 | `only-eio-is-damage` | Two scripts |
-| `old-log-arrives-unread`, `new-followers-never-outvote-a-damaged-leader` | One script each |
+| `old-log-arrives-unread`, `move-ends-on-an-unsaved-mend`, `new-followers-never-outvote-a-damaged-leader` | One script each |
 | `receipts-are-not-read`, `damage-outlives-its-record`, `set-aside-stops-at-damage` | Tests of the store |
 
 ## Planted again
