@@ -19,7 +19,8 @@ Tests: the scripts `a_move_to_fewer_copies_keeps_what_the_others_cannot_read` an
 
 Seed 8000184 broke the first form of this. The scrub had read a segment just before a bit flipped, and the check was answered from that read. It now forgets all earlier reads first
 (`a_log_is_verified_on_its_disk_although_it_has_just_been_read`, which failed before). Three of 3,000 seeds that were aimed at this broke the second form: the move ended after
-a mend, but before the checkpoint that makes it last. It now waits for that (`a_move_to_fewer_copies_waits_until_a_mend_would_outlast_a_power_cut`, which fails with the planted bug `move-ends-on-an-unsaved-mend`).
+a mend, but before the checkpoint that makes it last. It now waits for that (`a_move_to_fewer_copies_waits_until_a_mend_would_outlast_a_power_cut`, which fails with the planted bug `move-ends-on-an-unsaved-mend`). Three of another 3,000 broke the third form, which left out
+what was in a segment and still in memory too (`a_log_is_verified_on_its_disk_although_memory_still_has_its_end`, which failed before).
 
 **Cost.** A move to fewer copies takes as long as one read of the log, a log at a time on each broker, and not throttled. Where it is meant to bring writes back because the other copy is dead, they wait that
 long too. If the copy that stays is damaged and the other is gone for good, the move waits for [an override](bug-lost-record-strands-new-copies.md). An arriving replica reads what it has so far again
@@ -29,4 +30,4 @@ after each restart and each change of leader. Brokers have one more request to t
 is the same in both, however much it reads first. In one the wipe is safe, and in the other it destroys the last sound copy. A broker is not asked before a wipe, and cannot refuse it. Reading more often
 shortens that time, which the scrub leaves at about a day for 170 GB. A drain shortens it to the length of the move.
 
-**Limit.** A read may be answered from the kernel's cache, and then says nothing of the medium under it. The same goes for the last seconds of a log, which are still in the broker's memory.
+**Limit.** A read may be answered from the kernel's cache, and then says nothing of the medium under it. And the newest records, which only the write-ahead log or a checkpoint holds, are not read. Their segment is written from memory.

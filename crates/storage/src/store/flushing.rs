@@ -79,6 +79,14 @@ impl Store {
         tails.flushing.push(Flushed { id, from, end: flushed_end(log), weight });
     }
 
+    /// Leaves the reading of what a log has flushed before this offset to its segments. Returns `false` if some is still on its way.
+    pub(super) fn evict_early(&mut self, id: PartitionId, before: Offset) -> bool {
+        let Some(log) = self.logs.get_mut(&id).filter(|log| log.tail.from() < before) else { return true };
+        let unwritten = self.tails.flushing.iter().filter(|flushed| flushed.id == id).map(|it| it.from).min();
+        log.tail.evict(unwritten.map_or(before, |from| from.min(before)));
+        unwritten.is_none_or(|from| from >= before)
+    }
+
     pub(super) fn evict(&mut self, now: Moment) {
         let Tails { cached, cached_weight, flushing, .. } = &mut self.tails;
         while let Some((_, old)) =

@@ -14,9 +14,10 @@ use super::{Lookup, Store};
 pub(super) struct Unverified(BTreeMap<PartitionId, Range<Offset>>);
 
 impl Store {
-    /// Begins afresh. What comes into the log later has been verified on its way in.
+    /// Begins afresh. What reaches its segments later has been verified on its way in.
     pub fn verify(&mut self, id: PartitionId) {
-        let on_disk = self.logs[&id].start()..self.logs[&id].tail.from();
+        let log = &self.logs[&id];
+        let on_disk = log.start()..log.segments().last().map_or(0, |last| last.end);
         self.stop_verifying(id);
         if !on_disk.is_empty() {
             // What an earlier read has left in memory says nothing of the disk as it is now.
@@ -41,7 +42,9 @@ impl Store {
 
     pub(super) fn go_on_verifying(&mut self) {
         while let Some((id, mut rest)) = self.unverified.0.pop_first() {
-            if !self.read_through(id, &mut rest) {
+            // On a full disk a flush may wait for the very room that the move is to make.
+            let awaits_flush = !self.evict_early(id, rest.end) && !self.background.is_stuck();
+            if awaits_flush || !self.read_through(id, &mut rest) {
                 self.unverified.0.insert(id, rest);
                 return;
             }

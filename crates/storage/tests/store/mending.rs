@@ -184,6 +184,20 @@ fn a_corrupt_file_that_cannot_be_removed_holds_up_nothing() {
     assert!(one.store.can_store(100));
 }
 
+/// Seed 9100686, on the third form of this check.
+#[test]
+fn a_log_is_verified_on_its_disk_although_memory_still_has_its_end() {
+    for batches in 20..40 {
+        let mut rig = Rig::new(keep_all());
+        rig.fill(batches);
+        let (name, size) = rig.segment_files().pop().unwrap();
+        rig.disk.flip_bit(&name, 8 * (size - 1));
+        rig.store.verify(P);
+        rig.settle();
+        assert!(!rig.store.is_verifying(P) && rig.log().is_damaged(), "{batches}");
+    }
+}
+
 /// Seed 8000184, on the first form of this check.
 #[test]
 fn a_log_is_verified_on_its_disk_although_it_has_just_been_read() {
