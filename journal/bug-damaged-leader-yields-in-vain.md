@@ -6,7 +6,7 @@ Seed 31003883 of `5f19665` showed this. A new topic's first leader had written a
 The leader cannot feed its followers past the damage, so it yields. They have never caught up with a leader, so they are blank, and [might not win against a log that yields](bug-yield-to-a-blank-copy.md).
 After 5 s the first was elected again, and yielded again, for ever.
 
-- **If two in-sync replicas have kept their disks and have no stamp, one of them now wins** (`controller/src/recovery.rs`). At most one disk is old, so nothing was ever acknowledged. The old leader sets its records aside.
+- **If two in-sync replicas have kept their disks, of which the metadata has no doubt, and have no stamp, one of them now wins** (`controller/src/recovery.rs`). At most one disk is old, so nothing was ever acknowledged. The old leader sets its records aside.
 - **With only one such replica, that may be the old disk,** and the record may have been acknowledged. So the leader stops yielding after three elections in vain, and raises the alarm for a record that no copy can read.
   Writes then wait for [the override](bug-lost-record-strands-new-copies.md) that `shoal status` names. The alarm may be false.
 

@@ -177,7 +177,9 @@ impl Reports {
         // A log yields to one that held all it had committed, which a blank one has since lost. But if two members
         // have kept their disks and have never caught up with a leader, nothing has ever been acknowledged.
         let yields = |member: &Replica| report(member).is_some_and(|it| it.end == LogReport::YIELDS);
-        let is_new = |it: &&Replica| it.missing_disk.is_none() && report(it).is_some() && !yields(it);
+        let is_new = |it: &&Replica| {
+            it.missing_disk.is_none() && !image.may_be_old(it.broker) && report(it).is_some() && !yields(it)
+        };
         if furthest.is_blank()
             && members().any(yields)
             && members().filter(is_new).count() < Partition::WITNESSES

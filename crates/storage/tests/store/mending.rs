@@ -187,9 +187,10 @@ fn a_corrupt_file_that_cannot_be_removed_holds_up_nothing() {
 /// Seed 9100686, on the third form of this check.
 #[test]
 fn a_log_is_verified_on_its_disk_although_memory_still_has_its_end() {
-    for batches in 20..40 {
+    for (batches, seconds) in (20..40).flat_map(|batches| (0..4).map(move |seconds| (batches, seconds))) {
         let mut rig = Rig::new(keep_all());
         rig.fill(batches);
+        rig.wait(seconds);
         let (name, size) = rig.segment_files().pop().unwrap();
         rig.disk.flip_bit(&name, 8 * (size - 1));
         rig.store.verify(P);
