@@ -23,7 +23,7 @@ Something that is not put back with the disk.
 | A lease: B decides nothing without A for some seconds, and A believes a B that is back sooner | Safety would depend on clocks. |
 | A believes B if their connection ended in order | Anything on the path can end a connection. |
 | The file's inode and times | A snapshot keeps them. They can cast doubt, [and now do](bug-metadata-goes-back.md), but cannot lift it. |
-| **The machine's memory** | Chosen. It covers every crash and stop of the process, and no reboot. |
+| **The machine's memory** | Chosen. It covers crashes and stops of the process, and no reboot. |
 
 After each sync of its metadata log, and before it promises anything, a voter writes its term, its vote and the end of its log to a small file in `/dev/shm`, the *memo*. A run that finds all of that on its disk
 is an *heir* of the run that wrote it, and counts in full at once. Any other run is a suspect as before, so having no memo is always safe. A file that others could write, or that is not in memory, is not used.
@@ -49,6 +49,11 @@ A voter may leave a machine, go on elsewhere as a suspect that registers early, 
 
 It breaks without each of the three rules: comparing the memo with the disk, looking the heir up, and looking to the end of the log. It also found that a return to an old machine and a later rollback can add up for
 a candidate that lingers, as two rollbacks can under anchors ([lingering-candidate](bug-lingering-candidate.md)). It has a fixed set of voters, and no heir of an heir. The quorum's random runs have both, with and without memos.
+
+## What an independent check found
+
+On real processes, twelve quick kills beside a silent voter held, and it found nothing unsafe. But a voter that was restarted five times with no quorum in reach was no heir any more, since a memo names only four runs. Now the last of them makes way.
+`a_voter_stays_an_heir_however_often_it_is_restarted_alone` failed before. A voter is still a suspect if a run that made way had registered, or if it crashes within one sync of being trusted for the first time after a reboot.
 
 ## What it costs
 

@@ -12,7 +12,7 @@ use super::{Promise, Stored, frames};
 use crate::log::Position;
 use crate::state::State;
 
-/// The longest line of runs. A voter that restarts more often without being trusted is a suspect like any other.
+/// The longest line of runs. Beyond it each heir takes the place of the last, which ends the line if that had registered.
 pub const LONGEST_LINE: usize = 4;
 
 #[derive(Serialize, Deserialize)]
@@ -56,9 +56,10 @@ pub fn inherit(disk: &dyn Disk, stored: &Stored, me: Incarnation) -> Vec<Incarna
         return Vec::new();
     };
     line.retain(|run| *run != me);
-    if !(1..LONGEST_LINE).contains(&line.len()) {
+    if line.is_empty() {
         return Vec::new();
     }
+    line.truncate(LONGEST_LINE - 1);
     line.push(me);
     leave(disk, &line, stored.promise, stored.log.end(), shared);
     line

@@ -114,3 +114,17 @@ fn assert_waits_for(world: &mut World, decision: i64) {
     world.settle();
     assert!((0..world.machines.len()).all(|n| world.has_applied(n, decision)));
 }
+
+/// As a supervisor does to a broker that is not ready for want of a controller.
+#[test]
+fn a_voter_stays_an_heir_however_often_it_is_restarted_alone() {
+    let (mut world, [first, second, silent]) = formed();
+    world.cut_power(silent);
+    world.crash(second);
+    for _ in 0..10 {
+        world.start(first);
+        world.run(ms(1000));
+    }
+    world.start(second);
+    world.settle();
+}
