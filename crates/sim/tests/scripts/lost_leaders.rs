@@ -114,6 +114,39 @@ fn a_leader_whose_journal_hangs_while_no_witness_can_see_is_replaced() {
     });
 }
 
+/// The witnesses excuse it and its links answer, so only its own word can move it.
+#[test]
+fn a_leader_whose_journal_hangs_while_those_of_the_voters_crawl_resigns() {
+    apart(async |sim| {
+        let (_, mut producer) = written(sim, "t", &[A, B, C]).await;
+        written(sim, "u", &sim.voters()).await;
+        sim.configure_cluster(&[("slow.broker.detection.enable", false.to_string())]).await;
+        sim.voters().into_iter().for_each(|voter| sim.delay_jobs(voter, JobKind::Journal, ms(2500)));
+        sim.sleep(secs(10)).await;
+        sim.delay_jobs(A, JobKind::Journal, HANG);
+        sim.within(FAILOVER, "writes resume", producer.write()).await;
+    });
+}
+
+/// Its followers hear it well, and each new link lets a write through.
+#[test]
+fn a_leader_whose_links_hang_again_and_again_resigns() {
+    for seed in 0..4 {
+        apart_on(Setup { seed, ..Setup::of(8) }, async |sim| {
+            let (partition, mut producer, mut loads) = busy(sim, [A, B, C]).await;
+            sim.filter(&[B, C], &[A], Cut::LargePackets);
+            loads.push(sim.spawn(async move |_| {
+                loop {
+                    producer.write().await;
+                }
+            }));
+            sim.expect(FAILOVER, "another leads", || sim.leader_of(&partition).is_some_and(|it| it != A))
+                .await;
+            loads.into_iter().for_each(|load| sim.cancel(load));
+        });
+    }
+}
+
 #[test]
 fn where_all_three_must_be_in_sync_the_replica_that_reaches_both_others_leads() {
     for is_c_cut_from_both in [false, true] {
