@@ -59,6 +59,27 @@ impl Blow {
         self.trouble_disks(|sim, broker, drive| sim.fill_disk_despite_reserve(broker, drive, left)).await;
     }
 
+    /// As below, but it begins with the loss of a leader whose followers know different high watermarks.
+    pub(super) async fn fill_every_disk_amid_a_commit(&mut self) {
+        let sim = &self.sim.clone();
+        let Some(partition) = self.dice.pick_any(sim.partitions()) else { return };
+        let leader_amid_a_commit = || {
+            let state = sim.state_of(&partition)?;
+            let followers = state.in_sync().filter(|&it| Some(it) != state.leader);
+            let known =
+                Vec::from_iter(followers.filter_map(|it| Some(sim.log_of(it, &partition)?.committed)));
+            state.leader.filter(|_| known.iter().min() < known.iter().max())
+        };
+        for _ in 0..5000 {
+            if let Some(leader) = leader_amid_a_commit() {
+                sim.cut_power(leader);
+                self.fill_every_disk().await;
+                return sim.start(leader);
+            }
+            sim.sleep(ms(1) / 5).await;
+        }
+    }
+
     /// Every disk loses its last byte, some brokers restart, and an operator deletes records to make room.
     pub(super) async fn fill_every_disk(&mut self) {
         let everyone = self.sim.brokers();

@@ -69,6 +69,7 @@ pub const MISHAPS: &[Mishap] = mishaps![
     3 "failed reads, on one disk or on all" fail_reads,
     2 "full disk" fill_disk,
     2 "full disk, every machine" fill_every_disk,
+    4 "full disk, every machine, as a leader dies amid a commit" fill_every_disk_amid_a_commit,
     2 "flipped bit" flip_bit forgets true,
     1 "truncated file" truncate_file forgets true,
     2 "wiped disk" wipe forgets true,
@@ -97,7 +98,7 @@ pub const MISHAPS: &[Mishap] = mishaps![
 /// Faults that leave a broker up and useless, or slow. Nothing is done about them for some seconds, and the promise of 15 s
 /// comes due later still, so a storm that has one begins with it and keeps it to the end.
 pub const LINGERING: &[Mishap] = mishaps![
-    2 "writes of segments hang, for long" hang_segments,
+    3 "writes of segments hang, for long" hang_segments,
     2 "a voter's metadata disk hangs, for long" hang_metadata,
     9 "one kind of disk work crawls or hangs, for long" delay_jobs,
     1 "every disk crawls, for long" delay_everyones_jobs,
