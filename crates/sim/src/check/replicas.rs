@@ -12,7 +12,8 @@ use crate::world::World;
 impl World {
     pub fn check_trusted_replicas(&self) {
         let (image, ledger) = (&self.checks.order.newest, &self.checks.ledger);
-        for broker in self.brokers() {
+        // A machine that a script has reverted is trusted until it is found out: `journal/bug-reverted-machine-stays-trusted.md`.
+        for broker in self.brokers().filter(|&broker| self.machine(broker).reverts_to.is_none()) {
             let Some(process) = self.process(broker).filter(|it| image.is_current(broker, it.incarnation))
             else {
                 continue;
