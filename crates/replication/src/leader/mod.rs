@@ -8,10 +8,12 @@
 mod confirm;
 mod deletion;
 mod in_sync;
+mod lease;
 mod overhang;
 mod progress;
 mod sessions;
 mod settled_start;
+mod tombstones;
 
 use std::collections::VecDeque;
 
@@ -21,9 +23,12 @@ use shoal_storage::{Cutoffs, SequenceCheck};
 use smallvec::SmallVec;
 
 use self::confirm::{Confirmations, Purpose};
+pub use self::lease::Lease;
+use self::lease::Renewals;
 use self::progress::{Durability, Feed, Progress};
 pub use self::sessions::{BATCH_OVERHEAD, Fed};
 use self::settled_start::SettledStart;
+use self::tombstones::OwnPromise;
 use crate::context::{AfterSync, Asked, Context};
 use crate::notice::{Notice, Refusal, Waiter, Written};
 use crate::usage::UsageCounter;
@@ -33,7 +38,7 @@ pub struct Leader {
     pub epoch: LeaderEpoch,
     /// The log's end when the epoch began. Earlier leaders acknowledged nothing beyond it.
     pub epoch_start: Offset,
-    pub elected_at: Moment,
+    elected_at: Moment,
     /// Of the metadata that `followers` reflect.
     version: u32,
     /// The smallest ISR that is safe, ourselves included. With so many we vouch for followers and raise the
@@ -48,12 +53,14 @@ pub struct Leader {
     /// In the order of their ends, all above `acknowledged`.
     waiting: VecDeque<Waiting>,
     confirmations: Confirmations,
+    renewals: Renewals,
     /// Stands until the metadata shows a later version, since until then it may still take effect.
     proposal: Option<InSyncProposal>,
     asked: Asked,
     /// How much of the log is to go. Our own log follows once the followers have been dealt with.
     expired: Cutoffs,
     settled_start: SettledStart,
+    own_promise: OwnPromise,
     /// Writes have waited too long, and new ones are refused until that changes.
     stuck: bool,
     /// It is listed for the next review.
@@ -66,6 +73,8 @@ struct Waiting {
     waiter: Waiter,
     written: Written,
     since: Moment,
+    /// A retry of what the log held already shows nothing about who leads now.
+    is_new: bool,
 }
 
 impl Leader {
@@ -91,10 +100,12 @@ impl Leader {
             acknowledged: 0,
             waiting: VecDeque::new(),
             confirmations: Confirmations::default(),
+            renewals: Renewals::default(),
             proposal: None,
             asked: Asked::default(),
             expired: Cutoffs::default(),
             settled_start: SettledStart::default(),
+            own_promise: OwnPromise::default(),
             stuck: false,
             watched: false,
             usage: UsageCounter::default(),
@@ -189,7 +200,7 @@ impl Leader {
             SequenceCheck::Duplicate { base_offset, end_offset: end, max_timestamp } => {
                 let place = self.waiting.partition_point(|earlier| earlier.end <= end);
                 let written = Written { base_offset, max_timestamp };
-                self.waiting.insert(place, Waiting { end, waiter, written, since: cx.now.at });
+                self.waiting.insert(place, Waiting { end, waiter, written, since: cx.now.at, is_new: false });
                 self.acknowledge(cx);
             }
             // Some producers give up for good on these answers, and a deposed leader would give them wrongly.
@@ -234,7 +245,7 @@ impl Leader {
         cx.after_sync(AfterSync::LeaderHolds(self.id, self.epoch, end));
         self.own.records.owe(end, now);
         let written = Written { base_offset, max_timestamp };
-        self.waiting.push_back(Waiting { end, waiter, written, since: now });
+        self.waiting.push_back(Waiting { end, waiter, written, since: now, is_new: true });
     }
 
     pub fn handle_own_sync(&mut self, cx: &mut Context, synced: Offset) {
@@ -256,6 +267,10 @@ impl Leader {
         if held > cx.log(self.id).committed() {
             mark!("replication: the high watermark rises below the topic's minimum", if self.isr_size() < self.min_isr);
             self.commit(cx, held);
+            let committed = self.waiting.range(..self.waiting.partition_point(|write| write.end <= held));
+            if let Some(since) = committed.rev().find(|write| write.is_new).map(|write| write.since) {
+                self.extend_lease(since);
+            }
         }
         let known = self.held_by_all(|copy| copy.high_watermark.synced);
         if known > self.acknowledged {

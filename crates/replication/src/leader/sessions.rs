@@ -51,6 +51,8 @@ impl Leader {
             }
         } else if let FromFollower::Deleted(start) = said {
             follower.deletions.iter_mut().for_each(|deletions| deletions.confirm(session, start));
+        } else if let FromFollower::Promised(before) = said {
+            follower.deletions.iter_mut().for_each(|deletions| deletions.note_promise(session, before));
         } else {
             follower.feed = Feed::None;
             follower.durability.forget();
@@ -67,7 +69,8 @@ impl Leader {
                 None => {
                     self.begin_streaming(cx, from, session, position);
                     let (cutoffs, purged) = self.compare_deletions(cx, from, position);
-                    let begin = FromLeader::Begin { epoch_start, cutoffs, purged };
+                    let clean_before = cx.log(id).clean_before();
+                    let begin = FromLeader::Begin { epoch_start, cutoffs, purged, clean_before };
                     cx.links.send(from, &Message::ToFollower(session, begin));
                     self.tell_high_watermark(cx);
                 }
@@ -101,6 +104,7 @@ impl Leader {
             FromFollower::Synced(_)
             | FromFollower::Saved(_)
             | FromFollower::Deleted(_)
+            | FromFollower::Promised(_)
             | FromFollower::Leave(_) => {}
         }
         self.watch(cx);

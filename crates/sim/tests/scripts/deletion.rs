@@ -348,16 +348,81 @@ fn a_new_leader_serves_no_value_whose_tombstone_another_has_purged() {
     read_from_a_leader_that_missed_a_purge(ms(100));
 }
 
-/// `journal/bug-compacted-value-returns.md`
 #[test]
-#[should_panic(expected = "a value was served whose tombstone is gone from the other replicas")]
 fn nor_does_one_that_takes_long_to_compact() {
     read_from_a_leader_that_missed_a_purge(secs(7));
 }
 
-/// `journal/bug-expired-records-return.md`
+/// Whatever the leader in between has served, its reader has a tombstone's whole life in which to reach the tombstone.
 #[test]
-#[should_panic(expected = "a deposed leader gives an earliest offset from the past")]
+fn a_tombstone_outlives_the_last_read_of_its_value_from_any_leader() {
+    apart(async |sim| {
+        let life = secs(30);
+        let config = [PURGES_SOON[0], PURGES_SOON[1], ("delete.retention.ms", "30000")];
+        let partition = sim.create_partition_with("t", &[A, B, C], &config).await;
+        let mut producer = sim.producer(&partition).await;
+        producer.record_bytes = 1;
+        producer.enqueue(20).await;
+        producer.flush().await;
+        producer.tombstone_share = 1.0;
+        producer.enqueue(60).await;
+        producer.flush().await;
+        sim.sleep(ms(100)).await;
+        drop_follower(sim, &partition, B).await;
+        sim.sleep(life - secs(8)).await;
+        sim.start(B);
+        sim.expect(FAILOVER, "B is back", || standing(sim, &partition, B) == Standing::Trusted).await;
+        sim.delay_jobs(B, JobKind::Segments, secs(1));
+        sim.terminate(A);
+        sim.expect(FAILOVER, "B leads", || sim.leader_of(&partition) == Some(B)).await;
+
+        let served = || sim.tally_of("clients: records read");
+        let (mut consumer, before) = (sim.consumer(&partition), served());
+        consumer.max_bytes = 1;
+        consumer.read_to(1).await;
+        let has_read_a_value = served() > before && consumer.position <= 20;
+        sim.start(A);
+        sim.terminate(B);
+        sim.sleep(life - secs(5)).await;
+        assert!(
+            !has_read_a_value || sim.log_of(C, &partition).unwrap().purged == 0,
+            "the tombstone went early"
+        );
+    });
+}
+
+/// Its readers would have to wait, if it were bound to what it cannot do.
+#[test]
+fn tombstones_do_not_age_while_a_trusted_follower_has_yet_to_compact() {
+    apart(async |sim| {
+        let partition = sim.create_partition_with("t", &[A, B, C], PURGES_SOON).await;
+        sim.sleep(secs(1)).await;
+        sim.delay_jobs(B, JobKind::Segments, secs(2));
+        let mut producer = sim.producer(&partition).await;
+        producer.tombstone_share = 1.0;
+        producer.enqueue(20).await;
+        producer.flush().await;
+        let is_purged = |broker| sim.log_of(broker, &partition).unwrap().purged == 20;
+        sim.expect_throughout(secs(6), "the tombstones stay", || !is_purged(A)).await;
+        sim.delay_jobs(B, JobKind::Segments, Duration::ZERO);
+        sim.expect(FAILOVER, "they go everywhere", || [A, B, C].into_iter().all(is_purged)).await;
+    });
+}
+
+/// A is deposed, and hears nothing of it. Its lease was renewed as late as can be.
+async fn depose_unheard(sim: &Sim) -> (TopicPartition, BrokerId) {
+    let (partition, mut producer) = written(sim, "t", &[A, B, C]).await;
+    written(sim, "other", &[A, BrokerId(0)]).await;
+    sim.delay_metadata(A, secs(60));
+    producer.write().await;
+    sim.cut(&[A], &[B, C]);
+    sim.reassign_at(BrokerId(0), &partition, Some(&[B, C, A])).await.unwrap();
+    let _ = sim.elect_preferred_leaders().await;
+    sim.expect(FAILOVER, "A is deposed", || sim.leader_of(&partition).is_some_and(|it| it != A)).await;
+    (partition.clone(), sim.leader_of(&partition).unwrap())
+}
+
+#[test]
 fn the_earliest_offset_does_not_go_back_at_a_deposed_leader() {
     apart(async |sim| {
         let (partition, mut producer) = written(sim, "t", &[A, B, C]).await;
@@ -368,5 +433,43 @@ fn the_earliest_offset_does_not_go_back_at_a_deposed_leader() {
         sim.delete_records(sim.leader_of(&partition).unwrap(), &partition, 1).await.unwrap();
         let earliest = sim.earliest_offset(A, &partition).await;
         assert!(earliest != Ok(0), "a deposed leader gives an earliest offset from the past");
+    });
+}
+
+#[test]
+fn a_deposed_leader_serves_no_record_that_its_successor_has_said_is_deleted() {
+    apart(async |sim| {
+        let (partition, successor) = depose_unheard(sim).await;
+        while sim.delete_records(successor, &partition, 1).await.is_err() {
+            sim.sleep(ms(1)).await;
+        }
+        assert!(sim.fetch_at(A, &partition, 0).await.is_err(), "a deleted record was served");
+    });
+}
+
+#[test]
+fn a_deposed_leader_does_not_tell_a_consumer_that_its_successors_epoch_never_was() {
+    apart(async |sim| {
+        let (partition, successor) = depose_unheard(sim).await;
+        let epoch = sim.state_of(&partition).unwrap().epoch.0;
+        assert!(sim.end_of_epoch(A, &partition, epoch).await.is_err(), "the consumer is told to reset");
+        assert_eq!(sim.end_of_epoch(successor, &partition, epoch + 1).await, Ok(-1));
+    });
+}
+
+#[test]
+fn a_fetch_tells_of_no_start_that_a_successor_may_lack() {
+    apart(async |sim| {
+        let partition = sim.create_partition_with("t", &[A, B], &[("retention.ms", "8000")]).await;
+        sim.producer(&partition).await.write().await;
+        sim.sleep(ms(100)).await;
+        sim.pause(B);
+        while start(sim, A, &partition) == 0 {
+            sim.sleep(ms(1) / 10).await;
+        }
+        sim.delay_metadata(A, secs(1));
+        assert_eq!(sim.fetch_at(A, &partition, 1).await.unwrap().log_start_offset, -1);
+        sim.sleep(secs(2)).await;
+        assert_eq!(sim.fetch_at(A, &partition, 1).await.unwrap().log_start_offset, 1);
     });
 }
