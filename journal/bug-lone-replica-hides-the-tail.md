@@ -20,4 +20,6 @@ Followers send one more kind of message, so brokers of the last version cannot r
 Two first attempts failed existing scripts. With the second round left out of a peer's timing, a broker that was 50 ms late was demoted too slowly. With both offsets in every answer, a follower
 behind a narrow link slowed writes by more than half.
 
+An independent check killed the leader of two copies under load, or both and forced the follower, in eight trials on real processes. The lone replica served every acknowledged record.
+
 Records that were committed and not yet acknowledged can be read at the leader. A successor that is left alone may hide those, and gives no latest offset while it has such a tail.

@@ -27,6 +27,15 @@ Two reports also wait 5 s for a third member that is up, and in the 10 s after a
 
 To close the last 25 s, each write would have to be committed to the metadata before it is acknowledged, which ends P29. Nothing can cover a cluster whose running brokers have all gone back.
 
+## What independent checks found
+
+- A copy that was up and out of sync could show that both disks were old, and [was not asked](bug-live-copy-is-not-asked.md).
+- After one start on an old snapshot, the right disk did not end the wait, since the controller could not tell it from a snapshot that had counted the same frames again. A disk that has gone back
+  now notes that in its own folder, as `id.was-short-of.N`. `a_snapshot_stays_old_whatever_it_writes_and_the_right_disk_ends_the_wait` holds that.
+- A replaced disk stayed in doubt for all its partitions while one single copy waited for the lost one. Only a disk with the expected id can now be old, which
+  `disks_that_were_replaced_and_rebuilt_are_witnesses_though_their_single_copies_still_wait` holds.
+- On real processes under load, with snapshots that were a few seconds old and a third broker that was 12 s late, one drill of three still lost committed offsets of a group, with an alarm. That is what is left.
+
 ## Tests
 
 In `crates/sim/tests/scripts/own_word.rs`, `two_disks_that_were_copied_from_backups_wait_for_the_third`, `two_snapshots_that_the_metadata_has_left_behind_wait_for_the_third` and
@@ -39,5 +48,6 @@ The planted bugs are `two-restored-disks-elect`, `old-in-sync-set-elects`, `fram
 - While records are written, the metadata log gets one entry about every 20 s, with a few bytes for each broker. An idle cluster writes none.
 - Two brokers whose folders were moved by copying, and that lack nothing, wait for the third all the same.
 - A disk goes back as a whole. So a partition whose copies have all gone back waits for the override even if nothing was written to it meanwhile. That includes a single copy.
+- A restored disk stays in doubt until none of its replicas waits. So one partition that waits for an override keeps that disk from being the sound witness of the others.
 - There are two new kinds of record and a longer registration. Older folders are read as they are, and their disks get a mark at the next start. An older broker cannot read the new records.
 - After a blackout, the partitions of a broker that stays down get their leaders up to 5 s later.

@@ -579,23 +579,23 @@ Every in-sync replica now [knows of an acknowledged record that it is committed]
 
 | Test | Change, and why | Verdict |
 |---|---|---|
-| `a_record_that_two_old_disks_have_outvoted_is_set_aside` | It asserted that the last write is set aside with no alarm, which was [the bug](bug-last-second-cut-without-alarm.md). It demands the alarm. | Not checked yet |
-| `a_disk_that_was_unmounted_during_an_election_keeps_what_the_winner_lacks`, `what_a_leader_lacks_after_a_take_over_is_set_aside`, `what_was_acknowledged_stays_readable_below_the_topics_minimum`, `a_follower_that_has_only_a_new_leaders_high_watermark_is_not_admitted`, `a_write_that_was_committed_after_the_last_append_…` (which was `…acknowledged…`) | Each needs a committed record that a follower does not know to be committed. That can no longer be an acknowledged one, so it is one that a consumer has read. In the second, B is now that follower, where it was the leader. The demands are the same. | Not checked yet |
-| The API's `a_new_leader_tells_no_end_until_it_knows_what_was_acknowledged`, `a_commit_waits_a_moment_for_a_new_coordinator_to_load` and `a_coordinator_that_is_loading_sends_a_syncing_member_back_to_join` | Likewise: the network falls silent between the two rounds. The demands are the same. | Not checked yet |
-| `read_from_a_leader_that_missed_a_purge` | Its consumer now starts once B leads. With other timing it read from the leader that was stopping, and so tested nothing. | Not checked yet |
-| `the_last_batch_that_it_takes_leaves_a_twentieth_of_the_disk_to_new_writes` | It pauses before each of the last three of its 80 batches. With other timing, a checkpoint freed 4 MB after the test had set the disk's size, and the test failed because everything fitted. | Not checked yet |
+| `a_record_that_two_old_disks_have_outvoted_is_set_aside` | It asserted that the last write is set aside with no alarm, which was [the bug](bug-last-second-cut-without-alarm.md). It demands the alarm. | Stricter |
+| `a_disk_that_was_unmounted_during_an_election_keeps_what_the_winner_lacks`, `what_a_leader_lacks_after_a_take_over_is_set_aside`, `what_was_acknowledged_stays_readable_below_the_topics_minimum`, `a_follower_that_has_only_a_new_leaders_high_watermark_is_not_admitted`, `a_write_that_was_committed_after_the_last_append_…` (which was `…acknowledged…`) | Each needs a committed record that a follower does not know to be committed. That can no longer be an acknowledged one, so it is one that a consumer has read. In the second, B is now that follower, where it was the leader. The demands are the same. | As strict: the assertions are the same. |
+| The API's `a_new_leader_tells_no_end_until_it_knows_what_was_acknowledged`, `a_commit_waits_a_moment_for_a_new_coordinator_to_load` and `a_coordinator_that_is_loading_sends_a_syncing_member_back_to_join` | Likewise: the network falls silent between the two rounds. The demands are the same. | As strict |
+| `read_from_a_leader_that_missed_a_purge` | Its consumer now starts once B leads. With other timing it read from the leader that was stopping, and so tested nothing. | As strict |
+| `the_last_batch_that_it_takes_leaves_a_twentieth_of_the_disk_to_new_writes` | It pauses before each of the last three of its 80 batches. With other timing, a checkpoint freed 4 MB after the test had set the disk's size, and the test failed because everything fitted. | As strict in what it demands. It is a change of workload that makes the premise certain. |
 
 ## Restored disks, and four excuses
 
 | Test | Change, and why | Verdict |
 |---|---|---|
-| The simulator's check of false alarms | The excuse for logs that are set aside after a take-over is gone, since [its cause is](bug-false-loss-alarms.md). | Not checked yet |
-| The simulator's excuse at a start | It now also needs a start that, given room, does put something into a `.lost` file. What it hides is [a bug](bug-damaged-full-disk-stays-down.md). | Not checked yet |
+| The simulator's check of false alarms | The excuse for logs that are set aside after a take-over is gone, since [its cause is](bug-false-loss-alarms.md). | Stricter |
+| The simulator's excuse at a start | It now also needs a start that, given room, does put something into a `.lost` file. What it hides is [a bug](bug-damaged-full-disk-stays-down.md). | Stricter |
 | `check-accepts-set-aside` | It excused whatever only a replica outside a move's destination held. Now a replica that is still leaving must be served too. What it hides is [a bug](bug-removed-copy-is-only-set-aside.md). | Not checked yet |
 | `check-excuses-blank-successor` | It took the metadata's word that a disk is missing, for any broker that had ever forgotten anything. Now the machine must also be running on another disk than the one named. What it hides is [wiped-plus-dead-stops](bug-wiped-plus-dead-stops.md). | Not checked yet |
-| `has_successor` | It has a new excuse: no leader is due from two copies whose disks [may both be old](bug-two-old-disks-outvote.md), or from copies that have all gone back. It needs both the metadata's word and a fault of the run on each of those disks. | Not checked yet |
+| `has_successor` | It has a new excuse: no leader is due from two copies whose disks [may both be old](bug-two-old-disks-outvote.md), or from copies that have all gone back. It needs both the metadata's word and a fault of the run on each of those disks. Nor is one due from copies that the run has all made forget, and that really lack what another knows to be committed. | **Weaker** for two disks that may be old. Its first form also covered disks that had been replaced and rebuilt, which hid a bug. That was mended, and the excuse for a contradicted election added, after this verdict. |
 | `check_trusted_replicas` | It passes over a machine that a script has reverted with its memory, until that run exits. With other dice it failed such a script in 4 tries of 30, by looking in the milliseconds before the exit. That window is [an open bug](bug-reverted-machine-stays-trusted.md), and no seed reverts a machine. | Not checked yet |
-| `check_succession` | A registration had to stay the same within a run. Its count of frames may now rise, and the doubt about its disk may end. | Not checked yet |
+| `check_succession` | A registration had to stay the same within a run. Its count of frames may now rise, and the doubt about its disk may end. | As strict |
 | `losses::the_last_copy_is_set_aside_when_two_old_disks_have_outvoted_it` (faults) | It demanded that the two elect, which is the bug. It demands that they wait, and then forces a leader. The demands on the file and its alarm are the same. | Not checked yet |
 | `deletion::an_old_delete_records_holds_for_a_restored_disk_…` (faults) | Its single copy is now seen to have gone back if the metadata has had the time, which depends on the machine's speed. The test restarts the broker first, so that it always is, and forces a leader. The demands are the same. | Not checked yet |
 ## Heirs, and empty voters

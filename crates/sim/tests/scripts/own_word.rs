@@ -331,6 +331,26 @@ fn two_old_disks_do_not_outvote_a_copy_that_is_up_and_out_of_sync() {
     });
 }
 
+/// A known bug: `journal/bug-live-copy-is-not-asked.md`.
+#[test]
+#[should_panic(expected = "no old disk leads")]
+fn two_old_disks_do_not_outvote_a_copy_that_was_just_removed() {
+    apart(async |sim| {
+        let [.., removed] = voters::<5>(sim).await;
+        let (partition, mut producer) = written(sim, "t", &[C, A, B, removed]).await;
+        let copies = [A, B].map(|broker| sim.copy_disks(broker));
+        producer.write().await;
+        sim.reassign(&partition, Some(&[C, A, B])).await.unwrap();
+        sim.expect(FAILOVER, "the move ends", || !sim.state_of(&partition).unwrap().is_moving()).await;
+        sim.waive(&partition.topic);
+        sim.cut_power(C);
+        copies.iter().for_each(|copy| sim.restore(copy, Drive::BOTH));
+        [A, B].into_iter().for_each(|broker| sim.start(broker));
+        sim.expect(FAILOVER, "the election begins", || sim.leader_of(&partition).is_none()).await;
+        sim.expect_throughout(FOR_GOOD, "no old disk leads", || sim.leader_of(&partition).is_none()).await;
+    });
+}
+
 /// Its log is never compared with the leader's, since it has been replaced by the time that it returns.
 #[test]
 fn a_copy_that_missed_an_override_raises_no_alarm_for_what_the_winner_had() {
