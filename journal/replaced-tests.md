@@ -594,6 +594,7 @@ Every in-sync replica now [knows of an acknowledged record that it is committed]
 | `check-accepts-set-aside` | It excused whatever only a replica outside a move's destination held. Now a replica that is still leaving must be served too. What it hides is [a bug](bug-removed-copy-is-only-set-aside.md). | Not checked yet |
 | `check-excuses-blank-successor` | It took the metadata's word that a disk is missing, for any broker that had ever forgotten anything. Now the machine must also be running on another disk than the one named. What it hides is [wiped-plus-dead-stops](bug-wiped-plus-dead-stops.md). | Not checked yet |
 | `has_successor` | It has a new excuse: no leader is due from two copies whose disks [may both be old](bug-two-old-disks-outvote.md), or from copies that have all gone back. It needs both the metadata's word and a fault of the run on each of those disks. Nor is one due from copies that the run has all made forget, and that really lack what another knows to be committed. | **Weaker** for two disks that may be old. Its first form also covered disks that had been replaced and rebuilt, which hid a bug. That was mended, and the excuse for a contradicted election added, after this verdict. |
+| The seeds' take-over | It waits 100 ms between the arrival of the lost voters' last message and asking whether the survivors miss the controller. In one seed a message that was 24 s late had arrived and not yet been acted on, and the heir rightly declined. The limits are the same. | Not checked yet |
 | `check_trusted_replicas` | It passes over a machine that a script has reverted with its memory, until that run exits. With other dice it failed such a script in 4 tries of 30, by looking in the milliseconds before the exit. That window is [an open bug](bug-reverted-machine-stays-trusted.md), and no seed reverts a machine. | Not checked yet |
 | `check_succession` | A registration had to stay the same within a run. Its count of frames may now rise, and the doubt about its disk may end. | As strict |
 | `losses::the_last_copy_is_set_aside_when_two_old_disks_have_outvoted_it` (faults) | It demanded that the two elect, which is the bug. It demands that they wait, and then forces a leader. The demands on the file and its alarm are the same. | Not checked yet |

@@ -43,6 +43,8 @@ async fn unfold(sim: &Sim) {
         !sim.world().has_packets_from(&lost)
     })
     .await;
+    // The last of them shows in its receiver's belief only after that broker's next turn.
+    sim.sleep(ms(100)).await;
     let has_noticed = |&broker: &BrokerId| sim.belief_of(broker).quorum.controller.is_none();
     sim.expect(secs(15), "the survivors miss the controller", || left.iter().all(has_noticed)).await;
 
