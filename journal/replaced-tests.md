@@ -607,11 +607,11 @@ A restart of the process [no longer makes a voter a suspect](heirs.md). So that 
 | `going_on::while_one_voter_of_three_has_no_power_…` (faults) | It runs with the default wait again. The crash that must wait now loses its memo too, and one that keeps it must go on. | Stricter, says an independent check, which also finds that the cleared memos keep the other tests' faults. |
 | The simulator's settings | They draw `silent.voter.wait.ms` from 0 upwards. A majority that lacks its anchors is excused once the operator has set it, since that is what the setting buys. | The range is restored. The excuse is new and wide, says an independent check: it holds for the whole of a run that sets it, whatever the value. It hides [the price of that setting](bug-long-silent-voter-cannot-stand-in.md). |
 | `check-excuses-lost-anchors` | Otherwise the excuse now also needs a voter that is no anchor to have really exited, by the run's own record. It hides [anchors-outlast-a-return](bug-anchors-outlast-a-return.md). | Stricter with the default, says an independent check. |
-| `check-narrows-forgetful-voter` | The narrower assumption now covers heirs too. It hides [lingering-candidate](bug-lingering-candidate.md), whose counter-example runs in CI. | Not checked yet |
-| `check-eases-forgotten-topic` | Unchanged. The old layout must wait. The new one hides nothing: it is [metadata-goes-back](bug-metadata-goes-back.md). The rig now restores a voter's log in place, so that voters still cannot tell. | Not checked yet |
-| `two_of_three_voters_come_back_empty_and_wait_for_the_third` (faults) | It demanded that one disk leads two empty voters, which [loses records](bug-old-voters-come-back.md) if that disk lags. It now demands the wait and its reason, then mounts one disk, and ends as before. | Not checked yet |
+| `check-narrows-forgetful-voter` | The narrower assumption now covers heirs too. It hides [lingering-candidate](bug-lingering-candidate.md), whose counter-example runs in CI. | As strict for all that was checked before, says an independent check, by reading. The new rows rest on the narrower assumption. |
+| `check-eases-forgotten-topic` | Unchanged. The old layout must wait. The new one hides nothing: it is [metadata-goes-back](bug-metadata-goes-back.md). The rig now restores a voter's log in place, so that voters still cannot tell. | The rig keeps the harder fault, says an independent check, by reading. |
+| `two_of_three_voters_come_back_empty_and_wait_for_the_third` (faults) | It demanded that one disk leads two empty voters, which [loses records](bug-old-voters-come-back.md) if that disk lags. It now demands the wait and its reason, then mounts one disk, and ends as before. | **Weaker about availability,** by design, says an independent check: it ends with two disks where it had one. |
 | `a_voter_survives_a_crash_once_another_has_long_been_silent` | It sets the wait that was the default, and has a new name. With the default, the same story [is expected to fail](bug-reboot-beside-silent-voter.md). | **Weaker for the default,** says an independent check: a reboot beside a voter that had long been silent went on, and now waits. |
-| `half_a_year_of_use_…` | It counts the files 4 s later. It had counted them during passes of compaction, so its largest count was a matter of luck. | Not checked yet |
+| `half_a_year_of_use_…` | It counts the files 4 s later. It had counted them during passes of compaction, so its largest count was a matter of luck. | As strict for a file that is left behind, says an independent check. It no longer bounds short-lived segments. |
 ## Scripts that leant on their dice, and the rig's routers
 
 [steady-tests](steady-tests.md#the-rig-starved-its-own-brokers) has the runs. The verdicts are the author's until an independent check is named.

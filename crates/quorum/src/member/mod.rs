@@ -170,7 +170,8 @@ impl Member {
             Body::Tail(run) => self.handle_tail(now, run),
             Body::Pull if news.applied == 0 && !self.may_seed_blank_voters() => {}
             Body::Pull => {
-                let answer = self.relay.answer_pull(now, news.applied, &self.state, self.consensus.log());
+                let answer =
+                    self.relay.answer_pull(now, from.id, news.applied, &self.state, self.consensus.log());
                 self.outbox.extend(answer.map(|answer| (from.address, answer)));
             }
             Body::Committed(run) => {

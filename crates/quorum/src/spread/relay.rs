@@ -56,11 +56,21 @@ impl Relay {
     }
 
     /// `None` if others have pulled too much of late. The asker then looks for another source.
-    pub fn answer_pull(&mut self, now: Moment, applied: u64, state: &State, log: &Log) -> Option<Body> {
+    ///
+    /// A voter that lacks only entries is always answered. It may learn of its seat in no other way, and the quorum needs it.
+    pub fn answer_pull(
+        &mut self,
+        now: Moment,
+        from: BrokerId,
+        applied: u64,
+        state: &State,
+        log: &Log,
+    ) -> Option<Body> {
         if applied >= state.index() {
             return Some(Body::Beacon);
         }
-        if self.answering_until > now + BURST {
+        let is_urgent = state.voters.iter().any(|seat| seat.id == from) && applied >= log.base().index;
+        if self.answering_until > now + BURST && !is_urgent {
             mark!("quorum: a pull goes unanswered, as too many came");
             return None;
         }
@@ -77,5 +87,31 @@ impl Relay {
         let takes = Duration::from_micros(bytes as u64 * 1_000_000 / ANSWERED_BYTES_A_SECOND.get());
         self.answering_until = self.answering_until.max(now) + takes;
         Some(answer)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use shoal_base::ClusterId;
+    use shoal_metadata::Delta;
+
+    use super::*;
+    use crate::log::{Entry, Position, Run};
+    use crate::state::Seat;
+
+    #[test]
+    fn a_voter_gets_the_entries_that_it_lacks_however_much_others_have_pulled() {
+        let (voter, other) = (BrokerId(0), BrokerId(1));
+        let seat = Seat { id: voter, address: ([10, 0, 0, 1], 9093).into() };
+        let mut state = State::founded(ClusterId::default(), vec![seat]);
+        let after = Position { term: state.term, index: state.index() };
+        let mut log = Log::starting_after(after);
+        log.splice(Run { after, entries: vec![Entry { term: after.term, data: Bytes::new() }] });
+        state.apply(after.term, &[], &mut Delta::default()).unwrap();
+
+        let mut relay = Relay { answering_until: Moment::START + 10 * BURST, ..Relay::default() };
+        let mut is_answered =
+            |from| relay.answer_pull(Moment::START, from, after.index, &state, &log).is_some();
+        assert!(is_answered(voter) && !is_answered(other));
     }
 }
