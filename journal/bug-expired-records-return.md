@@ -2,7 +2,7 @@
 
 **Status:** fixed. **Kind:** B.
 
-After a change of leader, records that had expired could be read again, and the earliest offset went back. There were three ways to it.
+After a change of leader, records that had expired could be read again, and the earliest offset went back. There were four ways to it.
 
 **A successor that had not deleted.** A leader does not wait for an in-sync follower that is down or full before it deletes, and a new leader
 may have deleted what its followers have not. Waiting with the deletion itself was rejected, since deleting is what frees a full disk, and the
@@ -19,8 +19,12 @@ lease for both (`replication/src/leader/lease.rs`): a confirmation, or a write t
 successor tells nobody of a deletion in its first second. `deletion::the_earliest_offset_does_not_go_back_at_a_deposed_leader` and
 `a_deposed_leader_serves_no_record_that_its_successor_has_said_is_deleted` show it.
 
+**A deletion that crossed an election.** An independent check broke the lease with this. The leader took a DeleteRecords, the controller elected its successor and then recorded the deletion, and the
+old leader acknowledged it before the successor had heard. It now answers NOT_LEADER_OR_FOLLOWER if the epoch has changed by then
+(`deletion::a_deletion_that_crosses_an_election_is_not_served_by_the_successor`).
+
 Each of these tests failed without its fix. The consumers of every seed now check that no start goes back, and that no record is served from
-before one, except in runs that may lose data. The planted bugs are `unsettled-start-is-told` and `deposed-leader-needs-no-lease`.
+before one, except in runs that may lose data. The planted bugs are `unsettled-start-is-told` and `deposed-leader-needs-no-lease`. Scripts catch the second, and 2,000 seeds did not.
 
 The lease is the one place where an answer rests on monotonic clocks. If a deposed leader's clock stands still, or runs at under half the
 rate of its successor's, it can serve expired records for up to 500 ms of its own time. A confirmation for every read would need no clock, and was

@@ -132,6 +132,16 @@ Each was applied by hand and tried against the scripts of `damage.rs`, or the te
 | `old-log-arrives-unread`, `new-followers-never-outvote-a-damaged-leader` | One script each |
 | `receipts-are-not-read`, `damage-outlives-its-record`, `set-aside-stops-at-damage` | Tests of the store |
 
+A patch can name `the seeds` as its catcher, so that no script may stand in for them. These were tried so, for old settings, reused names and deletion:
+
+| Bug | The first 2,000 seeds |
+|---|---|
+| `retention-goes-by-an-old-setting` | Seed 501 |
+| `name-is-not-held-for-replicas` | Seed 302 |
+| `name-is-not-held-for-coordinators` | Seed 1464 |
+| `promise-to-compact-is-not-kept` | Seed 14 |
+| `compaction-goes-by-an-old-policy`, `follower-confirms-a-deleted-topic`, `deposed-leader-needs-no-lease` | **Missed.** The seeds have these faults and checks, but seldom line them up. They are left to scripts. |
+
 ## Planted again
 
 After the rig and the simulator had changed, four bugs were planted again, near `419010f`, and each was caught: `a-pipeline-freezes-the-broker` by seed 19, `a-request-without-room-is-overtaken` by seed 6,

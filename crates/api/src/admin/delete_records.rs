@@ -4,7 +4,7 @@
 //! A deposed leader would go by an end that the partition has left behind. The [gate](super::gate) keeps it from that.
 
 use shoal_base::{LeaderEpoch, Offset};
-use shoal_metadata::{Admin, Floor, Lineage, Operation};
+use shoal_metadata::{Admin, Floor, Image, Lineage, Operation};
 use shoal_replication::Replicas;
 use shoal_wire::ErrorCode;
 use shoal_wire::messages::delete_records_request::DeleteRecordsPartition;
@@ -41,18 +41,25 @@ impl Handler for DeleteRecordsRequest {
                     .with_name(topic.name),
             );
         }
-        // Until then a deposed leader may serve what we would say is gone.
-        let leases = steps.iter().filter_map(|step| match step {
+        let epoch_of = |image: &Image, id| image.partition(id).map(|partition| partition.epoch);
+        let led = Vec::from_iter(steps.iter().map(|step| match step {
             Ok(Admin::DeleteRecords { partition, .. }) => {
-                Some(call.replicas.predecessors_serve_until(*partition))
+                Some((*partition, epoch_of(call.replicas.image(), *partition)))
             }
             _ => None,
-        });
+        }));
+        // Until then a deposed leader may serve what we would say is gone.
+        let leases = led.iter().flatten().map(|&(id, _)| call.replicas.predecessors_serve_until(id));
         let (connection, held_until) =
             (call.to.connection, leases.max().filter(|&until| call.now.at < until));
-        api.errands.run(call.now, call.to, steps, move |_, mut outcomes| {
-            for result in results.iter_mut().flat_map(|topic| &mut topic.partitions) {
-                result.error_code = outcomes.take().code();
+        api.errands.run(call.now, call.to, steps, move |image, mut outcomes| {
+            for (result, led) in results.iter_mut().flat_map(|topic| &mut topic.partitions).zip(led) {
+                // A successor that was elected before the deletion may not have heard of it yet.
+                let is_deposed = led.is_some_and(|(id, epoch)| epoch_of(image, id) != epoch);
+                result.error_code = match outcomes.take() {
+                    Ok(()) if is_deposed => ErrorCode::NotLeaderOrFollower.code(),
+                    outcome => outcome.code(),
+                };
                 if result.error_code != 0 {
                     result.low_watermark = -1;
                 }

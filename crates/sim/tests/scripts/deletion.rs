@@ -473,3 +473,30 @@ fn a_fetch_tells_of_no_start_that_a_successor_may_lack() {
         assert_eq!(sim.fetch_at(A, &partition, 1).await.unwrap().log_start_offset, 1);
     });
 }
+
+/// The deletion is tried at each moment of the election. The successor hears of the election, and of nothing after it.
+#[test]
+fn a_deletion_that_crosses_an_election_is_not_served_by_the_successor() {
+    for step in 0..10 {
+        apart(async move |sim| {
+            let (partition, mut producer) = written(sim, "t", &[A, B, C]).await;
+            producer.write().await;
+            sim.reassign(&partition, Some(&[B, A, C])).await.unwrap();
+            sim.sleep(ms(50)).await;
+            let watched = partition.clone();
+            sim.spawn(async move |sim| {
+                while leader_in(&sim.image_of(B).unwrap(), &watched) != Some(B) {
+                    sim.sleep(ms(1) / 50).await;
+                }
+                sim.delay_metadata(B, secs(1));
+            });
+            sim.spawn(async move |sim| _ = sim.elect_preferred_leaders().await);
+            sim.sleep(ms(1) / 10 * step).await;
+            if sim.delete_records(A, &partition, 1).await.is_ok() {
+                let served = sim.fetch_at(B, &partition, 0).await.ok().and_then(|it| it.records);
+                assert!(served.is_none_or(|it| it.is_empty()), "a deleted record was served");
+            }
+            sim.delay_metadata(B, Duration::ZERO);
+        });
+    }
+}
