@@ -9,6 +9,6 @@ The followers heard it well, and had nothing to report.
 
 **The fix.** A leader also resigns if every follower that a write waits for is behind a link that has failed again and again for 4 s.
 
-**The test.** `lost_leaders::writes_go_on_when_only_large_packets_are_lost`, under the new check. We saw it fail without the fix.
+**The test.** `lost_leaders::a_leader_whose_links_hang_again_and_again_resigns`. We saw it fail without the fix. This has run only in the simulator.
 
 **The cost.** This is a new reason to move leaders. It needs links that have ended, so a stall does not bring it about.

@@ -15,5 +15,7 @@ We had rejected this once, because starved voters look blind too, and would get 
 
 **The tests.** The four scripts of `sim/tests/scripts/without_udp.rs`, each of which we saw fail without the fix. The seeds now draw cuts of UDP, and their check of the 15 s takes no such cut for an excuse.
 
+**An independent check** stalled leaders, followers and voters while UDP was cut, also with a blackout and with starved voters, in the simulator. It found nothing. The tests of `membership` itself drop every copy by TCP, so only the simulator and the cases try the fallback.
+
 **The cost.** Two new kinds of message, which a broker of an older version ignores with a warning. A broker that is stalled gets a few pings by TCP. While UDP is blocked, each voter keeps a connection to every broker, a lost packet delays the
-pings behind it, and the cluster is not called Healthy. This has run with three real brokers and with up to twelve simulated ones, and not at 300.
+pings behind it, and the cluster is not called Healthy. This has run with up to seven real brokers and with up to twelve simulated ones, and not at 300.

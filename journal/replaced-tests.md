@@ -495,14 +495,14 @@ The verdicts are those of an independent check, by reading only.
 | `old_age::retries_are_recognised_while_a_producers_sequence_wraps` | Its four batches had to reach the leader within 50 ms of attempts that each hang up at once. It now goes on until they have. The assertions are the same. | As strict. The 50 ms were the story's premise, and no demand. |
 | The simulator's clients | `force_leader` asks a broker that runs, since a script failed by asking one without power. A client asks no silent broker for the leader again until another has answered, since a script's limit of 3 s failed twice after the cluster had named new leaders in 0.3 s. | The first is as strict. The second keeps every limit, but is **a little weaker:** a client was changed after a script had failed, for the second time. The limits of all scripts now hold only for a client that remembers which brokers were silent, and [stock clients may not](bug-stock-clients-wait-a-minute.md). |
 | `open_bugs::slow_voters_demote_nobody` | It was expected to fail at the demand that a dead leader is replaced. When that held for its seed, it got a further demand: that the dead broker is fenced. It then ran eight seeds, with the remark that the followers' word gets through now and then. Since `98b8f07` it runs one, and makes only the second demand. | **Weaker.** It still shows the open bug. But no test now demands that a dead leader is replaced while all voters are starved, so that part of the fix is not shown, and must not be relied on. **Restored** after this verdict: it makes both demands again, for one seed. |
-| The planted bug `stranded-leader-never-resigns` | It now makes the controller ignore both kinds of word, since either would hide the lack of the other. | It is a wider bug than before, and so easier to catch. It no longer shows that the leader's own resignation is needed. **Restored** after this verdict: it takes out only the leader's own word again. |
+| The planted bug `stranded-leader-never-resigns` | It now makes the controller ignore both kinds of word, since either would hide the lack of the other. | It is a wider bug than before, and so easier to catch. It no longer shows that the leader's own resignation is needed. **Restored** after this verdict: it takes out only the leader's own word again. Two new scripts of `lost_leaders` fail with it, since the old ones no longer did. |
 
 ## Cuts in the seeds, and starved voters
 
 | Test | Change, and why | Verdict |
 |---|---|---|
-| `open_bugs::slow_voters_demote_nobody` | Its story holds, and is now `starvation::starved_voters_replace_and_fence_a_dead_leader`, for eight seeds. The name has a new story, for what is left. | Not yet checked independently. The demands are the same. |
-| The simulator's check of a new leader | A cut of UDP no longer excuses a wait, and a leader whose links hang at large packets counts as gone. | Not yet checked independently. It only demands more. |
+| `open_bugs::slow_voters_demote_nobody` | Its story holds, and is now `starvation::starved_voters_replace_and_fence_a_dead_leader`, for eight seeds. The name has a new story, for what is left. | Stricter, by an independent check's reading: the demands are the same. |
+| The simulator's check of a new leader | A cut of UDP no longer excuses a wait, and a leader whose links hang at large packets counts as gone. | Stricter, by an independent check's reading. |
 
 ## Other changes since `a1e97be`
 
