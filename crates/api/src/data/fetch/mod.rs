@@ -20,6 +20,7 @@ use shoal_base::{Moment, Now, PartitionId, Threshold, earliest, mark, threshold}
 use shoal_metadata::{Delta, Image, QuotaKey};
 use shoal_replication::{Refusal, Replicas, Waiter};
 use shoal_wire::ErrorCode;
+use shoal_wire::messages::fetch_response::{FetchableTopicResponse, PartitionData};
 use shoal_wire::messages::{FetchRequest, FetchResponse};
 use slab::Slab;
 
@@ -88,7 +89,8 @@ impl Handler for FetchRequest {
                 let due = now.at + Duration::from_millis(wait as u64);
                 let max_bytes = MAX_BYTES.get().min(self.max_bytes.max(0) as usize);
                 let incremental = self.session_epoch > 0;
-                let mut poll = Poll::new(to, incremental, due, self.min_bytes.max(1) as usize, max_bytes);
+                let mut poll =
+                    Poll::new(to, incremental, now.at, due, self.min_bytes.max(1) as usize, max_bytes);
                 if let Some(throttle) = api.connections.throttle(connection, QuotaKey::ConsumerByteRate) {
                     let debt = api.connections.throttles.debt(now.at, &throttle);
                     poll.throttle(now.at, debt, throttle.bytes_a_second());
@@ -100,6 +102,21 @@ impl Handler for FetchRequest {
                 api.connections.respond(to, &FetchResponse::default().with_error_code(error.code()))
             }
         }
+    }
+
+    fn turn_away(self: Box<Self>, api: &mut Api, call: Call<'_>) {
+        let refusal = PartitionData::default()
+            .with_error_code(ErrorCode::NotLeaderOrFollower.code())
+            .with_high_watermark(-1);
+        let topics = self.topics.into_iter().map(|topic| {
+            let partitions =
+                topic.partitions.iter().map(|it| refusal.clone().with_partition_index(it.partition));
+            FetchableTopicResponse::default()
+                .with_partitions(partitions.collect())
+                .with_topic(topic.topic)
+                .with_topic_id(topic.topic_id)
+        });
+        api.connections.respond(call.to, &FetchResponse::default().with_responses(topics.collect()));
     }
 }
 
