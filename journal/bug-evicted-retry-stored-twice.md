@@ -2,7 +2,7 @@
 
 **Status:** partly fixed. **Kind:** B.
 
-**What is left:** A producer's first batch in a partition can be stored twice if the producer is evicted, its client gives the retry new timestamps, and even the list of evicted ids has had to be shortened. That takes a sixteenth of `producer.state.max.bytes` for the list alone, so raise that if status shows refusals. `producer_budget::a_first_batch_is_stored_once_although_ids_were_coarsened` is expected to fail.
+**What is left:** A producer's first batch in a partition can be stored twice if the producer is evicted, its client gives the retry new timestamps, and even the list of evicted ids has had to be shortened. That takes a sixteenth of `producer.state.max.bytes` for the list alone, so raise that if status shows refusals. So can any batch of an evicted producer whose client dates its retries anew, and sends one again on the connection that has refused it. `producer_budget::a_first_batch_is_stored_once_although_ids_were_coarsened` is expected to fail.
 
 An evicted producer's retry fails, since it may have been stored. The log told a retry by its id, its epoch and its first timestamp, and so missed two kinds.
 
@@ -16,6 +16,9 @@ has had the refusal may therefore send one such batch, which goes by its date al
 `producer_budget::an_evicted_producers_retry_is_refused_whatever_its_date`, `…_however_it_is_cut` and `produce::a_retry_with_a_new_date_is_refused_after_an_eviction_…` show it. All three failed with `redated-retry-is-taken-for-new` planted.
 On a real broker, a librdkafka producer that had written one record and was evicted had its next record refused, and the four after it stored. No stock client was made to date a retry anew.
 
+An independent check confirmed on real processes that such a retry is refused on a new connection and at a successor. It then sent the retry twice on one connection without reading the refusal, and that was stored twice.
+The broker cannot see whether its answer was read. Java and librdkafka connect anew before they retry. The check also noticed that a replacement which was turned away at once used up the connection's one try. That is mended, and has no test.
+
 **The attempt that failed.** At first the new rule also held for ids that are only covered because their list was coarsened. Those include ids that are yet to be given out, so no new producer could begin: a seed
 refused 41,300 batches, and the partition took no write for 90 s. The log is in the same state whether this producer has written or its neighbour has, so within a bounded memory it must either refuse every
 newcomer or store this retry. A first batch there goes by its date. Keeping the evicted ids on disk would close it, and was not tried.
@@ -23,6 +26,6 @@ newcomer or store this retry. A first batch there goes by its date. Keeping the 
 **The simulator's excuse.** Once a run had lowered the budget, any refusal for an eviction passed. Now a batch that is sent for the first time, and exceeds all that was sent before, must not be refused (`sim/src/check/evictions.rs`).
 Seed 9 caught `every-evicted-producer-is-refused`. The check does not ask whether the eviction itself was needed; scripts and the store's tests do.
 
-**Cost.** For up to two days after evictions in a partition, a producer that the log does not know gets one error there if its id is no newer than an evicted one of the same user and broker, and
+**Cost.** A log that never evicts takes no more memory: a first form took 32 bytes more for each, and failed the fuzzer's limit for a partition. For up to two days after evictions in a partition, a producer that the log does not know gets one error there if its id is no newer than an evicted one of the same user and broker, and
 its sequence is no higher than theirs. That includes an old producer that is new to the partition. Before, a later timestamp spared it. The bounds have a new format in checkpoints and between brokers. The old one is still read,
 but `51b49a6` cannot read the state of a log that has evicted under this version.

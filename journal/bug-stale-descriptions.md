@@ -12,3 +12,4 @@ The seeds now check the whole rule from the operator's side (`sim/src/check/regi
 only earlier requests asked for. Brokers that cannot have heard of a change are asked for it. Seed 358 caught `operator-is-answered-from-the-past` by this check. A request that was never acknowledged may take effect at any time, as far as this check goes, so abandoned requests are still left to scripts.
 
 **Cost.** While there is no controller, nobody can read a setting, an ACL, a user or a quota. A broker cannot tell that from being cut off. Kafka's brokers answer from their own metadata.
+An independent check killed three voters of five: `shoal status`, `topic list` and `topic describe` still worked, and `settings` and `quota list` failed after 17 s.

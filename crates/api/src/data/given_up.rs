@@ -1,8 +1,8 @@
 //! The batches that a connection was told to give up, because their producers were evicted.
 //!
 //! A client then uses the same sequence for its next records, or begins a new epoch. To the log either can look like a
-//! retry with a new date, and it would refuse them for days. But no client retries after that error, and none does
-//! either on one connection before it has read the answer. So here, and only here, the sequence is known to be free.
+//! retry with a new date, and it would refuse them for days. But stock clients do not retry after that error, and
+//! connect anew if they give up on an answer. So on this connection, and only here, the sequence is taken to be free.
 
 use std::collections::BTreeMap;
 

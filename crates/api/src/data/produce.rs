@@ -202,7 +202,11 @@ impl Entry {
                 return Ok(replicas.append_first(now, id, batch, waiter)?);
             }
             if connections.given_up(to.connection).is_some_and(|it| it.is_replaced_by(id, sequence)) {
-                return Ok(replicas.append_replacement(now, id, batch, waiter)?);
+                let outcome = replicas.append_replacement(now, id, batch, waiter);
+                // One that was turned away at once has replaced nothing yet.
+                let given_up = connections.given_up(to.connection).filter(|_| outcome.is_err());
+                given_up.into_iter().for_each(|it| it.note(id, sequence));
+                return Ok(outcome?);
             }
         }
         Ok(replicas.append(now, id, batch, waiter)?)

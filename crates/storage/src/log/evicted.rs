@@ -106,15 +106,29 @@ impl Generation {
 /// The bounds last until every producer within them would have expired anyway. There are two generations,
 /// so that the older one can expire while evictions go on.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub(super) struct Evicted {
-    older: Generation,
-    newer: Generation,
+#[serde(from = "[Generation; 2]", into = "[Generation; 2]")]
+pub(super) struct Evicted(
+    /// The older and the newer. Most logs never evict, and a broker may have 200,000 of them.
+    Option<Box<[Generation; 2]>>,
+);
+
+impl From<[Generation; 2]> for Evicted {
+    fn from(both: [Generation; 2]) -> Self {
+        Self(both.iter().any(|it| !it.0.is_empty()).then(|| Box::new(both)))
+    }
+}
+
+impl From<Evicted> for [Generation; 2] {
+    fn from(Evicted(both): Evicted) -> Self {
+        both.map(|both| *both).unwrap_or_default()
+    }
 }
 
 impl Evicted {
     pub fn add(&mut self, producer: i64, bounds: Bounds, highest_sequence: i32) {
         let first = || Group { ids: ProducerIds::default(), bounds, highest_sequence };
-        let group = self.newer.0.entry(Some(ProducerOwner::of_id(producer))).or_insert_with(first);
+        let [_, newer] = &mut **self.0.get_or_insert_default();
+        let group = newer.0.entry(Some(ProducerOwner::of_id(producer))).or_insert_with(first);
         group.ids.add(producer);
         group.bounds = group.bounds.with(bounds);
         group.highest_sequence = group.highest_sequence.max(highest_sequence);
@@ -153,41 +167,47 @@ impl Evicted {
     }
 
     pub fn truncate(&mut self, to: Offset) {
-        for Group { bounds, .. } in self.older.0.values_mut().chain(self.newer.0.values_mut()) {
+        for Group { bounds, .. } in self.generations_mut().flat_map(|it| it.0.values_mut()) {
             bounds.end_offset = bounds.end_offset.min(to);
         }
     }
 
     /// Moves the producers that have written nothing beyond `silent_from` to `expired`.
     pub fn expire(&mut self, silent_from: Offset, expired: &mut ProducerIds) {
-        for Generation(groups) in [&mut self.older, &mut self.newer] {
+        for Generation(groups) in self.generations_mut() {
             let silent = groups.extract_if(.., |_, group| group.bounds.end_offset <= silent_from);
             silent.for_each(|(_, group)| expired.add_all(group.ids));
         }
-        if self.older.0.is_empty() {
-            self.older = mem::take(&mut self.newer);
+        if let Some([older, newer]) = self.0.as_deref_mut().filter(|[older, _]| older.0.is_empty()) {
+            mem::swap(older, newer);
         }
     }
 
     pub fn bytes(&self) -> u64 {
         let of_ids: u64 = self.groups().map(|group| group.ids.bytes()).sum();
-        of_ids + self.older.bytes_of_groups() + self.newer.bytes_of_groups()
+        of_ids + self.generations().map(Generation::bytes_of_groups).sum::<u64>()
     }
 
     /// If it takes any memory, it takes less afterwards.
     pub fn coarsen(&mut self) {
-        self.older.coarsen();
-        self.newer.coarsen();
+        self.generations_mut().for_each(Generation::coarsen);
+    }
+
+    fn generations(&self) -> impl Iterator<Item = &Generation> {
+        self.0.as_deref().into_iter().flatten()
+    }
+
+    fn generations_mut(&mut self) -> impl Iterator<Item = &mut Generation> {
+        self.0.as_deref_mut().into_iter().flatten()
     }
 
     fn groups(&self) -> impl Iterator<Item = &Group> {
-        self.older.0.values().chain(self.newer.0.values())
+        self.generations().flat_map(|it| it.0.values())
     }
 
     fn covering(&self, producer: i64) -> impl Iterator<Item = &Group> {
         let keys = [None, Some(ProducerOwner::of_id(producer))];
-        let groups =
-            [&self.older, &self.newer].into_iter().flat_map(move |it| keys.map(|key| it.0.get(&key)));
+        let groups = self.generations().flat_map(move |it| keys.map(|key| it.0.get(&key)));
         groups.flatten().filter(move |group| group.ids.covers(producer))
     }
 }
