@@ -145,6 +145,13 @@ impl Api {
         self.gate.leave(connection);
     }
 
+    /// The client has hung up on a request that does not pipeline. Only writes that want no answer may follow.
+    pub fn handle_given_up(&mut self, connection: ConnectionId) {
+        self.connections.give_up(connection);
+        self.fetches.forget(connection);
+        self.lookups.forget(connection);
+    }
+
     /// A request that does not [pipeline](Request::pipelines) must be its connection's only unanswered one.
     /// Its [delay](Self::delay) must have ended.
     pub fn handle_request(
@@ -156,16 +163,16 @@ impl Api {
     ) {
         let echo = request.awaits_echo().then(|| self.gate.leave(connection)).flatten();
         let Some(to) = self.connections.admit(connection, &request, echo) else { return };
-        // The first administrator needs no image to log in and ask what this broker is waiting for.
-        if !self.registered
-            && !matches!(to.header.key, ApiKey::Envelope | ApiKey::SaslHandshake | ApiKey::SaslAuthenticate)
-        {
-            return self.connections.close(to, "this broker has not registered");
-        }
         if request.memory() > LARGEST_WITHOUT_RIGHTS && to.rights.are_none(replicas.image()) {
             return self
                 .connections
                 .close(to, "its user has no rights, and its request is too large to refuse part by part");
+        }
+        // The first administrator needs no image to log in and ask what this broker is waiting for.
+        if !self.registered
+            && !matches!(to.header.key, ApiKey::Envelope | ApiKey::SaslHandshake | ApiKey::SaslAuthenticate)
+        {
+            return request.handler.turn_away(self, Call { now, replicas, to });
         }
         // Kafka's clients ask another broker after a hang-up, and not after an error. Another may do better.
         if request.echo_need == EchoNeed::Description && echo.is_none() && self.quorum.controller.is_some() {

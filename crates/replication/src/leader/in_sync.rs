@@ -37,7 +37,7 @@ impl Leader {
         }
         self.finish_confirmations(cx);
         self.give_up_if_stuck(cx, &lags);
-        asks.needs_echo |= self.needs_echo();
+        asks.needs_echo |= self.needs_echo(cx);
 
         // An arriving copy that still answers confirms no write.
         let mut awaited = self.followers.iter().zip(&lags).filter(|(follower, _)| follower.counts());
@@ -56,7 +56,7 @@ impl Leader {
             asks.renewals.push((self.id, self.epoch));
         }
 
-        let is_deleting = self.review_deletion(cx) | self.review_start(cx, asks);
+        let is_deleting = self.review_deletion(cx) | self.review_start(cx, asks) | self.review_tombstones(cx);
         let log = cx.log(self.id);
         let awaits_only_the_controller = self.proposal.is_some()
             && lags.iter().all(Duration::is_zero)
@@ -66,6 +66,7 @@ impl Leader {
             || log.committed() < log.end()
             || !self.waiting.is_empty()
             || self.confirmations.oldest_wait(cx).is_some()
+            || self.renewals.asked.is_some()
             || !awaits_only_the_controller
                 && (self.proposal.is_some() || self.followers.iter().any(Progress::is_unsettled));
         if !self.watched && self.proposal.is_some() {
@@ -179,7 +180,8 @@ impl Leader {
         let holds_all = follower.durability.records.synced >= Some(log.committed())
             && follower.durability.high_watermark.synced
                 >= Some(self.acknowledged.max(log.committed().min(self.epoch_start)))
-            && follower.has_deleted(log.start());
+            && follower.has_deleted(log.start())
+            && follower.promised() >= log.promised();
         let at_the_tail = matches!(follower.feed, Feed::Streaming { sent, .. } if sent == log.end());
         let fit_or_nearly = if holds_all { Fitness::Fit } else { Fitness::Nearly };
         match follower.standing {
