@@ -11,7 +11,7 @@ knows whom to tickle. A quiet producer connects just when it has something to se
 **The fix** turns the kernel's quick acknowledgements off on the floating address's port (`server/src/net/listener.rs`). A newcomer's bytes are now acknowledged together with their answer, or else after 40 ms, as
 those of an older connection already were. If the machine dies before that, the client sends them again, and the heir resets it. We measured 47 ms to the acknowledgement with the option, and under 1 ms without.
 
-`a_newcomers_bytes_are_not_acknowledged_at_once_at_a_floating_address` shows that connections inherit the option, and failed without it. No test cuts the power within those 40 ms.
+`a_newcomers_bytes_are_not_acknowledged_at_once_at_a_floating_address` shows that connections inherit the option, and failed without it. No test cuts the power within those 40 ms, so that the wait is gone there is shown only by reasoning.
 
 **The cost:** a client that has Nagle's algorithm on, and writes its first request in two parts, waits 40 ms once.
 

@@ -614,18 +614,18 @@ A restart of the process [no longer makes a voter a suspect](heirs.md). So that 
 | `half_a_year_of_use_…` | It counts the files 4 s later. It had counted them during passes of compaction, so its largest count was a matter of luck. | Not checked yet |
 ## Scripts that leant on their dice, and the rig's routers
 
-[steady-tests](steady-tests.md#the-rig-starved-its-own-brokers) has the runs. The verdicts are the author's until an independent check is named.
+[steady-tests](steady-tests.md#the-rig-starved-its-own-brokers) has the runs. An independent check gave the verdicts, by reading, and tried the proxy on real processes.
 
 | Test | Change, and why | Verdict |
 |---|---|---|
 | Every fault test with a network | Its routers run under `SCHED_RR`, where they had `nice` -20, which took the brokers' share of a busy machine. | As strict: no limit, load or company changed, and the brokers' priority is the usual one. |
-| The three tests of `stock_clients` | They still run beside no other story. Beside the others, the clients themselves wait for cores: Sarama's consumers took up to 27 s, and the guide gives 20 s on saturated cores. | The limit of 10 s is there to show that no client's time-out ended a wait. On saturated cores it cannot show that, and nothing promises it. |
+| The three tests of `stock_clients` | They still run beside no other story. Beside the others, the clients themselves wait for cores: Sarama's consumers took up to 27 s, and the guide gives 20 s on saturated cores. | **Weaker** than at `a6a1108`, where they ran beside the others and failed 8 times of 15. That condition was wrong for a limit on the clients' own processes, and nothing promises 10 s on saturated cores. But no test now shows the wait there, which is [listed as a bug](bug-other-clients-wait.md). |
 | `a_reloaded_proxy_frees_every_client…` | It also demands that the reload resets an idle connection. | Stricter |
 | `shortening_retention_frees_disks…` | Its last write is idempotent. The brokers return to service just then, so the leader may move under it, and its retry was once stored again. | As strict: the same offset is demanded, without a wait. |
 | `a_change_of_voters_is_finished…` | The drain goes to a broker that runs, and not to any. | As strict |
-| `a_forced_leader_gets_no_epoch…` | It writes twice where it wrote once, so that a replica has stored that the first is committed. | As strict: it still fails if a forced election does not leap. |
-| `half_a_year_of_use…` | It compared the greatest count of files in two spans, which swings by three as segments roll. It now does that for all other files, and demands that no file of a segment outlasts three weeks. | Stricter for a file that is left behind. Short-lived segments are no longer counted, but their records are. |
-| The simulator's seeds | 6% run on crowded disks, where it was 4%, and most of those upset a rebuild in place of waiting 4 to 16 s. A voter's metadata disk may hang for long. Three rare faults are likelier. | No check changed. |
+| `a_forced_leader_gets_no_epoch…` | It wrote twice where it had written once, since a last write raised no alarm. | Weaker, once [that bug](bug-last-second-cut-without-alarm.md) was fixed. **Restored.** |
+| `half_a_year_of_use…` | It compared the greatest count of files in two spans, which swings by three as segments roll. It now does that for all other files, and demands that no file of a segment outlasts three weeks. | Stricter for a file that is left behind, and weaker for a count that grows. **Restored,** as the check asked: every round must have from one to ten files of segments. |
+| The simulator's seeds | 6% run on crowded disks, where it was 4%, and most of those upset a rebuild in place of waiting 4 to 16 s. A voter's metadata disk may hang for long. Every disk may fill as a leader dies amid a commit. Four rare faults are likelier. | No check changed. It is wider, and thinner: the plain absence on crowded disks went from 4% of the seeds to 1.8%, and the new faults dilute the others a little. |
 
 ## What we learnt
 

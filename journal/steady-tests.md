@@ -83,20 +83,27 @@ We ran the 18 tests of `failover`, `stalls`, the dead clients and the load in bo
 
 We left the witnesses alone. Counting the time in which they could not listen would fence brokers just when a whole cluster is overloaded.
 
-These runs were of all fault tests but those of `stock_clients`, confined to eight cores of a busy machine:
+These runs were of all fault tests but those of `stock_clients`. The first two were confined to eight cores of a busy machine, and the brokers' binary may have been rebuilt near the end of the second.
 
 | Code | Tests at once | Beside | Seconds | Failed, of 128 |
 |---|--:|---|--:|---|
 | `51b49a6` | 16 | Builds, at a load of up to 136 | 220 | None |
 | The same, with `SCHED_RR` | 8 | Four spinning sessions on those cores, and builds at a load of 170 to 190 | 567 | Five |
+| With two rounds of syncs, on all cores | 10 | Builds and another suite, at a load of up to 385 | 365 | One of 129: the controller that stutters was not singled out |
 
 In the second, the suite had far less than half of its cores. The three of `slow` never saw their victim singled out, which is right when all are slow. Two of the 100 live clients among the dead ones got no tickle,
 probably since the broker had [not yet accepted them](bug-unlisted-client-waits.md). And `shortening_retention_frees_disks…` had its last write stored twice, which was [the test's fault](replaced-tests.md#scripts-that-leant-on-their-dice-and-the-rigs-routers).
 
+The second round of syncs does not hide a slow broker. We ran the tests of `slow` 18 times with the brokers of `51b49a6`, and beside them 18 times with those of `d3424a6`, at loads of 150 to 280. Six of the former failed, and two of the latter.
+Where they passed, both took about as long to relieve the victim: 4 to 6 s when the machine was least busy, and mostly 30 s or more otherwise.
+
+Two runs of `.ci/run` were beside all other work. With one session's share, at a load of up to 385, eight of 132 fault tests and the login beside a flood failed: the deaf broker, the hung disk, the three of `slow`, the proxy (10.1 s), and two in which one request
+of the rig took over 2 s. With a higher priority, at `04dfcf1`, all 133 passed. **No run has yet been made beside a load of just half the cores.**
+
 ## Marks and scripts, when the dice change
 
 `--every-mark` now names each mark that fewer than 16 of 2,000 seeds reach. At `51b49a6` the rarest had 7, 9, 9, 12 and 12 seeds, so other dice would have missed one about once in 800 commits. The run on crowded disks now
-upsets a rebuild on purpose, a new fault hangs a voter's metadata disk, and three others are likelier. The rarest marks then had 15 seeds.
+upsets a rebuild on purpose, a new fault hangs a voter's metadata disk, and three others are likelier. The rarest marks then had 15 seeds. With a second round of syncs for each write, one fell to 3, and got a fault of its own. At `179ee74` the rarest had 10, 13 and 15.
 
 `RESHUFFLE=N` deals the scripts other dice. We ran all 288 with eight values, and then each that had failed with 20 or 30, but for the last of this table. A script gives one verdict at one commit, so these cost work and cannot refuse a commit by chance.
 
@@ -105,8 +112,8 @@ upsets a rebuild on purpose, a new fault hangs a voter's metadata disk, and thre
 | `nor_does_one_that_takes_long_to_compact` | 18 of 20 | Its consumer read from the old leader, before the handover. | It waits for the new one. |
 | `half_a_year_of_use…` | 2 of 8 | It compared the greatest of two swinging counts of files. | Replaced, 0 of 20 |
 | `a_change_of_voters_is_finished…` | 4 of 20 | It could send the drain to the broker without power. | Replaced, 0 of 20 |
-| `a_forced_leader_gets_no_epoch…` | 3 of 20 | It demanded an alarm for a last write, which [then raised none](bug-last-second-cut-without-alarm.md). | Replaced, 0 of 20 |
-| `a_machine_that_is_reverted_with_its_memory…` | 4 of 30 | The check of trusted replicas may look before the reverted run has been noticed. | Unchanged |
+| `a_forced_leader_gets_no_epoch…` | 3 of 20 | It demanded an alarm for a last write, which [then raised none](bug-last-second-cut-without-alarm.md). | Unchanged, and 0 of 20 since that bug was fixed |
+| `a_machine_that_is_reverted_with_its_memory…` | 4 of 30 | The check of trusted replicas may look before the reverted run has been noticed. | That check now passes over such a run. |
 | `a_broker_puts_a_lost_address_back…` | 1 of 20 | The interface may go while a hook runs, and that failure is rightly an event. | Unchanged |
 | `brokers_keep_word_of_a_controller…` | 1 of 30 | Not traced | Unchanged |
 | `a_new_controller_is_not_deposed…` | 1 of 8 | Not traced | Unchanged |

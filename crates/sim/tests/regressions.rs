@@ -467,8 +467,6 @@ fn a_forced_leader_gets_no_epoch_that_forgotten_metadata_gave_to_another() {
                 restart(sim, sim.leader_of(&partition).unwrap()).await;
                 sim.sleep(secs(1)).await;
             }
-            // A replica stores that a record is committed with the next write, and only then raises an alarm for it.
-            producer.write().await;
             producer.write().await;
             sim.sleep(secs(1)).await;
 

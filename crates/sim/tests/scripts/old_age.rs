@@ -8,6 +8,8 @@ use shoal_sim::{Bookmark, Drive, NewTopic, Setup, Sim, ms, script, secs};
 use crate::cast::*;
 
 const DAY: Duration = secs(86_400);
+/// Two logs of two segments, each with its index, and a third segment while one rolls.
+const MOST_SEGMENT_FILES: usize = 10;
 
 /// Brokers then get a moment to notice.
 async fn pass(sim: &Sim, time: Duration) {
@@ -54,6 +56,7 @@ fn half_a_year_of_use_leaves_a_week_of_records_and_moves_nothing_by_itself() {
             let names = sim.files(everyone[0], Drive::Logs).into_iter().map(|(name, _)| name);
             let (of_segments, others): (BTreeSet<_>, _) =
                 names.partition(|name| name.ends_with(".log") || name.ends_with(".index"));
+            assert!((1..=MOST_SEGMENT_FILES).contains(&of_segments.len()), "{of_segments:?}");
             segments.push(of_segments);
             other_files.push(others.len());
         }
