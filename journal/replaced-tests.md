@@ -625,6 +625,7 @@ A restart of the process [no longer makes a voter a suspect](heirs.md). So that 
 | `a_change_of_voters_is_finished…` | The drain goes to a broker that runs, and not to any. | As strict |
 | `a_forced_leader_gets_no_epoch…` | It wrote twice where it had written once, since a last write raised no alarm. | Weaker, once [that bug](bug-last-second-cut-without-alarm.md) was fixed. **Restored.** |
 | `half_a_year_of_use…` | It compared the greatest count of files in two spans, which swings by three as segments roll. It now does that for all other files, and demands that no file of a segment outlasts three weeks. | Stricter for a file that is left behind, and weaker for a count that grows. **Restored,** as the check asked: every round must have from one to ten files of segments. |
+| `two_reports_elect_by_stamp_before_length` | It began its seven epochs by repeating a report of damage, which [no longer does that](bug-repeated-damage-voids-election.md). The copy now reports its log before each. | No demand changed. This row has had no independent check. |
 | The simulator's seeds | 6% run on crowded disks, where it was 4%, and most of those upset a rebuild in place of waiting 4 to 16 s. A voter's metadata disk may hang for long. Every disk may fill as a leader dies amid a commit. Four rare faults are likelier. | No check changed. It is wider, and thinner: the plain absence on crowded disks went from 4% of the seeds to 1.8%, and the new faults dilute the others a little. |
 
 ## What we learnt

@@ -5,6 +5,7 @@ use shoal_metadata::{Image, InSyncProposal, Partition, Standing};
 
 use crate::draft::Draft;
 use crate::leadership::{self, Tally};
+use crate::recovery::Reports;
 use crate::{disks, words};
 
 pub fn change(draft: &mut Draft, leader: Sender, proposal: &InSyncProposal) {
@@ -44,14 +45,20 @@ fn is_sound(image: &Image, partition: &Partition, leader: BrokerId, proposal: &I
         && proposal.members.iter().all(|&(id, run)| image.is_live(id) && image.is_current(id, run))
 }
 
-pub fn distrust(draft: &mut Draft, broker: BrokerId, damaged: &[PartitionId]) {
+pub fn distrust(draft: &mut Draft, reports: &Reports, broker: BrokerId, damaged: &[PartitionId]) {
     disks::end_doubt(draft, broker);
     let (mut news, mut tally) = (Vec::new(), Tally::default());
     for &id in damaged {
         let Some(before) = draft.image().partition(id).cloned() else { continue };
         let Some(at) = before.brokers().position(|holder| holder == broker) else { continue };
+        // A broker repeats this until it hears that it is not trusted. With nothing of its own to void, a new epoch
+        // would only void the others' reports, again and again.
+        let is_trusted = before.replicas[at].standing == Standing::Trusted;
+        if before.leader.is_none() && !is_trusted && reports.of(draft.image(), id, broker).is_none() {
+            continue;
+        }
         let mut after = before.clone();
-        if after.replicas[at].standing == Standing::Trusted {
+        if is_trusted {
             after.replicas[at].standing = Standing::Suspect;
             news.push(id);
         }

@@ -189,7 +189,9 @@ impl Controller {
                 Request::RaiseFloors(deleted) => floors::hear(&mut draft, from.id, &deleted),
                 Request::ReportFrames(frames) => self.frames.hear(&draft, from, frames),
                 Request::ReportLogs(reports) => self.reports.hear(&draft, from, &reports),
-                Request::ReportDamage(damaged) => in_sync::distrust(&mut draft, from.id, &damaged),
+                Request::ReportDamage(damaged) => {
+                    in_sync::distrust(&mut draft, &self.reports, from.id, &damaged)
+                }
                 Request::ReportVerified(verified) => {
                     reassignment::hear_verified(&mut draft, from.id, &verified)
                 }

@@ -140,8 +140,11 @@ fn growth_waits_a_moment_for_company_but_a_shrink_does_not() {
 fn two_reports_elect_by_stamp_before_length() {
     let mut world = world();
     world.restart([1, 2, 3]);
-    // Each report of damage begins an epoch. No log can have the stamp of one that has not begun.
-    (0..7).for_each(|_| world.send(3, Request::ReportDamage(vec![P])));
+    // Damage to a log that was reported begins an epoch. No log can have the stamp of one that has not begun.
+    for _ in 0..7 {
+        world.report(3, 0, 0);
+        world.send(3, Request::ReportDamage(vec![P]));
+    }
     world.report(1, 6, 100);
     world.report(1, 6, 100);
     assert_eq!(world.show(), "1? 2? 3?");

@@ -392,3 +392,35 @@ fn a_move_to_fewer_copies_waits_until_a_mend_would_outlast_a_power_cut() {
         sim.heal();
     });
 }
+
+/// A known bug: `journal/bug-repeated-damage-voids-election.md`.
+#[test]
+#[should_panic(expected = "one damaged copy ends one epoch")]
+fn a_damaged_copy_that_hears_no_metadata_ends_only_one_epoch() {
+    apart(async |sim| {
+        let (partition, _) = on_disk(sim, &[A, B, C]).await;
+        sim.delay_metadata(A, secs(300));
+        flip(sim, A, 100);
+        await_finding(sim, &partition, A).await;
+        sim.expect(FAILOVER, "another leads", || sim.leader_of(&partition).is_some_and(|it| it != A)).await;
+        let epoch = || sim.state_of(&partition).unwrap().epoch;
+        let first = epoch();
+        sim.expect_throughout(secs(5), "one damaged copy ends one epoch", || epoch() == first).await;
+    });
+}
+
+/// Seed 45000436 of 0272723. It repeats its report of the damage, and each one voided the reports of the others.
+#[test]
+fn a_damaged_copy_that_hears_no_metadata_holds_up_no_election() {
+    apart(async |sim| {
+        let (partition, _) = on_disk(sim, &[A, B, C]).await;
+        sim.delay_metadata(A, secs(300));
+        flip(sim, A, 100);
+        await_finding(sim, &partition, A).await;
+        [B, C].into_iter().for_each(|broker| sim.crash(broker));
+        [B, C].into_iter().for_each(|broker| sim.start(broker));
+        sim.sleep(secs(1)).await;
+        let is_led = || sim.leader_of(&partition).is_some_and(|leader| leader != A);
+        sim.expect(FAILOVER, "the two sound copies elect a leader", is_led).await;
+    });
+}
