@@ -14,7 +14,7 @@ LONG_FULL = ("full", "all", 0, 37)
 STALL, TWO_DEAD = ("pause", "leader", 0, 2), [("crash", "first replica", 0, 20), ("power", "second replica", 0, 20)]
 LONE = [[CUT_OFF], [LONG_FULL, ("crash", "controller's rack", 8, 6)], [SLOW],  # in turn, each after a long rest
         [LONG_FULL, ("power", "all", 10, 2)], [CUT_OFF], [FULL]]
-OPENING = [[STALL], TWO_DEAD]  # Their checks need a cluster that is well, which is sure only at the start.
+OPENING = [[STALL], [SLOW], TWO_DEAD]  # Their checks need a cluster that is well, which is sure only at the start.
 LONE_SECONDS, REST = 65, 17  # the most that a lone round takes with its rests, and the rest before it
 
 
