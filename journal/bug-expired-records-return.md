@@ -2,7 +2,7 @@
 
 **Status:** fixed. **Kind:** B.
 
-After a change of leader, records that had expired could be read again, and the earliest offset went back. There were four ways to it.
+After a change of leader, records that had expired could be read again, and the earliest offset went back. There were five ways to it.
 
 **A successor that had not deleted.** A leader does not wait for an in-sync follower that is down or full before it deletes, and a new leader
 may have deleted what its followers have not. Waiting with the deletion itself was rejected, since deleting is what frees a full disk, and the
@@ -22,6 +22,9 @@ successor tells nobody of a deletion in its first second. `deletion::the_earlies
 **A deletion that crossed an election.** An independent check broke the lease with this. The leader took a DeleteRecords, the controller elected its successor and then recorded the deletion, and the
 old leader acknowledged it before the successor had heard. It now answers NOT_LEADER_OR_FOLLOWER if the epoch has changed by then
 (`deletion::a_deletion_that_crosses_an_election_is_not_served_by_the_successor`).
+
+**A start that the leader had not synced itself.** The seeds' new check found this (45000366). The leader's disk hung, its one follower was wiped, and the power failed. The leader's own disk now
+counts like a follower's (`deletion::a_start_is_not_told_while_it_is_on_one_disk_alone`), and the earliest offset waits up to 500 ms for all that.
 
 Each of these tests failed without its fix. The consumers of every seed now check that no start goes back, and that no record is served from
 before one, except in runs that may lose data. The planted bugs are `unsettled-start-is-told` and `deposed-leader-needs-no-lease`. Scripts catch the second, and 2,000 seeds did not.

@@ -140,7 +140,9 @@ A patch can name `the seeds` as its catcher, so that no script may stand in for 
 | `name-is-not-held-for-replicas` | Seed 302 |
 | `name-is-not-held-for-coordinators` | Seed 1464 |
 | `promise-to-compact-is-not-kept` | Seed 14 |
-| `compaction-goes-by-an-old-policy`, `follower-confirms-a-deleted-topic`, `deposed-leader-needs-no-lease` | **Missed.** The seeds have these faults and checks, but seldom line them up. They are left to scripts. |
+| `compaction-goes-by-an-old-policy`, `deposed-leader-needs-no-lease` | **Missed.** The seeds have these faults and checks, but seldom line them up. They are left to scripts. |
+
+A bug that made a follower confirm the leader of a deleted topic was caught by no seed and none of the scripts tried, and was not kept. The follower also tells its leader of the deletion unasked, which hides it.
 
 ## Planted again
 

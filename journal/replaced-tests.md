@@ -562,7 +562,7 @@ One is as strict as it was. The others keep an excuse, and for two of those a pa
 | `members.py`, in both tests of `groups` | It failed on [two races inside librdkafka](bug-librdkafka-rereads.md). Offset 0 is now committed before the first member joins, and `auto.offset.reset` is `error`, which fails the test. A member may be given one record again: the last that it took before a rebalance, as its next of that partition. | Stricter about the brokers: any reset fails, and so does a committed offset of -1. A broker can make this client go back only by a reset or a truncation, and both are now errors. **Weaker** in that they forgive that one record, and no longer begin without a committed offset. An independent check agreed, by reading. |
 | `hang_ups.rs` | Its tests asked for a wait of 2 s behind a request, which is gone. They now demand that the writes go in behind a request that is never answered, and that the connection is closed with no time passing. | Stricter |
 | The store's test rig | It begins the life of tombstones when a pass ends, as a leader without followers does. The store used to do that by itself. | As strict |
-| `heal` (`check-heals-clocks`) | It leaves every wall clock wrong again, but for that of a cluster's only broker. | **Restored** for two brokers or more. A lone broker whose clock is days behind refuses every timestamp, as Kafka does and the guarantees say, so seed 830 never took a write with its clock left wrong. |
+| `heal` (`check-heals-clocks`) | It left one wall clock wrong. It now leaves all that are ahead, and all that are behind unless those are as many as a majority of the voters. A lone broker's is set right, as before. | Stricter than it was, but **not wholly restored.** If every clock that a broker compares is behind, it refuses right timestamps, as Kafka does and the guarantees say. With all left wrong, seeds 830 and 31001221 never took a write. That is the refusing side of [clocks-wrong-together](bug-clocks-wrong-together.md). An independent check found the second seed, and has not seen this form. |
 ## Receipts, and moves that verify
 
 | Test | Change, and why | Verdict |

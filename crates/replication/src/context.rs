@@ -59,6 +59,7 @@ pub enum Copying {
 /// Something that may be said only once the disk has confirmed it. The session may have ended by then.
 pub enum AfterSync {
     LeaderHolds(PartitionId, LeaderEpoch, Offset),
+    LeaderDeleted(PartitionId, LeaderEpoch, Offset),
     LeaderPromised(PartitionId, LeaderEpoch, Offset),
     FollowerPromised(BrokerId, Session, Offset),
     FollowerHolds(BrokerId, Session, Offset),

@@ -240,6 +240,10 @@ impl Replicas {
                 AfterSync::FollowerSaved(leader, session, saved) => {
                     cx.links.send(leader, &Message::ToLeader(session, FromFollower::Saved(saved)));
                 }
+                AfterSync::LeaderDeleted(id, epoch, start) => match self.roles.get_mut(&id) {
+                    Some(Role::Leader(leader)) if leader.epoch == epoch => leader.handle_own_start(cx, start),
+                    _ => {}
+                },
                 AfterSync::LeaderPromised(id, epoch, before) => match self.roles.get_mut(&id) {
                     Some(Role::Leader(leader)) if leader.epoch == epoch => {
                         leader.handle_own_promise(cx, before)

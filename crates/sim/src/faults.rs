@@ -408,7 +408,7 @@ impl Sim {
     }
 
     /// Undoes every fault, and starts every broker that is down, stopping, or has seen a sync fail. Wall clocks
-    /// stay as wrong as they are, but for that of a lone broker, which would refuse every timestamp.
+    /// stay as wrong as they are, unless there is only one, or so many are behind that right timestamps may be refused.
     pub fn heal(&self) {
         let all = self.brokers();
         info!("* everything is healed");
@@ -416,6 +416,11 @@ impl Sim {
         self.world().network.weather = Weather::default();
         if let [alone] = all[..] {
             self.set_wall_clock_error(alone, 0);
+        }
+        let misleading = all.len().min(self.world().checks.ledger.clocks.needed_to_mislead());
+        let is_behind = |&broker: &BrokerId| self.world().machine(broker).clock.wall_error_ms < 0;
+        for broker in Vec::from_iter(all.iter().copied().filter(is_behind).skip(misleading - 1)) {
+            self.set_wall_clock_error(broker, 0);
         }
         for broker in all {
             Drive::BOTH.iter().for_each(|&drive| self.repair_disk(broker, drive));

@@ -35,6 +35,8 @@ const MAX_TIMESTAMP: i64 = -3;
 const EARLIEST_LOCAL: i64 = -4;
 
 const PATIENCE: Duration = Duration::from_secs(10);
+/// If the disks are well. That happens whenever something expires, and is no reason for an error.
+const START_SETTLES_WITHIN: Duration = Duration::from_millis(500);
 /// Tells our waiters from those of fetches.
 const WAITER_MARK: u64 = 1 << 61;
 const SCAN_BYTES: usize = 1 << 20;
@@ -320,7 +322,7 @@ impl Question {
         Self { topic, index, id, epoch, wanted, unconfirmed: None, search: None }
     }
 
-    /// `None` until we hold the lease and no earlier leader does. It then sets the alarm.
+    /// `None` until we hold the lease and the start is settled. It then sets the alarm.
     fn start(
         &self,
         now: Now,
@@ -333,8 +335,10 @@ impl Question {
         let epoch = log.epoch_at(log.start()).unwrap_or(epoch).0;
         *alarm = match (replicas.lease(now, id, arrived), replicas.settled_start(now, id)) {
             (Lease::Held, Some(offset)) => return Ok(Some(Found { offset, time: -1, epoch })),
-            (Lease::Held, None) => Some(replicas.predecessors_serve_until(id))
+            (Lease::Held, None) => [replicas.predecessors_serve_until(id), arrived + START_SETTLES_WITHIN]
+                .into_iter()
                 .filter(|&until| now.at < until)
+                .min()
                 .ok_or(ErrorCode::OffsetNotAvailable)?,
             (Lease::Renewing { until }, _) => until,
             (Lease::Lost, _) => return Err(ErrorCode::NotLeaderOrFollower),

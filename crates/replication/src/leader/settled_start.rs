@@ -2,6 +2,7 @@
 //!
 //! Our own start can be ahead of an in-sync follower's: we do not wait for one that is down or full, and we may have
 //! been elected in the middle of a deletion. If that follower does not catch up, the start goes into the metadata log.
+//! Our own disk counts like a follower's, or the start might be on one disk alone.
 
 use std::time::Duration;
 
@@ -10,7 +11,8 @@ use shoal_metadata::{Floor, Task};
 
 use super::Leader;
 use super::progress::Progress;
-use crate::context::{Asked, Context};
+use crate::context::{AfterSync, Asked, Context};
+use crate::notice::Notice;
 use crate::review::Asks;
 
 /// For a follower that is in service. After the loss of a rack, a record for every partition would be too many.
@@ -22,6 +24,9 @@ pub(super) struct SettledStart {
     /// When our own start was found to be ahead of it.
     behind_since: Option<Moment>,
     asked: Asked,
+    /// The last start of our own that we have had the disk confirm, and the last that it has confirmed.
+    own_written: Offset,
+    own_synced: Offset,
 }
 
 impl Leader {
@@ -29,22 +34,30 @@ impl Leader {
         let start = cx.log(self.id).start();
         let floors = || cx.image.topic(self.id.topic).map_or(&[][..], |topic| topic.floors_of(self.id.index));
         start <= self.settled_start.offset
-            || self.followers_before(start).next().is_none()
+            || start <= self.settled_start.own_synced && self.followers_before(start).next().is_none()
             || floors().iter().any(|floor| floor.offset >= start)
     }
 
+    pub fn handle_own_start(&mut self, cx: &mut Context, start: Offset) {
+        self.settled_start.own_synced = start;
+        cx.notices.push_back(Notice::Readable(self.id));
+    }
+
     /// Returns whether anything is still outstanding.
-    pub(super) fn review_start(&mut self, cx: &Context, asks: &mut Asks) -> bool {
-        let (log, now) = (cx.log(self.id), cx.now.at);
-        let offset = log.start();
+    pub(super) fn review_start(&mut self, cx: &mut Context, asks: &mut Asks) -> bool {
+        let (offset, now) = (cx.log(self.id).start(), cx.now.at);
         if self.is_start_settled(cx) {
+            cx.notices.extend((self.settled_start.offset < offset).then_some(Notice::Readable(self.id)));
             self.settled_start = SettledStart { offset, ..SettledStart::default() };
             return false;
+        }
+        if std::mem::replace(&mut self.settled_start.own_written, offset) < offset {
+            cx.after_sync(AfterSync::LeaderDeleted(self.id, self.epoch, offset));
         }
         let is_hopeless = now - *self.settled_start.behind_since.get_or_insert(now) >= PATIENCE
             || self.followers_before(offset).any(|follower| !cx.may(follower.broker, Task::StoreWrites));
         if is_hopeless && self.settled_start.asked.again(cx) {
-            let floor = Floor { offset, epoch: log.epoch_at(offset - 1).unwrap_or(self.epoch) };
+            let floor = Floor { offset, epoch: cx.log(self.id).epoch_at(offset - 1).unwrap_or(self.epoch) };
             asks.floors.push((self.id, self.epoch, floor));
         }
         true

@@ -500,3 +500,16 @@ fn a_deletion_that_crosses_an_election_is_not_served_by_the_successor() {
         });
     }
 }
+
+#[test]
+fn a_start_is_not_told_while_it_is_on_one_disk_alone() {
+    apart(async |sim| {
+        let partition = sim.create_partition_with("t", &[A, B], &[("retention.ms", "3000")]).await;
+        sim.producer(&partition).await.write().await;
+        sim.sleep(ms(2800)).await;
+        sim.delay_jobs(A, JobKind::Journal, secs(5));
+        sim.expect(secs(3), "A deletes", || start(sim, A, &partition) == 1).await;
+        assert!(sim.earliest_offset(A, &partition).await.is_err(), "only B has synced the start");
+        assert_eq!(sim.within(FAILOVER, "it is settled", sim.consumer(&partition).start()).await, 1);
+    });
+}
