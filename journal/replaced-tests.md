@@ -545,6 +545,7 @@ One is as strict as it was. The others keep an excuse, and for two of those a pa
 |---|---|---|
 | `a_lone_replica_serves_reads` ([audit](../audit/README.md)) | It took a partition's replicas from the last view of the run, and now takes them from the time of the fault. With seed 620602 it blamed a broker that got its copy only later. | The old check was wrong once copies had moved. The demand is the same, and that record gives 30 cases where it gave 27. Someone who did not write the change agreed, by reading. |
 | The audit's schedule | A run of ten minutes or more begins with a stall, a slow broker and two deaths, and a lone round comes early if it would otherwise not be reached. Several runs had failed for a check without cases. | It is wider, and thinner: a run of 15 minutes has about 20 random rounds where it had 25. An old seed now draws another schedule. |
+| The storm's `status_tells_what_clients_get` | In its first long runs it called Healthy wrong while a dead broker was drained and had no copy. Such a broker is now excused. | The check was wrong, since P75 speaks of partitions and copies. Nobody else has checked this change. |
 | The storm's draws | It has one more fault and one more act, and its probes also read old records. The drills do not count towards its minutes. | It is wider. An old seed now draws other waves. |
 | `audit-excuses-exit` | Unchanged then, and since removed | Yes. It needs a start with no data folder and no free byte. | [no-start-without-room](bug-no-start-without-room.md) |
 | `audit-replaces-consumer` | Unchanged | Yes, towards the brokers. The deadlock is the library's, and a consumer that lives and gets nothing still fails the run. | [librdkafka-deadlock](bug-librdkafka-deadlock.md) |
