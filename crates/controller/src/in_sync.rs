@@ -50,6 +50,10 @@ pub fn distrust(draft: &mut Draft, broker: BrokerId, damaged: &[PartitionId]) {
     for &id in damaged {
         let Some(before) = draft.image().partition(id).cloned() else { continue };
         let Some(at) = before.brokers().position(|holder| holder == broker) else { continue };
+        // A broker whose metadata is late repeats itself, and must not keep voiding the reports that an election needs.
+        if before.leader.is_none() && before.replicas[at].standing != Standing::Trusted {
+            continue;
+        }
         let mut after = before.clone();
         if after.replicas[at].standing == Standing::Trusted {
             after.replicas[at].standing = Standing::Suspect;

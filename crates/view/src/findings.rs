@@ -104,7 +104,7 @@ pub fn list(from: Viewpoint<'_>, partitions: Counts, brokers: &[BrokerStatus]) -
         let ids: Vec<_> = damaged.iter().map(|broker| broker.id()).collect();
         let advice = match damaged.iter().all(|broker| broker.unreadable.lost.is_empty()) {
             true => {
-                "It mends itself, given another copy that is up and room for one segment. The broker's log names the files. If the other copies are gone for good, unclean.record.skip.enable gives the records up."
+                "It mends itself, given another copy that is up and room for one segment. The broker's log names the files."
             }
             false => {
                 "No copy has some of the records, and readers and new copies stop there. `shoal losses` names the offsets. To give them up for good, set unclean.record.skip.enable on their topic."
@@ -121,7 +121,7 @@ pub fn list(from: Viewpoint<'_>, partitions: Counts, brokers: &[BrokerStatus]) -
     if partitions.moving > 0 && from.image.partitions().any(|(_, partition)| partition.is_narrowing()) {
         found(
             "a move to fewer copies waits until one that stays has been read through".to_owned(),
-            "It ends by itself. Damage must first be mended, which may need a broker that is down.",
+            "It ends by itself. Damage must first be mended, which may need a broker that is down. If that is gone for good, unclean.record.skip.enable gives the damaged records up.",
         );
     }
     if partitions.offline > 0 {

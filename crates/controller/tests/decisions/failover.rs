@@ -245,6 +245,20 @@ fn a_damaged_log_does_not_yield_to_a_blank_one() {
     assert_eq!(world.show(), "1* 2? 3-");
 }
 
+/// Seed 45000436 of 0272723. A broker whose metadata is late repeats its report for as long.
+#[test]
+fn a_repeated_report_of_damage_does_not_void_an_election() {
+    let mut world = world();
+    world.restart([1, 2]);
+    world.send(3, Request::ReportDamage(vec![P]));
+    assert_eq!(world.show(), "1? 2? 3?");
+    for broker in [1, 2, 3] {
+        world.send(3, Request::ReportDamage(vec![P]));
+        world.report(broker, 0, 5);
+    }
+    assert_eq!(world.show(), "1* 2? 3?");
+}
+
 #[test]
 fn damage_always_ends_the_epoch() {
     let mut world = world();
