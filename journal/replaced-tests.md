@@ -571,6 +571,7 @@ One is as strict as it was. The others keep an excuse, and for two of those a pa
 | `zeros_in_place_of_the_last_frames_…` (storage) | It was expected to fail. Its writes now ask for receipts, as a single copy's do, and it has more cases and a power cut. | Not checked yet |
 | `writes_go_on_when_one_disk_is_wiped_…` (script) | It was expected to fail. It now demands a wait, and writes within 15 s of [the override](bug-lost-record-strands-new-copies.md). It no longer asks for writes without one. | Not checked yet |
 | The controller's `World`, `no_copy_leaves_while_…` and `a_move_that_was_changed_…` | Their brokers now say that they have verified their copies, since [a move to fewer waits for that](bug-unseen-damage-is-a-second-disk.md). The assertions are the same. | Not checked yet |
+| `two_reports_elect_by_stamp_before_length` (controller) | It reached epoch 8 by repeated reports of damage, which was [a bug](bug-repeated-damage-voids-election.md). The leader now renews its epoch instead. The assertions are the same. | Not checked yet |
 | The simulator's check that a broker starts | It excuses [a start that cannot read what it must keep](bug-start-blames-the-write.md), only for that very refusal, and only while the run has both harmed that disk and made its reads fail. | Not checked yet |
 | The audit's `brokers_do_not_die_by_themselves` | It no longer excuses [an exit on a full disk](bug-no-start-without-room.md). | Not checked yet |
 ## Two rounds for a write

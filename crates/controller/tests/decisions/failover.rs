@@ -139,9 +139,9 @@ fn growth_waits_a_moment_for_company_but_a_shrink_does_not() {
 #[test]
 fn two_reports_elect_by_stamp_before_length() {
     let mut world = world();
+    // No log can have the stamp of an epoch that has not begun.
+    (0..7).for_each(|epoch| world.send(1, Request::RenewEpochs(vec![(P, LeaderEpoch(epoch))])));
     world.restart([1, 2, 3]);
-    // Each report of damage begins an epoch. No log can have the stamp of one that has not begun.
-    (0..7).for_each(|_| world.send(3, Request::ReportDamage(vec![P])));
     world.report(1, 6, 100);
     world.report(1, 6, 100);
     assert_eq!(world.show(), "1? 2? 3?");

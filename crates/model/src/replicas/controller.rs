@@ -90,7 +90,8 @@ impl Replicas {
                 new.damages[broker] = state.brokers[broker].damages;
                 new.suspect(broker);
                 new.version += 1;
-                if old.is_led_by(broker) || self.keeps(Rule::DamageEndsTheEpoch) {
+                let is_news = old.leader.is_some() || old.is_trusted(broker);
+                if old.is_led_by(broker) || is_news && self.keeps(Rule::DamageEndsTheEpoch) {
                     new.begin_epoch(old.leader.filter(|_| !old.is_led_by(broker)));
                 }
             }
