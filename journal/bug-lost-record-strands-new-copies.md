@@ -7,7 +7,7 @@
 An independent check of [the mend](mending.md) found this. The leader cannot send the damaged batch. The only way out was DeleteRecords, which cost all earlier records too, and is refused for a topic that is only compacted.
 
 Now the topic config `unclean.record.skip.enable` gives up just those offsets. After the alarm, the leader mends its segment with empty batches in their place, and keeps the old bytes in a file that ends in `.damaged`.
-Followers get the empty batches like any others. While it is set, the alarm does not wait for replicas that are down.
+Followers get the empty batches like any others. While it is set, the alarm does not wait for a replica that is down and being moved away ([and no other](bug-given-up-record-returns.md)).
 
 We did not make it automatic. Reads that fail for a quarter of a minute look like a loss too. A new copy would then be built without those records, and a move would delete the old one, which was sound all along.
 

@@ -495,14 +495,14 @@ The verdicts are those of an independent check, by reading only.
 | `old_age::retries_are_recognised_while_a_producers_sequence_wraps` | Its four batches had to reach the leader within 50 ms of attempts that each hang up at once. It now goes on until they have. The assertions are the same. | As strict. The 50 ms were the story's premise, and no demand. |
 | The simulator's clients | `force_leader` asks a broker that runs, since a script failed by asking one without power. A client asks no silent broker for the leader again until another has answered, since a script's limit of 3 s failed twice after the cluster had named new leaders in 0.3 s. | The first is as strict. The second keeps every limit, but is **a little weaker:** a client was changed after a script had failed, for the second time. The limits of all scripts now hold only for a client that remembers which brokers were silent, and [stock clients may not](bug-stock-clients-wait-a-minute.md). |
 | `open_bugs::slow_voters_demote_nobody` | It was expected to fail at the demand that a dead leader is replaced. When that held for its seed, it got a further demand: that the dead broker is fenced. It then ran eight seeds, with the remark that the followers' word gets through now and then. Since `98b8f07` it runs one, and makes only the second demand. | **Weaker.** It still shows the open bug. But no test now demands that a dead leader is replaced while all voters are starved, so that part of the fix is not shown, and must not be relied on. **Restored** after this verdict: it makes both demands again, for one seed. |
-| The planted bug `stranded-leader-never-resigns` | It now makes the controller ignore both kinds of word, since either would hide the lack of the other. | It is a wider bug than before, and so easier to catch. It no longer shows that the leader's own resignation is needed. **Restored** after this verdict: it takes out only the leader's own word again. |
+| The planted bug `stranded-leader-never-resigns` | It now makes the controller ignore both kinds of word, since either would hide the lack of the other. | It is a wider bug than before, and so easier to catch. It no longer shows that the leader's own resignation is needed. **Restored** after this verdict: it takes out only the leader's own word again. Two new scripts of `lost_leaders` fail with it, since the old ones no longer did. |
 
 ## Cuts in the seeds, and starved voters
 
 | Test | Change, and why | Verdict |
 |---|---|---|
-| `open_bugs::slow_voters_demote_nobody` | Its story holds, and is now `starvation::starved_voters_replace_and_fence_a_dead_leader`, for eight seeds. The name has a new story, for what is left. | Not yet checked independently. The demands are the same. |
-| The simulator's check of a new leader | A cut of UDP no longer excuses a wait, and a leader whose links hang at large packets counts as gone. | Not yet checked independently. It only demands more. |
+| `open_bugs::slow_voters_demote_nobody` | Its story holds, and is now `starvation::starved_voters_replace_and_fence_a_dead_leader`, for eight seeds. The name has a new story, for what is left. | Stricter, by an independent check's reading: the demands are the same. |
+| The simulator's check of a new leader | A cut of UDP no longer excuses a wait, and a leader whose links hang at large packets counts as gone. | Stricter, by an independent check's reading. |
 
 ## Other changes since `a1e97be`
 
@@ -543,8 +543,8 @@ One is as strict as it was. The others keep an excuse, and for two of those a pa
 
 | Test | Change, and why | Verdict |
 |---|---|---|
-| `a_lone_replica_serves_reads` ([audit](../audit/README.md)) | It took a partition's replicas from the last view of the run, and now takes them from the time of the fault. With seed 620602 it blamed a broker that got its copy only later. | The old check was wrong once copies had moved. The demand is the same, and that record gives 30 cases where it gave 27. |
-| The audit's schedule | A run of ten minutes or more begins with a stall and with two deaths, and a lone round comes early if it would otherwise not be reached. Several runs had failed for a check without cases. | It is wider, and thinner: a run of 15 minutes has about 22 random rounds where it had 25. An old seed now draws another schedule. |
+| `a_lone_replica_serves_reads` ([audit](../audit/README.md)) | It took a partition's replicas from the last view of the run, and now takes them from the time of the fault. With seed 620602 it blamed a broker that got its copy only later. | The old check was wrong once copies had moved. The demand is the same, and that record gives 30 cases where it gave 27. Someone who did not write the change agreed, by reading. |
+| The audit's schedule | A run of ten minutes or more begins with a stall, a slow broker and two deaths, and a lone round comes early if it would otherwise not be reached. Several runs had failed for a check without cases. | It is wider, and thinner: a run of 15 minutes has about 20 random rounds where it had 25. An old seed now draws another schedule. |
 | The storm's draws | It has one more fault and one more act, and its probes also read old records. The drills do not count towards its minutes. | It is wider. An old seed now draws other waves. |
 | `audit-excuses-exit` | Unchanged then, and since removed | Yes. It needs a start with no data folder and no free byte. | [no-start-without-room](bug-no-start-without-room.md) |
 | `audit-replaces-consumer` | Unchanged | Yes, towards the brokers. The deadlock is the library's, and a consumer that lives and gets nothing still fails the run. | [librdkafka-deadlock](bug-librdkafka-deadlock.md) |
@@ -559,44 +559,46 @@ One is as strict as it was. The others keep an excuse, and for two of those a pa
 
 | Test | Change, and why | Verdict |
 |---|---|---|
-| `members.py`, in both tests of `groups` | It failed on [two races inside librdkafka](bug-librdkafka-rereads.md). Offset 0 is now committed before the first member joins, and `auto.offset.reset` is `error`, which fails the test. A member may be given one record again: the last that it took before a rebalance, as its next of that partition. | Stricter about the brokers: any reset fails, and so does a committed offset of -1. A broker can make this client go back only by a reset or a truncation, and both are now errors. These tests no longer begin without a committed offset. |
+| `members.py`, in both tests of `groups` | It failed on [two races inside librdkafka](bug-librdkafka-rereads.md). Offset 0 is now committed before the first member joins, and `auto.offset.reset` is `error`, which fails the test. A member may be given one record again: the last that it took before a rebalance, as its next of that partition. | Stricter about the brokers: any reset fails, and so does a committed offset of -1. A broker can make this client go back only by a reset or a truncation, and both are now errors. **Weaker** in that they forgive that one record, and no longer begin without a committed offset. An independent check agreed, by reading. |
 | `hang_ups.rs` | Its tests asked for a wait of 2 s behind a request, which is gone. They now demand that the writes go in behind a request that is never answered, and that the connection is closed with no time passing. | Stricter |
 | The store's test rig | It begins the life of tombstones when a pass ends, as a leader without followers does. The store used to do that by itself. | As strict |
-| `heal` | It leaves every wall clock wrong again. | **Restored** |
+| `heal` (`check-heals-clocks`) | It leaves every wall clock wrong again, but for that of a cluster's only broker. | **Restored** for two brokers or more. A lone broker whose clock is days behind refuses every timestamp, as Kafka does and the guarantees say, so seed 830 never took a write with its clock left wrong. |
 ## Receipts, and moves that verify
+
+The verdicts are those of an independent check, by reading only.
 
 | Test | Change, and why | Verdict |
 |---|---|---|
-| `damage::a_bit_flips_while_another_broker_is_down` (faults) | It demands again that `shoal status` [tells of the damage](bug-mended-damage-is-not-shown.md), now with the broker's id. The 15 s count from the earlier finding in the log, and the demand for a mend stays. | Not checked yet |
-| `zeros_in_place_of_the_last_frames_…` (storage) | It was expected to fail. Its writes now ask for receipts, as a single copy's do, and it has more cases and a power cut. | Not checked yet |
-| `writes_go_on_when_one_disk_is_wiped_…` (script) | It was expected to fail. It now demands a wait, and writes within 15 s of [the override](bug-lost-record-strands-new-copies.md). It no longer asks for writes without one. | Not checked yet |
-| The controller's `World`, `no_copy_leaves_while_…` and `a_move_that_was_changed_…` | Their brokers now say that they have verified their copies, since [a move to fewer waits for that](bug-unseen-damage-is-a-second-disk.md). The assertions are the same. | Not checked yet |
-| `two_reports_elect_by_stamp_before_length` (controller) | It reached epoch 8 by repeated reports of damage, which was [a bug](bug-repeated-damage-voids-election.md). The leader now renews its epoch instead. The assertions are the same. | Not checked yet |
-| The simulator's check that a broker starts | It excuses [a start that cannot read what it must keep](bug-start-blames-the-write.md), only for that very refusal, and only while the run has both harmed that disk and made its reads fail. | Not checked yet |
-| The audit's `brokers_do_not_die_by_themselves` | It no longer excuses [an exit on a full disk](bug-no-start-without-room.md). | Not checked yet |
+| `damage::a_bit_flips_while_another_broker_is_down` (faults) | It demands again that `shoal status` [tells of the damage](bug-mended-damage-is-not-shown.md), now with the broker's id. The 15 s count from the earlier finding in the log, and the demand for a mend stays. | Stricter |
+| `zeros_in_place_of_the_last_frames_…` (storage) | It was expected to fail. Its writes now ask for receipts, as a single copy's do, and it has more cases and a power cut. | Stricter for a single copy. No test now shows the case without receipts, which elections treat as one old disk. |
+| `writes_go_on_when_one_disk_is_wiped_…` (script) | It was expected to fail. It now demands a wait, and writes within 15 s of [the override](bug-lost-record-strands-new-copies.md). It no longer asks for writes without one. | **Weaker:** it demanded writes without an operator. The bug is listed as only partly fixed. |
+| The controller's `World`, `no_copy_leaves_while_…` and `a_move_that_was_changed_…` | Their brokers now say that they have verified their copies, since [a move to fewer waits for that](bug-unseen-damage-is-a-second-disk.md). The assertions are the same. | As strict |
+| The simulator's check that a broker starts | It excuses [a start that cannot read what it must keep](bug-start-blames-the-write.md), only for that very refusal, and only while the run has both harmed that disk and made its reads fail. | **Weaker,** but tied to the run's faults and to that one refusal. |
+| The audit's `brokers_do_not_die_by_themselves` | It no longer excuses [an exit on a full disk](bug-no-start-without-room.md). | Stricter |
 ## Two rounds for a write
 
 Every in-sync replica now [knows of an acknowledged record that it is committed](bug-lone-replica-hides-the-tail.md). Several tests built their danger from the opposite.
 
 | Test | Change, and why | Verdict |
 |---|---|---|
-| `a_record_that_two_old_disks_have_outvoted_is_set_aside` | It asserted that the last write is set aside with no alarm, which was [the bug](bug-last-second-cut-without-alarm.md). It demands the alarm. | Not checked yet |
-| `a_disk_that_was_unmounted_during_an_election_keeps_what_the_winner_lacks`, `what_a_leader_lacks_after_a_take_over_is_set_aside`, `what_was_acknowledged_stays_readable_below_the_topics_minimum`, `a_follower_that_has_only_a_new_leaders_high_watermark_is_not_admitted`, `a_write_that_was_committed_after_the_last_append_…` (which was `…acknowledged…`) | Each needs a committed record that a follower does not know to be committed. That can no longer be an acknowledged one, so it is one that a consumer has read. In the second, B is now that follower, where it was the leader. The demands are the same. | Not checked yet |
-| The API's `a_new_leader_tells_no_end_until_it_knows_what_was_acknowledged`, `a_commit_waits_a_moment_for_a_new_coordinator_to_load` and `a_coordinator_that_is_loading_sends_a_syncing_member_back_to_join` | Likewise: the network falls silent between the two rounds. The demands are the same. | Not checked yet |
-| `read_from_a_leader_that_missed_a_purge` | Its consumer now starts once B leads. With other timing it read from the leader that was stopping, and so tested nothing. | Not checked yet |
-| `the_last_batch_that_it_takes_leaves_a_twentieth_of_the_disk_to_new_writes` | It pauses before each of the last three of its 80 batches. With other timing, a checkpoint freed 4 MB after the test had set the disk's size, and the test failed because everything fitted. | Not checked yet |
+| `a_record_that_two_old_disks_have_outvoted_is_set_aside` | It asserted that the last write is set aside with no alarm, which was [the bug](bug-last-second-cut-without-alarm.md). It demands the alarm. | Stricter |
+| `a_disk_that_was_unmounted_during_an_election_keeps_what_the_winner_lacks`, `what_a_leader_lacks_after_a_take_over_is_set_aside`, `what_was_acknowledged_stays_readable_below_the_topics_minimum`, `a_follower_that_has_only_a_new_leaders_high_watermark_is_not_admitted`, `a_write_that_was_committed_after_the_last_append_…` (which was `…acknowledged…`) | Each needs a committed record that a follower does not know to be committed. That can no longer be an acknowledged one, so it is one that a consumer has read. In the second, B is now that follower, where it was the leader. The demands are the same. | As strict: the assertions are the same. |
+| The API's `a_new_leader_tells_no_end_until_it_knows_what_was_acknowledged`, `a_commit_waits_a_moment_for_a_new_coordinator_to_load` and `a_coordinator_that_is_loading_sends_a_syncing_member_back_to_join` | Likewise: the network falls silent between the two rounds. The demands are the same. | As strict |
+| `read_from_a_leader_that_missed_a_purge` | Its consumer now starts once B leads. With other timing it read from the leader that was stopping, and so tested nothing. | As strict |
+| `the_last_batch_that_it_takes_leaves_a_twentieth_of_the_disk_to_new_writes` | It pauses before each of the last three of its 80 batches. With other timing, a checkpoint freed 4 MB after the test had set the disk's size, and the test failed because everything fitted. | As strict in what it demands. It is a change of workload that makes the premise certain. |
 
 ## Restored disks, and four excuses
 
 | Test | Change, and why | Verdict |
 |---|---|---|
-| The simulator's check of false alarms | The excuse for logs that are set aside after a take-over is gone, since [its cause is](bug-false-loss-alarms.md). | Not checked yet |
-| The simulator's excuse at a start | It now also needs a start that, given room, does put something into a `.lost` file. What it hides is [a bug](bug-damaged-full-disk-stays-down.md). | Not checked yet |
+| The simulator's check of false alarms | The excuse for logs that are set aside after a take-over is gone, since [its cause is](bug-false-loss-alarms.md). | Stricter |
+| The simulator's excuse at a start | It now also needs a start that, given room, does put something into a `.lost` file. What it hides is [a bug](bug-damaged-full-disk-stays-down.md). | Stricter |
 | `check-accepts-set-aside` | It excused whatever only a replica outside a move's destination held. Now a replica that is still leaving must be served too. What it hides is [a bug](bug-removed-copy-is-only-set-aside.md). | Not checked yet |
 | `check-excuses-blank-successor` | It took the metadata's word that a disk is missing, for any broker that had ever forgotten anything. Now the machine must also be running on another disk than the one named. What it hides is [wiped-plus-dead-stops](bug-wiped-plus-dead-stops.md). | Not checked yet |
-| `has_successor` | It has a new excuse: no leader is due from two copies whose disks [may both be old](bug-two-old-disks-outvote.md), or from copies that have all gone back. It needs both the metadata's word and a fault of the run on each of those disks. | Not checked yet |
+| `has_successor` | It has a new excuse: no leader is due from two copies whose disks [may both be old](bug-two-old-disks-outvote.md), or from copies that have all gone back. It needs both the metadata's word and a fault of the run on each of those disks. Nor is one due from copies that the run has all made forget, and that really lack what another knows to be committed. | **Weaker** for two disks that may be old. Its first form also covered disks that had been replaced and rebuilt, which hid a bug. That was mended, and the excuse for a contradicted election added, after this verdict. |
+| The seeds' take-over | It waits 100 ms between the arrival of the lost voters' last message and asking whether the survivors miss the controller. In one seed a message that was 24 s late had arrived and not yet been acted on, and the heir rightly declined. The limits are the same. | Not checked yet |
 | `check_trusted_replicas` | It passes over a machine that a script has reverted with its memory, until that run exits. With other dice it failed such a script in 4 tries of 30, by looking in the milliseconds before the exit. That window is [an open bug](bug-reverted-machine-stays-trusted.md), and no seed reverts a machine. | Not checked yet |
-| `check_succession` | A registration had to stay the same within a run. Its count of frames may now rise, and the doubt about its disk may end. | Not checked yet |
+| `check_succession` | A registration had to stay the same within a run. Its count of frames may now rise, and the doubt about its disk may end. | As strict |
 | `losses::the_last_copy_is_set_aside_when_two_old_disks_have_outvoted_it` (faults) | It demanded that the two elect, which is the bug. It demands that they wait, and then forces a leader. The demands on the file and its alarm are the same. | Not checked yet |
 | `deletion::an_old_delete_records_holds_for_a_restored_disk_…` (faults) | Its single copy is now seen to have gone back if the metadata has had the time, which depends on the machine's speed. The test restarts the broker first, so that it always is, and forces a leader. The demands are the same. | Not checked yet |
 ## Heirs, and empty voters
@@ -608,25 +610,26 @@ A restart of the process [no longer makes a voter a suspect](heirs.md). So that 
 | `going_on::while_one_voter_of_three_has_no_power_…` (faults) | It runs with the default wait again. The crash that must wait now loses its memo too, and one that keeps it must go on. | Stricter, says an independent check, which also finds that the cleared memos keep the other tests' faults. |
 | The simulator's settings | They draw `silent.voter.wait.ms` from 0 upwards. A majority that lacks its anchors is excused once the operator has set it, since that is what the setting buys. | The range is restored. The excuse is new and wide, says an independent check: it holds for the whole of a run that sets it, whatever the value. It hides [the price of that setting](bug-long-silent-voter-cannot-stand-in.md). |
 | `check-excuses-lost-anchors` | Otherwise the excuse now also needs a voter that is no anchor to have really exited, by the run's own record. It hides [anchors-outlast-a-return](bug-anchors-outlast-a-return.md). | Stricter with the default, says an independent check. |
-| `check-narrows-forgetful-voter` | The narrower assumption now covers heirs too. It hides [lingering-candidate](bug-lingering-candidate.md), whose counter-example runs in CI. | Not checked yet |
-| `check-eases-forgotten-topic` | Unchanged. The old layout must wait. The new one hides nothing: it is [metadata-goes-back](bug-metadata-goes-back.md). The rig now restores a voter's log in place, so that voters still cannot tell. | Not checked yet |
-| `two_of_three_voters_come_back_empty_and_wait_for_the_third` (faults) | It demanded that one disk leads two empty voters, which [loses records](bug-old-voters-come-back.md) if that disk lags. It now demands the wait and its reason, then mounts one disk, and ends as before. | Not checked yet |
+| `check-narrows-forgetful-voter` | The narrower assumption now covers heirs too. It hides [lingering-candidate](bug-lingering-candidate.md), whose counter-example runs in CI. | As strict for all that was checked before, says an independent check, by reading. The new rows rest on the narrower assumption. |
+| `check-eases-forgotten-topic` | Unchanged. The old layout must wait. The new one hides nothing: it is [metadata-goes-back](bug-metadata-goes-back.md). The rig now restores a voter's log in place, so that voters still cannot tell. | The rig keeps the harder fault, says an independent check, by reading. |
+| `two_of_three_voters_come_back_empty_and_wait_for_the_third` (faults) | It demanded that one disk leads two empty voters, which [loses records](bug-old-voters-come-back.md) if that disk lags. It now demands the wait and its reason, then mounts one disk, and ends as before. | **Weaker about availability,** by design, says an independent check: it ends with two disks where it had one. |
 | `a_voter_survives_a_crash_once_another_has_long_been_silent` | It sets the wait that was the default, and has a new name. With the default, the same story [is expected to fail](bug-reboot-beside-silent-voter.md). | **Weaker for the default,** says an independent check: a reboot beside a voter that had long been silent went on, and now waits. |
-| `half_a_year_of_use_…` | It counts the files 4 s later. It had counted them during passes of compaction, so its largest count was a matter of luck. | Not checked yet |
+| `half_a_year_of_use_…` | It counts the files 4 s later. It had counted them during passes of compaction, so its largest count was a matter of luck. | As strict for a file that is left behind, says an independent check. It no longer bounds short-lived segments. |
 ## Scripts that leant on their dice, and the rig's routers
 
-[steady-tests](steady-tests.md#the-rig-starved-its-own-brokers) has the runs. The verdicts are the author's until an independent check is named.
+[steady-tests](steady-tests.md#the-rig-starved-its-own-brokers) has the runs. An independent check gave the verdicts, by reading, and tried the proxy on real processes.
 
 | Test | Change, and why | Verdict |
 |---|---|---|
 | Every fault test with a network | Its routers run under `SCHED_RR`, where they had `nice` -20, which took the brokers' share of a busy machine. | As strict: no limit, load or company changed, and the brokers' priority is the usual one. |
-| The three tests of `stock_clients` | They still run beside no other story. Beside the others, the clients themselves wait for cores: Sarama's consumers took up to 27 s, and the guide gives 20 s on saturated cores. | The limit of 10 s is there to show that no client's time-out ended a wait. On saturated cores it cannot show that, and nothing promises it. |
+| The three tests of `stock_clients` | They still run beside no other story. Beside the others, the clients themselves wait for cores: Sarama's consumers took up to 27 s, and the guide gives 20 s on saturated cores. | **Weaker** than at `a6a1108`, where they ran beside the others and failed 8 times of 15. That condition was wrong for a limit on the clients' own processes, and nothing promises 10 s on saturated cores. But no test now shows the wait there, which is [listed as a bug](bug-other-clients-wait.md). |
 | `a_reloaded_proxy_frees_every_client…` | It also demands that the reload resets an idle connection. | Stricter |
 | `shortening_retention_frees_disks…` | Its last write is idempotent. The brokers return to service just then, so the leader may move under it, and its retry was once stored again. | As strict: the same offset is demanded, without a wait. |
 | `a_change_of_voters_is_finished…` | The drain goes to a broker that runs, and not to any. | As strict |
-| `a_forced_leader_gets_no_epoch…` | It writes twice where it wrote once, so that a replica has stored that the first is committed. | As strict: it still fails if a forced election does not leap. |
-| `half_a_year_of_use…` | It compared the greatest count of files in two spans, which swings by three as segments roll. It now does that for all other files, and demands that no file of a segment outlasts three weeks. | Stricter for a file that is left behind. Short-lived segments are no longer counted, but their records are. |
-| The simulator's seeds | 6% run on crowded disks, where it was 4%, and most of those upset a rebuild in place of waiting 4 to 16 s. A voter's metadata disk may hang for long. Three rare faults are likelier. | No check changed. |
+| `a_forced_leader_gets_no_epoch…` | It wrote twice where it had written once, since a last write raised no alarm. | Weaker, once [that bug](bug-last-second-cut-without-alarm.md) was fixed. **Restored.** |
+| `half_a_year_of_use…` | It compared the greatest count of files in two spans, which swings by three as segments roll. It now does that for all other files, and demands that no file of a segment outlasts three weeks. | Stricter for a file that is left behind, and weaker for a count that grows. **Restored,** as the check asked: every round must have from one to ten files of segments. |
+| `two_reports_elect_by_stamp_before_length` | It began its seven epochs by repeating a report of damage, which [no longer does that](bug-repeated-damage-voids-election.md). The copy now reports its log before each. | No demand changed. This row has had no independent check. |
+| The simulator's seeds | 6% run on crowded disks, where it was 4%, and most of those upset a rebuild in place of waiting 4 to 16 s. A voter's metadata disk may hang for long. Every disk may fill as a leader dies amid a commit. Four rare faults are likelier. | No check changed. It is wider, and thinner: the plain absence on crowded disks went from 4% of the seeds to 1.8%, and the new faults dilute the others a little. |
 
 ## What we learnt
 

@@ -9,7 +9,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use shoal_base::{BrokerId, Moment, Offset, PartitionId};
-use shoal_metadata::{Request, Standing, Unreadable};
+use shoal_metadata::{Motion, Replica, Request, Standing, Unreadable};
 use shoal_storage::{Lookup, Unfitting};
 
 use crate::Replicas;
@@ -220,9 +220,13 @@ impl Replicas {
                 |old: &Range<Offset>| log.damage().any(|it| it.start < old.end && old.start < it.end);
             found.lost.extend(reported.lost.iter().filter(|(of, old)| *of == id && is_damaged(old)).cloned());
             if damage.is_old(cx.now.at) && partition.leader == Some(cx.me.id) {
-                let is_awaited = |&broker: &BrokerId| cx.image.is_live(broker) || !cx.skips_unreadable(id);
-                let others =
-                    Vec::from_iter(partition.brokers().filter(|&it| it != cx.me.id).filter(is_awaited));
+                // One that is to stay would come back with the records, and then differ from the others for good.
+                let is_written_off = |it: &Replica| {
+                    cx.skips_unreadable(id) && it.motion == Motion::Leaving && !cx.image.is_live(it.broker)
+                };
+                let awaited =
+                    partition.replicas.iter().filter(|it| it.broker != cx.me.id && !is_written_off(it));
+                let others = Vec::from_iter(awaited.map(|it| it.broker));
                 for new in log.damage().flat_map(|ours| damage.lacked_by_all(ours, &others)) {
                     let covers =
                         |(of, old): &(_, Range<_>)| *of == id && old.start <= new.start && new.end <= old.end;

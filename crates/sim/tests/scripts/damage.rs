@@ -392,3 +392,78 @@ fn a_move_to_fewer_copies_waits_until_a_mend_would_outlast_a_power_cut() {
         sim.heal();
     });
 }
+
+/// A known bug: `journal/bug-repeated-damage-voids-election.md`.
+#[test]
+#[should_panic(expected = "one damaged copy ends one epoch")]
+fn a_damaged_copy_that_hears_no_metadata_ends_only_one_epoch() {
+    apart(async |sim| {
+        let (partition, _) = on_disk(sim, &[A, B, C]).await;
+        sim.delay_metadata(A, secs(300));
+        flip(sim, A, 100);
+        await_finding(sim, &partition, A).await;
+        sim.expect(FAILOVER, "another leads", || sim.leader_of(&partition).is_some_and(|it| it != A)).await;
+        let epoch = || sim.state_of(&partition).unwrap().epoch;
+        let first = epoch();
+        sim.expect_throughout(secs(5), "one damaged copy ends one epoch", || epoch() == first).await;
+    });
+}
+
+/// Seed 45000436 of 0272723. It repeats its report of the damage, and each one voided the reports of the others.
+#[test]
+fn a_damaged_copy_that_hears_no_metadata_holds_up_no_election() {
+    apart(async |sim| {
+        let (partition, _) = on_disk(sim, &[A, B, C]).await;
+        sim.delay_metadata(A, secs(300));
+        flip(sim, A, 100);
+        await_finding(sim, &partition, A).await;
+        [B, C].into_iter().for_each(|broker| sim.crash(broker));
+        [B, C].into_iter().for_each(|broker| sim.start(broker));
+        sim.sleep(secs(1)).await;
+        let is_led = || sim.leader_of(&partition).is_some_and(|leader| leader != A);
+        sim.expect(FAILOVER, "the two sound copies elect a leader", is_led).await;
+    });
+}
+
+/// A's damage has been found and given up, and B is down.
+async fn give_up_without_b(sim: &Sim, destination: &[BrokerId]) -> TopicPartition {
+    let (partition, _) = on_disk(sim, &[A, B]).await;
+    sim.allow_alarms();
+    sim.crash(B);
+    flip(sim, A, 1000);
+    await_finding(sim, &partition, A).await;
+    sim.reassign(&partition, Some(destination)).await.unwrap();
+    give_up(sim, &partition, A).await;
+    partition
+}
+
+#[test]
+fn no_record_is_given_up_while_a_copy_that_stays_is_down() {
+    apart(async |sim| {
+        let partition = give_up_without_b(sim, &[A, B]).await;
+        sim.sleep(FOR_GOOD).await;
+        sim.heal();
+        await_mending(sim, &partition, &[A, B]).await;
+        sim.sleep(secs(3)).await;
+        assert_eq!([A, B].map(|broker| sim.records_on_disk(broker, &partition)), [101; 2]);
+    });
+}
+
+/// See `journal/bug-given-up-record-returns.md`.
+#[test]
+#[should_panic(expected = "the copies differ")]
+fn a_record_that_was_given_up_stays_so_when_a_move_is_cancelled() {
+    apart(async |sim| {
+        let partition = give_up_without_b(sim, &[A, C]).await;
+        sim.slow_disk(C, Drive::Logs, ms(50));
+        while !sim.damage_of(A, &partition).is_empty() {
+            sim.sleep(ms(1)).await;
+        }
+        sim.crash(C);
+        sim.reassign(&partition, None).await.unwrap();
+        sim.heal();
+        sim.sleep(FOR_GOOD).await;
+        let [of_a, of_b] = [A, B].map(|broker| sim.records_on_disk(broker, &partition));
+        assert_eq!(of_a, of_b, "the copies differ");
+    });
+}
