@@ -305,8 +305,9 @@ fn writes_go_on_when_one_disk_is_wiped_and_the_other_is_damaged_once_the_record_
         apart(async move |sim| {
             let (partition, mut producer) = on_disk(sim, &[A, B]).await;
             sim.wipe(B, &[Drive::Logs]);
-            let segments = sim.files(A, Drive::Logs).into_iter().filter(|(name, _)| name.ends_with(".log"));
-            let (name, size) = segments.last().unwrap();
+            let mut segments =
+                sim.files(A, Drive::Logs).into_iter().filter(|(name, _)| name.ends_with(".log"));
+            let (name, size) = segments.next_back().unwrap();
             sim.flip_bit(A, Drive::Logs, &name, 8 * if is_the_last { size - 1 } else { 1000 });
             sim.start(B);
             await_alarm(sim).await;
