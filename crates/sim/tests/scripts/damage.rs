@@ -220,7 +220,7 @@ async fn await_move(sim: &Sim, partition: &TopicPartition) {
 fn a_replica_that_returns_to_its_old_log_verifies_it_before_the_other_leaves() {
     apart(async |sim| {
         let (partition, _) = on_disk(sim, &[A, B]).await;
-        sim.reassign(&partition, Some(&[A])).await.unwrap();
+        sim.reassign_at(A, &partition, Some(&[A])).await.unwrap();
         await_move(sim, &partition).await;
         flip(sim, B, 1000);
         sim.reassign(&partition, Some(&[B])).await.unwrap();
@@ -236,7 +236,7 @@ fn a_move_to_fewer_copies_waits_for_the_only_sound_one_to_come_back() {
         let (partition, _) = on_disk(sim, &[A, B]).await;
         sim.crash(B);
         flip(sim, A, 1000);
-        sim.reassign(&partition, Some(&[A])).await.unwrap();
+        sim.reassign_at(A, &partition, Some(&[A])).await.unwrap();
         sim.sleep(secs(1)).await;
         sim.expect_throughout(FOR_GOOD, "the move waits", || sim.state_of(&partition).unwrap().is_moving())
             .await;
@@ -328,7 +328,7 @@ fn a_move_that_waits_for_a_dead_copy_ends_once_the_record_is_given_up() {
         let (partition, mut producer) = on_disk(sim, &[A, B]).await;
         sim.crash(B);
         flip(sim, A, 1000);
-        sim.reassign(&partition, Some(&[A])).await.unwrap();
+        sim.reassign_at(A, &partition, Some(&[A])).await.unwrap();
         await_finding(sim, &partition, A).await;
         give_up(sim, &partition, A).await;
         await_alarm(sim).await;
@@ -433,7 +433,7 @@ async fn give_up_without_b(sim: &Sim, destination: &[BrokerId]) -> TopicPartitio
     sim.crash(B);
     flip(sim, A, 1000);
     await_finding(sim, &partition, A).await;
-    sim.reassign(&partition, Some(destination)).await.unwrap();
+    sim.reassign_at(A, &partition, Some(destination)).await.unwrap();
     give_up(sim, &partition, A).await;
     partition
 }
@@ -461,7 +461,7 @@ fn a_record_that_was_given_up_stays_so_when_a_move_is_cancelled() {
             sim.sleep(ms(1)).await;
         }
         sim.crash(C);
-        sim.reassign(&partition, None).await.unwrap();
+        sim.reassign_at(A, &partition, None).await.unwrap();
         sim.heal();
         sim.sleep(FOR_GOOD).await;
         let [of_a, of_b] = [A, B].map(|broker| sim.records_on_disk(broker, &partition));
