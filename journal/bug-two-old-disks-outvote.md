@@ -42,6 +42,7 @@ In `crates/sim/tests/scripts/own_word.rs`, `two_disks_that_were_copied_from_back
 `copies_that_have_all_gone_back_wait_for_a_newer_disk`. On real processes, `losses::two_restored_disks_wait_for_the_third_copy`.
 About one seed in twenty ends with a blackout after which any number of logs are copied from backups or long outdated, and one broker is late. Whatever an in-sync copy still held must then be served.
 The planted bugs are `two-restored-disks-elect`, `old-in-sync-set-elects`, `frames-are-not-recorded` and `election-does-not-wait-for-a-late-third`.
+Each of the first three was applied by hand, and failed those scripts. The seeds catch the first only rarely: 2,000 missed it until the late broker was made one that knows better, and then one of 1,339 caught it.
 
 ## Costs
 
