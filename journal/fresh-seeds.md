@@ -154,3 +154,6 @@ last commit was not met. About one seed in 10,000 failed, each for a new reason,
 | The same brokers, with that check replaced | 22000000..22020000 | **22001574, 22004795, 22011089 and 22019406,** of which the first and third were [a voter unseated too soon](bug-stop-during-change-of-voters.md), and the second [a move that ended too soon](bug-move-ends-below-minimum.md). The last is a check that looks a second too early, and is left as it is |
 | `5f19665` | 31000000..31012000 | [31003883](bug-damaged-leader-yields-in-vain.md) and [31008981](bug-take-over-declined.md), neither mended |
 | `51b49a6` | 41000000..41015000 | 41010934: a broker does not start while it can neither read a segment's damaged end nor therefore set it aside |
+| A working tree, with two rounds of syncs | From 43000000, stopped after at least 2,400 seeds | Four, all in the new story of rotting disks |
+| `179ee74` | 0..2000 | 50: after a take-over, a new voter never answered. With slightly other dice, 1449 had a take-over declined for a controller of 22 s before. |
+| `0272723` | From 45000000, stopped between 4,900 and 10,000 seeds | 45000366, [a start that went back](bug-expired-records-return.md); 45000436, [an election without end](bug-repeated-damage-voids-election.md); and 45004921, which is not mended. There a story stops one broker of three while another's clock is two hours behind, so no majority of clocks agrees, and it waits for writes that are refused for their timestamps. |
