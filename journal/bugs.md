@@ -3,7 +3,7 @@
 Each has a file that tells how it showed, what caused it, how it was fixed, which test shows it, and what the fix cost. A bug's kind is (A) lost data, (B) a wrong answer,
 (C) a crash or hang, (D) a security hole, or (E) another broken promise. What is left of each is under [Known issues](../README.md#known-issues).
 
-## Fixed (155)
+## Fixed (186)
 
 - **Lost data:** [abandoned-request](bug-abandoned-request.md), [backup-from-when-alone](bug-backup-from-when-alone.md),
   [commit-to-old-topic](bug-commit-to-old-topic.md), [crossed-list-changes](bug-crossed-list-changes.md), [cut-off-retention](bug-cut-off-retention.md),
@@ -11,7 +11,8 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [damaged-single-copy](bug-damaged-single-copy.md), [deposed-controller-says-yes](bug-deposed-controller-says-yes.md),
   [election-while-widening](bug-election-while-widening.md), [file-system-reports-corruption](bug-file-system-reports-corruption.md),
   [force-takes-the-shorter](bug-force-takes-the-shorter.md), [healthy-from-the-past](bug-healthy-from-the-past.md),
-  [killed-in-recovery](bug-killed-in-recovery.md), [late-mount](bug-late-mount.md), [lone-take-over](bug-lone-take-over.md),
+  [killed-in-recovery](bug-killed-in-recovery.md), [last-second-cut-without-alarm](bug-last-second-cut-without-alarm.md),
+  [last-write-damaged](bug-last-write-damaged.md), [late-mount](bug-late-mount.md), [lone-take-over](bug-lone-take-over.md),
   [lone-voter-passes-damage](bug-lone-voter-passes-damage.md), [lost-segments-unreadable](bug-lost-segments-unreadable.md),
   [mending-destroys-the-good-copy](bug-mending-destroys-the-good-copy.md), [missing-journal](bug-missing-journal.md),
   [old-replica-after-take-over](bug-old-replica-after-take-over.md), [old-start-after-force](bug-old-start-after-force.md),
@@ -21,102 +22,112 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [set-aside-stops-at-damage](bug-set-aside-stops-at-damage.md), [single-copy-unmounted](bug-single-copy-unmounted.md),
   [stale-compaction](bug-stale-compaction.md), [stale-compaction-lag](bug-stale-compaction-lag.md), [stale-retention](bug-stale-retention.md),
   [survivor-is-not-asked](bug-survivor-is-not-asked.md), [twin-unseats-live-broker](bug-twin-unseats-live-broker.md),
-  [two-flipped-bits](bug-two-flipped-bits.md), [undated-beside-old](bug-undated-beside-old.md), [yield-to-a-blank-copy](bug-yield-to-a-blank-copy.md).
+  [two-flipped-bits](bug-two-flipped-bits.md), [undated-beside-old](bug-undated-beside-old.md), [yield-to-a-blank-copy](bug-yield-to-a-blank-copy.md),
+  [zeroed-journal](bug-zeroed-journal.md).
 - **Wrong answers:** [cancel-keeps-a-copy](bug-cancel-keeps-a-copy.md), [compact-and-delete](bug-compact-and-delete.md),
-  [compressible-backfill-refused](bug-compressible-backfill-refused.md), [consume-skips-partitions](bug-consume-skips-partitions.md),
-  [consume-stale-end](bug-consume-stale-end.md), [delete-all-at-old-leader](bug-delete-all-at-old-leader.md),
-  [deleted-acls-misreported](bug-deleted-acls-misreported.md), [deleted-records-return-after-two-overrides](bug-deleted-records-return-after-two-overrides.md),
-  [deleted-yet-confirmed](bug-deleted-yet-confirmed.md), [drained-too-soon](bug-drained-too-soon.md),
-  [eviction-without-evicting](bug-eviction-without-evicting.md), [false-truncation](bug-false-truncation.md),
-  [follow-from-too-early](bug-follow-from-too-early.md), [follow-new-partition](bug-follow-new-partition.md), [greatest-time-gone](bug-greatest-time-gone.md),
-  [group-hides-refusal](bug-group-hides-refusal.md), [hidden-topic-expels](bug-hidden-topic-expels.md), [joins-another-cluster](bug-joins-another-cluster.md),
-  [json-mangles-bytes](bug-json-mangles-bytes.md), [long-key-refused](bug-long-key-refused.md), [lost-assignment](bug-lost-assignment.md),
-  [new-disk-false-alarm](bug-new-disk-false-alarm.md), [no-such-group](bug-no-such-group.md), [offset-of-old-topic](bug-offset-of-old-topic.md),
-  [old-folder-restamped](bug-old-folder-restamped.md), [pattern-then-acl](bug-pattern-then-acl.md), [policy-change](bug-policy-change.md),
-  [recreated-for-producer](bug-recreated-for-producer.md), [removed-file-raises-alarm](bug-removed-file-raises-alarm.md),
-  [shut-out-yet-healthy](bug-shut-out-yet-healthy.md), [stale-delete-records](bug-stale-delete-records.md),
+  [compacted-value-returns](bug-compacted-value-returns.md), [compressible-backfill-refused](bug-compressible-backfill-refused.md),
+  [consume-skips-partitions](bug-consume-skips-partitions.md), [consume-stale-end](bug-consume-stale-end.md),
+  [delete-all-at-old-leader](bug-delete-all-at-old-leader.md), [deleted-acls-misreported](bug-deleted-acls-misreported.md),
+  [deleted-records-return-after-two-overrides](bug-deleted-records-return-after-two-overrides.md), [deleted-yet-confirmed](bug-deleted-yet-confirmed.md),
+  [deposed-leader-knows-no-epoch](bug-deposed-leader-knows-no-epoch.md), [drained-too-soon](bug-drained-too-soon.md),
+  [eviction-without-evicting](bug-eviction-without-evicting.md), [expired-records-return](bug-expired-records-return.md),
+  [false-truncation](bug-false-truncation.md), [follow-from-too-early](bug-follow-from-too-early.md), [follow-new-partition](bug-follow-new-partition.md),
+  [greatest-time-gone](bug-greatest-time-gone.md), [group-hides-refusal](bug-group-hides-refusal.md), [hidden-topic-expels](bug-hidden-topic-expels.md),
+  [joins-another-cluster](bug-joins-another-cluster.md), [json-mangles-bytes](bug-json-mangles-bytes.md), [long-key-refused](bug-long-key-refused.md),
+  [lost-assignment](bug-lost-assignment.md), [new-disk-false-alarm](bug-new-disk-false-alarm.md), [no-such-group](bug-no-such-group.md),
+  [offset-of-old-topic](bug-offset-of-old-topic.md), [old-folder-restamped](bug-old-folder-restamped.md), [pattern-then-acl](bug-pattern-then-acl.md),
+  [policy-change](bug-policy-change.md), [recreated-for-producer](bug-recreated-for-producer.md), [removed-file-raises-alarm](bug-removed-file-raises-alarm.md),
+  [right-password-called-wrong](bug-right-password-called-wrong.md), [shut-out-yet-healthy](bug-shut-out-yet-healthy.md),
+  [stale-delete-records](bug-stale-delete-records.md), [stale-descriptions](bug-stale-descriptions.md),
   [stale-leader-resets-consumer](bug-stale-leader-resets-consumer.md), [stale-losses](bug-stale-losses.md), [static-member-stays](bug-static-member-stays.md),
-  [status-misjudges-damage](bug-status-misjudges-damage.md), [unreadable-batches](bug-unreadable-batches.md).
-- **Crashes and hangs:** [batch-outlasts-link](bug-batch-outlasts-link.md), [blocked-log](bug-blocked-log.md),
-  [colliding-producer-ids](bug-colliding-producer-ids.md), [compaction-blocks-other-topics](bug-compaction-blocks-other-topics.md),
-  [compaction-of-large-keys](bug-compaction-of-large-keys.md), [consume-waits-for-ever](bug-consume-waits-for-ever.md),
-  [corrupt-file-holds-scrub-and-start](bug-corrupt-file-holds-scrub-and-start.md), [costly-start](bug-costly-start.md),
-  [demoted-while-moving](bug-demoted-while-moving.md), [drain-waits-for-ever](bug-drain-waits-for-ever.md), [few-files](bug-few-files.md),
-  [follow-after-grow](bug-follow-after-grow.md), [follow-recreated](bug-follow-recreated.md), [full-reads](bug-full-reads.md),
-  [full-then-retention](bug-full-then-retention.md), [hung-leader-elected-again](bug-hung-leader-elected-again.md),
-  [idle-leader-stays](bug-idle-leader-stays.md), [interface-made-anew](bug-interface-made-anew.md), [many-acls-slow-restart](bug-many-acls-slow-restart.md),
+  [status-misjudges-damage](bug-status-misjudges-damage.md), [unawaited-write-dropped](bug-unawaited-write-dropped.md),
+  [unreadable-batches](bug-unreadable-batches.md).
+- **Crashes and hangs:** [arrival-cannot-reach-leader](bug-arrival-cannot-reach-leader.md), [batch-outlasts-link](bug-batch-outlasts-link.md),
+  [blocked-log](bug-blocked-log.md), [colliding-producer-ids](bug-colliding-producer-ids.md),
+  [compaction-blocks-other-topics](bug-compaction-blocks-other-topics.md), [compaction-of-large-keys](bug-compaction-of-large-keys.md),
+  [consume-waits-for-ever](bug-consume-waits-for-ever.md), [corrupt-file-holds-scrub-and-start](bug-corrupt-file-holds-scrub-and-start.md),
+  [costly-start](bug-costly-start.md), [damaged-leader-yields-in-vain](bug-damaged-leader-yields-in-vain.md),
+  [dead-member-outlives-moves](bug-dead-member-outlives-moves.md), [demoted-while-moving](bug-demoted-while-moving.md),
+  [drain-waits-for-ever](bug-drain-waits-for-ever.md), [few-files](bug-few-files.md), [follow-after-grow](bug-follow-after-grow.md),
+  [follow-recreated](bug-follow-recreated.md), [full-reads](bug-full-reads.md), [full-then-retention](bug-full-then-retention.md),
+  [hung-leader-elected-again](bug-hung-leader-elected-again.md), [idle-leader-stays](bug-idle-leader-stays.md),
+  [interface-made-anew](bug-interface-made-anew.md), [many-acls-slow-restart](bug-many-acls-slow-restart.md),
   [many-batches-of-one-producer](bug-many-batches-of-one-producer.md), [move-to-full-disk](bug-move-to-full-disk.md),
-  [moving-leader-stays](bug-moving-leader-stays.md), [nobody-fences](bug-nobody-fences.md), [nobody-freezes](bug-nobody-freezes.md),
+  [moving-leader-stays](bug-moving-leader-stays.md), [new-voter-is-not-answered](bug-new-voter-is-not-answered.md),
+  [no-start-without-room](bug-no-start-without-room.md), [nobody-fences](bug-nobody-fences.md), [nobody-freezes](bug-nobody-freezes.md),
   [own-name-is-loopback](bug-own-name-is-loopback.md), [pair-swaps-addresses](bug-pair-swaps-addresses.md), [rebuild-fills-all](bug-rebuild-fills-all.md),
   [reset-handshake](bug-reset-handshake.md), [routers-address](bug-routers-address.md), [stale-names](bug-stale-names.md),
-  [sync-while-loading](bug-sync-while-loading.md), [unreadable-checkpoint-copy](bug-unreadable-checkpoint-copy.md),
-  [unreadable-unused-block](bug-unreadable-unused-block.md), [unvouched-leader-stays](bug-unvouched-leader-stays.md).
+  [stop-during-change-of-voters](bug-stop-during-change-of-voters.md), [sync-while-loading](bug-sync-while-loading.md),
+  [unreadable-checkpoint-copy](bug-unreadable-checkpoint-copy.md), [unreadable-unused-block](bug-unreadable-unused-block.md),
+  [unvouched-leader-stays](bug-unvouched-leader-stays.md).
 - **Security holes:** [acl-remove-takes-both](bug-acl-remove-takes-both.md), [admin-answers-uncharged](bug-admin-answers-uncharged.md),
   [costly-chain](bug-costly-chain.md), [crowd-lock-out](bug-crowd-lock-out.md), [crowded-dashboard](bug-crowded-dashboard.md),
   [deleted-onlooker](bug-deleted-onlooker.md), [deleted-user-stays-in](bug-deleted-user-stays-in.md), [free-answers](bug-free-answers.md),
   [hook-sees-secrets](bug-hook-sees-secrets.md), [login-outlasts-password](bug-login-outlasts-password.md), [nobody-demotes](bug-nobody-demotes.md),
   [old-password-stays](bug-old-password-stays.md), [one-open-broker](bug-one-open-broker.md), [pinned-answers](bug-pinned-answers.md),
   [pinned-requests](bug-pinned-requests.md), [plain-lock-out](bug-plain-lock-out.md), [quota-evaded](bug-quota-evaded.md),
-  [quota-of-another](bug-quota-of-another.md), [revoked-admin](bug-revoked-admin.md), [stranger-demotes](bug-stranger-demotes.md).
-- **Other broken promises:** [blind-witness](bug-blind-witness.md), [damaged-copy-cannot-lead](bug-damaged-copy-cannot-lead.md), [far-zone](bug-far-zone.md),
-  [frozen-machine-loses-leaders](bug-frozen-machine-loses-leaders.md), [hung-voter-of-bare-majority](bug-hung-voter-of-bare-majority.md),
-  [large-packets-lost](bug-large-packets-lost.md), [long-probation](bug-long-probation.md), [long-visits-in-a-row](bug-long-visits-in-a-row.md),
-  [move-ends-below-minimum](bug-move-ends-below-minimum.md), [needed-follower-yet-healthy](bug-needed-follower-yet-healthy.md),
-  [pauses-put-off-the-rebuild](bug-pauses-put-off-the-rebuild.md), [pinned-id-dead-end](bug-pinned-id-dead-end.md), [proxy-reload](bug-proxy-reload.md),
-  [quick-guessing](bug-quick-guessing.md), [rare-hiccups](bug-rare-hiccups.md), [revoked-fetch](bug-revoked-fetch.md),
+  [quota-of-another](bug-quota-of-another.md), [reader-demotes](bug-reader-demotes.md), [revoked-admin](bug-revoked-admin.md),
+  [stranger-demotes](bug-stranger-demotes.md).
+- **Other broken promises:** [anchors-window](bug-anchors-window.md), [blind-witness](bug-blind-witness.md),
+  [crash-beside-silent-voter](bug-crash-beside-silent-voter.md), [damaged-copy-cannot-lead](bug-damaged-copy-cannot-lead.md),
+  [deleted-value-never-compacted](bug-deleted-value-never-compacted.md), [far-zone](bug-far-zone.md), [franz-go-waits](bug-franz-go-waits.md),
+  [frozen-machine-loses-leaders](bug-frozen-machine-loses-leaders.md), [hangs-up-without-controller](bug-hangs-up-without-controller.md),
+  [hung-voter-of-bare-majority](bug-hung-voter-of-bare-majority.md), [large-packets-lost](bug-large-packets-lost.md), [limping-leader](bug-limping-leader.md),
+  [lone-replica-hides-the-tail](bug-lone-replica-hides-the-tail.md), [long-probation](bug-long-probation.md),
+  [long-silent-voter-cannot-stand-in](bug-long-silent-voter-cannot-stand-in.md), [long-visits-in-a-row](bug-long-visits-in-a-row.md),
+  [mended-damage-is-not-shown](bug-mended-damage-is-not-shown.md), [move-ends-below-minimum](bug-move-ends-below-minimum.md),
+  [needed-follower-yet-healthy](bug-needed-follower-yet-healthy.md), [pauses-put-off-the-rebuild](bug-pauses-put-off-the-rebuild.md),
+  [pinned-id-dead-end](bug-pinned-id-dead-end.md), [proxy-reload](bug-proxy-reload.md), [quick-guessing](bug-quick-guessing.md),
+  [rare-hiccups](bug-rare-hiccups.md), [restarted-lone-leader-hides-more](bug-restarted-lone-leader-hides-more.md), [revoked-fetch](bug-revoked-fetch.md),
   [runbook-waits-for-ever](bug-runbook-waits-for-ever.md), [seed-name-is-gone](bug-seed-name-is-gone.md), [shedding-never-begins](bug-shedding-never-begins.md),
   [short-lines-too-large](bug-short-lines-too-large.md), [slow-network-drops-followers](bug-slow-network-drops-followers.md),
-  [slower-disk-carousel](bug-slower-disk-carousel.md), [slower-disk-then-blackout](bug-slower-disk-then-blackout.md), [tcp-blocked](bug-tcp-blocked.md),
-  [throttle-debt](bug-throttle-debt.md), [tickles-starve](bug-tickles-starve.md), [young-gap](bug-young-gap.md).
+  [slower-disk-carousel](bug-slower-disk-carousel.md), [slower-disk-then-blackout](bug-slower-disk-then-blackout.md),
+  [start-blames-the-write](bug-start-blames-the-write.md), [starved-controller](bug-starved-controller.md), [take-over-declined](bug-take-over-declined.md),
+  [tcp-blocked](bug-tcp-blocked.md), [throttle-debt](bug-throttle-debt.md), [tickles-starve](bug-tickles-starve.md), [two-clean-stops](bug-two-clean-stops.md),
+  [udp-blocked](bug-udp-blocked.md), [young-gap](bug-young-gap.md).
 
-## Partly fixed (24)
+## Partly fixed (25)
 
-- **Lost data:** [last-write-damaged](bug-last-write-damaged.md), [metadata-goes-back](bug-metadata-goes-back.md),
-  [old-voters-come-back](bug-old-voters-come-back.md), [reverted-machine-stays-trusted](bug-reverted-machine-stays-trusted.md),
-  [two-old-disks-outvote](bug-two-old-disks-outvote.md), [unseen-damage-is-a-second-disk](bug-unseen-damage-is-a-second-disk.md),
-  [zeroed-journal](bug-zeroed-journal.md).
-- **Wrong answers:** [compacted-value-returns](bug-compacted-value-returns.md), [evicted-retry-stored-twice](bug-evicted-retry-stored-twice.md),
-  [expired-records-return](bug-expired-records-return.md), [false-loss-alarms](bug-false-loss-alarms.md), [seed-is-replaced](bug-seed-is-replaced.md),
-  [stale-descriptions](bug-stale-descriptions.md), [unawaited-write-dropped](bug-unawaited-write-dropped.md).
-- **Crashes and hangs:** [dead-member-outlives-moves](bug-dead-member-outlives-moves.md), [slow-voters-demote-nobody](bug-slow-voters-demote-nobody.md),
-  [stop-during-change-of-voters](bug-stop-during-change-of-voters.md).
-- **Security holes:** [nobody-locks-out](bug-nobody-locks-out.md), [reader-demotes](bug-reader-demotes.md).
-- **Other broken promises:** [crash-beside-silent-voter](bug-crash-beside-silent-voter.md), [placement-leaves-a-gap](bug-placement-leaves-a-gap.md),
-  [proposed-without-controller](bug-proposed-without-controller.md), [starved-controller](bug-starved-controller.md), [udp-blocked](bug-udp-blocked.md).
+- **Lost data:** [lingering-candidate](bug-lingering-candidate.md), [live-copy-is-not-asked](bug-live-copy-is-not-asked.md),
+  [metadata-goes-back](bug-metadata-goes-back.md), [old-voters-come-back](bug-old-voters-come-back.md),
+  [reverted-machine-stays-trusted](bug-reverted-machine-stays-trusted.md), [two-old-disks-outvote](bug-two-old-disks-outvote.md),
+  [unseen-damage-is-a-second-disk](bug-unseen-damage-is-a-second-disk.md).
+- **Wrong answers:** [evicted-retry-stored-twice](bug-evicted-retry-stored-twice.md), [false-loss-alarms](bug-false-loss-alarms.md),
+  [given-up-record-returns](bug-given-up-record-returns.md).
+- **Crashes and hangs:** [full-restart-hides-the-tail](bug-full-restart-hides-the-tail.md),
+  [lost-record-strands-new-copies](bug-lost-record-strands-new-copies.md), [lying-peer-panics](bug-lying-peer-panics.md),
+  [slow-voters-demote-nobody](bug-slow-voters-demote-nobody.md).
+- **Security holes:** [forged-producers](bug-forged-producers.md), [many-users-stop-writes](bug-many-users-stop-writes.md),
+  [nobody-locks-out](bug-nobody-locks-out.md), [shared-limits-used-up](bug-shared-limits-used-up.md).
+- **Other broken promises:** [login-test-is-weaker](bug-login-test-is-weaker.md), [placement-leaves-a-gap](bug-placement-leaves-a-gap.md),
+  [proposed-without-controller](bug-proposed-without-controller.md), [repeated-damage-voids-election](bug-repeated-damage-voids-election.md),
+  [slow-broker-fails-readiness](bug-slow-broker-fails-readiness.md), [sometimes-in-time](bug-sometimes-in-time.md),
+  [unlisted-client-waits](bug-unlisted-client-waits.md).
 
 ## Tried without success (2)
 
-- **Lost data:** [last-second-cut-without-alarm](bug-last-second-cut-without-alarm.md).
-- **Other broken promises:** [login-test-is-weaker](bug-login-test-is-weaker.md).
+- **Crashes and hangs:** [librdkafka-deadlock](bug-librdkafka-deadlock.md).
+- **Other broken promises:** [flood-refuses-writes](bug-flood-refuses-writes.md).
 
-## No fix is possible (9)
+## No fix is possible (14)
 
 - **Lost data:** [clocks-wrong-together](bug-clocks-wrong-together.md), [lone-voter-forks](bug-lone-voter-forks.md), [rollback-unseen](bug-rollback-unseen.md).
-- **Wrong answers:** [new-epoch-stores-twice](bug-new-epoch-stores-twice.md), [wiped-seeds-found-again](bug-wiped-seeds-found-again.md).
-- **Other broken promises:** [long-silent-voter-cannot-stand-in](bug-long-silent-voter-cannot-stand-in.md),
-  [refused-write-takes-effect](bug-refused-write-takes-effect.md), [stock-clients-wait-a-minute](bug-stock-clients-wait-a-minute.md),
-  [wiped-plus-dead-stops](bug-wiped-plus-dead-stops.md).
+- **Wrong answers:** [librdkafka-rereads](bug-librdkafka-rereads.md), [new-epoch-stores-twice](bug-new-epoch-stores-twice.md),
+  [seed-is-replaced](bug-seed-is-replaced.md), [wiped-seeds-found-again](bug-wiped-seeds-found-again.md).
+- **Security holes:** [cut-off-broker-keeps-acls](bug-cut-off-broker-keeps-acls.md).
+- **Other broken promises:** [anchors-outlast-a-return](bug-anchors-outlast-a-return.md), [reboot-beside-silent-voter](bug-reboot-beside-silent-voter.md),
+  [refused-voter-cannot-stand-in](bug-refused-voter-cannot-stand-in.md), [refused-write-takes-effect](bug-refused-write-takes-effect.md),
+  [stock-clients-wait-a-minute](bug-stock-clients-wait-a-minute.md), [wiped-plus-dead-stops](bug-wiped-plus-dead-stops.md).
 
-## There was no time for these (34)
+## There was no time for these (13)
 
-- **Wrong answers:** [librdkafka-rereads](bug-librdkafka-rereads.md).
-- **Crashes and hangs:** [arrival-cannot-reach-leader](bug-arrival-cannot-reach-leader.md),
-  [damaged-leader-yields-in-vain](bug-damaged-leader-yields-in-vain.md), [full-cluster-stays-full](bug-full-cluster-stays-full.md),
-  [full-restart-hides-the-tail](bug-full-restart-hides-the-tail.md), [librdkafka-deadlock](bug-librdkafka-deadlock.md),
-  [lost-record-strands-new-copies](bug-lost-record-strands-new-copies.md), [lying-peer-panics](bug-lying-peer-panics.md),
-  [no-controller-unexplained](bug-no-controller-unexplained.md), [no-start-without-room](bug-no-start-without-room.md),
-  [stuck-thread-cannot-refuse](bug-stuck-thread-cannot-refuse.md).
-- **Security holes:** [bounds-can-be-passed](bug-bounds-can-be-passed.md), [cut-off-broker-keeps-acls](bug-cut-off-broker-keeps-acls.md),
-  [forged-producers](bug-forged-producers.md), [guessing-not-slowed](bug-guessing-not-slowed.md), [many-users-stop-writes](bug-many-users-stop-writes.md),
-  [peer-flood-replaces-controller](bug-peer-flood-replaces-controller.md), [shared-limits-used-up](bug-shared-limits-used-up.md).
-- **Other broken promises:** [anchors-window](bug-anchors-window.md), [broken-hook-stops-brokers](bug-broken-hook-stops-brokers.md),
-  [deleted-value-never-compacted](bug-deleted-value-never-compacted.md), [demoted-leader-keeps-it](bug-demoted-leader-keeps-it.md),
-  [flood-refuses-writes](bug-flood-refuses-writes.md), [franz-go-waits](bug-franz-go-waits.md),
-  [hangs-up-without-controller](bug-hangs-up-without-controller.md), [lone-replica-hides-the-tail](bug-lone-replica-hides-the-tail.md),
-  [other-clients-wait](bug-other-clients-wait.md), [refused-voter-cannot-stand-in](bug-refused-voter-cannot-stand-in.md),
-  [restarted-lone-leader-hides-more](bug-restarted-lone-leader-hides-more.md), [slow-broker-fails-readiness](bug-slow-broker-fails-readiness.md),
-  [sometimes-in-time](bug-sometimes-in-time.md), [take-over-declined](bug-take-over-declined.md), [two-clean-stops](bug-two-clean-stops.md),
-  [upgrade-never-run](bug-upgrade-never-run.md).
+- **Crashes and hangs:** [damaged-full-disk-stays-down](bug-damaged-full-disk-stays-down.md), [full-cluster-stays-full](bug-full-cluster-stays-full.md),
+  [no-controller-unexplained](bug-no-controller-unexplained.md), [stuck-thread-cannot-refuse](bug-stuck-thread-cannot-refuse.md).
+- **Security holes:** [bounds-can-be-passed](bug-bounds-can-be-passed.md), [guessing-not-slowed](bug-guessing-not-slowed.md),
+  [peer-flood-replaces-controller](bug-peer-flood-replaces-controller.md).
+- **Other broken promises:** [broken-hook-stops-brokers](bug-broken-hook-stops-brokers.md), [demoted-leader-keeps-it](bug-demoted-leader-keeps-it.md),
+  [former-controller-bars-take-over](bug-former-controller-bars-take-over.md), [other-clients-wait](bug-other-clients-wait.md),
+  [removed-copy-is-only-set-aside](bug-removed-copy-is-only-set-aside.md), [upgrade-never-run](bug-upgrade-never-run.md).
 
 ## Not bugs (1)
 

@@ -31,7 +31,7 @@ pub enum Error {
     #[error("{path} was written by a newer Shoal (format {found}; this one knows {known}); run that version")]
     FolderTooNew { path: PathBuf, found: u32, known: u32 },
     #[error(
-        "{path} was written by an older Shoal (format {found}; this one knows only {known}); run that version"
+        "{path} was written by an older Shoal (format {found}; this one knows {known}); run that version"
     )]
     FolderTooOld { path: PathBuf, found: u32, known: u32 },
     #[error(

@@ -17,7 +17,9 @@ use crate::Error;
 use crate::open_files::OpenFiles;
 
 /// Raised when anything that brokers store or send to each other changes in a way that older ones would misread.
-pub const FORMAT: u8 = 6;
+pub const FORMAT: u8 = 7;
+/// Folders of this format are read as they are. They get the new mark before anything is written to them.
+const PREVIOUS_FORMAT: u8 = 6;
 const FORMAT_PREFIX: &str = "Shoal data folder, format ";
 const LOOK_FOR_ROOM_EVERY: Duration = Duration::from_millis(250);
 const MARK_PREFIX: &str = "format.";
@@ -78,16 +80,21 @@ pub fn once_there_is_room<T>(mut step: impl FnMut() -> Result<T, Error>) -> Resu
     }
 }
 
-/// To be called before anything is written to an empty folder, and not by a broker that refuses to start. An operator
+/// To be called before anything is written to a folder, and not by a broker that refuses to start. An operator
 /// may be about to put the right folder in its place.
 pub fn mark(disk: &dyn Disk) -> io::Result<()> {
-    disk.open(&format!("{MARK_PREFIX}{FORMAT}"))?;
+    let [previous, present] = [PREVIOUS_FORMAT, FORMAT].map(|format| format!("{MARK_PREFIX}{format}"));
+    if disk.list()?.contains(&previous) {
+        disk.rename(&previous, &present)?;
+    }
+    disk.open(&present)?;
     disk.sync_names()
 }
 
 fn check_format(path: &Path, found: u32) -> Result<(), Error> {
     let (path, known) = (path.into(), FORMAT.into());
     match found.cmp(&known) {
+        Ordering::Less if found == u32::from(PREVIOUS_FORMAT) => Ok(()),
         Ordering::Less => Err(Error::FolderTooOld { path, found, known }),
         Ordering::Equal => Ok(()),
         Ordering::Greater => Err(Error::FolderTooNew { path, found, known }),
@@ -101,5 +108,23 @@ fn check_mark(path: &Path, disk: &FolderDisk) -> Result<(), Error> {
         Some(found) => check_format(path, found),
         None if names.iter().all(|name| name.starts_with('.')) => Ok(()),
         None => Err(Error::FolderUnmarked(path.into())),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use shoal_disk::MemoryDisk;
+
+    use super::*;
+
+    #[test]
+    fn a_folder_of_the_previous_format_is_read_and_then_closed_to_older_brokers() {
+        let is_read = |format| check_format(Path::new("data"), format).is_ok();
+        assert_eq!([5, 6, 7, 8].map(is_read), [false, true, true, false]);
+
+        let disk = MemoryDisk::default();
+        disk.open("format.6").unwrap();
+        mark(&disk).unwrap();
+        assert_eq!(disk.list().unwrap(), ["format.7"]);
     }
 }

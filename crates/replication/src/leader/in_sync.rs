@@ -51,7 +51,7 @@ impl Leader {
         if is_our_fault && self.has_successor() && self.asked.again(cx) {
             asks.resignations.push((self.id, self.epoch));
         } else if self.proposal.is_some() && self.asked.again_after(cx, self.pause_between_asks(&lags)) {
-            asks.proposals.extend(self.proposal.clone());
+            asks.proposals.extend(self.proposal.as_deref().cloned());
         } else if self.proposal.is_none() && self.must_cut_overhang(cx, &lags) && self.asked.again(cx) {
             asks.renewals.push((self.id, self.epoch));
         }
@@ -159,7 +159,7 @@ impl Leader {
                 put_on_probation(cx, follower);
             }
         }
-        self.proposal = Some(InSyncProposal { partition: self.id, version: self.version, members });
+        self.proposal = Some(Box::new(InSyncProposal { partition: self.id, version: self.version, members }));
         self.asked = Asked::default();
     }
 

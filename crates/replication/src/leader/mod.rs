@@ -55,7 +55,7 @@ pub struct Leader {
     confirmations: Confirmations,
     renewals: Renewals,
     /// Stands until the metadata shows a later version, since until then it may still take effect.
-    proposal: Option<InSyncProposal>,
+    proposal: Option<Box<InSyncProposal>>,
     asked: Asked,
     /// How much of the log is to go. Our own log follows once the followers have been dealt with.
     expired: Cutoffs,
