@@ -12,3 +12,5 @@ The controller now ignores such a report if the partition has no leader, the cop
 which can happen anyway. `damage::a_damaged_copy_that_hears_no_metadata_holds_up_no_election` failed without the fix. It costs nothing, and has had no independent check.
 
 Under a leader, a repeat must still begin an epoch, since the controller cannot tell it from new damage to a copy that is about to be vouched for. A report that named its epoch would cure that, and was not built.
+
+The model of the replicas skips the new epoch for any such copy, reported or not, and its quick checks pass.

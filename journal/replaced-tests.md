@@ -566,14 +566,16 @@ One is as strict as it was. The others keep an excuse, and for two of those a pa
 | `heal` (`check-heals-clocks`) | It left one wall clock wrong. It now leaves all that are ahead, and all that are behind unless those are as many as a majority of the voters. A lone broker's is set right, as before. | Stricter than it was, but **not wholly restored.** If every clock that a broker compares is behind, it refuses right timestamps, as Kafka does and the guarantees say. With all left wrong, seeds 830 and 31001221 never took a write. That is the refusing side of [clocks-wrong-together](bug-clocks-wrong-together.md). An independent check found the second seed, and has not seen this form. |
 ## Receipts, and moves that verify
 
+The verdicts are those of an independent check, by reading only.
+
 | Test | Change, and why | Verdict |
 |---|---|---|
-| `damage::a_bit_flips_while_another_broker_is_down` (faults) | It demands again that `shoal status` [tells of the damage](bug-mended-damage-is-not-shown.md), now with the broker's id. The 15 s count from the earlier finding in the log, and the demand for a mend stays. | Not checked yet |
-| `zeros_in_place_of_the_last_frames_…` (storage) | It was expected to fail. Its writes now ask for receipts, as a single copy's do, and it has more cases and a power cut. | Not checked yet |
-| `writes_go_on_when_one_disk_is_wiped_…` (script) | It was expected to fail. It now demands a wait, and writes within 15 s of [the override](bug-lost-record-strands-new-copies.md). It no longer asks for writes without one. | Not checked yet |
-| The controller's `World`, `no_copy_leaves_while_…` and `a_move_that_was_changed_…` | Their brokers now say that they have verified their copies, since [a move to fewer waits for that](bug-unseen-damage-is-a-second-disk.md). The assertions are the same. | Not checked yet |
-| The simulator's check that a broker starts | It excuses [a start that cannot read what it must keep](bug-start-blames-the-write.md), only for that very refusal, and only while the run has both harmed that disk and made its reads fail. | Not checked yet |
-| The audit's `brokers_do_not_die_by_themselves` | It no longer excuses [an exit on a full disk](bug-no-start-without-room.md). | Not checked yet |
+| `damage::a_bit_flips_while_another_broker_is_down` (faults) | It demands again that `shoal status` [tells of the damage](bug-mended-damage-is-not-shown.md), now with the broker's id. The 15 s count from the earlier finding in the log, and the demand for a mend stays. | Stricter |
+| `zeros_in_place_of_the_last_frames_…` (storage) | It was expected to fail. Its writes now ask for receipts, as a single copy's do, and it has more cases and a power cut. | Stricter for a single copy. No test now shows the case without receipts, which elections treat as one old disk. |
+| `writes_go_on_when_one_disk_is_wiped_…` (script) | It was expected to fail. It now demands a wait, and writes within 15 s of [the override](bug-lost-record-strands-new-copies.md). It no longer asks for writes without one. | **Weaker:** it demanded writes without an operator. The bug is listed as only partly fixed. |
+| The controller's `World`, `no_copy_leaves_while_…` and `a_move_that_was_changed_…` | Their brokers now say that they have verified their copies, since [a move to fewer waits for that](bug-unseen-damage-is-a-second-disk.md). The assertions are the same. | As strict |
+| The simulator's check that a broker starts | It excuses [a start that cannot read what it must keep](bug-start-blames-the-write.md), only for that very refusal, and only while the run has both harmed that disk and made its reads fail. | **Weaker,** but tied to the run's faults and to that one refusal. |
+| The audit's `brokers_do_not_die_by_themselves` | It no longer excuses [an exit on a full disk](bug-no-start-without-room.md). | Stricter |
 ## Two rounds for a write
 
 Every in-sync replica now [knows of an acknowledged record that it is committed](bug-lone-replica-hides-the-tail.md). Several tests built their danger from the opposite.

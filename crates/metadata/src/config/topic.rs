@@ -24,7 +24,7 @@ pub struct TopicConfig {
     pub timestamp_lag: Duration,
     /// Can raise a partition's `least_in_sync`, never lower it.
     pub min_in_sync: usize,
-    /// An operator has given up the records that no replica which is up can read.
+    /// An operator has given up the records that no replica can read, leaving out any that is down and being replaced.
     pub skips_unreadable: bool,
 }
 
@@ -154,7 +154,7 @@ impl TopicConfig {
             name: "unclean.record.skip.enable",
             kind: Boolean,
             default: "false",
-            doc: "Gives up damaged records that no replica which is up can supply, after an alarm. Readers and new \
+            doc: "Gives up damaged records that no replica can supply, after an alarm. Readers and new \
                   copies then skip them without an error.",
             set: |config, value| boolean(value).map(|skips| config.skips_unreadable = skips),
         },

@@ -220,7 +220,7 @@ async fn await_move(sim: &Sim, partition: &TopicPartition) {
 fn a_replica_that_returns_to_its_old_log_verifies_it_before_the_other_leaves() {
     apart(async |sim| {
         let (partition, _) = on_disk(sim, &[A, B]).await;
-        sim.reassign(&partition, Some(&[A])).await.unwrap();
+        sim.reassign_at(A, &partition, Some(&[A])).await.unwrap();
         await_move(sim, &partition).await;
         flip(sim, B, 1000);
         sim.reassign(&partition, Some(&[B])).await.unwrap();
@@ -236,7 +236,7 @@ fn a_move_to_fewer_copies_waits_for_the_only_sound_one_to_come_back() {
         let (partition, _) = on_disk(sim, &[A, B]).await;
         sim.crash(B);
         flip(sim, A, 1000);
-        sim.reassign(&partition, Some(&[A])).await.unwrap();
+        sim.reassign_at(A, &partition, Some(&[A])).await.unwrap();
         sim.sleep(secs(1)).await;
         sim.expect_throughout(FOR_GOOD, "the move waits", || sim.state_of(&partition).unwrap().is_moving())
             .await;
@@ -305,8 +305,9 @@ fn writes_go_on_when_one_disk_is_wiped_and_the_other_is_damaged_once_the_record_
         apart(async move |sim| {
             let (partition, mut producer) = on_disk(sim, &[A, B]).await;
             sim.wipe(B, &[Drive::Logs]);
-            let segments = sim.files(A, Drive::Logs).into_iter().filter(|(name, _)| name.ends_with(".log"));
-            let (name, size) = segments.last().unwrap();
+            let mut segments =
+                sim.files(A, Drive::Logs).into_iter().filter(|(name, _)| name.ends_with(".log"));
+            let (name, size) = segments.next_back().unwrap();
             sim.flip_bit(A, Drive::Logs, &name, 8 * if is_the_last { size - 1 } else { 1000 });
             sim.start(B);
             await_alarm(sim).await;
@@ -327,7 +328,7 @@ fn a_move_that_waits_for_a_dead_copy_ends_once_the_record_is_given_up() {
         let (partition, mut producer) = on_disk(sim, &[A, B]).await;
         sim.crash(B);
         flip(sim, A, 1000);
-        sim.reassign(&partition, Some(&[A])).await.unwrap();
+        sim.reassign_at(A, &partition, Some(&[A])).await.unwrap();
         await_finding(sim, &partition, A).await;
         give_up(sim, &partition, A).await;
         await_alarm(sim).await;
@@ -422,5 +423,48 @@ fn a_damaged_copy_that_hears_no_metadata_holds_up_no_election() {
         sim.sleep(secs(1)).await;
         let is_led = || sim.leader_of(&partition).is_some_and(|leader| leader != A);
         sim.expect(FAILOVER, "the two sound copies elect a leader", is_led).await;
+    });
+}
+
+/// A's damage has been found and given up, and B is down.
+async fn give_up_without_b(sim: &Sim, destination: &[BrokerId]) -> TopicPartition {
+    let (partition, _) = on_disk(sim, &[A, B]).await;
+    sim.allow_alarms();
+    sim.crash(B);
+    flip(sim, A, 1000);
+    await_finding(sim, &partition, A).await;
+    sim.reassign_at(A, &partition, Some(destination)).await.unwrap();
+    give_up(sim, &partition, A).await;
+    partition
+}
+
+#[test]
+fn no_record_is_given_up_while_a_copy_that_stays_is_down() {
+    apart(async |sim| {
+        let partition = give_up_without_b(sim, &[A, B]).await;
+        sim.sleep(FOR_GOOD).await;
+        sim.heal();
+        await_mending(sim, &partition, &[A, B]).await;
+        sim.sleep(secs(3)).await;
+        assert_eq!([A, B].map(|broker| sim.records_on_disk(broker, &partition)), [101; 2]);
+    });
+}
+
+/// See `journal/bug-given-up-record-returns.md`.
+#[test]
+#[should_panic(expected = "the copies differ")]
+fn a_record_that_was_given_up_stays_so_when_a_move_is_cancelled() {
+    apart(async |sim| {
+        let partition = give_up_without_b(sim, &[A, C]).await;
+        sim.slow_disk(C, Drive::Logs, ms(50));
+        while !sim.damage_of(A, &partition).is_empty() {
+            sim.sleep(ms(1)).await;
+        }
+        sim.crash(C);
+        sim.reassign_at(A, &partition, None).await.unwrap();
+        sim.heal();
+        sim.sleep(FOR_GOOD).await;
+        let [of_a, of_b] = [A, B].map(|broker| sim.records_on_disk(broker, &partition));
+        assert_eq!(of_a, of_b, "the copies differ");
     });
 }
