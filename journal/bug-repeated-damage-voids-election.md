@@ -9,8 +9,14 @@ In seed 45000436 of `0272723`, two replicas had restarted and were well. The thi
 A broker repeats its report of damage until it hears that it is no longer trusted, and the controller began a new epoch for each one. That voided the reports of the other two, before they had waited their second for the third.
 
 The controller now ignores such a report if the partition has no leader, the copy is not trusted, and it has reported no log in this epoch (`controller/src/in_sync.rs`). There is then nothing of its own to void. That is the same as losing the message,
-which can happen anyway. `damage::a_damaged_copy_that_hears_no_metadata_holds_up_no_election` failed without the fix. It costs nothing, and has had no independent check.
+which can happen anyway. `damage::a_damaged_copy_that_hears_no_metadata_holds_up_no_election` failed without the fix. It costs nothing.
 
 Under a leader, a repeat must still begin an epoch, since the controller cannot tell it from new damage to a copy that is about to be vouched for. A report that named its epoch would cure that, and was not built.
 
 The model of the replicas skips the new epoch for any such copy, reported or not, and its quick checks pass.
+
+## What an independent check found, by reading
+
+It found no history in which the controller's rule lets a stale report win. A report that has arrived is voided as before. One that is still under way may now count, but it is still true: damage changes neither a log's stamp nor its end, and a copy cuts its log only on a leader's word, which it no longer takes once it has reported in a leaderless epoch.
+
+**The model's rule is not the controller's, and is unsafe.** A leader is rolled back to a disk that has every write, registers, and reports its log. It then finds damage, which is recorded with no new epoch. In the model it may now cut its log, and it wins on its old report. No quick check has both a restart and damage, so their passing shows nothing about this rule. The slow `writes_survive_a_rollback_and_damage_in_turn` should find this history, and was not run. The model should begin an epoch whenever it holds a report of that copy, as the controller does.

@@ -544,8 +544,8 @@ One is as strict as it was. The others keep an excuse, and for two of those a pa
 | Test | Change, and why | Verdict |
 |---|---|---|
 | `a_lone_replica_serves_reads` ([audit](../audit/README.md)) | It took a partition's replicas from the last view of the run, and now takes them from the time of the fault. With seed 620602 it blamed a broker that got its copy only later. | The old check was wrong once copies had moved. The demand is the same, and that record gives 30 cases where it gave 27. Someone who did not write the change agreed, by reading. |
-| The audit's schedule | A run of ten minutes or more begins with a stall, a slow broker and two deaths, and a lone round comes early if it would otherwise not be reached. Several runs had failed for a check without cases. | It is wider, and thinner: a run of 15 minutes has about 20 random rounds where it had 25. An old seed now draws another schedule. |
-| The storm's draws | It has one more fault and one more act, and its probes also read old records. The drills do not count towards its minutes. | It is wider. An old seed now draws other waves. |
+| The audit's schedule | A run of ten minutes or more begins with a stall, a slow broker and two deaths, and a lone round comes early if it would otherwise not be reached. Several runs had failed for a check without cases. | It is wider, and thinner: a run of 15 minutes has about 20 random rounds where it had 25. An old seed now draws another schedule. The schedule loosens no limit, says an independent check, by reading. The three opening rounds strike a cluster that is well, so they are easier than the random ones that they displace. |
+| The storm's draws | It has one more fault and one more act, and its probes also read old records. The drills do not count towards its minutes. | It is wider. An old seed now draws other waves. It is also thinner, says an independent check, by reading the faults alone: half of the kills now keep the machine's memory, and so make no voter a suspect. |
 | `audit-excuses-exit` | Unchanged then, and since removed | Yes. It needs a start with no data folder and no free byte. | [no-start-without-room](bug-no-start-without-room.md) |
 | `audit-replaces-consumer` | Unchanged | Yes, towards the brokers. The deadlock is the library's, and a consumer that lives and gets nothing still fails the run. | [librdkafka-deadlock](bug-librdkafka-deadlock.md) |
 
@@ -561,8 +561,8 @@ One is as strict as it was. The others keep an excuse, and for two of those a pa
 |---|---|---|
 | `members.py`, in both tests of `groups` | It failed on [two races inside librdkafka](bug-librdkafka-rereads.md). Offset 0 is now committed before the first member joins, and `auto.offset.reset` is `error`, which fails the test. A member may be given one record again: the last that it took before a rebalance, as its next of that partition. | Stricter about the brokers: any reset fails, and so does a committed offset of -1. A broker can make this client go back only by a reset or a truncation, and both are now errors. **Weaker** in that they forgive that one record, and no longer begin without a committed offset. An independent check agreed, by reading. |
 | `hang_ups.rs` | Its tests asked for a wait of 2 s behind a request, which is gone. They now demand that the writes go in behind a request that is never answered, and that the connection is closed with no time passing. | Stricter |
-| The store's test rig | It begins the life of tombstones when a pass ends, as a leader without followers does. The store used to do that by itself. | As strict |
-| `heal` (`check-heals-clocks`) | It left one wall clock wrong. It now leaves all that are ahead, and all that are behind unless those are as many as a majority of the voters. A lone broker's is set right, as before. | Stricter than it was, but **not wholly restored.** If every clock that a broker compares is behind, it refuses right timestamps, as Kafka does and the guarantees say. With all left wrong, seeds 830 and 31001221 never took a write. That is the refusing side of [clocks-wrong-together](bug-clocks-wrong-together.md). An independent check found the second seed, and has not seen this form. |
+| The store's test rig | It begins the life of tombstones when a pass ends, as a leader without followers does. The store used to do that by itself. | As strict for the store, says an independent check, by reading. The rig now does what the store did, and at once, so these tests no longer show that anything begins a tombstone's life. That rests on the simulator's scripts. |
+| `heal` (`check-heals-clocks`) | It left one wall clock wrong. It now leaves all that are ahead, and all that are behind unless those are as many as a majority of the voters. A lone broker's is set right, as before. | Stricter than it was, but **not wholly restored.** If every clock that a broker compares is behind, it refuses right timestamps, as Kafka does and the guarantees say. With all left wrong, seeds 830 and 31001221 never took a write. That is the refusing side of [clocks-wrong-together](bug-clocks-wrong-together.md). An independent check found the second seed. This form is stricter than the last, says an independent check, by reading: it leaves one clock fewer than such a majority behind, and never fewer than one if any was. The seeds' end still hides that bug. |
 ## Receipts, and moves that verify
 
 The verdicts are those of an independent check, by reading only.
@@ -584,7 +584,7 @@ Every in-sync replica now [knows of an acknowledged record that it is committed]
 | `a_record_that_two_old_disks_have_outvoted_is_set_aside` | It asserted that the last write is set aside with no alarm, which was [the bug](bug-last-second-cut-without-alarm.md). It demands the alarm. | Stricter |
 | `a_disk_that_was_unmounted_during_an_election_keeps_what_the_winner_lacks`, `what_a_leader_lacks_after_a_take_over_is_set_aside`, `what_was_acknowledged_stays_readable_below_the_topics_minimum`, `a_follower_that_has_only_a_new_leaders_high_watermark_is_not_admitted`, `a_write_that_was_committed_after_the_last_append_…` (which was `…acknowledged…`) | Each needs a committed record that a follower does not know to be committed. That can no longer be an acknowledged one, so it is one that a consumer has read. In the second, B is now that follower, where it was the leader. The demands are the same. | As strict: the assertions are the same. |
 | The API's `a_new_leader_tells_no_end_until_it_knows_what_was_acknowledged`, `a_commit_waits_a_moment_for_a_new_coordinator_to_load` and `a_coordinator_that_is_loading_sends_a_syncing_member_back_to_join` | Likewise: the network falls silent between the two rounds. The demands are the same. | As strict |
-| `read_from_a_leader_that_missed_a_purge` | Its consumer now starts once B leads. With other timing it read from the leader that was stopping, and so tested nothing. | As strict |
+| `read_from_a_leader_that_missed_a_purge` | Its consumer now starts once B leads. With other timing it read from the leader that was stopping, and so tested nothing. | Stricter, says an independent check, by reading, since the read now reaches B. It begins 5 ms after B is elected, and nothing asserts that B has yet to compact by then. |
 | `the_last_batch_that_it_takes_leaves_a_twentieth_of_the_disk_to_new_writes` | It pauses before each of the last three of its 80 batches. With other timing, a checkpoint freed 4 MB after the test had set the disk's size, and the test failed because everything fitted. | As strict in what it demands. It is a change of workload that makes the premise certain. |
 
 ## Restored disks, and four excuses
@@ -593,14 +593,14 @@ Every in-sync replica now [knows of an acknowledged record that it is committed]
 |---|---|---|
 | The simulator's check of false alarms | The excuse for logs that are set aside after a take-over is gone, since [its cause is](bug-false-loss-alarms.md). | Stricter |
 | The simulator's excuse at a start | It now also needs a start that, given room, does put something into a `.lost` file. What it hides is [a bug](bug-damaged-full-disk-stays-down.md). | Stricter |
-| `check-accepts-set-aside` | It excused whatever only a replica outside a move's destination held. Now a replica that is still leaving must be served too. What it hides is [a bug](bug-removed-copy-is-only-set-aside.md). | Not checked yet |
-| `check-excuses-blank-successor` | It took the metadata's word that a disk is missing, for any broker that had ever forgotten anything. Now the machine must also be running on another disk than the one named. What it hides is [wiped-plus-dead-stops](bug-wiped-plus-dead-stops.md). | Not checked yet |
-| `has_successor` | It has a new excuse: no leader is due from two copies whose disks [may both be old](bug-two-old-disks-outvote.md), or from copies that have all gone back. It needs both the metadata's word and a fault of the run on each of those disks. Nor is one due from copies that the run has all made forget, and that really lack what another knows to be committed. | **Weaker** for two disks that may be old. Its first form also covered disks that had been replaced and rebuilt, which hid a bug. That was mended, and the excuse for a contradicted election added, after this verdict. |
-| The seeds' take-over | It waits 100 ms between the arrival of the lost voters' last message and asking whether the survivors miss the controller. In one seed a message that was 24 s late had arrived and not yet been acted on, and the heir rightly declined. The limits are the same. | Not checked yet |
-| `check_trusted_replicas` | It passes over a machine that a script has reverted with its memory, until that run exits. With other dice it failed such a script in 4 tries of 30, by looking in the milliseconds before the exit. That window is [an open bug](bug-reverted-machine-stays-trusted.md), and no seed reverts a machine. | Not checked yet |
+| `check-accepts-set-aside` | It excused whatever only a replica outside a move's destination held. Now a replica that is still leaving must be served too. What it hides is [a bug](bug-removed-copy-is-only-set-aside.md). | Stricter for blank disks, says an independent check, by reading. The two new kinds of restored logs demand only what an in-sync copy held, and an alarm only for records that a surviving copy knew to be committed. They also thin the old kinds: blank logs fell from 27% of the disasters to 15%. |
+| `check-excuses-blank-successor` | It took the metadata's word that a disk is missing, for any broker that had ever forgotten anything. Now the machine must also be running on another disk than the one named. What it hides is [wiped-plus-dead-stops](bug-wiped-plus-dead-stops.md). | Stricter, says an independent check, by reading: it excuses nothing that it did not excuse before. |
+| `has_successor` | It has a new excuse: no leader is due from two copies whose disks [may both be old](bug-two-old-disks-outvote.md), or from copies that have all gone back. It needs both the metadata's word and a fault of the run on each of those disks. Nor is one due from copies that the run has all made forget, and that really lack what another knows to be committed. | **Weaker** for two disks that may be old. Its first form also covered disks that had been replaced and rebuilt, which hid a bug. That was mended, and the excuse for a contradicted election added, after this verdict. The second excuse is **weaker** too, says an independent check, by reading, and wider than the controller's rule. It believes the high watermark of any running replica, also one that the controller cannot hear, one that is no more than its log's start, and one whose records an earlier election gave up. A broker that has once forgotten anything counts for the rest of the run. So it would hide an election that waits needlessly in those cases. It hides no loss. |
+| The seeds' take-over | It waits 100 ms between the arrival of the lost voters' last message and asking whether the survivors miss the controller. In one seed a message that was 24 s late had arrived and not yet been acted on, and the heir rightly declined. The limits are the same. | **A little weaker,** says an independent check, by reading, which did not replay seed 1669. The story already waited for that message, and looked before it was acted on, so the test was wrong. But the survivors now have 15.1 s, and the 100 ms are a guess and no condition. It hides no loss. It goes on avoiding a real refusal: a late word of a controller that has died [calls a take-over off](bug-take-over-declined.md), and the operator must try again. |
+| `check_trusted_replicas` | It passes over a machine that a script has reverted with its memory, until that run exits. With other dice it failed such a script in 4 tries of 30, by looking in the milliseconds before the exit. That window is [an open bug](bug-reverted-machine-stays-trusted.md), and no seed reverts a machine. | **Weaker,** says an independent check, by reading. The check was right: a trusted replica did lack an acknowledged record, which is that bug. The excuse has no limit in time, and ends only if the broker notices the snapshot, so a run that never notices is never checked. It touches only the three scripts that revert a machine, and each still demands that the copy does not lead. |
 | `check_succession` | A registration had to stay the same within a run. Its count of frames may now rise, and the doubt about its disk may end. | As strict |
-| `losses::the_last_copy_is_set_aside_when_two_old_disks_have_outvoted_it` (faults) | It demanded that the two elect, which is the bug. It demands that they wait, and then forces a leader. The demands on the file and its alarm are the same. | Not checked yet |
-| `deletion::an_old_delete_records_holds_for_a_restored_disk_…` (faults) | Its single copy is now seen to have gone back if the metadata has had the time, which depends on the machine's speed. The test restarts the broker first, so that it always is, and forces a leader. The demands are the same. | Not checked yet |
+| `losses::the_last_copy_is_set_aside_when_two_old_disks_have_outvoted_it` (faults) | It demanded that the two elect, which is the bug. It demands that they wait, and then forces a leader. The demands on the file and its alarm are the same. | Stricter about the election, with the new `two_restored_disks_wait_for_the_third_copy`, and as strict about the file, says an independent check, by reading. **Weaker** in one way: the records are now set aside after an override, so this test no longer shows that after an election which the controller held by itself. That can still happen. Despite the test's name, no disk outvotes another in it. |
+| `deletion::an_old_delete_records_holds_for_a_restored_disk_…` (faults) | Its single copy is now seen to have gone back if the metadata has had the time, which depends on the machine's speed. The test restarts the broker first, so that it always is, and forces a leader. The demands are the same. | As strict about deletion, and **weaker** otherwise, says an independent check, by reading. It demanded that a restored single copy serves again with no operator, which is given up by design. And the added restart takes away the case of a restored disk that nobody notices, which can still happen, and which this test no longer tries. |
 ## Heirs, and empty voters
 
 A restart of the process [no longer makes a voter a suspect](heirs.md). So that no test of suspects loses its fault, the quorum's world keeps no memos unless a test asks, and the clean stops in `going_on` (scripts and faults) and the voters' restarts in `regressions` clear the machine's memory.
@@ -626,9 +626,12 @@ A restart of the process [no longer makes a voter a suspect](heirs.md). So that 
 | `a_reloaded_proxy_frees_every_client…` | It also demands that the reload resets an idle connection. | Stricter |
 | `shortening_retention_frees_disks…` | Its last write is idempotent. The brokers return to service just then, so the leader may move under it, and its retry was once stored again. | As strict: the same offset is demanded, without a wait. |
 | `a_change_of_voters_is_finished…` | The drain goes to a broker that runs, and not to any. | As strict |
+| Five moves in the scripts of `damage` | They are asked of A, and not of any broker, which could be one that the script had crashed. | As strict, says an independent check, by reading: no demand or limit changed. In the first of them no broker is down, so the change was not needed there. |
+| `placement::nor_does_it_in_a_larger_cluster` | It was expected to fail, and now passes. `nor_does_a_small_topic_after_large_ones` is expected to fail in its place, on a new input. | Stricter, says an independent check, by reading: the old input and its demand are kept, and the new test shows [what is left](bug-placement-leaves-a-gap.md). |
 | `a_forced_leader_gets_no_epoch…` | It wrote twice where it had written once, since a last write raised no alarm. | Weaker, once [that bug](bug-last-second-cut-without-alarm.md) was fixed. **Restored.** |
 | `half_a_year_of_use…` | It compared the greatest count of files in two spans, which swings by three as segments roll. It now does that for all other files, and demands that no file of a segment outlasts three weeks. | Stricter for a file that is left behind, and weaker for a count that grows. **Restored,** as the check asked: every round must have from one to ten files of segments. |
-| `two_reports_elect_by_stamp_before_length` | It began its seven epochs by repeating a report of damage, which [no longer does that](bug-repeated-damage-voids-election.md). The copy now reports its log before each. | No demand changed. This row has had no independent check. |
+| `two_reports_elect_by_stamp_before_length` | It began its seven epochs by repeating a report of damage, which [no longer does that](bug-repeated-damage-voids-election.md). The copy now reports its log before each. | As strict, says an independent check, by reading: the last report of damage voids the third copy's report, so the election begins as it did. |
+| The model's `RecordDamage` | It begins no epoch for a copy that is not trusted, while there is no leader. | **Not the controller's rule, and unsafe,** says an independent check, by reading. The model keeps the copy's report, and then lets it cut its log and win. No quick check has both a restart and damage. The slow `writes_survive_a_rollback_and_damage_in_turn` has, should now fail, and was not run. [The bug's entry](bug-repeated-damage-voids-election.md) has the history. |
 | The simulator's seeds | 6% run on crowded disks, where it was 4%, and most of those upset a rebuild in place of waiting 4 to 16 s. A voter's metadata disk may hang for long. Every disk may fill as a leader dies amid a commit. Four rare faults are likelier. | No check changed. It is wider, and thinner: the plain absence on crowded disks went from 4% of the seeds to 1.8%, and the new faults dilute the others a little. |
 
 ## What we learnt
