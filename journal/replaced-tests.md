@@ -598,9 +598,9 @@ Every in-sync replica now [knows of an acknowledged record that it is committed]
 | The simulator's excuse at a start | It now also needs a start that, given room, does put something into a `.lost` file. What it hides is [a bug](bug-damaged-full-disk-stays-down.md). | Stricter |
 | `check-accepts-set-aside` | It excused whatever only a replica outside a move's destination held. Now a replica that is still leaving must be served too. What it hides is [a bug](bug-removed-copy-is-only-set-aside.md). | Stricter for blank disks, says an independent check, by reading. The two new kinds of restored logs demand only what an in-sync copy held, and an alarm only for records that a surviving copy knew to be committed. They also thin the old kinds: blank logs fell from 27% of the disasters to 15%. |
 | `check-excuses-blank-successor` | It took the metadata's word that a disk is missing, for any broker that had ever forgotten anything. Now the machine must also be running on another disk than the one named. What it hides is [wiped-plus-dead-stops](bug-wiped-plus-dead-stops.md). | Stricter, says an independent check, by reading: it excuses nothing that it did not excuse before. |
-| `has_successor` | It has a new excuse: no leader is due from two copies whose disks [may both be old](bug-two-old-disks-outvote.md), or from copies that have all gone back. It needs both the metadata's word and a fault of the run on each of those disks. Nor is one due from copies that the run has all made forget, and that really lack what another knows to be committed. | **Weaker** for two disks that may be old. Its first form also covered disks that had been replaced and rebuilt, which hid a bug. That was mended, and the excuse for a contradicted election added, after this verdict. The second excuse is **weaker** too, says an independent check, by reading, and wider than the controller's rule. It believes the high watermark of any running replica, also one that the controller cannot hear, one that is no more than its log's start, and one whose records an earlier election gave up. A broker that has once forgotten anything counts for the rest of the run. So it would hide an election that waits needlessly in those cases. It hides no loss. |
-| The seeds' take-over | It waits 100 ms between the arrival of the lost voters' last message and asking whether the survivors miss the controller. In one seed a message that was 24 s late had arrived and not yet been acted on, and the heir rightly declined. The limits are the same. | **A little weaker,** says an independent check, by reading, which did not replay seed 1669. The story already waited for that message, and looked before it was acted on, so the test was wrong. But the survivors now have 15.1 s, and the 100 ms are a guess and no condition. It hides no loss. It goes on avoiding a real refusal: a late word of a controller that has died [calls a take-over off](bug-take-over-declined.md), and the operator must try again. |
-| `check_trusted_replicas` | It passes over a machine that a script has reverted with its memory, until that run exits. With other dice it failed such a script in 4 tries of 30, by looking in the milliseconds before the exit. That window is [an open bug](bug-reverted-machine-stays-trusted.md), and no seed reverts a machine. | **Weaker,** says an independent check, by reading. The check was right: a trusted replica did lack an acknowledged record, which is that bug. The excuse has no limit in time, and ends only if the broker notices the snapshot, so a run that never notices is never checked. It touches only the three scripts that revert a machine, and each still demands that the copy does not lead. |
+| `has_successor` | It has a new excuse: no leader is due from two copies whose disks [may both be old](bug-two-old-disks-outvote.md), or from copies that have all gone back. It needs both the metadata's word and a fault of the run on each of those disks. Nor is one due from copies that the run has all made forget, and that really lack what another knows to be committed. | **Weaker** for two disks that may be old. Its first form also covered disks that had been replaced and rebuilt, which hid a bug. That was mended, and the excuse for a contradicted election added, after this verdict. The second excuse is **weaker** too, says an independent check, by reading, and wider than the controller's rule. It believes the high watermark of any running replica, also one that the controller cannot hear, one that is no more than its log's start, and one whose records an earlier election gave up. A broker that has once forgotten anything counts for the rest of the run. So it would hide an election that waits needlessly in those cases. It hides no loss. It has since been narrowed to registered replicas whose high watermark is beyond their log's start. |
+| The seeds' take-over | It waits 100 ms between the arrival of the lost voters' last message and asking whether the survivors miss the controller. In one seed a message that was 24 s late had arrived and not yet been acted on, and the heir rightly declined. The limits are the same. | **A little weaker,** says an independent check, by reading, which did not replay seed 1669. The story already waited for that message, and looked before it was acted on, so the test was wrong. But the survivors then had 15.1 s, so the 100 ms have since been taken off their limit. They are a guess and no condition. It hides no loss. It goes on avoiding a real refusal: a late word of a controller that has died [calls a take-over off](bug-take-over-declined.md), and the operator must try again. |
+| `check_trusted_replicas` | For a while it passed over a machine that a script had reverted with its memory. An independent check found that weaker, and the old check is back. | As it was. With other dice it failed such a script in 4 tries of 30, by looking in the milliseconds before the broker exits. That window is [an open bug](bug-reverted-machine-stays-trusted.md). |
 | `check_succession` | A registration had to stay the same within a run. Its count of frames may now rise, and the doubt about its disk may end. | As strict |
 | `losses::the_last_copy_is_set_aside_when_two_old_disks_have_outvoted_it` (faults) | It demanded that the two elect, which is the bug. It demands that they wait, and then forces a leader. The demands on the file and its alarm are the same. | Stricter about the election, with the new `two_restored_disks_wait_for_the_third_copy`, and as strict about the file, says an independent check, by reading. **Weaker** in one way: the records are now set aside after an override, so this test no longer shows that after an election which the controller held by itself. That can still happen. Despite the test's name, no disk outvotes another in it. |
 | `deletion::an_old_delete_records_holds_for_a_restored_disk_…` (faults) | Its single copy is now seen to have gone back if the metadata has had the time, which depends on the machine's speed. The test restarts the broker first, so that it always is, and forces a leader. The demands are the same. | As strict about deletion, and **weaker** otherwise, says an independent check, by reading. It demanded that a restored single copy serves again with no operator, which is given up by design. And the added restart takes away the case of a restored disk that nobody notices, which can still happen, and which this test no longer tries. |
@@ -634,7 +634,7 @@ A restart of the process [no longer makes a voter a suspect](heirs.md). So that 
 | `a_forced_leader_gets_no_epoch…` | It wrote twice where it had written once, since a last write raised no alarm. | Weaker, once [that bug](bug-last-second-cut-without-alarm.md) was fixed. **Restored.** |
 | `half_a_year_of_use…` | It compared the greatest count of files in two spans, which swings by three as segments roll. It now does that for all other files, and demands that no file of a segment outlasts three weeks. | Stricter for a file that is left behind, and weaker for a count that grows. **Restored,** as the check asked: every round must have from one to ten files of segments. |
 | `two_reports_elect_by_stamp_before_length` | It began its seven epochs by repeating a report of damage, which [no longer does that](bug-repeated-damage-voids-election.md). The copy now reports its log before each. | As strict, says an independent check, by reading: the last report of damage voids the third copy's report, so the election begins as it did. |
-| The model's `RecordDamage` | It begins no epoch for a copy that is not trusted, while there is no leader. | **Not the controller's rule, and unsafe,** says an independent check, by reading. The model keeps the copy's report, and then lets it cut its log and win. No quick check has both a restart and damage. The slow `writes_survive_a_rollback_and_damage_in_turn` has, should now fail, and was not run. [The bug's entry](bug-repeated-damage-voids-election.md) has the history. |
+| The model's `RecordDamage` | It begins no epoch for a copy that is not trusted and has not reported, while there is no leader. | Its first form left out the report, and an independent check found it unsafe by reading. It now has the rule that the check asked for, which is the controller's. |
 | The simulator's seeds | 6% run on crowded disks, where it was 4%, and most of those upset a rebuild in place of waiting 4 to 16 s. A voter's metadata disk may hang for long. Every disk may fill as a leader dies amid a commit. Four rare faults are likelier. | No check changed. It is wider, and thinner: the plain absence on crowded disks went from 4% of the seeds to 1.8%, and the new faults dilute the others a little. |
 
 ## What we learnt

@@ -90,7 +90,8 @@ impl Replicas {
                 new.damages[broker] = state.brokers[broker].damages;
                 new.suspect(broker);
                 new.version += 1;
-                let is_news = old.leader.is_some() || old.is_trusted(broker);
+                let is_news =
+                    old.leader.is_some() || old.is_trusted(broker) || state.reports[broker].is_some();
                 if old.is_led_by(broker) || is_news && self.keeps(Rule::DamageEndsTheEpoch) {
                     new.begin_epoch(old.leader.filter(|_| !old.is_led_by(broker)));
                 }

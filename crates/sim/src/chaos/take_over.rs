@@ -46,7 +46,7 @@ async fn unfold(sim: &Sim) {
     // The last of them shows in its receiver's belief only after that broker's next turn.
     sim.sleep(ms(100)).await;
     let has_noticed = |&broker: &BrokerId| sim.belief_of(broker).quorum.controller.is_none();
-    sim.expect(secs(15), "the survivors miss the controller", || left.iter().all(has_noticed)).await;
+    sim.expect(ms(14_900), "the survivors miss the controller", || left.iter().all(has_noticed)).await;
 
     let best = left.iter().filter_map(|&broker| sim.image_of(broker)).max_by_key(|image| image.index);
     let (best, last) = (best.expect("the heir runs"), sim.image());

@@ -12,8 +12,7 @@ use crate::world::World;
 impl World {
     pub fn check_trusted_replicas(&self) {
         let (image, ledger) = (&self.checks.order.newest, &self.checks.ledger);
-        // A machine that a script has reverted is trusted until it is found out: `journal/bug-reverted-machine-stays-trusted.md`.
-        for broker in self.brokers().filter(|&broker| self.machine(broker).reverts_to.is_none()) {
+        for broker in self.brokers() {
             let Some(process) = self.process(broker).filter(|it| image.is_current(broker, it.incarnation))
             else {
                 continue;
