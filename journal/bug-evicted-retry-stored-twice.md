@@ -2,7 +2,7 @@
 
 **Status:** partly fixed. **Kind:** B.
 
-**What is left:** A producer's first batch in a partition can be stored twice if the producer is evicted, its client gives the retry new timestamps, and even the list of evicted ids has had to be shortened. That takes a sixteenth of `producer.state.max.bytes` for the list alone, so raise that if status shows refusals. So can any batch of an evicted producer whose client dates its retries anew, and sends one again on the connection that has refused it. `producer_budget::a_first_batch_is_stored_once_although_ids_were_coarsened` is expected to fail.
+**What is left:** A producer's first batch in a partition can be stored twice if the producer is evicted, its client gives the retry new timestamps, and even the list of evicted ids has had to be shortened. That takes a sixteenth of `producer.state.max.bytes` for the list alone, so raise that if status shows refusals. So can any batch of an evicted producer whose client dates its retries anew, and sends one again on the connection that has refused it. `producer_budget::a_first_batch_is_stored_once_although_ids_were_coarsened` is expected to fail. For the resend, `produce::a_retry_with_a_new_date_is_stored_once_although_its_refusal_was_not_read` is expected to fail.
 
 An evicted producer's retry fails, since it may have been stored. The log told a retry by its id, its epoch and its first timestamp, and so missed two kinds.
 

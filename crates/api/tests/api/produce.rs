@@ -282,3 +282,22 @@ fn a_retry_with_a_new_date_is_refused_after_an_eviction_and_only_its_hearer_may_
         "it bumps its epoch"
     );
 }
+
+/// The client gives up on an answer, and keeps its connection. It never learns of the first refusal.
+#[test]
+#[should_panic(expected = "a retry that was sent twice on one connection is stored again")]
+fn a_retry_with_a_new_date_is_stored_once_although_its_refusal_was_not_read() {
+    let mut cluster = Cluster::new(1);
+    let settings = Settings::parse([("producer.state.max.bytes".into(), "4096".into())].into()).unwrap();
+    cluster.commit([Record::SettingsChanged(Box::new(settings))]);
+    let [first, second] = [0; 2].map(|broker| cluster.connect(broker));
+    (0..200).for_each(|producer| assert_eq!(write_one(&mut cluster, first, producer, 0, 1), 0));
+    let retry = batch(&[2], 5, Codec::None, Some(Sequence { producer: 7, epoch: 0, first: 0, last: 0 }));
+    for _ in 0..2 {
+        cluster.send(second, 9, &produce(&[(0, &retry)]));
+        cluster.wait(1000);
+    }
+    let mut next_outcome = || outcomes(&cluster.receive::<ProduceRequest>(second, 9).unwrap())[0];
+    assert_eq!(next_outcome(), (ErrorCode::UnknownServerError.code(), -1));
+    assert_ne!(next_outcome(), (0, 200), "a retry that was sent twice on one connection is stored again");
+}
