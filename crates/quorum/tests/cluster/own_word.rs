@@ -361,3 +361,37 @@ fn a_take_over_is_called_off_by_a_leader_that_can_only_be_heard() {
     world.run(ms(10_000));
     assert_eq!(world.quorum(heir).voters().len(), 3);
 }
+
+/// A broker that has stalled passes on a pulse of a term that the heir itself has ended, and whose controller has left.
+#[test]
+#[should_panic(expected = "a former controller has barred the take-over")]
+fn a_take_over_is_not_called_off_by_the_pulse_of_an_earlier_term() {
+    let mut world = World::formed(1, 5, 3);
+    let (former, stalled) = (world.leader().unwrap(), 4);
+    let voters = Vec::from_iter((0..4).filter(|&n| n != former).map(id));
+    let resumes_at = world.now + ms(30_000);
+    world.machines[stalled].paused_until = resumes_at;
+    world.run(ms(1500));
+    world.isolate(&[stalled]);
+    for _ in 0..50 {
+        if let Some(leader) = world.leader() {
+            world.with(leader, |process, _| process.quorum.want_voters(voters.clone()));
+        }
+        world.run(ms(100));
+    }
+    let heir = world.leader().unwrap();
+    assert!(!world.quorum(heir).voters().contains(&id(former)));
+    (0..4).filter(|&n| n != heir).for_each(|n| world.cut_power(n));
+    world.run(resumes_at - world.now);
+
+    world.cuts.clear();
+    world.machines[heir].take_over = Some(term(&world, heir));
+    world.start(heir);
+    world.run(ms(2900));
+    let believed = world.quorum(heir).controller().map(|it| it.id);
+    world.run(ms(10_000));
+    if world.leader() != Some(heir) {
+        assert_eq!(believed, Some(id(former)), "it has declined for another reason");
+        panic!("a former controller has barred the take-over");
+    }
+}
