@@ -323,6 +323,20 @@ fn writes_go_on_when_one_disk_is_wiped_and_the_other_is_damaged_once_the_record_
 }
 
 #[test]
+#[should_panic(expected = "writes go on past a lost record without an operator")]
+fn writes_go_on_by_themselves_when_one_disk_is_wiped_and_the_other_is_damaged() {
+    apart(async |sim| {
+        let (_, mut producer) = on_disk(sim, &[A, B]).await;
+        sim.wipe(B, &[Drive::Logs]);
+        flip(sim, A, 1000);
+        sim.start(B);
+        await_alarm(sim).await;
+        sim.waive("t");
+        sim.within(FOR_GOOD, "writes go on past a lost record without an operator", producer.write()).await;
+    });
+}
+
+#[test]
 fn a_move_that_waits_for_a_dead_copy_ends_once_the_record_is_given_up() {
     apart(async |sim| {
         let (partition, mut producer) = on_disk(sim, &[A, B]).await;
