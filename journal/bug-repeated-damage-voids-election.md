@@ -20,4 +20,4 @@ The model of the replicas skips the new epoch for any such copy, reported or not
 It found no history in which the controller's rule lets a stale report win. A report that has arrived is voided as before. One that is still under way may now count, but it is still true: damage changes neither a log's stamp nor its end, and a copy cuts its log only on a leader's word, which it no longer takes once it has reported in a leaderless epoch.
 
 The model's first rule was not the controller's, and was unsafe: it kept a rolled-back copy's report, and then let that copy cut its log and win. The model now begins an epoch whenever it holds a report of that copy, as the controller does.
-No quick check has both a restart and damage. The slow `writes_survive_a_rollback_and_damage_in_turn` has, and was not run to its end with this rule.
+No quick check has both a restart and damage. The slow `writes_survive_a_rollback_and_damage_in_turn` has, and passes with this rule.

@@ -119,7 +119,7 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [refused-voter-cannot-stand-in](bug-refused-voter-cannot-stand-in.md), [refused-write-takes-effect](bug-refused-write-takes-effect.md),
   [stock-clients-wait-a-minute](bug-stock-clients-wait-a-minute.md), [wiped-plus-dead-stops](bug-wiped-plus-dead-stops.md).
 
-## There was no time for these (13)
+## There was no time for these (14)
 
 - **Crashes and hangs:** [damaged-full-disk-stays-down](bug-damaged-full-disk-stays-down.md), [full-cluster-stays-full](bug-full-cluster-stays-full.md),
   [no-controller-unexplained](bug-no-controller-unexplained.md), [stuck-thread-cannot-refuse](bug-stuck-thread-cannot-refuse.md).
@@ -127,7 +127,8 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [peer-flood-replaces-controller](bug-peer-flood-replaces-controller.md).
 - **Other broken promises:** [broken-hook-stops-brokers](bug-broken-hook-stops-brokers.md), [demoted-leader-keeps-it](bug-demoted-leader-keeps-it.md),
   [former-controller-bars-take-over](bug-former-controller-bars-take-over.md), [other-clients-wait](bug-other-clients-wait.md),
-  [removed-copy-is-only-set-aside](bug-removed-copy-is-only-set-aside.md), [upgrade-never-run](bug-upgrade-never-run.md).
+  [removed-copy-is-only-set-aside](bug-removed-copy-is-only-set-aside.md), [slow-and-lossy-leader](bug-slow-and-lossy-leader.md),
+  [upgrade-never-run](bug-upgrade-never-run.md).
 
 ## Not bugs (1)
 

@@ -33,3 +33,19 @@ The same command with `--give-up 170` ran three more workloads, three times each
 | | Copies that left an in-sync set | | None |
 
 `steady` shows no difference. Writes wait 0.2 s longer through a stall. The yardstick of `a6a1108` ended with an error on `hiccups`, so that has no figures.
+
+## Two rounds for a write
+
+Since `51b49a6`, a write is acknowledged only after [a second round of syncs](bug-lone-replica-hides-the-tail.md), and reads need [a lease](bug-expired-records-return.md). These runs were not in turn with those above, but on the same kind of machine.
+No run had a failed write or a violation, and no leader moved.
+
+| | | `51b49a6` | `228b258` |
+|---|---|--:|--:|
+| `stalls` | The writes' median, in ms | 11.5, 11.6, 11.3 | 17.8, 16.9, 16.7 |
+| | The writes' p99, in s | 1.97, 1.94, 1.95 | 2.09, 2.00, 2.00 |
+| | CPU a message, in µs | 91, 92, 92 | 106, 99, 98 |
+| `hiccups` | The writes' median, in ms | 10.8, 10.7, 10.7 | 15.9, 15.5, 15.6 |
+| | The writes' p99, in ms | 50, 51, 50 | 67, 63, 68 |
+| | Copies that left an in-sync set | None | None |
+
+**So a write takes about half as long again.**

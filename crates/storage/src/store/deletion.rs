@@ -98,8 +98,9 @@ impl Store {
     }
 
     /// Has the log compacted up to this offset soon, and the tombstones before it removed. A crash may forget
-    /// this, and then the tombstones stay until it is said again.
+    /// this, and then the tombstones stay until it is said again. The promise that it implies is not forgotten.
     pub fn purge_before(&mut self, id: PartitionId, offset: Offset) {
+        self.promise(id, offset);
         if let Some(log) = self.logs.get_mut(&id).filter(|log| offset > log.cutoffs().purge) {
             log.set_purge_cutoff(offset);
             self.sweep.touched = true;

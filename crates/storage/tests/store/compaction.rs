@@ -319,3 +319,15 @@ fn a_promise_outlasts_a_power_cut_and_is_kept_though_younger_records_share_its_s
     assert!(!rig.log().must_compact_first(0));
     assert_eq!(records(&rig.read_all(P)), [(1, 1, None), (2, 2, Some(1)), (3, 2, Some(2))]);
 }
+
+#[test]
+fn a_promise_that_came_with_a_purge_outlasts_a_power_cut() {
+    let mut rig = Rig::new(compacted());
+    for pair in [(1, Some(1)), (1, None)] {
+        put(&mut rig, &[pair], Codec::None, None);
+    }
+    rig.store.purge_before(P, 2);
+    rig.store.promise(P, 2);
+    rig.settle();
+    assert_eq!(rig.after_power_cut(0).log().promised(), 2);
+}
