@@ -545,7 +545,7 @@ One is as strict as it was. The others keep an excuse, and for two of those a pa
 |---|---|---|
 | `a_lone_replica_serves_reads` ([audit](../audit/README.md)) | It took a partition's replicas from the last view of the run, and now takes them from the time of the fault. With seed 620602 it blamed a broker that got its copy only later. | The old check was wrong once copies had moved. The demand is the same, and that record gives 30 cases where it gave 27. Someone who did not write the change agreed, by reading. |
 | The audit's schedule | A run of ten minutes or more begins with a stall, a slow broker and two deaths, and a lone round comes early if it would otherwise not be reached. Several runs had failed for a check without cases. | It is wider, and thinner: a run of 15 minutes has about 20 random rounds where it had 25. An old seed now draws another schedule. |
-| The storm's `status_tells_what_clients_get` | In its first long runs it called Healthy wrong while a dead broker was drained and had no copy. Such a broker is now excused. | The check was wrong, since P75 speaks of partitions and copies. Nobody else has checked this change. |
+| The storm's `status_tells_what_clients_get` | In its first long runs it called Healthy wrong while a dead broker was drained and had no copy. Such a broker is now excused. | The check was wrong, since P75 speaks of partitions and copies. An independent check found the first excuse too wide, since a drain that was only asked for sufficed. The same answer of status must now show no copy on that broker. |
 | The storm's draws | It has one more fault and one more act, and its probes also read old records. The drills do not count towards its minutes. | It is wider. An old seed now draws other waves. |
 | The audit's schedule | A run of ten minutes or more begins with a stall, a slow broker and two deaths, and a lone round comes early if it would otherwise not be reached. Several runs had failed for a check without cases. | It is wider, and thinner: a run of 15 minutes has about 20 random rounds where it had 25. An old seed now draws another schedule. The schedule loosens no limit, says an independent check, by reading. The three opening rounds strike a cluster that is well, so they are easier than the random ones that they displace. |
 | The storm's draws | It has one more fault and one more act, and its probes also read old records. The drills do not count towards its minutes. | It is wider. An old seed now draws other waves. It is also thinner, says an independent check, by reading the faults alone: half of the kills now keep the machine's memory, and so make no voter a suspect. |
