@@ -119,8 +119,9 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [refused-voter-cannot-stand-in](bug-refused-voter-cannot-stand-in.md), [refused-write-takes-effect](bug-refused-write-takes-effect.md),
   [stock-clients-wait-a-minute](bug-stock-clients-wait-a-minute.md), [wiped-plus-dead-stops](bug-wiped-plus-dead-stops.md).
 
-## There was no time for these (14)
+## There was no time for these (15)
 
+- **Lost data:** [tombstone-goes-within-the-lag](bug-tombstone-goes-within-the-lag.md).
 - **Crashes and hangs:** [damaged-full-disk-stays-down](bug-damaged-full-disk-stays-down.md), [full-cluster-stays-full](bug-full-cluster-stays-full.md),
   [no-controller-unexplained](bug-no-controller-unexplained.md), [stuck-thread-cannot-refuse](bug-stuck-thread-cannot-refuse.md).
 - **Security holes:** [bounds-can-be-passed](bug-bounds-can-be-passed.md), [guessing-not-slowed](bug-guessing-not-slowed.md),

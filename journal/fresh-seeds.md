@@ -157,3 +157,5 @@ last commit was not met. About one seed in 10,000 failed, each for a new reason,
 | A working tree, with two rounds of syncs | From 43000000, stopped after at least 2,400 seeds | Four, all in the new story of rotting disks |
 | `179ee74` | 0..2000 | 50: after a take-over, a new voter never answered. With slightly other dice, 1449 had a take-over declined for a controller of 22 s before. |
 | `0272723` | From 45000000, stopped between 4,900 and 10,000 seeds | 45000366, [a start that went back](bug-expired-records-return.md); 45000436, [an election without end](bug-repeated-damage-voids-election.md); and 45004921, which is not mended. There a story stops one broker of three while another's clock is two hours behind, so no majority of clocks agrees, and it waits for writes that are refused for their timestamps. |
+| `cc560b7` | 77000000..77015000 | 77007623, [a promise that was not written down](bug-compacted-value-returns.md), which is mended |
+| `806633e` | 78000000..78030000 | Four, none of them mended. 78023879 is [a tombstone that went early](bug-tombstone-goes-within-the-lag.md). 78017661 is [a demoted leader that keeps its partition](bug-demoted-leader-keeps-it.md). 78009469 looks like [a restart on full disks](bug-full-restart-hides-the-tail.md). In 78019261 the check of tombstones asks too much: a leader served a value whose tombstone later values had replaced, and a reader goes on to those. That check is unchanged. |

@@ -51,8 +51,16 @@ These are the runs of `.ci/run` itself, each from a fresh clone:
 | `762b891` | Quiet during the tests on real processes | Passed, in 713 s |
 | `51b49a6` | Quiet | Passed, in 718 s |
 | `51b49a6` | Quiet | Passed, in 721 s |
+| `cc560b7` | Beside two storms, two audits and 16 threads of seeds, at a load of up to 231 | Passed, in 1,067 s |
 
-So the suite has not yet passed five times out of five, nor once beside other work.
+So the suite has passed once beside other work, and not yet five times out of five. Five more runs were in a kept checkout, while fixes were being merged:
+
+| Commit | Verdict |
+|---|---|
+| `69fa3a5`, `6261b2d` | **Failed** at a lint, each |
+| With the first fixes, at a load of up to 385 | **Failed:** four seeds, two expected texts, eight fault tests and a login, [below](#the-rig-starved-its-own-brokers). It was ended early. |
+| `04dfcf1`, with a higher priority | **Failed:** an expected text, and the memory that a new topic takes. Both were mended in the brokers. |
+| `228b258`, with a higher priority | **Failed:** the same two, and a planted bug that no longer applied |
 
 ## A starved run
 
@@ -98,7 +106,7 @@ The second round of syncs does not hide a slow broker. We ran the tests of `slow
 Where they passed, both took about as long to relieve the victim: 4 to 6 s when the machine was least busy, and mostly 30 s or more otherwise.
 
 Two runs of `.ci/run` were beside all other work. With one session's share, at a load of up to 385, eight of 132 fault tests and the login beside a flood failed: the deaf broker, the hung disk, the three of `slow`, the proxy (10.1 s), and two in which one request
-of the rig took over 2 s. With a higher priority, at `04dfcf1`, all 133 passed. **No run has yet been made beside a load of just half the cores.**
+of the rig took over 2 s. With a higher priority, at `04dfcf1`, all 133 passed.
 
 ## Marks and scripts, when the dice change
 

@@ -29,3 +29,10 @@ fn one_seed_gives_one_trace() {
         fingerprints.push(first.fingerprint);
     }
 }
+
+/// `journal/bug-tombstone-goes-within-the-lag.md`. A change to the brokers' dice may hide it, and it then needs a script.
+#[test]
+#[should_panic(expected = "is gone, which no setting in force allowed")]
+fn a_tombstone_outlasts_a_lag_that_was_raised_after_its_first_pass() {
+    run_seed(78023879).unwrap();
+}
