@@ -2,7 +2,7 @@
 
 **Status:** partly fixed. **Kind:** B.
 
-**What is left:** A replica that was away through a take-over, or through more than eight unvouched elections, and that has been replaced or has fallen behind its leader's start by the time it returns, may raise an alarm for records that the cluster still has. Nothing is lost: compare the file with the topic. `a_log_that_has_missed_many_elections_is_doubted_no_further_than_they_call_for` is expected to fail.
+**What is left:** A replica that was away through a take-over, or through more than eight unvouched elections, and that has been replaced or has fallen behind its leader's start by the time it returns, may raise an alarm for records that the cluster still has. Three seeds of 100,000 raise a false alarm for reasons that were not traced. Nothing is lost: compare the file with the topic. `a_log_that_has_missed_many_elections_is_doubted_no_further_than_they_call_for` is expected to fail.
 
 A loss alarm says that records may be lost. A log that is compared with its leader's raises one only for committed records that the leader lacks. False ones come from logs that are dropped without being compared,
 which go by what the partition's lineage says of the elections that they missed.

@@ -13,4 +13,9 @@ The partition then waits for an in-sync replica that is down, or for `shoal forc
 `own_word::two_old_disks_do_not_outvote_a_copy_that_is_up_and_out_of_sync` fails with the planted bug `live-copy-is-not-asked`, and the case of that name failed before the fix.
 The cost: after a blackout, a partition whose out-of-sync replica stays down gets its leader only once that broker is fenced, or after 5 s.
 
+The storm's seed 610622 still lost acknowledged records with that fix, at `36d4e0e`: 36 offsets of one partition, which were set aside with an alarm. A take-over had come before the election, and was counted as having given up every record,
+so the live copy's word was void. Now only an election gives records up. `own_word::nor_do_they_after_a_take_over` lost a record without that. That it was the storm's cause is inferred from the brokers' logs.
+The cost: if a take-over forgets an override, a copy from before that override can make the partition wait for another.
+An independent check, by reading, found no new loss. It found that a take-over again voids the live copy's word once more than eight unvouched elections have merged it with another.
+
 A removed replica has no role, and so sends no report. To ask it was not built; [an override has the same gap](bug-removed-copy-is-only-set-aside.md).

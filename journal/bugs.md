@@ -104,10 +104,10 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [slow-broker-fails-readiness](bug-slow-broker-fails-readiness.md), [sometimes-in-time](bug-sometimes-in-time.md),
   [unlisted-client-waits](bug-unlisted-client-waits.md).
 
-## Tried without success (2)
+## Tried without success (3)
 
 - **Crashes and hangs:** [librdkafka-deadlock](bug-librdkafka-deadlock.md).
-- **Other broken promises:** [flood-refuses-writes](bug-flood-refuses-writes.md).
+- **Other broken promises:** [flood-refuses-writes](bug-flood-refuses-writes.md), [starved-failover-is-late](bug-starved-failover-is-late.md).
 
 ## No fix is possible (14)
 
@@ -119,17 +119,18 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [refused-voter-cannot-stand-in](bug-refused-voter-cannot-stand-in.md), [refused-write-takes-effect](bug-refused-write-takes-effect.md),
   [stock-clients-wait-a-minute](bug-stock-clients-wait-a-minute.md), [wiped-plus-dead-stops](bug-wiped-plus-dead-stops.md).
 
-## There was no time for these (15)
+## There was no time for these (17)
 
 - **Lost data:** [tombstone-goes-within-the-lag](bug-tombstone-goes-within-the-lag.md).
 - **Crashes and hangs:** [damaged-full-disk-stays-down](bug-damaged-full-disk-stays-down.md), [full-cluster-stays-full](bug-full-cluster-stays-full.md),
-  [no-controller-unexplained](bug-no-controller-unexplained.md), [stuck-thread-cannot-refuse](bug-stuck-thread-cannot-refuse.md).
+  [no-controller-unexplained](bug-no-controller-unexplained.md), [spin-after-a-flood](bug-spin-after-a-flood.md),
+  [stuck-thread-cannot-refuse](bug-stuck-thread-cannot-refuse.md).
 - **Security holes:** [bounds-can-be-passed](bug-bounds-can-be-passed.md), [guessing-not-slowed](bug-guessing-not-slowed.md),
   [peer-flood-replaces-controller](bug-peer-flood-replaces-controller.md).
 - **Other broken promises:** [broken-hook-stops-brokers](bug-broken-hook-stops-brokers.md), [demoted-leader-keeps-it](bug-demoted-leader-keeps-it.md),
   [former-controller-bars-take-over](bug-former-controller-bars-take-over.md), [other-clients-wait](bug-other-clients-wait.md),
-  [removed-copy-is-only-set-aside](bug-removed-copy-is-only-set-aside.md), [slow-and-lossy-leader](bug-slow-and-lossy-leader.md),
-  [upgrade-never-run](bug-upgrade-never-run.md).
+  [rare-seeds-stall](bug-rare-seeds-stall.md), [removed-copy-is-only-set-aside](bug-removed-copy-is-only-set-aside.md),
+  [slow-and-lossy-leader](bug-slow-and-lossy-leader.md), [upgrade-never-run](bug-upgrade-never-run.md).
 
 ## Not bugs (1)
 

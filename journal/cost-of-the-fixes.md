@@ -49,3 +49,14 @@ No run had a failed write or a violation, and no leader moved.
 | | Copies that left an in-sync set | None | None |
 
 **So a write takes about half as long again.**
+
+These runs did take turns. The host was short of CPU during the last two of `8dca57b`, so only the first pair compares well. No run had a failed write or a violation.
+
+| | | `a6a1108` | `8dca57b` |
+|---|---|--:|--:|
+| `steady` | The writes' median, in ms | 11.4, 11.0, 12.0 | 15.8, 18.9, 25.5 |
+| | The writes' p99, in ms | 34, 29, 36 | 45, 103, 44 |
+| | CPU a message, in µs | 112, 102, 109 | 110, 110, 103 |
+| `rack-loss-stock` | The writes' p99, in ms | 44, 59, 59 | 49, 105, 111 |
+| | The longest wait, in ms | 703, 832, 724 | 520, 905, 1,109 |
+| | Until new leaders, in s | 0.27, 0.25, 0.28 | 0.24, 0.27, 0.24 |

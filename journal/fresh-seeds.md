@@ -159,3 +159,4 @@ last commit was not met. About one seed in 10,000 failed, each for a new reason,
 | `0272723` | From 45000000, stopped between 4,900 and 10,000 seeds | 45000366, [a start that went back](bug-expired-records-return.md); 45000436, [an election without end](bug-repeated-damage-voids-election.md); and 45004921, which is not mended. There a story stops one broker of three while another's clock is two hours behind, so no majority of clocks agrees, and it waits for writes that are refused for their timestamps. |
 | `cc560b7` | 77000000..77015000 | 77007623, [a promise that was not written down](bug-compacted-value-returns.md), which is mended |
 | `806633e` | 78000000..78030000 | Four, none of them mended. 78023879 is [a tombstone that went early](bug-tombstone-goes-within-the-lag.md). 78017661 is [a demoted leader that keeps its partition](bug-demoted-leader-keeps-it.md). 78009469 looks like [a restart on full disks](bug-full-restart-hides-the-tail.md). In 78019261 the check of tombstones asks too much: a leader served a value whose tombstone later values had replaced, and a reader goes on to those. That check is unchanged. |
+| `806633e` | 78030000..78100000 | Eleven, none of them mended. 78031588 looks like 78019261. Three are [a thread that spins](bug-spin-after-a-flood.md), and four are [stalls and an address](bug-rare-seeds-stall.md). 78071396, 78077536 and 78093025 raise [an alarm though nothing was lost](bug-false-loss-alarms.md), and were not traced. So 15 of 100,000 seeds fail. |

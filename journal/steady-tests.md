@@ -52,6 +52,7 @@ These are the runs of `.ci/run` itself, each from a fresh clone:
 | `51b49a6` | Quiet | Passed, in 718 s |
 | `51b49a6` | Quiet | Passed, in 721 s |
 | `cc560b7` | Beside two storms, two audits and 16 threads of seeds, at a load of up to 231 | Passed, in 1,067 s |
+| `8dca57b` | Beside a storm and 32 threads of seeds | **Failed:** [the deaf broker took 7.0 s](bug-starved-failover-is-late.md) |
 
 So the suite has passed once beside other work, and not yet five times out of five. Five more runs were in a kept checkout, while fixes were being merged:
 

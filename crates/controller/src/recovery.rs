@@ -143,7 +143,7 @@ impl Reports {
     /// gave up do not count, and a high watermark that is no more than its log's start shows nothing.
     fn is_contradicted(&self, image: &Image, id: PartitionId, winner: &LogReport) -> bool {
         self.current(image, id).map(|heard| heard.report).any(|other| {
-            let given_up = image.lineage(id).and_then(|lineage| lineage.doubtful_from(other.stamp));
+            let given_up = image.lineage(id).and_then(|lineage| lineage.given_up_from(other.stamp));
             let committed = given_up.map_or(other.committed, |from| from.min(other.committed));
             committed > other.start && committed > winner.end.max(winner.committed)
         })

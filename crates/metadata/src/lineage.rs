@@ -55,7 +55,14 @@ impl Lineage {
         self.recoveries.iter().filter(|&&(began, _)| Some(began) > epoch).map(|&(_, end)| end.max(0)).min()
     }
 
-    /// The same for the log of a replica that has been removed, and that knows its records below `committed` to be committed.
+    /// The offset from which an election is known to have given up the records of such a log. A take-over gives up none.
+    pub fn given_up_from(&self, epoch: Option<LeaderEpoch>) -> Option<Offset> {
+        let elections =
+            self.recoveries.iter().filter(|&&(began, end)| Some(began) > epoch && end != TAKE_OVER);
+        elections.map(|&(_, end)| end).min()
+    }
+
+    /// As [`Self::doubtful_from`], for the log of a replica that has been removed, and that knows its records below `committed` to be committed.
     /// If the removal came before a take-over, every replica that the take-over trusted had those.
     pub fn doubtful_in_removed(
         &self,

@@ -331,6 +331,31 @@ fn two_old_disks_do_not_outvote_a_copy_that_is_up_and_out_of_sync() {
     });
 }
 
+/// A take-over gives up decisions, and no records.
+#[test]
+fn nor_do_they_after_a_take_over() {
+    apart(async |sim| {
+        let [lost @ .., heir, outsider] = voters::<5>(sim).await;
+        let (partition, mut producer) = written(sim, "t", &[C, A, B, outsider]).await;
+        let copies = [A, B].map(|broker| sim.copy_disks(broker));
+        let last = producer.write().await;
+        drop_follower(sim, &partition, outsider).await;
+        lost.iter().for_each(|&broker| sim.cut_power(broker));
+        sim.cut_power(C);
+        copies.iter().for_each(|copy| sim.restore(copy, Drive::BOTH));
+        [outsider, A, B].into_iter().for_each(|broker| sim.start(broker));
+        sim.sleep(secs(5)).await;
+        sim.restart_with_take_over(heir);
+        sim.expect(FAILOVER, "it takes over", || sim.controller() == Some(heir)).await;
+        sim.expect(FAILOVER, "the election begins", || sim.leader_of(&partition).is_none()).await;
+        sim.expect_throughout(FOR_GOOD, "nobody leads", || sim.leader_of(&partition).is_none()).await;
+
+        sim.start(C);
+        assert_eq!(sim.within(FAILOVER, "writes resume", producer.write()).await, last + 1);
+        lost.iter().for_each(|&broker| sim.wipe(broker, Drive::BOTH));
+    });
+}
+
 /// A known bug: `journal/bug-live-copy-is-not-asked.md`.
 #[test]
 #[should_panic(expected = "no old disk leads")]
