@@ -53,8 +53,11 @@ These are the runs of `.ci/run` itself, each from a fresh clone:
 | `51b49a6` | Quiet | Passed, in 721 s |
 | `cc560b7` | Beside two storms, two audits and 16 threads of seeds, at a load of up to 231 | Passed, in 1,067 s |
 | `8dca57b` | Beside a storm and 32 threads of seeds | **Failed:** [the deaf broker took 7.0 s](bug-starved-failover-is-late.md) |
+| `8dca57b` | Beside cases and builds | Passed, in 799 s. A third run was ended at its start. |
+| `eaaf552` | Beside one storm | Passed, in 784 s |
+| `eaaf552` | Quiet | Passed, in 768 s |
 
-So the suite has passed once beside other work, and not yet five times out of five. Five more runs were in a kept checkout, while fixes were being merged:
+So the suite has passed beside other work, but not yet five times out of five. Five more runs were in a kept checkout, while fixes were being merged:
 
 | Commit | Verdict |
 |---|---|
