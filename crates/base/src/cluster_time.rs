@@ -124,7 +124,14 @@ impl Timekeeper {
 
     /// What to write into a record that bears the broker's time. Our own clock is the more precise, if it is right.
     pub fn timestamp(&self, now: Now) -> i64 {
-        let date_ms = self.time(now).unix_ms;
+        let date_ms = match &self.date {
+            // A wall clock that is set back stops the time that has surely passed. Retention counts from the
+            // timestamp, which must therefore not be early.
+            Some(date) if now.unix_ms < date.as_of.unix_ms => {
+                date.unix_ms.saturating_add((now.at - date.as_of.at).as_millis() as i64)
+            }
+            _ => self.time(now).unix_ms,
+        };
         if date_ms.abs_diff(now.unix_ms) <= Date::TOLERANCE_MS { now.unix_ms } else { date_ms }
     }
 
@@ -169,6 +176,16 @@ mod tests {
             let expected = if agreed_before && agreed_after { WEEK_MS } else { 20 };
             assert_eq!(after.since(before).as_millis() as i64, expected);
         }
+    }
+
+    #[test]
+    fn timestamps_go_on_when_the_wall_clock_is_set_back() {
+        let mut keeper = Timekeeper::default();
+        keeper.set_date(Date { agreed: true, ..Date::by_own_clock(now(0, WEEK_MS)) });
+        assert_eq!(keeper.timestamp(now(900, 900)), WEEK_MS + 900);
+        // A jump forward, of either clock, moves no timestamp.
+        assert_eq!(keeper.timestamp(now(900, 2 * WEEK_MS)), WEEK_MS + 900);
+        assert_eq!(keeper.timestamp(now(WEEK_MS, WEEK_MS + 900)), WEEK_MS + 900);
     }
 
     #[test]
