@@ -1,7 +1,16 @@
 # rare-seeds-stall
 
-**Status:** open, no time. **Kind:** E.
+**Status:** fixed. **Kind:** E.
 
-**What is left:** In four seeds of 100,000, a partition had no working leader for 15 s, a broker did not register in time, or a floating address led to the wrong broker. The causes are not known. No record is known to be lost by them. `a_leader_that_is_of_no_use_is_replaced_in_a_rare_seed_too` is expected to fail.
+Four seeds of 100,000 failed at `806633e`, and again at `eaaf552`. Each had a cause of its own, and has a script that was seen to fail without its fix, unless the check was at fault.
 
-The seeds are 78067319 and 78094306 (no leader), 78053579 (no registration) and 78039099 (the address), at `806633e`. None was traced, and they probably have different causes.
+| Seed | What failed | The cause |
+|---|---|---|
+| 78067319 | No working leader for 15 s | [A link that hung one way passed its trial](bug-half-hung-link-passes-its-trial.md). |
+| 78094306 | No leader for 15 s | [A new controller waited all over for a report](bug-election-waits-twice.md). |
+| 78039099 | An address led to the wrong broker | [A broker was admitted after its address was retired](bug-retired-address-admitted.md). |
+| 78053579 | No registration within 5 s of a take-over | The check, as follows. |
+
+The voter that took over had been fenced just before the others were lost, and one of those had inherited its floating address. A broker waits for such an heir to give the address up or to be fenced, since the heir
+may be adding it at that moment. The fence took 6.3 s, because new voters were seated meanwhile and had to see the silence for themselves, and the broker registered 6 ms later.
+No promise gives 5 s for that. The check now allows up to 10 s for the fence, only where the metadata shows that a voter which the run cut off had that address, and counts the 5 s from there.

@@ -1,17 +1,17 @@
 # repeated-damage-voids-election
 
-**Status:** partly fixed. **Kind:** E.
-
-**What is left:** A broker that finds damage while it receives no metadata ends that partition's epoch several times a second, until its metadata arrives. The partition keeps its leader and loses nothing, but its clients have to retry. `damage::a_damaged_copy_that_hears_no_metadata_ends_only_one_epoch` is expected to fail.
+**Status:** fixed. **Kind:** E.
 
 In seed 45000436 of `0272723`, two replicas had restarted and were well. The third got its metadata 30 s late, and found damage. The partition had no leader for over 15 s.
 
-A broker repeats its report of damage until it hears that it is no longer trusted, and the controller began a new epoch for each one. That voided the reports of the other two, before they had waited their second for the third.
+A broker repeated its report of damage until it heard that it was no longer trusted, and the controller began a new epoch for each one. That voided the reports of the other two, before they had waited their second for the third.
 
 The controller now ignores such a report if the partition has no leader, the copy is not trusted, and it has reported no log in this epoch (`controller/src/in_sync.rs`). There is then nothing of its own to void. That is the same as losing the message,
 which can happen anyway. `damage::a_damaged_copy_that_hears_no_metadata_holds_up_no_election` failed without the fix. It costs nothing.
 
-Under a leader, a repeat must still begin an epoch, since the controller cannot tell it from new damage to a copy that is about to be vouched for. A report that named its epoch would cure that, and was not built.
+Under a leader, a repeat must still begin an epoch, since the controller cannot tell it from new damage to a copy that is about to be vouched for. So such a broker went on ending that partition's epoch several times a second.
+It now repeats a report only after an echo, which shows that its metadata is current and the report was therefore lost (`replication/src/damage.rs`). `damage::a_damaged_copy_that_hears_no_metadata_ends_only_one_epoch` failed
+without that. A lost report is repeated one round trip later than before, and not at all by a broker that gets no metadata, which is demoted for that. A report that named its epoch would have done as well, but would have changed the protocol.
 
 The model of the replicas skips the new epoch for any such copy, reported or not, and its quick checks pass.
 

@@ -131,7 +131,20 @@ be in place within a minute of such a take-over, which nothing had demanded. Unt
 onto it, and ten seconds later the old replica deleted its log, as the metadata said. The run then mounted the real disk, which hid the only copy, and the cluster raised its alarm. The check still counted the old
 replica as a holder, and blamed it. It now excuses a record whose last copy was the partition's only replica, on the disk that the run takes away, and only if an alarm is open. No script retells these seeds.
 
-### The sweeps
+## The rest of 100,000
+
+These failed at `eaaf552`, or at the commit that is named. The seeds about tombstones and false alarms are told of in those bugs' entries.
+
+| Seeds | The cause |
+|---|---|
+| 78067319, 78094306, 78039099 and 78053579 | [Three faults of the system, and one of a check](bug-rare-seeds-stall.md). |
+| 78017661 | [A reassignment brought back a demoted leader](bug-demoted-leader-comes-back.md). |
+| 78064033, 78072337 and 78088217 | [The check for a spinning thread](bug-spin-after-a-flood.md). |
+| 78009469 and 91021478 | [A known bug](bug-full-restart-hides-the-tail.md), which is not fixed, on a disk that its excuse did not cover. |
+| 45004921 at `0272723` | All three clocks were behind, by two hours or more, so the brokers rightly refused the clients' timestamps. Healing has since left too few clocks behind for that. `cleanup::healing_leaves_clocks_by_which_any_two_brokers_take_writes` fails without that rule. |
+| 22019406 at `a1e97be` | A removed replica keeps its log for 10 s before it sets records aside, and the check looked after 9 s and called them destroyed. It now waits for such logs to go, and fails if they take over 12 s. |
+
+## The sweeps
 
 Each was stopped when a fix made it out of date, and one that was stopped at an unknown point is given as far as it is known to have run. The aim of 100,000 seeds on the
 last commit was not met. About one seed in 10,000 failed, each for a new reason, so a longer sweep should be expected to find more.

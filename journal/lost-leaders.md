@@ -21,7 +21,7 @@ gets a leaderless epoch and the usual election, which the old leader wins only i
 ## What a working link is
 
 Silence is not enough. A link that loses only large packets carries its greetings, hangs at the first batch, and is made anew. So a link that follows
-one that has ended is *on trial* until it has answered at the age of 1 s, and the 4 s run on meanwhile.
+one that has ended is *on trial* until it has [answered](bug-half-hung-link-passes-its-trial.md) at the age of 1 s, and the 4 s run on meanwhile.
 
 Our first rule began a trial only after 4 s of silence. It passed in the simulator and failed on real processes, where the sender's kernel ends such a
 connection after 3 s. The simulator's streams now end so too, and showed the same failure before the rule was changed.

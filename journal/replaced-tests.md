@@ -637,6 +637,17 @@ A restart of the process [no longer makes a voter a suspect](heirs.md). So that 
 | The model's `RecordDamage` | It begins no epoch for a copy that is not trusted and has not reported, while there is no leader. | Its first form left out the report, and an independent check found it unsafe by reading. It now has the rule that the check asked for, which is the controller's. |
 | The simulator's seeds | 6% run on crowded disks, where it was 4%, and most of those upset a rebuild in place of waiting 4 to 16 s. A voter's metadata disk may hang for long. Every disk may fill as a leader dies amid a commit. Four rare faults are likelier. | No check changed. It is wider, and thinner: the plain absence on crowded disks went from 4% of the seeds to 1.8%, and the new faults dilute the others a little. |
 
+## The rest of 100,000 seeds
+
+| Test | Change, and why | Verdict |
+|---|---|---|
+| The check for a thread that spins | A turn that puts a waiting request off for a millisecond or more [counts as work](bug-spin-after-a-flood.md). The limit is the same. | Not yet checked |
+| The registration after a take-over | Its 5 s [count from the fence](bug-rare-seeds-stall.md) of a lost voter that had the survivor's floating address, if there is one. That fence may take 10 s. | Not yet checked |
+| The excuse for an unknown end | It also holds on a disk whose size leaves less than twice the batch that the follower lacks. | Not yet checked. It is weaker, by those cases of [a known bug](bug-full-restart-hides-the-tail.md). |
+| The check of survivors | It waits until removed replicas have dealt with their logs, and demands that they do so within 12 s. | Not yet checked |
+| The pinned seeds 78064033 and 78067319 | Scripts retell them, and pass. | Not yet checked |
+| `a_damaged_copy_that_hears_no_metadata_ends_only_one_epoch` | It was expected to fail, and now passes unchanged. | As strict |
+
 ## What we learnt
 
 Four of the nine tests that were restored had not been touched. A new mechanism, the reserve, had quietly taken their fault away. So when the

@@ -174,10 +174,15 @@ impl<'a> Heirs<'a> {
     }
 }
 
-/// A request to return that was sent before a fence can arrive after it, when an heir has the address.
+/// A request to return that was sent before a fence can arrive after it, when an heir has the address. If that has
+/// been retired meanwhile, the run is still on record as a former holder, until it has heard of the fence.
 fn skips_its_claim(image: &Image, from: BrokerId, request: &Request) -> bool {
+    let has_had_an_address = |broker: &Broker| {
+        broker.registration.floating_ip.is_some()
+            || image.floating_ips().any(|(_, it)| it.former_holders.contains(&run_of(broker)))
+    };
     matches!(request, Request::Return)
-        && image.broker(from).is_some_and(|it| !it.is_live() && it.registration.floating_ip.is_some())
+        && image.broker(from).is_some_and(|it| !it.is_live() && has_had_an_address(it))
 }
 
 fn run_of(broker: &Broker) -> Run {

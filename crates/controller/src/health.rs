@@ -149,11 +149,14 @@ fn readmit(draft: &mut Draft, id: BrokerId) {
 /// may be unable to vouch for them. If two of them have their disks, the partition gets a leaderless epoch instead,
 /// in which they can vouch for each other, just as they would if the leader were dead.
 pub fn make_way_for_restarted(draft: &Draft, partition: &mut Partition) {
-    if partition.leader.is_some_and(|leader| draft.is_demoted(leader)) && can_elect_another(draft, partition)
-    {
+    if partition.leader.is_some_and(|leader| must_make_way(draft, partition, leader)) {
         mark!("controller: a demoted leader makes way for restarted replicas");
         partition.leader = None;
     }
+}
+
+pub fn must_make_way(draft: &Draft, partition: &Partition, broker: BrokerId) -> bool {
+    draft.is_demoted(broker) && can_elect_another(draft, partition)
 }
 
 /// Whether two members besides the leader serve, and have their disks.

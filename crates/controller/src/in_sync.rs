@@ -51,8 +51,7 @@ pub fn distrust(draft: &mut Draft, reports: &Reports, broker: BrokerId, damaged:
     for &id in damaged {
         let Some(before) = draft.image().partition(id).cloned() else { continue };
         let Some(at) = before.brokers().position(|holder| holder == broker) else { continue };
-        // A broker repeats this until it hears that it is not trusted. With nothing of its own to void, a new epoch
-        // would only void the others' reports, again and again.
+        // With nothing of its own to void, a new epoch would only void the others' reports.
         let is_trusted = before.replicas[at].standing == Standing::Trusted;
         if before.leader.is_none() && !is_trusted && reports.of(draft.image(), id, broker).is_none() {
             continue;

@@ -7,7 +7,7 @@ use shoal_base::{BrokerId, LeaderEpoch, PartitionId, TopicId};
 use shoal_metadata::{Duty, Fitness, Motion, Partition, Replica, Standing, Task};
 
 use crate::draft::{Candidate, Draft, Lead};
-use crate::words;
+use crate::{health, words};
 
 /// Restores the rule that a leader is live and trusted, then lets go of whatever replicas it safely can.
 pub fn settle(draft: &Draft, topic: TopicId, partition: &mut Partition) {
@@ -85,7 +85,8 @@ fn elect(draft: &Draft, partition: &mut Partition) {
                 |fitness| fitness > draft.fitness(leader) && Fitness::may(fitness, Task::StoreWrites);
             successor(draft, partition, |broker| is_better(draft.fitness(broker))).or(sitting)
         }
-        None => successor(draft, partition, |_| true),
+        // A demoted broker that has made way for restarted replicas must not take the partition back before they elect.
+        None => successor(draft, partition, |it| !health::must_make_way(draft, partition, it)),
     };
 }
 

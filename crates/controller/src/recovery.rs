@@ -21,7 +21,7 @@ use std::time::Duration;
 
 use rustc_hash::FxHashMap;
 use shoal_base::{BrokerId, LeaderEpoch, Moment, Offset, PartitionId, Sender, mark};
-use shoal_metadata::{Image, Lineage, LogReport, Partition, Replica, Standing};
+use shoal_metadata::{Broker, Image, Lineage, LogReport, Partition, Replica, Standing};
 use smallvec::SmallVec;
 
 use crate::draft::Draft;
@@ -31,6 +31,8 @@ use crate::{floors, leadership, words};
 /// How long two reports wait for that of a third member that is up, or may be starting after a blackout. If both came
 /// from old disks, it saves a loss. Twice this is still within the time that is promised for a new leader.
 const WAIT_FOR_ALL: Duration = Duration::from_secs(5);
+/// A broker that can report does so within this time of hearing of a new controller.
+const TIME_TO_REPORT: Duration = Duration::from_secs(1);
 const EPOCH_LEAP: i32 = 10_000;
 
 #[derive(Default)]
@@ -153,6 +155,22 @@ impl Reports {
         self.heard.get(&id).into_iter().flatten().filter(|heard| counts(image, heard.from, &heard.report))
     }
 
+    /// Whether this controller found the election open, and the broker's demotion, which is likely to have begun it, is
+    /// as old as a whole wait. To notice a stall and then to wait twice would take longer than is promised for a new leader.
+    fn was_awaited_before(&self, draft: &Draft, id: PartitionId, broker: BrokerId) -> bool {
+        let (now, history) = (draft.now(), draft.history);
+        let is_inherited =
+            |it: &Heard| it.since - history.term_began < TIME_TO_REPORT && now - it.since >= TIME_TO_REPORT;
+        let is_of_age = |it: &Broker| {
+            (history.unchanged_for(it, WAIT_FOR_ALL)..history.unchanged_for(it, 3 * WAIT_FOR_ALL))
+                .contains(&now)
+        };
+        draft.is_demoted(broker)
+            && draft.image().broker(broker).is_some_and(is_of_age)
+            && !history.is_after_blackout(now)
+            && self.current(draft.image(), id).any(is_inherited)
+    }
+
     fn winner(
         &self,
         draft: &Draft,
@@ -216,11 +234,16 @@ impl Reports {
                 true => allowed(member.broker),
                 false => draft.history.is_after_blackout(draft.now()),
             };
+            let is_awaited = |member: &Replica| {
+                report(member).is_none()
+                    && may_report(member)
+                    && !self.was_awaited_before(draft, id, member.broker)
+            };
             let has_sound_disk = members().filter(is_witness).any(|member| !image.may_be_old(member.broker));
             mark!("controller: an election waits because two disks may be old", if !has_sound_disk && members().filter(is_witness).count() > 1);
             members().filter(is_witness).count() >= Partition::WITNESSES
                 && has_sound_disk
-                && (has_waited || members().all(|member| report(member).is_some() || !may_report(member)))
+                && (has_waited || !members().any(is_awaited))
         };
         mark!("controller: an election waits because copies are blank", if !wins && partition.blank().count() > 1);
         wins.then_some((winner, furthest))

@@ -16,6 +16,7 @@ use crate::Replicas;
 use crate::context::{Asked, Context};
 use crate::message::{Mending, Message, Session};
 use crate::patience::ASK_AGAIN;
+use crate::review::Asks;
 use crate::role::Role;
 
 /// Patches take no credit on their link, so only a few are asked for at a time.
@@ -32,7 +33,7 @@ const MOST_VAIN_YIELDS: u32 = 3;
 
 #[derive(Default)]
 pub struct Damage {
-    asked: Asked,
+    report: Report,
     /// When we last led with records that we cannot pass on, so that we must lose the next election.
     stranding_at: Option<Moment>,
     is_yielding_an_election: bool,
@@ -48,6 +49,37 @@ pub struct Damage {
     late_answers: u32,
     /// Replicas that could not supply an offset, although it had been wanted for long, and where what they lack ends.
     lacking: BTreeMap<(Offset, BrokerId), Offset>,
+}
+
+/// Each report of damage ends an epoch. So it is repeated only once an echo shows that the last one was lost, and not
+/// merely that our metadata is late.
+#[derive(Default)]
+enum Report {
+    #[default]
+    Unsent,
+    Sent(Asked),
+    AwaitsEcho(u64),
+}
+
+impl Report {
+    /// Whether to report now. If so, notes it as done.
+    fn is_due(&mut self, cx: &mut Context) -> bool {
+        match self {
+            Self::Sent(asked) => {
+                if asked.again(cx) {
+                    *self = Self::AwaitsEcho(cx.next_round());
+                }
+                false
+            }
+            Self::AwaitsEcho(round) if cx.echoed < *round => false,
+            Self::Unsent | Self::AwaitsEcho(_) => {
+                let mut asked = Asked::default();
+                asked.again(cx);
+                *self = Self::Sent(asked);
+                true
+            }
+        }
+    }
 }
 
 impl Damage {
@@ -97,7 +129,7 @@ impl Role {
 
 impl Replicas {
     /// Adds the partitions whose damage the controller should hear of now.
-    pub(crate) fn review_damage(&mut self, to_report: &mut Vec<PartitionId>) {
+    pub(crate) fn review_damage(&mut self, asks: &mut Asks) {
         let cx = &mut self.cx;
         self.damaged.retain(|&id, _| cx.store.log(id).is_some_and(|log| log.is_damaged()));
         for (&id, damage) in &mut self.damaged {
@@ -121,12 +153,11 @@ impl Replicas {
             let trusted = replicas.filter(|r| r.standing == Standing::Trusted && cx.image.is_live(r.broker));
             let (ours, others): (Vec<_>, Vec<_>) =
                 trusted.map(|r| r.broker).partition(|&broker| broker == cx.me.id);
-            if !ours.is_empty()
-                && cx.needs_mending(id)
-                && (damage.yields(cx.now.at) || !others.is_empty())
-                && damage.asked.again(cx)
-            {
-                to_report.push(id);
+            if ours.is_empty() {
+                damage.report = Report::Unsent;
+            } else if cx.needs_mending(id) && (damage.yields(cx.now.at) || !others.is_empty()) {
+                asks.damage.extend(damage.report.is_due(cx).then_some(id));
+                asks.needs_echo |= matches!(damage.report, Report::AwaitsEcho(_));
             }
         }
         self.ask_for_patches();

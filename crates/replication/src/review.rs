@@ -17,7 +17,7 @@ pub struct Asks {
     pub floors: Vec<(PartitionId, LeaderEpoch, Floor)>,
     pub needs_echo: bool,
     reports: Vec<LogReport>,
-    damage: Vec<PartitionId>,
+    pub damage: Vec<PartitionId>,
     verified: Vec<(PartitionId, u32)>,
 }
 
@@ -69,7 +69,7 @@ impl Replicas {
         watched.dedup();
         watched.retain(|&id| self.review_partition(id, &mut asks));
         self.cx.watched.append(&mut watched);
-        self.review_damage(&mut asks.damage);
+        self.review_damage(&mut asks);
         self.review_verifications(&mut asks.verified);
         self.report_deletions(outputs);
         self.ask_for_echo(asks.needs_echo, outputs);

@@ -36,17 +36,3 @@ fn one_seed_gives_one_trace() {
 fn a_tombstone_outlasts_a_lag_that_was_raised_after_its_first_pass() {
     run_seed(78023879).unwrap();
 }
-
-/// `journal/bug-spin-after-a-flood.md`. The same goes for this seed.
-#[test]
-#[should_panic(expected = "the Data thread of broker 0 spins")]
-fn the_data_thread_rests_after_a_flood() {
-    run_seed(78064033).unwrap();
-}
-
-/// `journal/bug-rare-seeds-stall.md`. The same goes for this seed.
-#[test]
-#[should_panic(expected = "has had no working leader")]
-fn a_leader_that_is_of_no_use_is_replaced_in_a_rare_seed_too() {
-    run_seed(78067319).unwrap();
-}

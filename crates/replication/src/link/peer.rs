@@ -24,7 +24,8 @@ const SECOND_TO_DIAL: Duration = Duration::from_millis(700);
 const DIAL_TIMEOUT: Duration = Duration::from_secs(3);
 
 /// After a link has ended, the next must still answer at this age before we believe in it. One that loses only
-/// large packets carries its greetings, and then hangs as the last did.
+/// large packets carries its greetings, and then hangs as the last did. Only credit is an answer: whatever else the peer
+/// says also arrives while our own direction hangs.
 const TRIAL: Duration = Duration::from_secs(1);
 /// A link on trial has failed once it has been silent for this long.
 const SILENCE_ON_TRIAL: Duration = Duration::from_millis(500);
@@ -166,6 +167,7 @@ impl Peer {
         if let Some(link) = &mut self.link {
             link.credited = link.credited.saturating_add(bytes as u64).min(link.sent);
             link.answer_times.note_credit(now, link.credited, link.sent);
+            self.on_trial_since.take_if(|_| now - link.since >= TRIAL);
         }
     }
 
@@ -184,7 +186,6 @@ impl Peer {
         let Some(link) = &mut self.link else { return };
         link.receiving = None;
         self.silent_since = (link.credited < link.sent).then_some(now);
-        self.on_trial_since.take_if(|_| now - link.since >= TRIAL);
         self.suspected = false;
         self.redial = FIRST_REDIAL;
     }

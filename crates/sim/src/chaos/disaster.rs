@@ -99,7 +99,7 @@ impl Disaster<'_> {
 
         let knows_what_is_blank = matches!(self.kind, Kind::BlankLogs | Kind::OldMetadata);
         let serves_survivors = (self.kind == Kind::BlankLogs || is_restored) && !is_impatient;
-        survivors.check(sim, Demands { knows_what_is_blank, serves_survivors });
+        survivors.check(sim, Demands { knows_what_is_blank, serves_survivors }).await;
     }
 
     /// Returns the clients, which may still be writing, and a copy of all disks from one earlier moment.

@@ -64,7 +64,7 @@ async fn unfold(sim: &Sim, replicas: &[BrokerId]) {
     _ = sim.elect_preferred_leaders().await;
     sim.audit().await;
     sim.sleep(secs(2)).await;
-    survivors.check(sim, Demands { knows_what_is_blank: true, serves_survivors: false });
+    survivors.check(sim, Demands { knows_what_is_blank: true, serves_survivors: false }).await;
 }
 
 async fn write(sim: &Sim, dice: &mut Dice, partition: &TopicPartition) {

@@ -64,9 +64,17 @@ async fn unfold(sim: &Sim) {
         sim.waive_lost_decisions();
     }
 
+    let has_its_address = |&&voter: &&BrokerId| {
+        let address = best.broker(heir).and_then(|it| best.floating_ip(it.registration.floating_ip?));
+        address.is_some_and(|it| it.holder.iter().chain(&it.former_holders).any(|&(id, _)| id == voter))
+    };
+    let keepers = Vec::from_iter(lost.iter().filter(has_its_address).copied());
     sim.restart_with_take_over(heir);
     let has_taken_over = || sim.controller() == Some(heir) && take_overs(&sim.image()) == 1;
     sim.expect(secs(5), "the survivor takes over, with an alarm", has_taken_over).await;
+    // It must not take its address from a broker that may still be adding it.
+    let is_free = || sim.belief_of(heir).is_trusted || !keepers.iter().any(|&it| sim.image().is_live(it));
+    sim.expect(secs(10), "the lost voter that had its floating address is fenced", is_free).await;
     sim.expect(secs(5), "it registers", || sim.belief_of(heir).is_trusted).await;
     check_take_over(&last, &best, &sim.image(), heir);
     // Two that returned together could elect each other, which is why the documents say that they must stay off.
@@ -82,7 +90,7 @@ async fn unfold(sim: &Sim) {
         }
         sim.settle().await;
         sim.sleep(secs(8)).await;
-        survivors.check(sim, Demands { knows_what_is_blank: true, serves_survivors: false });
+        survivors.check(sim, Demands { knows_what_is_blank: true, serves_survivors: false }).await;
         sim.expect_addresses_in_place().await;
         return keeps_its_promises_again(sim).await;
     }

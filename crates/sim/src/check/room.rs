@@ -92,10 +92,14 @@ impl Sim {
             let disk = world.machine(leader).device(Drive::Logs).disk.copy();
             let mut store = Store::recover_with(&disk, world.setup.storage).ok()?;
             let next = audit::read(&mut store, &disk, id, ours.end, theirs.end)?.first()?.len();
-            Some(!world.process(broker)?.data.replicas().store().can_store(next))
+            let device = world.machine(broker).device(Drive::Logs);
+            // A batch goes into the journal and into a segment, so one can be too large for a disk that is not yet full.
+            let needed = device.disk.used_bytes() + world.setup.storage.margin() + 2 * next as u64;
+            let is_small = world.is_full(broker) || device.size.is_some_and(|size| size < needed);
+            Some(is_small && !world.process(broker)?.data.replicas().store().can_store(next))
         };
         let mut suspects = state.replicas.iter().filter(|it| it.standing == Standing::Suspect);
-        suspects.any(|it| is_short(it.broker) == Some(true) && self.world().is_full(it.broker))
+        suspects.any(|it| is_short(it.broker) == Some(true))
     }
 
     /// With every broker up, however full its disk, a consumer reads all that was acknowledged and learns of the end.

@@ -6,6 +6,7 @@
 //!   and that nothing contradicts: no broker can know of that loss, unless it knows the record to be committed.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 use bytes::Bytes;
 use shoal_base::{Batch, BrokerId, Offset, PartitionId};
@@ -18,7 +19,10 @@ use super::audit::read;
 use super::ledger::RecordId;
 use crate::promise::broken;
 use crate::world::Drive;
-use crate::{Sim, TopicPartition};
+use crate::{Sim, TopicPartition, secs};
+
+/// Brokers keep such a log for 10 s.
+const REMOVED_WITHIN: Duration = secs(12);
 
 /// A record's id is unique among all partitions.
 type Placed = (Offset, RecordId);
@@ -94,7 +98,25 @@ impl Survivors {
         }
     }
 
-    pub fn check(&self, sim: &Sim, demands: Demands) {
+    /// A replica that was removed keeps its log for some seconds, and only then sets aside what it must.
+    async fn await_removals(&self, sim: &Sim) {
+        let is_left = || {
+            let (image, world) = (sim.image(), sim.world());
+            let is_left_at = |broker, id| {
+                world.process(broker).is_some_and(|it| it.data.replicas().store().log(id).is_some())
+                    && image.partition(id).is_some_and(|it| it.replica(broker).is_none())
+            };
+            self.acknowledged.keys().any(|&id| world.brokers().any(|broker| is_left_at(broker, id)))
+        };
+        if is_left() {
+            sim.expect(REMOVED_WITHIN, "the logs of removed replicas go", || !is_left()).await;
+            // Files are reported with the next checkup.
+            sim.sleep(secs(2)).await;
+        }
+    }
+
+    pub async fn check(&self, sim: &Sim, demands: Demands) {
+        self.await_removals(sim).await;
         let image = sim.image();
         let set_aside: BTreeSet<_> = sim.brokers().into_iter().flat_map(|it| set_aside_on(sim, it)).collect();
         for (&id, acknowledged) in &self.acknowledged {

@@ -30,6 +30,8 @@ const NANOS_A_BYTE_ASKED: u32 = 4;
 const LENDING: f64 = 0.1;
 const COSTLY: f64 = 0.02;
 const LONGEST_PARSE: Duration = ms(3);
+/// To look at a waiting request counts as work, if it is then left alone for this long.
+const SHORTEST_REST: Duration = ms(1);
 pub(super) const HONEST_USERS: [&str; 2] = ["app0", "app1"];
 
 #[derive(Default)]
@@ -122,6 +124,7 @@ struct Visitor<'a> {
     lent: &'a mut Vec<ConnectionId>,
     lap: Duration,
     spent: Duration,
+    has_put_off: bool,
     /// Each request that has gone in, and whether it is a write.
     handled: Vec<(ConnectionId, bool)>,
     closed: Vec<ConnectionId>,
@@ -152,7 +155,9 @@ impl Driver<Port> for Visitor<'_> {
     }
 
     fn delay(&mut self, id: ConnectionId, request: &Request) -> Duration {
-        self.plane.delay(self.now.at, id, request)
+        let delay = self.plane.delay(self.now.at, id, request);
+        self.has_put_off |= delay >= SHORTEST_REST;
+        delay
     }
 
     fn handle(&mut self, id: ConnectionId, request: Request) {
@@ -220,10 +225,10 @@ impl World {
         self.nudge(host, Plane::Data);
     }
 
-    /// Gives the clients their part of a turn, and returns the processor's time that this took.
-    pub(super) fn serve_clients(&mut self, host: BrokerId, now: Now) -> Duration {
+    /// Gives the clients their part of a turn, and returns the processor's time that this took, and whether it was work.
+    pub(super) fn serve_clients(&mut self, host: BrokerId, now: Now) -> (Duration, bool) {
         let machine = &mut self.machines[host.0 as usize];
-        let Some(process) = &mut machine.process else { return Duration::ZERO };
+        let Some(process) = &mut machine.process else { return (Duration::ZERO, false) };
         let Clients { scheduler, shares, lent, parsing } = &mut process.clients;
         for id in lent.drain(..) {
             scheduler.update(now.at, id, |port| port.is_lent = false);
@@ -233,11 +238,12 @@ impl World {
         }
 
         let (plane, dice, slowness) = (&mut process.data, &mut self.dice, machine.slowness);
-        let (lap, spent, handled, closed) = Default::default();
-        let mut visitor = Visitor { now, plane, dice, slowness, shares, lent, lap, spent, handled, closed };
+        let (lap, spent, has_put_off, handled, closed) = Default::default();
+        let mut visitor =
+            Visitor { now, plane, dice, slowness, shares, lent, lap, spent, has_put_off, handled, closed };
         scheduler.begin_turn(now.at);
         scheduler.serve(now.at, &mut visitor);
-        let Visitor { spent, handled, closed, .. } = visitor;
+        let Visitor { spent, has_put_off, handled, closed, .. } = visitor;
 
         while let Some(job) = scheduler.next_parse_job(now.at) {
             let takes = self.dice.up_to(LONGEST_PARSE);
@@ -247,7 +253,7 @@ impl World {
             scheduler.update(now.at, id, |port| port.handled.push_back(is_write.then_some(self.now)));
         }
         closed.into_iter().for_each(|id| self.close(Socket::numbered(id.0)));
-        spent
+        (spent, has_put_off || !spent.is_zero())
     }
 
     pub(super) fn reply(&mut self, host: BrokerId, id: ConnectionId, frame: Frame) {

@@ -187,7 +187,7 @@ impl World {
         let Some(process) = self.process_mut(broker) else { return };
         let (had_input, mut outputs) = (!process.data_inbox.is_empty(), Vec::new());
         process.data_inbox.drain(..).for_each(|input| process.data.handle(now, input));
-        let spent = self.serve_clients(broker, now);
+        let (spent, has_served) = self.serve_clients(broker, now);
         let busy_until = self.now + spent;
         let Some(process) = self.process_mut(broker) else { return };
         process.data_thread.asleep_until = busy_until;
@@ -238,7 +238,7 @@ impl World {
         if unserved.is_none_or(|due| due > now.at) {
             self.let_work_gather(broker, now.at, pace);
         }
-        self.sleep_until(broker, Plane::Data, deadline, had_work || !spent.is_zero());
+        self.sleep_until(broker, Plane::Data, deadline, had_work || has_served);
     }
 
     /// The server's data thread sleeps out its pace after each turn, and hears nothing meanwhile.

@@ -1,6 +1,7 @@
 //! What must outlast the records that are deleted.
 
-use shoal_sim::{Backup, Drive, JobKind, Sim, TopicPartition, ms, secs};
+use shoal_base::BrokerId;
+use shoal_sim::{Backup, Drive, JobKind, Setup, Sim, TopicPartition, ms, script, secs};
 
 use crate::cast::*;
 
@@ -125,4 +126,45 @@ fn records_that_were_deleted_between_two_forced_elections_stay_deleted() {
         let extents = [A, B].map(|broker| sim.log_of(broker, &partition).map(|it| it.start..it.end));
         assert_eq!(extents, [Some(10..10), Some(10..10)]);
     });
+}
+
+/// `journal/bug-timestamps-stand-still.md`. The ledger fails the run if a record goes before its time.
+#[test]
+fn a_leaders_clock_that_is_set_back_makes_no_record_expire_early() {
+    apart(async |sim| {
+        let config =
+            [("message.timestamp.type", "LogAppendTime"), ("retention.ms", "3000"), ("segment.ms", "100")];
+        let partition = sim.create_partition_with("t", &[A, B, C], &config).await;
+        let mut producer = sim.producer(&partition).await;
+        for days in 1..=8 {
+            sim.set_wall_clock_error(A, -days * 86_400_000);
+            for _ in 0..5 {
+                sim.sleep(ms(110)).await;
+                producer.write().await;
+            }
+        }
+        sim.sleep(secs(6)).await;
+        assert!(sim.log_of(A, &partition).unwrap().start > 0);
+    });
+}
+
+/// Seed 45004921 of 0272723. Brokers rightly refuse a timestamp that is far ahead of all their clocks, so healing must
+/// leave too few clocks behind for that, whichever broker a story stops next.
+#[test]
+fn healing_leaves_clocks_by_which_any_two_brokers_take_writes() {
+    for stopped in (0..3).map(BrokerId) {
+        script(Setup::of(3), async move |sim| {
+            voters::<3>(sim).await;
+            let (_, mut producer) = written(sim, "t", &sim.brokers()).await;
+            for (broker, hours) in sim.brokers().into_iter().zip([2, 300, 350]) {
+                sim.set_wall_clock_error(broker, -hours * 3_600_000);
+            }
+            blackout(sim);
+            sim.heal();
+            sim.settle().await;
+            sim.terminate(stopped);
+            sim.sleep(secs(10)).await;
+            sim.within(FAILOVER, "it takes a write", producer.write()).await;
+        });
+    }
 }

@@ -408,9 +408,7 @@ fn a_move_to_fewer_copies_waits_until_a_mend_would_outlast_a_power_cut() {
     });
 }
 
-/// A known bug: `journal/bug-repeated-damage-voids-election.md`.
 #[test]
-#[should_panic(expected = "one damaged copy ends one epoch")]
 fn a_damaged_copy_that_hears_no_metadata_ends_only_one_epoch() {
     apart(async |sim| {
         let (partition, _) = on_disk(sim, &[A, B, C]).await;

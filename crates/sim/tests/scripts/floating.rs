@@ -376,3 +376,21 @@ fn one_of_two_voters_that_restarts_and_cannot_register_is_fenced() {
         sim.restart_with_floating_ip(other, own);
     });
 }
+
+/// Seed 78039099 of eaaf552. The owner reads its old metadata in order, and so asks to return from being full.
+#[test]
+fn a_late_request_to_return_does_not_admit_a_broker_whose_address_is_retired() {
+    apart_on(floating(8, Floating::Hook), async |sim| {
+        written(sim, "t", &[A, B, C]).await;
+        sim.fill_disk(A, Drive::Logs, 0);
+        let is_full = || sim.image_of(A).unwrap().duty(A) == Some(Duty::Full);
+        sim.expect(FAILOVER, "it knows that it is full", is_full).await;
+        sim.delay_metadata(A, secs(30));
+        sim.isolate(&[A]);
+        sim.expect(FAILOVER, "an heir has it", || sim.reached_at(A).is_some_and(|it| it != A)).await;
+        while sim.retire_address(A).await.is_err() {}
+        sim.repair_disk(A, Drive::Logs);
+        sim.mend(&[A], &sim.brokers());
+        sim.expect_throughout(secs(5), "it stays fenced", || !sim.image().is_live(A)).await;
+    });
+}

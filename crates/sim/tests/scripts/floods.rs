@@ -1,5 +1,6 @@
 //! Tenants that flood a broker whose processor cannot keep up.
 
+use kafka_protocol::messages::ApiKey;
 use shoal_node::Tenant;
 use shoal_sim::{Flood, JobKind, Junk, Producer, Setup, Sim, ms, script, secs};
 use shoal_storage::Limits;
@@ -147,5 +148,24 @@ fn strangers_at_thousands_of_addresses_hold_up_no_login_for_a_second() {
             sim.log_in_step_by_step(broker, "good").await.unwrap();
             assert!(sim.now() - began < secs(1), "a login took {:?}", sim.now() - began);
         }
+    });
+}
+
+/// Seed 78064033 of eaaf552. Each waiting request is looked at every few milliseconds, and here a turn has time for one.
+#[test]
+fn the_data_thread_rests_after_thousands_of_admin_requests_have_waited_for_an_echo() {
+    let lowered = [("node: the clients' part of a turn", 1)].into();
+    apart_on(Setup { lowered, has_logins: true, ..Setup::of(8) }, async |sim| {
+        sim.delay_metadata(A, ms(100));
+        let junk = vec![Junk::Sample(ApiKey::CreatePartitions, 1)];
+        let flood = Flood {
+            tenant: mallory(),
+            junk,
+            topic: "t".into(),
+            connections: 3000,
+            pipelined: 1,
+            reconnecting: 0.0,
+        };
+        sim.flood(A, &flood, ms(300)).await;
     });
 }

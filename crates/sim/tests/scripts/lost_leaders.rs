@@ -320,3 +320,39 @@ fn a_follower_that_is_proposed_as_the_controller_is_lost_stops_no_write() {
         sim.within(FAILOVER, "the in-sync set goes on without the proposed follower", producer.write()).await;
     });
 }
+
+/// Seed 78067319 of eaaf552. Each link works for a moment, and then hangs in one direction, while the other goes on talking.
+#[test]
+fn a_leader_is_replaced_whose_links_hang_now_one_way_and_now_the_other() {
+    apart(async |sim| {
+        let (partition, _) = written(sim, "t", &[A, B]).await;
+        let (other, _) = written(sim, "u", &[B, A]).await;
+        let epochs = || [&partition, &other].map(|it| sim.state_of(it).unwrap().epoch);
+        let first = epochs();
+        let loads = [partition.clone(), other.clone()].map(|partition| {
+            sim.spawn(async move |sim| {
+                let mut producer = sim.producer(&partition).await;
+                loop {
+                    producer.write().await;
+                    sim.sleep(ms(50)).await;
+                }
+            })
+        });
+        let ways = [(A, B, partition.clone()), (B, A, other.clone())];
+        let trouble = sim.spawn(async move |sim| {
+            for (from, to, partition) in ways.iter().cycle() {
+                sim.filter(&[*from], &[*to], Cut::LargePackets);
+                let mut producer = sim.producer(partition).await;
+                (producer.least_record_bytes, producer.record_bytes) = (2000, 2000);
+                producer.enqueue(1).await;
+                producer.work_for(ms(10)).await;
+                // The kernel gives the link up after 3 s.
+                sim.sleep(ms(2995)).await;
+                sim.mend(&[A], &[B]);
+                sim.sleep(ms(400)).await;
+            }
+        });
+        sim.expect(FAILOVER, "a leader is replaced", || epochs() != first).await;
+        loads.into_iter().chain([trouble]).for_each(|task| sim.cancel(task));
+    });
+}

@@ -460,3 +460,37 @@ fn a_leader_whose_journal_is_in_time_only_now_and_then_is_replaced() {
         [load, fault].into_iter().for_each(|task| sim.cancel(task));
     });
 }
+
+/// A leads and hears no metadata, and both of its followers have restarted. Returns when A has made way for them.
+async fn make_way(sim: &Sim) -> TopicPartition {
+    let (partition, _) = written(sim, "t", &[A, B, C]).await;
+    sim.delay_metadata(A, secs(300));
+    [B, C].into_iter().for_each(|broker| sim.crash(broker));
+    [B, C].into_iter().for_each(|broker| sim.start(broker));
+    sim.expect(FAILOVER, "it makes way", || sim.leader_of(&partition).is_none()).await;
+    partition
+}
+
+/// Seed 78017661 of eaaf552.
+#[test]
+fn a_reassignment_does_not_bring_back_a_demoted_leader_that_has_made_way() {
+    apart(async |sim| {
+        let partition = make_way(sim).await;
+        sim.reassign_at(B, &partition, Some(&[A, B, C])).await.unwrap();
+        let is_led = || sim.leader_of(&partition).is_some_and(|leader| leader != A);
+        sim.expect(secs(8), "the restarted replicas elect a leader", is_led).await;
+    });
+}
+
+/// Seed 78094306 of eaaf552.
+#[test]
+fn a_new_controller_does_not_wait_all_over_for_the_report_of_a_demoted_leader() {
+    apart(async |sim| {
+        let partition = make_way(sim).await;
+        sim.expect_throughout(ms(4500), "its report is awaited", || sim.leader_of(&partition).is_none())
+            .await;
+        sim.terminate(sim.controller().unwrap());
+        sim.expect(secs(3), "the restarted replicas elect a leader", || sim.leader_of(&partition).is_some())
+            .await;
+    });
+}
