@@ -13,6 +13,9 @@ Under a leader, a repeat must still begin an epoch, since the controller cannot 
 It now repeats a report only after an echo, which shows that its metadata is current and the report was therefore lost (`replication/src/damage.rs`). `damage::a_damaged_copy_that_hears_no_metadata_ends_only_one_epoch` failed
 without that. A lost report is repeated one round trip later than before, and not at all by a broker that gets no metadata, which is demoted for that. A report that named its epoch would have done as well, but would have changed the protocol.
 
+With only that, the script still failed with three of twelve other sets of dice, since one report that takes the detour through the voters arrives five times. The controller therefore also ignores a report while the partition is in
+the very version that the same copy's last report led to. A copy reports only while its metadata shows it as trusted, so it had not seen that version, and had done nothing in its epoch.
+
 The model of the replicas skips the new epoch for any such copy, reported or not, and its quick checks pass.
 
 ## What an independent check found, by reading

@@ -1,5 +1,6 @@
 //! Changes to single in-sync sets: a leader vouches for its followers, or a replica doubts itself.
 
+use rustc_hash::FxHashMap;
 use shoal_base::{BrokerId, PartitionId, Sender};
 use shoal_metadata::{Image, InSyncProposal, Partition, Standing};
 
@@ -45,15 +46,33 @@ fn is_sound(image: &Image, partition: &Partition, leader: BrokerId, proposal: &I
         && proposal.members.iter().all(|&(id, run)| image.is_live(id) && image.is_current(id, run))
 }
 
-pub fn distrust(draft: &mut Draft, reports: &Reports, broker: BrokerId, damaged: &[PartitionId]) {
+/// The version that each copy's last report of damage has led to. A copy reports only while it takes itself for trusted, so
+/// another report in that version was sent before the copy had seen it. One that takes the detour arrives several times.
+#[derive(Default)]
+pub struct Distrusted(FxHashMap<(PartitionId, BrokerId), u32>);
+
+impl Distrusted {
+    pub fn prune(&mut self, image: &Image) {
+        self.0.retain(|&(id, _), version| image.partition(id).is_some_and(|it| it.version == *version));
+    }
+}
+
+pub fn distrust(
+    draft: &mut Draft,
+    reports: &Reports,
+    Distrusted(versions): &mut Distrusted,
+    broker: BrokerId,
+    damaged: &[PartitionId],
+) {
     disks::end_doubt(draft, broker);
     let (mut news, mut tally) = (Vec::new(), Tally::default());
     for &id in damaged {
         let Some(before) = draft.image().partition(id).cloned() else { continue };
         let Some(at) = before.brokers().position(|holder| holder == broker) else { continue };
-        // With nothing of its own to void, a new epoch would only void the others' reports.
+        // With nothing of its own to void, a new epoch would only void the others' reports and sessions.
         let is_trusted = before.replicas[at].standing == Standing::Trusted;
-        if before.leader.is_none() && !is_trusted && reports.of(draft.image(), id, broker).is_none() {
+        let is_needless = before.leader.is_none() || versions.get(&(id, broker)) == Some(&before.version);
+        if is_needless && !is_trusted && reports.of(draft.image(), id, broker).is_none() {
             continue;
         }
         let mut after = before.clone();
@@ -69,6 +88,7 @@ pub fn distrust(draft: &mut Draft, reports: &Reports, broker: BrokerId, damaged:
         // Also when nothing else differs: a new epoch voids what the copy has acknowledged or reported.
         after.epoch = before.epoch.next();
         tally.add(draft.change(id, &before, after));
+        versions.extend(draft.image().partition(id).map(|it| ((id, broker), it.version)));
     }
     if !news.is_empty() {
         let copies = words::partitions(draft.image(), &news);

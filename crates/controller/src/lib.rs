@@ -43,6 +43,7 @@ use crate::disks::Frames;
 use crate::draft::Draft;
 use crate::floating::Floating;
 use crate::history::History;
+use crate::in_sync::Distrusted;
 use crate::inbox::Inbox;
 use crate::names::Creations;
 use crate::recovery::Reports;
@@ -68,6 +69,7 @@ pub struct Controller {
     creations: Creations,
     history: History,
     reports: Reports,
+    distrusted: Distrusted,
     frames: Frames,
     resignations: Resignations,
     repair: Repair,
@@ -88,6 +90,7 @@ impl Controller {
             creations: Creations::default(),
             history: History::new(me, now.at, clock),
             reports: Reports::default(),
+            distrusted: Distrusted::default(),
             frames: Frames::default(),
             resignations: Resignations::default(),
             repair: Repair::new(now.at),
@@ -190,7 +193,7 @@ impl Controller {
                 Request::ReportFrames(frames) => self.frames.hear(&draft, from, frames),
                 Request::ReportLogs(reports) => self.reports.hear(&draft, from, &reports),
                 Request::ReportDamage(damaged) => {
-                    in_sync::distrust(&mut draft, &self.reports, from.id, &damaged)
+                    in_sync::distrust(&mut draft, &self.reports, &mut self.distrusted, from.id, &damaged)
                 }
                 Request::ReportVerified(verified) => {
                     reassignment::hear_verified(&mut draft, from.id, &verified)
@@ -247,6 +250,7 @@ impl Controller {
                 draft.note(note);
             }
             self.reports.prune(draft.image());
+            self.distrusted.prune(draft.image());
             self.repair.survey(&mut draft);
         }
         self.floating.settle(&mut draft);

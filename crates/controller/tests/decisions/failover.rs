@@ -249,9 +249,11 @@ fn a_damaged_log_does_not_yield_to_a_blank_one() {
 }
 
 #[test]
-fn damage_always_ends_the_epoch() {
+fn damage_always_ends_the_epoch_unless_that_copy_has_just_ended_it() {
     let mut world = world();
-    for (broker, shown, epoch) in [(3, "1* 2 3-", 1), (3, "1* 2 3-", 2), (1, "1? 2* 3-", 3)] {
+    for (broker, shown, epoch) in
+        [(3, "1* 2 3-", 1), (3, "1* 2 3-", 1), (1, "1? 2* 3-", 2), (3, "1? 2* 3-", 3)]
+    {
         world.send(broker, Request::ReportDamage(vec![P]));
         assert_eq!((world.show().as_str(), world.p().epoch.0), (shown, epoch));
     }
