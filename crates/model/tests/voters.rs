@@ -14,10 +14,13 @@ const THREE: Voters = Voters {
     moves: 0,
     anchors: 0,
     anchorings: 0,
+    has_musters: false,
     tries_recovery: false,
     without: None,
 };
 const FIVE: Voters = Voters { voters: 5, campaigns: 1, entries: 1, ..THREE };
+/// Two disks forget in turn, while a leader or a candidate that they have left behind may still count their answers.
+const IN_TURN: Voters = Voters { has_musters: true, ..FIVE };
 const BLACKOUT: Voters = Voters { campaigns: 0, crashes: 5, rollbacks: 0, tries_recovery: true, ..FIVE };
 /// Two of three are anchors, which are set and lifted again.
 const ANCHORED: Voters =
@@ -33,7 +36,7 @@ const MOVED: Voters = Voters { moves: 1, rollbacks: 0, campaigns: 1, ..THREE };
 
 holds! {
     three_voters_survive_two_rollbacks_in_turn: THREE;
-    five_voters_survive_two_rollbacks_in_turn: FIVE;
+    five_voters_survive_two_rollbacks_in_turn: IN_TURN;
     five_voters_survive_a_rollback_among_rival_candidates: Voters { campaigns: 2, rollbacks: 1, ..FIVE };
     /// Execution 4.
     any_four_of_five_recover_from_a_blackout: BLACKOUT;
@@ -56,17 +59,17 @@ holds! {
     #[ignore = "takes up to a few minutes"]
     an_heir_may_return_to_one_anchor: Voters { moves: 1, rollbacks: 0, ..ONE_ANCHOR };
     #[ignore = "takes up to a few minutes"]
-    an_heir_survives_a_second_move: Voters { moves: 2, ..MOVED };
+    an_heir_survives_a_second_move: Voters { moves: 2, has_musters: true, ..MOVED };
     #[ignore = "takes up to a few minutes"]
-    an_heir_survives_a_rollback: Voters { rollbacks: 1, ..MOVED };
+    an_heir_survives_a_rollback: Voters { rollbacks: 1, has_musters: true, ..MOVED };
     #[ignore = "takes up to a few minutes"]
     three_voters_survive_a_crash_as_well: Voters { crashes: 1, ..THREE };
     #[ignore = "takes up to a few minutes"]
     three_voters_survive_three_campaigns: Voters { campaigns: 3, rollbacks: 1, ..THREE };
     #[ignore = "takes up to a few minutes"]
-    five_voters_survive_with_two_entries: Voters { entries: 2, ..FIVE };
+    five_voters_survive_with_two_entries: Voters { entries: 2, ..IN_TURN };
     #[ignore = "takes up to a few minutes"]
-    five_voters_survive_two_rollbacks_among_rival_candidates: Voters { campaigns: 2, ..FIVE };
+    five_voters_survive_two_rollbacks_among_rival_candidates: Voters { campaigns: 2, ..IN_TURN };
     #[ignore = "takes up to a few minutes"]
     two_anchors_are_lifted_around_an_entry: Voters { entries: 1, ..ANCHORED };
     #[ignore = "takes up to a few minutes"]
@@ -80,9 +83,9 @@ holds! {
     #[ignore = "takes up to a few minutes"]
     one_anchor_survives_two_campaigns: Voters { campaigns: 2, ..ONE_ANCHOR };
     #[ignore = "takes up to a few minutes"]
-    two_anchors_survive_two_rollbacks_in_turn: Voters { rollbacks: 2, ..ANCHORED_FOR_GOOD };
+    two_anchors_survive_two_rollbacks_in_turn: Voters { rollbacks: 2, has_musters: true, ..ANCHORED_FOR_GOOD };
     #[ignore = "takes up to a few minutes"]
-    one_anchor_survives_two_rollbacks_in_turn: Voters { rollbacks: 2, ..ONE_ANCHOR };
+    one_anchor_survives_two_rollbacks_in_turn: Voters { rollbacks: 2, has_musters: true, ..ONE_ANCHOR };
     #[ignore = "takes up to a few minutes"]
     three_anchors_of_five_survive_a_rollback: Voters { voters: 5, anchors: 3, entries: 0, ..ANCHORED_FOR_GOOD };
     #[ignore = "takes up to a few minutes"]
@@ -106,10 +109,11 @@ needs! {
     a_memo_would_vouch_for_an_old_disk: MemosAreCompared, THREE;
     an_heir_would_forget_what_it_promised_elsewhere: HeirsAreLookedUp, MOVED;
     a_candidate_would_overlook_its_own_last_entry: HeirsAreLookedUpToTheEnd, MOVED;
-    /// An open bug: `journal/bug-lingering-candidate.md`.
-    a_lingering_candidate_adds_up_a_late_return_and_a_rollback: ForgetfulWhileItsVoteCounts, Voters { rollbacks: 1, ..MOVED };
+    a_lingering_candidate_adds_up_a_late_return_and_a_rollback: VotesNeedAMuster, Voters { rollbacks: 1, has_musters: true, ..MOVED };
     two_disks_at_once_are_too_many: ForgetfulWhileSuspect, THREE;
-    a_lingering_rival_adds_up_two_rollbacks: ForgetfulWhileRivalsRemain, FIVE;
+    a_lingering_rival_adds_up_two_rollbacks: VotesNeedAMuster, IN_TURN;
+    #[ignore = "takes up to a few minutes"]
+    a_lingering_leader_adds_up_two_rollbacks: AcksNeedAMuster, Voters { entries: 2, ..IN_TURN };
     /// This is why a voter that has never restarted cannot simply vouch for one that has, even after a clean
     /// stop, and why nothing can be done for a crash while the third voter may be alive: the two others may
     /// have decided something without it.
@@ -121,5 +125,5 @@ needs! {
     an_anchor_would_not_know_that_it_is_lifted: AnchorsAreRequiredLast, ANCHORED;
     a_candidate_would_go_by_anchors_of_long_ago: ProposalsCarryTheCommit, ANCHORED;
     #[ignore = "takes up to a few minutes"]
-    a_lingering_candidate_adds_up_two_rollbacks: ForgetfulWhileItsVoteCounts, Voters { rollbacks: 2, ..ANCHORED_FOR_GOOD };
+    a_lingering_candidate_adds_up_two_rollbacks: VotesNeedAMuster, Voters { rollbacks: 2, has_musters: true, ..ANCHORED_FOR_GOOD };
 }

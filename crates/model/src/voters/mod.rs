@@ -8,6 +8,7 @@
 
 mod anchors;
 mod heirs;
+mod muster;
 mod recovery;
 mod state;
 mod steps;
@@ -61,12 +62,12 @@ pub enum Rule {
     HeirsAreLookedUp,
     /// ...whether or not that entry is known to be committed.
     HeirsAreLookedUpToTheEnd,
-    /// The assumption: no disk forgets while the last that did is still suspect...
+    /// Where a suspect is needed, votes add up only among runs that were all alive at one moment before them...
+    VotesNeedAMuster,
+    /// ...and so do acknowledgements.
+    AcksNeedAMuster,
+    /// The assumption: no disk forgets while the last that did is still suspect.
     ForgetfulWhileSuspect,
-    /// ...or while a leader or candidate that it has left behind still counts its replies.
-    ForgetfulWhileRivalsRemain,
-    /// Where there are anchors or heirs, that includes a candidate of a term that it has forgotten.
-    ForgetfulWhileItsVoteCounts,
 }
 
 /// The model, and how far to explore it. It begins with voter 0 elected in term 1 by a bare majority.
@@ -86,6 +87,8 @@ pub struct Voters {
     pub anchors: usize,
     /// Entries that set or lift the anchors, on top of the other `entries`.
     pub anchorings: u8,
+    /// Without musters more can happen, in far fewer states. So a search that holds without them leaves them out.
+    pub has_musters: bool,
     /// Whether to try a recovery from every state as well, which is slow.
     pub tries_recovery: bool,
     pub without: Option<Rule>,

@@ -57,6 +57,10 @@ pub struct Part {
     pub acked_trusted: u8,
     /// What the leader believes that it holds.
     pub matched: u8,
+    /// Its present run began after the last muster.
+    pub missed_muster: bool,
+    /// By the run that was alive then: 1 for a vote or, once the campaign is won, how much it holds.
+    pub said_since_muster: u8,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]

@@ -8,6 +8,7 @@ use super::{Rule, Voters};
 pub enum Step {
     Campaign { voter: usize, term: u8, anchoring: Anchoring },
     Vote { voter: usize, campaign: usize },
+    Muster { campaign: usize },
     Write { campaign: usize },
     Anchor { campaign: usize, anchoring: Anchoring },
     Append { voter: usize, campaign: usize, end: u8 },
@@ -31,6 +32,9 @@ impl Voters {
                     steps.extend((1..=it.log.end()).map(|end| Step::Append { voter, campaign, end }));
                     if me.runs == Some(campaign as u8) {
                         self.possible_writes(state, campaign, steps);
+                        if state.count(campaign, |part| part.missed_muster) > 0 {
+                            steps.push(Step::Muster { campaign });
+                        }
                     }
                 } else if self.would_vote(state, me, campaign) {
                     steps.push(Step::Vote { voter, campaign });
@@ -88,6 +92,7 @@ impl Voters {
         match step {
             Step::Campaign { voter, term, anchoring } => self.campaign(&mut state, voter, term, anchoring),
             Step::Vote { voter, campaign } => self.vote(&mut state, voter, campaign),
+            Step::Muster { campaign } => state.muster(campaign),
             Step::Write { campaign } => {
                 let unchanged = anchoring_of(&state.campaigns[campaign].log);
                 state.write(campaign, unchanged);
@@ -148,8 +153,11 @@ impl Voters {
         part.voted_trusted |=
             counts_in_full || !(self.keeps(Rule::SuspectVotesCountLess) || part.is_candidate);
 
-        state.campaigns[campaign].won =
-            self.is_quorum(state, campaign, |part| part.voted, |part| part.voted_trusted);
+        self.note_answer(state, voter, campaign, 1);
+        if self.has_votes(state, campaign) {
+            state.campaigns[campaign].won = true;
+            state.muster(campaign);
+        }
     }
 
     fn append(&self, state: &mut State, voter: usize, campaign: usize, end: u8) {
@@ -171,8 +179,9 @@ impl Voters {
         if !state.is_run(campaign) {
             return;
         }
+        self.note_answer(state, voter, campaign, end);
         for end in (reign.committed + 1..=end).filter(|&end| reign.log[end as usize - 1].term == reign.term) {
-            if self.is_quorum(state, campaign, |part| part.acked >= end, |part| part.acked_trusted >= end) {
+            if self.has_acks(state, campaign, end) {
                 let reign = &mut state.campaigns[campaign];
                 (reign.committed, reign.anchoring) = (end, anchoring_of(&reign.log.prefix(end)));
             }
@@ -181,6 +190,7 @@ impl Voters {
 
     pub(super) fn restart(&self, state: &mut State, voter: usize) {
         let restarts = state.restarts();
+        self.miss_musters(state, voter);
         let me = &mut state.voters[voter];
         (me.trusted, me.is_heir, me.runs, me.registers_from) = (false, false, None, 0);
         me.parts.iter_mut().for_each(|part| part.matched = 0);
@@ -201,22 +211,13 @@ impl Voters {
             let mut entries = (0..).zip(known.iter().copied()).skip(me.registers_from.into());
             let registration = entries.find(|(_, entry)| entry.written_after >= me.incarnation);
             let trusted = me.trusted || registration.is_some();
-            let rival_remains = self.keeps(Rule::ForgetfulWhileRivalsRemain)
-                && state.voters.iter().filter_map(|other| other.runs).any(|campaign| {
-                    let it = &state.campaigns[campaign as usize];
-                    let has_its_vote = !it.won && me.parts[campaign as usize].voted;
-                    (it.term, it.won) < (me.term, true)
-                        || has_its_vote
-                            && (self.anchors > 0 || self.moves > 0)
-                            && self.keeps(Rule::ForgetfulWhileItsVoteCounts)
-                });
             let me = &mut state.voters[voter];
             me.trusted = trusted;
             if trusted {
                 me.successor = me.parked.and(me.successor.or(registration));
                 (me.is_heir, me.registers_from) = (false, 0);
             }
-            me.forgetful &= !trusted || rival_remains;
+            me.forgetful &= !trusted;
         }
     }
 
@@ -240,6 +241,10 @@ impl Voters {
             for part in state.voters.iter_mut().map(|voter| &mut voter.parts[campaign]) {
                 (part.is_candidate, part.voted, part.voted_trusted) = (false, false, false);
                 part.acked_trusted = part.acked_trusted.max(it.committed);
+                part.missed_muster &= is_run;
+                if !is_run || part.said_since_muster <= it.committed {
+                    part.said_since_muster = 0;
+                }
                 if !is_run {
                     // Only heartbeats are left, and they speak only of what is committed.
                     part.acked_trusted = 0;

@@ -8,8 +8,13 @@
 //! Anchors get the same overlap from a bare majority. Every quorum must include some of them, so a set that
 //! has them all shares with every other quorum either two voters, or one that has not restarted.
 //!
-//! All of this allows for one forgetful disk. A voter whose disk was empty or damaged knows that it has forgotten, so
-//! an election need not rest on that allowance twice: it counts at most one such voter, unless every voter agrees.
+//! All of this allows for one forgetful disk at a time, so answers must not add up over a time in which several could
+//! forget in turn. Those of trusted voters may be of any age if they are enough by themselves. Otherwise only runs count
+//! that were all alive at one moment, and have answered since: for a candidate the start of its ballot, and for a leader
+//! the first heartbeat after it last met a new run.
+//!
+//! A voter whose disk was empty or damaged knows that it has forgotten, so an election need not rest on that allowance
+//! twice: it counts at most one such voter, unless every voter agrees.
 //! Even then the voters may be outdated, which is why `member/roll_call.rs` asks everybody else too. A disk that knows
 //! itself for a copy may be a backup, and shares that one place, but needs no roll call.
 

@@ -58,7 +58,7 @@ const WAIT_FOR_ALL: Duration = Duration::from_secs(3);
 /// What a real ballot gets for its syncs. It grows with each that fails, to suit slow disks, links and voters.
 const BALLOTS: [Duration; 2] = [Duration::from_millis(150), Duration::from_millis(600)];
 const LONGEST_BALLOT: Duration = Duration::from_millis(2400);
-/// The votes of suspects add up only within this time. Over a longer one, their disks could have forgotten in turn.
+/// A ballot that has lasted longer was paused, and no longer counts on suspects.
 const VOTES_LAST: Duration = Duration::from_secs(10);
 
 pub struct Election {
@@ -88,6 +88,8 @@ pub struct Election {
     has_made_way: bool,
     /// Those who voted for us in the ballot under way, each as it stood when it did.
     votes: BTreeMap<BrokerId, Vote>,
+    /// The voters whose present runs we have met only since this term began.
+    latecomers: BTreeSet<BrokerId>,
     /// The run that got our vote in this term. If we have restarted since, we no longer know.
     voted_for: Option<Incarnation>,
     /// The leader has asked us to succeed it.
@@ -123,6 +125,7 @@ impl Election {
             has_stalled: false,
             has_made_way: false,
             votes: BTreeMap::new(),
+            latecomers: BTreeSet::new(),
             voted_for: None,
             invited: false,
             lost: BTreeSet::new(),
@@ -134,6 +137,7 @@ impl Election {
         (self.leader, self.voted_for, self.invited) = (None, None, false);
         (self.backed, self.put_off) = (None, None);
         self.votes.clear();
+        self.latecomers.clear();
         self.term_began = now;
         self.loyal_until = now;
         self.stand_at = now;
@@ -212,6 +216,7 @@ impl Consensus {
 
     /// A leader that has restarted is gone, and a voter that has returned may be the one we lacked.
     pub(super) fn notice_new_run(&mut self, now: Moment, run: Sender) {
+        self.election.latecomers.insert(run.id);
         if self.election.leader.is_none_or(|leader| leader.id == run.id && leader != run) {
             self.hurry(now);
         }
@@ -358,10 +363,15 @@ impl Consensus {
         let votes = Vec::from_iter(self.election.votes.values().copied().chain([self.vote_of(self.me.id)]));
         let has_waited = now - self.election.started >= WAIT_FOR_ALL
             || !rests_on_restarted(self.voters.len(), &self.anchors, &votes);
-        let has_votes = match self.is_roll_complete {
-            true => can_elect(self.voters.len(), &self.anchors, &votes),
-            false => can_elect_with_one_blank(self.voters.len(), &self.anchors, &votes),
+        let suffice = |counts: &dyn Fn(&Vote) -> bool| {
+            let votes = Vec::from_iter(votes.iter().copied().filter(counts));
+            match self.is_roll_complete {
+                true => can_elect(self.voters.len(), &self.anchors, &votes),
+                false => can_elect_with_one_blank(self.voters.len(), &self.anchors, &votes),
+            }
         };
+        let has_votes = suffice(&|vote| vote.trusted)
+            || suffice(&|vote| trial || !self.election.latecomers.contains(&vote.from));
         if has_votes && has_waited && (trial || self.writer.is_clean()) {
             for voter in mem::take(&mut self.election.votes).into_keys() {
                 self.step(now, voter, term, &Rpc::Vote { trial, granted: true });

@@ -34,6 +34,8 @@ pub struct Leadership {
     /// Numbers the heartbeats. With it, an answer shows that a voter still followed us after a given moment.
     pub round: u64,
     rounds_heard: BTreeMap<BrokerId, u64>,
+    /// The first round since we last met a new run. All who have answered it were alive when it was sent.
+    muster: u64,
     pub seating: Seating,
     pub knocks: Knocks,
     paused_until: Option<Moment>,
@@ -118,12 +120,22 @@ impl Consensus {
 
     pub(super) fn round_confirmed_by(&self, voters: &[BrokerId]) -> u64 {
         let Some(leadership) = &self.leadership else { return 0 };
-        let heard = |id| match id == self.me.id {
-            true => u64::MAX,
-            false => leadership.rounds_heard.get(&id).copied().unwrap_or(0),
+        self.reached_by_enough(voters, |id| self.round_heard_by(leadership, id))
+    }
+
+    fn round_heard_by(&self, leadership: &Leadership, id: BrokerId) -> u64 {
+        if id == self.me.id { u64::MAX } else { leadership.rounds_heard.get(&id).copied().unwrap_or(0) }
+    }
+
+    /// The highest index or round that enough have reached: of the trusted, or of those who have answered the muster.
+    fn reached_by_enough(&self, voters: &[BrokerId], reached: impl Fn(BrokerId) -> u64) -> u64 {
+        let Some(leadership) = &self.leadership else { return 0 };
+        let among = |counts: &dyn Fn(BrokerId) -> bool| {
+            let word_of = |&id| (id, if counts(id) { reached(id) } else { 0 }, self.trusts(id));
+            held_by_enough(&self.anchors, &Vec::from_iter(voters.iter().map(word_of)))
         };
-        let rounds: Vec<_> = voters.iter().map(|&id| (id, heard(id), self.trusts(id))).collect();
-        held_by_enough(&self.anchors, &rounds)
+        among(&|id| self.trusts(id))
+            .max(among(&|id| self.round_heard_by(leadership, id) >= leadership.muster))
     }
 
     pub(super) fn is_followed(&self, now: Moment, voters: &[BrokerId], within: Duration) -> bool {
@@ -158,8 +170,7 @@ impl Consensus {
                 Some(Leadership { listening_since: now, next_heartbeat, ..Leadership::default() });
         }
         let matched = |id| self.raft.prs().get(raft_id(id)).map_or(0, |progress| progress.matched);
-        let held: Vec<_> = self.voters.iter().map(|id| (*id, matched(*id), self.trusts(*id))).collect();
-        let held = self.log().position(held_by_enough(&self.anchors, &held));
+        let held = self.log().position(self.reached_by_enough(&self.voters, matched));
         self.raft.raft_log.committed = self.committed;
         if let Some(held) = held.filter(|held| held.term == self.raft.term && held.index > self.committed) {
             self.raft.raft_log.committed = held.index;
@@ -168,8 +179,11 @@ impl Consensus {
         }
     }
 
-    /// Forgets what an earlier run of this voter acknowledged.
+    /// Forgets what an earlier run of this voter answered, and asks the others whether theirs still live.
     pub(super) fn probe_afresh(&mut self, now: Moment, id: BrokerId) {
+        let leadership = self.leadership.as_mut().expect("only a leader probes");
+        leadership.rounds_heard.remove(&id);
+        leadership.muster = leadership.beat_at_once(now);
         let fresh = Progress::new(self.log().end().index + 1, APPENDS_IN_FLIGHT.get());
         self.drive(now, |raft| {
             *raft.mut_prs().get_mut(raft_id(id)).expect("peers are voters") = fresh;

@@ -11,6 +11,7 @@ mod forgetting;
 mod founding;
 mod heirs;
 mod ledger;
+mod lingering;
 mod own_word;
 mod process;
 mod spreading;

@@ -51,7 +51,7 @@ pub struct Machine {
     pub sent_bytes: usize,
 }
 
-enum Event {
+pub enum Event {
     Message(Sender, Option<ClusterId>, Vec<u8>),
     Register(Sender),
     Lost(BrokerId),
@@ -71,6 +71,8 @@ pub struct World {
     pub mishaps: f64,
     /// From, to.
     pub cuts: BTreeSet<(usize, usize)>,
+    /// From, to: what is sent on these links waits until it is released.
+    pub held: BTreeMap<(usize, usize), Vec<Event>>,
     /// The share of messages that has one byte changed.
     pub garbling: f64,
     /// Whether a machine keeps its memos when its process ends. Without them every restart is a reboot.
@@ -93,6 +95,7 @@ impl World {
             sync_time: ms(2)..ms(6),
             mishaps: 0.0,
             cuts: BTreeSet::new(),
+            held: BTreeMap::new(),
             garbling: 0.0,
             has_memos: false,
             events: BTreeMap::new(),
@@ -181,6 +184,12 @@ impl World {
     pub fn isolate(&mut self, side: &[usize]) {
         for other in (0..self.machines.len()).filter(|n| !side.contains(n)) {
             self.cuts.extend(side.iter().flat_map(|&n| [(n, other), (other, n)]));
+        }
+    }
+
+    pub fn release(&mut self, from: usize, to: usize) {
+        for event in self.held.remove(&(from, to)).unwrap() {
+            self.schedule(self.latency.start, to, event);
         }
     }
 
@@ -355,6 +364,9 @@ impl World {
 
     fn transmit(&mut self, from: usize, to: SocketAddr, event: impl Fn() -> Event) {
         let to = usize::from(if to.port() < 10_000 { 9_999 - to.port() } else { to.port() - 10_000 });
+        if let Some(held) = self.held.get_mut(&(from, to)) {
+            return held.push(event());
+        }
         if to >= self.machines.len() || self.cuts.contains(&(from, to)) || self.rng.random_bool(self.mishaps)
         {
             return;
