@@ -19,7 +19,10 @@ each failed without its part of the fix. The consumers of every seed now check t
 
 A fresh seed, 77007623 at `afb5645`, found a hole in this. A follower that was told of a purge raised its promise only in memory, and so wrote nothing when it was then asked for that promise. It was vouched for,
 crashed, was elected, and served a value whose tombstone was gone. A purge now writes the promise that it implies. `compaction::a_promise_that_came_with_a_purge_outlasts_a_power_cut` failed without that, and the seed passes.
-An independent check, by reading, found no way to break it. A full follower can still report a promise beyond its log's end, which its next session takes back.
+An independent check, by reading, found no way to break it. A full follower could still report [a promise beyond its log's end](bug-promise-beyond-the-end.md).
+
+Seeds 78019261 and 78031588 at `eaaf552` failed the check, and the check was wrong. In both, a replica held a value, fell behind, and was never sent the tombstone, since later values had replaced it. It then led, and served
+the old value and after it the later ones, which lay beyond every purge. No reader can keep a deleted key from that. The check now allows just this case.
 
 **Attempts that fell short.** A new leader first held its readers off for at most 5 s, and only if it had heard of a purge. That left a slow pass, and a purge that came later. A new leader also purges
 nothing for 10 minutes, or for a tenth of the life. That is kept, for the sake of old disks. To begin the whole life anew with each leader would keep tombstones for ever where leaders keep changing.

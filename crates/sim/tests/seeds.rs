@@ -30,13 +30,6 @@ fn one_seed_gives_one_trace() {
     }
 }
 
-/// `journal/bug-tombstone-goes-within-the-lag.md`. A change to the brokers' dice may hide it, and it then needs a script.
-#[test]
-#[should_panic(expected = "is gone, which no setting in force allowed")]
-fn a_tombstone_outlasts_a_lag_that_was_raised_after_its_first_pass() {
-    run_seed(78023879).unwrap();
-}
-
 /// `journal/bug-spin-after-a-flood.md`. The same goes for this seed.
 #[test]
 #[should_panic(expected = "the Data thread of broker 0 spins")]

@@ -5,21 +5,20 @@ use shoal_disk::Disk;
 use shoal_storage::Store;
 
 use super::audit::read;
-use crate::world::Drive;
+use crate::world::{Drive, World};
 use crate::{Sim, TopicPartition};
 
 /// Where a batch has the number of its format.
 const MAGIC: usize = 16;
 
-impl Sim {
+impl World {
     /// All that a start would find readable, past any damage.
     pub fn batches_on_disk(&self, broker: BrokerId, partition: &TopicPartition) -> Vec<Batch> {
-        let world = self.world();
-        let disk = world.machine(broker).device(Drive::Logs).disk.copy();
+        let disk = self.machine(broker).device(Drive::Logs).disk.copy();
         disk.stop_failing_reads();
         disk.set_capacity(None);
-        let mut store = Store::recover_with(&disk, world.setup.storage).expect("a disk that reads recovers");
-        let (id, mut found) = (world.id_of(partition).expect("the topic exists"), Vec::new());
+        let mut store = Store::recover_with(&disk, self.setup.storage).expect("a disk that reads recovers");
+        let (id, mut found) = (self.id_of(partition).expect("the topic exists"), Vec::new());
         let (mut from, end) = store.log(id).map_or((0, 0), |log| (log.start(), log.end()));
         while from < end {
             let batches = read(&mut store, &disk, id, from, end).unwrap_or_default();
@@ -27,6 +26,12 @@ impl Sim {
             found.extend(batches);
         }
         found
+    }
+}
+
+impl Sim {
+    pub fn batches_on_disk(&self, broker: BrokerId, partition: &TopicPartition) -> Vec<Batch> {
+        self.world().batches_on_disk(broker, partition)
     }
 
     pub fn records_on_disk(&self, broker: BrokerId, partition: &TopicPartition) -> i32 {

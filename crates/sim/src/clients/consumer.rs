@@ -203,7 +203,8 @@ impl Consumer {
         let answer = fetch(connection, partition, from, self.max_bytes, self.max_wait).await?;
         let broker = connection.broker;
         self.position = self.sim.take_records(broker, partition, from, &answer);
-        let checks = &mut self.sim.world().checks;
+        let world = &mut *self.sim.world();
+        let checks = &world.checks;
         if from < buried.min(self.position) && !checks.ledger.is_closed(partition) && !checks.may_have_lost {
             broken!(
                 Deletion,
@@ -213,13 +214,15 @@ impl Consumer {
         let mut records =
             answer.records.filter(|_| from < purged && !checks.may_have_lost).unwrap_or_default();
         while let Ok(batch) = Batch::split_from(&mut records) {
-            if let Some(at) = checks.ledger.value_without_tombstone(partition, &batch, purged) {
+            let holds = || world.batches_on_disk(broker, partition);
+            if let Some(at) = checks.ledger.value_without_tombstone(partition, &batch, purged, holds) {
                 broken!(
                     Deletion,
                     "broker {broker} serves offset {at} of {partition}, whose tombstone a replica has purged"
                 );
             }
         }
+        let checks = &mut world.checks;
         checks.ledger.note_told_start(partition, answer.log_start_offset, checks.may_have_lost);
         Ok(())
     }

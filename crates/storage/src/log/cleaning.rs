@@ -108,7 +108,7 @@ impl Log {
     }
 
     /// No client is to be served a value that a tombstone before this offset has replaced. The log is compacted that
-    /// far without waiting for it to be worth the copying.
+    /// far without waiting for it to be worth the copying. Only an entry of the journal raises it, and never past the end.
     pub fn promised(&self) -> Offset {
         self.state.cleaning.clean_before
     }
@@ -155,7 +155,8 @@ impl Log {
     pub(crate) fn set_purge_cutoff(&mut self, before: Offset) {
         let cleaning = &mut self.state.cleaning;
         cleaning.purge_before = before;
-        cleaning.clean_before = cleaning.clean_before.max(before).min(self.state.end.max(before));
+        // A checkpoint of an earlier version may hold a promise beyond the end.
+        cleaning.clean_before = cleaning.clean_before.min(self.state.end);
     }
 
     /// Returns the offset before which tombstones have lived long enough, and how long until more have.
@@ -168,12 +169,31 @@ impl Log {
         let led_for = self.led_since.map_or(Duration::ZERO, |since| time.uptime_since(since));
         let spared_for = (retention.tombstone_life / 10).min(SPARED_BY_A_NEW_LEADER).saturating_sub(led_for);
         for &(end, since) in self.state.cleaning.tombstones.iter().filter(|_| retention.compact) {
-            match retention.tombstone_life.saturating_sub(time.since(since)).max(spared_for) {
+            let life_left = retention.tombstone_life.saturating_sub(time.since(since));
+            match life_left.max(spared_for).max(self.lag_left(end, since, retention, time)) {
                 Duration::ZERO => expired = expired.max(end),
                 time_left => return (expired, Some(time_left)),
             }
         }
         (expired, None)
+    }
+
+    /// How long `min.compaction.lag.ms`, which may have been raised, still protects a generation of tombstones. They are
+    /// at least as old as the generation, and as the newest record of their segments.
+    fn lag_left(
+        &self,
+        end: Offset,
+        since: ClusterTime,
+        retention: &Retention,
+        time: ClusterTime,
+    ) -> Duration {
+        let by_generation = retention.compaction_lag.saturating_sub(time.since(since));
+        if self.segments().last().map_or(self.start(), |last| last.end) < end {
+            return by_generation;
+        }
+        let holders = self.segments().iter().take_while(|segment| segment.base < end);
+        let by_segments = holders.map(|segment| time_until_ripe(segment, retention, time)).max();
+        by_generation.min(by_segments.unwrap_or_default())
     }
 
     /// Also closes the last segment if it is due. Copying `few_bytes` is always worth it.

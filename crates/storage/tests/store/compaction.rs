@@ -331,3 +331,49 @@ fn a_promise_that_came_with_a_purge_outlasts_a_power_cut() {
     rig.settle();
     assert_eq!(rig.after_power_cut(0).log().promised(), 2);
 }
+
+/// Seed 78023879 of 806633e. A replica that has yet to compact purges as it does so, whatever the age of its records.
+#[test]
+fn a_tombstone_outlasts_a_lag_that_was_raised_after_its_first_pass() {
+    let lagging = Retention { compaction_lag: Duration::from_secs(100), ..compacted() };
+    let (mut leader, mut follower) = (Rig::new(compacted()), Rig::new(lagging));
+    follower.store.stop_leading(P);
+    for rig in [&mut leader, &mut follower] {
+        put(rig, &[(1, Some(1)), (2, Some(2)), (1, None)], Codec::None, None);
+        rig.commit_all();
+        rig.wait(20);
+    }
+    assert_eq!(leader.log().aging_before(), 3);
+    leader.store.open(P, lagging);
+    let mut held_after = |seconds| {
+        leader.wait(seconds);
+        follower.store.purge_before(P, leader.log().cutoffs().purge);
+        follower.wait(10);
+        records(&follower.read_all(P))
+    };
+    assert!(held_after(79).contains(&(2, 1, None)), "the tombstone is younger than the lag");
+    assert_eq!(held_after(3), [(1, 2, Some(2))]);
+}
+
+#[test]
+fn a_lag_that_has_passed_before_the_first_pass_is_not_waited_for_again() {
+    let mut rig = Rig::new(Retention { compaction_lag: Duration::from_secs(100), ..compacted() });
+    put(&mut rig, &[(1, Some(1)), (2, Some(2)), (1, None)], Codec::None, None);
+    rig.commit_all();
+    rig.wait(140);
+    assert_eq!(records(&rig.read_all(P)), [(1, 2, Some(2))]);
+}
+
+/// A follower whose disk is full is told of purges that lie beyond its end.
+#[test]
+fn a_log_promises_nothing_beyond_its_end_and_keeps_what_it_promises_later() {
+    let mut rig = Rig::new(compacted());
+    rig.store.stop_leading(P);
+    put(&mut rig, &[(1, Some(1))], Codec::None, None);
+    rig.store.purge_before(P, 2);
+    assert_eq!(rig.log().promised(), 1);
+    put(&mut rig, &[(1, None)], Codec::None, None);
+    rig.store.promise(P, 2);
+    rig.settle();
+    assert_eq!(rig.after_power_cut(0).log().promised(), 2);
+}

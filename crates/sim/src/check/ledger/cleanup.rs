@@ -7,7 +7,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use shoal_base::{Batch, BrokerId, Offset};
-use shoal_records::Records;
+use shoal_records::{Record, Records};
 
 use super::settings::{Cleanup, Term};
 use super::{Ledger, RecordId, Written};
@@ -85,11 +85,15 @@ impl Ledger {
 
     /// The first value in this batch that a tombstone before `purged` has replaced. A topic that is no longer
     /// compacted keeps whatever its replicas hold.
+    ///
+    /// A replica that was behind is never sent a tombstone that a later record has replaced meanwhile. It may serve the
+    /// value if the next record of that key which it `holds` lies at or after `purged`, since every reader finds that one.
     pub fn value_without_tombstone(
         &self,
         partition: &TopicPartition,
         batch: &Batch,
         purged: Offset,
+        holds: impl Fn() -> Vec<Batch>,
     ) -> Option<Offset> {
         if self.is_closed(partition) || self.was_ever(partition, |cleanup| !cleanup.compacts) {
             return None;
@@ -100,7 +104,10 @@ impl Ledger {
                 |(id, it): (RecordId, &Written)| it.padding.is_none() && record.key == Some(&id.key());
             let mut later =
                 (record.offset + 1..purged).filter_map(|offset| self.record_at(partition, offset));
-            if record.value.is_some() && later.any(deletes_it) {
+            if record.value.is_some()
+                && later.any(deletes_it)
+                && next_of_its_key(&record, &holds()).is_none_or(|next| next < purged)
+            {
                 return Some(record.offset);
             }
         }
@@ -224,4 +231,16 @@ impl Ledger {
         });
         all.filter(move |(_, it)| it.offset.is_none_or(|at| at > offset) && term.lasted_until(it.sent_ms))
     }
+}
+
+fn next_of_its_key(earlier: &Record<'_>, held: &[Batch]) -> Option<Offset> {
+    for batch in held {
+        let mut records = Records::of(batch).expect("it has been read before");
+        while let Some(record) = records.next_record().expect("it has been read before") {
+            if record.offset > earlier.offset && record.key == earlier.key {
+                return Some(record.offset);
+            }
+        }
+    }
+    None
 }

@@ -67,3 +67,25 @@ fn a_swap_is_caught() {
     read(&mut ledger, 0, 0, record(0, 1));
     read(&mut ledger, 1, 1, record(0, 0));
 }
+
+#[test]
+fn a_value_whose_tombstone_is_purged_is_excused_only_by_a_record_that_no_reader_can_miss() {
+    let (mut ledger, key) = (Ledger::default(), record(0, 0).key());
+    let deletion = (1..).find(|&number| record(0, number).key() == key).unwrap();
+    ledger.add_writer(0);
+    (0..deletion).for_each(|number| _ = ledger.add_record(&partition(), record(0, number), 3));
+    ledger.add_tombstone(&partition(), record(0, deletion));
+    ledger.acknowledge(&partition(), record(0, 0), deletion + 1, 0, BY);
+    let batch = |&offset: &Offset| {
+        let mut builder = BatchBuilder::default();
+        builder.push(0, Some(&key), Some(b"value"));
+        builder.finish(Codec::None, None).place(offset, LeaderEpoch(0))
+    };
+    let (tombstone, purged) = (Offset::from(deletion), Offset::from(deletion) + 2);
+    let is_caught = |held: &[Offset]| {
+        let holds = || held.iter().map(batch).collect();
+        ledger.value_without_tombstone(&partition(), &batch(&0), purged, holds).is_some()
+    };
+    assert!(is_caught(&[0]) && is_caught(&[0, tombstone, purged]) && is_caught(&[0, purged - 1, purged]));
+    assert!(!is_caught(&[0, purged]));
+}
