@@ -637,6 +637,16 @@ A restart of the process [no longer makes a voter a suspect](heirs.md). So that 
 | The model's `RecordDamage` | It begins no epoch for a copy that is not trusted and has not reported, while there is no leader. | Its first form left out the report, and an independent check found it unsafe by reading. It now has the rule that the check asked for, which is the controller's. |
 | The simulator's seeds | 6% run on crowded disks, where it was 4%, and most of those upset a rebuild in place of waiting 4 to 16 s. A voter's metadata disk may hang for long. Every disk may fill as a leader dies amid a commit. Four rare faults are likelier. | No check changed. It is wider, and thinner: the plain absence on crowded disks went from 4% of the seeds to 1.8%, and the new faults dilute the others a little. |
 
+## Tombstones, evictions and records that were given up
+
+| Test | Change, and why | Verdict |
+|---|---|---|
+| The pinned seed 78023879 | A test of the store has its name and its story. | To be checked |
+| The simulator's check of values whose tombstones are purged | It [asked too much](bug-compacted-value-returns.md). It now allows such a value only if the next record of that key on the serving replica's disk lies beyond every purge. | To be checked |
+| `a_new_producer_can_begin_although_ids_were_coarsened` | It demanded the opposite of `a_first_batch_is_stored_once_although_ids_were_coarsened`, in the same state. It now demands one refusal, and that the replacement is taken. | **Weaker for availability**, which is [the cost of that fix](bug-evicted-retry-stored-twice.md). |
+| The simulated producer's `write` | After a refusal for an eviction it took a new id. It now takes a new epoch on the same connection, and a new id only if that fails too. | **Weaker for availability**, for the same reason: a client that only ever takes a new id is not simulated any more. |
+| `a_retry_with_a_new_date_is_refused_after_an_eviction_…` | It demanded that the refused record be stored if it came again with a later date, which was the bug. It now demands a refusal of that, and that another record is stored. | To be checked |
+
 ## What we learnt
 
 Four of the nine tests that were restored had not been touched. A new mechanism, the reserve, had quietly taken their fault away. So when the

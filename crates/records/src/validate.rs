@@ -3,7 +3,7 @@
 
 use std::ops::RangeInclusive;
 
-use shoal_base::{BatchError, BatchHeader, NewBatch};
+use shoal_base::{BatchError, BatchHeader, NewBatch, crc32c};
 
 use crate::{Allowance, Codec, RecordError, Records, lz4};
 
@@ -16,6 +16,8 @@ pub struct Validated {
     pub all_keyed: bool,
     /// From the earliest to the latest of its records' timestamps. It is empty if no record has one.
     pub timestamps: RangeInclusive<i64>,
+    /// A checksum of the first record's key and value, which a retry keeps however it is dated, cut or compressed.
+    pub first_record: u32,
 }
 
 /// Checks and copies the one batch that `bytes` must be. What it decompresses comes out of `allowance`.
@@ -31,7 +33,7 @@ pub fn validate(bytes: &[u8], allowance: &mut Allowance<'_>) -> Result<Validated
     let mut records = Records::within(bytes, *allowance)?;
     let survey = survey(batch.header(), &mut records);
     allowance.bytes = allowance.bytes.saturating_sub(records.inflated());
-    let (timestamps, all_keyed) = survey.map_err(|error| match error {
+    let (timestamps, all_keyed, first_record) = survey.map_err(|error| match error {
         RecordError::Compression if (allowance.is_overdue)() => RecordError::TooSlow,
         error => error,
     })?;
@@ -40,7 +42,7 @@ pub fn validate(bytes: &[u8], allowance: &mut Allowance<'_>) -> Result<Validated
     if max_timestamp != batch.header().max_timestamp() {
         batch.set_max_timestamp(max_timestamp);
     }
-    Ok(Validated { batch, all_keyed, timestamps })
+    Ok(Validated { batch, all_keyed, timestamps, first_record })
 }
 
 fn check_header(header: BatchHeader<'_>) -> Result<(), RecordError> {
@@ -58,16 +60,19 @@ fn check_header(header: BatchHeader<'_>) -> Result<(), RecordError> {
     Ok(())
 }
 
-/// The range of the timestamps, and whether every record has a key.
+/// The range of the timestamps, whether every record has a key, and the checksum of the first.
 fn survey(
     header: BatchHeader<'_>,
     records: &mut Records<'_>,
-) -> Result<(RangeInclusive<i64>, bool), RecordError> {
-    let (mut expected, mut all_keyed) = (header.base_offset(), true);
+) -> Result<(RangeInclusive<i64>, bool, u32), RecordError> {
+    let (mut expected, mut all_keyed, mut first_record) = (header.base_offset(), true, 0);
     let (mut earliest, mut latest) = (i64::MAX, i64::MIN);
     while let Some(record) = records.next_record()? {
         if record.offset != expected {
             return Err(BatchError::Offsets.into());
+        }
+        if expected == header.base_offset() && header.sequence().is_some() {
+            first_record = record.key.map_or(0, crc32c).rotate_left(1) ^ record.value.map_or(0, crc32c);
         }
         expected += 1;
         if record.timestamp != NO_TIMESTAMP {
@@ -75,5 +80,5 @@ fn survey(
         }
         all_keyed &= record.key.is_some();
     }
-    Ok((earliest..=latest, all_keyed))
+    Ok((earliest..=latest, all_keyed, first_record))
 }

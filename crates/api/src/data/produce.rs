@@ -56,7 +56,7 @@ struct Entry {
 
 enum Stage {
     Checked(Validated),
-    Appended { broker_time: bool, records: u32, bytes: u32 },
+    Appended { broker_time: bool, records: u32, bytes: u32, first_record: u32 },
     Written { base_offset: i64, broker_time: Option<i64> },
     Failed(Failure),
 }
@@ -180,8 +180,9 @@ impl Entry {
         let topic = self.topic.find(replicas.image())?;
         let id = topics::partition_of(topic, self.index)?;
         let broker_time = topic.config.log_append_time;
-        let Validated { mut batch, all_keyed, timestamps } =
-            match mem::replace(&mut self.stage, Stage::Appended { broker_time, records: 0, bytes: 0 }) {
+        let taken = Stage::Appended { broker_time, records: 0, bytes: 0, first_record: 0 };
+        let Validated { mut batch, all_keyed, timestamps, first_record } =
+            match mem::replace(&mut self.stage, taken) {
                 Stage::Checked(validated) => validated,
                 Stage::Failed(failure) => return Err(failure),
                 _ => unreachable!("an entry is appended once"),
@@ -196,7 +197,7 @@ impl Entry {
         }
         timestamps::settle(&mut batch, timestamps, &topic.config, replicas.timekeeper(), now)?;
         let (records, bytes) = (batch.header().record_count() as u32, batch.len() as u32);
-        self.stage = Stage::Appended { broker_time, records, bytes };
+        self.stage = Stage::Appended { broker_time, records, bytes, first_record };
         self.sequence = batch.header().sequence();
         if let Some(sequence) = self.sequence {
             if !to.rights.is_unbound()
@@ -208,12 +209,12 @@ impl Entry {
             {
                 return Ok(replicas.append_first(now, id, batch, waiter)?);
             }
-            if connections.given_up(to.connection).is_some_and(|it| it.is_replaced_by(id, sequence)) {
-                let outcome = replicas.append_replacement(now, id, batch, waiter);
-                // One that was turned away at once has replaced nothing yet.
-                let given_up = connections.given_up(to.connection).filter(|_| outcome.is_err());
-                given_up.into_iter().for_each(|it| it.note(id, sequence));
-                return Ok(outcome?);
+            let given_up = connections.given_up(to.connection);
+            if let Some(given_up) = given_up.filter(|it| it.is_replaced_by(id, sequence, first_record)) {
+                // One that is turned away at once has replaced nothing yet.
+                replicas.append_replacement(now, id, batch, waiter)?;
+                given_up.forget(id, sequence);
+                return Ok(());
             }
         }
         Ok(replicas.append(now, id, batch, waiter)?)
@@ -248,7 +249,7 @@ impl Api {
         let waiting = &mut self.produces.waiting[key];
         let Produce { entries, quota, .. } = &mut *waiting.request;
         let Entry { id, sequence, stage, .. } = &mut entries[position];
-        let Stage::Appended { broker_time, records, bytes } = *stage else {
+        let Stage::Appended { broker_time, records, bytes, first_record } = *stage else {
             unreachable!("an append has one outcome")
         };
         // A refusal for the quota leaves a gap, and what comes behind it must not be paid for twice.
@@ -256,7 +257,8 @@ impl Api {
             quota.refund(&mut self.connections, bytes as usize);
         }
         if let (Some((id, batch)), Err(Refusal::EvictedProducer)) = (id.zip(*sequence), &outcome) {
-            self.connections.given_up(waiting.to.connection).into_iter().for_each(|it| it.note(id, batch));
+            let given_up = self.connections.given_up(waiting.to.connection);
+            given_up.into_iter().for_each(|it| it.note(id, batch, first_record));
         }
         let gaps = id.zip(*sequence).and_then(|it| Some((self.connections.gaps(waiting.to.connection)?, it)));
         *stage = match outcome {

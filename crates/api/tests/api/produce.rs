@@ -274,8 +274,14 @@ fn a_retry_with_a_new_date_is_refused_after_an_eviction_and_only_its_hearer_may_
     (0..200).for_each(|producer| assert_eq!(write_one(&mut cluster, first, producer, 5, 1), 0));
     assert_eq!(write_one(&mut cluster, second, 7, 0, 2), EVICTED);
     assert_eq!(write_one(&mut cluster, third, 7, 0, 3), EVICTED);
-    assert_eq!(write_one(&mut cluster, third, 7, 0, 1), EVICTED, "it has the date of the first");
-    assert_eq!(write_one(&mut cluster, third, 7, 0, 4), 0);
+    assert_eq!(write_one(&mut cluster, third, 7, 0, 4), EVICTED, "it has the record that was refused");
+    let mut write_another = |value_size, timestamp| {
+        let sequence = Sequence { producer: 7, epoch: 0, first: 0, last: 0 };
+        let batch = batch(&[timestamp], value_size, Codec::None, Some(sequence));
+        outcomes(&cluster.call(third, 9, &produce(&[(0, &batch)])))[0].0
+    };
+    assert_eq!(write_another(6, 1), EVICTED, "it has the date of the first");
+    assert_eq!(write_another(7, 4), 0);
     assert_eq!(
         [0, 1].map(|epoch| write_one(&mut cluster, second, 8, epoch, 5)),
         [EVICTED, 0],
@@ -285,7 +291,6 @@ fn a_retry_with_a_new_date_is_refused_after_an_eviction_and_only_its_hearer_may_
 
 /// The client gives up on an answer, and keeps its connection. It never learns of the first refusal.
 #[test]
-#[should_panic(expected = "a retry that was sent twice on one connection is stored again")]
 fn a_retry_with_a_new_date_is_stored_once_although_its_refusal_was_not_read() {
     let mut cluster = Cluster::new(1);
     let settings = Settings::parse([("producer.state.max.bytes".into(), "4096".into())].into()).unwrap();

@@ -134,12 +134,24 @@ impl Producer {
     pub async fn write(&mut self) -> Offset {
         self.enqueue(1).await;
         self.flush().await;
+        let mut is_new_id_next = self.epoch == i16::MAX;
         while self.was_evicted {
-            *self = self.sim.producer(&self.partition).await;
+            match is_new_id_next {
+                true => *self = self.sim.producer(&self.partition).await,
+                false => self.take_new_epoch(),
+            }
+            is_new_id_next = !is_new_id_next;
             self.enqueue(1).await;
             self.flush().await;
         }
         self.last_acknowledged.expect("the record has been acknowledged")
+    }
+
+    /// As Java and librdkafka do after a batch has failed. The records that it has given up are not sent again.
+    fn take_new_epoch(&mut self) {
+        (self.epoch, self.skipped, self.was_evicted) = (self.epoch + 1, 0, false);
+        let writer = self.sim.world().checks.ledger.add_epoch(self.id, self.epoch);
+        self.next = RecordId { writer, number: 0 };
     }
 
     /// Offers this broker the oldest unacknowledged batch, or else a new record, just once.
@@ -235,7 +247,9 @@ impl Producer {
                 if self.take_answer(broker, first, sent, &answer).is_ok() {
                     return self.route.worked();
                 }
-                self.hear_out(broker).await;
+                if self.hear_out(broker).await && self.was_evicted {
+                    return;
+                }
                 let hint = answer.responses[0].partition_responses[0].current_leader.leader_id.0;
                 (hint >= 0).then_some(BrokerId(hint))
             }
@@ -274,13 +288,14 @@ impl Producer {
         batches.rev().for_each(|batch| self.window.push_front(batch));
     }
 
-    /// Batches behind a refused one have answers of their own, which must be right too.
-    async fn hear_out(&mut self, broker: BrokerId) {
-        while let Some((first, sent)) = self.in_flight.pop_front()
-            && let Ok(answer) = self.route.connection().await.receive::<ProduceRequest>(ms(200)).await
-        {
+    /// Batches behind a refused one have answers of their own, which must be right too. Returns whether all came.
+    async fn hear_out(&mut self, broker: BrokerId) -> bool {
+        while let Some((first, sent)) = self.in_flight.pop_front() {
+            let answer = self.route.connection().await.receive::<ProduceRequest>(ms(200)).await;
+            let Ok(answer) = answer else { return false };
             _ = self.take_answer(broker, first, sent, &answer);
         }
+        true
     }
 
     fn prepare(&mut self, at: usize) -> (ProduceRequest, Sent) {

@@ -144,11 +144,9 @@ impl Evicted {
 
     /// Whether an evicted producer may have written records under this epoch and sequence, whatever their date.
     ///
-    /// Ids that were coarsened cover those that are yet to be given out. There a first batch goes by its date alone, or
-    /// no new producer could begin.
+    /// Ids that were coarsened cover some that are yet to be given out, so a new producer may be refused once too.
     pub fn may_hold_sequence(&self, sequence: Sequence) -> bool {
         self.covering(sequence.producer)
-            .filter(|it| sequence.first > 0 || it.ids.has_reached(sequence.producer))
             .any(|it| sequence.epoch <= it.bounds.highest_epoch && sequence.first <= it.highest_sequence)
     }
 

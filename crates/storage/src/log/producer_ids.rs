@@ -29,13 +29,9 @@ impl ProducerIds {
     }
 
     pub fn covers(&self, producer: i64) -> bool {
-        Some((producer >> 32) as u32) <= self.all_through || self.has_reached(producer)
-    }
-
-    /// Whether this id was added, or a later one of its giver, as far as that is still known. Unlike
-    /// [`Self::covers`], this is never true of an id that is yet to be given out.
-    pub fn has_reached(&self, producer: i64) -> bool {
-        self.highest.get(&((producer >> 32) as u32)).is_some_and(|&highest| producer as u32 <= highest)
+        let giver = (producer >> 32) as u32;
+        Some(giver) <= self.all_through
+            || self.highest.get(&giver).is_some_and(|&highest| producer as u32 <= highest)
     }
 
     pub fn bytes(&self) -> u64 {

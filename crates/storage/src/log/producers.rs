@@ -312,8 +312,10 @@ impl Producers {
         let mut members: Vec<_> =
             members.map(|(&id, it)| (it.latest_timestamp, it.end_offset(), id)).collect();
         let (half, count) = (members.len().div_ceil(2), members.len().div_ceil(4));
-        if tier == Tier::IDS {
+        // To cover more ids as expired gets no batch refused, so those give way first.
+        if tier == Tier::IDS && self.forgotten.bytes() > 0 {
             self.forgotten.coarsen();
+        } else if tier == Tier::IDS {
             self.evicted.coarsen();
         } else if count > 0 {
             members.select_nth_unstable(half - 1);

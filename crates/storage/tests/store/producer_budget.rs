@@ -242,13 +242,17 @@ fn after_a_flood_from_many_givers() -> Rig {
 }
 
 #[test]
-fn a_new_producer_can_begin_although_ids_were_coarsened() {
-    assert_eq!(check(&after_a_flood_from_many_givers(), P, batch(1 << 32 | 8, 0, 0, 101)), Next);
+fn a_new_producer_can_begin_after_one_refusal_although_ids_were_coarsened() {
+    let rig = after_a_flood_from_many_givers();
+    assert_eq!(check(&rig, P, batch(1 << 32 | 8, 0, 0, 101)), Unknowable);
+    for epoch in [0, 1] {
+        assert_eq!(rig.log().check_replacement(batch(1 << 32 | 8, epoch, 0, 102).header()), Next);
+    }
+    assert_eq!(check(&rig, P, batch(1000 << 32 | 8, 0, 0, 101)), Next, "its giver is newer");
 }
 
-/// `journal/bug-evicted-retry-stored-twice.md`. The log is in the same state whether id 7 or id 8 has written.
+/// The log is in the same state whether id 7 or id 8 has written.
 #[test]
-#[should_panic(expected = "a first batch with a new timestamp passes for a new one")]
 fn a_first_batch_is_stored_once_although_ids_were_coarsened() {
     let check = check(&after_a_flood_from_many_givers(), P, batch(1 << 32 | 7, 0, 0, 101));
     assert!(check != Next, "a first batch with a new timestamp passes for a new one");

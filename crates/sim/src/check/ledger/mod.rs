@@ -82,6 +82,7 @@ struct Book {
 
 struct Writer {
     producer_id: i64,
+    first_epoch: i16,
     /// By number.
     records: Vec<Written>,
 }
@@ -156,7 +157,12 @@ impl Ledger {
         if self.writers.iter().any(|writer| writer.producer_id == producer_id) {
             broken!(Idempotence, "producer id {producer_id} was given out twice");
         }
-        self.writers.push(Writer { producer_id, records: Vec::new() });
+        self.add_epoch(producer_id, 0)
+    }
+
+    /// A producer that numbers its records anew counts as another writer.
+    pub fn add_epoch(&mut self, producer_id: i64, first_epoch: i16) -> u32 {
+        self.writers.push(Writer { producer_id, first_epoch, records: Vec::new() });
         self.writers.len() as u32 - 1
     }
 
@@ -191,7 +197,10 @@ impl Ledger {
     /// A tombstone has no value to say whose it is, but its batch does.
     fn sender_of(&self, batch: &Batch, offset: Offset) -> Option<RecordId> {
         let (sequence, base) = (batch.header().sequence()?, batch.header().base_offset());
-        let writer = self.writers.iter().position(|writer| writer.producer_id == sequence.producer)?;
+        let writer = self
+            .writers
+            .iter()
+            .rposition(|it| it.producer_id == sequence.producer && it.first_epoch <= sequence.epoch)?;
         Some(RecordId { writer: writer as u32, number: sequence.first as u32 + (offset - base) as u32 })
     }
 
