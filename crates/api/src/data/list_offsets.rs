@@ -136,7 +136,8 @@ impl Lookups {
             let Ok(id) = question.id else { continue };
             match question.wanted {
                 Wanted::Start => _ = replicas.lease(now, id, now.at),
-                Wanted::EndOfEpoch(asked) if replicas.leading(id).is_ok_and(|it| asked <= it.epoch.0) => {}
+                Wanted::EndOfEpoch(asked)
+                    if replicas.leading(id).is_ok_and(|it| knows_end_of(&it, asked)) => {}
                 // Each costs a message to every follower.
                 _ if replicas.leading(id).is_ok() && !doubted.insert(id) => {
                     question.id = Err(ErrorCode::InvalidRequest)
@@ -346,7 +347,7 @@ impl Question {
         Ok(None)
     }
 
-    /// To hear that its epoch never was makes a consumer skip or repeat records, so that waits for a confirmation.
+    /// To hear that its epoch never was, or ended before what it has read, makes a consumer skip or repeat records.
     fn end_of_epoch(&self, asked: i32, replicas: &Replicas) -> Result<Option<Found>, ErrorCode> {
         let Leading { epoch, log, .. } = leading_in(replicas, self.id?, self.epoch)?;
         let (epoch, offset) = match asked {
@@ -403,6 +404,14 @@ impl Question {
             search.greatest = Some(NOTHING);
         }
     }
+}
+
+/// Whether no successor can have more of that epoch than we do. Until a record of a later one is committed, a replica may
+/// hold more of it, be elected, and serve that.
+fn knows_end_of(leading: &Leading<'_>, epoch: i32) -> bool {
+    epoch < 0
+        || epoch == leading.epoch.0
+        || leading.log.first_batch_after(LeaderEpoch(epoch)) < leading.high_watermark
 }
 
 /// For the first record at or after a time.

@@ -236,7 +236,7 @@ impl Crowd {
     }
 }
 
-/// Tails the partition, but now and then reads the past again, or asks any broker at all for the end.
+/// Tails the partition, but now and then reads the past again, looks up a time, or asks any broker at all for an end.
 async fn consume(sim: &Sim, partition: &TopicPartition) {
     let (dice, mut consumer) = (&mut sim.dice(), sim.consumer(partition));
     consumer.max_bytes = dice.scale(2000, 1 << 20) as i32;
@@ -247,6 +247,16 @@ async fn consume(sim: &Sim, partition: &TopicPartition) {
             1 => consumer.position = sim.world().checks.ledger.end(partition),
             2..4 => _ = consumer.latest_offset().await,
             4..6 => _ = sim.latest_offset(&mut sim.connect(sim.any_broker()), partition).await,
+            6 => sim.validate_furthest_read(sim.any_broker(), partition).await,
+            7 => {
+                let offset = dice.between(0, consumer.position as u64) as i64;
+                sim.look_up_time_of(
+                    sim.leader_of(partition).unwrap_or_else(|| sim.any_broker()),
+                    partition,
+                    offset,
+                )
+                .await;
+            }
             _ => consumer.poll().await,
         }
     }

@@ -94,7 +94,7 @@ impl Sim {
         fetch(&mut self.connect(at), partition, from, 1 << 20, Duration::ZERO).await
     }
 
-    /// Asks this broker, once. It is -1 for an epoch that never was.
+    /// Asks this broker, once. It is -1 for an epoch that never was, and otherwise after all that was read of the epoch.
     pub async fn end_of_epoch(
         &self,
         at: BrokerId,
@@ -106,9 +106,37 @@ impl Sim {
         let topic =
             OffsetForLeaderTopic::default().with_topic(partition.topic_name()).with_partitions(vec![wanted]);
         let request = OffsetForLeaderEpochRequest::default().with_topics(vec![topic]);
+        let read = self.world().checks.ledger.furthest_read(partition).filter(|read| read.1.0 == epoch);
         let answer = self.connect(at).call(&request, 4, PATIENCE).await?;
         let answer = &answer.topics[0].partitions[0];
-        outcome(answer.error_code).map(|()| answer.end_offset)
+        let end = outcome(answer.error_code).map(|()| answer.end_offset)?;
+        if let Some((read, _)) = read.filter(|&(read, _)| end <= read)
+            && !self.world().checks.ledger.is_closed(partition)
+        {
+            broken!(
+                Offsets,
+                "broker {at} ends epoch {epoch} of {partition} at {end}, but {read} was read in it"
+            );
+        }
+        Ok(end)
+    }
+
+    /// As a consumer does that takes over where another has stopped, and that may have old metadata.
+    pub async fn validate_furthest_read(&self, at: BrokerId, partition: &TopicPartition) {
+        let read = self.world().checks.ledger.furthest_read(partition);
+        if let Some((_, epoch)) = read {
+            _ = self.end_of_epoch(at, partition, epoch.0).await;
+        }
+    }
+
+    /// Asks this broker for the time of the record at this offset. It may pass over that only if it was free to go.
+    pub async fn look_up_time_of(&self, at: BrokerId, partition: &TopicPartition, offset: Offset) {
+        let Some(unix_ms) = self.world().checks.ledger.timestamp_at(partition, offset) else { return };
+        if let Ok(found) = list_offset(&mut self.connect(at), partition, unix_ms).await {
+            let world = &mut *self.world();
+            world.checks.ledger.check_found_by_time(partition, offset, found);
+            world.tally.add("clients: look-ups by time checked", 1);
+        }
     }
 
     /// Holds what a fetch from this offset brought against the ledger, and returns the next offset to read.

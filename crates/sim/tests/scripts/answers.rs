@@ -61,6 +61,29 @@ fn nor_does_a_deposed_leader_whose_followers_do_not_answer_its_question() {
     });
 }
 
+/// A consumer that has read offset 1 in epoch 0 would take that for a truncation, and fail or read it again.
+#[test]
+fn a_deposed_leader_does_not_say_that_an_epoch_ended_before_a_record_that_was_read() {
+    apart(async |sim| {
+        let (partition, mut producer) = written(sim, "t", &[A, B, C]).await;
+        written(sim, "other", &[B, BrokerId(0)]).await;
+        sim.cut(&[B], &[A, C]);
+        producer.enqueue(1).await;
+        producer.work_for(ms(50)).await;
+        sim.crash(A);
+        let leads = |broker| leader_in(&sim.image_of(broker).unwrap(), &partition) == Some(broker);
+        sim.expect(FAILOVER, "B leads without the record", || leads(B)).await;
+        sim.delay_metadata(B, secs(60));
+        sim.start(A);
+        sim.expect(FAILOVER, "C leads with it", || leads(C)).await;
+        sim.within(FAILOVER, "it is read", sim.consumer(&partition).read_to(2)).await;
+        assert!(leads(B), "B has not heard");
+        assert_eq!(sim.end_of_epoch(C, &partition, 0).await, Ok(2));
+        let end = sim.end_of_epoch(B, &partition, 0).await;
+        assert!(end.is_err(), "B says that the epoch ended at {end:?}");
+    });
+}
+
 #[test]
 fn no_client_may_write_to_delete_or_grow_the_topic_of_the_groups() {
     script(Setup::of(3), async |sim| {

@@ -172,6 +172,31 @@ impl Ledger {
         }
     }
 
+    /// `None` unless it is known to be the time at which the record was sent.
+    pub fn timestamp_at(&self, partition: &TopicPartition, offset: Offset) -> Option<i64> {
+        let (_, record) = self.record_at(partition, offset)?;
+        let is_its_own =
+            !record.is_backfill && !self.was_ever(partition, |cleanup| cleanup.bears_brokers_time);
+        is_its_own.then_some(record.sent_ms)
+    }
+
+    /// A look-up of the time of the record at `offset` has found this one, or -1.
+    pub fn check_found_by_time(&mut self, partition: &TopicPartition, offset: Offset, found: Offset) {
+        let Some(asked) = self.timestamp_at(partition, offset).filter(|_| !self.is_closed(partition)) else {
+            return;
+        };
+        if self.timestamp_at(partition, found).is_some_and(|its| its < asked) {
+            broken!(Offsets, "the time of offset {offset} of {partition} led to {found}, which is earlier");
+        }
+        if !(0..=offset).contains(&found) {
+            match (self.was_ever_compacted(partition), self.was_ever(partition, |cleanup| cleanup.deletes)) {
+                (false, _) => self.check_start(partition, offset + 1),
+                (true, false) => self.check_gap(partition, offset..offset + 1),
+                (true, true) => {}
+            }
+        }
+    }
+
     /// Whether an offset of this partition that was committed then may have expired.
     pub fn may_forget_commit(&self, partition: &TopicPartition, sent_ms: i64) -> bool {
         let allows = |term: &Term| {
