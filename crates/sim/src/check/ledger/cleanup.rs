@@ -7,7 +7,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use shoal_base::{Batch, BrokerId, Offset};
-use shoal_records::Records;
+use shoal_records::{Record, Records};
 
 use super::settings::{Cleanup, Term};
 use super::{Ledger, RecordId, Written};
@@ -85,11 +85,15 @@ impl Ledger {
 
     /// The first value in this batch that a tombstone before `purged` has replaced. A topic that is no longer
     /// compacted keeps whatever its replicas hold.
+    ///
+    /// A replica that was behind is never sent a tombstone that a later record has replaced meanwhile. It may serve the
+    /// value if the next record of that key which it `holds` lies at or after `purged`, since every reader finds that one.
     pub fn value_without_tombstone(
         &self,
         partition: &TopicPartition,
         batch: &Batch,
         purged: Offset,
+        holds: impl Fn() -> Vec<Batch>,
     ) -> Option<Offset> {
         if self.is_closed(partition) || self.was_ever(partition, |cleanup| !cleanup.compacts) {
             return None;
@@ -100,7 +104,10 @@ impl Ledger {
                 |(id, it): (RecordId, &Written)| it.padding.is_none() && record.key == Some(&id.key());
             let mut later =
                 (record.offset + 1..purged).filter_map(|offset| self.record_at(partition, offset));
-            if record.value.is_some() && later.any(deletes_it) {
+            if record.value.is_some()
+                && later.any(deletes_it)
+                && next_of_its_key(&record, &holds()).is_none_or(|next| next < purged)
+            {
                 return Some(record.offset);
             }
         }
@@ -165,6 +172,31 @@ impl Ledger {
         }
     }
 
+    /// `None` unless it is known to be the time at which the record was sent.
+    pub fn timestamp_at(&self, partition: &TopicPartition, offset: Offset) -> Option<i64> {
+        let (_, record) = self.record_at(partition, offset)?;
+        let is_its_own =
+            !record.is_backfill && !self.was_ever(partition, |cleanup| cleanup.bears_brokers_time);
+        is_its_own.then_some(record.sent_ms)
+    }
+
+    /// A look-up of the time of the record at `offset` has found this one, or -1.
+    pub fn check_found_by_time(&mut self, partition: &TopicPartition, offset: Offset, found: Offset) {
+        let Some(asked) = self.timestamp_at(partition, offset).filter(|_| !self.is_closed(partition)) else {
+            return;
+        };
+        if self.timestamp_at(partition, found).is_some_and(|its| its < asked) {
+            broken!(Offsets, "the time of offset {offset} of {partition} led to {found}, which is earlier");
+        }
+        if !(0..=offset).contains(&found) {
+            match (self.was_ever_compacted(partition), self.was_ever(partition, |cleanup| cleanup.deletes)) {
+                (false, _) => self.check_start(partition, offset + 1),
+                (true, false) => self.check_gap(partition, offset..offset + 1),
+                (true, true) => {}
+            }
+        }
+    }
+
     /// Whether an offset of this partition that was committed then may have expired.
     pub fn may_forget_commit(&self, partition: &TopicPartition, sent_ms: i64) -> bool {
         let allows = |term: &Term| {
@@ -224,4 +256,16 @@ impl Ledger {
         });
         all.filter(move |(_, it)| it.offset.is_none_or(|at| at > offset) && term.lasted_until(it.sent_ms))
     }
+}
+
+fn next_of_its_key(earlier: &Record<'_>, held: &[Batch]) -> Option<Offset> {
+    for batch in held {
+        let mut records = Records::of(batch).expect("it has been read before");
+        while let Some(record) = records.next_record().expect("it has been read before") {
+            if record.offset > earlier.offset && record.key == earlier.key {
+                return Some(record.offset);
+            }
+        }
+    }
+    None
 }
