@@ -4,8 +4,8 @@
 
 A new broker whose disk had no free byte exited, because it could not make its data folder. The audit had been given an excuse for that.
 
-It now says once that it waits for free space, and tries again four times a second (`server/src/folder.rs`). Meanwhile it answers nobody, and a signal ends it. The audit's excuse is gone.
+It now says once that it waits for free space, and tries again after pauses that grow to 4 s (`server/src/folder.rs`). Meanwhile it answers nobody, and a signal ends it. The audit's excuse is gone.
 
 Test: `disks::a_new_broker_on_a_full_disk_waits_for_room`, on real processes. It waits for a line that the old code never wrote. The fix costs nothing.
 
-**Limit.** A broker whose write-ahead log is damaged, and that has no room to keep what it cannot replay, still exits and says why. So does one that runs out of inodes in the middle of its first start.
+The later steps of a start [now wait too](bug-damaged-full-disk-stays-down.md).

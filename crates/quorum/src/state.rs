@@ -171,13 +171,12 @@ mod tests {
 
     const PARTITIONS: u32 = 200_000;
 
-    /// `journal/bug-upgrade-never-run.md`. Nothing keeps a newer controller from writing one.
+    /// Images would differ from then on. No broker is sent one, since those of different formats refuse each other.
     #[test]
-    #[should_panic(expected = "an older broker exits")]
-    fn a_record_of_the_next_version_does_not_stop_a_broker() {
+    fn a_record_of_the_next_version_is_never_skipped() {
         let (count, unknown_kind) = (1_u8, 127_u8);
         let (mut state, entry) = (State::blank(ClusterId::default()), pack(&[RECORDS, count, unknown_kind]));
-        assert!(state.apply(1, &entry, &mut Delta::default()).is_ok(), "an older broker exits");
+        assert!(state.apply(1, &entry, &mut Delta::default()).is_err());
     }
 
     #[test]

@@ -44,8 +44,6 @@ pub enum Error {
         "cannot read the logs ({0}); repair the disk, or empty --data-dir to rebuild from the other copies"
     )]
     Logs(io::Error),
-    #[error("there is no room to recover the logs ({0}); free some on their disk, and start again")]
-    LogsFull(io::Error),
     #[error("the logs folder belongs to broker {found}, not {given}; check what is mounted where")]
     OtherBrokersLogs { found: BrokerId, given: BrokerId },
     #[error(transparent)]
@@ -60,10 +58,6 @@ pub enum Error {
 }
 
 impl Error {
-    pub(crate) fn logs(why: io::Error) -> Self {
-        if shoal_disk::is_full(&why) { Self::LogsFull(why) } else { Self::Logs(why) }
-    }
-
     pub(crate) fn port(flag: &'static str, address: SocketAddr) -> impl Fn(io::Error) -> Self {
         move |why| match why.kind() {
             ErrorKind::AddrInUse => Self::PortTaken { flag, address },

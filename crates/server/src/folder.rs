@@ -11,17 +11,20 @@ use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
-use shoal_disk::{Disk, FolderDisk};
+use shoal_disk::{Disk, FolderDisk, is_full};
 
 use crate::Error;
 use crate::open_files::OpenFiles;
 
-/// Raised when anything that brokers store or send to each other changes in a way that older ones would misread.
+/// Raised when anything that brokers store changes in a way that older ones would misread, or not know. Brokers of
+/// different formats refuse each other's connections, so none ever meets a record that is too new for it.
 pub const FORMAT: u8 = 7;
-/// Folders of this format are read as they are. They get the new mark before anything is written to them.
-const PREVIOUS_FORMAT: u8 = 6;
+/// Folders from this format on are read as they are. They get the new mark before anything is written to them.
+const OLDEST_FORMAT: u8 = 6;
 const FORMAT_PREFIX: &str = "Shoal data folder, format ";
-const LOOK_FOR_ROOM_EVERY: Duration = Duration::from_millis(250);
+/// Between two tries of a step that found no room.
+const SHORTEST_PAUSE: Duration = Duration::from_millis(250);
+const LONGEST_PAUSE: Duration = Duration::from_secs(4);
 const MARK_PREFIX: &str = "format.";
 
 pub struct Folder {
@@ -66,25 +69,28 @@ impl Folder {
 
 /// Repeats a step of a start for as long as it finds the disk full. A signal still ends the process meanwhile.
 pub fn once_there_is_room<T>(mut step: impl FnMut() -> Result<T, Error>) -> Result<T, Error> {
-    let mut has_said_so = false;
+    let (mut has_said_so, mut pause) = (false, SHORTEST_PAUSE);
     loop {
-        match step() {
-            Err(Error::Folder { path, why }) if shoal_disk::is_full(&why) => {
-                if !std::mem::replace(&mut has_said_so, true) {
-                    tracing::error!("waiting for free space in which to make {}: {why}", path.display());
-                }
-                std::thread::sleep(LOOK_FOR_ROOM_EVERY);
-            }
+        let purpose = match step() {
+            Err(Error::Folder { path, why }) if is_full(&why) => format!("make {}: {why}", path.display()),
+            Err(Error::Logs(why)) if is_full(&why) => format!("recover the logs: {why}"),
             outcome => return outcome,
+        };
+        if !std::mem::replace(&mut has_said_so, true) {
+            tracing::error!("waiting for free space in which to {purpose}");
         }
+        // A recovery reads the whole journal, and should leave the disk to whoever is making room.
+        std::thread::sleep(pause);
+        pause = LONGEST_PAUSE.min(2 * pause);
     }
 }
 
 /// To be called before anything is written to a folder, and not by a broker that refuses to start. An operator
 /// may be about to put the right folder in its place.
 pub fn mark(disk: &dyn Disk) -> io::Result<()> {
-    let [previous, present] = [PREVIOUS_FORMAT, FORMAT].map(|format| format!("{MARK_PREFIX}{format}"));
-    if disk.list()?.contains(&previous) {
+    let (names, present) = (disk.list()?, format!("{MARK_PREFIX}{FORMAT}"));
+    let older = (OLDEST_FORMAT..FORMAT).map(|format| format!("{MARK_PREFIX}{format}"));
+    for previous in older.filter(|name| names.contains(name)) {
         disk.rename(&previous, &present)?;
     }
     disk.open(&present)?;
@@ -94,7 +100,7 @@ pub fn mark(disk: &dyn Disk) -> io::Result<()> {
 fn check_format(path: &Path, found: u32) -> Result<(), Error> {
     let (path, known) = (path.into(), FORMAT.into());
     match found.cmp(&known) {
-        Ordering::Less if found == u32::from(PREVIOUS_FORMAT) => Ok(()),
+        Ordering::Less if found >= u32::from(OLDEST_FORMAT) => Ok(()),
         Ordering::Less => Err(Error::FolderTooOld { path, found, known }),
         Ordering::Equal => Ok(()),
         Ordering::Greater => Err(Error::FolderTooNew { path, found, known }),
@@ -114,17 +120,28 @@ fn check_mark(path: &Path, disk: &FolderDisk) -> Result<(), Error> {
 #[cfg(test)]
 mod tests {
     use shoal_disk::MemoryDisk;
+    use shoal_metadata::Record;
 
     use super::*;
 
     #[test]
     fn a_folder_of_the_previous_format_is_read_and_then_closed_to_older_brokers() {
         let is_read = |format| check_format(Path::new("data"), format).is_ok();
-        assert_eq!([5, 6, 7, 8].map(is_read), [false, true, true, false]);
+        assert_eq!([5, 6, FORMAT.into(), u32::from(FORMAT) + 1].map(is_read), [false, true, true, false]);
 
         let disk = MemoryDisk::default();
         disk.open("format.6").unwrap();
         mark(&disk).unwrap();
-        assert_eq!(disk.list().unwrap(), ["format.7"]);
+        assert_eq!(disk.list().unwrap(), [format!("format.{FORMAT}")]);
+    }
+
+    /// A broker cannot skip a record, and exits on one that it does not know. Add a row here, and never change one.
+    #[test]
+    fn a_new_kind_of_record_comes_with_a_new_format() {
+        const KINDS_BY_FORMAT: [(u8, u8); 2] = [(6, 31), (7, 33)];
+        let error = |kind: u8| shoal_base::decode::<Record>(&[kind]).unwrap_err().to_string();
+        let kinds = (0..127).find(|&kind| error(kind) == error(127)).unwrap();
+        assert_eq!(KINDS_BY_FORMAT.last(), Some(&(FORMAT, kinds)));
+        assert!(KINDS_BY_FORMAT.is_sorted_by(|older, newer| older.0 < newer.0));
     }
 }

@@ -11,7 +11,7 @@ use shoal_auth::Password;
 use shoal_base::{BrokerId, ClusterId, Incarnation};
 use shoal_metadata::{Endpoint, Registration};
 use shoal_node::storage::Identity;
-use shoal_node::{ControlInput, ControlPlane, DataPlane, Passwords, Policy};
+use shoal_node::{ControlInput, ControlPlane, DataPlane, Passwords, Policy, StartError};
 use signal_hook::consts::{SIGINT, SIGTERM};
 use signal_hook_mio::v1_0::Signals;
 
@@ -122,8 +122,14 @@ pub fn run(config: Config, observe: impl FnOnce(Probe) -> io::Result<()>) -> Res
     .map_err(peer_trouble)?;
 
     // First, because it finds out whether the folder is another broker's or another cluster's.
-    let mut plane = ControlPlane::recover(&node, &*metadata, clock::now())
-        .map_err(|why| Error::Fatal(why.to_string()))?;
+    let mut plane = folder::once_there_is_room(|| {
+        ControlPlane::recover(&node, &*metadata, clock::now()).map_err(|why| match why {
+            StartError::Disk(why) if shoal_disk::is_full(&why) => {
+                Error::Folder { path: config.data_dir.join("metadata"), why }
+            }
+            why => Error::Fatal(why.to_string()),
+        })
+    })?;
     if join.has_names() {
         plane.handle(clock::now(), ControlInput::JoinList(join.list()));
         join.watch(reactor.mailbox()).map_err(Error::System)?;
@@ -136,13 +142,14 @@ pub fn run(config: Config, observe: impl FnOnce(Probe) -> io::Result<()>) -> Res
         folder::once_there_is_room(|| folder::mark(&**disk).map_err(unusable))?;
     }
     let data_thread = move || {
-        let result =
-            DataPlane::recover(&node, &*logs, Default::default()).map_err(Error::logs).and_then(|plane| {
-                DataLoop::new(plane, data_reactor, control.clone(), logs, client_port, certificates, limits)
-                    .with_floating_port(floating_port)
-                    .only_in_an_open_cluster(openness == Openness::OpenByDefault)
-                    .run()
-            });
+        // The control thread goes on meanwhile, so a voter that waits here still votes.
+        let recover = || DataPlane::recover(&node, &*logs, Default::default()).map_err(Error::Logs);
+        let result = folder::once_there_is_room(recover).and_then(|plane| {
+            DataLoop::new(plane, data_reactor, control.clone(), logs, client_port, certificates, limits)
+                .with_floating_port(floating_port)
+                .only_in_an_open_cluster(openness == Openness::OpenByDefault)
+                .run()
+        });
         control.send(ControlMail::DataEnded(result));
     };
     thread::Builder::new().name("data".into()).spawn(data_thread).map_err(Error::System)?;

@@ -163,7 +163,8 @@ impl Background {
 
     pub fn handle_done(&mut self, now: Moment, round: Round) -> Result<(), Trouble> {
         self.in_flight = false;
-        self.steps = round.steps;
+        let handed_in_meanwhile = mem::replace(&mut self.steps, round.steps);
+        self.steps.extend(handed_in_meanwhile);
         self.retry_at = round.trouble.is_some().then_some(now + RETRY);
         round.trouble.map_or(Ok(()), Err)
     }
@@ -208,7 +209,7 @@ impl Step {
         };
         // A file that is corrupt must not keep all other work waiting for its removal.
         let unless_corrupt = |error: std::io::Error| {
-            if error.kind() != ErrorKind::NotFound && blames_the_file(&error) && !is_full(&error) {
+            if error.kind() != ErrorKind::NotFound && blames_the_file(&error) {
                 tracing::error!("a file that is no longer needed cannot be removed, and stays: {error}");
                 return Ok(());
             }

@@ -70,8 +70,13 @@ impl Identity {
         Ok(noted.filter(|&count| count <= frames).max())
     }
 
-    pub(crate) fn short_of_file(frames: u64) -> String {
-        format!("{SHORT_OF}{frames}")
+    /// A disk that has no room even for a name gives up its id instead, which casts more doubt and not less.
+    pub(crate) fn note_short_of(disk: &dyn Disk, frames: u64) -> Result<(), Trouble> {
+        match disk.open(&format!("{SHORT_OF}{frames}")) {
+            Ok(_) => disk.sync_names().map_err(Trouble::Fatal),
+            Err(error) if shoal_disk::is_full(&error) => Self::disown_disk(disk).map_err(Trouble::Fatal),
+            Err(error) => Err(Trouble::Passing(error)),
+        }
     }
 
     pub(crate) fn cluster_file(cluster: ClusterId) -> String {

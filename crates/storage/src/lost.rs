@@ -10,6 +10,7 @@ use shoal_base::{Batch, PartitionId};
 use shoal_disk::{Disk, File, Reserve, is_full};
 
 use crate::journal;
+use crate::segment::blames_the_file;
 use crate::set_aside::PARTIAL;
 
 pub const ENDING: &str = ".lost";
@@ -35,6 +36,12 @@ pub(crate) fn free_name(disk: &dyn Disk, name: &str) -> io::Result<String> {
 /// The new name is durable only after the next [`Disk::sync_names`].
 pub(crate) fn keep_whole(disk: &dyn Disk, name: &str) -> io::Result<()> {
     let kept = free_name(disk, name)?;
+    // A process that crashed may have left it in the page cache only. One that cannot be opened has nothing there.
+    match disk.open_existing(name) {
+        Ok(file) => file.sync()?,
+        Err(error) if !blames_the_file(&error) => return Err(error),
+        Err(_) => {}
+    }
     tracing::error!("nothing is left to say what {name} holds: it is now {kept}");
     disk.rename(name, &kept)
 }

@@ -34,6 +34,8 @@ struct State {
     capacity: Option<u64>,
     calls: u64,
     failing_calls: Range<u64>,
+    /// The operating system's number for the error of those calls.
+    error_number: Option<i32>,
     failing_syncs: bool,
     /// By inode: the bytes that cannot be read, and the error's number.
     failing_reads: BTreeMap<u64, (Range<u64>, i32)>,
@@ -131,6 +133,11 @@ impl MemoryDisk {
         self.state().failing_calls = calls;
     }
 
+    /// Calls that fail do so with the operating system's error of this number, and not with one that says nothing.
+    pub fn set_error_number(&self, number: Option<i32>) {
+        self.state().error_number = number;
+    }
+
     /// Files cannot grow beyond this in all. Without a capacity there is always a terabyte free.
     pub fn set_capacity(&self, bytes: Option<u64>) {
         self.state().capacity = bytes;
@@ -191,7 +198,9 @@ impl State {
     fn count_call(&mut self) -> io::Result<()> {
         self.calls += 1;
         match self.failing_calls.contains(&(self.calls - 1)) {
-            true => Err(io::Error::other("the simulated disk failed")),
+            true => Err(self
+                .error_number
+                .map_or_else(|| io::Error::other("the simulated disk failed"), io::Error::from_raw_os_error)),
             false => Ok(()),
         }
     }

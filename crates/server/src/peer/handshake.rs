@@ -21,9 +21,10 @@ use super::secret::{TAG_BYTES, Tag};
 use crate::clock;
 
 const MAGIC: &[u8] = b"SHOAL";
-/// Brokers send each other what they store, so it rises with the folder's format, and with any other change after which
-/// old and new brokers cannot work together.
-const VERSION: u8 = 7;
+/// Counts the changes after which old and new brokers cannot work together, though their folders are the same.
+const CHANGES_TO_MESSAGES: u8 = 0;
+/// Brokers send each other what they store, so it also rises with the folder's format.
+const VERSION: u8 = crate::folder::FORMAT + CHANGES_TO_MESSAGES;
 const GREETING_BYTES: usize = MAGIC.len() + 3 + 8 + 16;
 /// The flags of a greeting.
 const WOULD_ENCRYPT: u8 = 1;

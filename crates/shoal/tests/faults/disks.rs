@@ -1,5 +1,8 @@
 //! Disks that are full, or that fail.
 
+use std::fs::{self, File};
+use std::os::unix::fs::FileExt;
+
 use kafka_protocol::ResponseError;
 
 use crate::limits::FAILOVER;
@@ -37,6 +40,28 @@ fn a_new_broker_on_a_full_disk_waits_for_room() {
         cluster.await_log(victim, "waiting for free space in which to make");
         cluster.disk(victim).make_room();
         cluster.await_healthy();
+    });
+}
+
+#[test]
+fn a_broker_that_has_no_room_to_keep_what_lies_behind_damage_waits_for_some() {
+    without_load(3, |cluster| {
+        let victim = cluster.not_the_controller();
+        let mut probe = Probe::of_new_topic(cluster, "probe", &[0, 1, 2]);
+        (0..3).for_each(|_| _ = wait_for("a write", || probe.write_value(cluster, &[7; 200_000]).ok()));
+        cluster.kill(&[victim]);
+        let logs = cluster.disk(victim).data().join("logs");
+        let journal = File::options().write(true).open(logs.join("journal-0")).unwrap();
+        journal.write_all_at(&[0xFF; 8], 16).and_then(|()| journal.sync_all()).unwrap();
+        _ = fs::remove_file(logs.join("reserve"));
+        cluster.disk(victim).freeze();
+        cluster.disk(victim).thaw();
+        cluster.disk(victim).fill();
+        cluster.start(&[victim]);
+        cluster.await_log(victim, "waiting for free space in which to recover the logs");
+        cluster.disk(victim).make_room();
+        cluster.await_healthy();
+        assert!(logs.join("journal-frames.lost").exists());
     });
 }
 

@@ -35,3 +35,4 @@ mod tools;
 mod topics;
 mod transcripts;
 mod up;
+mod upgrade;

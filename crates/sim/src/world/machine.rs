@@ -118,7 +118,8 @@ impl World {
         if !logs.rotten && id_before.is_some_and(|id| disk_id() != Some(id)) {
             broken!(NoSilentLoss, "broker {broker} has disowned a disk that has lost nothing");
         }
-        // What lies behind damage is kept before it is erased, and that takes room.
+        // What lies behind damage is kept before it is erased, and that takes room. The server tries again by itself, and
+        // here the next start stands for that.
         let waits_for_room = logs.rotten
             && data.as_ref().is_err_and(shoal_disk::is_full)
             && has_records_to_keep(&logs.disk, limits);

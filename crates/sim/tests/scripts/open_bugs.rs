@@ -2,7 +2,6 @@
 //! When one passes, take its mark away, and bring its entry in the journal and the README's known issues up to date.
 
 use shoal_sim::{Drive, Floating, HookFault, JobKind, Setup, Sim, TopicPartition, Trouble, ms, script, secs};
-use shoal_storage::Limits;
 
 use crate::cast::*;
 
@@ -100,22 +99,6 @@ fn demoted_leader_keeps_it() {
         sim.start(B);
         let what = "the restarted replica leads in place of a useless leader";
         sim.expect(secs(14), what, || sim.leader_of(&partition) == Some(B)).await;
-    });
-}
-
-#[test]
-#[should_panic(expected = "a broker starts on a disk that is damaged and full")]
-fn damaged_full_disk_stays_down() {
-    apart_on(Setup { storage: Limits::default(), ..Setup::of(8) }, async |sim| {
-        let (_, mut producer) = written(sim, "t", &[A, B, C]).await;
-        for _ in 0..20 {
-            producer.write().await;
-        }
-        sim.crash(B);
-        sim.flip_bit(B, Drive::Logs, "journal-0", 8 * (5 * 4096 + 30));
-        sim.fill_disk_despite_reserve(B, Drive::Logs, 0);
-        sim.start(B);
-        sim.expect(FAILOVER, "a broker starts on a disk that is damaged and full", || sim.is_up(B)).await;
     });
 }
 

@@ -128,6 +128,8 @@ pub(crate) struct Journal {
     /// For the frame that is gathering.
     needs_receipt: bool,
     receipts: Receipts,
+    /// The count of frames that the disk has been found to be short of, until its folder says so.
+    short_of: Option<u64>,
     /// Closed early by their size or by a checkpoint, or back from a full disk.
     waiting: VecDeque<Frame>,
     /// Of all that is gathering, waiting or in flight.
@@ -158,6 +160,7 @@ impl Journal {
             gathered_weight: 0,
             needs_receipt: false,
             receipts: Receipts::default(),
+            short_of: None,
             waiting: VecDeque::new(),
             weight: 0,
             in_flight: false,
@@ -183,6 +186,16 @@ impl Journal {
 
     pub fn demand_receipt(&mut self) {
         self.needs_receipt = true;
+    }
+
+    /// The next write says so first. A disk that had as many frames again would otherwise pass for one that never went back.
+    pub fn note_short_of(&mut self, frames: u64) {
+        self.short_of = Some(frames);
+    }
+
+    /// A checkpoint counts the frames that it overtakes, so it must not come before that note either.
+    pub fn may_be_overtaken(&self) -> bool {
+        self.short_of.is_none() || self.synced == self.written
     }
 
     pub fn written(&self) -> Ticket {
@@ -318,6 +331,8 @@ impl Journal {
             must_measure,
             must_hint,
             receipts: self.receipts,
+            short_of: self.short_of,
+            has_noted_shortness: false,
             free_bytes: None,
             reserve_bytes: None,
             trouble: None,
@@ -330,6 +345,7 @@ impl Journal {
             self.prepared[write.frame.mark.file] = write.prepared;
         }
         (self.named, self.receipts) = (write.named, write.receipts);
+        self.short_of.take_if(|_| write.has_noted_shortness);
         if write.buffers.capacity() <= LARGEST_KEPT_BUFFER {
             self.buffers = write.buffers;
         }

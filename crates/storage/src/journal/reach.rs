@@ -7,7 +7,7 @@
 //! While records are written, a *hint* says the same about once a second. It lies inside a file, since a name that kept
 //! changing would trip up whoever copies the folder. It is never synced: an old or a torn one only says less.
 
-use std::io;
+use std::io::{self, ErrorKind};
 
 use shoal_base::crc32c;
 use shoal_disk::Disk;
@@ -44,7 +44,7 @@ impl Reach {
         _ = disk.open(HINT).and_then(|file| file.write_at(0, &self.to_bytes()));
     }
 
-    pub fn hinted(disk: &dyn Disk) -> Option<Self> {
+    pub fn hinted(disk: &dyn Disk) -> io::Result<Option<Self>> {
         Self::read(disk, HINT, 0)
     }
 
@@ -59,16 +59,21 @@ impl Reach {
     }
 
     /// `None` unless it is there and whole.
-    pub fn read(disk: &dyn Disk, name: &str, position: u64) -> Option<Self> {
+    pub fn read(disk: &dyn Disk, name: &str, position: u64) -> io::Result<Option<Self>> {
         let mut bytes = [0; Self::BYTES];
-        disk.open_existing(name).and_then(|file| file.read_at(position, &mut bytes)).ok()?;
-        let (number, checksum) = bytes.split_first_chunk()?;
-        (crc32c(number).to_le_bytes() == checksum).then_some(Self(u64::from_le_bytes(*number)))
+        match disk.open_existing(name).and_then(|file| file.read_at(position, &mut bytes)) {
+            Err(error) if matches!(error.kind(), ErrorKind::NotFound | ErrorKind::UnexpectedEof) => {
+                return Ok(None);
+            }
+            outcome => outcome?,
+        }
+        let (number, checksum) = bytes.split_first_chunk().expect("a number comes first");
+        Ok((crc32c(number).to_le_bytes() == checksum).then_some(Self(u64::from_le_bytes(*number))))
     }
 
     pub fn remove_file(disk: &dyn Disk, name: &str) -> io::Result<()> {
         match disk.remove(name) {
-            Err(error) if error.kind() != io::ErrorKind::NotFound => Err(error),
+            Err(error) if error.kind() != ErrorKind::NotFound => Err(error),
             _ => disk.sync_names(),
         }
     }

@@ -31,8 +31,8 @@ impl Receipts {
         Ok(())
     }
 
-    pub fn latest(disk: &dyn Disk) -> Option<Reach> {
-        [0, BLOCK as u64].into_iter().filter_map(|position| Reach::read(disk, FILE, position)).max()
+    pub fn read(disk: &dyn Disk) -> [io::Result<Option<Reach>>; 2] {
+        [0, BLOCK as u64].map(|position| Reach::read(disk, FILE, position))
     }
 
     /// For when frames are lost, whose numbers will be used again.

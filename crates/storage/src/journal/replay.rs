@@ -15,6 +15,7 @@ use super::receipt::Receipts;
 use super::{FILES, Journal, Mark, SharedFile, Written};
 use crate::limits::Limits;
 use crate::lost::{self, LostFile};
+use crate::segment::blames_the_file;
 use crate::trouble::Trouble;
 
 pub(crate) struct Replay<'a> {
@@ -38,12 +39,16 @@ pub(crate) struct Replay<'a> {
 pub(crate) struct Remains {
     /// Why the store must have synced more than it has replayed, if it must.
     pub shortfall: Option<String>,
+    /// Whether a frame is known to have followed. Its blocks may have lost the headers by which they are told from old ones.
+    lacks_frame: bool,
     files: Vec<Leftovers>,
 }
 
 /// The blocks of one file that must not outlast the start.
 struct Leftovers {
     name: String,
+    /// Where the replayed frames end.
+    from: u64,
     /// Those whose numbers will be used again.
     numbered: Vec<u64>,
     unreadable: Vec<u64>,
@@ -136,15 +141,26 @@ impl<'a> Replay<'a> {
             // Room is found before a frame is written, so not even a torn one ends its file.
             self.is_cut |=
                 FILES.contains(&&*name) && numbered.last().is_some_and(|at| at + BLOCK as u64 == reader.size);
-            files.push(Leftovers { name, numbered, unreadable });
+            files.push(Leftovers { name, from, numbered, unreadable });
         }
 
-        let known_synced = Reach::hinted(self.disk).max(Receipts::latest(self.disk));
+        let (mut known_synced, mut may_know_more) = (None, false);
+        for word in Receipts::read(self.disk).into_iter().chain([Reach::hinted(self.disk)]) {
+            match word {
+                Ok(reach) => known_synced = known_synced.max(reach),
+                Err(error) if blames_the_file(&error) => may_know_more = true,
+                Err(error) => return Err(error),
+            }
+        }
+        let lacks_frame = highest >= number || known_synced.max(self.reach) >= Some(Reach(number));
         let shortfall = match self.reach {
             _ if highest > number => Some(format!("frame {number} of the journal is damaged or missing")),
             Some(Reach(last)) if last >= number => Some(format!("the journal ends before frame {last}")),
             _ if known_synced >= Some(Reach(number)) => {
                 Some(format!("frame {number} of the journal was synced, and is gone"))
+            }
+            _ if may_know_more && highest == number => {
+                Some(format!("frame {number} of the journal is not whole, and its receipt cannot be read"))
             }
             Some(_) if self.is_cut => Some("a file of the journal has been cut short".to_owned()),
             _ => None,
@@ -153,7 +169,7 @@ impl<'a> Replay<'a> {
         let ends_badly = shortfall.is_some() || files.iter().any(|file| !file.numbered.is_empty());
         match last_error.filter(|_| ends_badly) {
             Some(error) => Err(error),
-            None => Ok(Remains { shortfall, files }),
+            None => Ok(Remains { lacks_frame: lacks_frame && shortfall.is_some(), shortfall, files }),
         }
     }
 
@@ -194,6 +210,19 @@ impl<'a> Replay<'a> {
     }
 }
 
+impl Leftovers {
+    /// Frames lie one behind the other, so whatever lies before a numbered block is of a lost frame too, and the block
+    /// behind the last may be. That one may also be old, and is kept all the same.
+    fn blocks_in_doubt(&self, disk: &dyn Disk) -> io::Result<Vec<u64>> {
+        let (mut reader, mut blocks) = (Reader::new(disk.open_existing(&self.name)?)?, Vec::new());
+        let last = self.numbered.last().map_or(self.from, |at| at + BLOCK as u64);
+        for at in (self.from..=last).step_by(BLOCK) {
+            blocks.extend(reader.read(at, BLOCK as u64)?.filter(|block| *block != [0; BLOCK]).map(|_| at));
+        }
+        Ok(blocks)
+    }
+}
+
 impl Remains {
     /// These files have been kept whole, under other names.
     pub fn forget_files(&mut self, names: &[String]) {
@@ -203,15 +232,20 @@ impl Remains {
     /// Without a shortfall there is at most one frame, which a power cut has most likely torn. It is kept if there is
     /// room, until the next such frame takes its place.
     fn keep(&self, disk: &dyn Disk) -> io::Result<()> {
-        if self.files.iter().all(|file| file.numbered.is_empty()) {
+        let to_keep = |file: &Leftovers| match self.lacks_frame {
+            true => file.blocks_in_doubt(disk),
+            false => Ok(file.numbered.clone()),
+        };
+        let blocks = self.files.iter().map(to_keep).collect::<io::Result<Vec<_>>>()?;
+        if blocks.iter().all(Vec::is_empty) {
             return Ok(());
         }
         let is_loss = self.shortfall.is_some();
         let name = if is_loss { lost::free_name(disk, lost::FRAMES)? } else { lost::TORN_FRAME.to_owned() };
         let mut kept = LostFile::new(disk, is_loss);
-        let copied = self.files.iter().try_for_each(|file| {
+        let copied = self.files.iter().zip(blocks).try_for_each(|(file, blocks)| {
             let from = disk.open_existing(&file.name)?;
-            let runs = file.numbered.chunk_by(|one, next| one + BLOCK as u64 == *next);
+            let runs = blocks.chunk_by(|one, next| one + BLOCK as u64 == *next);
             runs.into_iter()
                 .try_for_each(|run| kept.copy(&*from, run[0]..run[0] + (run.len() * BLOCK) as u64))
         });
@@ -227,7 +261,7 @@ impl Remains {
     }
 
     fn erase(&self, disk: &dyn Disk) -> io::Result<()> {
-        for Leftovers { name, numbered, unreadable } in &self.files {
+        for Leftovers { name, numbered, unreadable, .. } in &self.files {
             let file = disk.open_existing(name)?;
             if !unreadable.is_empty() {
                 tracing::error!(

@@ -6,6 +6,7 @@ use shoal_disk::{BLOCK, Blocks, Disk, Reserve};
 use super::reach::Reach;
 use super::receipt::Receipts;
 use super::{FILES, Frame, Mark, SharedFile, frame};
+use crate::identity::Identity;
 use crate::trouble::Trouble;
 
 #[derive(Default)]
@@ -32,6 +33,8 @@ pub(crate) struct Write {
     pub(super) must_measure: bool,
     pub(super) must_hint: bool,
     pub(super) receipts: Receipts,
+    pub(super) short_of: Option<u64>,
+    pub(super) has_noted_shortness: bool,
     /// Measured when asked, and whenever a file grows.
     pub free_bytes: Option<u64>,
     /// What is left of the reserve, if the write took some of it.
@@ -41,6 +44,13 @@ pub(crate) struct Write {
 
 impl Write {
     pub fn run(&mut self, disk: &dyn Disk) {
+        if let Some(frames) = self.short_of {
+            self.trouble = Identity::note_short_of(disk, frames).err();
+            self.has_noted_shortness = self.trouble.is_none();
+            if self.trouble.is_some() {
+                return;
+            }
+        }
         let Buffers { payload, blocks } = &mut self.buffers;
         payload.clear();
         postcard::to_io(&self.frame.entries, &mut *payload).expect("our own types always encode");

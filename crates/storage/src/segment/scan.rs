@@ -42,6 +42,7 @@ pub(crate) fn blames_the_file(error: &io::Error) -> bool {
     match error.kind() {
         ErrorKind::NotFound | ErrorKind::UnexpectedEof => true,
         ErrorKind::Interrupted | ErrorKind::WouldBlock | ErrorKind::OutOfMemory => false,
+        _ if shoal_disk::is_full(error) => false,
         _ => error.raw_os_error().is_some_and(|code| !OUT_OF_DESCRIPTORS.contains(&code)),
     }
 }

@@ -89,7 +89,10 @@ impl Store {
     /// A backlog would be written twice, when the disk is already behind. It does end: a journal that has
     /// grown too long holds the writers back.
     fn may_begin_checkpoint(&self) -> bool {
-        self.journal.has_begun() && self.checkpoints.running.is_none() && !self.journal.has_shared_backlog()
+        self.journal.has_begun()
+            && self.journal.may_be_overtaken()
+            && self.checkpoints.running.is_none()
+            && !self.journal.has_shared_backlog()
     }
 
     fn is_checkpoint_due(&mut self, now: Moment) -> bool {

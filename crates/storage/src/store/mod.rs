@@ -131,9 +131,9 @@ impl Store {
         self.background.create(Identity::cluster_file(cluster));
     }
 
-    /// Marks the folder as one that has gone back, since it will count these frames again.
+    /// Marks the folder as one that has gone back, before it counts any further frame.
     pub fn note_short_of(&mut self, frames: u64) {
-        self.background.create(Identity::short_of_file(frames));
+        self.journal.note_short_of(frames);
     }
 
     pub fn remove(&mut self, id: PartitionId) {

@@ -47,6 +47,15 @@ use crate::segment::{FileId, Scan, ScanError, Segment, blames_the_file};
 use crate::set_aside::PARTIAL;
 use crate::trouble::Trouble;
 
+/// How the segments' files differ from what the checkpoint says.
+struct Measured {
+    grown: Vec<Segment>,
+    /// These lack some of what it names, or cannot be opened.
+    short: Vec<FileId>,
+    /// Of a file that cannot be opened. It may have grown, and a later start would cut its end off.
+    unknown: Option<io::Error>,
+}
+
 impl Store {
     /// Blocks. All that the store then holds is durable. It reads the checkpoint and the journal, and of
     /// each segment only its size.
@@ -114,7 +123,7 @@ impl Store {
         let mut frame = replay.next_frame()?;
         let known = has_checkpoint || frame.is_some();
         let strays = store.find_strays(disk, known)?;
-        let (grown, short) = store.measure_segments(disk)?;
+        let Measured { grown, short, unknown } = store.measure_segments(disk)?;
         // Freeing blocks would take most of a start, so it is done later.
         store.remove_when_synced(grown.iter().map(|segment| Garbage::End(segment.file, segment.size)));
         while let Some(written) = frame {
@@ -141,6 +150,7 @@ impl Store {
                 "{shortfall}: synced changes are lost here, and must come back from other replicas"
             );
             Identity::disown_disk(disk)?;
+            unknown.map_or(Ok(()), Err)?;
             if !has_checkpoint {
                 Checkpoint::keep_damaged_copies(disk)?;
             }
@@ -192,18 +202,26 @@ impl Store {
         Ok(strays)
     }
 
-    /// Returns the segments whose files have grown since the checkpoint, and the files that lack some of what it names.
-    fn measure_segments(&self, disk: &dyn Disk) -> io::Result<(Vec<Segment>, Vec<FileId>)> {
-        let (mut grown, mut short) = (Vec::new(), Vec::new());
+    fn measure_segments(&self, disk: &dyn Disk) -> io::Result<Measured> {
+        let (mut grown, mut short, mut unknown) = (Vec::new(), Vec::new(), None);
         for segment in self.segments() {
             match disk.open_existing(&segment.file.log_name()).and_then(|file| file.size()) {
                 Ok(size) if size > segment.size => grown.push(*segment),
                 Ok(size) if size == segment.size => {}
                 Err(error) if !blames_the_file(&error) => return Err(error),
+                Err(error) if error.kind() != io::ErrorKind::NotFound => {
+                    let name = segment.file.log_name();
+                    let why = format!(
+                        "{name} may hold the last copy of some records, and cannot be opened ({error}); if that \
+                         lasts, move the file out of the folder"
+                    );
+                    unknown = Some(io::Error::new(error.kind(), why));
+                    short.push(segment.file);
+                }
                 _ => short.push(segment.file),
             }
         }
-        Ok((grown, short))
+        Ok(Measured { grown, short, unknown })
     }
 
     /// Keeps a long journal from filling memory. On a full disk there is no such choice.
@@ -247,6 +265,8 @@ fn keep_unnamed(disk: &dyn Disk, strays: &[String], grown: &[Segment]) -> io::Re
         let (file, mut end) = (disk.open_existing(&name)?, LostFile::new(disk, true));
         let copied = end.copy(&*file, segment.size..file.size()?);
         end.finish(copied, &lost::free_name(disk, &format!("{name}.end"))?)?;
+        // A start that has to be tried again, as for lack of room, must not keep it again.
+        file.resize(segment.size)?;
     }
     disk.sync_names()
 }

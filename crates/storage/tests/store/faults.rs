@@ -13,6 +13,9 @@ use shoal_storage::{Lane, Limits, Store, Ticket};
 use crate::rig::{P, Rig, keep_all};
 use crate::twin::{Script, observe};
 
+pub const EIO: i32 = 5;
+pub const ENOSPC: i32 = 28;
+
 /// `SHOAL_STORAGE_SEEDS=20` runs twenty times as many.
 pub fn for_seeds(count: u64, test: impl Fn(u64)) {
     let factor = std::env::var("SHOAL_STORAGE_SEEDS").map_or(1, |factor| factor.parse().unwrap());
@@ -22,8 +25,13 @@ pub fn for_seeds(count: u64, test: impl Fn(u64)) {
 }
 
 pub fn scripted(seed: u64, steps: usize, failing: Range<u64>) -> (Rig, Script) {
+    scripted_with(seed, steps, failing, None)
+}
+
+fn scripted_with(seed: u64, steps: usize, failing: Range<u64>, error: Option<i32>) -> (Rig, Script) {
     let (mut rig, mut script) = (Rig::on(MemoryDisk::new()), Script::new(seed));
     let base = rig.disk.calls();
+    rig.disk.set_error_number(error);
     rig.disk.fail_calls(base + failing.start..base.saturating_add(failing.end));
     (0..steps).for_each(|_| script.step(&mut rig));
     rig.disk.fail_calls(0..0);
@@ -72,6 +80,19 @@ fn every_disk_call_can_fail_and_what_a_restart_then_shows_is_durable() {
     for_seeds(3, |seed| {
         for call in 0..scripted(seed, 1000, 0..0).0.disk.calls() {
             let (rig, mut script) = scripted(seed, 1000, call..call + 1);
+            let mut restarted = Rig::on(rig.disk.copy());
+            let mut cut = restarted.after_power_cut(call);
+            script.resume(&mut restarted, rig.store.synced());
+            script.resume(&mut cut, Ticket::default());
+        }
+    });
+}
+
+#[test]
+fn every_disk_call_can_find_no_room() {
+    for_seeds(2, |seed| {
+        for call in 0..scripted(seed, 1000, 0..0).0.disk.calls() {
+            let (rig, mut script) = scripted_with(seed, 1000, call..call + 1 + call % 3, Some(ENOSPC));
             let mut restarted = Rig::on(rig.disk.copy());
             let mut cut = restarted.after_power_cut(call);
             script.resume(&mut restarted, rig.store.synced());

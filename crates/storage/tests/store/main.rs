@@ -1,10 +1,12 @@
 //! The store, driven through its public face on a simulated disk.
 
+mod bad_starts;
 mod behaviour;
 mod compaction;
 mod damage;
 mod deletion;
 mod faults;
+mod marks;
 mod mending;
 mod producer_budget;
 mod rig;

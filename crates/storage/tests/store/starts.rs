@@ -343,3 +343,24 @@ fn a_power_cut_around_a_receipt_is_no_loss_and_leaves_the_receipt_before_it() {
         assert!(is_disowned(&Rig::on(rig.disk.copy()).disk), "call {call}");
     }
 }
+
+#[test]
+fn the_sound_batches_of_a_block_that_has_lost_its_header_are_kept() {
+    for block in 1..5 {
+        let rig = written_alone(5);
+        damage_frame(&rig.disk, 1);
+        rig.disk.open_existing("journal-0").unwrap().write_at(block * BLOCK as u64, &[0; 16]).unwrap();
+        assert_eq!(offsets_kept(&Rig::on(rig.disk.copy()).disk), [2, 3, 4].into(), "block {block}");
+    }
+    let rig = written_alone(5);
+    rig.disk.flip_bit("journal-0", 4 * BLOCK as u64 * 8);
+    assert_eq!(offsets_kept(&Rig::on(rig.disk.copy()).disk), [4].into());
+}
+
+#[test]
+fn a_damaged_last_write_whose_receipt_cannot_be_read_is_a_loss() {
+    let rig = written_alone(3);
+    damage_frame(&rig.disk, 2);
+    let after = with_bad_sector(&rig, "frames-acknowledged", 0..2 * BLOCK as u64).unwrap();
+    assert!(is_disowned(&after.disk));
+}

@@ -1,0 +1,26 @@
+//! A folder that an earlier version has left is read as that version read it. `cases/upgrade` does more, with both binaries.
+
+use std::fs;
+
+use crate::harness::{Cluster, Expect, shoal};
+
+const OLD_FOLDERS: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/processes/old_folders");
+
+#[test]
+fn a_folder_of_format_6_keeps_its_records_offsets_settings_and_users() {
+    let mut cluster = Cluster::of(1);
+    cluster.kill(&[0]);
+    let (listen, peer_listen) = (cluster.layout().address(0), cluster.layout().peer_address(0));
+    let old = cluster.folder.join("old");
+    fs::create_dir(&old).unwrap();
+    cluster.shell(&format!("tar -xzmof {OLD_FOLDERS}/format-6.tar.gz -C {}", old.display()));
+    // The second start finds what the first has made of it.
+    for start in ["first", "second"] {
+        let mut broker =
+            shoal(&format!("broker --id 0 --sasl --listen {listen} --peer-listen {peer_listen} --data-dir"));
+        broker.arg(old.join("data")).env("SHOAL_ADMIN_PASSWORD", "admins-password");
+        let mut broker = cluster.folder.start(start, &mut broker);
+        broker.prints("listening for clients");
+        cluster.shell(&format!("bash {OLD_FOLDERS}/look.sh | diff - {}/seen", old.display()));
+    }
+}
