@@ -34,7 +34,7 @@ use std::time::Duration;
 
 use shoal_base::{BrokerId, Frame, Moment, Now, PartitionId, earliest};
 use shoal_groups::Coordinator;
-use shoal_metadata::{Admin, Delta, Issued, QuorumStatus, Reply, Warrant};
+use shoal_metadata::{Access, Admin, Delta, Issued, QuorumStatus, Reply, Warrant};
 use shoal_replication::{Notice, Replicas};
 use shoal_view::{Load, Meter, Modes};
 use shoal_wire::messages::ApiKey;
@@ -204,7 +204,8 @@ impl Api {
 
     /// To be called once `replicas` has the new image.
     pub fn handle_image(&mut self, now: Now, delta: &Delta, replicas: &Replicas) {
-        self.logins.handle_image(replicas.image(), &mut self.connections, |it| self.errands.has(it));
+        self.logins.handle_image(now, replicas.image(), &mut self.connections, |it| self.errands.has(it));
+        self.propose_decoy_key();
         self.connections.throttles.handle_quotas(replicas.image().quotas());
         self.registered = true;
         self.gate.handle_image(replicas.image().index);
@@ -215,6 +216,7 @@ impl Api {
 
     pub fn handle_quorum(&mut self, status: QuorumStatus) {
         self.quorum = status;
+        self.propose_decoy_key();
     }
 
     pub fn handle_troubles(&mut self, troubles: Troubles) {
@@ -298,6 +300,13 @@ impl Api {
     /// How long after one poll the driver should let inputs gather for the next.
     pub fn pace(&self, now: Moment) -> Duration {
         self.pace.wait(now)
+    }
+
+    /// A proposal that is lost is made again with the next image, or for the next controller.
+    fn propose_decoy_key(&mut self) {
+        if let Some(proposal) = self.logins.proposal_of_decoy_key() {
+            self.errands.create_unasked(Access::DECOY, || proposal);
+        }
     }
 
     /// Whether there were any.

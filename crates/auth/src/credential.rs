@@ -121,6 +121,10 @@ impl Credential {
         Self { hash, iterations: Self::USUAL_ITERATIONS, salt: salt.into(), stored_key, server_key }
     }
 
+    pub fn salt(&self) -> &[u8] {
+        &self.salt
+    }
+
     /// Slow: see [`Hash::stretch`].
     pub fn fits(&self, password: &Password) -> bool {
         self.is_client_key(&self.hash.client_key(&self.hash.stretch(password, &self.salt, self.iterations)))

@@ -2,11 +2,13 @@
 //! system's randomness, and nothing that would help to guess a password can be printed.
 
 mod credential;
+mod decoys;
 mod nonces;
 pub mod plain;
 pub mod scram;
 
 pub use credential::{Credential, Hash, Password};
+pub use decoys::Decoys;
 pub use nonces::{Entropy, Fingerprint, Nonces};
 
 /// Why an exchange failed. It never quotes the other side.

@@ -21,6 +21,10 @@ impl Entropy {
         ))
     }
 
+    pub fn fingerprint_of_user(&self, user: &str) -> Fingerprint {
+        Fingerprint(self.hash("shoal 2027-01 users", [user.as_bytes()].into_iter()))
+    }
+
     fn hash<'a>(&self, purpose: &str, parts: impl Iterator<Item = &'a [u8]>) -> [u8; 32] {
         let mut hasher = blake3::Hasher::new_keyed(&blake3::derive_key(purpose, &self.0));
         for part in parts {
@@ -30,7 +34,7 @@ impl Entropy {
     }
 }
 
-/// Of a password along with a credential. It is quick to make, and tells nothing without the entropy.
+/// Of a password along with a credential, or of a name. It is quick to make, and tells nothing without the entropy.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Fingerprint([u8; 32]);
 

@@ -8,9 +8,9 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use shoal_auth::scram::{Challenge, Opening};
-use shoal_auth::{Hash, Nonces, plain};
-use shoal_base::{Moment, Now, Strangers, earliest};
-use shoal_metadata::{Access, Image};
+use shoal_auth::{Decoys, Hash, Nonces, plain};
+use shoal_base::{Moment, Network, Now, Strangers, earliest};
+use shoal_metadata::{Access, Admin, Image};
 use shoal_wire::ErrorCode;
 use shoal_wire::messages::{
     ApiKey, SaslAuthenticateRequest, SaslAuthenticateResponse, SaslHandshakeRequest, SaslHandshakeResponse,
@@ -18,7 +18,8 @@ use shoal_wire::messages::{
 
 use super::password_checks::{CheckedPassword, PasswordChecks};
 use super::policy::Claim;
-use super::{Policy, Rights};
+use super::proof_verdicts::ProofVerdicts;
+use super::{Passwords, Policy, Rights};
 use crate::alarms::Alarms;
 use crate::connections::{Connections, Responder};
 use crate::handler::{Call, Handler};
@@ -40,6 +41,8 @@ enum Stage {
     Plain,
     /// Its password is being checked.
     Checking(Responder, Claim),
+    /// Its proof has been judged, and it waits for its turn to be told.
+    Judged(Responder, Result<(Claim, String), shoal_auth::Error>),
 }
 
 struct Login {
@@ -49,8 +52,9 @@ struct Login {
 
 pub(crate) struct Logins {
     pub policy: Policy,
-    /// Present if passwords are taken.
+    /// These two are present if passwords are taken.
     nonces: Option<Nonces>,
+    decoys: Option<Decoys>,
     unfinished: BTreeMap<ConnectionId, Login>,
     /// The same connections.
     strangers: Strangers<ConnectionId>,
@@ -60,6 +64,7 @@ pub(crate) struct Logins {
     access: Access,
     alarms: Alarms,
     checks: PasswordChecks,
+    proofs: ProofVerdicts,
     failures: u64,
     quiet_until: Moment,
     /// That this broker ignores the cluster's ACLs.
@@ -69,17 +74,30 @@ pub(crate) struct Logins {
 impl Logins {
     pub fn new(policy: Policy) -> Self {
         let nonces = policy.passwords.as_ref().map(|passwords| Nonces::new(&passwords.entropy));
-        let (unfinished, strangers, proven, access, alarms, checks, failures, quiet_until, has_warned) =
-            Default::default();
-        Self {
-            policy,
-            nonces,
+        let decoys = policy.passwords.as_ref().map(|passwords| passwords.decoys(&Access::default()));
+        let (
             unfinished,
             strangers,
             proven,
             access,
             alarms,
             checks,
+            proofs,
+            failures,
+            quiet_until,
+            has_warned,
+        ) = Default::default();
+        Self {
+            policy,
+            nonces,
+            decoys,
+            unfinished,
+            strangers,
+            proven,
+            access,
+            alarms,
+            checks,
+            proofs,
             failures,
             quiet_until,
             has_warned,
@@ -107,6 +125,7 @@ impl Logins {
     /// Whoever awaits the controller may have changed its own password, and is told the outcome first.
     pub fn handle_image(
         &mut self,
+        now: Now,
         image: &Image,
         connections: &mut Connections,
         awaits_controller: impl Fn(ConnectionId) -> bool,
@@ -114,13 +133,19 @@ impl Logins {
         if let Some(passwords) = &self.policy.passwords
             && !mem::replace(&mut self.access, image.access().clone()).has_same_users(image.access())
         {
-            for (connection, _) in self.proven.extract_if(.., |_, claim| !passwords.still_holds(image, claim))
+            self.decoys = Some(passwords.decoys(image.access()));
+            let mut ousted = Vec::new();
+            for (connection, claim) in
+                self.proven.extract_if(.., |_, claim| !passwords.still_holds(image, claim))
             {
+                let user = passwords.entropy.fingerprint_of_user(&claim.user);
+                ousted.extend(connections.origin(connection).map(|it| (user, Network::of(it.address.ip()))));
                 match awaits_controller(connection) {
                     true => connections.revoke(connection),
                     false => connections.hang_up(connection, "its user's password was changed or deleted"),
                 }
             }
+            self.proofs.expect_old_passwords(now.at, ousted);
         }
         if !self.policy.authenticates()
             && image.access().has_acls()
@@ -128,6 +153,12 @@ impl Logins {
         {
             tracing::warn!("the cluster has ACLs, and this broker does NOT enforce them; give it --sasl");
         }
+    }
+
+    /// What to ask of the controller, if the cluster has users and no key for decoys.
+    pub fn proposal_of_decoy_key(&self) -> Option<Admin> {
+        let is_missing = self.access.decoy_key().is_none() && self.access.users().next().is_some();
+        self.policy.passwords.as_ref().filter(|_| is_missing).map(Passwords::proposal_of_decoy_key)
     }
 
     pub fn handle_checked(&mut self, now: Now, checked: CheckedPassword) {
@@ -156,10 +187,15 @@ impl Logins {
                 self.conclude(now, image, to, outcome, connections);
             }
         }
+        while let Some(connection) = self.proofs.next_due(now.at) {
+            if let Some(Stage::Judged(to, outcome)) = self.end(connection) {
+                self.conclude(now, image, to, outcome, connections);
+            }
+        }
     }
 
     pub fn deadline(&self) -> Option<Moment> {
-        earliest([self.alarms.next(), self.checks.deadline()])
+        earliest([self.alarms.next(), self.checks.deadline(), self.proofs.deadline()])
     }
 
     fn login_of(&mut self, now: Now, connection: ConnectionId, origin: &Origin) -> &mut Login {
@@ -175,6 +211,7 @@ impl Logins {
         self.alarms.cancel(expires, connection);
         self.strangers.remove(connection);
         self.checks.forget(connection);
+        self.proofs.forget(connection);
         Some(stage)
     }
 
@@ -250,10 +287,11 @@ impl Handler for SaslHandshakeRequest {
 impl Handler for SaslAuthenticateRequest {
     fn handle(self: Box<Self>, api: &mut Api, Call { now, replicas, to }: Call<'_>) {
         let (logins, connections, image) = (&mut api.logins, &mut api.connections, replicas.image());
-        let (Some(login), Some(passwords), Some(nonces), Some(origin)) = (
+        let (Some(login), Some(passwords), Some(nonces), Some(decoys), Some(origin)) = (
             logins.unfinished.get_mut(&to.connection),
             &logins.policy.passwords,
             &mut logins.nonces,
+            &logins.decoys,
             connections.origin(to.connection),
         ) else {
             return connections
@@ -265,7 +303,9 @@ impl Handler for SaslAuthenticateRequest {
             Stage::Scram(hash) => match Opening::read(&self.auth_bytes) {
                 Ok(opening) if cannot_judge(&opening.user) => return connections.close(to, KNOWS_NO_USERS),
                 Ok(opening) => {
-                    let credential = passwords.credential(image, &opening.user, hash);
+                    // The decoy is made in any case, so that the answer takes as long.
+                    let decoy = decoys.credential(&opening.user, hash);
+                    let credential = passwords.credential(image, &opening.user, hash).unwrap_or(decoy);
                     let claim = Claim { user: opening.user.clone(), credential: credential.clone() };
                     let (said, challenge) = opening.challenge(credential, &nonces.draw());
                     login.stage = Stage::Challenged(Box::new(challenge), claim);
@@ -274,7 +314,14 @@ impl Handler for SaslAuthenticateRequest {
                 Err(why) => Err(why),
             },
             Stage::Challenged(challenge, claim) => {
-                challenge.judge(&self.auth_bytes).map(|(_, last_word)| (claim, last_word))
+                let user = passwords.entropy.fingerprint_of_user(&claim.user);
+                let attempt = (user, Network::of(origin.address.ip()));
+                let outcome = challenge.judge(&self.auth_bytes).map(|(_, last_word)| (claim, last_word));
+                if !logins.proofs.ask(now.at, to.connection, attempt, outcome.is_ok()) {
+                    login.stage = Stage::Judged(to, outcome);
+                    return;
+                }
+                outcome
             }
             Stage::Plain => match plain::read(&self.auth_bytes) {
                 Ok((user, _)) if cannot_judge(user) => return connections.close(to, KNOWS_NO_USERS),
@@ -293,7 +340,7 @@ impl Handler for SaslAuthenticateRequest {
                 }
                 Err(why) => Err(why),
             },
-            Stage::Unannounced | Stage::Checking(..) => {
+            Stage::Unannounced | Stage::Checking(..) | Stage::Judged(..) => {
                 let response = failing(ErrorCode::IllegalSaslState, "SaslHandshake comes first.".into());
                 return connections.respond_and_hang_up(to, &response);
             }

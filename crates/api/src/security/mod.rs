@@ -9,6 +9,7 @@ mod guards;
 mod login;
 mod password_checks;
 mod policy;
+mod proof_verdicts;
 mod rights;
 mod users;
 

@@ -2,8 +2,11 @@
 
 use std::collections::BTreeSet;
 
-use shoal_auth::{Credential, Entropy, Fingerprint, Hash, Password};
-use shoal_metadata::Image;
+use shoal_auth::{Credential, Decoys, Entropy, Fingerprint, Hash, Password};
+use shoal_metadata::{Access, Admin, Image};
+
+/// The users whose credentials decoys imitate. They are looked through whenever a user changes.
+const MOST_MODELS: usize = 1000;
 
 /// The default knows nobody, and lets everybody do everything.
 #[derive(Clone, Debug, Default)]
@@ -66,16 +69,29 @@ impl Passwords {
         user == Self::FIRST_ADMIN && !self.first_admin.is_empty()
     }
 
-    /// A decoy if the user has none.
-    pub(super) fn credential(&self, image: &Image, user: &str, hash: Hash) -> Credential {
-        let real = self.credentials(image, user).iter().find(|credential| credential.hash == hash);
-        real.cloned().unwrap_or_else(|| Credential::decoy(hash, &salt(&self.entropy, user, hash)))
+    pub(super) fn credential(&self, image: &Image, user: &str, hash: Hash) -> Option<Credential> {
+        self.credentials(image, user).iter().find(|credential| credential.hash == hash).cloned()
     }
 
-    /// The one that a plain password is checked against.
+    /// The one that a plain password is checked against. It is a decoy if the user has none, and its salt is not shown.
     pub(super) fn any_credential(&self, image: &Image, user: &str) -> Credential {
-        let hash = self.credentials(image, user).first().map_or(Hash::Sha256, |first| first.hash);
-        self.credential(image, user, hash)
+        let decoy = || Credential::decoy(Hash::Sha256, &salt(&self.entropy, user, Hash::Sha256));
+        self.credentials(image, user).first().cloned().unwrap_or_else(decoy)
+    }
+
+    /// Until the cluster has a key for them, they are made with the one that this broker would propose.
+    pub(super) fn decoys(&self, access: &Access) -> Decoys {
+        let models = access.users().take(MOST_MODELS).flat_map(|user| access.credentials(user));
+        Decoys::new(access.decoy_key().unwrap_or(&self.own_decoy_key()), models)
+    }
+
+    pub(super) fn proposal_of_decoy_key(&self) -> Admin {
+        let credential = Some(Credential::decoy(Hash::Sha256, &self.own_decoy_key()));
+        Admin::SetCredential { user: Access::DECOY.into(), hash: Hash::Sha256, credential }
+    }
+
+    fn own_decoy_key(&self) -> [u8; 32] {
+        self.entropy.salt_for(&["the key of decoys"])
     }
 
     fn credentials<'a>(&'a self, image: &'a Image, user: &str) -> &'a [Credential] {

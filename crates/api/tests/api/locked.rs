@@ -18,6 +18,12 @@ pub fn allowing(user: &str, operation: Operation, kind: ResourceKind, name: &str
     Box::new(Acl { kind, name: name.into(), prefixed: false, principal: format!("User:{user}"), rule })
 }
 
+fn locked_api(broker: u8) -> Api {
+    let passwords = Some(Passwords::new(Entropy([1 + broker; 32]), Some(&Password::new(ADMIN_PASSWORD))));
+    let policy = Policy { passwords, certificates: true, super_users: ["User:admin".into()].into() };
+    Api::new(BrokerId(broker.into()), 1, policy)
+}
+
 impl Cluster {
     pub fn locked(partitions: usize) -> Self {
         let mut cluster = Self::locked_and_unregistered(partitions);
@@ -26,11 +32,15 @@ impl Cluster {
     }
 
     pub fn locked_and_unregistered(partitions: usize) -> Self {
-        let passwords = Some(Passwords::new(Entropy([1; 32]), Some(&Password::new(ADMIN_PASSWORD))));
-        let policy = Policy { passwords, certificates: true, super_users: ["User:admin".into()].into() };
         let mut cluster = Self::new(partitions);
-        cluster.brokers[0].api = Api::new(BrokerId(0), 1, policy);
+        cluster.brokers[0].api = locked_api(0);
         cluster
+    }
+
+    /// Another broker starts to want the same.
+    pub fn lock(&mut self, broker: u8) {
+        self.brokers[usize::from(broker)].api = locked_api(broker);
+        self.show_image(broker.into(), &Delta::everything());
     }
 
     /// By its certificate.

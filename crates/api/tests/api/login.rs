@@ -1,9 +1,12 @@
 //! How strangers log in, and what they can cost meanwhile.
 
+use std::num::NonZero;
+use std::time::Duration;
+
 use bytes::Bytes;
 use shoal_auth::scram::Opening;
-use shoal_auth::{Hash, Password, plain};
-use shoal_metadata::{Operation, Record, ResourceKind};
+use shoal_auth::{Credential, Hash, Password, plain};
+use shoal_metadata::{Admin, Operation, Record, ResourceKind};
 use shoal_wire::ErrorCode;
 use shoal_wire::messages::*;
 
@@ -33,9 +36,38 @@ impl Cluster {
         let challenge = self.call(client, 2, &saying(opening.write())).auth_bytes;
         let stretch = |salt: &[u8], iterations| hash.stretch(&Password::new(password), salt, iterations);
         let (proof, signature) = opening.prove(hash, &challenge, stretch).unwrap();
-        let answer = self.call(client, 2, &saying(proof.clone()));
+        self.send(client, 2, &saying(proof.clone()));
+        self.wait(50);
+        let answer = self.receive::<SaslAuthenticateRequest>(client, 2).unwrap();
         assert_eq!(signature.check(&answer.auth_bytes).is_ok(), answer.error_code == 0);
         (client, proof, answer)
+    }
+
+    /// Returns the broker's challenge.
+    fn open_scram(&mut self, client: Client, opening: &Opening) -> Bytes {
+        assert_eq!(self.announce(client, "SCRAM-SHA-256"), 0);
+        self.call(client, 2, &saying(opening.write())).auth_bytes
+    }
+
+    fn offer_proof(&mut self, host: u8, user: &str, password: &str) -> Client {
+        let (client, opening) =
+            (self.connect_from(0, origin(host, false)), Opening::new(user, "nonce".into()));
+        let challenge = self.open_scram(client, &opening);
+        let stretch = |salt: &[u8], rounds| Hash::Sha256.stretch(&Password::new(password), salt, rounds);
+        self.send(client, 2, &saying(opening.prove(Hash::Sha256, &challenge, stretch).unwrap().0));
+        client
+    }
+
+    /// The salt and the iterations that a stranger is told.
+    fn shown_of(&mut self, broker: usize, user: &str) -> (Vec<u8>, u32) {
+        let (client, opening) =
+            (self.connect_from(broker, origin(1, false)), Opening::new(user, "nonce".into()));
+        let (challenge, mut shown) = (self.open_scram(client, &opening), None);
+        _ = opening.prove(Hash::Sha256, &challenge, |salt, rounds| {
+            shown = Some((salt.to_vec(), rounds.get()));
+            Vec::new()
+        });
+        shown.unwrap()
     }
 
     fn offer_plain(&mut self, host: u8, user: &str, password: &str) -> Client {
@@ -273,20 +305,101 @@ fn strangers_are_bounded_in_number_and_time() {
     assert!(!cluster.has_closed(known));
 }
 
-/// `journal/bug-guessing-not-slowed.md`
 #[test]
-#[should_panic(expected = "twenty guesses were judged in no time")]
 fn scram_guesses_are_checked_slowly() {
     let mut cluster = Cluster::locked(1);
-    let judged = (0..20).filter(|guess| {
-        let (client, opening) =
-            (cluster.connect_from(0, origin(1, false)), Opening::new("admin", "nonce".into()));
-        cluster.announce(client, "SCRAM-SHA-256");
-        let challenge = cluster.call(client, 2, &saying(opening.write())).auth_bytes;
-        let stretch =
-            |salt: &[u8], rounds| Hash::Sha256.stretch(&Password::new(guess.to_string()), salt, rounds);
-        cluster.send(client, 2, &saying(opening.prove(Hash::Sha256, &challenge, stretch).unwrap().0));
-        cluster.verdict(client).is_some()
+    let mut guessers = Vec::from_iter((0..40).map(|it| cluster.offer_proof(1, "admin", &it.to_string())));
+    let left = [0, 40, 10, 1000].map(|ms| {
+        cluster.wait(ms);
+        guessers.retain(|&client| cluster.verdict(client).is_none());
+        guessers.len()
     });
-    assert!(judged.count() < 20, "twenty guesses were judged in no time");
+    assert_eq!(left, [39, 39, 38, 18]);
+}
+
+#[test]
+fn scram_guessers_at_many_addresses_rest_together_and_hold_up_no_other_address_or_user() {
+    let mut cluster = Cluster::locked(1);
+    cluster.set_password("ann", Hash::Sha256, "pencil");
+    let mut guessers = Vec::from_iter((0..60).map(|it| cluster.offer_proof(it % 20, "ann", "wrong")));
+    let honest = [cluster.offer_proof(99, "ann", "pencil"), cluster.offer_proof(1, "admin", ADMIN_PASSWORD)];
+    assert_eq!(honest.map(|client| cluster.verdict(client)), [Some(0); 2]);
+    cluster.wait(500);
+    guessers.retain(|&client| cluster.verdict(client).is_none());
+    assert_eq!(guessers.len(), 30);
+}
+
+#[test]
+fn a_scram_guesser_learns_nothing_from_silence_and_a_crowd_with_the_right_password_passes_at_once() {
+    let mut cluster = Cluster::locked(1);
+    cluster.offer_proof(1, "admin", "wrong");
+    let given_up = cluster.offer_proof(1, "admin", "wrong too");
+    cluster.brokers[0].api.handle_gone(given_up.id);
+    let crowd = [(); 5].map(|()| cluster.offer_proof(1, "admin", ADMIN_PASSWORD));
+    assert_eq!(crowd.map(|client| cluster.verdict(client)), [None; 5]);
+    cluster.wait(50);
+    assert_eq!(crowd.map(|client| cluster.verdict(client)), [Some(0); 5]);
+}
+
+#[test]
+fn a_fleet_that_has_missed_a_change_of_password_does_not_keep_out_the_new_one_for_an_hour() {
+    let mut cluster = Cluster::locked(1);
+    cluster.set_password("ann", Hash::Sha256, "old");
+    cluster.scram(Hash::Sha256, "ann", "old");
+    cluster.set_password("ann", Hash::Sha256, "new");
+    for expected in [Some(0), None] {
+        (0..50).for_each(|_| _ = cluster.offer_proof(1, "ann", "old"));
+        let honest = cluster.offer_proof(1, "ann", "new");
+        cluster.wait(500);
+        assert_eq!(cluster.verdict(honest), expected);
+        cluster.now.at = cluster.now.at + Duration::from_secs(3600);
+        cluster.settle();
+    }
+}
+
+/// See `journal/bug-guessing-not-slowed.md`.
+#[test]
+#[should_panic(expected = "a guesser with its address and its name keeps a user out")]
+fn a_scram_guesser_behind_the_same_proxy_does_not_keep_its_victim_out() {
+    let mut cluster = Cluster::locked(1);
+    (0..210).for_each(|_| _ = cluster.offer_proof(1, "admin", "wrong"));
+    let honest = cluster.offer_proof(1, "admin", ADMIN_PASSWORD);
+    cluster.wait(10_000);
+    assert!(cluster.verdict(honest) == Some(0), "a guesser with its address and its name keeps a user out");
+}
+
+#[test]
+fn the_salt_of_an_unknown_user_is_the_same_on_every_broker_once_the_cluster_has_a_key() {
+    let mut cluster = Cluster::locked(1);
+    cluster.lock(1);
+    assert!(cluster.asked.is_empty(), "a cluster without users needs no key");
+    cluster.set_password("ann", Hash::Sha256, "pencil");
+    let (_, Admin::SetCredential { user, hash, credential }) = cluster.asked.pop_front().unwrap() else {
+        panic!("no key was proposed")
+    };
+    cluster.commit([Record::CredentialChanged { user, hash, credential: credential.map(Box::new) }]);
+    let shown = cluster.shown_of(0, "bob");
+    cluster.set_password("cy", Hash::Sha256, "ink");
+    cluster.lock(2);
+    assert_eq!([0, 1, 2].map(|broker| cluster.shown_of(broker, "bob")), [&shown; 3].map(Clone::clone));
+    assert_ne!(cluster.shown_of(0, "dan"), shown);
+    assert_eq!(Vec::from_iter(cluster.image.access().users()), ["ann", "cy"]);
+}
+
+#[test]
+fn the_salts_of_unknown_users_look_as_the_real_ones_do() {
+    let mut cluster = Cluster::locked(1);
+    let made_by_tools = [("ann", &b"1ab5k0x9q2m7c4v8z3n6d0f1gh"[..], 8192), ("cy", &[200; 64], 4096)];
+    cluster.commit(made_by_tools.map(|(user, salt, iterations)| {
+        let new = Credential::of_stretched(Hash::Sha256, &[0; 32], salt, NonZero::new(iterations).unwrap());
+        Record::CredentialChanged { user: user.into(), hash: Hash::Sha256, credential: Some(new.into()) }
+    }));
+    let like_ann = (0..100).filter(|number| match cluster.shown_of(0, &format!("user{number}")) {
+        (salt, 8192) => salt.len() <= 26 && salt.iter().all(u8::is_ascii_alphanumeric),
+        (salt, iterations) => {
+            assert_eq!((salt.len(), iterations), (64, 4096));
+            false
+        }
+    });
+    assert!((35..65).contains(&like_ann.count()));
 }

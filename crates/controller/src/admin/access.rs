@@ -1,12 +1,19 @@
 //! Users and ACLs. Events say that they changed, and never hold a credential.
 
 use shoal_auth::{Credential, Hash};
-use shoal_metadata::{Acl, AclFilter, Record, Refusal, RefusalKind};
+use shoal_metadata::{Access, Acl, AclFilter, Record, Refusal, RefusalKind};
 
 use super::Answer;
 use crate::draft::Draft;
 
 pub fn set_credential(draft: &mut Draft, user: String, hash: Hash, credential: Option<Credential>) -> Answer {
+    if user == Access::DECOY {
+        // Every broker proposes a key, and the first one stays.
+        if draft.image().access().decoy_key().is_none() {
+            draft.push(Record::CredentialChanged { user, hash, credential: credential.map(Box::new) });
+        }
+        return Ok(());
+    }
     let had = draft.image().access().credentials(&user).iter().any(|old| old.hash == hash);
     let mechanism = hash.mechanism();
     let deed = match (&credential, had) {

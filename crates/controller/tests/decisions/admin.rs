@@ -257,3 +257,16 @@ fn removing_the_newer_set_aside_file_raises_no_alarm_for_the_older() {
         assert_eq!(world.image.losses().raised, alarms);
     }
 }
+
+#[test]
+fn the_first_key_for_decoys_stays_and_is_no_user() {
+    let mut world = World::with_one_partition(4);
+    let last_event = world.image.last_event();
+    for key in ["first", "second"] {
+        let (user, hash) = (shoal_metadata::Access::DECOY.into(), shoal_auth::Hash::Sha256);
+        let credential = Some(shoal_auth::Credential::decoy(hash, key.as_bytes()));
+        world.admin(Admin::SetCredential { user, hash, credential }).unwrap();
+    }
+    assert_eq!(world.image.access().decoy_key(), Some(&b"first"[..]));
+    assert_eq!((world.image.access().users().count(), world.image.last_event()), (0, last_event));
+}

@@ -27,12 +27,20 @@ pub struct Access {
 }
 
 impl Access {
+    /// No user has this name. Under it lies a credential that no password fits, whose salt is the key of all
+    /// [decoys](shoal_auth::Decoys). It is set once, and shown to nobody.
+    pub const DECOY: &str = "";
+
     pub fn users(&self) -> impl Iterator<Item = &str> {
-        self.users.keys().map(String::as_str)
+        self.users.keys().map(String::as_str).filter(|&user| user != Self::DECOY)
+    }
+
+    pub fn decoy_key(&self) -> Option<&[u8]> {
+        Some(self.users.get(Self::DECOY)?.first()?.salt())
     }
 
     pub fn credentials(&self, user: &str) -> &[Credential] {
-        self.users.get(user).map_or(&[], Vec::as_slice)
+        self.users.get(user).filter(|_| user != Self::DECOY).map_or(&[], Vec::as_slice)
     }
 
     /// Cheap, and false only if the users may differ.
