@@ -25,7 +25,6 @@ mod operator;
 mod quotas;
 mod request;
 mod security;
-mod shares;
 mod table;
 mod topics;
 
@@ -211,7 +210,8 @@ impl Api {
         self.gate.handle_image(replicas.image().index);
         self.metadata.invalidate(delta);
         self.fetches.handle_image(now, replicas.image(), delta);
-        self.groups.coordinator.handle_image(delta);
+        self.errands.handle_image(replicas.image());
+        self.groups.coordinator.handle_image(replicas.image(), delta);
     }
 
     pub fn handle_quorum(&mut self, status: QuorumStatus) {

@@ -3,10 +3,11 @@
 use rand::RngExt;
 use rand::rngs::SmallRng;
 use serde::Serialize;
-use shoal_base::{ClusterTime, Moment, Now, earliest, encode};
+use shoal_base::{Account, ClusterTime, Moment, Now, earliest, encode};
 use shoal_metadata::Image;
 use shoal_replication::Replicas;
 
+use crate::limits::Room;
 use crate::record::{Key, Unwritten};
 use crate::{Outcome, Ticket};
 
@@ -22,6 +23,7 @@ pub struct World<'a> {
     /// Grows when a topic is created, grown or deleted, and when an ACL changes.
     pub topics_version: u64,
     pub rng: &'a mut SmallRng,
+    pub room: &'a mut Room,
 }
 
 impl<'a> World<'a> {
@@ -31,9 +33,10 @@ impl<'a> World<'a> {
         image: &'a Image,
         topics_version: u64,
         rng: &'a mut SmallRng,
+        room: &'a mut Room,
     ) -> Self {
         let (time, confirmed_time) = (replicas.timekeeper().time(now), replicas.confirmed_time());
-        Self { now, time, confirmed_time, wants_time_confirmed: false, image, topics_version, rng }
+        Self { now, time, confirmed_time, wants_time_confirmed: false, image, topics_version, rng, room }
     }
 }
 
@@ -47,6 +50,7 @@ pub struct Turn {
 pub struct Context<'a, 'w> {
     pub world: &'a mut World<'w>,
     pub group: &'a str,
+    pub owner: Account,
     /// The bytes by which the group may grow.
     pub room: usize,
     pub turn: &'a mut Turn,

@@ -11,12 +11,12 @@ use shoal_metadata::{Delta, Image};
 use shoal_replication::{Replicas, Waiter};
 
 use crate::context::World;
-use crate::early_commits::{EarlyCommit, EarlyCommits};
+use crate::early_commits::EarlyCommits;
 use crate::held::Held;
-use crate::limits::{BROKER_BYTES, LONGEST_ID};
+use crate::limits::{LONGEST_ID, Room};
 use crate::shard::Shard;
 use crate::topic::PARTITIONS;
-use crate::{Outcome, Question, Refusal, TOPIC, Ticket, home_of};
+use crate::{Asked, Outcome, Refusal, TOPIC, Ticket, home_of};
 
 /// Read in one poll, over all shards, so that loading never holds up producers for long.
 const LOAD_BYTES: Threshold<usize> = threshold!("groups: bytes loaded in a poll", 64 << 10, 128);
@@ -55,6 +55,8 @@ pub struct Coordinator {
     answers: VecDeque<(Ticket, Outcome)>,
     topics_version: u64,
     rng: SmallRng,
+    /// It counts the groups of the seats that serve.
+    room: Room,
     serial: u64,
     /// Whether a poll has work though no timer is due. Most polls are for records, and end here.
     busy: bool,
@@ -64,28 +66,29 @@ pub struct Coordinator {
 impl Coordinator {
     pub fn new(seed: u64) -> Self {
         let (seats, answers, rng) = (BTreeMap::new(), VecDeque::new(), SmallRng::seed_from_u64(seed));
-        Self { seats, answers, topics_version: 0, rng, serial: 0, busy: false, deadline: None }
+        Self {
+            seats,
+            answers,
+            topics_version: 0,
+            rng,
+            room: Room::default(),
+            serial: 0,
+            busy: false,
+            deadline: None,
+        }
     }
 
     /// Exactly one answer follows. That to a join or a sync waits for the other members.
     ///
     /// Returns the size of the answers and records that this made, which are held until they are replicated.
-    pub fn ask(
-        &mut self,
-        now: Now,
-        replicas: &Replicas,
-        ticket: Ticket,
-        group: &str,
-        question: Question,
-    ) -> usize {
-        let room = self.room();
-        let image = replicas.image();
+    pub fn ask(&mut self, now: Now, replicas: &Replicas, asked: Asked<&str>) -> usize {
+        let (image, ticket, group) = (replicas.image(), asked.ticket, asked.group);
         let seat = home_of(image, group).and_then(|id| self.seats.get_mut(&id.index));
         self.busy = true;
         let shard = match seat {
             _ if group.len() > LONGEST_ID => Err(Refusal::InvalidGroupId),
             Some(seat) if seat.is_loading(replicas) => {
-                if !seat.early_commits.keep(now.at, ticket, group, question) {
+                if !seat.early_commits.keep(now.at, asked) {
                     self.answers.push_back((ticket, Err(Refusal::Loading)));
                 }
                 return 0;
@@ -93,18 +96,14 @@ impl Coordinator {
             Some(seat) => seat.serving(replicas),
             None => Err(Refusal::NotCoordinator),
         };
-        let world = &mut World::new(now, replicas, image, self.topics_version, &mut self.rng);
+        let world = &mut World::new(now, replicas, image, self.topics_version, &mut self.rng, &mut self.room);
         match shard {
-            Ok(shard) => shard.handle(world, room, ticket, group, question),
+            Ok(shard) => shard.handle(world, asked),
             Err(refusal) => {
                 self.answers.push_back((ticket, Err(refusal)));
                 0
             }
         }
-    }
-
-    fn room(&self) -> usize {
-        BROKER_BYTES.saturating_sub(self.seats.values().map(|seat| seat.shard.bytes()).sum())
     }
 
     /// Roughly what the group takes in memory here.
@@ -130,22 +129,25 @@ impl Coordinator {
         self.answers.pop_front()
     }
 
-    pub fn handle_image(&mut self, delta: &Delta) {
+    pub fn handle_image(&mut self, image: &Image, delta: &Delta) {
+        self.room.set_users(image.access().most_users());
         self.topics_version += u64::from(delta.everything || delta.acls || !delta.topics.is_empty());
     }
 
     pub fn handle_elected(&mut self, image: &Image, id: PartitionId) {
         if image.topic(id.topic).is_some_and(|topic| topic.name == TOPIC) {
             let (stage, shard, held) = (Stage::Loading { next: 0 }, Shard::default(), Held::default());
-            self.seats
-                .insert(id.index, Seat { id, stage, shard, held, early_commits: EarlyCommits::default() });
+            let seat = Seat { id, stage, shard, held, early_commits: EarlyCommits::default() };
+            if let Some(mut earlier) = self.seats.insert(id.index, seat) {
+                earlier.clear(&mut self.room, &mut self.answers);
+            }
             self.busy = true;
         }
     }
 
     pub fn handle_deposed(&mut self, id: PartitionId) {
         if let Some(seat) = self.seats.get_mut(&id.index).filter(|seat| seat.id == id) {
-            seat.clear(&mut self.answers);
+            seat.clear(&mut self.room, &mut self.answers);
             self.seats.remove(&id.index);
             self.busy = true;
         }
@@ -162,7 +164,7 @@ impl Coordinator {
         if succeeded {
             seat.held.open(waiter, &mut self.answers);
         } else {
-            seat.start_over(now, replicas, &mut self.answers);
+            seat.start_over(now, replicas, &mut self.room, &mut self.answers);
             self.busy = true;
         }
     }
@@ -173,21 +175,20 @@ impl Coordinator {
             return;
         }
         let (image, mut allowance) = (&replicas.image().clone(), LOAD_BYTES.get());
-        let room = self.room();
-        let world = &mut World::new(now, replicas, image, self.topics_version, &mut self.rng);
+        let world = &mut World::new(now, replicas, image, self.topics_version, &mut self.rng, &mut self.room);
         for seat in self.seats.values_mut() {
             seat.load(world, replicas, &mut allowance);
             while let Some(ticket) = seat.early_commits.take_overdue(now.at) {
                 self.answers.push_back((ticket, Err(Refusal::Loading)));
             }
             if seat.stage == Stage::Serving {
-                for EarlyCommit { ticket, group, question, .. } in seat.early_commits.take_all() {
+                for asked in seat.early_commits.take_all() {
                     mark!("groups: a commit has waited for its coordinator to load");
-                    seat.shard.handle(world, room, ticket, &group, question);
+                    seat.shard.handle(world, asked);
                 }
                 seat.shard.run_timers(world);
                 if seat.write(now, replicas, &mut self.serial).is_err() {
-                    seat.start_over(now, replicas, &mut self.answers);
+                    seat.start_over(now, replicas, world.room, &mut self.answers);
                 }
             }
         }
@@ -273,15 +274,24 @@ impl Seat {
     }
 
     /// Memory may now be ahead of the log, and only the log can say what took effect.
-    fn start_over(&mut self, now: Now, replicas: &Replicas, answers: &mut VecDeque<(Ticket, Outcome)>) {
-        self.clear(answers);
+    fn start_over(
+        &mut self,
+        now: Now,
+        replicas: &Replicas,
+        room: &mut Room,
+        answers: &mut VecDeque<(Ticket, Outcome)>,
+    ) {
+        self.clear(room, answers);
         mark!("groups: a coordinator starts over");
         let mib = replicas.leading(self.id).map_or(0, |leading| leading.log.bytes() >> 20);
         self.stage = Stage::Resting { until: now.at + REST + REST_PER_MIB * mib.min(100) as u32 };
     }
 
-    fn clear(&mut self, answers: &mut VecDeque<(Ticket, Outcome)>) {
-        let early = self.early_commits.take_all().into_iter().map(|commit| commit.ticket);
+    fn clear(&mut self, room: &mut Room, answers: &mut VecDeque<(Ticket, Outcome)>) {
+        if self.stage == Stage::Serving {
+            self.shard.give_back(room);
+        }
+        let early = self.early_commits.take_all().map(|commit| commit.ticket);
         let tickets = self.held.tickets().chain(self.shard.unanswered()).chain(early);
         answers.extend(tickets.map(|ticket| (ticket, Err(Refusal::NotCoordinator))));
         (self.shard, self.held) = Default::default();

@@ -8,17 +8,15 @@ use std::time::Duration;
 
 use shoal_base::Moment;
 
-use crate::{Question, Ticket};
+use crate::{Asked, Question, Ticket};
 
 const LONGEST_WAIT: Duration = Duration::from_secs(1);
 const MOST_COMMITS: usize = 1000;
 /// All waiting commits together name at most this many partitions, which bounds their memory.
 const MOST_PARTITIONS: usize = 1000;
 
-pub struct EarlyCommit {
-    pub ticket: Ticket,
-    pub group: String,
-    pub question: Question,
+struct EarlyCommit {
+    asked: Asked<String>,
     until: Moment,
 }
 
@@ -31,25 +29,26 @@ pub struct EarlyCommits {
 
 impl EarlyCommits {
     /// Returns whether the question now waits here. If not, the caller must refuse it.
-    pub fn keep(&mut self, now: Moment, ticket: Ticket, group: &str, question: Question) -> bool {
+    pub fn keep(&mut self, now: Moment, asked: Asked<&str>) -> bool {
+        let Asked { ticket, account, group, question } = asked;
         let Question::Commit(_, positions) = &question else { return false };
         let has_room =
             self.waiting.len() < MOST_COMMITS && self.partitions + positions.len() <= MOST_PARTITIONS;
         if has_room {
             self.partitions += positions.len();
-            let (group, until) = (group.to_owned(), now + LONGEST_WAIT);
-            self.waiting.push_back(EarlyCommit { ticket, group, question, until });
+            let asked = Asked { ticket, account, group: group.to_owned(), question };
+            self.waiting.push_back(EarlyCommit { asked, until: now + LONGEST_WAIT });
         }
         has_room
     }
 
-    pub fn take_all(&mut self) -> VecDeque<EarlyCommit> {
-        std::mem::take(self).waiting
+    pub fn take_all(&mut self) -> impl Iterator<Item = Asked<String>> + use<> {
+        std::mem::take(self).waiting.into_iter().map(|commit| commit.asked)
     }
 
     /// Takes one that has waited for as long as it may.
     pub fn take_overdue(&mut self, now: Moment) -> Option<Ticket> {
-        let overdue = self.waiting.pop_front_if(|commit| commit.until <= now)?;
+        let overdue = self.waiting.pop_front_if(|commit| commit.until <= now)?.asked;
         if let Question::Commit(_, positions) = &overdue.question {
             self.partitions -= positions.len();
         }

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
-use shoal_base::{Moment, TopicId, Undecodable, decode};
+use shoal_base::{Account, Moment, TopicId, Undecodable, decode, or_default};
 
 use crate::classic::Classic;
 use crate::consumer::Consumer;
@@ -22,10 +22,15 @@ struct Standing {
     kind: Kind,
     /// Offsets start to age only when the last member has left.
     empty: Option<Since>,
+    #[serde(deserialize_with = "or_default")]
+    owner: Account,
 }
 
 #[derive(Default)]
 pub struct Group {
+    /// Whose share its memory comes from: the first user that used it and was bound by ACLs. A group lasts as long as its
+    /// standing or any of its offsets, so each of those records says it.
+    pub owner: Account,
     standing: Option<Standing>,
     classic: Classic,
     consumer: Consumer,
@@ -135,12 +140,12 @@ impl Group {
     /// To be called after anything that may have changed the members.
     pub fn take_stock(&mut self, cx: &mut Context) {
         self.member_bytes = self.classic.bytes() + self.consumer.bytes();
-        let occupied = |kind| Some(Standing { kind, empty: None });
+        let occupied = |kind| Some(Standing { kind, empty: None, owner: self.owner });
         let standing = match self.standing {
             _ if !self.classic.is_empty() => occupied(Kind::Classic),
             _ if !self.consumer.is_empty() => occupied(Kind::Consumer),
-            Some(Standing { kind, empty: None }) => {
-                Some(Standing { kind, empty: Some(Since::new(cx.world.time)) })
+            Some(Standing { kind, empty: None, .. }) => {
+                Some(Standing { kind, empty: Some(Since::new(cx.world.time)), owner: self.owner })
             }
             unchanged => unchanged,
         };
@@ -155,8 +160,15 @@ impl Group {
             value.map(decode).transpose()
         }
         match key {
-            Key::Group => self.standing = read(value)?,
-            Key::Offset(id) => self.offsets.set(id, read(value)?),
+            Key::Group => {
+                self.standing = read(value)?;
+                self.restore_owner(self.standing.map(|standing| standing.owner));
+            }
+            Key::Offset(id) => {
+                let entry: Option<Entry> = read(value)?;
+                self.restore_owner(entry.as_ref().map(|entry| entry.owner));
+                self.offsets.set(id, entry);
+            }
             Key::Classic => self.classic.restore(read(value)?),
             Key::ClassicMember(id) => self.classic.restore_member(id, read(value)?),
             Key::Consumer => self.consumer.restore(read(value)?),
@@ -164,6 +176,11 @@ impl Group {
             Key::Silence(id) => self.silences.restore(id, read(value)?),
         }
         Ok(())
+    }
+
+    /// The last record has the last word, since the name may have been another's before.
+    fn restore_owner(&mut self, on_record: Option<Account>) {
+        self.owner = on_record.unwrap_or(self.owner);
     }
 
     /// Once all is restored. Every member gets a whole session in which to find its new coordinator, unless it is on
@@ -233,6 +250,6 @@ impl Group {
         if self.standing.is_some() {
             [Key::Classic, Key::Consumer, Key::Group].into_iter().for_each(|key| cx.erase(key));
         }
-        *self = Self { alarm: self.alarm, ..Self::default() };
+        *self = Self { alarm: self.alarm, owner: self.owner, ..Self::default() };
     }
 }

@@ -35,5 +35,5 @@ pub use answer::{
 pub use consumer::Assignor;
 pub use coordinator::Coordinator;
 pub use limits::LONGEST_NOTE;
-pub use question::{Beat, Caller, Client, Join, Partitions, Position, Question, Step, Sync, Ticket};
+pub use question::{Asked, Beat, Caller, Client, Join, Partitions, Position, Question, Step, Sync, Ticket};
 pub use topic::{TOPIC, creation, home_of};

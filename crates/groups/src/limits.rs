@@ -3,7 +3,7 @@
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
-use shoal_base::{Threshold, threshold};
+use shoal_base::{Shares, Threshold, threshold};
 
 /// Of a group, member or instance.
 pub const LONGEST_ID: usize = 512;
@@ -24,7 +24,9 @@ pub const MEMBER_BYTES: usize = 4 << 20;
 /// rights on one group are not enough to crowd out another.
 pub const GROUP_BYTES: usize = 64 << 20;
 pub const SHARD_BYTES: usize = 128 << 20;
-pub const BROKER_BYTES: usize = 256 << 20;
+const BROKER_BYTES: usize = 256 << 20;
+/// What the groups of one broker take, by their owners. An owner who has little may grow past the last two limits.
+pub type Room = Shares<BROKER_BYTES>;
 
 /// What a classic member may ask for. These are Kafka's defaults.
 pub const SESSIONS: RangeInclusive<Duration> = Duration::from_secs(6)..=Duration::from_secs(1800);

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
-use shoal_base::PartitionId;
+use shoal_base::{Account, PartitionId, or_default};
 
 use crate::context::Context;
 use crate::record::Key;
@@ -14,6 +14,9 @@ use crate::{Committed, Partitions, Position, Refusal};
 pub struct Entry {
     position: Position,
     pub committed: Since,
+    /// Of the group.
+    #[serde(deserialize_with = "or_default")]
+    pub owner: Account,
 }
 
 #[derive(Default)]
@@ -39,7 +42,7 @@ impl Offsets {
             return Err(Refusal::NoRoomForOffsets);
         }
         for (id, position) in positions {
-            let entry = Entry { position, committed: Since::new(cx.world.time) };
+            let entry = Entry { position, committed: Since::new(cx.world.time), owner: cx.owner };
             cx.save(Key::Offset(id), &entry);
             self.set(id, Some(entry));
         }

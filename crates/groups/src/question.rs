@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use shoal_base::{Offset, PartitionId};
+use shoal_base::{Account, Offset, PartitionId};
 use shoal_metadata::Caller as User;
 
 use crate::Assignor;
@@ -15,6 +15,14 @@ use crate::Assignor;
 pub struct Ticket(pub u64);
 
 pub type Partitions = BTreeSet<PartitionId>;
+
+/// A question, with who puts it to which group.
+pub struct Asked<Name> {
+    pub ticket: Ticket,
+    pub account: Account,
+    pub group: Name,
+    pub question: Question,
+}
 
 #[derive(Debug)]
 pub enum Question {
@@ -33,6 +41,13 @@ pub enum Question {
     DeleteOffsets(Partitions),
     Describe,
     Delete,
+}
+
+impl Question {
+    /// Whether it is one of those with which a group begins.
+    pub(crate) fn founds_groups(&self) -> bool {
+        matches!(self, Self::Join(_) | Self::Beat(_) | Self::Commit(..))
+    }
 }
 
 /// Who a client says it is. The default is an outsider, such as a tool.

@@ -4,14 +4,14 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use shoal_base::{Batch, Moment, Threshold, earliest, threshold};
+use shoal_base::{Account, Batch, Moment, Threshold, earliest, threshold};
 use shoal_records::Records;
 
 use crate::context::{Context, Turn, World};
 use crate::group::Group;
-use crate::limits::{GROUP_BYTES, SHARD_BYTES};
+use crate::limits::{GROUP_BYTES, Room, SHARD_BYTES};
 use crate::record::read_key;
-use crate::{Answer, Question, Ticket};
+use crate::{Answer, Asked, Ticket};
 
 /// Time enough for the controller to confirm our settings.
 const SWEEP_AGAIN_AFTER: Duration = Duration::from_secs(1);
@@ -43,23 +43,21 @@ impl Shard {
 
     pub fn resume(&mut self, world: &mut World) {
         self.bytes = self.groups.values().map(Group::bytes).sum();
+        self.groups.values().for_each(|group| world.room.change(group.owner, 0, group.bytes()));
         self.visit_all(world, Group::resume);
     }
 
-    /// The group may grow by `room` bytes at most. Returns the size of the answers and records that this made.
-    pub fn handle(
-        &mut self,
-        world: &mut World,
-        room: usize,
-        ticket: Ticket,
-        group: &str,
-        question: Question,
-    ) -> usize {
+    /// Only for one that has been resumed, since the groups of one that is loading have yet to be counted.
+    pub fn give_back(&self, room: &mut Room) {
+        self.groups.values().for_each(|group| room.change(group.owner, group.bytes(), 0));
+    }
+
+    /// Returns the size of the answers and records that this made.
+    pub fn handle(&mut self, world: &mut World, asked: Asked<impl AsRef<str>>) -> usize {
+        let Asked { ticket, account, group, question } = asked;
         let (answers, written) = (self.turn.answers.len(), self.turn.records.bytes());
-        self.visit(world, group, |group, cx| {
-            cx.room = cx.room.min(room);
-            group.handle(cx, ticket, question);
-        });
+        let user = Some(account).filter(|_| question.founds_groups());
+        self.visit(world, group.as_ref(), user, |group, cx| group.handle(cx, ticket, question));
         let new_answers = self.turn.answers[answers..].iter().flat_map(|(_, outcome)| outcome);
         new_answers.map(Answer::bytes).sum::<usize>() + self.turn.records.bytes() - written
     }
@@ -74,10 +72,6 @@ impl Shard {
         bytes
     }
 
-    pub fn bytes(&self) -> usize {
-        self.bytes
-    }
-
     pub fn bytes_of(&self, group: &str) -> usize {
         self.groups.get(group).map_or(0, Group::bytes)
     }
@@ -85,7 +79,7 @@ impl Shard {
     pub fn run_timers(&mut self, world: &mut World) {
         let now = world.now.at;
         while let Some((_, name)) = self.alarms.first().filter(|(at, _)| *at <= now).cloned() {
-            self.visit(world, &name, |group, cx| {
+            self.visit(world, &name, None, |group, cx| {
                 cx.alarm = None;
                 group.tick(cx);
             });
@@ -111,23 +105,44 @@ impl Shard {
 
     fn visit_all(&mut self, world: &mut World, act: fn(&mut Group, &mut Context)) {
         for name in Vec::from_iter(self.groups.keys().cloned()) {
-            self.visit(world, &name, act);
+            self.visit(world, &name, None, act);
         }
     }
 
-    /// Lets a group act, and then brings the books up to date. One that does not exist acts as a blank one.
-    fn visit(&mut self, world: &mut World, name: &str, act: impl FnOnce(&mut Group, &mut Context)) {
+    /// Lets a group act, and then brings the books up to date. One that does not exist acts as a blank one. One
+    /// that has no owner becomes the `user`'s.
+    fn visit(
+        &mut self,
+        world: &mut World,
+        name: &str,
+        user: Option<Account>,
+        act: impl FnOnce(&mut Group, &mut Context),
+    ) {
         let name = self.groups.get_key_value(name).map_or_else(|| name.into(), |(name, _)| name.clone());
         let group = self.groups.entry(name.clone()).or_default();
         let bytes = group.bytes();
-        let room = SHARD_BYTES.saturating_sub(self.bytes).min(GROUP_BYTES.saturating_sub(bytes));
-        let mut cx =
-            Context { world, group: &name, room, turn: &mut self.turn, alarm: group.alarm, reshaped: false };
+        if let Some(user) = user.filter(|&user| group.owner == Account::UNBOUND && user != group.owner) {
+            world.room.change(std::mem::replace(&mut group.owner, user), bytes, 0);
+            world.room.change(user, 0, bytes);
+        }
+        let owner = group.owner;
+        let shared = SHARD_BYTES.saturating_sub(self.bytes).min(world.room.room(owner));
+        let room = shared.max(world.room.reserved(owner)).min(GROUP_BYTES.saturating_sub(bytes));
+        let mut cx = Context {
+            world,
+            group: &name,
+            owner,
+            room,
+            turn: &mut self.turn,
+            alarm: group.alarm,
+            reshaped: false,
+        };
         act(group, &mut cx);
         if cx.reshaped {
             group.take_stock(&mut cx);
         }
         self.bytes = self.bytes + group.bytes() - bytes;
+        cx.world.room.change(owner, bytes, group.bytes());
 
         let alarm = cx.alarm.filter(|_| !group.is_blank());
         if alarm != group.alarm {

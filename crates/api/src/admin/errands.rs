@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use shoal_base::{Moment, Now};
+use shoal_base::{Account, Moment, Now, Shares};
 use shoal_metadata::{Acl, Admin, Done, Image, NewPartitions, Reply, Topic, Warrant};
 use shoal_wire::{Encodable, ErrorCode};
 
@@ -13,7 +13,6 @@ use super::{named_twice, unconfirmed};
 use crate::alarms::Alarms;
 use crate::connections::{Connections, Responder};
 use crate::failure::Failure;
-use crate::shares::{Account, Shares};
 use crate::{ConnectionId, Output, topics};
 
 /// With the wait at the gate, less than clients wait by default, so that they hear why.
@@ -162,6 +161,11 @@ impl Errands {
             self.unsent.push(Output::Admin { token: self.next_token, admin: creation(), warrant: None });
             self.next_token += 1;
         }
+    }
+
+    pub fn handle_image(&mut self, image: &Image) {
+        self.steps.set_users(image.access().most_users());
+        self.memory.set_users(image.access().most_users());
     }
 
     pub fn handle_reply(&mut self, token: u64, reply: Reply) {

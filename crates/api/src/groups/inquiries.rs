@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use shoal_base::{Moment, Now, earliest};
-use shoal_groups::{Answer, Coordinator, Question, Refusal, Ticket};
+use shoal_groups::{Answer, Asked, Coordinator, Question, Refusal, Ticket};
 use shoal_metadata::{Image, Operation};
 use shoal_replication::Replicas;
 use shoal_wire::{Encodable, ErrorCode};
@@ -85,7 +85,7 @@ impl Inquiries {
         parts: impl IntoIterator<Item = Part<'a>>,
         response: impl FnOnce(&Image, Vec<Answered>) -> R + Send + 'static,
     ) {
-        let rights = call.to.rights.clone();
+        let (rights, account) = (call.to.rights.clone(), call.to.rights.account());
         let key = self.begin(call.to, response);
         let inquiry = &mut self.open[key];
         for part in parts {
@@ -104,7 +104,8 @@ impl Inquiries {
             };
             match part.and_then(allowed) {
                 Ok((group, question)) => {
-                    let bytes = self.coordinator.ask(call.now, call.replicas, ticket, group, question);
+                    let asked = Asked { ticket, account, group, question };
+                    let bytes = self.coordinator.ask(call.now, call.replicas, asked);
                     inquiry.bytes += bytes;
                     self.bytes += bytes;
                 }

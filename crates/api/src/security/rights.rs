@@ -3,12 +3,11 @@
 use std::net::IpAddr;
 use std::sync::Arc;
 
-use shoal_base::PartitionId;
+use shoal_base::{Account, PartitionId};
 use shoal_metadata::{Caller, Image, Operation, ResourceKind, Topic};
 use shoal_wire::ErrorCode;
 
 use super::Policy;
-use crate::shares::Account;
 use crate::topics::{self, TopicKey};
 
 /// `None` is one whom no ACL binds, and for whom every check is one branch.
@@ -28,9 +27,8 @@ impl Rights {
         self.0.as_deref().cloned()
     }
 
-    /// All whom no ACL binds have one together.
     pub fn account(&self) -> Account {
-        Account(self.0.as_deref().map_or(0, |bound| shoal_base::crc32c(bound.principal.as_bytes())))
+        self.0.as_deref().map_or(Account::UNBOUND, |bound| Account::of(&bound.principal))
     }
 
     pub fn is_unbound(&self) -> bool {

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use shoal_api::{Malformed, Output, Request};
 use shoal_base::BrokerId;
-use shoal_metadata::{Operation, Partition, Record, ResourceKind};
+use shoal_metadata::{Operation, Partition, Record, ResourceKind, Topic};
 use shoal_records::Codec;
 use shoal_wire::ErrorCode;
 use shoal_wire::messages::fetch_request::ForgottenTopic;
@@ -260,23 +260,51 @@ fn large_answers_wait_their_turn_and_small_ones_do_not() {
     assert_eq!(cluster.ask(0, 8, &offsets_of("large")).groups[0].error_code, 0);
 }
 
+/// The user commits so many offsets with the longest notes. Gives whether that was allowed.
+fn commits(cluster: &mut Cluster, user: &str, group: String, count: i32) -> bool {
+    let mut request = commit(&Vec::from_iter((0..count).map(|index| (index, 0))));
+    request.group_id = GroupId(group.into());
+    let note = Some("n".repeat(4096).into());
+    request.topics[0].partitions.iter_mut().for_each(|it| it.committed_metadata.clone_from(&note));
+    let client = cluster.connect_as(user);
+    let code = cluster.call(client, 9, &request).topics[0].partitions[0].error_code;
+    assert!([0, ErrorCode::InvalidCommitOffsetSize.code()].contains(&code), "{code}");
+    code == 0
+}
+
+/// Two users may use any group, and `greedy` has made as many as it can.
+fn full_of_groups() -> Cluster {
+    let mut cluster = groups::with_groups(Cluster::locked(NOTED as usize));
+    let acls = |user| {
+        [ResourceKind::Topic, ResourceKind::Group].map(|kind| allowing(user, Operation::Read, kind, "*"))
+    };
+    cluster.commit(["greedy", "modest"].into_iter().flat_map(acls).map(Record::AclAdded));
+    for count in [NOTED, 500, 10] {
+        (0..).find(|number| !commits(&mut cluster, "greedy", format!("group{count}-{number}"), count));
+    }
+    cluster
+}
+
+#[test]
+fn many_groups_leave_room_for_a_small_one_of_another_user_and_a_new_coordinator_knows_whose_they_are() {
+    let mut cluster = full_of_groups();
+    assert!(commits(&mut cluster, "modest", "modest".into(), 20));
+    let homes = cluster.image.topic_named(Topic::OF_GROUPS).unwrap().partitions();
+    for (id, before) in Vec::from_iter(homes.map(|(id, partition)| (id, partition.clone()))) {
+        let (epoch, version) = (before.epoch.next(), before.version + 1);
+        cluster.commit([Record::PartitionChanged(id, Partition { epoch, version, ..before })]);
+    }
+    cluster.wait(3000);
+    assert!(!commits(&mut cluster, "greedy", "one more".into(), 20));
+    assert!(commits(&mut cluster, "modest", "modest".into(), 40));
+}
+
 /// `journal/bug-shared-limits-used-up.md`
 #[test]
 #[should_panic(expected = "many groups have left no room for another")]
 fn many_groups_leave_room_for_a_small_one() {
-    let mut cluster = groups::cluster(NOTED as usize);
-    (0..).find(|number| commit_notes(&mut cluster, &format!("group{number}"), TOPIC) != 0);
-    let mut commit_some = |group: String, count| {
-        let mut request = commit(&Vec::from_iter((0..count).map(|index| (index, 0))));
-        request.group_id = GroupId(group.into());
-        let note = Some("n".repeat(4096).into());
-        request.topics[0].partitions.iter_mut().for_each(|it| it.committed_metadata.clone_from(&note));
-        cluster.ask(0, 9, &request).topics[0].partitions[0].error_code
-    };
-    for count in [500, 10] {
-        (0..).find(|number| commit_some(format!("group{count}-{number}"), count) != 0);
-    }
-    assert!(commit_some("modest".into(), 20) == 0, "many groups have left no room for another");
+    let is_let_in = commits(&mut full_of_groups(), "greedy", "modest".into(), 20);
+    assert!(is_let_in, "many groups have left no room for another");
 }
 
 #[test]

@@ -35,6 +35,11 @@ impl Access {
         self.users.keys().map(String::as_str).filter(|&user| user != Self::DECOY)
     }
 
+    /// How many have a password or an ACL. Whoever has both counts twice, which keeps this quick.
+    pub fn most_users(&self) -> usize {
+        self.users.len() + self.grants.len()
+    }
+
     pub fn decoy_key(&self) -> Option<&[u8]> {
         Some(self.users.get(Self::DECOY)?.first()?.salt())
     }

@@ -16,7 +16,7 @@ use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
 use rustc_hash::FxHashMap;
-use shoal_base::{Moment, Now, PartitionId, Threshold, earliest, mark, threshold};
+use shoal_base::{Account, Moment, Now, PartitionId, Shares, Threshold, earliest, mark, threshold};
 use shoal_metadata::{Delta, Image, QuotaKey};
 use shoal_replication::{Refusal, Replicas, Waiter};
 use shoal_wire::ErrorCode;
@@ -30,7 +30,6 @@ use self::short_polls::ShortPolls;
 use crate::alarms::Alarms;
 use crate::connections::Connections;
 use crate::handler::{Call, Handler};
-use crate::shares::{Account, Shares};
 use crate::{Api, ConnectionId};
 
 /// The memory of all sessions together, which is enough for about 250,000 partitions. Beyond this, consumers
@@ -137,6 +136,7 @@ impl Fetches {
     }
 
     pub fn handle_image(&mut self, now: Now, image: &Image, delta: &Delta) {
+        self.session_bytes.set_users(image.access().most_users());
         self.nudges.handle_image(now.at, image, delta);
     }
 

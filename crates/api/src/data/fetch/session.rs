@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::mem;
 use std::time::Duration;
 
-use shoal_base::{Frame, Moment, Now, mark};
+use shoal_base::{Account, Frame, Moment, Now, mark};
 use shoal_replication::{Refusal, Replicas, Waiter};
 use shoal_wire::ErrorCode;
 use shoal_wire::messages::FetchRequest;
@@ -16,7 +16,6 @@ use super::{NO_SESSION, Watch, response, successor};
 use crate::ConnectionId;
 use crate::alarms::Alarms;
 use crate::connections::Responder;
-use crate::shares::Account;
 use crate::topics::TopicKey;
 
 /// How long past its time an empty response waits for an answer that is on its way from a disk or a peer.

@@ -24,7 +24,7 @@ pub fn cluster(partitions: usize) -> Cluster {
     with_groups(Cluster::new(partitions))
 }
 
-fn with_groups(mut cluster: Cluster) -> Cluster {
+pub fn with_groups(mut cluster: Cluster) -> Cluster {
     cluster.create(Topic::OF_GROUPS, Uuid::from_u128(1), 50);
     cluster
 }
