@@ -23,6 +23,7 @@ pub struct Request {
     pub(crate) client_id: SmallVec<[u8; 32]>,
     pub(crate) echo_need: EchoNeed,
     memory: usize,
+    decoded_memory: usize,
 }
 
 /// What an API's parser is given.
@@ -57,6 +58,7 @@ impl Request {
                 client_id,
                 echo_need: EchoNeed::None,
                 memory: OVERHEAD_BYTES,
+                decoded_memory: 0,
             });
         };
         let unparsed = Unparsed { header, body, frame: &frame, longest_field: api.longest_field, is_overdue };
@@ -68,12 +70,18 @@ impl Request {
             client_id,
             echo_need,
             memory: OVERHEAD_BYTES + frame.len() + memory,
+            decoded_memory: memory,
         })
     }
 
     /// An estimate of the bytes that it takes until it is answered. That can be forty times its frame.
     pub fn memory(&self) -> usize {
         self.memory
+    }
+
+    /// The part of that which grows with its fields, as the time that its handler takes does. Records add nothing.
+    pub fn decoded_memory(&self) -> usize {
+        self.decoded_memory
     }
 
     /// Whether [`Self::parse_until`] is quick with this frame, apart from decompressing, which can be interrupted.

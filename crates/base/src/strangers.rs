@@ -1,8 +1,10 @@
 //! Those who have yet to prove who they are. Only their addresses tell them apart, so places go by address.
 
 use std::cmp::Reverse;
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::net::IpAddr;
+
+const MOST_FAMILIAR: usize = 1 << 16;
 
 /// All the addresses that one machine may have for nothing: one in IPv4, and a whole /64 in IPv6.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -22,13 +24,17 @@ pub struct Strangers<Id> {
     networks: BTreeMap<Id, Network>,
     /// No set is empty.
     members: BTreeMap<Network, BTreeSet<Id>>,
-    /// Of each network, how many it has and the oldest of them.
-    ranks: BTreeSet<(Reverse<usize>, Id)>,
+    /// Of each network, how many it has, whether it is familiar, and the oldest of them.
+    ranks: BTreeSet<(Reverse<usize>, bool, Id)>,
+    /// The networks from which somebody has proved who it is, and the same in the order in which they first did.
+    familiar: BTreeSet<Network>,
+    familiar_since: VecDeque<Network>,
 }
 
 impl<Id> Default for Strangers<Id> {
     fn default() -> Self {
-        Self { networks: BTreeMap::new(), members: BTreeMap::new(), ranks: BTreeSet::new() }
+        let (networks, members, ranks, familiar, familiar_since) = Default::default();
+        Self { networks, members, ranks, familiar, familiar_since }
     }
 }
 
@@ -40,28 +46,46 @@ impl<Id: Copy + Ord> Strangers<Id> {
     pub fn insert(&mut self, id: Id, from: IpAddr) {
         let network = Network::of(from);
         assert!(self.networks.insert(id, network).is_none(), "a stranger has one place");
-        self.change(network, |members| members.insert(id));
+        self.change(network, |it| _ = it.members.entry(network).or_default().insert(id));
     }
 
     pub fn remove(&mut self, id: Id) {
         if let Some(network) = self.networks.remove(&id) {
-            self.change(network, |members| members.remove(&id));
+            self.change(network, |it| _ = it.members.entry(network).or_default().remove(&id));
+        }
+    }
+
+    /// Somebody at this address has proved who it is.
+    pub fn note_proof(&mut self, from: IpAddr) {
+        let network = Network::of(from);
+        if !self.familiar.contains(&network) {
+            self.familiar_since.push_back(network);
+            self.change(network, |it| _ = it.familiar.insert(network));
+        }
+        if self.familiar.len() > MOST_FAMILIAR
+            && let Some(oldest) = self.familiar_since.pop_front()
+        {
+            self.change(oldest, |it| _ = it.familiar.remove(&oldest));
         }
     }
 
     /// The oldest of the network that has most. So a crowd pushes out only its own, and squatters keep nobody out.
+    /// Among those that have as many, familiar ones go last, so unfamiliar ones cannot take their last place.
     pub fn next_to_go(&self) -> Option<Id> {
-        self.ranks.first().map(|&(_, id)| id)
+        self.ranks.first().map(|&(.., id)| id)
     }
 
-    fn change(&mut self, network: Network, change: impl FnOnce(&mut BTreeSet<Id>) -> bool) {
-        let rank = |members: &BTreeSet<Id>| members.first().map(|&oldest| (Reverse(members.len()), oldest));
-        let members = self.members.entry(network).or_default();
-        if let Some(before) = rank(members) {
+    fn rank(&self, network: Network) -> Option<(Reverse<usize>, bool, Id)> {
+        let members = self.members.get(&network)?;
+        Some((Reverse(members.len()), self.familiar.contains(&network), *members.first()?))
+    }
+
+    fn change(&mut self, network: Network, change: impl FnOnce(&mut Self)) {
+        if let Some(before) = self.rank(network) {
             self.ranks.remove(&before);
         }
-        change(members);
-        match rank(members) {
+        change(self);
+        match self.rank(network) {
             Some(after) => _ = self.ranks.insert(after),
             None => _ = self.members.remove(&network),
         }

@@ -135,14 +135,14 @@ impl Inbox {
         }
     }
 
-    pub fn next_admin(&mut self, now: Moment) -> Option<Asked> {
+    pub fn next_admin(&mut self, now: Moment, image: &Image) -> Option<Asked> {
         if self.postponed_until.is_some_and(|until| until > now) {
             return None;
         }
         if self.admins.len() <= 1 {
             self.backlog_since = None;
         }
-        self.admins.pop()
+        self.admins.pop(image)
     }
 
     /// Leaves the thread to gossip and Raft for a while, if more admin requests are waiting.

@@ -92,7 +92,7 @@ impl Creations {
             return Some(due);
         }
         loop {
-            let asked = inbox.next_admin(now)?;
+            let asked = inbox.next_admin(now, image)?;
             if !awaits_name(image, &asked.1) || self.waiting.len() >= MOST_WAITING {
                 return Some(asked);
             }

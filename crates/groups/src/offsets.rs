@@ -77,3 +77,17 @@ impl Offsets {
 fn weight(position: &Position) -> usize {
     96 + position.note.len()
 }
+
+#[cfg(test)]
+mod tests {
+    use shoal_base::{decode, encode};
+
+    use super::*;
+
+    #[test]
+    fn an_entry_from_before_groups_had_owners_is_read() {
+        let position = Position { offset: 7, leader_epoch: 2, note: "note".into() };
+        let entry: Entry = decode(&encode(&(&position, Some(5000_i64)))).unwrap();
+        assert_eq!((entry.position, entry.owner), (position, Account::UNBOUND));
+    }
+}

@@ -233,6 +233,7 @@ impl Logins {
             Ok((claim, last_word)) => {
                 let rights = Rights::new(&self.policy, &claim.user, from.ip());
                 connections.welcome(to.connection, claim.user.clone(), rights);
+                self.strangers.note_proof(from.ip());
                 self.proven.insert(to.connection, claim);
                 connections.respond(to, &saying(last_word));
             }

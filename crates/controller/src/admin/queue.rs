@@ -1,9 +1,17 @@
 //! Admin requests that wait to be decided. Users take turns, so that one who asks much delays and loses only its own.
+//!
+//! A turn is measured in effort. If it were one request, a user with many cheap ones would wait for a costly one of
+//! another between any two of them, and would then be the one with the longest line.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::Bound::{Excluded, Unbounded};
 
-use shoal_metadata::{Admin, Warrant};
+use shoal_metadata::{Admin, Image, Warrant};
+
+use super::effort::effort;
+
+/// About a thousand of the cheapest requests.
+const TURN: usize = 4000;
 
 /// A request, between its token and its warrant.
 pub type Asked = (u64, Admin, Option<Warrant>);
@@ -23,6 +31,8 @@ pub struct Queue {
     /// None is empty.
     lines: BTreeMap<Asker, VecDeque<Asked>>,
     last_served: Asker,
+    /// What is left of its turn.
+    effort_left: usize,
     len: usize,
 }
 
@@ -45,10 +55,14 @@ impl Queue {
         self.len += 1;
     }
 
-    pub fn pop(&mut self) -> Option<Asked> {
-        let mut in_turn = self.lines.range((Excluded(&self.last_served), Unbounded)).chain(&self.lines);
-        self.last_served = in_turn.next()?.0.clone();
-        self.take_from(&self.last_served.clone(), VecDeque::pop_front)
+    pub fn pop(&mut self, image: &Image) -> Option<Asked> {
+        if self.effort_left == 0 || !self.lines.contains_key(&self.last_served) {
+            let mut in_turn = self.lines.range((Excluded(&self.last_served), Unbounded)).chain(&self.lines);
+            (self.last_served, self.effort_left) = (in_turn.next()?.0.clone(), TURN);
+        }
+        let asked = self.take_from(&self.last_served.clone(), VecDeque::pop_front)?;
+        self.effort_left = self.effort_left.saturating_sub(effort(image, &asked.1, true));
+        Some(asked)
     }
 
     /// The token of the newest request of whoever has most.

@@ -126,3 +126,26 @@ fn one_users_backlog_neither_delays_nor_crowds_out_the_request_of_another() {
     let replies = world.controller.decide(world.now, &world.image).replies;
     assert!(replies.iter().any(|(token, reply)| *token == 1 && reply.is_ok()));
 }
+
+#[test]
+fn a_costly_request_of_one_user_does_not_come_between_any_two_cheap_ones_of_another() {
+    let mut world = World::with_one_partition(4);
+    world.admin(Admin::CreateAcl(right(Operation::Create))).unwrap();
+    let issued = Issued { term: 1, at: world.now.at };
+    let ann = Caller { principal: "User:ann".into(), host: [10, 0, 0, 1].into() };
+    let partitions = NewPartitions::Placed { count: Some(60_000), copies: Some(3) };
+    let costly = Admin::CreateTopic { name: "large".into(), partitions, config: [].into() };
+    for number in 0..100 {
+        let warrant = Warrant { issued, caller: Some(ann.clone()) };
+        world.controller.handle_warranted(0, Admin::Rehearse(Box::new(costly.clone())), warrant);
+        let acl = Acl { principal: format!("User:{number}"), ..right(Operation::Describe) };
+        world.controller.handle_warranted(1, Admin::CreateAcl(acl), Warrant { issued, caller: None });
+    }
+    let mut done = 0;
+    for _ in 0..2 {
+        let replies = world.controller.decide(world.now, &world.image).replies;
+        done += replies.iter().filter(|(token, reply)| *token == 1 && reply.is_ok()).count();
+        world.now.at = world.now.at + Duration::from_millis(200);
+    }
+    assert_eq!(done, 100);
+}

@@ -116,6 +116,8 @@ pub struct Scheduler<S> {
     turn_left: Duration,
     /// Pays for the long visits of all tenants.
     long_visits: TokenBucket<800>,
+    /// No client is visited before then.
+    rest_until: Moment,
     busy_parsers: usize,
     held_bytes: usize,
     counts: Shedding,
@@ -140,6 +142,7 @@ impl<S: Socket> Scheduler<S> {
             room_is_next: false,
             turn_left: Duration::ZERO,
             long_visits: TokenBucket::default(),
+            rest_until: Moment::START,
             busy_parsers: 0,
             held_bytes: 0,
             counts: Shedding::default(),
@@ -161,6 +164,7 @@ impl<S: Socket> Scheduler<S> {
     pub fn welcome(&mut self, now: Moment, id: ConnectionId, user: String) {
         let Some(&slot) = self.slots.get(&id) else { return };
         self.leave_tenant(slot);
+        self.strangers.note_proof(self.connections[slot].socket.address());
         self.connections[slot].tenant = self.tenants.join(Tenant::User(user), id);
         self.settle(now, slot);
     }
@@ -219,7 +223,7 @@ impl<S: Socket> Scheduler<S> {
 
     /// To be called once a turn, before [`Self::serve`].
     pub fn begin_turn(&mut self, now: Moment) {
-        self.turn_left = visit::TURN.get();
+        self.turn_left = if now < self.rest_until { Duration::ZERO } else { visit::TURN.get() };
         for id in std::mem::take(&mut self.lingering) {
             if let Some(&slot) = self.slots.get(&id).filter(|&&slot| self.connections[slot].lingers) {
                 self.abandon(slot);
@@ -247,10 +251,11 @@ impl<S: Socket> Scheduler<S> {
     pub fn deadline(&self) -> Option<Moment> {
         let is_any_leaving =
             [&self.closing, &self.lingering, &self.abandoned].iter().any(|it| !it.is_empty());
-        if self.is_behind() || is_any_leaving || self.held_bytes > self.limits.held_bytes {
+        if is_any_leaving || self.held_bytes > self.limits.held_bytes {
             return Some(Moment::START);
         }
         earliest([
+            self.is_behind().then_some(self.rest_until),
             self.timers.first().map(|&(until, _)| until),
             self.room.window.deadline(self.room.in_flight),
         ])

@@ -32,7 +32,11 @@ pub const LONG_VISIT: Duration = Duration::from_millis(20);
 const TIME_TO_LONG_VISITS: u32 = 4;
 /// The same for all tenants together, or four of them would fill each other's pauses.
 const TIME_TO_ALL_LONG_VISITS: u32 = 2;
+/// In [`Request::decoded_memory`], which makes about 16,000 fields. While those are used up, such a request waits even if
+/// its tenant has yet to make a long visit. Otherwise tenants that begin together would each get one, back to back.
+const MANY_FIELDS: usize = 2 << 20;
 /// Even while its bucket lasts, it pauses for the few turns that a write needs. Otherwise each of those would wait for a visit.
+/// Once the bucket of all tenants is empty, they all do.
 const AFTER_A_LONG_VISIT: Duration = Duration::from_millis(5);
 /// A visit that takes longer than this holds up the broker's answers to its peers, who are therefore told that it is
 /// busy. Shorter ones only use up the clients' part of the turn.
@@ -107,7 +111,10 @@ impl<S: Socket> Scheduler<S> {
                 .map_err(|why| io::Error::new(ErrorKind::InvalidData, why))?
             {
                 Some(Incoming::Request(request)) => {
-                    let delay = driver.delay(connection.id, &request);
+                    let is_dear = request.decoded_memory() >= MANY_FIELDS;
+                    let debt = if is_dear { self.long_visits.debt(now) } else { Duration::ZERO };
+                    mark!("node: a request of many fields waits for the long visits of others", if !debt.is_zero());
+                    let delay = if debt.is_zero() { driver.delay(connection.id, &request) } else { debt };
                     connection.muted_until = now + delay;
                     if delay.is_zero() && self.admit(now, key, &request, is_called) {
                         bytes_left = bytes_left.saturating_sub(request.memory());
@@ -187,6 +194,9 @@ impl<S: Socket> Scheduler<S> {
             let debt = usage.long_visits.debt(now).max(self.long_visits.debt(now));
             let least = here + AFTER_A_LONG_VISIT;
             mark!("node: a tenant is throttled for its long visits", if debt > least);
+            if !self.long_visits.debt(now).is_zero() {
+                self.rest_until = now + least;
+            }
             let until = now + debt.max(least);
             let before = mem::replace(&mut usage.throttled_until, until);
             self.timers.remove(&(before, Timer::Tenant(key.tenant)));

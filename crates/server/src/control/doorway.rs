@@ -282,8 +282,10 @@ impl Doorway {
         let visit = self.visits.remove(&id).expect("only visits in progress are indexed");
         self.strangers.remove(id);
         self.expiries.remove(&(visit.expires(), id));
-        if let Err(Trouble::Silence) = result {
-            visit.stream.reset_on_close();
+        match result {
+            Ok(_) => self.strangers.note_proof(visit.address.ip()),
+            Err(Trouble::Silence) => visit.stream.reset_on_close(),
+            Err(_) => {}
         }
         self.outcomes.push(visit.end(registry, result));
     }

@@ -7,6 +7,7 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use mio::Registry;
+use rustc_hash::FxHashMap;
 use shoal_base::Moment;
 use shoal_node::{ControlInput, Knock};
 
@@ -27,6 +28,8 @@ struct Unanswered {
 pub struct Knocks {
     /// Oldest first.
     unanswered: BTreeMap<u64, Unanswered>,
+    /// The last knock at each address, while it is among those.
+    latest: FxHashMap<SocketAddr, u64>,
     last_id: u64,
 }
 
@@ -39,7 +42,7 @@ impl Knocks {
         inputs: &mut Vec<ControlInput>,
     ) {
         if self.unanswered.len() == MAX_UNANSWERED {
-            self.unanswered.pop_first();
+            self.end_oldest();
         }
         self.last_id += 1;
         let started = Stream::dial(address).and_then(|mut stream| {
@@ -48,25 +51,46 @@ impl Knocks {
             Ok(Unanswered { stream, address, expires: now + PATIENCE })
         });
         match started {
-            Ok(knock) => _ = self.unanswered.insert(self.last_id, knock),
+            Ok(knock) => {
+                self.unanswered.insert(self.last_id, knock);
+                self.latest.insert(address, self.last_id);
+            }
             Err(error) => inputs.extend(answer(address, Err(error))),
         }
     }
 
+    pub fn is_unanswered(&self, address: SocketAddr) -> bool {
+        self.latest.contains_key(&address)
+    }
+
     pub fn note(&mut self, id: u64, inputs: &mut Vec<ControlInput>) {
-        if let Some(knock) = self.unanswered.remove(&id) {
+        if let Some(knock) = self.end(id) {
             inputs.extend(answer(knock.address, knock.stream.connected()));
         }
     }
 
     pub fn expire(&mut self, now: Moment) {
         while self.deadline().is_some_and(|expires| expires <= now) {
-            self.unanswered.pop_first();
+            self.end_oldest();
         }
     }
 
     pub fn deadline(&self) -> Option<Moment> {
         self.unanswered.values().next().map(|oldest| oldest.expires)
+    }
+
+    fn end_oldest(&mut self) {
+        if let Some(&oldest) = self.unanswered.keys().next() {
+            self.end(oldest);
+        }
+    }
+
+    fn end(&mut self, id: u64) -> Option<Unanswered> {
+        let knock = self.unanswered.remove(&id)?;
+        if self.latest.get(&knock.address) == Some(&id) {
+            self.latest.remove(&knock.address);
+        }
+        Some(knock)
     }
 }
 

@@ -9,10 +9,11 @@ use bytes::Bytes;
 use mio::Registry;
 use mio::event::Event;
 use rustc_hash::FxHashMap;
-use shoal_base::{Moment, earliest};
+use shoal_base::{Incarnation, Moment, earliest};
 use shoal_node::ControlInput;
 
 use super::doorway::Trouble;
+use super::probes::Probes;
 use crate::net::Scratch;
 use crate::peer::{Arrival, Channel, Channels};
 
@@ -40,6 +41,9 @@ pub struct Messenger {
     channels: Channels,
     routes: FxHashMap<SocketAddr, Route>,
     dialled: FxHashMap<u64, SocketAddr>,
+    /// The newest channel that each process has dialled to us.
+    accepted: FxHashMap<Incarnation, u64>,
+    probes: Probes,
     /// Waiting routes that are not being dialled, and from when they may be; in that order.
     resting: VecDeque<(Moment, SocketAddr)>,
     next_sweep: Moment,
@@ -47,8 +51,16 @@ pub struct Messenger {
 
 impl Messenger {
     pub fn new() -> Self {
-        let (routes, dialled, resting, next_sweep) = Default::default();
-        Self { channels: Channels::new(MAX_MESSAGE_BYTES), routes, dialled, resting, next_sweep }
+        let (routes, dialled, accepted, probes, resting, next_sweep) = Default::default();
+        Self {
+            channels: Channels::new(MAX_MESSAGE_BYTES),
+            routes,
+            dialled,
+            accepted,
+            probes,
+            resting,
+            next_sweep,
+        }
     }
 
     pub fn send(&mut self, now: Moment, to: SocketAddr, message: Bytes) {
@@ -71,6 +83,19 @@ impl Messenger {
                 queue.push_back((now, message));
             }
         }
+    }
+
+    /// It takes a connection each way, since only one that we dialled tells which process has the address.
+    pub fn probe(&mut self, now: Moment, to: SocketAddr) {
+        if let Some(&Route::Open { channel, .. }) = self.routes.get(&to)
+            && let Some(&theirs) = self.channels.peer(channel).and_then(|peer| self.accepted.get(&peer))
+        {
+            self.probes.send(now, to, theirs, &mut self.channels);
+        }
+    }
+
+    pub fn take_acknowledged_probes(&mut self, now: Moment) -> Vec<SocketAddr> {
+        self.probes.take_acknowledged(now, &self.channels)
     }
 
     /// The caller dials it, and reports to `handle_dialled`.
@@ -110,7 +135,8 @@ impl Messenger {
 
     pub fn handle_accepted(&mut self, registry: &Registry, channel: Channel) {
         // If it cannot be watched it is closed, and its dialler tries again.
-        _ = self.channels.add(registry, channel);
+        let peer = channel.peer;
+        self.accepted.extend(self.channels.add(registry, channel).map(|id| (peer, id)));
     }
 
     pub fn note(&mut self, id: u64, event: &Event) {
@@ -121,7 +147,10 @@ impl Messenger {
         let mut broken = Vec::new();
         self.channels.read(scratch, |id, arrival| match arrival {
             Arrival::Frame(message) => inputs.push(ControlInput::Message(message)),
-            Arrival::End => broken.extend(self.dialled.remove(&id)),
+            Arrival::End => match self.dialled.remove(&id) {
+                Some(address) => broken.push(address),
+                None => self.accepted.retain(|_, channel| *channel != id),
+            },
         });
         broken.into_iter().for_each(|address| self.disconnect(now, address, inputs));
     }

@@ -6,6 +6,7 @@ mod doorway;
 mod knocks;
 mod messenger;
 mod peers;
+mod probes;
 mod reception;
 #[cfg(test)]
 mod tests;

@@ -9,7 +9,7 @@ use mio::Registry;
 use mio::event::Event;
 use mio::net::UdpSocket;
 use shoal_base::{Moment, Sender, earliest};
-use shoal_node::{ControlInput, DataInput};
+use shoal_node::{ControlInput, DataInput, Knock};
 
 use super::datagrams::Datagrams;
 use super::doorway::{Doorway, Outcome, Proven, Trouble};
@@ -99,6 +99,9 @@ impl Peers {
         inputs.append(&mut self.inputs);
         self.datagrams.read(now, inputs);
         self.messenger.read(now, &mut self.scratch, inputs);
+        let alive = self.messenger.take_acknowledged_probes(now).into_iter();
+        let unheard = alive.filter(|&address| self.knocks.is_unanswered(address));
+        inputs.extend(unheard.map(|address| ControlInput::Knocked(address, Knock::Accepted)));
         self.knocks.expire(now);
         for (stream, from) in self.listener.accept(now) {
             self.doorway.admit(now, &self.registry, stream, from);
@@ -120,6 +123,7 @@ impl Peers {
     }
 
     pub fn knock(&mut self, now: Moment, address: SocketAddr) {
+        self.messenger.probe(now, address);
         self.knocks.knock(now, &self.registry, address, &mut self.inputs);
     }
 

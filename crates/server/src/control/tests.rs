@@ -34,7 +34,10 @@ impl Broker {
 
     fn start(address: SocketAddr, secret: &str, join: &[SocketAddr]) -> Self {
         // The port that TCP chose may be taken for UDP.
-        let port = (0..10).find_map(|_| PeerPort::bind(address).ok()).unwrap();
+        Self::on((0..10).find_map(|_| PeerPort::bind(address).ok()).unwrap(), secret, join)
+    }
+
+    fn on(port: PeerPort, secret: &str, join: &[SocketAddr]) -> Self {
         let address = port.tcp.address;
         let me = Sender { id: BrokerId(0), incarnation: Incarnation(clock::random()), address };
         let (reactor, data) = (Reactor::new().unwrap(), Reactor::new().unwrap());
@@ -144,6 +147,29 @@ fn a_knock_tells_a_stalled_broker_from_a_dead_one_and_leaves_nothing_behind() {
     stalled.turn();
     run([&mut stalled], |[stalled]| stalled.peers.deadline().is_none());
     assert!(stalled.heard.is_empty() && a.peers.deadline().is_none());
+}
+
+#[test]
+fn a_stalled_broker_whose_queue_strangers_have_filled_is_not_taken_for_a_dead_machine() {
+    let port = (0..10).find_map(|_| PeerPort::bind(([127, 0, 0, 1], 0).into()).ok()).unwrap();
+    let same_port = port.tcp.try_clone().unwrap();
+    let (mut a, mut stalled) = (Broker::new(), Broker::on(port, "secret", &[]));
+    a.send(stalled.address, "hello");
+    stalled.send(a.address, "hello");
+    run([&mut a, &mut stalled], |both| both.iter().all(|it| it.messages().len() == 1));
+    a.heard.clear();
+    same_port.shorten_queue();
+    let _stranger = TcpStream::connect(stalled.address).unwrap();
+
+    let (mut next_knock, address) = (Moment::START, stalled.address);
+    run([&mut a], |[a]| {
+        if clock::moment() >= next_knock {
+            a.peers.knock(clock::moment(), address);
+            next_knock = clock::moment() + Duration::from_millis(20);
+        }
+        !a.heard.is_empty()
+    });
+    assert!(matches!(a.heard[0], ControlInput::Knocked(at, Knock::Accepted) if at == address));
 }
 
 #[test]

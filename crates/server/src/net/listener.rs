@@ -61,6 +61,12 @@ impl Port {
         Ok(())
     }
 
+    /// One connection then fills the kernel's queue.
+    #[cfg(test)]
+    pub fn shorten_queue(&self) {
+        self.socket.listen(0).unwrap();
+    }
+
     pub fn is_open(&self) -> bool {
         self.socket.is_listener().unwrap_or(false)
     }

@@ -4,6 +4,7 @@
 
 use std::io::{self, ErrorKind, IoSlice, Read, Write};
 use std::net::SocketAddr;
+use std::os::fd::AsRawFd;
 use std::time::Duration;
 
 use mio::event::Event;
@@ -123,6 +124,14 @@ impl Stream {
 
     pub fn is_broken(&self) -> bool {
         self.socket.broken
+    }
+
+    /// Whether the other kernel has acknowledged all that ours has taken.
+    pub fn is_acknowledged(&self) -> bool {
+        let mut bytes: libc::c_int = 0;
+        // SAFETY: this request writes one integer.
+        let status = unsafe { libc::ioctl(self.socket.tcp.as_raw_fd(), libc::TIOCOUTQ, &raw mut bytes) };
+        status == 0 && bytes == 0 && !self.socket.hung_up
     }
 
     /// Zero means nothing for now. The end of the stream is an error.

@@ -9,7 +9,7 @@ use bytes::Bytes;
 use mio::Registry;
 use mio::event::Event;
 use rustc_hash::FxHashMap;
-use shoal_base::{Frame, Moment};
+use shoal_base::{Frame, Incarnation, Moment};
 
 use super::Agreement;
 use super::handshake::Seals;
@@ -21,6 +21,7 @@ use crate::net::{Framed, Lend, Lendable, Loan, Readiness, Scratch, Slot, Stream,
 const READS_A_TURN: usize = 16;
 
 pub struct Channel {
+    pub peer: Incarnation,
     framed: Framed,
     address: SocketAddr,
     seals: Option<Seals>,
@@ -42,6 +43,7 @@ impl Channel {
             (Framed::new(stream), Default::default());
         let seals = agreement.seals;
         Self {
+            peer: agreement.peer,
             framed,
             address,
             seals,
@@ -241,6 +243,18 @@ impl Channels {
     /// For an owner that lends nothing.
     pub fn unwritten_bytes(&self, id: u64) -> usize {
         self.open.get(&id).and_then(|open| open.channel.get()).map_or(0, Channel::unwritten_bytes)
+    }
+
+    pub fn peer(&self, id: u64) -> Option<Incarnation> {
+        Some(self.open.get(&id)?.channel.get()?.peer)
+    }
+
+    /// Whether the other kernel has acknowledged all that was sent.
+    pub fn is_acknowledged(&self, id: u64) -> bool {
+        let channel = self.open.get(&id).and_then(|open| open.channel.get());
+        channel.is_some_and(|it| {
+            it.unsealed.is_empty() && it.unwritten_bytes() == 0 && it.framed.stream.is_acknowledged()
+        })
     }
 
     pub fn is_flushed(&self) -> bool {

@@ -66,6 +66,7 @@ pub enum Step {
 
 pub struct Agreement {
     pub lane: Lane,
+    pub peer: Incarnation,
     /// The broker dialled one of its own addresses.
     pub with_itself: bool,
     /// The other broker's clients must log in, or show a certificate.
@@ -219,7 +220,8 @@ impl Handshake {
         };
         let (with_itself, checks_clients) =
             (self.them == Some(self.me), self.their_flags & CHECKS_CLIENTS != 0);
-        Ok(Step::Agreed(Agreement { lane: self.lane, with_itself, checks_clients, seals }))
+        let peer = self.them.expect("its greeting came first");
+        Ok(Step::Agreed(Agreement { lane: self.lane, peer, with_itself, checks_clients, seals }))
     }
 }
 

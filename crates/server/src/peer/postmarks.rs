@@ -242,4 +242,16 @@ mod tests {
         assert_eq!(b.open(NOW, a.me, &foreign), Opened::Nothing);
         assert_eq!(b.open(NOW, a.me, &letter), Opened::Payload("news".into()));
     }
+
+    /// `journal/bug-guessing-not-slowed.md`
+    #[test]
+    #[should_panic(expected = "an eavesdropper has found the secret")]
+    fn a_recorded_letter_confirms_no_guess_of_the_secret() {
+        let [from, to] = [1, 2].map(|port| SocketAddr::from(([10, 0, 0, 1], port)));
+        let recorded = Postmarks::new(&Secret::new(b"second"), from).close(NOW, to, "news".into());
+        let seems_right = |guess: &[u8]| {
+            Postmarks::new(&Secret::new(guess), to).open(NOW, from, &recorded) != Opened::Nothing
+        };
+        assert!(seems_right(b"first") == seems_right(b"second"), "an eavesdropper has found the secret");
+    }
 }

@@ -199,7 +199,7 @@ fn cpu_of(cluster: &Cluster, work: impl FnOnce()) -> Duration {
 }
 
 /// The CPU time that the first broker's data thread has used so far.
-fn data_thread_cpu(cluster: &Cluster) -> Duration {
+pub fn data_thread_cpu(cluster: &Cluster) -> Duration {
     let threads = std::fs::read_dir(format!("/proc/{}/task", cluster.process(0).id())).unwrap();
     let mut stats =
         threads.filter_map(|thread| std::fs::read_to_string(thread.ok()?.path().join("stat")).ok());

@@ -13,14 +13,15 @@ use kafka_protocol::ResponseError;
 use kafka_protocol::messages::produce_request::{PartitionProduceData, TopicProduceData};
 use kafka_protocol::messages::*;
 use kafka_protocol::protocol::{Decodable, Encodable, HeaderVersion, Request};
-use rustix::net::{self, AddressFamily, SocketFlags, SocketType};
+use rustix::io::Errno;
+use rustix::net::{self, AddressFamily, RecvFlags, SocketFlags, SocketType};
 use shoal_auth::scram::Opening;
 use shoal_auth::{Hash, Password};
 use shoal_local::Locks;
 use shoal_records::Codec;
 
 use crate::bad_frames::{batch, framed, send};
-use crate::costs::allow_many_files;
+use crate::costs::{allow_many_files, data_thread_cpu};
 use crate::harness::{Cluster, Folder, eventually};
 use crate::logins::{ADMIN_PASSWORD, with_passwords};
 
@@ -65,7 +66,8 @@ fn a_broker_that_strangers_keep_busy_names_them_and_is_not_taken_for_ill() {
     );
 }
 
-/// The goal of a second is held by the simulator's `floods::strangers_at_thousands…`, whose clock counts the broker's work.
+/// The second is counted in the data thread's CPU time. The flood keeps that thread busy, so on a quiet machine it is a
+/// second of the clock, and other work on the machine can only make it less.
 #[test]
 fn strangers_at_thousands_of_addresses_do_not_hold_up_a_login() {
     let locked = Locked::of(1);
@@ -78,18 +80,18 @@ fn strangers_at_thousands_of_addresses_do_not_hold_up_a_login() {
     let mut request = ApiVersionsRequest::default();
     request.unknown_tagged_fields.extend((0..1500).map(|tag| (128 + tag, Bytes::new())));
     let (links, began) = (Vec::from_iter((0..2000).map(link_from)), Instant::now());
-    let mut longest = Duration::ZERO;
+    let (mut longest, mut most_work) = (Duration::ZERO, Duration::ZERO);
     scope(|scope| {
         scope.spawn(|| flood(links, &frame(&request, 3, ""), || began.elapsed() > ATTACK_LASTS));
         while began.elapsed() < ATTACK_LASTS {
             sleep(Duration::from_secs(1));
-            let sent = Instant::now();
-            locked.log_in(0, "good");
-            longest = longest.max(sent.elapsed());
+            let (sent, mut work) = (Instant::now(), Duration::ZERO);
+            locked.log_in_and(0, "good", |link| work += locked.work_until_answered(link)).unwrap();
+            (longest, most_work) = (longest.max(sent.elapsed()), most_work.max(work));
         }
     });
-    println!("the longest login took {longest:?}");
-    assert!(longest < FROZEN);
+    println!("the longest login took {longest:?}, and none waited for more than {most_work:?} of work");
+    assert!(longest < FROZEN && most_work < Duration::from_secs(1));
 }
 
 #[test]
@@ -197,12 +199,27 @@ impl Locked {
     }
 
     fn try_to_log_in(&self, broker: u16, user: &str) -> io::Result<TcpStream> {
+        self.log_in_and(broker, user, |_| {})
+    }
+
+    /// `meanwhile` is called between each request and the reading of its answer.
+    fn log_in_and(
+        &self,
+        broker: u16,
+        user: &str,
+        mut meanwhile: impl FnMut(&TcpStream),
+    ) -> io::Result<TcpStream> {
         let (mut link, hash) = (send(self.address(broker), &[]), Hash::Sha256);
         link.set_nodelay(true)?;
-        call(&mut link, &SaslHandshakeRequest::default().with_mechanism(hash.mechanism().into()), 1, "")?;
+        let handshake = SaslHandshakeRequest::default().with_mechanism(hash.mechanism().into());
+        link.write_all(&frame(&handshake, 1, ""))?;
+        meanwhile(&link);
+        receive::<SaslHandshakeRequest>(&mut link, 1)?;
         let mut say = |words: String| {
             let request = SaslAuthenticateRequest::default().with_auth_bytes(words.into());
-            let answer = call(&mut link, &request, 1, "")?;
+            link.write_all(&frame(&request, 1, ""))?;
+            meanwhile(&link);
+            let answer = receive::<SaslAuthenticateRequest>(&mut link, 1)?;
             if answer.error_code == 0 { Ok(answer.auth_bytes) } else { Err(io::Error::other("refused")) }
         };
         let opening = Opening::new(user, "nonce".into());
@@ -214,6 +231,20 @@ impl Locked {
         };
         say(opening.prove(hash, &challenge, stretch).unwrap().0)?;
         Ok(link)
+    }
+
+    /// What the first broker's data thread is seen to do while the link is known to lack its answer. Whatever it does
+    /// while this thread waits for a core, before the first look or after the last, is left out.
+    fn work_until_answered(&self, link: &TcpStream) -> Duration {
+        let (before, mut seen) = (data_thread_cpu(&self.cluster), Duration::ZERO);
+        loop {
+            let work = data_thread_cpu(&self.cluster) - before;
+            if net::recv(link, &mut [0], RecvFlags::PEEK | RecvFlags::DONTWAIT).err() != Some(Errno::AGAIN) {
+                return seen;
+            }
+            seen = work;
+            sleep(Duration::from_millis(1));
+        }
     }
 
     /// `good` writes now and then, while `links` are kept supplied with `request`.
@@ -288,6 +319,10 @@ fn call<R: Request>(
     client_id: &'static str,
 ) -> io::Result<R::Response> {
     link.write_all(&frame(request, version, client_id))?;
+    receive::<R>(link, version)
+}
+
+fn receive<R: Request>(link: &mut TcpStream, version: i16) -> io::Result<R::Response> {
     let mut length = [0; 4];
     link.read_exact(&mut length)?;
     let mut answer = vec![0; u32::from_be_bytes(length) as usize];

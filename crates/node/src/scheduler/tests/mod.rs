@@ -35,6 +35,8 @@ struct Pipe {
     frames: VecDeque<Bytes>,
     /// What each of its requests takes on the data thread.
     takes: Duration,
+    /// What each takes besides, once it goes in.
+    handling: Duration,
     is_costly: bool,
     has_hung_up: bool,
     is_broken: bool,
@@ -83,6 +85,8 @@ struct Turn {
     given_up: Vec<ConnectionId>,
     closed: Vec<ConnectionId>,
     took: Duration,
+    /// How many of the requests have been paid for.
+    paid: usize,
 }
 
 impl Turn {
@@ -129,7 +133,8 @@ impl Driver<Pipe> for Turn {
     }
 
     fn lap(&mut self, pipe: &mut Pipe) -> Lap {
-        let here = std::mem::take(&mut pipe.unpaid);
+        let handled = self.handled.len() - std::mem::replace(&mut self.paid, self.handled.len());
+        let here = std::mem::take(&mut pipe.unpaid) + pipe.handling * handled as u32;
         self.took += here;
         Lap { here, elsewhere: Duration::ZERO }
     }

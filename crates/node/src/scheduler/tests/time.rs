@@ -199,15 +199,46 @@ fn the_long_visits_of_many_tenants_get_half_of_the_thread_together() {
     }
 }
 
-/// `journal/bug-many-users-stop-writes.md`
 #[test]
-#[should_panic(expected = "long visits follow each other for")]
 fn many_tenants_that_begin_together_leave_turns_for_replication() {
     let mut broker = Broker::new();
     (0..50).for_each(|number| _ = broker.add_greedy(user(number), 1, ms(100)));
     let unbroken: Duration =
         std::iter::repeat_with(|| broker.turn()).take(50).take_while(|&took| took > ms(20)).sum();
     assert!(unbroken < ms(2000), "long visits follow each other for {unbroken:?}");
+}
+
+/// Fifty tenants send this at once, and each takes 100 ms. Gives how long a small write then waits.
+fn wait_behind_many_tenants(request: Bytes) -> Duration {
+    let mut broker = Broker::new();
+    for number in 0..50 {
+        let pipe = Pipe { handling: ms(100), frames: [request.clone()].into(), ..Pipe::default() };
+        broker.connect(user(number), pipe);
+    }
+    let honest = broker.connect(user("honest"), Pipe::default());
+    broker.overtaken(honest);
+    let waited = broker.now - Moment::START;
+    broker.run(ms(12_000));
+    assert!(broker.scheduler.deadline().is_none(), "the others have all been served");
+    waited
+}
+
+#[test]
+fn many_tenants_that_begin_together_with_long_lists_hold_up_no_write_for_a_second() {
+    // DescribeGroups, with 20,000 names.
+    let head = [0, 15, 0, 0, 0, 0, 0, 1, 0, 0];
+    let waited = wait_behind_many_tenants(
+        [&head[..], &20_000_u32.to_be_bytes(), &b"\0\x08dispatch".repeat(20_000)].concat().into(),
+    );
+    assert!(waited < ms(1000), "{waited:?}");
+}
+
+/// `journal/bug-many-users-stop-writes.md`
+#[test]
+#[should_panic(expected = "a write waits behind requests that looked harmless")]
+fn nor_do_they_with_short_requests_that_take_long() {
+    let waited = wait_behind_many_tenants(write_of(SMALL_REQUEST));
+    assert!(waited < ms(1000), "a write waits behind requests that looked harmless, for {waited:?}");
 }
 
 #[test]
