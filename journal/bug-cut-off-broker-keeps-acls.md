@@ -8,5 +8,8 @@ Take two runs, in which three brokers hold a partition and hear nothing more fro
 The three brokers get the same messages in both, for as long as it lasts. In the first, the brief wants the partition to go on (P29), and so they must serve that user. In the second they must not.
 `open_bugs::a_user_logs_in_while_no_voter_is_heard` demands the one, and the expected failure the other.
 
+An independent check read this again once reads had a lease, and agreed. That lease is renewed by the partition's in-sync set, which in both runs is the three brokers, so it tells them nothing of the voters.
+Refusing only new logins there would leave the deleted user's standing connections, and would stop an honest client that reconnects in the first run.
+
 A lease on the rights would decide for the second run, and end all reading and writing some seconds into every outage of the controller. Making the deletion wait for every broker would take no right away sooner,
 and would let one dead broker block it. The promise is that a change holds on a broker once it hears of it (P86). What a cut-off broker cannot do is [change the cluster](bug-revoked-admin.md), or [describe old rights](bug-stale-descriptions.md).

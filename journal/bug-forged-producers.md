@@ -16,5 +16,9 @@ Ids whose top bits are zero are nobody's, and anybody may use them: those of a c
 Refusing ids of brokers that never existed, or dates in the future, would only have blunted it. A flood can still have another user's short-lived producers evicted, with
 [what that costs them](bug-evicted-retry-stored-twice.md). Expired ids are still pooled, so two days after a forged flood a new producer of another user may begin with any sequence, as every producer may in Kafka.
 
+**Why the rest stays.** A producer may connect anew, from another address, and go on under a higher epoch. Whoever has its user's password, or needs none, can send the very same bytes, and can read the id in the log.
+A broker must accept the one and so accepts the other. A flood of forged ids likewise differs in nothing from very many honest producers of that user. The pairs of users could be told apart only by a table of owners in the metadata,
+which every log would need at recovery, or by refusing a new user's name, which among 400 users would hit one in ten. Neither was built.
+
 **Cost.** A running producer that changes its user must be started anew. Kafka allows that change. An id has 19 bits for the broker's registration where it had 31, so after 524,288 registrations, or six take-overs,
 only the random start of each count keeps ids apart.

@@ -1,8 +1,6 @@
 # login-test-is-weaker
 
-**Status:** partly fixed. **Kind:** E.
-
-**What is left:** CI demands a login within 1 s beside a flood from 2,000 addresses only in the simulator, and allows 4 s on real processes. So a slower parser, socket or TLS path could go unnoticed. No test is marked for this.
+**Status:** fixed. **Kind:** E.
 
 `hostile::strangers_at_thousands…` first demanded a login within 1 s beside a flood from 2,000 addresses. It failed on a busy machine, was ignored, and came back with 4 s. The scheduler's model still demanded 1 s, but has no parser or passwords.
 Counting the second in the data thread's CPU time did not help, since the flood keeps that thread busy while the test waits for a core.
@@ -11,4 +9,10 @@ The simulator's `floods::strangers_at_thousands_of_addresses_hold_up_no_login_fo
 It failed at once, with 3.7 s, so the goal was missed by the system and not only by the machine: each of the flood's connections kept its place among the logins for five requests, however dear.
 
 A request that is larger than any step of a login now counts as several, so such a connection loses its place after one (`node/src/scheduler/connection.rs`). The first login then takes 0.6 s, and later ones about 10 ms.
-The test on real processes stays, with its 4 s. With a development build and five times more work than cores, its longest login still took 2.3 s. It was not run on a quiet machine. The change cost nothing. A flood that connects anew for each request is not helped.
+The change cost nothing. A flood that connects anew for each request is not helped.
+
+The test on real processes now demands the second again, beside its 4 s of the clock. It counts the data thread's CPU time only between two moments at which the login is known to lack its answer, so the test's own wait for a core
+adds nothing. It leaves out the flood's first second of work, as the first test began after a second of the clock. On a quiet machine the flood keeps that thread busy, and the two measures are the same.
+
+With 1.2 ms planted in the parsing of each of the flood's requests, it failed in both of two runs, which the 4 s let pass. The flood's first round, which is all that a login can wait for, took up to 0.9 s of work on a machine with three times more work
+than cores. So a core would have to be over twice as slow as that to fail it. A broker that slept while a login waited would be caught only by the 4 s, and by the simulator.

@@ -2,11 +2,20 @@
 
 **Status:** partly fixed. **Kind:** D.
 
-**What is left:** Dozens of hostile users who begin together can fill every turn of a broker for seconds, until each has had its first long request. Writes wait or fail meanwhile. `many_tenants_that_begin_together_leave_turns_for_replication` is expected to fail.
+**What is left:** Dozens of hostile users who begin together, with requests that are short and yet take long, each get one such request in before another user's write. That can take seconds. Replication goes on between them. `nor_do_they_with_short_requests_that_take_long` is expected to fail.
 
 Each user's long requests could take a quarter of the data thread, so four users filled each other's pauses, and replication waited for a long request in every turn.
 
-Long requests now also draw on one bucket for all users, which gives them half of the thread (`node/src/scheduler/visit.rs`). Only a user who has just made one waits for that bucket, since nobody knows beforehand that a request will be long.
-`the_long_visits_of_many_tenants_get_half_of_the_thread_together` shows it in the scheduler's model. Without the fix four users took the whole thread. It was not tried on real processes.
+Long requests now also draw on one bucket for all users, which gives them half of the thread (`node/src/scheduler/visit.rs`). `the_long_visits_of_many_tenants_get_half_of_the_thread_together` shows it in the scheduler's model.
+Without the fix four users took the whole thread.
 
-**Cost.** During such a flood, an honest user who makes a request of over 20 ms waits afterwards, on all its connections, for about twice a round of the flood.
+At first only a user who had just made a long request waited for that bucket, so fifty who began together took 5 s without a break. Two more rules hold while the bucket is empty:
+
+- A request of over about 16,000 fields waits for it, whoever sends it. The test is `many_tenants_that_begin_together_with_long_lists_…`.
+- After a long request no client is served for 5 ms, which gives replication its turns. The test is `many_tenants_that_begin_together_leave_turns_for_replication`.
+
+Both failed without their rule. None of this was tried on real processes.
+
+The rest is what nobody knows beforehand. A short request can have a long answer, or a snappy block, and a user's first one differs in nothing from an honest user's first write until it has been served.
+
+**Cost.** During such a flood, an honest user who makes a request of over 20 ms waits afterwards, on all its connections, for about twice a round of the flood. One of very many fields waits before it goes in, too.

@@ -403,6 +403,10 @@ An independent check judged both, by reading.
 | `login::guessers_are_checked_slowly_and_do_not_keep_another_address_waiting` | It demanded that an honest address wait out a guesser's 50 ms, which is [the lock-out](bug-plain-lock-out.md). It now demands that it does not wait, and that the guesser still does. | As strict, by an independent check's reading. |
 | The transcript `access.txt` | A new user is listed with one mechanism where it had two, since the second [kept an old password alive](bug-old-password-stays.md). Two more commands show both. | As strict, by the same. |
 | The planted bug `compaction-drops-the-last-value` | It follows the line that changed. | The same bug. |
+| The helper `scram` of `api/tests/api/login.rs` | It lets 50 ms pass before it reads the verdict, since [a wrong proof delays the next](bug-guessing-not-slowed.md). | As strict: other tests demand that a right proof is answered at once. |
+| `login::scram_guesses_are_checked_slowly` | It was expected to fail, and demanded that not all of twenty guesses be judged at once. It now demands one in 50 ms. | Stricter. |
+| `limits::many_groups_leave_room_for_a_small_one` | It is still expected to fail, and now makes all its groups as one user, where it had no logins. | The same demand. |
+| `hostile::strangers_at_thousands_of_addresses_do_not_hold_up_a_login` | It [demands a second of work](bug-login-test-is-weaker.md) beside its 4 s. | Stricter. |
 
 ## The starved controller
 

@@ -67,7 +67,8 @@ fn a_broker_that_strangers_keep_busy_names_them_and_is_not_taken_for_ill() {
 }
 
 /// The second is counted in the data thread's CPU time. The flood keeps that thread busy, so on a quiet machine it is a
-/// second of the clock, and other work on the machine can only make it less.
+/// second of the clock, and other work on the machine can only make it less. So is the second for which the flood runs
+/// before the first login.
 #[test]
 fn strangers_at_thousands_of_addresses_do_not_hold_up_a_login() {
     let locked = Locked::of(1);
@@ -80,13 +81,16 @@ fn strangers_at_thousands_of_addresses_do_not_hold_up_a_login() {
     let mut request = ApiVersionsRequest::default();
     request.unknown_tagged_fields.extend((0..1500).map(|tag| (128 + tag, Bytes::new())));
     let (links, began) = (Vec::from_iter((0..2000).map(link_from)), Instant::now());
+    let counts_from = data_thread_cpu(&locked.cluster) + Duration::from_secs(1);
     let (mut longest, mut most_work) = (Duration::ZERO, Duration::ZERO);
     scope(|scope| {
         scope.spawn(|| flood(links, &frame(&request, 3, ""), || began.elapsed() > ATTACK_LASTS));
         while began.elapsed() < ATTACK_LASTS {
             sleep(Duration::from_secs(1));
             let (sent, mut work) = (Instant::now(), Duration::ZERO);
-            locked.log_in_and(0, "good", |link| work += locked.work_until_answered(link)).unwrap();
+            locked
+                .log_in_and(0, "good", |link| work += locked.work_until_answered(link, counts_from))
+                .unwrap();
             (longest, most_work) = (longest.max(sent.elapsed()), most_work.max(work));
         }
     });
@@ -235,10 +239,10 @@ impl Locked {
 
     /// What the first broker's data thread is seen to do while the link is known to lack its answer. Whatever it does
     /// while this thread waits for a core, before the first look or after the last, is left out.
-    fn work_until_answered(&self, link: &TcpStream) -> Duration {
-        let (before, mut seen) = (data_thread_cpu(&self.cluster), Duration::ZERO);
+    fn work_until_answered(&self, link: &TcpStream, counts_from: Duration) -> Duration {
+        let (before, mut seen) = (data_thread_cpu(&self.cluster).max(counts_from), Duration::ZERO);
         loop {
-            let work = data_thread_cpu(&self.cluster) - before;
+            let work = data_thread_cpu(&self.cluster).saturating_sub(before);
             if net::recv(link, &mut [0], RecvFlags::PEEK | RecvFlags::DONTWAIT).err() != Some(Errno::AGAIN) {
                 return seen;
             }
