@@ -5,9 +5,9 @@ import shutil
 import subprocess
 import time
 
-from disks import FILLER, flip, named, push_out_of_memory, read_until
+from disks import FILLER, fail_reads, files_with, flip, grow_with_bad_reads, named, push_out_of_memory, read_until
 from promises import copies, status
-from quorums import ONE, place, put, start, voters
+from quorums import ONE, cli_at, place, put, start, voters
 from rig import batch, case, hundred_records, lost, sh, until
 
 
@@ -140,3 +140,100 @@ def runbook_damage_everywhere(cluster):
     cluster.cli("topic set t unclean.record.skip.enable=false")
     cluster.stop(leader := cluster.leader("t")), cluster.wipe(leader), cluster.start(leader)
     return is_whole(cluster, 801)
+
+
+@case
+def runbook_two_empty_disks(cluster):
+    """A lost majority: "It is needed too if two brokers of three have come back with empty disks". The cluster's id is pinned."""
+    hundred_records(cluster)
+    cluster.environment["SHOAL_CLUSTER_ID"] = re.search(r"cluster +([-\w]{36})", cluster.cli("status").stdout)[1]
+    cluster.end(1, 2, 3), cluster.wipe(2), cluster.wipe(3), [cluster.start(broker) for broker in (1, 2, 3)], time.sleep(10)
+    if not (term := until(30, lambda: re.search(r"--take-over (\d+)", cli_at(cluster, 1, "status").stdout))):
+        return f"status names no term: {cli_at(cluster, 1, 'status').stdout[:400]}"
+    cluster.stop(1), start(cluster, 1, take_over=term[1])
+    if not until(60, cluster.controller):
+        return "the survivor does not take over"
+    until(20, lambda: "No leader for" in cluster.cli("status").stdout), cluster.cli("force-leader --yes"), time.sleep(5)
+    cluster.cli("losses acknowledge")
+    if wrong := is_whole(cluster, 100) or not until(30, lambda: len(voters(cluster, 1)) == 3) and "the others do not become voters":
+        return wrong
+    time.sleep(2), cluster.end(1)
+    return not put(cluster, "t", ONE) and "the cluster still depends on the broker that took over"
+
+
+@case
+def runbook_drained_to_one(cluster):
+    """Adding and draining: a cluster of three is drained down to one broker, which restarts once it has forgotten the others."""
+    cluster.grow(3), cluster.create("t", "--partitions 1 --copies 1")
+    assert put(cluster, "t", batch(b"k", b"v", 100))
+    for broker in (3, 2):
+        if (ran := cluster.cli(f"drain {broker}")).returncode:
+            return f"shoal drain {broker}: {ran.stdout} {ran.stderr}"
+        cluster.stop(broker)
+    if not until(90, lambda: len(status(cluster).get("brokers", [])) == 1):
+        return f"the others are not forgotten: {cluster.cli('status').stdout[:400]}"
+    cluster.size = 1
+    cluster.stop(1), cluster.reboot(1), cluster.start(1)
+    return is_whole(cluster, 100)
+
+
+@case
+def runbook_folders_moved(cluster):
+    """A disk that was not mounted: "Move the data folders of voters one at a time, and let each register". A blackout follows."""
+    hundred_records(cluster)
+    for broker in (1, 2, 3):
+        cluster.stop(broker), sh(f"cd {cluster.folder} && cp -a {broker} moved && rm -r {broker} && mv moved {broker}")
+        cluster.reboot(broker), cluster.start(broker)
+        if wrong := is_whole(cluster, 100):
+            return f"after broker {broker}: {wrong}"
+    time.sleep(2), cluster.end(1, 2, 3), [cluster.start(broker) for broker in (1, 2, 3)]
+    return is_whole(cluster, 103)
+
+
+@case
+def runbook_unreadable_bytes_zeroed(cluster):
+    """A damaged copy: no disk reads a record, so each file is replaced "by a copy that has zeros there", and the record is given up."""
+    grow_with_bad_reads(cluster, 3), cluster.create("t")
+    assert put(cluster, "t", FILLER) and put(cluster, "t", named("spoilt"))
+    push_out_of_memory(cluster, "t"), push_out_of_memory(cluster, "t"), time.sleep(40)  # for a checkpoint, so that the journal is not needed
+    files = {broker: [it for it in files_with(cluster, broker, "spoilt") if it.name[0].isdigit()][0] for broker in (1, 2, 3)}
+    [fail_reads(cluster, broker, 5, f"*/{file.name}") for broker, file in files.items()]
+    read_until(cluster, "t", 802, 10)
+    for broker, file in files.items():
+        cluster.stop(broker)
+        (rescued := cluster.folder / "rescued").write_bytes(file.read_bytes().replace(b"<spoilt>", bytes(8)))
+        rescued.rename(file), fail_reads(cluster, broker, 0), cluster.start(broker), time.sleep(8)
+    assert cluster.cli("topic set t unclean.record.skip.enable=true").returncode == 0
+    if not until(90, lambda: cluster.cli("losses acknowledge") and not lost(cluster, "t", 801) and cluster.healthy(2)):
+        return f"the record is not skipped: {cluster.cli('status').stdout[:600]}"
+    return is_whole(cluster, 801)
+
+
+@case
+def runbook_other_formats(cluster):
+    """Upgrades, and P48: a folder that says it is of another format is refused and left as it is. `versions` tries real builds."""
+    hundred_records(cluster), cluster.stop(3)
+    data = cluster.data(3)
+    contents = lambda: {file: file.read_bytes() for file in data.rglob("*") if file.is_file()}
+    note, marks = (data / "format").read_text(), sorted(data.glob("*/format.*"))
+    assert len(marks) == 2
+
+    def refusal():
+        before = contents()
+        cluster.start(3)
+        is_refused = until(10, cluster.running[3].poll) and "format" in (cluster.folder / "3.log").read_text().splitlines()[-1]
+        cluster.end(3)
+        return "is not refused by name" if not is_refused else contents() != before and "is changed"
+
+    for number in (1, 200):
+        (data / "format").write_text(re.sub(r"\d+", str(number), note))
+        if wrong := refusal():
+            return f"a folder of format {number} {wrong}"
+        (data / "format").write_text(note)
+        for mark in marks:
+            other = mark.rename(mark.with_suffix(f".{number}"))
+            if wrong := refusal():
+                return f"a {mark.parent.name} folder of format {number} {wrong}"
+            other.rename(mark)
+    cluster.start(3)
+    return is_whole(cluster, 100)
