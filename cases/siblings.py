@@ -1,13 +1,14 @@
 """Faults that an independent check found next to those that had just been fixed."""
 
 import shutil
+import signal
 import struct
 import time
 
 from quorums import ONE, cli_at, found_by_names, look_through, lost, name_hosts, new_producer, no_writes, place, put, settle, start, verdict, voters
 from replicas import eight_brokers
 from replicas import place as place_with
-from rig import FAULT, about, ask, batch, case, host, hundred_records, sh, until
+from rig import FAULT, about, ask, batch, case, connect, host, hundred_records, sh, until
 
 
 @case
@@ -157,3 +158,18 @@ def lagging_voter_leads_empty_ones(cluster):
         time.sleep(3)
     settle(cluster, 10)
     return lost(cluster, "t", 100)
+
+
+@case
+def woken_broker_says_ready(cluster):
+    """A broker is paused until it has been fenced, and is cut off too. A question to `/readyz` waits for it to wake."""
+    cluster.segment(3)
+    hundred_records(cluster)
+    for sleeper in (1, 2, 3):
+        assert cluster.healthy()
+        FAULT and cluster.running[sleeper].send_signal(signal.SIGSTOP), cluster.cut([sleeper]), time.sleep(10)
+        with connect(sleeper, 9094) as link:
+            link.sendall(b"GET /readyz HTTP/1.1\r\nHost: shoal\r\n\r\n"), cluster.running[sleeper].send_signal(signal.SIGCONT)
+            if link.recv(12).endswith(b"200"):
+                return f"broker {sleeper} is ready, though it has heard from nobody for 10 s"
+        cluster.mend()

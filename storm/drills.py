@@ -9,11 +9,12 @@ import time
 from contextlib import contextmanager
 from pathlib import Path
 
+from nemesis import CUTS
 from rig import host, put_back, sh, until
 from talk import in_sync, note, now, producer_id
 
 DRILLS = ["long_cut", "rolling_restart", "hostile_client", "read_errors", "two_old_disks", "forced_past_blank", "forced_past_old", "take_over"]
-BEYOND = ["two_old_disks_first"]  # only if asked for: it goes beyond the waits of docs/guarantees.md
+BEYOND = ["two_old_disks_first", "melee"]  # only if asked for, so that a seed keeps its draws
 
 
 class Drills:
@@ -153,6 +154,23 @@ class Drills:
             next(attempt)
         time.sleep(4)
         yield not sum(map(next, faults)) and "no read met the fault"
+
+    def melee(self):
+        """For 40 s up to four faults overlap, each on a broker of its own choice, while the operator works. One disk may forget."""
+        nemesis, dice, struck, end = self.nemesis, self.dice, {}, now() + 40
+        kinds = [kind for kind in nemesis.kinds if kind != "blackout"]
+        while struck or now() < end:
+            if now() < end and self.cluster.running and len(struck) < dice.choice([2, 3, 4]) and (free := [kind for kind in kinds if kind not in struck]):
+                kind = dice.choice(free + [it for it in free if it in ("kill", "restart", "pause")] * 2)
+                victim = dice.choice(sorted(self.cluster.running))
+                kinds = [it for it in kinds if not {it, kind} <= {"wipe", "restore"}]
+                note("remark", text=f"{kind} strikes broker {victim}")
+                struck[kind] = nemesis.sever([victim], kind) if kind in CUTS else getattr(nemesis, kind)([victim])
+                next(struck[kind])
+            else:
+                note("remark", text=f"{(kind := dice.choice(list(struck)))} ends"), next(struck.pop(kind))
+            time.sleep(dice.choice([0, 0.05, 0.3, 1, 3]))
+        yield
 
     def two_old_disks(self, late=2):
         """After a blackout, brokers of two racks come back with disks from some seconds before. One of the third rack starts last."""
