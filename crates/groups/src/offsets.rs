@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
-use shoal_base::PartitionId;
+use shoal_base::{Account, PartitionId, or_default};
 
 use crate::context::Context;
 use crate::record::Key;
@@ -14,6 +14,9 @@ use crate::{Committed, Partitions, Position, Refusal};
 pub struct Entry {
     position: Position,
     pub committed: Since,
+    /// Of the group.
+    #[serde(deserialize_with = "or_default")]
+    pub owner: Account,
 }
 
 #[derive(Default)]
@@ -39,7 +42,7 @@ impl Offsets {
             return Err(Refusal::NoRoomForOffsets);
         }
         for (id, position) in positions {
-            let entry = Entry { position, committed: Since::new(cx.world.time) };
+            let entry = Entry { position, committed: Since::new(cx.world.time), owner: cx.owner };
             cx.save(Key::Offset(id), &entry);
             self.set(id, Some(entry));
         }
@@ -73,4 +76,18 @@ impl Offsets {
 
 fn weight(position: &Position) -> usize {
     96 + position.note.len()
+}
+
+#[cfg(test)]
+mod tests {
+    use shoal_base::{decode, encode};
+
+    use super::*;
+
+    #[test]
+    fn an_entry_from_before_groups_had_owners_is_read() {
+        let position = Position { offset: 7, leader_epoch: 2, note: "note".into() };
+        let entry: Entry = decode(&encode(&(&position, Some(5000_i64)))).unwrap();
+        assert_eq!((entry.position, entry.owner), (position, Account::UNBOUND));
+    }
 }

@@ -21,9 +21,10 @@ use super::secret::{TAG_BYTES, Tag};
 use crate::clock;
 
 const MAGIC: &[u8] = b"SHOAL";
-/// Brokers send each other what they store, so it rises with the folder's format, and with any other change after which
-/// old and new brokers cannot work together.
-const VERSION: u8 = 7;
+/// Counts the changes after which old and new brokers cannot work together, though their folders are the same.
+const CHANGES_TO_MESSAGES: u8 = 0;
+/// Brokers send each other what they store, so it also rises with the folder's format.
+const VERSION: u8 = crate::folder::FORMAT + CHANGES_TO_MESSAGES;
 const GREETING_BYTES: usize = MAGIC.len() + 3 + 8 + 16;
 /// The flags of a greeting.
 const WOULD_ENCRYPT: u8 = 1;
@@ -66,6 +67,7 @@ pub enum Step {
 
 pub struct Agreement {
     pub lane: Lane,
+    pub peer: Incarnation,
     /// The broker dialled one of its own addresses.
     pub with_itself: bool,
     /// The other broker's clients must log in, or show a certificate.
@@ -219,7 +221,8 @@ impl Handshake {
         };
         let (with_itself, checks_clients) =
             (self.them == Some(self.me), self.their_flags & CHECKS_CLIENTS != 0);
-        Ok(Step::Agreed(Agreement { lane: self.lane, with_itself, checks_clients, seals }))
+        let peer = self.them.expect("its greeting came first");
+        Ok(Step::Agreed(Agreement { lane: self.lane, peer, with_itself, checks_clients, seals }))
     }
 }
 
