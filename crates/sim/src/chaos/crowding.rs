@@ -71,8 +71,9 @@ async fn stock_up(sim: &Sim, dice: &mut Dice) -> (Vec<TopicPartition>, i16) {
         ("rebuild.after.ms", dice.scale(500, 3000).to_string()),
         ("rebuild.bytes.per.second", dice.pick(&[SLOW, SLOW, 1_000_000, FAST]).to_string()),
     ];
-    sim.configure_cluster(&settings).await;
+    // Those writes may have set off moves, which would take minutes at the slow rate.
     sim.settle().await;
+    sim.configure_cluster(&settings).await;
     sim.sleep(secs(3)).await;
     (partitions, copies)
 }
