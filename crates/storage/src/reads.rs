@@ -74,13 +74,24 @@ impl Reads {
         })
     }
 
+    /// The caller asks again when another read of that log has ended.
     pub fn ask(&mut self, want: Want) {
-        let asked = || self.wanted.iter().chain(self.loading.iter().map(|(_, want)| want));
-        let of_this_log = asked().filter(|other| other.partition() == want.partition()).count();
+        let of_this_log = self.asked().filter(|other| other.partition() == want.partition()).count();
         mark!("storage: a cold read waits for others of its log", if of_this_log >= MOST_WANTED_OF_A_LOG.get());
-        if of_this_log < MOST_WANTED_OF_A_LOG.get() && asked().all(|other| other.key() != want.key()) {
+        if of_this_log < MOST_WANTED_OF_A_LOG.get() {
+            self.insist(want);
+        }
+    }
+
+    /// For a read that nobody would ask for again soon, however many readers its log has.
+    pub fn insist(&mut self, want: Want) {
+        if self.asked().all(|other| other.key() != want.key()) {
             self.wanted.push_back(want);
         }
+    }
+
+    fn asked(&self) -> impl Iterator<Item = &Want> {
+        self.wanted.iter().chain(self.loading.iter().map(|(_, want)| want))
     }
 
     /// Drops all that is known of a log whose past has changed. Returns whether anyone was waiting.

@@ -480,3 +480,28 @@ fn a_record_that_was_given_up_stays_so_when_a_move_is_cancelled() {
         assert_eq!(of_a, of_b, "the copies differ");
     });
 }
+
+/// Seed 93001456 of a tree after eaaf552.
+#[test]
+fn a_passing_read_error_is_taken_back_although_readers_keep_that_log_busy() {
+    let lowered = [("storage: cold reads of one log", 1)].into();
+    apart_on(Setup { lowered, ..Setup::of(8) }, async |sim| {
+        let partition = sim.create_partition_with("t", &[A], &[("segment.bytes", "2048")]).await;
+        let mut producer = sim.producer(&partition).await;
+        while producer.write().await < 3000 {}
+        sim.sleep(secs(5)).await;
+        sim.fail_reads(A, EUCLEAN);
+        sim.timeout(ms(200), sim.consumer(&partition).read_to(1)).await;
+        let is_damaged = || sim.damage_of(A, &partition).iter().any(|it| it.contains(&0));
+        assert!(is_damaged());
+        sim.stop_failing_reads(A);
+        sim.delay_jobs(A, JobKind::Reads, ms(200));
+        let readers = [1000, 2000].map(|position| {
+            let mut consumer = sim.consumer(&partition);
+            consumer.position = position;
+            sim.spawn(async move |_| consumer.read_to(3000).await)
+        });
+        sim.expect(secs(3), "it is read again", || !is_damaged()).await;
+        readers.into_iter().for_each(|reader| sim.cancel(reader));
+    });
+}

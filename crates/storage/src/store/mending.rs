@@ -204,7 +204,7 @@ impl Store {
         let log = &self.logs[&id];
         let Some(damage) = log.damage_at(from) else { return };
         let segment = log.segments().iter().find(|it| it.end > from).expect("damage lies in a segment");
-        self.reads.ask(Want { segment: segment.up_to(damage.end), from, time: None });
+        self.reads.insist(Want { segment: segment.up_to(damage.end), from, time: None });
     }
 
     pub(super) fn mending_deadline(&self) -> Option<Moment> {
