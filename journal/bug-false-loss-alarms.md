@@ -2,19 +2,46 @@
 
 **Status:** partly fixed. **Kind:** B.
 
-**What is left:** A replica that was away through a take-over, or through more than eight unvouched elections, and that has been replaced or has fallen behind its leader's start by the time it returns, may raise an alarm for records that the cluster still has. Three seeds of 100,000 raise a false alarm for reasons that were not traced. Nothing is lost: compare the file with the topic. `a_log_that_has_missed_many_elections_is_doubted_no_further_than_they_call_for` is expected to fail.
+**What is left:** A log that has followed a leader whom a take-over has forgotten may raise an alarm for records that the cluster still has, if it can no longer be compared with its leader's. So may one that lacks the last records from before the take-over, and has agreed with a later leader than the one that wrote them. Nothing is lost: compare the file with the topic. `a_log_is_doubted_only_from_where_it_parts_with_the_leader_after_a_take_over` is expected to fail.
 
 A loss alarm says that records may be lost. A log that is compared with its leader's raises one only for committed records that the leader lacks. False ones come from logs that are dropped without being compared,
-which go by what the partition's lineage says of the elections that they missed.
+because their replica was removed or the leader has deleted those offsets. They go by what the partition's lineage says of the elections that they missed (`metadata/src/lineage`).
 
 | The false alarm | Now | Test, in `own_word.rs` |
 |---|---|---|
 | A single copy came back on another disk, though it was only unmounted. | [It waits](bug-single-copy-unmounted.md), and raises none if its disk returns. | `a_single_copy_waits_for_its_disk_to_be_mounted` |
-| An override cast doubt on every record of every other copy. | It casts doubt from the winner's high watermark on, since committed records are the same in every log. An alarm then means that this copy had committed more. | `a_copy_that_missed_an_override_raises_no_alarm_for_what_the_winner_had` |
-| [A take-over](bug-old-replica-after-take-over.md) cast doubt on logs that had been removed before it. | Every replica that it trusts has their committed records, so only the rest is set aside, with no alarm. | `a_copy_that_was_removed_before_a_take_over_raises_no_alarm` |
+| An override cast doubt on every record of every other copy. | It casts doubt from the winner's high watermark on, since committed records are the same in every log. | `a_copy_that_missed_an_override_raises_no_alarm_for_what_the_winner_had` |
+| The old leader knew a later high watermark than the override's winner, which had those records all the same. | A log that has seen no later leader than the winner is doubted only from the winner's end. | `a_copy_that_missed_an_override_raises_no_alarm_for_the_winners_tail` |
+| [A take-over](bug-old-replica-after-take-over.md) cast doubt on every record of a log that was away. Seeds 78071396 and 78077536 at `eaaf552`. | Each leader tells the controller which committed records it has from before the take-over. A log waits for that, and is doubted only beyond them. | `a_copy_that_missed_a_take_over_and_must_start_over_raises_no_alarm`, `…_and_was_replaced_raises_no_alarm`, `a_copy_that_was_removed_before_a_take_over_raises_no_alarm` |
+| A lineage kept eight elections, and merged older ones towards more doubt. An old backup then seemed to have lost what it had committed since the oldest. | The summary of older elections still says what is set aside. It raises an alarm only for a copy that one of them did not hear, that nobody has vouched for since, and that has more than the winner had. | `a_very_old_backup_raises_no_alarm`, and the case `very-old-backup` |
+| One read of a single copy failed, and the next ones hung. The alarm went by the clock. Seed 78093025. | It also needs a read that has failed again, at least 5 s after the first. | `damage::a_passing_error_raises_no_alarm_while_it_cannot_be_tested_again` |
 
-The planted bugs of the last two are `override-doubts-every-record` and `take-over-doubts-removed-logs`. The seeds again fail on any alarm but the take-over's own, in a run that has lost nothing.
+The test of the last row failed before its fix. Those of the three rows before it failed with their rules taken out by hand, and the case fails on `eaaf552`.
+`a_copy_that_missed_a_take_over_raises_an_alarm_for_what_the_leader_lacks` holds the other side: a real loss is still named, to the offset.
+The seeds fail on any alarm but the take-over's own, in a run that has lost nothing. Their disasters now also replace the broker that is late, so that its log is never compared.
 
-**Why the rest stays.** After a take-over the lost decisions may include an override, so two logs can hold other records at the same committed offsets, and no offset in the lineage can clear one.
-Only a comparison with the leader can, and a removed replica has no link to it. That was not built. Where the leader has already deleted those offsets, not even that can tell.
-A lineage keeps eight elections, and merges older ones towards more doubt. Merging towards less would hide real losses, and being exact takes a list without a bound in every partition's metadata.
+In both seeds of the take-over, a broker had lost its replica while it was down, and was given it again before it had dropped the old log. The leader had deleted those offsets.
+
+## The storm's seed 610622
+
+At `eaaf552` that storm failed with two alarms: broker 2 set aside `__consumer_offsets-22.3794-4155`, `aging-2.4589-4954`, and later `__consumer_offsets-31.0-162` and three more, as committed. No check missed a record.
+Its record had not been kept, and a replay raised no alarm, so **the cause is inferred.** All that is known fits the merged elections:
+
+- The log was very old. In the replay `__consumer_offsets-22` had passed offset 18,000 before that time, and the storm's `restore` puts back a backup of any age in half of its faults.
+- The run had seven blackouts in all, and two more in drills before the first alarm. Each is an election, and every election of a partition that has ever been moved is recorded. No take-over had happened yet.
+- A merged election doubts a log from the end at an earlier election, which gives just such a short range. The only override so far came after 716 s, and so at offsets several times as high.
+
+The case `very-old-backup` has those ingredients and no others. On `eaaf552` it gives the same alarm, for `t-0.100-200`, though nothing was lost.
+
+## Costs
+
+- After a take-over each leader sends one or two reports. A replica that must start over waits for them, for about a second.
+- A broker that an election did not hear costs one more record when it is vouched for.
+- A backup from more than eight elections ago is still copied to a file, which now ends in `.unconfirmed`.
+- One real loss is now told only by that file and its event: records that only such a backup holds, though its broker was heard in the election that lost them, or has been vouched for since.
+  That takes every copy to have gone back [unseen](bug-rollback-unseen.md), or two copies while the third's disk was not mounted. The elections of a partition that has never been moved were not recorded at all if they heard everybody.
+
+## Why the rest stays
+
+A take-over may have forgotten an override, so two logs can hold other records at the same committed offsets. The lineage has two points of the leader's history, and clears a log that passes through either or is older than the first.
+To clear every other log would take the leader's whole list of epochs in the metadata, or a comparison over a link that a removed replica does not have. Neither was built.

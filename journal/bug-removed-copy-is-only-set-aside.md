@@ -1,10 +1,13 @@
 # removed-copy-is-only-set-aside
 
-**Status:** open, no time. **Kind:** E.
+**Status:** fixed. **Kind:** E.
 
-**What is left:** If a partition loses all its disks just after a move, `shoal force-leader` does not fall back on the copy that the move removed. Its records are set aside with an alarm, and are not served. Before forcing, reassign the partition so that it includes that broker again. `own_word::an_override_falls_back_on_a_copy_that_was_just_removed` is expected to fail.
+If a partition lost all its disks just after a move, `shoal force-leader` did not fall back on the copy that the move had removed. Its records were set aside with an alarm, and were not served.
+A removed replica's log is kept for 10 s, and for as long as its partition has no leader. But only replicas reported their logs, so no election considered it.
 
-A removed replica's log is kept for 10 s, and for as long as its partition has no leader. But only replicas report their logs, so no election considers it.
+[Such logs are now reported](bug-live-copy-is-not-asked.md#replicas-that-a-move-has-removed). The override takes the furthest of all, and waits for a removed broker that is up and has not answered.
+If that log wins, its broker gets a replica again, as one that is leaving. It leads, feeds the others, and is removed a second time, so the partition ends where the operator had put it.
 
-This is what the simulator's `survivors` check excuses when it takes records that were set aside for records that are served. It takes the loss of every in-sync copy, which is beyond the promises.
-`own_word::an_operator_can_bring_back_a_copy_that_was_just_removed` shows that the way round it serves every record. To do that by itself, the override would have to ask former replicas for reports. That was not built.
+`own_word::an_override_falls_back_on_a_copy_that_was_just_removed` was expected to fail, and now passes. It also demands that the records end on the move's destination.
+
+**Cost.** The override now also acts if no replica is up but a removed copy is. It says beforehand that this may lose every write since that copy fell out of sync.

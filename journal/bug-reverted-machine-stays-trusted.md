@@ -2,7 +2,7 @@
 
 **Status:** partly fixed. **Kind:** A.
 
-**What is left:** A broker that is reverted to a snapshot with its memory is still trusted if it had written for less than 25 s since, until a witness that remembers pings it. If it is elected just then, the records that it lacks are set aside, with an alarm. Take snapshots without memory. `own_word::a_reverted_machine_is_noticed_though_every_witness_has_restarted` is expected to fail.
+**What is left:** A broker that is reverted to a snapshot with its memory is still trusted if it had written for less than about a second since, or for less than 21 s if the controller has changed too, until a witness that remembers pings it. If it is elected just then, the records that it lacks are set aside, with an alarm. Take snapshots without memory. `own_word::a_reverted_machine_is_noticed_though_every_witness_has_restarted` is expected to fail.
 
 A virtual machine that is put back to a snapshot with its memory goes on as the same run. It stayed trusted with an old disk, and could succeed its leader or vote in full. This was found by reading, and a script then showed it.
 
@@ -12,6 +12,7 @@ The process cannot know by itself, but others remember what it has forgotten. A 
   or if every witness has restarted since.
 - **The metadata.** It records [how many frames each disk has synced](bug-two-old-disks-outvote.md#the-fix). A run that finds more there than it has told of exits before its data thread sees that metadata.
   It can lead in a new epoch only by that metadata, so this needs no witness and no timing. It does not cover the run's vote.
+  The controller hears the count each second, and the entry that names a leader carries all that it has heard. `the_decision_that_elects_a_broker_tells_it_how_far_its_disk_had_got` fails without that.
 
 `a_machine_that_is_reverted_with_its_memory_restarts_and_must_be_vouched_for` and `a_reverted_machine_is_noticed_by_what_the_metadata_knows_of_its_disk`, in `crates/sim/tests/scripts/own_word.rs`, fail with the planted bugs
 `reverted-run-goes-on` and `frames-are-not-recorded`. The simulator cannot copy a process's memory, so it starts the same incarnation on the old disk. No real virtual machine was tried.

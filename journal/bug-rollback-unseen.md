@@ -2,7 +2,7 @@
 
 **Status:** no fix possible. **Kind:** A.
 
-**What is left:** If every copy is restored from a backup, and the metadata is too or the backup is from the last 25 s of writes, what was written since is gone with no alarm. Whoever restores them must tell the topics' owners. `own_word::a_rollback_of_every_copy_raises_an_alarm` is expected to fail.
+**What is left:** If every copy is restored from a backup, and the metadata is too or the backup is from the last 21 s of writes, what was written since is gone with no alarm. Whoever restores them must tell the topics' owners. `own_word::a_rollback_of_every_copy_raises_an_alarm` is expected to fail.
 
 Take a cluster at some moment, and two futures. In the first its power fails at once. In the second it acknowledges a write, its power fails, and every disk that stored anything meanwhile is put back.
 Every disk then holds the same bytes in both, and no broker has any other memory. So any program does the same in both, and an alarm for the second would follow every blackout.

@@ -2,7 +2,7 @@
 
 **Status:** partly fixed. **Kind:** A.
 
-**What is left:** A record is lost, with an alarm, if a disk dies or is wiped while every other copy has unseen damage in that same record. With two copies one bad bit is enough, and Healthy does not rule it out. Keep three copies, and drain a broker before you wipe it. No fix is possible for this part. `a_wipe_costs_nothing_while_no_damage_is_known` is expected to fail.
+**What is left:** A record is lost, with an alarm, if a disk dies or is wiped while every other copy has unseen damage in that same record. With two copies one bad bit is enough, and Healthy does not rule it out. Keep three copies, and drain a broker before you wipe it. No fix is possible for this part, short of parity within each copy, which would cover only small damage. `a_wipe_costs_nothing_while_no_damage_is_known` is expected to fail.
 
 Damage that nobody had read used up the one forgetful disk that is allowed, because finding it later cost the whole rest of that copy. And a move could remove the only sound copy of a record.
 
@@ -29,5 +29,9 @@ after each restart and each change of leader. Brokers have one more request to t
 **Why the rest has no fix.** Take two histories that differ only in a bit that flips on one disk after the last read of it, and before the other disk is lost. Nothing that a broker has seen differs, so the status
 is the same in both, however much it reads first. In one the wipe is safe, and in the other it destroys the last sound copy. A broker is not asked before a wipe, and cannot refuse it. Reading more often
 shortens that time, which the scrub leaves at about a day for 170 GB. A drain shortens it to the length of the move.
+
+That shows that no broker can warn of the loss or prevent the wipe. It does not show that a single copy could not repair itself, which an independent check pointed out. Parity beside each batch would undo a bad bit, or a bad sector.
+But whatever a disk keeps of a record, damage to all of it leaves nothing, so parity moves the limit and does not remove it. It was not built. A batch's checksum alone could locate one flipped bit, but would take about one wrecked batch of a megabyte in 500
+for such a flip, and then serve records that nobody wrote, against P11.
 
 **Limit.** A read may be answered from the kernel's cache, and then says nothing of the medium under it. And the newest records, which only the write-ahead log or a checkpoint holds, are not read. Their segment is written from memory.

@@ -637,6 +637,14 @@ A restart of the process [no longer makes a voter a suspect](heirs.md). So that 
 | The model's `RecordDamage` | It begins no epoch for a copy that is not trusted and has not reported, while there is no leader. | Its first form left out the report, and an independent check found it unsafe by reading. It now has the rule that the check asked for, which is the controller's. |
 | The simulator's seeds | 6% run on crowded disks, where it was 4%, and most of those upset a rebuild in place of waiting 4 to 16 s. A voter's metadata disk may hang for long. Every disk may fill as a leader dies amid a commit. Four rare faults are likelier. | No check changed. It is wider, and thinner: the plain absence on crowded disks went from 4% of the seeds to 1.8%, and the new faults dilute the others a little. |
 
+## Leftovers and lineages
+
+| Test | Change, and why | Verdict |
+|---|---|---|
+| `has_successor` | Its excuse for copies that have all forgotten what another knows to be committed now also looks at the log of a removed replica, since [elections hear that](bug-live-copy-is-not-asked.md). It still needs a fault of the run on each of those disks. | Not yet checked |
+| `a_log_that_has_missed_many_elections_is_doubted_no_further_than_they_call_for` | It was expected to fail. It now demands the exact offset for the alarm, and lets the log [set aside more](bug-false-loss-alarms.md). It has 29 elections, and had 9. | Not yet checked |
+| `records_and_images_keep_their_bytes` | A lineage has a new encoding, and there is a new kind of record. `a_lineage_of_an_earlier_format_is_read` holds the old bytes. | Not yet checked |
+
 ## What we learnt
 
 Four of the nine tests that were restored had not been touched. A new mechanism, the reserve, had quietly taken their fault away. So when the

@@ -3,10 +3,11 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use shoal_base::{BrokerId, Incarnation, Moment, Sender, mark};
-use shoal_metadata::{Partition, Record, Registration, Standing};
+use shoal_base::{BrokerId, Incarnation, Moment, PartitionId, Sender, mark};
+use shoal_metadata::{Partition, Record, Registration, Request, Standing};
 
 use crate::draft::Draft;
+use crate::words;
 
 /// The reports of so long share one record, however many brokers there are. A cluster without writes has none.
 const GATHER_FOR: Duration = Duration::from_secs(20);
@@ -19,7 +20,8 @@ pub struct Frames {
 
 impl Frames {
     pub fn hear(&mut self, draft: &Draft, from: Sender, frames: u64) {
-        self.reported.insert(from.id, (from.incarnation, frames));
+        let earlier = self.reported.get(&from.id).filter(|it| it.0 == from.incarnation).map_or(0, |it| it.1);
+        self.reported.insert(from.id, (from.incarnation, frames.max(earlier)));
         self.due.get_or_insert(draft.now() + GATHER_FOR);
     }
 
@@ -27,8 +29,27 @@ impl Frames {
         self.due
     }
 
+    /// To be called at the end of each decision. A machine that was put back with its memory exits when it sees the
+    /// record, so a decision that gives out leaderships carries all that is known.
     pub fn record(&mut self, draft: &mut Draft) {
-        if self.due.take_if(|at| *at <= draft.now()).is_some() {
+        if self.due.is_some_and(|at| at <= draft.now()) || draft.has_new_leaders() {
+            self.record_now(draft);
+        }
+    }
+
+    /// To be called before any broker registers, so that its disk is compared with all that its last run has reported.
+    pub fn record_before(&mut self, draft: &mut Draft, requests: &[(Sender, Request)]) {
+        let restarts = |(from, request): &(Sender, Request)| {
+            matches!(request, Request::Register { .. })
+                && self.reported.get(&from.id).is_some_and(|&(run, _)| run != from.incarnation)
+        };
+        if requests.iter().any(restarts) {
+            self.record_now(draft);
+        }
+    }
+
+    fn record_now(&mut self, draft: &mut Draft) {
+        if self.due.take().is_some() {
             let reported = std::mem::take(&mut self.reported).into_iter();
             let current = reported.filter(|&(id, (run, _))| draft.image().is_current(id, run));
             let frames = current.map(|(id, (_, frames))| (id, frames)).collect();
@@ -37,12 +58,25 @@ impl Frames {
     }
 }
 
+/// A disk goes back as a whole, so what one of its logs lacks casts doubt on all.
+pub fn contradict(draft: &mut Draft, broker: BrokerId, id: PartitionId) {
+    if draft.image().disk_of(broker).is_some_and(|disk| !disk.may_be_old()) {
+        mark!("controller: another broker's log shows that a disk is old");
+        draft.push(Record::DiskContradicted(broker));
+        let name = words::partitions(draft.image(), &[id]);
+        draft.note(format!(
+            "broker {broker} lacks committed records of {name}, so its disk may be an old one"
+        ));
+    }
+}
+
 /// Ends the doubt about a broker's disk, if no replica is left that it could be about. To be called before any more of
 /// them become suspects.
 pub fn end_doubt(draft: &mut Draft, broker: BrokerId) {
     let is_suspect =
         |partition: &Partition| partition.replica(broker).is_some_and(|it| it.standing == Standing::Suspect);
-    let is_doubted = draft.image().disk_of(broker).is_some_and(|disk| disk.expected.is_some());
+    let is_doubted =
+        draft.image().disk_of(broker).is_some_and(|disk| disk.expected.is_some() || disk.is_contradicted);
     if is_doubted && !draft.image().partitions().any(|(_, it)| is_suspect(it)) {
         draft.push(Record::DiskVouchedFor(broker));
     }

@@ -75,6 +75,10 @@ impl<'a> Draft<'a> {
         self.fitness(broker).may(Task::Lead)
     }
 
+    pub fn has_new_leaders(&self) -> bool {
+        self.live.values().any(|candidate| candidate.gained > 0)
+    }
+
     pub fn is_demoted(&self, broker: BrokerId) -> bool {
         matches!(self.fitness(broker), Fitness::Stalled | Fitness::Slow)
     }
@@ -148,6 +152,15 @@ impl<'a> Draft<'a> {
         for broker in removed {
             self.edit_lineage(id, |lineage| lineage.add_removal(broker, after.epoch));
         }
+        let is_vouched_for = |it: &&Replica| {
+            it.standing == Standing::Trusted
+                && before.replica(it.broker).is_none_or(|was| was.standing != it.standing)
+        };
+        for broker in after.replicas.iter().filter(is_vouched_for).map(|replica| replica.broker) {
+            if self.image.lineage(id).is_some_and(|lineage| lineage.is_absent(broker)) {
+                self.edit_lineage(id, |lineage| lineage.end_absence(broker));
+            }
+        }
         for replica in after.replicas.iter_mut().filter(|replica| replica.standing != Standing::Suspect) {
             replica.missing_disk = None;
         }
@@ -158,7 +171,9 @@ impl<'a> Draft<'a> {
     pub fn edit_lineage(&mut self, id: PartitionId, edit: impl FnOnce(&mut Lineage)) {
         let mut lineage = self.image.lineage(id).cloned().unwrap_or_default();
         edit(&mut lineage);
-        self.push(Record::LineageChanged(id, Box::new(lineage)));
+        if self.image.lineage(id) != Some(&lineage) {
+            self.push(Record::LineageChanged(id, Box::new(lineage)));
+        }
     }
 
     pub fn note(&mut self, text: String) {

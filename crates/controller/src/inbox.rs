@@ -94,6 +94,8 @@ impl Inbox {
             | Request::RenewEpochs(led)
             | Request::ReportLostLeaders { followed: led, .. } => led.len(),
             Request::RaiseFloors(deleted) => deleted.len(),
+            Request::ReportDropped(dropped) => dropped.len(),
+            Request::ReportInheritance(news) => news.len(),
             Request::ReportLogs(reports) => reports.len(),
             Request::ReportDamage(damaged) => damaged.len(),
             Request::ReportVerified(verified) => verified.len(),

@@ -21,6 +21,7 @@ mod in_sync;
 mod inbox;
 mod layout;
 mod leadership;
+mod lineages;
 mod losses;
 mod names;
 mod placement;
@@ -160,12 +161,14 @@ impl Controller {
         condemned.extend(health::judge(&mut draft, &verdicts, is_swamped));
         if draft.len() > 0 {
             self.floating.settle(&mut draft);
+            self.frames.record(&mut draft);
             self.inbox.forget_returns(&condemned);
             self.repair.wake(now.at);
             return Decision { records: draft.into_records(), ..Decision::default() };
         }
 
         let mut requests = self.inbox.take_requests();
+        self.frames.record_before(&mut draft, &requests);
         self.floating.hear(&mut draft, &mut requests);
         brokers::change_duties(&mut draft, &requests);
         clocks::record(&mut draft, &requests);
@@ -188,6 +191,8 @@ impl Controller {
                 Request::RenewEpochs(led) => leadership::renew_epochs(&mut draft, from.id, &led),
                 Request::RaiseFloors(deleted) => floors::hear(&mut draft, from.id, &deleted),
                 Request::ReportFrames(frames) => self.frames.hear(&draft, from, frames),
+                Request::ReportDropped(dropped) => lineages::hear_dropped(&mut draft, from.id, &dropped),
+                Request::ReportInheritance(news) => lineages::hear_inheritance(&mut draft, from.id, &news),
                 Request::ReportLogs(reports) => self.reports.hear(&draft, from, &reports),
                 Request::ReportDamage(damaged) => {
                     in_sync::distrust(&mut draft, &self.reports, from.id, &damaged)

@@ -7,10 +7,11 @@
 //! A blank copy is no evidence, however many there are. With fewer than two others, the election waits until
 //! every member has reported. If all are blank, even a single copy, it waits for a disk to return, or for an operator.
 //!
-//! Nor do two copies vouch for each other if the metadata shows that both of their disks may be old. They wait for every
-//! member too. A disk that is known to have gone back is no better than a blank one when it comes to that.
+//! Nor do two copies vouch for each other if both of their disks may be old, by the metadata or by the reports about any
+//! partition. They wait for every member too. A disk that is known to have gone back is no better than a blank one when it comes to that.
 //!
-//! Replicas that are out of sync cannot win, but they are heard: nobody wins who lacks what one of them knows to be committed.
+//! Replicas that are out of sync or have been removed cannot win, but they are heard: nobody wins who lacks what one of them
+//! knows to be committed.
 //!
 //! A demoted broker may be unable to feed the others, so it wins only if they cannot do without it. The same goes for
 //! one that has just had to give the partition up.
@@ -26,7 +27,7 @@ use smallvec::SmallVec;
 
 use crate::draft::Draft;
 use crate::resignation::Resignations;
-use crate::{floors, leadership, words};
+use crate::{disks, floors, leadership, words};
 
 /// How long two reports wait for that of a third member that is up, or may be starting after a blackout. If both came
 /// from old disks, it saves a loss. Twice this is still within the time that is promised for a new leader.
@@ -35,7 +36,7 @@ const EPOCH_LEAP: i32 = 10_000;
 
 #[derive(Default)]
 pub struct Reports {
-    /// At most one for each replica.
+    /// At most one for each broker.
     heard: FxHashMap<PartitionId, SmallVec<[Heard; 3]>>,
     /// Reported on since the last elections. Reports are repeated, so a wait needs no timer.
     stirred: Vec<PartitionId>,
@@ -66,17 +67,22 @@ impl Reports {
     }
 
     pub fn hold_elections(&mut self, draft: &mut Draft, resignations: &Resignations) {
-        let mut recovered = Vec::new();
-        for id in mem::take(&mut self.stirred) {
+        let (stirred, mut recovered) = (mem::take(&mut self.stirred), Vec::new());
+        stirred.iter().for_each(|&id| self.find_old_disks(draft, id));
+        for id in stirred {
             let before = draft.image().partition(id).filter(|it| it.epoch < LeaderEpoch::LAST);
             let Some(before) = before.cloned() else { continue };
             let is_shunned =
                 |broker| draft.is_demoted(broker) || resignations.has_given_up(draft.now(), id, broker);
             let Some((winner, report)) = self.winner(draft, id, &before, is_shunned) else { continue };
-            let doubtful_from = self.doubtful_from(draft.image(), id, &before, &report);
+            let unheard = self.unheard(draft.image(), id, &before, &report);
             let reports = Vec::from_iter(self.current(draft.image(), id).map(|heard| heard.report));
             floors::even_out(draft, id, &report, &reports);
-            self.crown(draft, id, &before, before.clone(), winner, doubtful_from);
+            let epoch = self.crown(draft, id, &before, before.clone(), winner);
+            // A backup of a broker whose replica was removed may yet turn up.
+            if !unheard.is_empty() || draft.image().lineage(id).is_some_and(Lineage::has_removals) {
+                draft.edit_lineage(id, |lineage| lineage.add_election(epoch, report.end.max(0), &unheard));
+            }
             self.heard.remove(&id);
             recovered.push(id);
         }
@@ -88,13 +94,38 @@ impl Reports {
         }
     }
 
+    /// A member that is on its own disk holds every committed record, unless that disk has gone back. A log without a
+    /// stamp may have been cut for damage or be starting over, and a take-over may have forgotten that a member was dropped.
+    fn find_old_disks(&self, draft: &mut Draft, id: PartitionId) {
+        let image = draft.image();
+        let is_telling = |report: &LogReport| {
+            report.stamp.is_some()
+                && !image.lineage(id).is_some_and(|it| it.has_take_over_after(report.stamp))
+        };
+        let is_old = |member: &&Replica| {
+            let report = self.of(image, id, member.broker).filter(is_telling);
+            member.standing == Standing::Suspect
+                && member.missing_disk.is_none()
+                && report.is_some_and(|report| self.is_contradicted(image, id, &report))
+        };
+        let members = image.partition(id).into_iter().flat_map(|partition| &partition.replicas);
+        for broker in Vec::from_iter(members.filter(is_old).map(|member| member.broker)) {
+            disks::contradict(draft, broker, id);
+        }
+    }
+
     /// The broker's report in the present leaderless epoch.
     pub fn of(&self, image: &Image, id: PartitionId, broker: BrokerId) -> Option<LogReport> {
         self.current(image, id).find(|heard| heard.from.id == broker).map(|heard| heard.report)
     }
 
-    /// Makes `winner` the leader of `after`, and records from where on it may lack committed records, so that
-    /// no other replica drops its own without setting them aside.
+    /// Those that have reported in the present leaderless epoch.
+    pub fn reporters(&self, image: &Image, id: PartitionId) -> impl Iterator<Item = BrokerId> {
+        self.current(image, id).map(|heard| heard.from.id)
+    }
+
+    /// Makes `winner` the leader of `after`, and returns its epoch. The caller records in the lineage what it may lack, so
+    /// that no other replica drops its own records without setting them aside.
     pub fn crown(
         &self,
         draft: &mut Draft,
@@ -102,8 +133,7 @@ impl Reports {
         before: &Partition,
         mut after: Partition,
         winner: BrokerId,
-        doubtful_from: Option<Offset>,
-    ) {
+    ) -> LeaderEpoch {
         for replica in after.replicas.iter_mut().filter(|replica| replica.broker == winner) {
             replica.standing = Standing::Trusted;
         }
@@ -112,25 +142,24 @@ impl Reports {
         let ahead = newest.filter(|&stamp| stamp >= before.epoch);
         mark!("controller: logs are ahead of the metadata", if ahead.is_some());
         after.epoch = after.epoch.max(ahead.map_or(before.epoch.next(), leap_past));
-        if let Some(offset) = doubtful_from {
-            draft.edit_lineage(id, |lineage| lineage.add_recovery(after.epoch, offset));
-        }
+        let epoch = after.epoch;
         leadership::settle(draft, id.topic, &mut after);
         draft.change(id, before, after);
+        epoch
     }
 
-    /// From where on some copy may hold more than the winner. `None` if every copy has reported, and none does.
-    /// A blank report says nothing of the disk that is missing, which may be mounted again later.
-    fn doubtful_from(
+    /// The brokers whose copies may hold more than the winner. A blank report says nothing of the disk that is missing,
+    /// which may be mounted again later.
+    fn unheard(
         &self,
         image: &Image,
         id: PartitionId,
         partition: &Partition,
         winner: &LogReport,
-    ) -> Option<Offset> {
-        let is_covered = |replica: &Replica| self.is_witness(image, id, replica, winner);
-        let may_have_leftovers = image.lineage(id).is_some_and(Lineage::has_removals);
-        (may_have_leftovers || !partition.replicas.iter().all(is_covered)).then_some(winner.end)
+    ) -> Vec<BrokerId> {
+        let replicas =
+            partition.replicas.iter().filter(|replica| !self.is_witness(image, id, replica, winner));
+        replicas.map(|replica| replica.broker).chain(image.leftovers(id).map(|(broker, _)| broker)).collect()
     }
 
     /// Whether the replica has reported a copy that is not blank, and that reaches no further than the winner's.
@@ -202,9 +231,8 @@ impl Reports {
         let covered = |member: &Replica| report(member).filter(|its| reach(its) <= reach(&furthest));
         let is_witness = |member: &&Replica| self.is_witness(image, id, member, &furthest);
         let has_waited = self.current(image, id).any(|heard| draft.now() - heard.since >= WAIT_FOR_ALL);
-        let mut outsiders =
-            partition.replicas.iter().filter(|it| !it.is_in_sync() && draft.is_serving(it.broker));
-        if !has_waited && outsiders.any(|it| report(it).is_none())
+        let mut outsiders = image.outsiders(id).filter(|&broker| draft.is_serving(broker));
+        if !has_waited && outsiders.any(|broker| self.of(image, id, broker).is_none())
             || self.is_contradicted(image, id, &furthest)
         {
             return None;
@@ -239,9 +267,7 @@ pub fn reach(report: &LogReport) -> (Option<LeaderEpoch>, Offset) {
 
 fn counts(image: &Image, from: Sender, report: &LogReport) -> bool {
     image.is_current(from.id, from.incarnation)
-        && image.partition(report.partition).is_some_and(|partition| {
-            partition.leader.is_none()
-                && partition.epoch == report.epoch
-                && partition.replica(from.id).is_some()
-        })
+        && image
+            .partition(report.partition)
+            .is_some_and(|partition| partition.leader.is_none() && partition.epoch == report.epoch)
 }

@@ -144,6 +144,12 @@ impl Image {
         self.topic(id.topic)?.lineages.get(&id.index)
     }
 
+    /// The brokers that have no replica of the partition, but may still hold the log of one, each with the first epoch without it.
+    pub fn leftovers(&self, id: PartitionId) -> impl Iterator<Item = (BrokerId, LeaderEpoch)> {
+        let has_no_replica = move |broker| self.partition(id).is_some_and(|it| it.replica(broker).is_none());
+        self.lineage(id).into_iter().flat_map(Lineage::leftovers).filter(move |it| has_no_replica(it.0))
+    }
+
     pub fn losses(&self) -> &Losses {
         &self.losses
     }
@@ -207,7 +213,7 @@ impl Image {
             let epoch = LeaderEpoch(partition.epoch.0.saturating_add_unsigned(LEAP));
             let version = partition.version.wrapping_add(LEAP);
             let mut lineage = self.lineage(id).cloned().unwrap_or_default();
-            lineage.add_take_over(epoch);
+            lineage.add_take_over(epoch, partition.epoch);
             let changed = Record::PartitionChanged(id, Partition { epoch, version, ..partition.clone() });
             [changed, Record::LineageChanged(id, Box::new(lineage))]
         };
@@ -266,8 +272,12 @@ impl Image {
                     });
                 }
             }
-            Record::DiskVouchedFor(id) => self
-                .edit_broker(id, |it| it.registration.disk.iter_mut().for_each(|disk| disk.expected = None)),
+            Record::DiskVouchedFor(id) => {
+                self.edit_broker(id, |it| it.registration.disk.iter_mut().for_each(LogDisk::end_doubt))
+            }
+            Record::DiskContradicted(id) => self.edit_broker(id, |it| {
+                it.registration.disk.iter_mut().for_each(|disk| disk.is_contradicted = true)
+            }),
             Record::BrokerRemoved(id) => {
                 self.brokers.remove(&id);
                 delta.brokers.push(id);

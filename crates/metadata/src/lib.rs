@@ -40,7 +40,7 @@ pub use event::{Event, EventKind};
 pub use floating::{Claim, FloatingIp};
 pub use health::{BrokerHealth, Budget, Duty, Fitness, Task};
 pub use image::Image;
-pub use lineage::Lineage;
+pub use lineage::{Doubt, Inheritance, Lineage, Past, Prefix};
 pub use log_disk::{DiskMark, LogDisk};
 pub use loss::{Losses, SetAside, Unreadable};
 pub use partition::{Motion, Partition, Replica, Standing};

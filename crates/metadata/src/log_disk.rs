@@ -2,7 +2,7 @@
 //!
 //! A disk that was restored from a backup keeps its id. But its files may be newer than they were, and it has synced
 //! fewer frames than its broker has reported. Either shows that it may be old. Neither shows a snapshot of the device
-//! that was taken after the last report.
+//! that was taken after the last report, but another broker's log may.
 
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use shoal_base::DiskId;
@@ -35,11 +35,14 @@ pub struct LogDisk {
     /// The disk on which the broker's replicas were vouched for, unless this one is known to continue it. The
     /// controller fills it in.
     pub expected: Option<DiskMark>,
+    /// An election has found one of its in-sync logs to lack committed records, and not all have been vouched for since.
+    #[serde(skip)]
+    pub is_contradicted: bool,
 }
 
 impl LogDisk {
     pub fn new(mark: DiskMark) -> Self {
-        Self { mark, overtaken: None, expected: None }
+        Self { mark, overtaken: None, expected: None, is_contradicted: false }
     }
 
     /// What to record when a broker registers with this disk, after a run on `last`.
@@ -53,22 +56,26 @@ impl LogDisk {
             Some(missing) if last.mark.id != self.mark.id || continues(last.mark) => Some(missing),
             _ => Some(last.mark).filter(|&vouched| !continues(vouched)),
         };
-        Self { expected, ..self }
+        Self { expected, is_contradicted: last.is_contradicted, ..self }
     }
 
     /// Whether it is a copy of the expected disk, or has gone back. Of another disk, each replica keeps its own doubt.
     pub fn may_be_old(self) -> bool {
-        self.expected.is_some_and(|expected| expected.id == self.mark.id)
+        self.is_contradicted || self.expected.is_some_and(|expected| expected.id == self.mark.id)
     }
 
     /// The count of frames that it had synced, if it is known to lack some of them.
     pub fn short_of(self) -> Option<u64> {
-        let expected = self.expected.filter(|_| self.may_be_old())?;
+        let expected = self.expected.filter(|expected| expected.id == self.mark.id)?;
         (self.mark.is_behind(expected) || self.overtaken == Some(expected.frames)).then_some(expected.frames)
     }
 
     pub fn has_gone_back(self) -> bool {
         self.short_of().is_some()
+    }
+
+    pub(crate) fn end_doubt(&mut self) {
+        (self.expected, self.is_contradicted) = (None, false);
     }
 
     /// The same run has synced so many frames by now.
@@ -84,10 +91,12 @@ enum Stored {
     Unknown,
     Id(DiskId),
     Whole(LogDisk),
+    Contradicted(LogDisk),
 }
 
 pub(crate) fn serialize<S: Serializer>(disk: &Option<LogDisk>, to: S) -> Result<S::Ok, S::Error> {
-    disk.map_or(Stored::Unknown, Stored::Whole).serialize(to)
+    let stored = |it: LogDisk| if it.is_contradicted { Stored::Contradicted(it) } else { Stored::Whole(it) };
+    disk.map_or(Stored::Unknown, stored).serialize(to)
 }
 
 pub(crate) fn deserialize<'de, D: Deserializer<'de>>(from: D) -> Result<Option<LogDisk>, D::Error> {
@@ -95,6 +104,7 @@ pub(crate) fn deserialize<'de, D: Deserializer<'de>>(from: D) -> Result<Option<L
         Stored::Unknown => None,
         Stored::Id(id) => Some(LogDisk::new(DiskMark { id, birth: None, frames: 0 })),
         Stored::Whole(disk) => Some(disk),
+        Stored::Contradicted(disk) => Some(LogDisk { is_contradicted: true, ..disk }),
     })
 }
 

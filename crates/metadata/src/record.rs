@@ -71,4 +71,6 @@ pub enum Record {
     FramesSynced(Vec<(BrokerId, u64)>),
     /// The broker's disk may have been old, but each of its replicas has since been vouched for or dropped.
     DiskVouchedFor(BrokerId),
+    /// A log that is in sync on record lacks committed records, so the broker's other logs may be old too.
+    DiskContradicted(BrokerId),
 }

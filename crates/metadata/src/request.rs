@@ -14,8 +14,8 @@ use shoal_base::{BrokerId, Incarnation, LeaderEpoch, Offset, PartitionId, TopicI
 use smallvec::SmallVec;
 
 use crate::{
-    Acl, AclFilter, Claim, ClockState, DeletionReport, Floor, Image, QuotaEntity, QuotaKey, Registration,
-    SetAside, Standing, Unreadable,
+    Acl, AclFilter, Claim, ClockState, DeletionReport, Floor, Image, Inheritance, QuotaEntity, QuotaKey,
+    Registration, SetAside, Standing, Unreadable,
 };
 
 /// All but `Register`, `Claim`, the echoes and `ReleaseIps` count only from the sender's current incarnation.
@@ -71,6 +71,10 @@ pub enum Request {
     ReportVerified(Vec<(PartitionId, u32)>),
     /// The sender's write-ahead log has synced so many frames, which hold records that its [mark](crate::DiskMark) lacks.
     ReportFrames(u64),
+    /// The sender has no log of these, whose replicas it lost in these epochs.
+    ReportDropped(Vec<(PartitionId, LeaderEpoch)>),
+    /// The sender leads these in these epochs, and has this much from before a take-over.
+    ReportInheritance(Vec<(PartitionId, LeaderEpoch, Inheritance)>),
 }
 
 impl Request {
@@ -86,7 +90,10 @@ impl Request {
     pub fn is_routine(&self, image: &Image) -> bool {
         match self {
             Self::ChangeInSync(proposals) => proposals.iter().all(|proposal| proposal.is_routine(image)),
-            Self::ReportClock(_) | Self::ReportRefusals { .. } | Self::ReportFrames(_) => true,
+            Self::ReportClock(_)
+            | Self::ReportRefusals { .. }
+            | Self::ReportFrames(_)
+            | Self::ReportDropped(_) => true,
             _ => false,
         }
     }

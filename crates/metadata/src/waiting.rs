@@ -2,20 +2,33 @@
 
 use std::collections::BTreeSet;
 
-use shoal_base::BrokerId;
+use shoal_base::{BrokerId, PartitionId};
 
 use crate::{Image, Partition};
 
 impl Image {
+    /// The brokers that may hold a log of the partition, and are not in sync. They cannot win an election, but are heard.
+    pub fn outsiders(&self, id: PartitionId) -> impl Iterator<Item = BrokerId> {
+        let replicas = self.partition(id).into_iter().flat_map(|partition| &partition.replicas);
+        let behind = replicas.filter(|replica| !replica.is_in_sync()).map(|replica| replica.broker);
+        behind.chain(self.leftovers(id).map(|(broker, _)| broker))
+    }
+
     /// `None` if the partition has a leader.
-    pub fn waiting_for(&self, partition: &Partition) -> Option<String> {
-        if partition.leader.is_some() {
-            return None;
-        }
+    pub fn waiting_for(&self, id: PartitionId) -> Option<String> {
+        let partition = self.partition(id).filter(|partition| partition.leader.is_none())?;
         let (up, down): (Vec<_>, Vec<_>) = partition.in_sync().partition(|&broker| self.is_live(broker));
         let blank: Vec<_> = partition.blank().collect();
         let came_back = format!("{} came back with an empty or a different disk", list(&blank, "and"));
         let others_up = up.iter().filter(|broker| !blank.contains(broker)).count();
+        let if_this_lasts = match Vec::from_iter(self.outsiders(id).filter(|&it| self.is_live(it))).as_slice()
+        {
+            [] => String::new(),
+            outsiders => format!(
+                "; if this lasts, they may have less than {}, which is out of sync",
+                list(outsiders, "or")
+            ),
+        };
         Some(if partition.is_all_blank() {
             format!("waiting for a disk to be mounted again: {came_back}, and no other copy was in sync")
         } else if self.has_only_forgetful_disks(partition) {
@@ -29,22 +42,14 @@ impl Image {
             let (down, up) = (list(&down, "or"), list(&up, "and"));
             format!(
                 "waiting for {down} to return, which may hold more: {up} came back with a restored or copied disk"
-            )
+            ) + &if_this_lasts
         } else if up.len() >= Partition::WITNESSES || down.is_empty() {
             let hearing = format!("waiting to hear how far the log reaches on {}", list(&up, "and"));
             let hearing = match down.is_empty() {
                 true => hearing,
                 false => format!("{hearing}, or for {} to return if a log is blank", list(&down, "or")),
             };
-            let outsiders =
-                partition.replicas.iter().filter(|it| !it.is_in_sync() && self.is_live(it.broker));
-            match Vec::from_iter(outsiders.map(|it| it.broker)).as_slice() {
-                [] => hearing,
-                outsiders => format!(
-                    "{hearing}; if this lasts, they have less than {}, which is out of sync",
-                    list(outsiders, "or")
-                ),
-            }
+            hearing + &if_this_lasts
         } else if up.is_empty() {
             format!("waiting for {} to return: no in-sync replica is up", list(&down, "or"))
         } else {

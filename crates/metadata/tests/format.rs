@@ -45,7 +45,7 @@ fn one_of_each_kind() -> Vec<Record> {
     };
     let credential = Credential::of_stretched(Hash::Sha256, &[4; 32], b"salt", Credential::USUAL_ITERATIONS);
     let mut lineage = Lineage::default();
-    lineage.add_recovery(LeaderEpoch(15), 16);
+    lineage.add_election(LeaderEpoch(15), 16, &[broker]);
     lineage.add_removal(broker, LeaderEpoch(17));
     let set_aside =
         SetAside { committed_files: 1, unconfirmed_files: 18, newest_committed: Some("file".into()) };
@@ -106,6 +106,7 @@ fn one_of_each_kind() -> Vec<Record> {
         ),
         Record::FramesSynced(vec![(broker, 31)]),
         Record::DiskVouchedFor(broker),
+        Record::DiskContradicted(broker),
     ]
 }
 
@@ -137,7 +138,7 @@ fn records_and_images_keep_their_bytes() {
         kind 14: 17ed6828
         kind 15: dfa27fca
         kind 16: 8eecfd8d
-        kind 17: 38938ae0
+        kind 17: 309c359c
         kind 18: 1e6ff861
         kind 19: 8ce5ba37
         kind 20: 802ee78f
@@ -153,7 +154,8 @@ fn records_and_images_keep_their_bytes() {
         kind 30: 1c8a6676
         kind 31: 820e780d
         kind 32: 6fd1e427
-        image: f1f52d8d
+        kind 33: 7c737c50
+        image: ba732abc
     "#]]
     .assert_eq(&checksums);
 }

@@ -146,7 +146,8 @@ impl DataPlane {
                 replicas.sound(now);
                 self.outputs
                     .extend(replicas.report_lost_leaders().map(FromData::Ask).map(DataOutput::Control));
-                replicas.review_removed(now);
+                let of_old_logs =
+                    replicas.review_leftovers(now).into_iter().chain(replicas.review_inheritance());
                 api.handle_troubles(troubles);
                 let modes = Modes {
                     paired_turns: replicas.paired_turns(),
@@ -158,7 +159,7 @@ impl DataPlane {
                     FromData::Checkup(replicas.disk_health(now), Box::new(api.load(now, replicas, modes)));
                 self.outputs.push(DataOutput::Control(checkup));
                 let reports = replicas.unreported_set_aside().into_iter().chain(replicas.unreported_damage());
-                let reports = reports.chain(replicas.unreported_frames());
+                let reports = reports.chain(replicas.unreported_frames()).chain(of_old_logs);
                 self.outputs.extend(reports.map(FromData::Ask).map(DataOutput::Control));
                 if self.has_floating_ip {
                     self.outputs

@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use shoal_base::{BrokerId, Moment, Offset, PartitionId};
 use shoal_metadata::{Motion, Replica, Request, Standing, Unreadable};
-use shoal_storage::{Lookup, Unfitting};
+use shoal_storage::{Log, Lookup, Unfitting};
 
 use crate::Replicas;
 use crate::context::{Asked, Context};
@@ -22,8 +22,10 @@ use crate::role::Role;
 const MOST_AWAITED: usize = 4;
 const ANSWER_WITHIN: Duration = Duration::from_secs(1);
 const MOST_DOUBLINGS: u32 = 5;
-/// Before damage that nobody can mend raises an alarm. Storage has read there again several times by then.
+/// Before damage that nobody can mend raises an alarm.
 const LOST_AFTER: Duration = Duration::from_secs(10);
+/// A read must have failed again this much later, which it has by then unless reads hang. The first may have been a passing error.
+const CONFIRMED_AFTER: Duration = Duration::from_secs(5);
 /// Yielding stakes every record on another copy, so it is not done for a passing error, and not for long.
 const YIELDS_AFTER: Duration = Duration::from_secs(5);
 const YIELDS_FOR: Duration = Duration::from_secs(5);
@@ -67,6 +69,10 @@ impl Damage {
 
     fn is_old(&self, now: Moment) -> bool {
         self.unmended_since.is_some_and(|since| now - since >= LOST_AFTER)
+    }
+
+    fn is_confirmed(&self, log: &Log) -> bool {
+        self.unmended_since.is_some_and(|since| log.last_failed_read >= Some(since + CONFIRMED_AFTER))
     }
 }
 
@@ -219,7 +225,7 @@ impl Replicas {
             let is_damaged =
                 |old: &Range<Offset>| log.damage().any(|it| it.start < old.end && old.start < it.end);
             found.lost.extend(reported.lost.iter().filter(|(of, old)| *of == id && is_damaged(old)).cloned());
-            if damage.is_old(cx.now.at) && partition.leader == Some(cx.me.id) {
+            if damage.is_old(cx.now.at) && damage.is_confirmed(log) && partition.leader == Some(cx.me.id) {
                 // One that is to stay would come back with the records, and then differ from the others for good.
                 let is_written_off = |it: &Replica| {
                     cx.skips_unreadable(id) && it.motion == Motion::Leaving && !cx.image.is_live(it.broker)

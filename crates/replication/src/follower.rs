@@ -6,7 +6,7 @@ use shoal_storage::{Certainty, Cutoffs, PastProducers};
 use crate::context::{AfterSync, Context, Copying};
 use crate::link::BadFrame;
 use crate::message::{Compaction, FromFollower, FromLeader, Message, Position, Session};
-use crate::safekeeping::{delete_before, may_cut, may_discard, note_match};
+use crate::safekeeping::{delete_before, may_cut, may_discard, may_restart, note_match};
 
 pub struct Follower {
     pub leader: BrokerId,
@@ -134,7 +134,7 @@ impl Follower {
             FromLeader::Restart { start: ..0, .. } => true,
             FromLeader::Restart { start, epoch, past, comparable_from } => {
                 // What lies below `start` is deleted or has expired. The leader has other records above it.
-                let may_restart = may_discard(cx, id, 0) && may_cut(cx, id, start, comparable_from);
+                let may_restart = may_restart(cx, id, start, comparable_from);
                 if may_restart {
                     // Skipping an overhang stands for copying and deleting it, which would have left the stamp.
                     let stamp = cx.log(id).stamp().filter(|_| self.unfit_bytes.is_some());
@@ -287,7 +287,7 @@ impl Follower {
 /// Returns `false` if the sound records must first be set aside. Nobody has read the leader's, and it may then have us
 /// drop those before the damage too.
 fn discard_damage(cx: &mut Context, id: PartitionId) -> bool {
-    let may_discard = may_discard(cx, id, 0) && cx.store.set_aside(id, 0, Certainty::Unconfirmed);
+    let may_discard = may_discard(cx, id) && cx.store.set_aside(id, 0, Certainty::Unconfirmed);
     if may_discard {
         cx.store.discard_damage(id);
     }

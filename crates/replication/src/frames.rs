@@ -6,8 +6,8 @@ use shoal_metadata::Request;
 
 use crate::Replicas;
 
-/// The controller records these only a few times a minute.
-const REPORT_EVERY: Duration = Duration::from_secs(5);
+/// The controller records these only a few times a minute, but also whenever a decision could turn on them.
+const REPORT_EVERY: Duration = Duration::from_secs(1);
 
 impl Replicas {
     /// What to tell the controller, if the disk has records that the metadata does not know of.

@@ -1,6 +1,6 @@
 //! All the replicas of one broker, and their rhythm: inputs only take note, and `poll` acts on them.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use rustc_hash::FxHashMap;
@@ -33,6 +33,10 @@ pub struct Replicas {
     pub(crate) verifications: Verifications,
     /// Logs that are still kept though their replica was removed, and when we learnt of that.
     pub(crate) removed_at: BTreeMap<PartitionId, Moment>,
+    /// The partitions of which the metadata says that we may hold such a log.
+    pub(crate) expected_leftovers: BTreeSet<PartitionId>,
+    /// Ours, whose lineage may have yet to say what was kept of the records from before a take-over.
+    pub(crate) taken_over: BTreeSet<PartitionId>,
     pub(crate) echoes: Echoes,
     pub(crate) deletion_reporter: DeletionReporter,
     pub(crate) throttle: Throttle,
@@ -87,6 +91,8 @@ impl Replicas {
             damaged: BTreeMap::new(),
             verifications: Verifications::new(),
             removed_at: BTreeMap::new(),
+            expected_leftovers: BTreeSet::new(),
+            taken_over: BTreeSet::new(),
             echoes: Echoes::default(),
             deletion_reporter: DeletionReporter::default(),
             throttle: Throttle::default(),

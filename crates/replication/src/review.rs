@@ -3,6 +3,7 @@
 
 use shoal_base::{LeaderEpoch, PartitionId};
 use shoal_metadata::{Floor, InSyncProposal, LogReport, Request};
+use shoal_storage::Log;
 
 use crate::Replicas;
 use crate::notice::Output;
@@ -37,6 +38,11 @@ impl Asks {
         ];
         requests.into_iter().flatten()
     }
+}
+
+pub fn report_of(partition: PartitionId, epoch: LeaderEpoch, log: &Log) -> LogReport {
+    let (stamp, start, committed, end) = (log.stamp(), log.start(), log.committed(), log.end());
+    LogReport { partition, epoch, stamp, start, committed, end }
 }
 
 impl Replicas {
@@ -82,18 +88,11 @@ impl Replicas {
             Some(Role::Leader(leader)) => leader.review(cx, asks),
             Some(Role::Leaderless { epoch, written, asked }) => {
                 if cx.store.synced() >= *written && asked.again(cx) {
-                    let log = cx.log(id);
-                    let yields = self.damaged.get(&id).is_some_and(|damage| damage.yields(cx.now.at));
-                    let (stamp, end) =
-                        if yields { (None, LogReport::YIELDS) } else { (log.stamp(), log.end()) };
-                    asks.reports.push(LogReport {
-                        partition: id,
-                        epoch: *epoch,
-                        stamp,
-                        start: log.start(),
-                        committed: log.committed(),
-                        end,
-                    });
+                    let mut report = report_of(id, *epoch, cx.log(id));
+                    if self.damaged.get(&id).is_some_and(|damage| damage.yields(cx.now.at)) {
+                        (report.stamp, report.end) = (None, LogReport::YIELDS);
+                    }
+                    asks.reports.push(report);
                 }
                 true
             }

@@ -103,6 +103,11 @@ impl Replicas {
         for &id in &touched {
             self.assume_role(&image, id);
         }
+        let with_lineage = image
+            .topics()
+            .filter(|_| delta.everything)
+            .flat_map(|topic| topic.lineages.keys().map(|&index| PartitionId { topic: topic.id, index }));
+        self.note_expected_leftovers(&image, with_lineage.chain(delta.partitions.iter().copied()));
         if !touched.is_empty() {
             self.find_partners(&image);
         }
@@ -152,6 +157,7 @@ impl Replicas {
             self.damaged.entry(id).or_default();
         }
         self.plan_verification(id, partition);
+        self.note_take_over(id);
         let cx = &mut self.cx;
         if let Role::Leader(leader) = self.roles.entry(id).or_insert_with(|| Role::new(cx, id, partition)) {
             leader.handle_metadata(cx, partition, &topic.config);

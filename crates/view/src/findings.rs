@@ -126,8 +126,8 @@ pub fn list(from: Viewpoint<'_>, partitions: Counts, brokers: &[BrokerStatus]) -
     }
     if partitions.offline > 0 {
         let mut leaderless = from.image.partitions().filter(|(_, partition)| partition.leader.is_none());
-        let (id, first) = leaderless.next().expect("it was counted");
-        let (name, why) = (words::partitions(from.image, &[id]), from.image.waiting_for(first));
+        let (id, _) = leaderless.next().expect("it was counted");
+        let (name, why) = (words::partitions(from.image, &[id]), from.image.waiting_for(id));
         found(
             format!(
                 "no leader for {}; {name} is {}",

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
-use shoal_base::BrokerId;
+use shoal_base::{BrokerId, PartitionId};
 use shoal_metadata::{Image, Partition, words};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -20,10 +20,10 @@ impl Leaderless {
         let of_topics = image.topics().flat_map(|topic| {
             topic.partitions().filter_map(|(id, partition)| {
                 Some(Self {
-                    waiting_for: image.waiting_for(partition)?,
+                    waiting_for: image.waiting_for(id)?,
                     topic: topic.name.clone(),
                     partition: id.index,
-                    at_risk: at_risk(image, partition),
+                    at_risk: at_risk(image, id, partition),
                 })
             })
         });
@@ -31,12 +31,12 @@ impl Leaderless {
     }
 }
 
-fn at_risk(image: &Image, partition: &Partition) -> Option<String> {
+fn at_risk(image: &Image, id: PartitionId, partition: &Partition) -> Option<String> {
     let is_live = |broker: &BrokerId| image.is_live(*broker);
     let (up, down): (BTreeSet<_>, BTreeSet<_>) = partition.in_sync().partition(is_live);
     let (blank, up): (Vec<_>, Vec<_>) = up.into_iter().partition(|&up| partition.blank().any(|it| it == up));
     let down = Vec::from_iter(down);
-    let behind: Vec<_> = partition.brokers().filter(|it| is_live(it) && !blank.contains(it)).collect();
+    let behind: Vec<_> = image.outsiders(id).filter(is_live).collect();
     if !up.is_empty() {
         let spare = if down.is_empty() {
             String::new()

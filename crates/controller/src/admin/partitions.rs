@@ -3,7 +3,7 @@
 use std::cmp::Reverse;
 
 use shoal_base::{BrokerId, PartitionId};
-use shoal_metadata::{Floor, Partition, Record, RefusalKind, Replica, Standing};
+use shoal_metadata::{Floor, Motion, Partition, Prefix, Record, RefusalKind, Replica, Standing};
 
 use super::{Answer, check_assignment, find_partition, refuse};
 use crate::draft::Draft;
@@ -78,7 +78,14 @@ pub fn elect_unvouched(draft: &mut Draft, reports: &Reports, id: PartitionId) ->
     if before.leader.is_some() {
         return refuse(RefusalKind::ElectionNotNeeded, "The partition has a leader.");
     }
-    let live = || before.replicas.iter().filter(|replica| image.is_live(replica.broker));
+    // A log that is left over from a removed replica stands as one that is out of sync, and on its way out.
+    let mut copies = before.replicas.clone();
+    for broker in image.leftovers(id).map(|(broker, _)| broker).chain(reports.reporters(image, id)) {
+        if copies.iter().all(|copy| copy.broker != broker) {
+            copies.push(Replica::new(broker, Standing::Behind, Motion::Leaving));
+        }
+    }
+    let live = || copies.iter().filter(|replica| image.is_live(replica.broker));
     let merit = |replica: &Replica| {
         let report = reports.of(image, id, replica.broker);
         let is_blank = replica.missing_disk.is_some() || report.is_some_and(|report| report.is_blank());
@@ -99,8 +106,10 @@ pub fn elect_unvouched(draft: &mut Draft, reports: &Reports, id: PartitionId) ->
             best = rival;
         }
     }
-    let is_awaited =
-        |it: &&Replica| it.broker != best.broker && !draft.is_demoted(it.broker) && reach(it).is_none();
+    let is_awaited = |it: &&Replica| match it.broker == best.broker {
+        true => before.replica(it.broker).is_none() && reach(it).is_none(),
+        false => !draft.is_demoted(it.broker) && reach(it).is_none(),
+    };
     if let Some(silent) = live().find(is_awaited).map(|replica| replica.broker) {
         let message = format!("Broker {silent} has not said how far its log reaches; try again, or stop it.");
         return refuse(RefusalKind::PreferredUnavailable, message);
@@ -111,9 +120,12 @@ pub fn elect_unvouched(draft: &mut Draft, reports: &Reports, id: PartitionId) ->
     for replica in after.replicas.iter_mut().filter(|replica| replica.is_in_sync()) {
         replica.standing = Standing::Suspect;
     }
+    after.replicas.extend(before.replica(best.broker).is_none().then_some(*best));
     // Committed records are the same in every log, unless a decision that parted their histories has been forgotten.
     let report =
         reports.of(image, id, best.broker).filter(|it| it.stamp < Some(before.epoch) && !it.is_blank());
-    reports.crown(draft, id, &before, after, best.broker, Some(report.map_or(0, |it| it.committed)));
+    let reach = report.and_then(|it| Some(Prefix { epoch: it.stamp?, end: it.end }));
+    let epoch = reports.crown(draft, id, &before, after, best.broker);
+    draft.edit_lineage(id, |lineage| lineage.add_override(epoch, report.map_or(0, |it| it.committed), reach));
     Ok(())
 }

@@ -216,7 +216,7 @@ fn a_lone_suspect_waits_for_a_witness_or_an_operator() {
     world.report(2, 0, 5);
     world.report(3, 0, 1);
     assert_eq!(
-        world.image.waiting_for(world.p()).unwrap(),
+        world.image.waiting_for(P).unwrap(),
         "waiting for broker 1 to return: broker 2 has restarted or found damage, and may lack writes"
     );
     world.admin(Admin::ElectUnvouched(P)).unwrap();

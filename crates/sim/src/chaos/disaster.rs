@@ -173,6 +173,14 @@ impl Disaster<'_> {
         for partition in &self.partitions {
             sim.scribble(partition, self.dice.scale(1, 200) as usize).await;
         }
+        // Its log is then never compared with a leader's.
+        if self.kind != Kind::OldMetadata && self.dice.chance(0.5) {
+            let others = sim.all_but(&[late]);
+            for partition in self.partitions.iter().filter(|_| !others.is_empty()) {
+                let replicas = self.dice.several(self.topic.copies as usize, others.clone());
+                sim.timeout(secs(1), sim.reassign_at(replicas[0], partition, Some(&replicas))).await;
+            }
+        }
         sim.sleep(self.dice.up_to(secs(4))).await;
     }
 }

@@ -144,6 +144,18 @@ impl World {
         if let Some(broker) = self.brokers().find(is_doubted_in_vain) {
             broken!(NoSilentLoss, "broker {broker} has lost nothing, but its disk is said to have gone back");
         }
+        let is_contradicted_in_vain = |&it: &BrokerId| {
+            self.checks.order.newest.disk_of(it).is_some_and(|disk| disk.is_contradicted)
+                && !self.checks.ever_forgetful.contains(&it)
+        };
+        if let Some(broker) =
+            self.brokers().find(is_contradicted_in_vain).filter(|_| !self.checks.may_have_lost)
+        {
+            broken!(
+                NoSilentLoss,
+                "broker {broker} has lost nothing, but its disk is said to lack committed records"
+            );
+        }
         let mut alarms = self.checks.order.newest.losses().texts().filter(|text| !text.contains("override"));
         if let Some(alarm) = alarms.next().filter(|_| !self.checks.may_have_lost) {
             broken!(NoSilentLoss, "nothing was lost, but an alarm says that {alarm}");

@@ -211,7 +211,8 @@ impl World {
         let needs_no_override =
             members().filter(has_its_disk).any(|it| !self.is_restored(it.broker, LogDisk::has_gone_back));
         let logs = |it: &Replica| self.process(it.broker)?.data.replicas().log(id);
-        let heard = partition.replicas.iter().filter(|it| self.is_registered(it.broker)).filter_map(logs);
+        let registered = self.brokers().filter(|&broker| self.is_registered(broker));
+        let heard = registered.filter_map(|broker| self.process(broker)?.data.replicas().store().log(id));
         let committed = heard.filter(|log| log.committed() > log.start()).map(|log| log.committed()).max();
         let have_all_forgotten = members().all(|it| {
             self.checks.ever_forgetful.contains(&it.broker) && logs(it).map(|log| log.end()) < committed

@@ -5,7 +5,7 @@ use std::time::Duration;
 use kafka_protocol::ResponseError;
 use kafka_protocol::messages::create_topics_request::CreatableTopic;
 use kafka_protocol::messages::{CreateTopicsRequest, TopicName};
-use shoal_base::{BrokerId, Offset};
+use shoal_base::{BrokerId, Offset, PartitionId};
 use shoal_metadata::{Image, Standing};
 use shoal_sim::{Drive, Producer, Setup, Sim, TopicPartition, Trouble, ms, script, secs};
 
@@ -92,7 +92,10 @@ pub fn leader_in(image: &Image, partition: &TopicPartition) -> Option<BrokerId> 
 }
 
 pub fn waiting_for(sim: &Sim, partition: &TopicPartition) -> String {
-    sim.image().waiting_for(&sim.state_of(partition).unwrap()).unwrap_or_default()
+    let image = sim.image();
+    let id =
+        PartitionId { topic: image.topic_named(&partition.topic).unwrap().id, index: partition.index as u32 };
+    image.waiting_for(id).unwrap_or_default()
 }
 
 /// Ends the power of every machine at once.

@@ -72,6 +72,22 @@ fn reads_that_fail_for_a_moment_on_every_disk_cost_nothing() {
     }
 }
 
+/// One read fails, and the next one hangs. Nothing says that the records are lost.
+#[test]
+fn a_passing_error_raises_no_alarm_while_it_cannot_be_tested_again() {
+    apart(async |sim| {
+        let (partition, _) = on_disk(sim, &[A]).await;
+        sim.fail_reads(A, EIO);
+        await_finding(sim, &partition, A).await;
+        sim.delay_jobs(A, JobKind::Reads, HANG);
+        sim.stop_failing_reads(A);
+        sim.sleep(FOR_GOOD).await;
+        sim.heal();
+        await_mending(sim, &partition, &[A]).await;
+        assert_eq!(sim.image().losses().raised, 0);
+    });
+}
+
 #[test]
 fn a_file_that_its_file_system_calls_corrupt_is_replaced() {
     apart(async |sim| {

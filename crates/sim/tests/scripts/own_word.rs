@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use shoal_base::BrokerId;
 use shoal_metadata::Standing;
-use shoal_sim::{Backup, Drive, Setup, Sim, ms, script_from_nothing, secs};
+use shoal_sim::{Backup, Drive, Setup, Sim, TopicPartition, ms, script_from_nothing, secs};
 
 use crate::cast::*;
 
@@ -170,6 +170,21 @@ fn a_reverted_machine_is_noticed_by_what_the_metadata_knows_of_its_disk() {
     revert_unwitnessed(RECORDED);
 }
 
+/// Had it just been reverted, that would end its run before it could lead.
+#[test]
+fn the_decision_that_elects_a_broker_tells_it_how_far_its_disk_had_got() {
+    apart(async |sim| {
+        let (partition, mut producer) = written(sim, "t", &[A, B]).await;
+        sim.sleep(RECORDED).await;
+        let before_the_write = sim.image().disk_of(B).unwrap().mark.frames;
+        producer.write().await;
+        sim.sleep(REPORTED).await;
+        sim.crash(A);
+        sim.expect(FAILOVER, "B is elected", || sim.leader_of(&partition) == Some(B)).await;
+        assert!(sim.image().disk_of(B).unwrap().mark.frames > before_the_write);
+    });
+}
+
 /// A known bug: `journal/bug-reverted-machine-stays-trusted.md`.
 #[test]
 #[should_panic(expected = "the reverted copy does not lead")]
@@ -219,6 +234,54 @@ fn two_disks_that_were_copied_from_backups_wait_for_the_third() {
 #[test]
 fn two_snapshots_that_the_metadata_has_left_behind_wait_for_the_third() {
     two_old_disks_and_a_late_third(restore_device, RECORDED, FOR_GOOD);
+}
+
+/// The metadata knows of nothing newer, but the log of another partition does.
+#[test]
+fn two_snapshots_that_lack_a_record_of_another_partition_wait_for_the_third() {
+    apart(async |sim| {
+        let [.., witness] = voters::<5>(sim).await;
+        let (partition, mut producer) = written(sim, "t", &[C, A, B]).await;
+        let (_, mut elsewhere) = written(sim, "u", &[witness, A, B]).await;
+        let copies = [A, B].map(|broker| sim.copy_disks(broker));
+        let last = producer.write().await;
+        elsewhere.write().await;
+        blackout(sim);
+        copies.iter().for_each(|copy| restore_device(sim, copy));
+        sim.all_but(&[C]).into_iter().for_each(|broker| sim.start(broker));
+        sim.expect(FAILOVER, "the election begins", || sim.leader_of(&partition).is_none()).await;
+        sim.expect_throughout(FOR_GOOD, "no old disk leads", || sim.leader_of(&partition).is_none()).await;
+        // By now they have caught up in the other partition, and its logs show nothing.
+        blackout(sim);
+        sim.all_but(&[C]).into_iter().for_each(|broker| sim.start(broker));
+        sim.expect_throughout(FOR_GOOD, "nor after a restart", || sim.leader_of(&partition).is_none()).await;
+        assert!(
+            waiting_for(sim, &partition).starts_with("waiting for broker 7 to return, which may hold more")
+        );
+
+        sim.start(C);
+        assert_eq!(sim.within(FAILOVER, "writes resume", producer.write()).await, last + 1);
+    });
+}
+
+/// By then the controller has heard that a disk has synced a write, though it may not have recorded that.
+const REPORTED: Duration = secs(2);
+
+#[test]
+fn two_snapshots_that_the_controller_knows_to_be_old_wait_for_the_third() {
+    apart(async |sim| {
+        let (partition, mut producer) = written(sim, "t", &[C, A, B]).await;
+        let copies = [A, B].map(|broker| sim.copy_disks(broker));
+        let last = producer.write().await;
+        sim.sleep(REPORTED).await;
+        sim.cut_power(C);
+        copies.iter().for_each(|copy| restore_device(sim, copy));
+        [A, B].into_iter().for_each(|broker| sim.start(broker));
+        sim.expect(FAILOVER, "the election begins", || sim.leader_of(&partition).is_none()).await;
+        sim.expect_throughout(FOR_GOOD, "no old disk leads", || sim.leader_of(&partition).is_none()).await;
+        sim.start(C);
+        assert_eq!(sim.within(FAILOVER, "writes resume", producer.write()).await, last + 1);
+    });
 }
 
 /// A known bug: `journal/bug-two-old-disks-outvote.md`.
@@ -356,9 +419,7 @@ fn nor_do_they_after_a_take_over() {
     });
 }
 
-/// A known bug: `journal/bug-live-copy-is-not-asked.md`.
 #[test]
-#[should_panic(expected = "no old disk leads")]
 fn two_old_disks_do_not_outvote_a_copy_that_was_just_removed() {
     apart(async |sim| {
         let [.., removed] = voters::<5>(sim).await;
@@ -415,9 +476,7 @@ fn a_copy_that_was_removed_before_a_take_over_raises_no_alarm() {
     });
 }
 
-/// A known bug: `journal/bug-removed-copy-is-only-set-aside.md`.
 #[test]
-#[should_panic(expected = "the records that the removed copy held are served")]
 fn an_override_falls_back_on_a_copy_that_was_just_removed() {
     apart(async |sim| {
         let (partition, _) = written(sim, "t", &[A]).await;
@@ -431,6 +490,124 @@ fn an_override_falls_back_on_a_copy_that_was_just_removed() {
         let holds = |leader| sim.log_of(leader, &partition).is_some_and(|log| log.committed == 1);
         let what = "the records that the removed copy held are served";
         sim.expect(FAILOVER, what, || sim.leader_of(&partition).is_some_and(holds)).await;
+        let is_home = || sim.state_of(&partition).unwrap().brokers().eq([B]) && holds(B);
+        sim.expect(FAILOVER, "they move to where the partition belongs", is_home).await;
+    });
+}
+
+/// The leader has deleted all that `behind` holds, so the two logs cannot be compared.
+async fn delete_past(sim: &Sim, partition: &TopicPartition, producer: &mut shoal_sim::Producer) {
+    producer.write().await;
+    let last = producer.write().await;
+    while sim.delete_records(sim.leader_of(partition).unwrap_or(A), partition, last).await.is_err() {
+        sim.sleep(ms(100)).await;
+    }
+}
+
+async fn take_over(sim: &Sim, heir: BrokerId, lost: &[BrokerId]) {
+    lost.iter().for_each(|&broker| sim.cut_power(broker));
+    sim.sleep(secs(5)).await;
+    sim.restart_with_take_over(heir);
+    sim.expect(FAILOVER, "it takes over", || sim.controller() == Some(heir)).await;
+    sim.expect(FAILOVER, "it serves", || sim.belief_of(heir).is_trusted).await;
+    sim.sleep(secs(1)).await;
+}
+
+fn away_through_a_take_over(is_replaced: bool) {
+    apart(async move |sim| {
+        let [lost @ .., heir] = voters::<5>(sim).await;
+        let (partition, mut producer) = written(sim, "t", &[A, B, C]).await;
+        drop_follower(sim, &partition, C).await;
+        delete_past(sim, &partition, &mut producer).await;
+        take_over(sim, heir, &lost).await;
+        if is_replaced {
+            sim.reassign_at(heir, &partition, Some(&[A, B])).await.unwrap();
+            sim.expect(FAILOVER, "C is removed", || sim.state_of(&partition).unwrap().replica(C).is_none())
+                .await;
+        }
+        sim.start(C);
+        sim.sleep(FOR_GOOD).await;
+        assert_eq!(sim.log_of(C, &partition), sim.log_of(B, &partition).filter(|_| !is_replaced));
+        assert_eq!(sim.image().losses().raised, 1, "only the take-over raises an alarm");
+        lost.iter().for_each(|&broker| sim.wipe(broker, Drive::BOTH));
+    });
+}
+
+#[test]
+fn a_copy_that_missed_a_take_over_and_must_start_over_raises_no_alarm() {
+    away_through_a_take_over(false);
+}
+
+#[test]
+fn a_copy_that_missed_a_take_over_and_was_replaced_raises_no_alarm() {
+    away_through_a_take_over(true);
+}
+
+/// The lost voters had dropped A and C from the in-sync set, and B is replaced before it returns.
+#[test]
+fn a_copy_that_missed_a_take_over_raises_an_alarm_for_what_the_leader_lacks() {
+    apart(async |sim| {
+        let [lost @ .., heir] = voters::<5>(sim).await;
+        let (partition, mut producer) = written(sim, "t", &[lost[1], B, A, C]).await;
+        sim.isolate(&[heir, A, C]);
+        let is_dropped = |&broker: &BrokerId| standing(sim, &partition, broker) == Standing::Behind;
+        sim.expect(FAILOVER, "they are dropped", || [A, C].iter().all(is_dropped)).await;
+        producer.write().await;
+        sim.cut_power(B);
+        lost.iter().for_each(|&broker| sim.wipe(broker, Drive::BOTH));
+        sim.waive_all();
+        sim.waive_lost_decisions();
+        take_over(sim, heir, &lost).await;
+        sim.reassign_at(heir, &partition, Some(&[A, C])).await.unwrap();
+        sim.expect(FOR_GOOD, "B is removed", || sim.state_of(&partition).unwrap().replica(B).is_none()).await;
+
+        sim.heal();
+        let file = || sim.image().broker(B).unwrap().set_aside.newest_committed.clone().unwrap_or_default();
+        sim.expect(FOR_GOOD, "B sets that record aside", || file().ends_with("t-0.1-2.committed")).await;
+    });
+}
+
+/// Its log is more than eight elections old, and the leader has deleted it all.
+#[test]
+fn a_very_old_backup_raises_no_alarm() {
+    apart(async |sim| {
+        let [.., removed] = voters::<5>(sim).await;
+        let (partition, mut producer) = written(sim, "t", &[A, B, C, removed]).await;
+        sim.reassign(&partition, Some(&[A, B, C])).await.unwrap();
+        sim.expect(FAILOVER, "the move ends", || !sim.state_of(&partition).unwrap().is_moving()).await;
+        let mut backups = Vec::new();
+        for _ in 0..10 {
+            [A, B, C].into_iter().for_each(|broker| sim.cut_power(broker));
+            backups.push(sim.copy_disks(C));
+            sim.heal();
+            producer.write().await;
+            sim.settle().await;
+        }
+        delete_past(sim, &partition, &mut producer).await;
+        sim.restore_files(&backups[1]);
+        sim.start(C);
+        sim.sleep(secs(5)).await;
+        assert_eq!(sim.image().losses().raised, 0);
+    });
+}
+
+/// The old leader knows of a later high watermark than the winner, which has those records all the same.
+#[test]
+fn a_copy_that_missed_an_override_raises_no_alarm_for_the_winners_tail() {
+    apart(async |sim| {
+        let (partition, mut producer) = written(sim, "t", &[A, B]).await;
+        committed_unbeknown(sim, &partition, &mut producer, &[B]).await;
+        sim.sleep(ms(100)).await;
+        [A, B].into_iter().for_each(|broker| sim.cut_power(broker));
+        sim.start(B);
+        sim.sleep(FAILOVER).await;
+        sim.force_leader(&partition).await.unwrap();
+        sim.reassign_at(B, &partition, Some(&[B, C])).await.unwrap();
+        sim.expect(FAILOVER, "A is replaced", || sim.state_of(&partition).unwrap().replica(A).is_none())
+            .await;
+        sim.heal();
+        sim.sleep(FOR_GOOD).await;
+        assert_eq!(sim.image().losses().raised, 1, "only the override raises an alarm");
     });
 }
 

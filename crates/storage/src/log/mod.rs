@@ -50,6 +50,8 @@ pub struct Log {
     copied_clean: Offset,
     trimming: Trimming,
     damage: Damage,
+    /// When a read of its segments last met damage.
+    pub last_failed_read: Option<Moment>,
 }
 
 /// Which topic a log is of. Its number does not say: metadata that has been rolled back gives that out again.

@@ -96,6 +96,9 @@ impl Store {
         let Some(Findings { file, sound, flaw }) = self.reads.handle_done(now, load, &self.limits) else {
             return;
         };
+        if let Some(log) = self.logs.get_mut(&file.partition).filter(|_| flaw.is_some()) {
+            log.last_failed_read = Some(now);
+        }
         flaw.into_iter().for_each(|flaw| self.note_damage(file, flaw));
         sound.iter().for_each(|offsets| self.note_sound(now, file, offsets));
         self.notices.push_back(Notice::Loaded(file.partition));

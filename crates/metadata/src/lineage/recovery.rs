@@ -1,0 +1,96 @@
+//! One leader that no earlier leader had vouched for, and how much of an older log it is known to have.
+
+use serde::{Deserialize, Serialize};
+use shoal_base::{LeaderEpoch, Offset};
+
+use super::Doubt;
+
+/// What a log knows of the leaders that it has had.
+pub trait Past {
+    /// The newest epoch whose leader is known to have had every record of the log.
+    fn agreed_epoch(&self) -> Option<LeaderEpoch>;
+    /// The largest epoch up to `epoch` that has records, and where they end.
+    fn end_of_epoch(&self, epoch: LeaderEpoch) -> Option<(LeaderEpoch, Offset)>;
+}
+
+/// The log of one epoch's leader, as far as `end`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Prefix {
+    pub epoch: LeaderEpoch,
+    pub end: Offset,
+}
+
+/// The records from before a take-over that a later leader holds and knows to be committed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Inheritance {
+    /// The epoch that the take-over began.
+    pub(super) take_over: LeaderEpoch,
+    /// Of the epochs that are on record.
+    known: Option<Prefix>,
+    /// Of those that the take-over may have forgotten too.
+    last: Option<Prefix>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) enum Recovery {
+    /// The winner is taken to hold every committed record below its log's end.
+    Election { end: Offset },
+    /// The winner may have been out of sync, with a tail that a later leader replaced. A log that has seen no later
+    /// leader than the winner has is doubted only from the end of `reach`.
+    Override { committed: Offset, reach: Option<Prefix> },
+    /// The lost decisions may include an override, so only a leader's log can tell what was kept.
+    TakeOver { known: Option<LeaderEpoch>, inherited: Option<Inheritance> },
+}
+
+impl Recovery {
+    pub fn is_take_over(&self) -> bool {
+        matches!(self, Self::TakeOver { .. })
+    }
+
+    pub fn is_pending(&self) -> bool {
+        matches!(self, Self::TakeOver { inherited: None, .. })
+    }
+
+    /// The offset below which it casts no doubt on any log.
+    pub fn parts_from(&self) -> Offset {
+        match *self {
+            Self::Election { end } => end,
+            Self::Override { committed, .. } => committed,
+            Self::TakeOver { .. } => 0,
+        }
+    }
+
+    pub fn doubt(&self, log: &impl Past) -> Doubt {
+        // Each leader that is on record had what was committed before it, unless a recovery says otherwise.
+        let as_successor = |it: Prefix| (log.agreed_epoch() <= Some(it.epoch)).then_some(it.end);
+        // One leader wrote all records of an epoch, so two logs agree as far as both have it.
+        let as_writer = |it: Prefix| {
+            log.end_of_epoch(it.epoch).filter(|ours| ours.0 == it.epoch).map(|ours| ours.1.min(it.end))
+        };
+        let held = match *self {
+            Self::Election { .. } | Self::TakeOver { inherited: None, .. } => None,
+            Self::Override { reach, .. } => reach.and_then(as_successor),
+            Self::TakeOver { inherited: Some(Inheritance { known, last, .. }), .. } => {
+                known.and_then(as_successor).max(known.and_then(as_writer)).max(last.and_then(as_writer))
+            }
+        };
+        Doubt { is_pending: self.is_pending(), ..Doubt::from(held.unwrap_or(0).max(self.parts_from())) }
+    }
+
+    /// `None` unless this is a take-over.
+    pub fn inheritance(&self, began: LeaderEpoch, log: &impl Past, committed: Offset) -> Option<Inheritance> {
+        let Self::TakeOver { known, .. } = *self else { return None };
+        let up_to =
+            |epoch| log.end_of_epoch(epoch).map(|(epoch, end)| Prefix { epoch, end: end.min(committed) });
+        let last = up_to(LeaderEpoch(began.0.saturating_sub(1)));
+        Some(Inheritance { take_over: began, known: known.and_then(up_to), last })
+    }
+
+    /// What is on record only grows, since a leader forgets its early epochs as it deletes their records.
+    pub fn with(self, new: Inheritance) -> Self {
+        let Self::TakeOver { known, inherited } = self else { return self };
+        let old = inherited.unwrap_or(new);
+        let inherited = Inheritance { known: new.known.max(old.known), last: new.last.max(old.last), ..new };
+        Self::TakeOver { known, inherited: Some(inherited) }
+    }
+}

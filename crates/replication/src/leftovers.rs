@@ -1,0 +1,81 @@
+//! The logs of which the metadata gives this broker no replica.
+//!
+//! One whose replica was removed may still be the best copy, if the others forget. So it is kept for a while, and reported
+//! to any election meanwhile. Elections wait for that report until the metadata says that the log is gone.
+
+use std::time::Duration;
+
+use shoal_base::{Now, PartitionId, mark};
+use shoal_metadata::{Image, Lineage, Request};
+use shoal_storage::Certainty;
+
+use crate::Replicas;
+use crate::review::report_of;
+use crate::safekeeping::{is_of_another_topic, may_discard};
+
+/// The log of a replica that was removed is kept this long, and then for as long as its partition has no leader.
+/// After a blackout the other replicas only look alive, until they have registered again or been fenced.
+const KEEP_REMOVED: Duration = Duration::from_secs(10);
+
+impl Replicas {
+    /// Removes such a log, if it may go yet. That the metadata says nothing of it is not enough: it must say that the
+    /// topic was deleted, that our replica was removed, or that a take-over may have forgotten it.
+    pub(crate) fn try_to_remove(&mut self, id: PartitionId) -> bool {
+        let cx = &mut self.cx;
+        let (image, log) = (&cx.image, cx.log(id));
+        let is_foreign = is_of_another_topic(image, id, log);
+        let was_removed = |lineage: &Lineage| {
+            lineage.has_removed(cx.me.id, log.agreed_epoch())
+                || lineage.has_take_over_after(log.agreed_epoch())
+        };
+        let may_remove = if log.label().is_some_and(|label| image.has_deleted(id.topic, label.uuid)) {
+            true
+        } else if !is_foreign && image.lineage(id).is_some_and(was_removed) {
+            let since = *self.removed_at.entry(id).or_insert(cx.now.at);
+            let has_leader = image.partition(id).is_some_and(|partition| partition.leader.is_some());
+            cx.now.at - since >= KEEP_REMOVED && has_leader && may_discard(cx, id)
+        } else {
+            mark!("replication: the metadata has forgotten a topic", if image.topic(id.topic).is_none());
+            mark!("replication: a forgotten topic's id was given out again", if is_foreign);
+            cx.store.set_aside(id, 0, Certainty::Committed)
+        };
+        if may_remove {
+            cx.store.remove(id);
+            self.removed_at.remove(&id);
+        }
+        may_remove
+    }
+
+    /// Notes the partitions whose elections expect a leftover here. There may be none, as on a new disk.
+    pub(crate) fn note_expected_leftovers(
+        &mut self,
+        image: &Image,
+        changed: impl Iterator<Item = PartitionId>,
+    ) {
+        let me = self.cx.me.id;
+        self.expected_leftovers
+            .extend(changed.filter(|&id| image.leftovers(id).any(|(holder, _)| holder == me)));
+    }
+
+    /// To be called about twice a second. Returns what to tell the controller.
+    pub fn review_leftovers(&mut self, now: Now) -> Vec<Request> {
+        self.set_time(now);
+        for id in Vec::from_iter(self.removed_at.keys().copied()) {
+            self.try_to_remove(id);
+        }
+        let (cx, mut dropped) = (&self.cx, Vec::new());
+        self.expected_leftovers.retain(|&id| {
+            let removal = cx.image.leftovers(id).find(|&(holder, _)| holder == cx.me.id);
+            dropped.extend(removal.filter(|_| cx.store.log(id).is_none()).map(|(_, epoch)| (id, epoch)));
+            removal.is_some()
+        });
+        let report = |&id: &PartitionId| {
+            let partition = cx.image.partition(id).filter(|it| it.leader.is_none())?;
+            let log = cx.store.log(id).filter(|log| !is_of_another_topic(&cx.image, id, log))?;
+            Some(report_of(id, partition.epoch, log))
+        };
+        let reports = Vec::from_iter(self.removed_at.keys().filter_map(report));
+        let dropped = (!dropped.is_empty()).then_some(Request::ReportDropped(dropped));
+        dropped.into_iter().chain((!reports.is_empty()).then_some(Request::ReportLogs(reports))).collect()
+    }
+}
