@@ -18,7 +18,7 @@ use crate::open_files::OpenFiles;
 
 /// Raised when anything that brokers store changes in a way that older ones would misread, or not know. Brokers of
 /// different formats refuse each other's connections, so none ever meets a record that is too new for it.
-pub const FORMAT: u8 = 7;
+pub const FORMAT: u8 = 8;
 /// Folders from this format on are read as they are. They get the new mark before anything is written to them.
 const OLDEST_FORMAT: u8 = 6;
 const FORMAT_PREFIX: &str = "Shoal data folder, format ";
@@ -138,7 +138,7 @@ mod tests {
     /// A broker cannot skip a record, and exits on one that it does not know. Add a row here, and never change one.
     #[test]
     fn a_new_kind_of_record_comes_with_a_new_format() {
-        const KINDS_BY_FORMAT: [(u8, u8); 2] = [(6, 31), (7, 33)];
+        const KINDS_BY_FORMAT: [(u8, u8); 3] = [(6, 31), (7, 33), (8, 34)];
         let error = |kind: u8| shoal_base::decode::<Record>(&[kind]).unwrap_err().to_string();
         let kinds = (0..127).find(|&kind| error(kind) == error(127)).unwrap();
         assert_eq!(KINDS_BY_FORMAT.last(), Some(&(FORMAT, kinds)));
