@@ -22,9 +22,10 @@ impl Replicas {
         self.taken_over.retain(|&id| match (self.roles.get_mut(&id), cx.image.lineage(id)) {
             (Some(Role::Leader(leader)), Some(lineage)) => {
                 let log = cx.log(id);
-                let unrecorded = lineage.unrecorded_inheritance(&PastOf(log), log.committed());
+                let unrecorded =
+                    lineage.unrecorded_inheritance(&PastOf(log), leader.acknowledged.max(log.start()));
                 news.extend(unrecorded.iter().map(|&inheritance| (id, leader.epoch, inheritance)));
-                !unrecorded.is_empty() || log.committed() < leader.epoch_start
+                !unrecorded.is_empty() || !lineage.is_final()
             }
             (Some(Role::Follower(follower)), Some(lineage)) => {
                 let is_pending = lineage.awaits_inheritance();

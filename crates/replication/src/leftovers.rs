@@ -13,7 +13,8 @@ use crate::Replicas;
 use crate::review::report_of;
 use crate::safekeeping::{is_of_another_topic, may_discard};
 
-/// The log of a replica that was removed is kept this long, and then for as long as its partition has no leader.
+/// The log of a replica that was removed is kept this long, and then for as long as its partition has no leader, or
+/// has yet to say what it has kept through a take-over.
 /// After a blackout the other replicas only look alive, until they have registered again or been fenced.
 const KEEP_REMOVED: Duration = Duration::from_secs(10);
 
@@ -33,7 +34,8 @@ impl Replicas {
         } else if !is_foreign && image.lineage(id).is_some_and(was_removed) {
             let since = *self.removed_at.entry(id).or_insert(cx.now.at);
             let has_leader = image.partition(id).is_some_and(|partition| partition.leader.is_some());
-            cx.now.at - since >= KEEP_REMOVED && has_leader && may_discard(cx, id)
+            let is_known = image.lineage(id).is_some_and(Lineage::is_final);
+            cx.now.at - since >= KEEP_REMOVED && has_leader && is_known && may_discard(cx, id)
         } else {
             mark!("replication: the metadata has forgotten a topic", if image.topic(id.topic).is_none());
             mark!("replication: a forgotten topic's id was given out again", if is_foreign);

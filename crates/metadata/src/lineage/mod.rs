@@ -144,10 +144,16 @@ impl Lineage {
         self.after(None).any(Recovery::is_pending)
     }
 
-    /// What a leader with this log has from before each take-over, below `committed`, where that is news.
-    pub fn unrecorded_inheritance(&self, log: &impl Past, committed: Offset) -> Vec<Inheritance> {
+    /// Whether no leader has more to say of any take-over.
+    pub fn is_final(&self) -> bool {
+        self.after(None).all(Recovery::is_final)
+    }
+
+    /// What a leader with this log has from before each take-over, where that is news. Every replica that could succeed it
+    /// has the records below `held`, or they have been deleted. The record of who is in sync may be outdated, and so shows nothing.
+    pub fn unrecorded_inheritance(&self, log: &impl Past, held: Offset) -> Vec<Inheritance> {
         let news = |&(began, recovery): &(_, Recovery)| {
-            let inheritance = recovery.inheritance(began, log, committed)?;
+            let inheritance = recovery.inheritance(began, log, held)?;
             (recovery.with(inheritance) != recovery).then_some(inheritance)
         };
         self.recoveries.iter().filter_map(news).collect()

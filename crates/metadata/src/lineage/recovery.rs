@@ -20,7 +20,7 @@ pub struct Prefix {
     pub end: Offset,
 }
 
-/// The records from before a take-over that a later leader holds and knows to be committed.
+/// The records from before a take-over that a later leader and all its in-sync replicas hold.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Inheritance {
     /// The epoch that the take-over began.
@@ -29,6 +29,8 @@ pub struct Inheritance {
     known: Option<Prefix>,
     /// Of those that the take-over may have forgotten too.
     last: Option<Prefix>,
+    /// The leader has no others that its followers have yet to confirm.
+    is_whole: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -49,6 +51,13 @@ impl Recovery {
 
     pub fn is_pending(&self) -> bool {
         matches!(self, Self::TakeOver { inherited: None, .. })
+    }
+
+    pub fn is_final(&self) -> bool {
+        match self {
+            Self::TakeOver { inherited, .. } => inherited.is_some_and(|it| it.is_whole),
+            _ => true,
+        }
     }
 
     /// The offset below which it casts no doubt on any log.
@@ -78,19 +87,24 @@ impl Recovery {
     }
 
     /// `None` unless this is a take-over.
-    pub fn inheritance(&self, began: LeaderEpoch, log: &impl Past, committed: Offset) -> Option<Inheritance> {
+    pub fn inheritance(&self, began: LeaderEpoch, log: &impl Past, held: Offset) -> Option<Inheritance> {
         let Self::TakeOver { known, .. } = *self else { return None };
-        let up_to =
-            |epoch| log.end_of_epoch(epoch).map(|(epoch, end)| Prefix { epoch, end: end.min(committed) });
-        let last = up_to(LeaderEpoch(began.0.saturating_sub(1)));
-        Some(Inheritance { take_over: began, known: known.and_then(up_to), last })
+        let up_to = |epoch| log.end_of_epoch(epoch).map(|(epoch, end)| Prefix { epoch, end: end.min(held) });
+        let before = LeaderEpoch(began.0.saturating_sub(1));
+        let is_whole = log.end_of_epoch(before).is_none_or(|(_, end)| end <= held);
+        Some(Inheritance { take_over: began, known: known.and_then(up_to), last: up_to(before), is_whole })
     }
 
     /// What is on record only grows, since a leader forgets its early epochs as it deletes their records.
     pub fn with(self, new: Inheritance) -> Self {
         let Self::TakeOver { known, inherited } = self else { return self };
         let old = inherited.unwrap_or(new);
-        let inherited = Inheritance { known: new.known.max(old.known), last: new.last.max(old.last), ..new };
+        let inherited = Inheritance {
+            known: new.known.max(old.known),
+            last: new.last.max(old.last),
+            is_whole: new.is_whole || old.is_whole,
+            ..new
+        };
         Self::TakeOver { known, inherited: Some(inherited) }
     }
 }

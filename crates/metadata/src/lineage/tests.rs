@@ -54,11 +54,9 @@ fn a_take_over_casts_doubt_on_what_its_leader_is_not_known_to_have() {
     lineage.add_take_over(LeaderEpoch(100), LeaderEpoch(5));
     assert!(lineage.doubt(AWAY, &Log(1, &[(1, 8)])).unwrap().is_pending);
     let leader = Log(100, &[(1, 10), (3, 20), (50, 30), (100, 40)]);
-    for committed in [15, 40] {
-        lineage
-            .unrecorded_inheritance(&leader, committed)
-            .into_iter()
-            .for_each(|it| lineage.note_inheritance(it));
+    for held in [15, 40] {
+        assert!(!lineage.is_final());
+        lineage.unrecorded_inheritance(&leader, held).into_iter().for_each(|it| lineage.note_inheritance(it));
     }
     assert_eq!(lineage.unrecorded_inheritance(&Log(100, &[(100, 40)]), 40), []);
 

@@ -49,7 +49,7 @@ pub struct Leader {
     own: Durability,
     followers: SmallVec<[Progress; 2]>,
     /// Every copy that counts has synced a high watermark of at least this.
-    acknowledged: Offset,
+    pub acknowledged: Offset,
     /// In the order of their ends, all above `acknowledged`.
     waiting: VecDeque<Waiting>,
     confirmations: Confirmations,
