@@ -12,11 +12,11 @@ because their replica was removed or the leader has deleted those offsets. They 
 | A single copy came back on another disk, though it was only unmounted. | [It waits](bug-single-copy-unmounted.md), and raises none if its disk returns. | `a_single_copy_waits_for_its_disk_to_be_mounted` |
 | An override cast doubt on every record of every other copy. | It casts doubt from the winner's high watermark on, since committed records are the same in every log. | `a_copy_that_missed_an_override_raises_no_alarm_for_what_the_winner_had` |
 | The old leader knew a later high watermark than the override's winner, which had those records all the same. | A log that has seen no later leader than the winner is doubted only from the winner's end. | `a_copy_that_missed_an_override_raises_no_alarm_for_the_winners_tail` |
-| [A take-over](bug-old-replica-after-take-over.md) cast doubt on every record of a log that was away. Seeds 78071396 and 78077536 at `eaaf552`. | Each leader tells the controller which records from before the take-over it and all its in-sync replicas have. A log waits for that, and is doubted only beyond them. | `a_copy_that_missed_a_take_over_and_must_start_over_raises_no_alarm`, `…_and_was_replaced_raises_no_alarm`, `a_copy_that_was_removed_before_a_take_over_raises_no_alarm` |
+| [A take-over](bug-old-replica-after-take-over.md) cast doubt on every record of a log that was away. Seeds 78071396 and 78077536 at `eaaf552`. | Each leader tells the controller which records from before the take-over it and all its in-sync replicas have. A log waits for that, and is doubted only beyond them. | `a_copy_that_missed_a_take_over_and_must_start_over_raises_no_alarm`, `…_and_was_replaced_raises_no_alarm`, `a_copy_that_was_removed_before_a_take_over_raises_no_alarm`, and the case `backup-from-before-a-take-over` |
 | A lineage kept eight elections, and merged older ones towards more doubt. An old backup then seemed to have lost what it had committed since the oldest. | The summary of older elections still says what is set aside. It raises an alarm only for a copy that one of them did not hear, that nobody has vouched for since, and that has more than the winner had. | `a_very_old_backup_raises_no_alarm`, and the case `very-old-backup` |
 | One read of a single copy failed, and the next ones hung. The alarm went by the clock. Seed 78093025. | It also needs a read that has failed again, at least 5 s after the first. | `damage::a_passing_error_raises_no_alarm_while_it_cannot_be_tested_again` |
 
-The test of the last row failed before its fix. Those of the three rows before it failed with their rules taken out by hand, and the case fails on `eaaf552`.
+The test of the last row failed before its fix. Those of the three rows before it failed with their rules taken out by hand, and both cases fail on `eaaf552`.
 `a_copy_that_missed_a_take_over_raises_an_alarm_for_what_the_leader_lacks` holds the other side: a real loss is still named, to the offset.
 The seeds fail on any alarm but the take-over's own, in a run that has lost nothing. Their disasters now also replace the broker that is late, so that its log is never compared.
 
@@ -28,13 +28,15 @@ This was found by reading, and no script shows it.
 ## The storm's seed 610622
 
 At `eaaf552` that storm failed with two alarms: broker 2 set aside `__consumer_offsets-22.3794-4155`, `aging-2.4589-4954`, and later `__consumer_offsets-31.0-162` and three more, as committed. No check missed a record.
-Its record had not been kept, and a replay raised no alarm, so **the cause is inferred.** All that is known fits the merged elections:
+**They were false, and came from a take-over.** That run's record had not been kept, and a replay raised no alarm, so the trace is of seed 710602, which an independent check ran on the same build. It failed alike, between the same two drills:
 
-- The log was very old. In the replay `__consumer_offsets-22` had passed offset 18,000 before that time, and the storm's `restore` puts back a backup of any age in half of its faults.
-- The run had seven blackouts in all, and two more in drills before the first alarm. Each is an election, and every election of a partition that has ever been moved is recorded. No take-over had happened yet.
-- A merged election doubts a log from the end at an earlier election, which gives just such a short range. The only override so far came after 716 s, and so at offsets several times as high.
+1. In the drill `forced_past_blank` a bare majority of the voters had restarted, so the drill took over before it forced leaders. So did the replay of 610622.
+2. A hundred seconds later the fault `restore` gave broker 1 a backup from before that drill. It does so with a backup of any age.
+3. A take-over doubted every older log from its start. Three logs had to start over at once, and five of removed replicas were dropped 10 s later. All eight were set aside whole, as committed.
 
-The case `very-old-backup` has those ingredients and no others. On `eaaf552` it gives the same alarm, for `t-0.100-200`, though nothing was lost.
+In 610622 the logs were very old too: in the replay `__consumer_offsets-22` had passed offset 18,000 by then. The case `backup-from-before-a-take-over` has just those ingredients, and gives that alarm on `eaaf552`.
+
+We first blamed the merged elections, since the storm's own take-over is its last drill. The case `very-old-backup` showed that they give the same alarm. But seed 710602 had had only three elections.
 
 ## Costs
 
