@@ -12,7 +12,7 @@ because their replica was removed or the leader has deleted those offsets. They 
 | A single copy came back on another disk, though it was only unmounted. | [It waits](bug-single-copy-unmounted.md), and raises none if its disk returns. | `a_single_copy_waits_for_its_disk_to_be_mounted` |
 | An override cast doubt on every record of every other copy. | It casts doubt from the winner's high watermark on, since committed records are the same in every log. | `a_copy_that_missed_an_override_raises_no_alarm_for_what_the_winner_had` |
 | The old leader knew a later high watermark than the override's winner, which had those records all the same. | A log that has seen no later leader than the winner is doubted only from the winner's end. | `a_copy_that_missed_an_override_raises_no_alarm_for_the_winners_tail` |
-| [A take-over](bug-old-replica-after-take-over.md) cast doubt on every record of a log that was away. Seeds 78071396 and 78077536 at `eaaf552`. | Each leader tells the controller which records from before the take-over it and all its in-sync replicas have. A log waits for that, and is doubted only beyond them. | `a_copy_that_missed_a_take_over_and_must_start_over_raises_no_alarm`, `…_and_was_replaced_raises_no_alarm`, `a_copy_that_was_removed_before_a_take_over_raises_no_alarm`, and the case `backup-from-before-a-take-over` |
+| [A take-over](bug-old-replica-after-take-over.md) cast doubt on every record of a log that was away. Seeds 78071396, 78077536 and 91036501 at `eaaf552`. | Each leader tells the controller which records from before the take-over it and all its in-sync replicas have. A log waits for that, and is doubted only beyond them. | `a_copy_that_missed_a_take_over_and_must_start_over_raises_no_alarm`, `…_and_was_replaced_raises_no_alarm`, `a_copy_that_was_removed_before_a_take_over_raises_no_alarm`, and the case `backup-from-before-a-take-over` |
 | A lineage kept eight elections, and merged older ones towards more doubt. An old backup then seemed to have lost what it had committed since the oldest. | The summary of older elections still says what is set aside. It raises an alarm only for a copy that one of them did not hear, that nobody has vouched for since, and that has more than the winner had. | `a_very_old_backup_raises_no_alarm`, and the case `very-old-backup` |
 | One read of a single copy failed, and the next ones hung. The alarm went by the clock. Seed 78093025. | It also needs a read that has failed again, at least 5 s after the first. | `damage::a_passing_error_raises_no_alarm_while_it_cannot_be_tested_again` |
 
@@ -20,7 +20,7 @@ The test of the last row failed before its fix. Those of the three rows before i
 `a_copy_that_missed_a_take_over_raises_an_alarm_for_what_the_leader_lacks` holds the other side: a real loss is still named, to the offset.
 The seeds fail on any alarm but the take-over's own, in a run that has lost nothing. Their disasters now also replace the broker that is late, so that its log is never compared.
 
-In both seeds of the take-over, a broker had lost its replica while it was down, and was given it again before it had dropped the old log. The leader had deleted those offsets.
+In all three seeds of the take-over, a broker had lost its replica before it, and was given it again before it had dropped the old log. The leader had deleted those offsets.
 
 At first a leader reported all that it knew to be committed. But a take-over may trust a follower that had been dropped, and that could succeed the leader without those records, after a removed log had been dropped on its word.
 This was found by reading, and no script shows it.
