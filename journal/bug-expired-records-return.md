@@ -30,7 +30,7 @@ Each of these tests failed without its fix. The consumers of every seed now chec
 before one, except in runs that may lose data. The planted bugs are `unsettled-start-is-told` and `deposed-leader-needs-no-lease`. Scripts catch the second, and 2,000 seeds did not.
 
 The lease is the one place where an answer rests on monotonic clocks. If a deposed leader's clock stands still, or runs at under half the
-rate of its successor's, it can serve expired records for up to 500 ms of its own time. A confirmation for every read would need no clock, and was
+rate of its successor's, it can serve expired records for up to 500 ms of its own time, unless [its wall clock shows that](bug-lease-outlasts-a-suspension.md). A confirmation for every read would need no clock, and was
 rejected for the round trip that it adds to each. A fetch that brings no records may still show a deposed leader's old start, as it shows its old high watermark.
 
 **Cost.**

@@ -2,12 +2,12 @@
 //!
 //! To [confirm](super::confirm) the leadership for every read would cost each a round trip. So one confirmation, or one
 //! committed write, covers the reads that arrive within [`TERM`] of its beginning. In return a successor tells nobody
-//! of a deletion until every such lease has run out. This alone in replication rests on clocks: one must not run at
-//! twice the rate of another.
+//! of a deletion until every such lease has run out. This alone in replication rests on clocks: a machine's two clocks
+//! must not both stand still, or both run at under half the rate of another's.
 
 use std::time::Duration;
 
-use shoal_base::{LeaderEpoch, Moment, mark};
+use shoal_base::{LeaderEpoch, Moment, Now, mark};
 
 use super::Leader;
 use crate::context::Context;
@@ -16,6 +16,26 @@ use crate::patience::GIVE_UP;
 
 const TERM: Duration = Duration::from_millis(500);
 const OUTLIVED_AFTER: Duration = TERM.saturating_mul(2);
+/// By so much the wall clock may gain on the monotonic one before all leases end.
+const MOST_GAIN_MS: i64 = 250;
+
+/// A monotonic clock does not count the time for which its machine was suspended. The wall clock may show it.
+#[derive(Default)]
+pub struct Suspensions {
+    /// The least by which the wall clock has been ahead since the last one.
+    ahead_ms: i64,
+    last_ended: Moment,
+}
+
+impl Suspensions {
+    pub fn look(&mut self, now: Now) {
+        let ahead_ms = now.unix_ms.saturating_sub((now.at - Moment::START).as_millis() as i64);
+        if ahead_ms.saturating_sub(self.ahead_ms) > MOST_GAIN_MS {
+            *self = Self { ahead_ms, last_ended: now.at };
+        }
+        self.ahead_ms = self.ahead_ms.min(ahead_ms);
+    }
+}
 
 /// Whether a read may be answered from a leader's log.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -39,6 +59,7 @@ pub(super) struct Renewals {
 impl Leader {
     /// For a read that arrived then. It has the lease renewed if need be.
     pub fn lease(&mut self, cx: &mut Context, arrived: Moment) -> Lease {
+        self.renewals.confirmed_as_of.take_if(|as_of| *as_of < cx.suspensions.last_ended);
         let covers = |it: &Renewals| it.confirmed_as_of.is_some_and(|as_of| arrived < as_of + TERM);
         if !covers(&self.renewals) && self.renewals.asked.is_none() {
             mark!("replication: a read waits for its leader's lease");

@@ -23,8 +23,8 @@ use shoal_storage::{Cutoffs, SequenceCheck};
 use smallvec::SmallVec;
 
 use self::confirm::{Confirmations, Purpose};
-pub use self::lease::Lease;
 use self::lease::Renewals;
+pub use self::lease::{Lease, Suspensions};
 use self::progress::{Durability, Feed, Progress};
 pub use self::sessions::{BATCH_OVERHEAD, Fed};
 use self::settled_start::SettledStart;

@@ -447,6 +447,38 @@ fn a_deposed_leader_serves_no_record_that_its_successor_has_said_is_deleted() {
     });
 }
 
+/// A's machine is suspended, and its monotonic clock does not count that time. Nor need its wall clock.
+fn is_served_after_a_suspension(stops_the_wall_clock: bool) {
+    apart(async move |sim| {
+        let (partition, mut producer) = written(sim, "t", &[A, B, C]).await;
+        producer.write().await;
+        let suspended_at = sim.now();
+        sim.set_clock_rate(A, 1);
+        sim.pause(A);
+        sim.isolate(&[A]);
+        producer.write().await;
+        sim.delete_records(sim.leader_of(&partition).unwrap(), &partition, 1).await.unwrap();
+        if stops_the_wall_clock {
+            sim.set_wall_clock_error(A, -((sim.now() - suspended_at).as_millis() as i64));
+        }
+        sim.set_clock_rate(A, 100);
+        sim.resume(A);
+        assert!(sim.fetch_at(A, &partition, 0).await.is_err(), "a deleted record was served");
+    });
+}
+
+#[test]
+fn a_leader_whose_monotonic_clock_stood_still_serves_no_deleted_record() {
+    is_served_after_a_suspension(false);
+}
+
+/// A known bug: `journal/bug-lease-outlasts-a-suspension.md`.
+#[test]
+#[should_panic(expected = "a deleted record was served")]
+fn a_leader_whose_clocks_both_stood_still_serves_no_deleted_record() {
+    is_served_after_a_suspension(true);
+}
+
 #[test]
 fn a_deposed_leader_does_not_tell_a_consumer_that_its_successors_epoch_never_was() {
     apart(async |sim| {
