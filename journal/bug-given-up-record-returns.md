@@ -1,10 +1,23 @@
 # given-up-record-returns
 
-**Status:** partly fixed. **Kind:** B.
+**Status:** fixed. **Kind:** B.
 
-**What is left:** If `unclean.record.skip.enable` gives up a record while a dead copy is being moved away, and that copy returns and the move is called off, the copies differ: the record is served or not, by who leads. If the move ends, that copy is deleted with the record. Set it only for brokers that are gone for good. `a_record_that_was_given_up_stays_so_when_a_move_is_cancelled` is expected to fail.
+An independent check of [the override](bug-lost-record-strands-new-copies.md) found this. `unclean.record.skip.enable` gave up records without waiting for any replica that was down. One that returned still had them,
+and nothing compares two logs within an epoch. The record was then served or not, by who led.
 
-An independent check of [the override](bug-lost-record-strands-new-copies.md) found this. It gave up records without waiting for any replica that was down. One that returned still had them, and nothing compares two logs within an epoch.
+The first fix made the override wait for every replica that is to stay (`no_record_is_given_up_while_a_copy_that_stays_is_down`, which was not run without it). That left a copy that was being moved away, and whose move was
+called off. It also left a disk that was not mounted when its broker was asked, which nobody had noticed.
 
-The override now waits for every replica that is to stay. Test: `no_record_is_given_up_while_a_copy_that_stays_is_down`, which is that check's story. It was not run without the fix.
-To close the rest, the metadata would have to record what was given up, so that a returning copy sets it aside. That was not tried.
+Now no record is given up until the metadata says so, and from then on no copy serves it (`replication/src/skips.rs`). The leader asks for a *skip*, which names the offsets and their epochs, and the controller grants it only while the
+setting is in force. Only then does the leader put empty batches there. A copy that still has the records keeps them on its disk, and its readers get an empty batch too.
+The leader asks for none while its disk refuses to read the bytes, since they may be sound.
+
+`a_record_that_was_given_up_stays_so_when_a_move_is_cancelled` and `…_when_a_disk_is_mounted_late` failed without this. They are scripts of `damage`, as is `records_are_not_given_up_while_their_disk_only_refuses_to_read_them`,
+which guards what held before. No seed gives up a record, and this was not run on real processes.
+
+We chose not to make the returning copy cut its log. It may be in sync on record, and be elected before it has followed anybody.
+
+**Limits.** A copy that returns is not searched for what was given up: the records stay hidden, and go with it if it is moved away. In a compacted topic such a copy may have dropped an older value of the same key, which the
+others serve. Records that an earlier version gave up have no skip, and a skip is forgotten if the metadata is rolled back past it.
+
+**Cost.** A partition's lineage keeps each skip for as long as the topic exists, and brokers have a new request to the controller. Every read for a client looks the lineage up, which was not measured.

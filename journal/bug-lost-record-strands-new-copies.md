@@ -11,6 +11,9 @@ Followers get the empty batches like any others. While it is set, the alarm does
 
 We did not make it automatic. Reads that fail for a quarter of a minute look like a loss too. A new copy would then be built without those records, and a move would delete the old one, which was sound all along.
 
+We looked at it again when [what is given up](bug-given-up-record-returns.md) went into the metadata, and wrote no code. A new copy could be built with a hole, at which its readers get an error. It would then have to keep that hole across
+restarts, fill it if the leader's reads come back, and stop any move from deleting the first copy. Damage is today only a finding in memory, so all three would be new.
+
 Tests: the scripts `writes_go_on_when_one_disk_is_wiped_and_the_other_is_damaged_once_the_record_is_given_up`, also for the very last record, and `a_move_that_waits_for_a_dead_copy_ends_once_the_record_is_given_up`.
 The first is the script that was expected to fail, with the override added. The wait is meant, but writes do stop, so the story without the override is kept as an expected failure.
 

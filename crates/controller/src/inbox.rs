@@ -98,6 +98,7 @@ impl Inbox {
             Request::ReportInheritance(news) => news.len(),
             Request::ReportLogs(reports) => reports.len(),
             Request::ReportDamage(damaged) => damaged.len(),
+            Request::GiveUp(lost) => lost.len(),
             Request::ReportVerified(verified) => verified.len(),
             Request::ReportDeletions(report) => report.topics.len(),
             Request::ReleaseIps(removed) => removed.len(),

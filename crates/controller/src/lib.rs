@@ -200,6 +200,7 @@ impl Controller {
                 Request::ReportVerified(verified) => {
                     reassignment::hear_verified(&mut draft, from.id, &verified)
                 }
+                Request::GiveUp(lost) => losses::give_up(&mut draft, from.id, lost),
                 Request::ReportUnreadable(found) => losses::hear_unreadable(&mut draft, from.id, found),
                 Request::ReportDeletions(report) => deletions.push((from.id, report)),
                 Request::ReportSetAside(files) => losses::hear_set_aside(&mut draft, from.id, files),

@@ -1,7 +1,7 @@
 //! Alarms about records that brokers have set aside or cannot read, and an operator's acknowledgement of any loss.
 
-use shoal_base::BrokerId;
-use shoal_metadata::{Record, SetAside, Unreadable};
+use shoal_base::{BrokerId, LeaderEpoch, PartitionId};
+use shoal_metadata::{Record, SetAside, Skip, Unreadable};
 
 use crate::draft::Draft;
 use crate::words;
@@ -54,6 +54,24 @@ pub fn hear_unreadable(draft: &mut Draft, broker: BrokerId, found: Unreadable) {
         }
     }
     draft.push(Record::UnreadableChanged(broker, Box::new(found)));
+}
+
+/// The leader may have gone by a setting that the operator has since taken back.
+pub fn give_up(draft: &mut Draft, leader: BrokerId, lost: Vec<(PartitionId, LeaderEpoch, Skip)>) {
+    for (id, epoch, skip) in lost {
+        let image = draft.image();
+        if image.partition(id).is_some_and(|it| it.leader == Some(leader) && it.epoch == epoch)
+            && image.topic(id.topic).is_some_and(|topic| topic.config.skips_unreadable)
+            && !image.skips(id).iter().any(|known| known.covers(&skip))
+        {
+            let (name, offsets) = (words::partitions(image, &[id]), &skip.offsets);
+            draft.note(format!("{name} is given up from offset {} until {}", offsets.start, offsets.end));
+            draft.edit_lineage(id, |lineage| {
+                lineage.skips.retain(|known| !skip.covers(known));
+                lineage.skips.push(skip);
+            });
+        }
+    }
 }
 
 pub fn acknowledge(draft: &mut Draft, through: u64) {

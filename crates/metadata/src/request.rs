@@ -15,7 +15,7 @@ use smallvec::SmallVec;
 
 use crate::{
     Acl, AclFilter, Claim, ClockState, DeletionReport, Floor, Image, Inheritance, QuotaEntity, QuotaKey,
-    Registration, SetAside, Standing, Unreadable,
+    Registration, SetAside, Skip, Standing, Unreadable,
 };
 
 /// All but `Register`, `Claim`, the echoes and `ReleaseIps` count only from the sender's current incarnation.
@@ -75,6 +75,8 @@ pub enum Request {
     ReportDropped(Vec<(PartitionId, LeaderEpoch)>),
     /// The sender leads these in these epochs, and has this much from before a take-over.
     ReportInheritance(Vec<(PartitionId, LeaderEpoch, Inheritance)>),
+    /// The sender leads these in these epochs, and no copy can read these records.
+    GiveUp(Vec<(PartitionId, LeaderEpoch, Skip)>),
 }
 
 impl Request {

@@ -12,7 +12,7 @@ use shoal_base::{BrokerId, Incarnation, Lag, LeaderEpoch, PartitionId, TopicId, 
 use shoal_metadata::{
     Acl, BrokerHealth, Budget, ClockState, Delta, Duty, Endpoint, EntityName, Event, FloatingIp, Floor,
     Image, Lineage, NameHold, Operation, Partition, QuotaEntity, Record, Registration, ResourceKind, Rule,
-    SetAside, Settings, TopicConfig, Unreadable,
+    SetAside, Settings, Skip, TopicConfig, Unreadable,
 };
 use uuid::Uuid;
 
@@ -47,6 +47,7 @@ fn one_of_each_kind() -> Vec<Record> {
     let mut lineage = Lineage::default();
     lineage.add_election(LeaderEpoch(15), 16, &[broker]);
     lineage.add_removal(broker, LeaderEpoch(17));
+    lineage.skips.push(Skip { offsets: 32..33, epochs: LeaderEpoch(15)..=LeaderEpoch(17) });
     let set_aside =
         SetAside { committed_files: 1, unconfirmed_files: 18, newest_committed: Some("file".into()) };
     let health = BrokerHealth {
@@ -138,7 +139,7 @@ fn records_and_images_keep_their_bytes() {
         kind 14: 17ed6828
         kind 15: dfa27fca
         kind 16: 8eecfd8d
-        kind 17: 309c359c
+        kind 17: 1597b44e
         kind 18: 1e6ff861
         kind 19: 8ce5ba37
         kind 20: 802ee78f
@@ -155,7 +156,7 @@ fn records_and_images_keep_their_bytes() {
         kind 31: 820e780d
         kind 32: 6fd1e427
         kind 33: 7c737c50
-        image: ba732abc
+        image: 5f91557c
     "#]]
     .assert_eq(&checksums);
 }

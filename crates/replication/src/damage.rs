@@ -16,6 +16,7 @@ use crate::Replicas;
 use crate::context::{Asked, Context};
 use crate::message::{Mending, Message, Session};
 use crate::patience::ASK_AGAIN;
+use crate::review::Asks;
 use crate::role::Role;
 
 /// Patches take no credit on their link, so only a few are asked for at a time.
@@ -35,6 +36,7 @@ const MOST_VAIN_YIELDS: u32 = 3;
 #[derive(Default)]
 pub struct Damage {
     asked: Asked,
+    asked_to_skip: Asked,
     /// When we last led with records that we cannot pass on, so that we must lose the next election.
     stranding_at: Option<Moment>,
     is_yielding_an_election: bool,
@@ -77,10 +79,6 @@ impl Damage {
 }
 
 impl Context {
-    fn skips_unreadable(&self, id: PartitionId) -> bool {
-        self.image.topic(id.topic).is_some_and(|topic| topic.config.skips_unreadable)
-    }
-
     /// Whether the log lacks anything that another copy may have. What has raised an alarm does not count against it.
     pub fn needs_mending(&self, id: PartitionId) -> bool {
         let is_lost = |ours: &Range<Offset>| {
@@ -102,8 +100,8 @@ impl Role {
 }
 
 impl Replicas {
-    /// Adds the partitions whose damage the controller should hear of now.
-    pub(crate) fn review_damage(&mut self, to_report: &mut Vec<PartitionId>) {
+    /// Adds what the controller should hear of now.
+    pub(crate) fn review_damage(&mut self, asks: &mut Asks) {
         let cx = &mut self.cx;
         self.damaged.retain(|&id, _| cx.store.log(id).is_some_and(|log| log.is_damaged()));
         for (&id, damage) in &mut self.damaged {
@@ -113,6 +111,10 @@ impl Replicas {
                     damage.vain_yields += u32::from(std::mem::take(&mut damage.is_yielding_an_election));
                     if has_lasted && damage.vain_yields < MOST_VAIN_YIELDS && leader.strands_a_suspect(cx) {
                         damage.stranding_at = Some(cx.now.at);
+                    }
+                    let wanted = cx.wanted_skips(id);
+                    if !wanted.is_empty() && damage.asked_to_skip.again(cx) {
+                        asks.skips.extend(wanted.into_iter().map(|skip| (id, leader.epoch, skip)));
                     }
                 }
                 Some(Role::Leaderless { .. }) => damage.is_yielding_an_election |= damage.yields(cx.now.at),
@@ -132,7 +134,7 @@ impl Replicas {
                 && (damage.yields(cx.now.at) || !others.is_empty())
                 && damage.asked.again(cx)
             {
-                to_report.push(id);
+                asks.damage.push(id);
             }
         }
         self.ask_for_patches();
@@ -150,12 +152,15 @@ impl Replicas {
                 (damage.turn, damage.late_answers) =
                     (damage.turn + 1, MOST_DOUBLINGS.min(damage.late_answers + 1));
             }
+            // Followers get the leader's empty batches as a patch.
+            let leads = matches!(self.roles.get(&id), Some(Role::Leader(_)));
+            let given_up = if leads { cx.given_up_damage(id) } else { Vec::new() };
+            if !given_up.is_empty() {
+                cx.store.step_over(now, id, &given_up, true);
+            }
             let lost = Vec::from_iter(cx.image.lost_offsets(id).cloned());
             if !lost.is_empty() {
-                // Followers get the leader's empty batches as a patch, so that they give up no more than it has.
-                let given_up =
-                    cx.skips_unreadable(id) && matches!(self.roles.get(&id), Some(Role::Leader(_)));
-                cx.store.step_over(now, id, &lost, given_up);
+                cx.store.step_over(now, id, &lost, false);
             }
             let sources = self.roles.get(&id).map(Role::matched_sessions).unwrap_or_default();
             if awaited >= MOST_AWAITED || sources.is_empty() {
@@ -226,7 +231,7 @@ impl Replicas {
                 |old: &Range<Offset>| log.damage().any(|it| it.start < old.end && old.start < it.end);
             found.lost.extend(reported.lost.iter().filter(|(of, old)| *of == id && is_damaged(old)).cloned());
             if damage.is_old(cx.now.at) && damage.is_confirmed(log) && partition.leader == Some(cx.me.id) {
-                // One that is to stay would come back with the records, and then differ from the others for good.
+                // One that is to stay may come back with the records, so they are not given up without it.
                 let is_written_off = |it: &Replica| {
                     cx.skips_unreadable(id) && it.motion == Motion::Leaving && !cx.image.is_live(it.broker)
                 };

@@ -34,6 +34,7 @@ mod review;
 mod role;
 mod safekeeping;
 mod serve;
+mod skips;
 mod sounding;
 mod stride;
 mod usage;

@@ -2,7 +2,7 @@
 //! looks at just those partitions, and gathers what they need from the controller into a few requests.
 
 use shoal_base::{LeaderEpoch, PartitionId};
-use shoal_metadata::{Floor, InSyncProposal, LogReport, Request};
+use shoal_metadata::{Floor, InSyncProposal, LogReport, Request, Skip};
 use shoal_storage::Log;
 
 use crate::Replicas;
@@ -18,7 +18,8 @@ pub struct Asks {
     pub floors: Vec<(PartitionId, LeaderEpoch, Floor)>,
     pub needs_echo: bool,
     reports: Vec<LogReport>,
-    damage: Vec<PartitionId>,
+    pub damage: Vec<PartitionId>,
+    pub skips: Vec<(PartitionId, LeaderEpoch, Skip)>,
     verified: Vec<(PartitionId, u32)>,
 }
 
@@ -34,6 +35,7 @@ impl Asks {
             any(self.floors, Request::RaiseFloors),
             any(self.reports, Request::ReportLogs),
             any(self.damage, Request::ReportDamage),
+            any(self.skips, Request::GiveUp),
             any(self.verified, Request::ReportVerified),
         ];
         requests.into_iter().flatten()
@@ -75,7 +77,7 @@ impl Replicas {
         watched.dedup();
         watched.retain(|&id| self.review_partition(id, &mut asks));
         self.cx.watched.append(&mut watched);
-        self.review_damage(&mut asks.damage);
+        self.review_damage(&mut asks);
         self.review_verifications(&mut asks.verified);
         self.report_deletions(outputs);
         self.ask_for_echo(asks.needs_echo, outputs);

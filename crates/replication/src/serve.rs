@@ -132,7 +132,8 @@ impl Replicas {
         max_bytes: usize,
     ) -> Result<Option<Vec<Batch>>, Refusal> {
         let high_watermark = self.leading(id)?.high_watermark;
-        let batches = found(self.cx.store.read(id, from, high_watermark, max_bytes))?;
+        let mut batches = found(self.cx.store.read(id, from, high_watermark, max_bytes))?;
+        self.cx.hide_skipped(id, batches.iter_mut().flatten());
         if let Some((batches, Role::Leader(leader))) = batches.as_ref().zip(self.roles.get_mut(&id)) {
             leader.usage.count_read(batches.iter().map(|batch| batch.len()).sum());
         }
@@ -142,7 +143,9 @@ impl Replicas {
     /// The first such batch with a record of this time or later. `None` while it loads.
     pub fn find_time(&mut self, id: PartitionId, unix_ms: i64) -> Result<Option<Option<Batch>>, Refusal> {
         let high_watermark = self.leading(id)?.high_watermark;
-        found(self.cx.store.find_time(id, unix_ms, high_watermark))
+        let mut batch = found(self.cx.store.find_time(id, unix_ms, high_watermark))?;
+        self.cx.hide_skipped(id, batch.iter_mut().flatten());
+        Ok(batch)
     }
 
     /// Where to send a client, by the newest word that we have. Never a broker that would refuse it.

@@ -14,6 +14,7 @@ use shoal_base::{BrokerId, LeaderEpoch, Offset};
 
 use self::recovery::Recovery;
 pub use self::recovery::{Inheritance, Past, Prefix};
+use crate::Skip;
 
 const RECOVERIES_KEPT: usize = 8;
 const REMOVALS_KEPT: usize = 8;
@@ -33,6 +34,8 @@ pub struct Lineage {
     removals: Vec<Removal>,
     /// Where the latest move began, if it has been redirected so that its replicas no longer show that.
     pub origin: Option<Vec<BrokerId>>,
+    /// None covers another.
+    pub skips: Vec<Skip>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

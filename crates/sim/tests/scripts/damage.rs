@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use shoal_base::BrokerId;
+use shoal_base::{Batch, BrokerId, Offset};
 use shoal_metadata::Standing;
 use shoal_sim::{Drive, HANG, JobKind, Producer, Setup, Sim, TopicPartition, ms, secs};
 
@@ -480,9 +480,30 @@ fn no_record_is_given_up_while_a_copy_that_stays_is_down() {
     });
 }
 
-/// See `journal/bug-given-up-record-returns.md`.
+/// The offsets of the records that this broker serves.
+async fn served_by(sim: &Sim, broker: BrokerId, partition: &TopicPartition) -> Vec<Offset> {
+    let (mut from, mut served) = (0, Vec::new());
+    while from < sim.log_of(broker, partition).unwrap().committed {
+        let mut records = sim.fetch_at(broker, partition, from).await.unwrap().records.unwrap_or_default();
+        while let Ok(batch) = Batch::split_from(&mut records) {
+            from = batch.header().end_offset();
+            served.extend((batch.header().base_offset()..).take(batch.header().record_count() as usize));
+        }
+    }
+    served
+}
+
+/// B has come back with the record that A has given up.
+async fn assert_both_serve_the_same(sim: &Sim, partition: &TopicPartition) {
+    sim.sleep(FOR_GOOD).await;
+    assert_eq!([A, B].map(|broker| sim.records_on_disk(broker, partition)), [100, 101]);
+    let of_a = served_by(sim, A, partition).await;
+    sim.crash(A);
+    sim.expect(FAILOVER, "B leads", || leader_in(&sim.image_of(B).unwrap(), partition) == Some(B)).await;
+    assert!(of_a.len() == 100 && of_a == served_by(sim, B, partition).await, "the copies differ");
+}
+
 #[test]
-#[should_panic(expected = "the copies differ")]
 fn a_record_that_was_given_up_stays_so_when_a_move_is_cancelled() {
     apart(async |sim| {
         let partition = give_up_without_b(sim, &[A, C]).await;
@@ -493,8 +514,39 @@ fn a_record_that_was_given_up_stays_so_when_a_move_is_cancelled() {
         sim.crash(C);
         sim.reassign_at(A, &partition, None).await.unwrap();
         sim.heal();
+        assert_both_serve_the_same(sim, &partition).await;
+    });
+}
+
+#[test]
+fn a_record_that_was_given_up_stays_so_when_a_disk_is_mounted_late() {
+    apart(async |sim| {
+        let (partition, _) = on_disk(sim, &[A, B]).await;
+        sim.crash(B);
+        let backup = sim.copy_disks(B);
+        sim.wipe(B, &[Drive::Logs]);
+        flip(sim, A, 1000);
+        sim.start(B);
+        await_alarm(sim).await;
+        give_up(sim, &partition, A).await;
+        await_mending(sim, &partition, &[A, B]).await;
+        sim.configure_topic("t", &[("unclean.record.skip.enable", "false".to_owned())]).await;
+        sim.restore(&backup, &[Drive::Logs]);
+        sim.start(B);
+        assert_both_serve_the_same(sim, &partition).await;
+    });
+}
+
+#[test]
+fn records_are_not_given_up_while_their_disk_only_refuses_to_read_them() {
+    apart(async |sim| {
+        let (partition, _) = on_disk(sim, &[A]).await;
+        sim.configure_topic("t", &[("unclean.record.skip.enable", "true".to_owned())]).await;
+        sim.fail_reads(A, EIO);
+        await_alarm(sim).await;
         sim.sleep(FOR_GOOD).await;
-        let [of_a, of_b] = [A, B].map(|broker| sim.records_on_disk(broker, &partition));
-        assert_eq!(of_a, of_b, "the copies differ");
+        sim.heal();
+        sim.expect(FOUND, "all can be read again", || sim.damage_of(A, &partition).is_empty()).await;
+        assert_eq!(served_by(sim, A, &partition).await.len(), 101);
     });
 }

@@ -32,6 +32,8 @@ pub(super) struct Mending {
     in_flight: bool,
     /// Damaged files that have been replaced, but to which a start would go back until a checkpoint says so.
     unsaved: Vec<FileId>,
+    /// The damage whose last read the disk has refused.
+    refused: Vec<(PartitionId, Range<Offset>)>,
     /// `None` while no log is damaged.
     test_at: Option<Moment>,
     /// Zero after any change, which the next poll answers with the shortest pause.
@@ -143,6 +145,11 @@ impl Store {
         }
     }
 
+    /// Whether the disk has refused the last read of any of these damaged offsets, whose bytes may then be sound.
+    pub fn is_refused(&self, id: PartitionId, offsets: &Range<Offset>) -> bool {
+        self.mending.refused.iter().any(|(of, refused)| *of == id && overlap(refused, offsets))
+    }
+
     pub(super) fn has_unsaved_mend(&self, id: PartitionId) -> bool {
         self.mending.unsaved.iter().any(|file| file.partition == id)
     }
@@ -160,6 +167,9 @@ impl Store {
     pub(super) fn note_damage(&mut self, file: FileId, flaw: Flaw) {
         let Some(log) = self.logs.get_mut(&file.partition) else { return };
         let (was_damaged, Range { start, end }) = (log.is_damaged(), flaw.offsets);
+        let refused = &mut self.mending.refused;
+        refused.retain(|(of, known)| !(*of == file.partition && overlap(known, &(start..end))));
+        refused.extend(flaw.error.is_some().then_some((file.partition, start..end)));
         if log.note_damage(file, start..end) {
             let why = flaw.error.map_or(String::new(), |error| format!(": {error}"));
             tracing::error!("{} is damaged or missing from offset {start} until {end}{why}", file.log_name());
@@ -194,6 +204,7 @@ impl Store {
         mending.tests += usize::from(is_due);
         let in_turn = |log: &Log| log.damage().nth(mending.tests.checked_rem(log.damage().count())?);
         let places: Vec<_> = self.logs.iter().filter_map(|(&id, log)| Some((id, in_turn(log)?))).collect();
+        mending.refused.retain(|(of, _)| places.iter().any(|(id, _)| id == of));
         mending.test_at = (!places.is_empty()).then_some(now + mending.pause);
         for (id, damage) in places.into_iter().filter(|_| is_due) {
             self.test_damage_at(id, damage.start);
@@ -324,6 +335,10 @@ impl Store {
         self.sweep.touched = true;
         self.forget_past(id);
     }
+}
+
+fn overlap(one: &Range<Offset>, other: &Range<Offset>) -> bool {
+    one.start < other.end && other.start < one.end
 }
 
 /// An empty batch at the last of these offsets in each epoch, so that a replica that is built from them learns every epoch

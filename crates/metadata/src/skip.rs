@@ -1,0 +1,38 @@
+//! Records that an operator has given up, because no copy could read them.
+//!
+//! A copy that was away may come back with them. Readers have passed those offsets by then, so it serves them no more
+//! than the others do.
+
+use std::ops::{Range, RangeInclusive};
+
+use serde::{Deserialize, Serialize};
+use shoal_base::{BatchHeader, LeaderEpoch, Offset, PartitionId};
+
+use crate::Image;
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Skip {
+    pub offsets: Range<Offset>,
+    /// Those that the records were written in. After a loss, others may lie at the same offsets.
+    pub epochs: RangeInclusive<LeaderEpoch>,
+}
+
+impl Skip {
+    pub fn covers(&self, other: &Self) -> bool {
+        [self.offsets.start, other.offsets.start, other.offsets.end, self.offsets.end].is_sorted()
+            && self.epochs.contains(other.epochs.start())
+            && self.epochs.contains(other.epochs.end())
+    }
+
+    pub fn hides(&self, batch: BatchHeader<'_>) -> bool {
+        self.offsets.start < batch.end_offset()
+            && batch.base_offset() < self.offsets.end
+            && self.epochs.contains(&batch.leader_epoch())
+    }
+}
+
+impl Image {
+    pub fn skips(&self, id: PartitionId) -> &[Skip] {
+        self.lineage(id).map_or(&[], |lineage| &lineage.skips)
+    }
+}
