@@ -2,20 +2,22 @@
 
 **Status:** partly fixed. **Kind:** D.
 
-**What is left:** Whoever sees the brokers' traffic can test guesses of the cluster's secret, with or without TLS. Make it random, with `openssl rand -hex 16`. And since SCRAM guesses are slowed, a guesser that has a user's name and address can keep its new logins out. `a_recorded_letter_confirms_no_guess_of_the_secret` is expected to fail. `login::a_scram_guesser_behind_the_same_proxy_does_not_keep_its_victim_out` is expected to fail.
+**What is left:** Whoever sees the brokers' traffic can test guesses of the cluster's secret, with or without TLS. Make it random, with `openssl rand -hex 16`. A guesser with thousands of connections, or at an address from which its victim has logged in, still gets thousands of SCRAM guesses a second. Use long random passwords. `a_recorded_letter_confirms_no_guess_of_the_secret` is expected to fail. `login::a_scram_guesser_gains_nothing_by_more_connections` is expected to fail.
 
 ## SCRAM guesses
 
 A broker judged proofs as fast as they came. Now a network that has given a wrong proof for a user in the last minute is told further verdicts for that user only in its turn, and all such networks rest together for
 50 ms after each wrong one (`api/src/security/proof_verdicts.rs`). A right proof waits too, or silence would be an answer. No other user and no other network waits.
 
-A fleet that has missed a change of password looks like a guesser, since no two proofs are alike. So for an hour the rest is 1 ms at the addresses where the change ended a connection.
+No verdict waits for over 3 s, or for over 100 ms where that user has logged in since the broker started. So a guess beyond the 20 a second costs a connection for that long. The 16,384 places for strangers then
+allow about 5,500 a second at each broker, and at a familiar address little is slowed. Each address also gets one guess a minute for each user without waiting.
 
-The tests are `scram_guesses_are_checked_slowly` and the three after it in `api/tests/api/login.rs`. All failed with the turns taken out.
+**A first version** had no longest wait, and held every guesser to 20 a second. A stranger behind the same proxy could then keep a named user out with 200 connections, and so could a fleet that had missed a change of password. An independent check
+judged that the worse bug. The two cannot both be closed: until the verdict, a user and a guesser with its name and address differ in nothing, so a limit of R a second makes the user wait for C/R behind C connections.
 
-**Cost.** Behind a shared proxy, a stranger with over 200 connections keeps out new logins of a user whose name it knows. So can guessers at 200 addresses, for a minute after that user mistypes.
-No limit on guesses avoids the first: until the verdict the two differ in nothing, so they get turns alike. PLAIN has long paid the same. Each address still gets one guess a minute for each user outside the 20 a second,
-every broker counts for itself, and whoever was logged in with a leaked password gets 1,000 a second at the new one for that hour. A broker that restarts forgets whom it ousted.
+The tests are `scram_guesses_are_checked_slowly` and the two after it in `api/tests/api/login.rs`, which failed with the turns taken out, and `a_scram_guesser_behind_the_same_proxy_…`. The first version kept its user out.
+
+**Cost.** Beside guessers that use its name, a user's first login from an address may take 3 s longer, if they share that address or it has just mistyped. Later ones may take 100 ms longer.
 
 ## Salts
 

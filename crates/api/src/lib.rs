@@ -203,7 +203,7 @@ impl Api {
 
     /// To be called once `replicas` has the new image.
     pub fn handle_image(&mut self, now: Now, delta: &Delta, replicas: &Replicas) {
-        self.logins.handle_image(now, replicas.image(), &mut self.connections, |it| self.errands.has(it));
+        self.logins.handle_image(replicas.image(), &mut self.connections, |it| self.errands.has(it));
         self.propose_decoy_key();
         self.connections.throttles.handle_quotas(replicas.image().quotas());
         self.registered = true;

@@ -125,7 +125,6 @@ impl Logins {
     /// Whoever awaits the controller may have changed its own password, and is told the outcome first.
     pub fn handle_image(
         &mut self,
-        now: Now,
         image: &Image,
         connections: &mut Connections,
         awaits_controller: impl Fn(ConnectionId) -> bool,
@@ -134,18 +133,13 @@ impl Logins {
             && !mem::replace(&mut self.access, image.access().clone()).has_same_users(image.access())
         {
             self.decoys = Some(passwords.decoys(image.access()));
-            let mut ousted = Vec::new();
-            for (connection, claim) in
-                self.proven.extract_if(.., |_, claim| !passwords.still_holds(image, claim))
+            for (connection, _) in self.proven.extract_if(.., |_, claim| !passwords.still_holds(image, claim))
             {
-                let user = passwords.entropy.fingerprint_of_user(&claim.user);
-                ousted.extend(connections.origin(connection).map(|it| (user, Network::of(it.address.ip()))));
                 match awaits_controller(connection) {
                     true => connections.revoke(connection),
                     false => connections.hang_up(connection, "its user's password was changed or deleted"),
                 }
             }
-            self.proofs.expect_old_passwords(now.at, ousted);
         }
         if !self.policy.authenticates()
             && image.access().has_acls()

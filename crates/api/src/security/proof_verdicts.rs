@@ -3,6 +3,9 @@
 //! A network that has lately given a wrong proof for a user is told further verdicts for that user only in its turn. That
 //! holds for right proofs too, or silence would be an answer. All such networks rest together after each wrong one. No
 //! other user waits for them, and no other network. A user that does not exist is treated like any other.
+//!
+//! Behind a proxy, a user and its guesser differ in nothing until the verdict. So no verdict waits for long, or the guesser
+//! could keep the user out. Beyond the turns, each guess thus costs a connection for the longest wait.
 
 use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet};
@@ -10,15 +13,17 @@ use std::ops::Bound::{Excluded, Unbounded};
 use std::time::Duration;
 
 use shoal_auth::Fingerprint;
-use shoal_base::{Guessers, Moment, Network};
+use shoal_base::{Guessers, Moment, Network, earliest};
 
 use crate::ConnectionId;
+use crate::alarms::Alarms;
 
 const REST_AFTER_WRONG: Duration = Duration::from_millis(50);
-/// Where a user was logged in when its password changed, a whole fleet may go on trying the old one. No two of its
-/// proofs are alike, so they cannot be told from guesses. For a while they pass faster, or they would keep out the new one.
-const REST_AFTER_STALE: Duration = Duration::from_millis(1);
-const STALE_FOR: Duration = Duration::from_secs(3600);
+/// It leaves a login most of its time.
+const LONGEST_WAIT: Duration = Duration::from_secs(3);
+/// Where the user has logged in before. A whole fleet there may have missed a change of its password.
+const LONGEST_WAIT_IF_FAMILIAR: Duration = Duration::from_millis(100);
+const MOST_FAMILIAR: usize = 1 << 16;
 
 /// A fingerprint stands for the user, so that long names take no room.
 type Attempt = (Fingerprint, Network);
@@ -44,12 +49,14 @@ impl Line {
 #[derive(Default)]
 pub(super) struct ProofVerdicts {
     guessers: Guessers<Attempt>,
-    /// Until when each is expected to come with an old password.
-    stale: BTreeMap<Attempt, Moment>,
+    /// Those that have given a right proof.
+    familiar: BTreeSet<Attempt>,
     /// A user has a line exactly while it rests.
     lines: BTreeMap<Fingerprint, Line>,
     rests: BTreeSet<(Moment, Fingerprint)>,
-    waiting: BTreeMap<ConnectionId, Attempt>,
+    /// Each with the end of its longest wait.
+    waiting: BTreeMap<ConnectionId, (Attempt, Moment)>,
+    ends_of_waits: Alarms,
     /// Those that may be told.
     due: Vec<ConnectionId>,
 }
@@ -60,26 +67,17 @@ impl ProofVerdicts {
         let (user, network) = attempt;
         if let Some(line) = self.lines.get_mut(&user).filter(|_| self.guessers.contains(now, attempt)) {
             line.waiting.insert((network, connection), is_right);
-            self.waiting.insert(connection, attempt);
+            let wait = if self.familiar.contains(&attempt) { LONGEST_WAIT_IF_FAMILIAR } else { LONGEST_WAIT };
+            self.waiting.insert(connection, (attempt, now + wait));
+            self.ends_of_waits.set(now + wait, connection);
             return false;
         }
-        if !is_right {
-            self.note_wrong(now, attempt, Line::default());
-        }
+        self.note_told(now, attempt, is_right);
         true
     }
 
-    /// These have been hung up on because their passwords changed.
-    pub fn expect_old_passwords(&mut self, now: Moment, attempts: impl IntoIterator<Item = Attempt>) {
-        self.stale.retain(|_, until| now < *until);
-        self.stale.extend(attempts.into_iter().map(|attempt| (attempt, now + STALE_FOR)));
-    }
-
     pub fn forget(&mut self, connection: ConnectionId) {
-        if let Some((user, network)) = self.waiting.remove(&connection) {
-            let line = self.lines.get_mut(&user).expect("whoever waits is in a line");
-            line.waiting.remove(&(network, connection));
-        }
+        self.withdraw(connection);
     }
 
     pub fn next_due(&mut self, now: Moment) -> Option<ConnectionId> {
@@ -87,28 +85,53 @@ impl ProofVerdicts {
             self.rests.pop_first();
             let mut line = self.lines.remove(&user).expect("a user that rests has a line");
             while let Some(((network, connection), is_right)) = line.pop() {
-                self.waiting.remove(&connection);
+                self.end_wait(connection);
                 self.due.push(connection);
+                self.note_told(now, (user, network), is_right);
                 if !is_right {
-                    self.note_wrong(now, (user, network), line);
+                    self.lines.insert(user, line);
                     break;
                 }
             }
+        }
+        while let Some(connection) = self.ends_of_waits.take_due(now) {
+            let (attempt, is_right) = self.withdraw(connection).expect("a wait ends once");
+            self.due.push(connection);
+            self.note_told(now, attempt, is_right);
         }
         self.due.pop()
     }
 
     pub fn deadline(&self) -> Option<Moment> {
-        self.rests.first().map(|&(until, _)| until)
+        earliest([self.rests.first().map(|&(until, _)| until), self.ends_of_waits.next()])
     }
 
-    /// The user begins a rest with this line, unless it rests already.
-    fn note_wrong(&mut self, now: Moment, attempt @ (user, _): Attempt, line: Line) {
+    fn end_wait(&mut self, connection: ConnectionId) -> Option<Attempt> {
+        let (attempt, until) = self.waiting.remove(&connection)?;
+        self.ends_of_waits.cancel(until, connection);
+        Some(attempt)
+    }
+
+    /// Takes it out of its line, and gives whether its proof is right.
+    fn withdraw(&mut self, connection: ConnectionId) -> Option<(Attempt, bool)> {
+        let attempt @ (user, network) = self.end_wait(connection)?;
+        let is_right = self.lines.get_mut(&user).and_then(|line| line.waiting.remove(&(network, connection)));
+        Some((attempt, is_right.expect("whoever waits is in a line")))
+    }
+
+    /// After a wrong proof the user begins a rest, unless it rests already.
+    fn note_told(&mut self, now: Moment, attempt @ (user, _): Attempt, is_right: bool) {
+        if is_right {
+            if self.familiar.len() == MOST_FAMILIAR {
+                self.familiar.clear();
+            }
+            self.familiar.insert(attempt);
+            return;
+        }
         self.guessers.add(now, attempt);
         if let Entry::Vacant(place) = self.lines.entry(user) {
-            let is_stale = self.stale.get(&attempt).is_some_and(|&until| now < until);
-            self.rests.insert((now + if is_stale { REST_AFTER_STALE } else { REST_AFTER_WRONG }, user));
-            place.insert(line);
+            self.rests.insert((now + REST_AFTER_WRONG, user));
+            place.insert(Line::default());
         }
     }
 }

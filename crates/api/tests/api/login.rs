@@ -1,7 +1,6 @@
 //! How strangers log in, and what they can cost meanwhile.
 
 use std::num::NonZero;
-use std::time::Duration;
 
 use bytes::Bytes;
 use shoal_auth::scram::Opening;
@@ -342,30 +341,25 @@ fn a_scram_guesser_learns_nothing_from_silence_and_a_crowd_with_the_right_passwo
 }
 
 #[test]
-fn a_fleet_that_has_missed_a_change_of_password_does_not_keep_out_the_new_one_for_an_hour() {
+fn a_scram_guesser_behind_the_same_proxy_delays_its_victim_for_three_seconds_and_only_once() {
     let mut cluster = Cluster::locked(1);
-    cluster.set_password("ann", Hash::Sha256, "old");
-    cluster.scram(Hash::Sha256, "ann", "old");
-    cluster.set_password("ann", Hash::Sha256, "new");
-    for expected in [Some(0), None] {
-        (0..50).for_each(|_| _ = cluster.offer_proof(1, "ann", "old"));
-        let honest = cluster.offer_proof(1, "ann", "new");
-        cluster.wait(500);
-        assert_eq!(cluster.verdict(honest), expected);
-        cluster.now.at = cluster.now.at + Duration::from_secs(3600);
-        cluster.settle();
+    for longest_ms in [3000, 100] {
+        (0..210).for_each(|_| _ = cluster.offer_proof(1, "admin", "wrong"));
+        let honest = cluster.offer_proof(1, "admin", ADMIN_PASSWORD);
+        cluster.wait(longest_ms);
+        assert_eq!(cluster.verdict(honest), Some(0));
     }
 }
 
 /// See `journal/bug-guessing-not-slowed.md`.
 #[test]
-#[should_panic(expected = "a guesser with its address and its name keeps a user out")]
-fn a_scram_guesser_behind_the_same_proxy_does_not_keep_its_victim_out() {
+#[should_panic(expected = "many connections buy many guesses")]
+fn a_scram_guesser_gains_nothing_by_more_connections() {
     let mut cluster = Cluster::locked(1);
-    (0..210).for_each(|_| _ = cluster.offer_proof(1, "admin", "wrong"));
-    let honest = cluster.offer_proof(1, "admin", ADMIN_PASSWORD);
-    cluster.wait(10_000);
-    assert!(cluster.verdict(honest) == Some(0), "a guesser with its address and its name keeps a user out");
+    let guessers = Vec::from_iter((0..100).map(|_| cluster.offer_proof(1, "admin", "wrong")));
+    cluster.wait(3000);
+    let told = guessers.into_iter().filter_map(|client| cluster.verdict(client));
+    assert!(told.count() <= 61, "many connections buy many guesses");
 }
 
 #[test]

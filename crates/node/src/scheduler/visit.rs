@@ -113,7 +113,6 @@ impl<S: Socket> Scheduler<S> {
                 Some(Incoming::Request(request)) => {
                     let is_dear = request.decoded_memory() >= MANY_FIELDS;
                     let debt = if is_dear { self.long_visits.debt(now) } else { Duration::ZERO };
-                    mark!("node: a request of many fields waits for the long visits of others", if !debt.is_zero());
                     let delay = if debt.is_zero() { driver.delay(connection.id, &request) } else { debt };
                     connection.muted_until = now + delay;
                     if delay.is_zero() && self.admit(now, key, &request, is_called) {

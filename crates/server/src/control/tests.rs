@@ -11,7 +11,7 @@ use shoal_node::{ControlInput, DataInput, Knock};
 use super::{PeerPort, Peers, Reception};
 use crate::events::Reactor;
 use crate::mail::DataMail;
-use crate::net::{Lend, Scratch};
+use crate::net::{Lend, Port, Scratch};
 use crate::peer::{Arrival, Channels};
 use crate::{Secret, clock};
 
@@ -149,6 +149,15 @@ fn a_knock_tells_a_stalled_broker_from_a_dead_one_and_leaves_nothing_behind() {
     assert!(stalled.heard.is_empty() && a.peers.deadline().is_none());
 }
 
+/// Strangers connect until the kernel ignores one. Nobody may accept meanwhile.
+fn fill_queue(port: &Port) -> Vec<TcpStream> {
+    port.shorten_queue();
+    let first = TcpStream::connect(port.address).unwrap();
+    let more =
+        std::iter::from_fn(|| TcpStream::connect_timeout(&port.address, Duration::from_millis(300)).ok());
+    more.chain([first]).collect()
+}
+
 #[test]
 fn a_stalled_broker_whose_queue_strangers_have_filled_is_not_taken_for_a_dead_machine() {
     let port = (0..10).find_map(|_| PeerPort::bind(([127, 0, 0, 1], 0).into()).ok()).unwrap();
@@ -158,8 +167,7 @@ fn a_stalled_broker_whose_queue_strangers_have_filled_is_not_taken_for_a_dead_ma
     stalled.send(a.address, "hello");
     run([&mut a, &mut stalled], |both| both.iter().all(|it| it.messages().len() == 1));
     a.heard.clear();
-    same_port.shorten_queue();
-    let _stranger = TcpStream::connect(stalled.address).unwrap();
+    let _strangers = fill_queue(&same_port);
 
     let (mut next_knock, address) = (Moment::START, stalled.address);
     run([&mut a], |[a]| {
@@ -170,6 +178,17 @@ fn a_stalled_broker_whose_queue_strangers_have_filled_is_not_taken_for_a_dead_ma
         !a.heard.is_empty()
     });
     assert!(matches!(a.heard[0], ControlInput::Knocked(at, Knock::Accepted) if at == address));
+}
+
+/// `journal/bug-peer-flood-replaces-controller.md`
+#[test]
+#[should_panic(expected = "a flooded machine seems dead")]
+fn nor_is_one_with_which_there_is_no_standing_connection() {
+    let (mut a, flooded) = (Broker::new(), Port::bind(([127, 0, 0, 1], 0).into()).unwrap());
+    let _strangers = fill_queue(&flooded);
+    a.peers.knock(clock::moment(), flooded.address);
+    run([&mut a], |[a]| a.peers.deadline().is_none());
+    assert!(!a.heard.is_empty(), "a flooded machine seems dead");
 }
 
 #[test]
