@@ -26,7 +26,7 @@ the alphabet and the iterations of the real credentials (`auth/src/decoys.rs`). 
 An earlier version lists that name as a user. The tests are `the_salt_of_an_unknown_user_is_the_same_…` and `the_salts_of_unknown_users_look_as_the_real_ones_do`. Both failed with the key and the models ignored.
 
 A stranger who watches one name for long still sees its salt change when the user is made or given a password. One whose credential has a style that none of the first 1,000 users has stands out, and so does `admin`.
-The time of a PLAIN check still shows a user whose credential is not the usual SHA-256 with 4,096 iterations.
+A stranger at an address from which a user has logged in can tell that by the shorter wait. The time of a PLAIN check still shows a user whose credential is not the usual SHA-256 with 4,096 iterations.
 
 ## The secret
 

@@ -405,6 +405,7 @@ An independent check judged both, by reading.
 | The planted bug `compaction-drops-the-last-value` | It follows the line that changed. | The same bug. |
 | The helper `scram` of `api/tests/api/login.rs` | It lets 50 ms pass before it reads the verdict, since [a wrong proof delays the next](bug-guessing-not-slowed.md). | As strict: other tests demand that a right proof is answered at once. |
 | `login::scram_guesses_are_checked_slowly` | It was expected to fail, and demanded that not all of twenty guesses be judged at once. It now demands one in 50 ms. | Stricter. |
+| The planted bug `new-coordinator-forgets-offsets` | It follows the line that changed. | The same bug. |
 | `limits::many_groups_leave_room_for_a_small_one` | It is still expected to fail, and now makes all its groups as one user, where it had no logins. | The same demand. |
 | `hostile::strangers_at_thousands_of_addresses_do_not_hold_up_a_login` | It [demands a second of work](bug-login-test-is-weaker.md) beside its 4 s. | Stricter. |
 
