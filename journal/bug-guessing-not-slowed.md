@@ -17,7 +17,8 @@ judged that the worse bug. The two cannot both be closed: until the verdict, a u
 
 The tests are `scram_guesses_are_checked_slowly` and the two after it in `api/tests/api/login.rs`, which failed with the turns taken out, and `a_scram_guesser_behind_the_same_proxy_…`. The first version kept its user out.
 
-**Cost.** Beside guessers that use its name, a user's first login from an address may take 3 s longer, if they share that address or it has just mistyped. Later ones may take 100 ms longer.
+**Cost.** Beside guessers that use its name, a user's first login from an address may take 3 s longer, if they share that address or it has just mistyped. Later ones may take 100 ms longer. Meanwhile the login keeps a stranger's place, so a guesser at
+its address that also opens as many connections in 3 s as there are places (16,384, or fewer at a full broker) pushes it out. An independent check found that by reading. Before, that took as many within a few milliseconds.
 
 ## Salts
 

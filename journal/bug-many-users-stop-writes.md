@@ -14,8 +14,11 @@ At first only a user who had just made a long request waited for that bucket, so
 - A request of over about 16,000 fields waits for it, whoever sends it. The test is `many_tenants_that_begin_together_with_long_lists_…`.
 - After a long request no client is served for 5 ms, which gives replication its turns. The test is `many_tenants_that_begin_together_leave_turns_for_replication`.
 
-Both failed without their rule. None of this was tried on real processes.
+An independent check broke the first rule: three users whose short requests took long kept the bucket empty, and an honest long list waited for ever. Each user that waits is now given a time, half a second after
+the last one given, at which one such request goes in regardless. The check's test, `a_long_list_goes_…`, failed before that.
+
+Both tests above failed without their rule. None of this was tried on real processes.
 
 The rest is what nobody knows beforehand. A short request can have a long answer, or a snappy block, and a user's first one differs in nothing from an honest user's first write until it has been served.
 
-**Cost.** During such a flood, an honest user who makes a request of over 20 ms waits afterwards, on all its connections, for about twice a round of the flood. One of very many fields waits before it goes in, too.
+**Cost.** During such a flood, an honest user who makes a request of over 20 ms waits afterwards, on all its connections, for about twice a round of the flood. One of very many fields waits before it goes in, too, for up to half a second for each user that waits so.

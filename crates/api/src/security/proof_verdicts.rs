@@ -2,7 +2,7 @@
 //!
 //! A network that has lately given a wrong proof for a user is told further verdicts for that user only in its turn. That
 //! holds for right proofs too, or silence would be an answer. All such networks rest together after each wrong one. No
-//! other user waits for them, and no other network. A user that does not exist is treated like any other.
+//! other user waits for them, and no other network. A user that does not exist is treated like one that has yet to log in.
 //!
 //! Behind a proxy, a user and its guesser differ in nothing until the verdict. So no verdict waits for long, or the guesser
 //! could keep the user out. Beyond the turns, each guess thus costs a connection for the longest wait.

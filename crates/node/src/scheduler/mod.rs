@@ -116,6 +116,8 @@ pub struct Scheduler<S> {
     turn_left: Duration,
     /// Pays for the long visits of all tenants.
     long_visits: TokenBucket<800>,
+    /// The latest [pass](tenants::Usage::pass_at) that has been given out.
+    last_pass: Moment,
     /// No client is visited before then.
     rest_until: Moment,
     busy_parsers: usize,
@@ -142,6 +144,7 @@ impl<S: Socket> Scheduler<S> {
             room_is_next: false,
             turn_left: Duration::ZERO,
             long_visits: TokenBucket::default(),
+            last_pass: Moment::START,
             rest_until: Moment::START,
             busy_parsers: 0,
             held_bytes: 0,

@@ -54,6 +54,8 @@ pub struct Usage {
     pub long_visits: TokenBucket<800>,
     /// When its last throttling for those ends, or ended.
     pub throttled_until: Moment,
+    /// When one of its requests of many fields may go in, whatever other tenants have taken.
+    pub pass_at: Option<Moment>,
     /// The threads of the parse pool that work for it.
     pub parsers: usize,
 }
@@ -85,6 +87,7 @@ impl Tenants {
                 time: Duration::ZERO,
                 long_visits: TokenBucket::default(),
                 throttled_until: Moment::START,
+                pass_at: None,
                 parsers: 0,
             }))
         });
@@ -113,6 +116,7 @@ impl Tenants {
             let is_gone = std::mem::take(&mut usage.time).is_zero()
                 && usage.connections.is_empty()
                 && usage.parsers == 0
+                && usage.pass_at.is_none_or(|at| at <= now)
                 && usage.long_visits.is_full(now);
             if is_gone {
                 self.ids.remove(&usage.tenant);

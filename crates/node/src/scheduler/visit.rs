@@ -17,6 +17,7 @@ use shoal_base::{Moment, Threshold, mark, threshold};
 
 use super::connection::{Resource, State};
 use super::fair_queue::{Key, Priority};
+use super::tenants::TenantId;
 use super::{Driver, Incoming, Lap, SMALL_REQUEST, Scheduler, Socket, Tenant, Timer};
 
 /// What all clients together get of a turn. The visit that is under way is finished.
@@ -35,6 +36,9 @@ const TIME_TO_ALL_LONG_VISITS: u32 = 2;
 /// In [`Request::decoded_memory`], which makes about 16,000 fields. While those are used up, such a request waits even if
 /// its tenant has yet to make a long visit. Otherwise tenants that begin together would each get one, back to back.
 const MANY_FIELDS: usize = 2 << 20;
+/// For all tenants together. A pass that is not used runs out, so that they cannot be saved up for a burst.
+const PASS_EVERY: Duration = Duration::from_millis(500);
+const PASS_LASTS: Duration = Duration::from_secs(2);
 /// Even while its bucket lasts, it pauses for the few turns that a write needs. Otherwise each of those would wait for a visit.
 /// Once the bucket of all tenants is empty, they all do.
 const AFTER_A_LONG_VISIT: Duration = Duration::from_millis(5);
@@ -112,7 +116,8 @@ impl<S: Socket> Scheduler<S> {
             {
                 Some(Incoming::Request(request)) => {
                     let is_dear = request.decoded_memory() >= MANY_FIELDS;
-                    let debt = if is_dear { self.long_visits.debt(now) } else { Duration::ZERO };
+                    let debt = if is_dear { self.wait_of_long_list(now, key.tenant) } else { Duration::ZERO };
+                    let connection = &mut self.connections[key.slot];
                     let delay = if debt.is_zero() { driver.delay(connection.id, &request) } else { debt };
                     connection.muted_until = now + delay;
                     if delay.is_zero() && self.admit(now, key, &request, is_called) {
@@ -146,6 +151,20 @@ impl<S: Socket> Scheduler<S> {
                 },
             }
         }
+    }
+
+    /// For a request of [`MANY_FIELDS`]. Others may keep the shared bucket empty for ever, so each tenant that waits is
+    /// also given a time at which one such request goes in regardless.
+    fn wait_of_long_list(&mut self, now: Moment, tenant: TenantId) -> Duration {
+        let (debt, pass) = (self.long_visits.debt(now), &mut self.tenants[tenant].pass_at);
+        if debt.is_zero() || pass.take_if(|at| *at <= now).is_some_and(|at| now - at < PASS_LASTS) {
+            return Duration::ZERO;
+        }
+        let at = *pass.get_or_insert_with(|| {
+            self.last_pass = self.last_pass.max(now) + PASS_EVERY;
+            self.last_pass
+        });
+        debt.min(at - now)
     }
 
     /// Counts the request as unanswered, unless it must wait for room.

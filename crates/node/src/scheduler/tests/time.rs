@@ -306,3 +306,22 @@ fn a_tenant_pays_for_large_answers_that_are_built_after_its_visits() {
     broker.overtaken(ids[0].0);
     assert_eq!((load.kept_busy, broker.now - Moment::START > ms(3000)), (Some(ms(1000)), true));
 }
+
+#[test]
+fn a_long_list_goes_in_beside_tenants_whose_short_requests_take_long() {
+    let mut waits = Vec::new();
+    for (tenants, takes) in [(1, 100), (2, 100), (3, 30), (4, 100), (10, 50)] {
+        let mut broker = Broker::new();
+        (0..tenants).for_each(|number| _ = broker.add_greedy(user(number), 1, ms(takes)));
+        broker.run(ms(5000));
+        let head = [0, 15, 0, 0, 0, 0, 0, 1, 0, 0];
+        let list = [&head[..], &20_000_u32.to_be_bytes(), &b"\0\x08dispatch".repeat(20_000)].concat().into();
+        let pipe = Pipe { handling: ms(5), frames: [list].into(), ..Pipe::default() };
+        let (honest, sent) = (broker.connect(user("honest"), pipe), broker.now);
+        while !broker.served.contains(&honest) && broker.now - sent < ms(120_000) {
+            broker.turn();
+        }
+        waits.push((tenants, takes, broker.now - sent));
+    }
+    assert!(waits.iter().all(|it| it.2 < ms(2000)), "{waits:?}");
+}
