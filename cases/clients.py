@@ -1,13 +1,15 @@
-"""Clients that wait too long for a broker whose machine has lost power."""
+"""Clients that wait too long for a broker that has lost power, or is stuck."""
 
 import os
 import signal
 import socket
 import subprocess
 import time
+from contextlib import suppress
+from pathlib import Path
 
 from addresses import floating
-from rig import FAULT, HERE, ask, case, frame, host, sh, string, until
+from rig import FAULT, HERE, LIBC, ask, case, connect, frame, host, sh, string, until
 
 # No client with stock settings gives up on a silent broker by itself as soon as this.
 TOO_LONG_S = 10
@@ -73,3 +75,26 @@ def unlisted_client_waits(cluster):
         return f"its connection is not reset within {TOO_LONG_S} s"
     except ConnectionResetError:
         pass
+
+
+@case
+def stuck_thread_keeps_its_clients(cluster):
+    """The data thread alone is stopped, by ptrace. One client was connected before that, and one comes when it is fenced."""
+    cluster.grow(3)
+    tasks = Path(f"/proc/{cluster.running[2].pid}/task").iterdir()
+    thread = next(int(task.name) for task in tasks if (task / "comm").read_text() == "data\n")
+    link = connect(2, timeout=TOO_LONG_S)
+    time.sleep(0.5)
+    if FAULT:
+        assert LIBC.ptrace(0x4206, thread, 0, 0) == LIBC.ptrace(0x4207, thread, 0, 0) == 0  # seize, and interrupt
+    try:
+        for client in ("an old client", "a newcomer"):
+            link.sendall(frame(18, 0, b""))
+            with suppress(ConnectionResetError):
+                link.recv(1)
+            link = connect(2, timeout=TOO_LONG_S)
+    except TimeoutError:
+        return f"{client} still waits after {TOO_LONG_S} s"
+    finally:
+        LIBC.ptrace(17, thread, 0, 0)  # detach
+    return not cluster.healthy() and "the broker does not come back"

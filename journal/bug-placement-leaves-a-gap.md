@@ -2,7 +2,7 @@
 
 **Status:** partly fixed. **Kind:** E.
 
-**What is left:** In about one in 3,000 random clusters of up to 98 brokers, balancing still moves a copy or two at once after a small topic is made. Nothing is lost, and nothing need be done. `placement::nor_does_a_small_topic_after_large_ones` is expected to fail.
+**What is left:** In about one in 6,000 random clusters of up to 98 brokers, balancing still moves a copy or two at once after a small topic is made. Nothing is lost, and nothing need be done. `placement::nor_does_the_last_of_many_small_topics` is expected to fail.
 
 **How it showed.** `placement::topics_on_even_racks_are_balanced_and_need_no_repair` drew fresh inputs, and failed in 16 of 620 runs. On 24 brokers in four racks,
 topics of 64 and 154 partitions were placed so that balancing at once moved a copy.
@@ -20,5 +20,8 @@ The rule is still greedy: an independent check drew 1,500 larger clusters, and f
 
 **A second pass** now closes the gaps that balancing would close, even if the topic gets less even or a broker gains a peer, since balancing would do the same at a higher price. That mended `nor_does_it_in_a_larger_cluster`, which was expected to fail.
 Of 6,000 random clusters two still had a move, against five. In both the last topic was too small to give the fullest broker a follower's place to hand on, we believe.
+
+**A leader's place** can now be handed on too, in the second pass, if the leaders stay as even. That mended `nor_does_a_small_topic_after_large_ones`, which was expected to fail. Of 12,000 other random clusters two still had a move
+(`how_many_of_many_clusters_move_a_copy_at_once`). We did not run those without the change, or trace the two.
 
 **The cost.** Two more passes over the new partitions. At 1,000 brokers the fullest has 611 copies where it had 615, with the same 20 to 24 peers.

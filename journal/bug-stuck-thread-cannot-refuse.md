@@ -1,10 +1,18 @@
 # stuck-thread-cannot-refuse
 
-**Status:** open, no time. **Kind:** C.
+**Status:** partly fixed. **Kind:** C.
 
-**What is left:** A broker whose data thread is stuck refuses nothing, so its clients wait for their own time-outs. It is fenced after about 3 s. `open_bugs::stuck_thread_cannot_refuse` is expected to fail.
+**What is left:** A broker whose data thread is stuck sends no Kafka error. Its clients' connections are closed once it has been fenced, after about 4 s, and without a controller they wait for their own time-outs. Nothing is lost. `open_bugs::stuck_thread_cannot_refuse` is expected to fail.
 
-The data thread owns the clients' sockets, so no other thread can answer on them. No fix was tried in code.
+**The cause.** The data thread owns the clients' sockets, so no other thread can answer on them. Its clients used to wait out their time-outs, 30 s for a stock producer, though others led after 3 s.
 
-Another thread could only hang up, since it cannot know how much of a request or an answer the stuck thread has moved. That would spare clients their time-outs, but it is no refusal, and it needs every client's socket to be shared between threads.
-`/livez` fails after 10 s, and a supervisor that then kills the broker has the same effect.
+**The fix.** Once the broker is fenced and its data thread has been silent for 3.5 s, the control thread has the clients hung up on, and again every second (`node/src/control/hang_ups.rs`). Clients retry after that as they do
+after an error. The sockets are found in `/proc/self/fd`, so no socket is shared between threads and a well broker pays nothing (`server/src/net/hang_up.rs`). Each is only shut for writing, so what a client has sent can still be read.
+
+**The tests.** `refusals::the_clients_of_a_stuck_data_thread_are_hung_up_on_but_not_those_of_one_that_stalls`, a unit test with real sockets, and the case `stuck-thread-keeps-its-clients`, which stops the thread by ptrace.
+We saw the case fail without the fix.
+
+**Why it is no refusal.** Another thread cannot know how much of a request or an answer the stuck one has moved, nor the state of its TLS. Any bytes that it wrote could be taken for part of another answer.
+Without a fence we do not hang up, since the clients would only come back, and a broker that is merely starved would have to take them in again.
+
+**The cost.** The clients of a broker that recovers after such a stall connect anew.

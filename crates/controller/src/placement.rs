@@ -73,29 +73,26 @@ fn close_gaps(layout: &mut Layout, shares: &mut [Share], groups: &mut [Seats], z
     let open = layout.hosts.iter().filter(|host| !host.draining);
     let Some(fewest) = open.map(|host| host.copies).min() else { return };
     for group in groups.iter_mut().rev() {
-        for position in 1..group.len() {
+        // A small topic may have given the fullest host no other place than a leader's.
+        for position in (1..group.len()).chain(matches!(zeal, Zeal::AsBalancing).then_some(0)) {
             let from = group[position];
             if zeal.closes(layout.hosts[from].copies, fewest)
-                && let Some(to) = emptier_follower(layout, shares, group, from, zeal)
+                && let Some(to) = emptier_host(layout, shares, group, from, zeal)
             {
                 layout.remove(group);
                 group[position] = to;
                 layout.add(group);
                 shares[from].copies -= 1;
                 shares[to].copies += 1;
+                shares[from].firsts -= u32::from(position == 0);
+                shares[to].firsts += u32::from(position == 0);
             }
         }
     }
 }
 
-/// One that is as fit as `from`, and in as good a rack.
-fn emptier_follower(
-    layout: &Layout,
-    shares: &[Share],
-    group: &[Seat],
-    from: Seat,
-    zeal: Zeal,
-) -> Option<Seat> {
+/// One that is as fit as `from`, and in as good a rack. It takes a leader's place only if that leaves the leaders as even.
+fn emptier_host(layout: &Layout, shares: &[Share], group: &[Seat], from: Seat, zeal: Zeal) -> Option<Seat> {
     let (giver, rest) =
         (&layout.hosts[from], Seats::from_iter(group.iter().copied().filter(|&it| it != from)));
     let harm = |seat: Seat| (layout.needless_pairs(seat, &rest), shares[seat].copies >= shares[from].copies);
@@ -105,6 +102,7 @@ fn emptier_follower(
             && !host.draining
             && host.fitness >= giver.fitness
             && !group.contains(&seat)
+            && (from != group[0] || host.firsts < giver.firsts && shares[seat].firsts < shares[from].firsts)
             && layout.rack_mates(seat, &rest) <= layout.rack_mates(from, &rest)
             && (matches!(zeal, Zeal::AsBalancing) || harm(seat) == (0, false))
     };
@@ -122,6 +120,7 @@ fn deal_leaders(layout: &Layout, shares: &mut [Share], count: u32) -> Vec<Seat> 
         let Reverse((in_topic, firsts, turn, seat)) = queue.pop().expect("a host is not draining");
         queue.push(Reverse((in_topic + 1, firsts + 1, turn, seat)));
         shares[seat].copies += 1;
+        shares[seat].firsts += 1;
         seat
     };
     (0..count).map(deal_one).collect()

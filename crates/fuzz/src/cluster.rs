@@ -240,6 +240,7 @@ impl<'a> Cluster<'a> {
                     self.tell_data(broker, DataInput::Control(word));
                     continue;
                 }
+                ControlOutput::HangUp => continue,
                 ControlOutput::Exit(_) => return self.kill(broker),
                 ControlOutput::Address(_)
                 | ControlOutput::LookForAddress(_)

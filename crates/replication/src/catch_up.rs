@@ -2,6 +2,9 @@
 //!
 //! Old records share a link, and the follower's journal, with live writes. So they go in small rounds, and
 //! a round starts only when the last has been synced: a live write never queues behind more than one.
+//!
+//! Writes that found the link's window full are not old records: their producers are waiting. At one round for each sync,
+//! a burst would slow its own partition down to a sixteenth of the window, and be refused. So their rounds overlap.
 
 use std::time::Duration;
 
@@ -44,9 +47,43 @@ impl Throttle {
 
 impl Replicas {
     pub(crate) fn feed_laggards(&mut self) {
-        let ready = self.cx.links.peers().filter(|peer| peer.is_ready_for_round());
+        let ready = self.cx.links.peers().filter(|it| it.is_ready_for_round() || it.is_ready_for_awaited());
         for broker in ready.map(|peer| peer.who.id).collect::<Vec<_>>() {
-            self.feed_round(broker);
+            if self.cx.links.peer(broker).is_some_and(|peer| peer.is_ready_for_round()) {
+                self.feed_round(broker);
+            }
+            while self.cx.links.peer(broker).is_some_and(|peer| peer.is_ready_for_awaited()) {
+                self.feed_awaited(broker);
+            }
+        }
+    }
+
+    fn feed_awaited(&mut self, to: BrokerId) {
+        let Some(link) = self.cx.links.peer(to).and_then(|peer| peer.link.as_mut()) else { return };
+        let (mut backlog, sent_before, mut left) =
+            (std::mem::take(&mut link.backlog), link.sent, ROUND_BYTES.get());
+        while let Some(id) = backlog.awaited.pop_front_if(|_| left > 0) {
+            let Some(Role::Leader(leader)) = self.roles.get_mut(&id) else { continue };
+            if !leader.awaits(to) || backlog.loading.len() >= READS_IN_FLIGHT.get() {
+                backlog.queue.push_back(id);
+                continue;
+            }
+            match leader.feed(&mut self.cx, to, left, false) {
+                Fed::Piece { batches, bytes, more, .. } => {
+                    left = left.saturating_sub(bytes + batches * BATCH_OVERHEAD);
+                    backlog.awaited.extend(more.then_some(id));
+                }
+                Fed::Loading => backlog.loading.push((id, true)),
+                Fed::Throttled => backlog.queue.push_back(id),
+                Fed::Nothing => {}
+            }
+        }
+        if let Some(link) = self.cx.links.peer(to).and_then(|peer| peer.link.as_mut()) {
+            if link.sent > sent_before {
+                backlog.awaited_end = link.sent;
+                link.answer_times.excuse_a_round(self.cx.now.at);
+            }
+            link.backlog = backlog;
         }
     }
 
@@ -67,9 +104,10 @@ impl Replicas {
                     if rebuilding {
                         self.throttle.charge(bytes);
                     }
-                    backlog.queue.extend(more.then_some(id));
+                    let queue = if leader.awaits(to) { &mut backlog.awaited } else { &mut backlog.queue };
+                    queue.extend(more.then_some(id));
                 }
-                Fed::Loading => backlog.loading.push(id),
+                Fed::Loading => backlog.loading.push((id, leader.awaits(to))),
                 Fed::Throttled => backlog.queue.push_back(id),
                 Fed::Nothing => {}
             }

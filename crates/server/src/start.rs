@@ -76,6 +76,8 @@ pub fn run(config: Config, observe: impl FnOnce(Probe) -> io::Result<()>) -> Res
     let (mover, floating_port) = config.floating_ip.as_ref().map(prepare).transpose()?.unzip();
     let floating_ip = floating_port.as_ref().map(|port| port.address.ip());
 
+    let client_ports = Vec::from_iter([&client_port].into_iter().chain(&floating_port).map(|it| it.address));
+
     let of_logs = Identity::read(&*logs).map_err(Error::Logs)?;
     let (id, incarnation) = (config.id, Incarnation(clock::random()));
     let registration = Registration {
@@ -159,7 +161,9 @@ pub fn run(config: Config, observe: impl FnOnce(Probe) -> io::Result<()>) -> Res
     reactor.registry().register(&mut signals, token, Interest::READABLE).map_err(Error::System)?;
     observe(probe).map_err(Error::System)?;
     // The reason may be that the machine was put back to a snapshot, and its memo with it.
-    let outcome = ControlLoop { plane, reactor, peers, signals, disk: metadata.clone(), data, mover }.run();
+    let outcome =
+        ControlLoop { plane, reactor, peers, signals, disk: metadata.clone(), data, mover, client_ports }
+            .run();
     outcome.inspect_err(|_| metadata.discard_memo())
 }
 

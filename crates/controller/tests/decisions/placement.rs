@@ -1,6 +1,8 @@
 //! Where new partitions go.
 
 use proptest::prelude::*;
+use rand::rngs::SmallRng;
+use rand::{RngExt, SeedableRng};
 use shoal_metadata::{Admin, NewPartitions};
 
 use crate::world::{P, World};
@@ -58,14 +60,41 @@ fn nor_does_it_in_a_larger_cluster() {
     assert_eq!(world.copies_begun, 0, "a new topic's copy is moved at once");
 }
 
-/// See `journal/bug-placement-leaves-a-gap.md`.
 #[test]
-#[should_panic(expected = "a new topic's copy is moved at once")]
 fn nor_does_a_small_topic_after_large_ones() {
     let mut world = World::new(78, 6);
     [309, 197, 19, 2].into_iter().for_each(|partitions| world.create(1, partitions));
     world.run_to_rest();
     assert_eq!(world.copies_begun, 0, "a new topic's copy is moved at once");
+}
+
+/// See `journal/bug-placement-leaves-a-gap.md`.
+#[test]
+#[should_panic(expected = "a new topic's copy is moved at once")]
+fn nor_does_the_last_of_many_small_topics() {
+    let mut world = World::new(54, 6);
+    [8, 16, 236, 160, 47, 6].into_iter().for_each(|partitions| world.create(1, partitions));
+    world.run_to_rest();
+    assert_eq!(world.copies_begun, 0, "a new topic's copy is moved at once");
+}
+
+#[test]
+#[ignore = "a measurement"]
+fn how_many_of_many_clusters_move_a_copy_at_once() {
+    let mut rng = SmallRng::seed_from_u64(1);
+    for _ in 0..12_000 {
+        let (racks, per_rack) = (rng.random_range(1..8), rng.random_range(1..15));
+        let topics = Vec::from_iter((0..rng.random_range(1..8)).map(|_| {
+            let most = if rng.random() { 320 } else { 20 };
+            rng.random_range(1..most)
+        }));
+        let mut world = World::new(racks * per_rack, racks);
+        topics.iter().for_each(|&partitions| world.create(1, partitions));
+        world.run_to_rest();
+        if (world.leader_moves, world.copies_begun) != (0, 0) {
+            println!("{} brokers in {racks} racks, with {topics:?}", racks * per_rack);
+        }
+    }
 }
 
 #[test]

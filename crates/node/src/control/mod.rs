@@ -8,6 +8,7 @@ mod detour;
 mod echoes;
 mod envelope;
 mod errands;
+mod hang_ups;
 mod inputs;
 mod life;
 mod office;
@@ -33,6 +34,7 @@ use self::clock::Clock;
 use self::detour::Detour;
 use self::envelope::{Errand, Letter};
 use self::errands::Errands;
+use self::hang_ups::HangUps;
 pub use self::inputs::ControlInput;
 use self::life::{Circumstances, Life};
 use self::office::Office;
@@ -62,6 +64,8 @@ pub enum ControlOutput {
         server: SocketAddr,
         clients: Vec<SocketAddr>,
     },
+    /// Tell every client that its connection has ended, without the help of the data thread.
+    HangUp,
     Data(ToData),
     Exit(Result<(), String>),
 }
@@ -77,6 +81,7 @@ pub struct ControlPlane {
     addresses: Addresses,
     tickles: Tickles,
     vitals: Vitals,
+    hang_ups: HangUps,
     refusals: refusals::Refusals,
     errands: Errands,
     detour: Detour,
@@ -113,6 +118,7 @@ impl ControlPlane {
             life: Life::new(registration),
             refusals: refusals::Refusals::default(),
             vitals: Vitals::default(),
+            hang_ups: HangUps::default(),
             errands: Errands::default(),
             detour: Detour::default(),
             clock: Clock::default(),
@@ -204,6 +210,10 @@ impl ControlPlane {
         }
         let steps = self.tickles.poll(now.at, self.quorum.image(), |ip| self.addresses.holds(ip));
         self.take_tickle_steps(steps);
+        let is_fenced = self.image().duty(self.me.id) == Some(Duty::Fenced);
+        if self.hang_ups.is_due(now.at, self.vitals.silent_for(now.at), is_fenced) {
+            self.outputs.push(ControlOutput::HangUp);
+        }
         self.complain_if_waiting(now.at);
         outputs.append(&mut self.outputs);
     }

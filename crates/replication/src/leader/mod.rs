@@ -225,6 +225,7 @@ impl Leader {
 
         for follower in &mut self.followers {
             follower.durability.records.owe(end, now);
+            let is_awaited = follower.counts();
             if let Feed::Streaming { session, sent, told } = &mut follower.feed
                 && *sent == base_offset
                 && let Some(peer) = cx.links.peer(follower.broker)
@@ -234,7 +235,7 @@ impl Leader {
                     (*sent, *told) = (end, high_watermark);
                 } else {
                     mark!("replication: a link's window is full");
-                    peer.fall_behind(self.id);
+                    if is_awaited { peer.overflow(self.id) } else { peer.fall_behind(self.id) }
                 }
             }
         }

@@ -196,6 +196,11 @@ impl Leader {
         Fed::Piece { batches: batches.len(), bytes, rebuilding, more }
     }
 
+    /// Whether producers are waiting for this follower.
+    pub fn awaits(&self, broker: BrokerId) -> bool {
+        !self.waiting.is_empty() && self.followers.iter().any(|it| it.broker == broker && it.counts())
+    }
+
     pub fn matched_sessions(&self) -> impl Iterator<Item = (BrokerId, Session)> {
         self.followers.iter().filter_map(|follower| match follower.feed {
             Feed::Streaming { session, .. } | Feed::Ended { session, .. } => Some((follower.broker, session)),

@@ -150,6 +150,13 @@ impl Peer {
         }
     }
 
+    /// A write that needs this follower has found the window full.
+    pub fn overflow(&mut self, id: PartitionId) {
+        if let Some(link) = &mut self.link {
+            link.backlog.awaited.push_back(id);
+        }
+    }
+
     pub fn handle_loaded(&mut self, id: PartitionId) {
         if let Some(link) = &mut self.link {
             link.backlog.handle_loaded(id);
@@ -159,7 +166,15 @@ impl Peer {
     pub fn is_ready_for_round(&self) -> bool {
         self.link
             .as_ref()
-            .is_some_and(|link| !link.backlog.is_empty() && link.credited >= link.backlog.round_end)
+            .is_some_and(|link| !link.backlog.queue.is_empty() && link.credited >= link.backlog.round_end)
+    }
+
+    /// Half of the window is left to the partitions that are not behind. They can delay a round, but not prevent it.
+    pub fn is_ready_for_awaited(&self) -> bool {
+        self.link.as_ref().is_some_and(|Link { backlog, sent, credited, .. }| {
+            !backlog.awaited.is_empty()
+                && (sent - credited < WINDOW.get() / 2 || *credited >= backlog.awaited_end)
+        })
     }
 
     pub fn credit(&mut self, now: Moment, bytes: usize) {

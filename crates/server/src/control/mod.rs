@@ -10,6 +10,7 @@ mod reception;
 #[cfg(test)]
 mod tests;
 
+use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -25,7 +26,7 @@ use crate::events::{Mailbox, Reactor, Source};
 use crate::floating::{self, Mover, tickle};
 use crate::mail::{ControlMail, DataMail, Delivery};
 use crate::workers::Workers;
-use crate::{Error, clock};
+use crate::{Error, clock, net};
 
 /// How long last words may take to leave.
 const FLUSH_WITHIN: Duration = Duration::from_millis(250);
@@ -55,12 +56,15 @@ pub struct ControlLoop {
     pub data: Mailbox<DataMail>,
     /// If the broker has a floating address.
     pub mover: Option<Mover>,
+    /// Where it takes clients.
+    pub client_ports: Vec<SocketAddr>,
 }
 
 impl ControlLoop {
     pub fn run(mut self) -> Result<(), Error> {
         let disk_worker = Workers::new("metadata", 1);
         let tickler = Workers::new("tickles", 1);
+        let (hanger, client_ports) = (Workers::new("hang-ups", 1), Arc::new(self.client_ports.clone()));
         let (mut inputs, mut outputs, mut exit) = (Vec::new(), Vec::new(), None);
         let (mut deadline, mut stopwatch) = (Some(Moment::START), Stopwatch::default());
         loop {
@@ -105,6 +109,19 @@ impl ControlLoop {
                     }
                     ControlOutput::Tickle { server, clients } => {
                         tickler.run(move || tickle::send(server, &clients))
+                    }
+                    // The last job still holds the ports if it has yet to end.
+                    ControlOutput::HangUp if Arc::strong_count(&client_ports) > 1 => {}
+                    ControlOutput::HangUp => {
+                        let ports = Arc::clone(&client_ports);
+                        hanger.run(move || match net::hang_up(&ports) {
+                            Ok(()) => {
+                                tracing::warn!("the data thread is stuck, so its clients were hung up on")
+                            }
+                            Err(why) => {
+                                tracing::warn!("cannot hang up on a stuck data thread's clients: {why}")
+                            }
+                        });
                     }
                     ControlOutput::Exit(result) => _ = exit.get_or_insert(result),
                 }

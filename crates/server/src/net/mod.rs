@@ -1,6 +1,7 @@
 //! Sockets that never block, and length-prefixed frames over them.
 
 mod framed;
+mod hang_up;
 mod inbox;
 mod lending;
 mod listener;
@@ -9,6 +10,7 @@ mod stream;
 mod tls;
 
 pub use framed::{Framed, Scratch};
+pub use hang_up::hang_up;
 pub use lending::{Lend, Lendable, Loan, Slot, Task};
 pub use listener::{ACCEPTS_A_TURN, Listener, Port};
 pub use stream::{Readiness, Stream};

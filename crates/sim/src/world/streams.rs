@@ -150,6 +150,13 @@ impl World {
         }
     }
 
+    pub(super) fn hang_up_on_clients(&mut self, broker: BrokerId) {
+        let served = self.streams.sockets_of(broker).filter(|(_, owner)| matches!(owner, Owner::Server));
+        for socket in Vec::from_iter(served.map(|(socket, _)| socket)) {
+            self.send_segment(socket, Segment::Close);
+        }
+    }
+
     pub(super) fn send_segment(&mut self, from: Socket, segment: Segment) {
         let bytes = segment.len();
         let host = self.streams.end(from).and_then(|end| end.host);

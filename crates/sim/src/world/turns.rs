@@ -167,6 +167,7 @@ impl World {
                 ControlOutput::Tickle { server, clients } => {
                     self.addresses.tickle(broker, server.ip(), clients.len())
                 }
+                ControlOutput::HangUp => self.hang_up_on_clients(broker),
                 ControlOutput::Address(job) => self.begin_address_job(broker, run, job),
                 ControlOutput::LookForAddress(ip) => {
                     let is_on_this_machine = self.addresses.is_on(self.now, broker, ip);

@@ -1,5 +1,9 @@
 //! Tenants that flood a broker whose processor cannot keep up.
 
+use std::cell::RefCell;
+use std::rc::Rc;
+use std::time::Duration;
+
 use shoal_node::Tenant;
 use shoal_sim::{Flood, JobKind, Junk, Producer, Setup, Sim, ms, script, secs};
 use shoal_storage::Limits;
@@ -15,7 +19,7 @@ fn mallory() -> Tenant {
 }
 
 /// Writes now and then for three seconds, during which every replica's broker is flooded.
-async fn longest_wait_beside(sim: &Sim, producer: &mut Producer, flood: &Flood) -> std::time::Duration {
+async fn longest_wait_beside(sim: &Sim, producer: &mut Producer, flood: &Flood) -> Duration {
     for broker in [A, B, C] {
         let flood = flood.clone();
         sim.slow_processor(broker, SLOWNESS);
@@ -148,4 +152,40 @@ fn strangers_at_thousands_of_addresses_hold_up_no_login_for_a_second() {
             assert!(sim.now() - began < secs(1), "a login took {:?}", sim.now() - began);
         }
     });
+}
+
+/// So many producers write half a megabyte each at once, while the disks take this long for each write of 8 MB or less.
+fn burst(count: usize, sync_takes: Duration) {
+    apart_on(Setup { storage: Limits::default(), ..Setup::of(8) }, async move |sim| {
+        let (partition, _) = written(sim, "t", &[A, B, C]).await;
+        [A, B, C].into_iter().for_each(|broker| sim.delay_jobs(broker, JobKind::Journal, sync_takes));
+        let (mut producers, outcomes) = (Vec::new(), Rc::new(RefCell::new(Vec::new())));
+        for _ in 0..count {
+            producers.push(sim.producer(&partition).await);
+        }
+        for mut producer in producers {
+            (producer.least_record_bytes, producer.record_bytes) = (500_000, 500_001);
+            producer.request_timeout = secs(5);
+            let outcomes = Rc::clone(&outcomes);
+            sim.spawn(async move |_| {
+                let outcome = producer.try_write_at(A).await;
+                outcomes.borrow_mut().push(outcome);
+            });
+        }
+        sim.expect(secs(6), "all are answered", || outcomes.borrow().len() == count).await;
+        assert_eq!(outcomes.borrow().iter().filter(|it| it.is_err()).count(), 0, "writes are refused");
+        assert_eq!(sim.state_of(&partition).unwrap().in_sync().count(), 3);
+    });
+}
+
+#[test]
+fn a_burst_that_overflows_the_links_is_not_refused() {
+    burst(150, ms(100));
+}
+
+/// See `journal/bug-flood-refuses-writes.md`.
+#[test]
+#[should_panic(expected = "writes are refused")]
+fn nor_is_one_that_the_disks_need_seconds_for() {
+    burst(100, ms(600));
 }

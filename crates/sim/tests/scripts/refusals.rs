@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use kafka_protocol::ResponseError;
 use shoal_base::BrokerId;
-use shoal_sim::{JobKind, Setup, Sim, Trouble, ms, script, secs};
+use shoal_sim::{JobKind, Lost, Setup, Sim, Trouble, ms, script, secs};
 
 use crate::cast::*;
 
@@ -169,5 +169,25 @@ fn replicas_that_are_all_in_sync_but_overloaded_are_not_called_too_few() {
         }
         sim.heal();
         sim.within(FAILOVER, "writes resume", producer.flush()).await;
+    });
+}
+
+#[test]
+fn the_clients_of_a_stuck_data_thread_are_hung_up_on_but_not_those_of_one_that_stalls() {
+    apart(async |sim| {
+        let (partition, mut producer) = written(sim, "t", &[A, B, C]).await;
+        producer.request_timeout = secs(5);
+        sim.pause_data(A);
+        sim.spawn(async |sim| {
+            sim.sleep(secs(2)).await;
+            sim.resume(A);
+        });
+        assert_eq!(producer.try_write_at(A).await, Ok(1));
+        sim.sleep(secs(5)).await;
+        sim.pause_data(A);
+        for _ in ["a client from before the fence", "a newcomer"] {
+            assert_eq!(producer.try_write_at(A).await, Err(Trouble::Lost(Lost::Closed)));
+        }
+        assert_ne!(sim.leader_of(&partition), Some(A));
     });
 }
