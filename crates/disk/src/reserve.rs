@@ -3,19 +3,27 @@
 //! Making room on a full disk takes writes: the cluster must agree to delete something, and each broker must
 //! record that it has. Counting free bytes cannot promise those writes, since any other program may take the
 //! bytes. A file can. It holds nothing, and a broker does without it if it is lost.
+//!
+//! A disk can also run out of inodes. So a few empty *spares* are kept too, which are renamed when a file cannot be made.
 
 use std::io;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Mutex, MutexGuard};
 
 use shoal_base::mark;
 
-use crate::{BLOCK, Disk};
+use crate::{BLOCK, Disk, File, is_full};
+
+/// The write-ahead log may need two shared files for its backlog, and one for receipts.
+const SPARES: [&str; 3] = ["reserve.0", "reserve.1", "reserve.2"];
 
 /// Clones are the same reserve, and take turns with its file.
 #[derive(Clone, Debug, Default)]
 pub struct Reserve {
     /// The file's size, once this process has looked.
     held: Arc<Mutex<Option<u64>>>,
+    has_all_spares: Arc<AtomicBool>,
 }
 
 impl Reserve {
@@ -35,7 +43,30 @@ impl Reserve {
         if held.is_none_or(|held| held < wanted) {
             *held = grow(disk, wanted).ok();
         }
+        if !self.has_all_spares.load(Relaxed) {
+            self.has_all_spares.store(SPARES.iter().all(|spare| disk.open(spare).is_ok()), Relaxed);
+        }
         held.unwrap_or(0)
+    }
+
+    /// As [`Disk::open`], for a file without which no room can be made.
+    pub fn open(&self, disk: &dyn Disk, name: &str) -> io::Result<Arc<dyn File>> {
+        let no_room = match disk.open(name) {
+            Err(error) if is_full(&error) => error,
+            outcome => return outcome,
+        };
+        let _alone = self.lock();
+        let Some((spare, file)) = SPARES.iter().find_map(|it| Some((it, disk.open_existing(it).ok()?)))
+        else {
+            return Err(no_room);
+        };
+        // A power cut may have undone its last renaming, and left what was written to it then.
+        if file.size()? > 0 {
+            file.resize(0).and_then(|()| file.sync())?;
+        }
+        self.has_all_spares.store(false, Relaxed);
+        disk.rename(spare, name)?;
+        disk.open_existing(name)
     }
 
     /// Runs `write` again and again, with more of the reserve given back each time, for as long as it finds

@@ -287,6 +287,14 @@ impl Sim {
         self.world().machine(broker).device(drive).disk.fill_despite_reserve(bytes_left);
     }
 
+    pub fn use_up_inodes(&self, broker: BrokerId, drive: Drive) {
+        info!("* b{broker}'s {drive:?} disk has no free inodes");
+        let world = &mut *self.world();
+        let device = world.machine_mut(broker).device_mut(drive);
+        device.full = true;
+        device.disk.use_up_inodes(true);
+    }
+
     /// Ends slowness, hanging, failing and fullness. What is on the disk stays as it is.
     pub fn repair_disk(&self, broker: BrokerId, drive: Drive) {
         let world = &mut *self.world();
@@ -295,6 +303,7 @@ impl Sim {
             info!("* b{broker}'s {drive:?} disk is well again");
         }
         (device.slowness, device.delays, device.hung, device.failing, device.full) = Default::default();
+        device.disk.use_up_inodes(false);
         device.disk.fail_syncs(false);
         device.unreadable = false;
         device.disk.stop_failing_reads();

@@ -32,6 +32,7 @@ struct State {
     /// The inode of each open handle, which keeps a removed file readable.
     handles: Vec<u64>,
     capacity: Option<u64>,
+    most_files: Option<usize>,
     calls: u64,
     failing_calls: Range<u64>,
     /// The operating system's number for the error of those calls.
@@ -143,6 +144,12 @@ impl MemoryDisk {
         self.state().capacity = bytes;
     }
 
+    /// While this is on, a file can be made only in place of one that has been removed since, as without free inodes.
+    pub fn use_up_inodes(&self, are_used_up: bool) {
+        let state = &mut *self.state();
+        state.most_files = are_used_up.then_some(state.names.len());
+    }
+
     /// Leaves so many bytes free, and takes away the reserve too, as a file system does that cannot keep one.
     pub fn fill_despite_reserve(&self, bytes_left: u64) {
         if self.state().names.contains_key(Reserve::FILE) {
@@ -159,7 +166,7 @@ impl MemoryDisk {
     pub fn files(&self) -> Vec<(String, u64)> {
         let state = self.state();
         let size = |inode| state.inodes[inode].visible.size() as u64;
-        let holding = state.names.iter().filter(|(name, _)| *name != Reserve::FILE);
+        let holding = state.names.iter().filter(|(name, _)| !name.starts_with(Reserve::FILE));
         holding.map(|(name, inode)| (name.clone(), size(inode))).collect()
     }
 
@@ -245,6 +252,9 @@ impl Disk for MemoryDisk {
     fn open(&self, name: &str) -> io::Result<Arc<dyn File>> {
         let mut state = self.call()?;
         if !state.names.contains_key(name) {
+            if state.most_files.is_some_and(|most| state.names.len() >= most) {
+                return Err(io::ErrorKind::StorageFull.into());
+            }
             state.next_inode += 1;
             let inode = state.next_inode;
             state.inodes.insert(inode, Inode::default());

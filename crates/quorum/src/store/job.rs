@@ -75,6 +75,7 @@ impl Writes {
             _ = disk.open(Reserve::FILE);
             let mut bytes = Vec::new();
             frames::push(&mut bytes, &encode(&self.identity));
+            self.reserve.open(disk, &draft_of(IDENTITY))?;
             replace(disk, IDENTITY, &bytes.repeat(2))?;
         }
         Ok(length)
@@ -93,7 +94,7 @@ impl Writes {
             Place::After(snapshot) => {
                 frames::push(&mut bytes, &encode(&self.identity));
                 frames::push(&mut bytes, &pack(snapshot));
-                frames::push(&mut bytes, &step.encode_for(&*disk.open(&draft_of(LOG))?));
+                frames::push(&mut bytes, &step.encode_for(&*self.reserve.open(disk, &draft_of(LOG))?));
                 replace(disk, LOG, &bytes)?;
                 Ok(bytes.len() as u64)
             }

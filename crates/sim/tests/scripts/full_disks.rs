@@ -2,10 +2,10 @@
 
 use shoal_base::BrokerId;
 use shoal_metadata::Standing;
-use shoal_sim::{Drive, JobKind, Producer, Sim, TopicPartition, ms, secs};
+use shoal_sim::{Drive, JobKind, Producer, Setup, Sim, TopicPartition, ms, secs};
 use shoal_storage::Limits;
 
-use crate::cast::{A, B, C, FAILOVER, FOR_GOOD, apart, standing};
+use crate::cast::{A, B, C, FAILOVER, FOR_GOOD, apart, apart_on, standing};
 
 const WRITTEN: i64 = 3000;
 
@@ -227,4 +227,49 @@ fn full_disks_that_keep_no_reserve_can_be_freed() {
         sim.within(FOR_GOOD, "a topic is deleted from disks that keep no reserve", sim.delete_topic("t"))
             .await;
     });
+}
+
+/// Writes go on until they need a new file. Meanwhile the metadata log grows until it is due to be rewritten.
+fn disks_without_inodes_are_freed(record_bytes: u64, decisions: u32) {
+    let lowered = [("quorum: bytes between snapshots", 1)].into_iter().filter(|_| decisions > 0).collect();
+    apart_on(Setup { lowered, ..Setup::of(8) }, async move |sim| {
+        let (_, mut producer) = stock_up(sim, &[A, B]).await;
+        let other = sim.create_partition("u", &[A, B]).await;
+        [A, B].into_iter().for_each(|broker| sim.crash(broker));
+        [A, B].into_iter().for_each(|broker| sim.start(broker));
+        producer.write().await;
+        for broker in sim.brokers() {
+            Drive::BOTH.iter().for_each(|&drive| sim.use_up_inodes(broker, drive));
+        }
+        (producer.least_record_bytes, producer.record_bytes) = (record_bytes, record_bytes + 1);
+        let writer = sim.spawn(async move |_| {
+            loop {
+                producer.enqueue(1).await;
+            }
+        });
+        sim.sleep(secs(10)).await;
+        sim.cancel(writer);
+        for n in 0..decisions {
+            let setting = [("rebuild.after.ms", (300_000 + n).to_string())];
+            sim.within(FAILOVER, "a setting is changed", sim.configure_cluster(&setting)).await;
+        }
+        sim.within(FOR_GOOD, "a topic is deleted", sim.delete_topic("t")).await;
+        let writes = async { sim.producer(&other).await.write().await };
+        sim.within(FOR_GOOD, "writes resume", writes).await;
+    });
+}
+
+#[test]
+fn disks_without_inodes_can_be_freed_after_small_writes() {
+    disks_without_inodes_are_freed(60, 0);
+}
+
+#[test]
+fn disks_without_inodes_can_be_freed_after_large_writes() {
+    disks_without_inodes_are_freed(20_000, 0);
+}
+
+#[test]
+fn disks_without_inodes_can_be_freed_after_many_decisions() {
+    disks_without_inodes_are_freed(60, 200);
 }

@@ -8,7 +8,7 @@
 
 use std::io;
 
-use shoal_disk::{BLOCK, Blocks, Disk};
+use shoal_disk::{BLOCK, Blocks, Disk, Reserve};
 
 use super::reach::Reach;
 use crate::trouble::Trouble;
@@ -20,8 +20,8 @@ const FILE: &str = "frames-acknowledged";
 pub(super) struct Receipts(u64);
 
 impl Receipts {
-    pub fn write(&mut self, disk: &dyn Disk, synced: Reach) -> Result<(), Trouble> {
-        let (file, mut block) = (disk.open(FILE).map_err(Trouble::Passing)?, Blocks::zeroed(BLOCK));
+    pub fn write(&mut self, disk: &dyn Disk, reserve: &Reserve, synced: Reach) -> Result<(), Trouble> {
+        let (file, mut block) = (reserve.open(disk, FILE).map_err(Trouble::Passing)?, Blocks::zeroed(BLOCK));
         block[..Reach::BYTES].copy_from_slice(&synced.to_bytes());
         file.write_through(self.0 % 2 * BLOCK as u64, &block).map_err(Trouble::of_write)?;
         if self.0 == 0 {

@@ -66,7 +66,7 @@ impl Write {
         let (synced, mut has_taken_room) = (Reach(self.frame.mark.number), attempts > 1);
         if self.frame.needs_receipt && self.trouble.is_none() {
             mark!("storage: a frame gets a receipt");
-            let write = || self.receipts.write(disk, synced).inspect_err(|_| has_taken_room = true);
+            let write = || self.receipts.write(disk, &reserve, synced).inspect_err(|_| has_taken_room = true);
             self.trouble = reserve.make_room_for(disk, keep, Trouble::is_lack_of_room, write).err();
         }
         self.reserve_bytes = has_taken_room.then(|| Reserve::size_on(disk));
@@ -97,7 +97,7 @@ impl Write {
 
     fn append(&mut self, disk: &dyn Disk) -> Result<(), Trouble> {
         let at = self.frame.mark.shared;
-        let file = disk.open(&at.file.name()).map_err(Trouble::Passing)?;
+        let file = self.reserve.open(disk, &at.file.name()).map_err(Trouble::Passing)?;
         file.write_through(at.position, &self.buffers.blocks).map_err(Trouble::of_write)?;
         if self.named != Some(at.file) {
             disk.sync_names().map_err(Trouble::Fatal)?;
