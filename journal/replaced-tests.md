@@ -403,6 +403,10 @@ An independent check judged both, by reading.
 | `login::guessers_are_checked_slowly_and_do_not_keep_another_address_waiting` | It demanded that an honest address wait out a guesser's 50 ms, which is [the lock-out](bug-plain-lock-out.md). It now demands that it does not wait, and that the guesser still does. | As strict, by an independent check's reading. |
 | The transcript `access.txt` | A new user is listed with one mechanism where it had two, since the second [kept an old password alive](bug-old-password-stays.md). Two more commands show both. | As strict, by the same. |
 | The planted bug `compaction-drops-the-last-value` | It follows the line that changed. | The same bug. |
+| The helper `scram` of `api/tests/api/login.rs` | It lets 50 ms pass before it reads the verdict, since [a wrong proof delays the next](bug-guessing-not-slowed.md). | As strict: other tests demand that a right proof is answered at once. |
+| `login::scram_guesses_are_checked_slowly` | It was expected to fail, and demanded that not all of twenty guesses be judged at once. It now demands one in 50 ms. | Stricter. |
+| `limits::many_groups_leave_room_for_a_small_one` | It is still expected to fail, and now makes all its groups as one user, where it had no logins. | The same demand. |
+| `hostile::strangers_at_thousands_of_addresses_do_not_hold_up_a_login` | It [demands a second of work](bug-login-test-is-weaker.md) beside its 4 s. | Stricter. |
 
 ## The starved controller
 
@@ -637,6 +641,15 @@ A restart of the process [no longer makes a voter a suspect](heirs.md). So that 
 | The model's `RecordDamage` | It begins no epoch for a copy that is not trusted and has not reported, while there is no leader. | Its first form left out the report, and an independent check found it unsafe by reading. It now has the rule that the check asked for, which is the controller's. |
 | The simulator's seeds | 6% run on crowded disks, where it was 4%, and most of those upset a rebuild in place of waiting 4 to 16 s. A voter's metadata disk may hang for long. Every disk may fill as a leader dies amid a commit. Four rare faults are likelier. | No check changed. It is wider, and thinner: the plain absence on crowded disks went from 4% of the seeds to 1.8%, and the new faults dilute the others a little. |
 
+## Tombstones, evictions and records that were given up
+
+| Test | Change, and why | Verdict |
+|---|---|---|
+| The pinned seed 78023879 | A test of the store has its name and its story. | To be checked |
+| The simulator's check of values whose tombstones are purged | It [asked too much](bug-compacted-value-returns.md). It now allows such a value only if the next record of that key on the serving replica's disk lies beyond every purge. | To be checked |
+| `a_new_producer_can_begin_although_ids_were_coarsened` | It demanded the opposite of `a_first_batch_is_stored_once_although_ids_were_coarsened`, in the same state. It now demands one refusal, and that the replacement is taken. | **Weaker for availability**, which is [the cost of that fix](bug-evicted-retry-stored-twice.md). |
+| The simulated producer's `write` | After a refusal for an eviction it took a new id. It now takes a new epoch on the same connection, and a new id only if that fails too. | **Weaker for availability**, for the same reason: a client that only ever takes a new id is not simulated any more. |
+| `a_retry_with_a_new_date_is_refused_after_an_eviction_…` | It demanded that the refused record be stored if it came again with a later date, which was the bug. It now demands a refusal of that, and that another record is stored. | To be checked |
 ## Upgrades, and starts that wait for room
 
 | Test | What changed | Verdict |
