@@ -14,6 +14,7 @@ They and a reading found four holes. Each needs a harmed write-ahead log first, 
 | A receipt that could not be read counted as no receipt, so a damaged last frame passed for a torn one, with no alarm. | A last frame that is not whole is a loss if the receipts or the hint cannot be read. | `starts::a_damaged_last_write_whose_receipt_cannot_be_read_is_a_loss` |
 
 `faults::every_disk_call_can_find_no_room` does the like to a running store. It found only that ENOSPC from a read was taken for damage, which it no longer is.
+`failing_work` fails each call of a compaction, a mend and a setting aside, with EIO and ENOSPC, and found nothing.
 
 **The cost.** A `journal-frames.lost` may hold a block or two of older frames, whose records the cluster still has or has deleted since. A torn frame beside an unreadable receipt makes the disk count as another, perhaps needlessly.
 

@@ -3,7 +3,7 @@
 
 use std::time::Duration;
 
-use shoal_base::{Moment, mark};
+use shoal_base::Moment;
 
 /// Beyond any stall that should go unnoticed. A checkup is asked for within half a second of a client's request.
 const AFTER: Duration = Duration::from_millis(3500);
@@ -25,7 +25,6 @@ impl HangUps {
             self.not_before = now + AGAIN;
         }
         let is_due = is_fenced && silent_for >= AFTER && now >= self.not_before;
-        mark!("node: a stuck data thread's clients are hung up on", if is_due);
         if is_due {
             self.not_before = now + AGAIN;
         }

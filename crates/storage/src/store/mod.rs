@@ -342,7 +342,9 @@ impl Store {
     /// newer one can tell that cutting those last records would be a loss. On full disks it may also be all that makes them readable.
     fn journal_high_watermarks(&mut self) {
         let may_be_last = |log: &Log| log.committed() == log.end() || self.is_full();
-        let is_news = |log: &Log| log.committed() != log.journaled_commit && may_be_last(log);
+        // Before any log is opened, no frame may be counted: see [`Self::note_short_of`].
+        let is_open = |log: &Log| log.retention.is_some();
+        let is_news = |log: &Log| is_open(log) && log.committed() != log.journaled_commit && may_be_last(log);
         let news = self.logs.iter().filter(|(_, log)| is_news(log) && self.can_store(0));
         for (id, committed) in news.map(|(&id, log)| (id, log.committed())).collect::<Vec<_>>() {
             self.record(id, Change::Commit(committed));

@@ -15,12 +15,17 @@ use crate::rig::{LANES, P, Rig, keep_all};
 /// An offset, a key, and a value or a tombstone.
 type Record = (Offset, u8, Option<u8>);
 
-fn compacted() -> Retention {
+pub fn compacted() -> Retention {
     let (segment_age, tombstone_life) = (Duration::from_secs(3), Duration::from_secs(30));
     Retention { compact: true, segment_age, tombstone_life, segment_bytes: 600, ..keep_all() }
 }
 
-fn put(rig: &mut Rig, pairs: &[(u8, Option<u8>)], codec: Codec, sequence: Option<Sequence>) -> Vec<Record> {
+pub fn put(
+    rig: &mut Rig,
+    pairs: &[(u8, Option<u8>)],
+    codec: Codec,
+    sequence: Option<Sequence>,
+) -> Vec<Record> {
     let mut builder = BatchBuilder::default();
     for (key, value) in pairs {
         builder.push(rig.now.unix_ms, Some(&[*key]), value.as_ref().map(std::slice::from_ref));
@@ -30,7 +35,7 @@ fn put(rig: &mut Rig, pairs: &[(u8, Option<u8>)], codec: Codec, sequence: Option
     records(&[batch])
 }
 
-fn records(batches: &[Batch]) -> Vec<Record> {
+pub fn records(batches: &[Batch]) -> Vec<Record> {
     let mut all = Vec::new();
     for batch in batches {
         let mut records = Records::of(batch).unwrap();
@@ -41,7 +46,7 @@ fn records(batches: &[Batch]) -> Vec<Record> {
     all
 }
 
-fn table(records: &[Record]) -> BTreeMap<u8, u8> {
+pub fn table(records: &[Record]) -> BTreeMap<u8, u8> {
     let last: BTreeMap<_, _> = records.iter().map(|&(_, key, value)| (key, value)).collect();
     last.into_iter().filter_map(|(key, value)| Some((key, value?))).collect()
 }

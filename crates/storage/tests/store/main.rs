@@ -5,6 +5,7 @@ mod behaviour;
 mod compaction;
 mod damage;
 mod deletion;
+mod failing_work;
 mod faults;
 mod marks;
 mod mending;

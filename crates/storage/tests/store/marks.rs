@@ -1,6 +1,6 @@
 //! What a folder says of itself is there when a later start needs it.
 
-use shoal_base::{BrokerId, ClusterId, NewBatch};
+use shoal_base::{BrokerId, ClusterId, Date, NewBatch};
 use shoal_disk::MemoryDisk;
 use shoal_storage::{Identity, Lane};
 
@@ -56,4 +56,18 @@ fn a_disk_never_has_the_frames_that_it_was_short_of_without_saying_so() {
             assert!(admits_to(rig.after_power_cut(seed).disk, short_of), "only {lane:?} works");
         }
     }
+}
+
+/// Its broker has yet to hear how many frames it is expected to have, and one more might be that many.
+#[test]
+fn a_store_whose_logs_nobody_has_opened_counts_no_frame() {
+    let mut rig = Rig::new(keep_all());
+    rig.fill(3);
+    rig.store.promise(P, 3);
+    rig.settle();
+    let mut rig = rig.after_power_cut(0);
+    let frames = rig.store.frames();
+    rig.store.set_date(Date { agreed: true, ..Date::by_own_clock(rig.now) });
+    rig.wait(60);
+    assert_eq!((rig.store.frames(), rig.after_power_cut(0).store.frames()), (frames, frames));
 }

@@ -9,7 +9,7 @@ const EIO: i32 = 5;
 const EUCLEAN: i32 = 117;
 
 /// Two stores with the same log, all of which has left memory.
-fn twins() -> (Rig, Rig, Vec<Batch>) {
+pub fn twins() -> (Rig, Rig, Vec<Batch>) {
     let mut rig = Rig::new(keep_all());
     let batches = rig.fill(60);
     rig.wait(5);
@@ -23,7 +23,7 @@ fn restarted(rig: &Rig) -> Rig {
 }
 
 /// Asks for each offset by itself.
-fn unreadable(rig: &mut Rig, batches: &[Batch]) -> Vec<Offset> {
+pub fn unreadable(rig: &mut Rig, batches: &[Batch]) -> Vec<Offset> {
     let is_unreadable = |&offset: &Offset| {
         let found = rig.ask(|store| store.read(P, offset, Offset::MAX, 1));
         found.inspect(|found| assert_eq!(found[0], batches[offset as usize])).is_none()
@@ -31,7 +31,7 @@ fn unreadable(rig: &mut Rig, batches: &[Batch]) -> Vec<Offset> {
     (0..batches.len() as Offset).filter(is_unreadable).collect()
 }
 
-fn pass_a_patch(from: &mut Rig, to: &mut Rig) {
+pub fn pass_a_patch(from: &mut Rig, to: &mut Rig) {
     for wanted in to.store.wanted_patches(P) {
         if let Some(patch) = from.ask(|store| store.patch(P, wanted.clone())) {
             to.store.mend(to.now.at, P, patch).unwrap();
