@@ -14,6 +14,8 @@ Segments get none, since the write-ahead log can go on without them, and a delet
 
 **The tests.** `disks_without_inodes_can_be_freed_after_large_writes` and `…_after_many_decisions`, in the simulator. We saw both fail without the fix. We did not run it on a real file system.
 
+**A first form** renamed a spare whenever an open found no room, and so could have replaced a file that was there. `faults::every_disk_call_can_find_no_room` showed that.
+
 **The cost.** Up to six more inodes for each broker. A program that takes every freed inode leaves a voter three rewrites of its log.
 
 **The rest.** Where a disk takes no write at all, we see no safe fix. The voters cannot store the decision to delete, and a broker that removed files without one could destroy records of a topic that still exists after the next restart.

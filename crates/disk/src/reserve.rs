@@ -56,6 +56,11 @@ impl Reserve {
             outcome => return outcome,
         };
         let _alone = self.lock();
+        // A renaming would replace the file if it is there after all.
+        match disk.open_existing(name) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => {}
+            outcome => return outcome,
+        }
         let Some((spare, file)) = SPARES.iter().find_map(|it| Some((it, disk.open_existing(it).ok()?)))
         else {
             return Err(no_room);
