@@ -1,14 +1,32 @@
 # lingering-candidate
 
-**Status:** partly fixed. **Kind:** A.
+**Status:** fixed. **Kind:** A.
 
-**What is left:** If two voters' disks go back one after the other, while a candidate or a leader that they have left behind still counts their answers, metadata decisions can be lost. A candidate does so for 10 s by its own clock, which stands still in some frozen machines. Restore one disk at a time, with every voter running. The model's `a_lingering_candidate_adds_up_a_late_return_and_a_rollback` and `a_lingering_rival_adds_up_two_rollbacks` keep the counter-examples.
-
-The voters' model found this, and its assumption was narrowed to leave it out ([needless-stops](needless-stops.md), [model-check](model-check.md)). It has never been seen in a seed or on real processes.
-
+**How it showed.** The voters' model found this, and its assumption was narrowed to leave it out ([needless-stops](needless-stops.md), [model-check](model-check.md)). It was never seen in a seed or on real processes.
 A voter gives a candidate its vote, forgets that, and recovers under the old leader, which decides something. A second voter then forgets too, and gives the candidate its last vote. At no moment were two disks forgetful.
+A deposed leader could add up acknowledgements in the same way, and so commit a second history, or end a read.
 
-A candidate that had been paused closed its ballot on votes of any age. Now the votes of suspects are dropped once the term is 10 s old. `forgetting::a_candidate_that_was_paused_does_not_win_on_the_old_votes_of_suspects` failed without that.
-It shows the late win, and not the loss. No ballot lasts that long otherwise, so it costs nothing.
+**The cause.** A majority plus one allows for one forgetful disk, but its answers could come from a time in which several had forgotten in turn.
 
-A fix that needs no clock would ask every voter again, once a suspect's answer has made up the count. That is a further round trip for such elections and commits, and a change to the protocol. It was not built.
+**The fix needs no clock and no new message.** Unless trusted voters are enough by themselves, only runs count that were all alive at one moment, and only what they have said since.
+
+- For a candidate that moment is the start of its ballot. The trial has made it meet every run that it needs, so this costs no round trip. A run that it meets later counts in the next ballot.
+- A leader that meets a new run sends a round of heartbeats at once, the *muster*. For commits and for reads it then counts those who have answered that round or a later one.
+
+**An attempt that failed.** The first form let an answer hold for as long as its run lived. The model broke that in 11 steps: a suspect votes, recovers in the same run, and its vote then meets that of the next to forget.
+So the common moment must come before the answers. An earlier rule, that the votes of suspects are dropped after 10 s, rested on the candidate's clock. It stays, and nothing depends on it.
+
+**The tests.** The three in `crates/quorum/tests/cluster/lingering.rs` failed before the fix: a leader forked the log, and a candidate won without a committed decision. They fail with the planted bugs
+`late-runs-add-up-for-a-leader` and `late-runs-add-up-for-a-candidate`. The simulator now lets the next disk forget as soon as the last is trusted, whoever lingers.
+
+The model's assumption is now only that no disk forgets while the last is still a suspect. Without `VotesNeedAMuster` it gives the old counter-examples. With both rules:
+
+| Voters | Campaigns | Entries | Disks that forget in turn | States |
+|--:|--:|--:|---|--:|
+| 5 | 1 | 1 | Two rollbacks | 491,373 |
+| 3 | 1 | 2 | A return to an old machine, and a rollback | 13,025,125* |
+| 3 | 1 | 1 | Two rollbacks, under two anchors / one | 28,454,304 / 37,991,407* |
+
+\* Only with `--ignored`. **The search of five voters with two entries ran out of 14 GB,** without having found anything. So a leader's muster among five voters is shown by the tests and by reasoning, and not by the model.
+
+**The cost.** When a voter restarts, a commit that needs a suspect waits for one more round trip.

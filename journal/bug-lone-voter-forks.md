@@ -16,3 +16,5 @@ A second look found two things that this argument had left out.
 - **The birth of its file** tells [a copy](bug-metadata-goes-back.md) from a plain restart, but not from a true cluster of one whose folder was moved. That must start with no further flag, so we do not use it here.
 
 For a snapshot of the device after a reboot, the argument stands as it is.
+
+A third look asked whether [witnesses](bug-metadata-goes-back.md#witnesses) help. They do for a disk that knows of some broker without a vote, which now answers the roll call with how far the log had got. A disk that knows of nobody, and that nobody reaches, hears no witness.

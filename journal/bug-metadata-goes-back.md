@@ -2,7 +2,7 @@
 
 **Status:** partly fixed. **Kind:** A.
 
-**What is left:** If two or more voters are put back from snapshots of their devices, or have their files overwritten in place, and every voter that knows better is over 3 s late, decisions are lost, with an alarm only where logs contradict them. Restore no `metadata` folder while any voter has its own. `old_voters_wait_for_a_fifth_that_returns_much_later` is expected to fail.
+**What is left:** If two or more voters are put back from snapshots of their devices, their machines have rebooted, and every broker that knows better is over 3 s late, with or without a vote, decisions are lost. The alarm comes only when such a broker returns. Restore no `metadata` folder while any voter has its own. `old_voters_wait_for_a_fifth_that_returns_much_later` is expected to fail.
 
 Restarted voters count towards a majority plus one, which allows for one old disk. If more have forgotten, the metadata can go back or split, and settings, users and ACLs with it.
 
@@ -21,5 +21,26 @@ and a test of the quorum found none within 15 s, for [the reason that holds for 
   So voters that were restored by `cp`, `tar` or `rsync` wait for the missing one however long that takes, or for `--take-over`. `voters_whose_files_were_restored_wait_for_a_fifth_that_returns_much_later` fails with the planted bug
   `copied-log-passes-for-its-original`. The case `restored-voters-outvote` lost 100 of 100 records before, and holds. The cost: if several folders are moved at once, every voter must return. It needs a file system that keeps times of birth.
 
-**No fix is possible for the rest.** Let the power fail at some moment, and the fifth voter never return. Or let the cluster decide something more, and four machines then be put back, block for block, to that moment.
+## Witnesses
+
+That left out everybody else who remembers. Now each broker says, whenever it calls, which is the newest entry that it has known to be committed (`crates/quorum/src/member/witness.rs`). A broker without a vote
+writes that beside its identity, a second after the decision. A voter has it in its log, and its machine in the [memo](heirs.md).
+
+- **Restarted voters do not elect a log that ends before such an entry while a voter is missing.** The status names the witness, and offers `--take-over`. In a cluster with more brokers than voters, any one of those that is back in time saves the decisions.
+- **A log that lacks what its memo names counts as a copy.** So files that were overwritten in place are known, until a reboot.
+- **A leader that lacks such an entry raises the loss alarm,** however late the witness comes. If every voter agrees, nobody is left to wait for, so they elect and raise it. A leader that was merely deposed proposes it too, but cannot commit it.
+- **A voter does not follow a leader whose log contradicts what it knows to be committed,** and takes no snapshot from an earlier term. Before, a late voter with a later term won the next election, and the others either hung or mixed the two histories.
+  Now the many go on, and the late one keeps its log and says why it waits.
+- **A run's first ballot that needs suspects skips up to 1,000 terms, at random.** The test of the last rule showed the need. Voters that are restored from a cold backup begin the very term with which the lost history began, so both
+  had different entries at equal positions, and Raft took them for the same. That now happens once in a thousand times.
+
+The tests are in `crates/quorum/tests/cluster/witnesses.rs`, and the script `a_setting_that_every_voter_has_forgotten_raises_an_alarm` has whole brokers. Each of the planted bugs `witnesses-are-not-heard`, `lost-decisions-raise-no-alarm`,
+`other-history-is-followed` and `old-voters-begin-the-same-term` was seen to fail some of the first.
+
+**The cost.** A broker without a vote replaces its identity file, with two syncs, at most once a second while there are decisions. Terms leap after a blackout. The identity, the memo and two messages have a new field at their ends, which older brokers skip.
+
+**Its limits.** A witness does not know the decisions of its last second, and a memo does not know the last one. The alarm needs the witness's call to reach a leader that still has that index in memory, which is about 1,000 entries.
+Unlike a take-over, it skips no leader epochs. A broker without a vote that ran all along on the lost history serves by it until it is restarted or is sent a snapshot.
+
+**No fix is possible for the rest.** Let the power fail at some moment, and neither the fifth voter nor any other broker return. Or let the cluster decide something more, and four machines then be put back, block for block, to that moment.
 The four have the same disks, no memory and the same silence in both. They must come back by themselves in the first, and must not in the second.

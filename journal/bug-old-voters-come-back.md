@@ -2,7 +2,7 @@
 
 **Status:** partly fixed. **Kind:** A.
 
-**What is left:** If two voters of three come back empty, and two other brokers kept metadata from before the same later voter joined, they begin a second history while that voter is down and not on `--join`. Wipe a replaced voter's disk, and start brokers with empty disks last. `two_former_voters_and_two_empty_disks_wait_for_a_successor_that_they_never_knew` is expected to fail.
+**What is left:** If two voters of three come back empty after a reboot, and two other brokers kept metadata from before the same later voter joined, they begin a second history while that voter is down and not on `--join`. Every other broker that they know of must have missed its joining too. Wipe a replaced voter's disk, and start brokers with empty disks last. `two_former_voters_and_two_empty_disks_wait_for_a_successor_that_they_never_knew` is expected to fail.
 
 A voter that had been replaced while it was down started beside two empty disks. They copied its state and elected it. When the good copy returned,
 50 of 150 acknowledged records were gone, and brokers exited. A unanimous vote counted however many voters were blank, but it was a vote of outdated voters.
@@ -26,6 +26,10 @@ which raises the alarm and gives out no epoch twice. Founders are blank too unti
 `a_former_voter_and_two_empty_disks_wait_for_a_successor_that_they_never_knew` was expected to fail, and passes. It and `a_lagging_voter_and_two_empty_disks_wait_until_one_of_those_is_mounted` fail with the planted bug `one-disk-leads-empty-voters`. Both cases hold.
 
 **The cost:** a cluster of three that has really lost two disks no longer comes back by itself, even if the third is up to date. It cannot know that. It needs `--take-over`.
+
+**Brokers without a vote now bear [witness](bug-metadata-goes-back.md#witnesses).** One that had restarted used to answer the roll call that it knew of nothing newer, since it kept no metadata. It now says how far the log had got, and the roll is not complete
+until a log reaches that far. So does the memo of a machine whose folder was emptied. Every broker that the old disks name must answer, so in a cluster of any size it takes only one that saw the successor join.
+`former_voters_and_empty_disks_wait_if_a_broker_without_a_vote_remembers_more` fails with the planted bug `witnesses-are-not-heard`.
 
 **Why the rest stays.** The whole rule is that two blank votes never elect. But the case `old-voters-come-back` demands that one good disk, one outdated disk and two empty ones go on by themselves. Had the good one been replaced in its turn,
 by a broker that joined after it died, those four would see just the same. That is the test that is expected to fail. So that case and a whole fix exclude each other.

@@ -14,3 +14,5 @@ A proposal that has been sent may have been granted, and the follower could then
 **Why the rest stays.** Take two histories. In the first the proposal was lost, and the voters are down. In the second it was granted, and the voters and the follower are only cut off from the leader and the other follower.
 Those two see the same in both. In the first the promise wants writes acknowledged. In the second the controller elects the proposed follower, and every write that was acknowledged without it is lost.
 A further round of messages would only move the moment from which the leader must wait. Making a newly admitted follower unelectable until a second round has the same window before that round.
+
+A second look upheld that. The window could be narrower, though: it is now as long as a pulse lasts, and a leader that first made a round trip to the controller would propose in vain only if that failed within the next one. That was not built.

@@ -2,7 +2,7 @@
 
 **Status:** no fix possible. **Kind:** A.
 
-**What is left:** If every copy is restored from a backup, and the metadata is too or the backup is from the last 25 s of writes, what was written since is gone with no alarm. Whoever restores them must tell the topics' owners. `own_word::a_rollback_of_every_copy_raises_an_alarm` is expected to fail.
+**What is left:** If every copy is restored from a backup, and the backup is from the last 25 s of writes or every broker's metadata goes back too, what was written since is gone with no alarm. Whoever restores them must tell the topics' owners. `own_word::a_rollback_of_every_copy_raises_an_alarm` is expected to fail.
 
 Take a cluster at some moment, and two futures. In the first its power fails at once. In the second it acknowledges a write, its power fails, and every disk that stored anything meanwhile is put back.
 Every disk then holds the same bytes in both, and no broker has any other memory. So any program does the same in both, and an alarm for the second would follow every blackout.
@@ -11,3 +11,6 @@ The same holds for as long as the only disk that differs stays away.
 Only something that is not rolled back can tell: a counter in hardware, or a client. Shoal has no such counter, and a producer does not say which offsets it was given.
 
 Where the metadata has not gone back, [it now tells](bug-two-old-disks-outvote.md#the-fix), and the partition waits for an override.
+
+A second look found that "no broker has any other memory" had been taken too widely. If the voters' metadata goes back, any broker without a vote whose folder did not, and any voter's machine that has not rebooted, now
+[raises the alarm](bug-metadata-goes-back.md#witnesses), provided that a decision was lost. The argument stands for what it names: every disk that stored anything is put back, and the power has failed.

@@ -36,7 +36,8 @@ does not count. No second disk of the same partition, or of the voters, may beco
 
 - **for a replica,** the controller has recorded that restart or damage, *and* the replica is not Suspect: it has since been
   vouched for or won an election by reports, or it is Behind;
-- **for a voter,** it is trusted again (V4), *and* no leader or candidate that it has left behind still runs (V5).
+- **for a voter,** it is trusted again (V4). It was also assumed that no leader or candidate that it has left behind still runs (V5), until [a rule took the place of that](bug-lingering-candidate.md).
+  The voters' counts below are from before that rule.
 
 ## The rules are enough, within these bounds
 
@@ -94,7 +95,7 @@ Each row is a test. The search is breadth-first on one thread; states are those 
 | `TrustAwaitsTheOwnLog` | A voter would be trusted with an empty log | 8 | 20,251 |
 | `SuspectsStillVote` | A blackout would be for good | 5 | 5,394 |
 | `ForgetfulWhileSuspect` | Two disks at once are too many | 5 | 24,119 |
-| `ForgetfulWhileRivalsRemain` | A lingering rival adds up two rollbacks | 11 | 46,214 |
+| `VotesNeedAMuster` | A lingering rival adds up two rollbacks | 11 | 169,312 |
 
 | Rule switched off | What happens | Steps | States |
 |---|---|--:|--:|

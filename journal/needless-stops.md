@@ -74,6 +74,7 @@ a copy taken at a clean stop, so the model needs no notion of one.
 leader, which anchors now let it do without the candidate. A second voter then forgets too, and gives the candidate its last vote.
 Five voters had a hole of this shape already (V5 in [model-check](model-check.md)). So a disk counts as forgetful until any candidate
 that it voted for has stood down. A running candidate gives up its votes within a few seconds, so this needs one that is paused.
+That hole [has since been closed](bug-lingering-candidate.md), and `VotesNeedAMuster` has taken the place of the assumption.
 
 Not checked: one set of anchors followed by another, anchors around a change of voters (they are lifted first), and heartbeats under
 anchors. With heartbeats kept in the state, the rows of four changes and an entry ran out of 25 GB or of 400 s.

@@ -158,6 +158,8 @@ The seeds now hold each take-over to its rule (`check_take_over`): it keeps what
 | `take-over-reuses-epochs`, `take-over-reuses-registrations` | Seed 46 |
 | `heirs-do-not-count`, `heir-is-not-looked-up`, `heir-is-looked-up-only-in-what-is-applied`, `memo-vouches-for-any-disk` | The quorum's `heirs` |
 | `one-disk-leads-empty-voters`, `founders-count-as-emptied`, `copied-log-passes-for-its-original`, `lone-voter-ignores-its-memo` | The quorum's `own_word` |
+| `late-runs-add-up-for-a-leader`, `late-runs-add-up-for-a-candidate` | The quorum's `lingering` |
+| `witnesses-are-not-heard`, `lost-decisions-raise-no-alarm`, `other-history-is-followed`, `old-voters-begin-the-same-term` | The quorum's `witnesses` |
 
 ## What the misses taught
 

@@ -4,6 +4,9 @@
 //! them, and at least two, are within [`TOLERANCE_MS`] of each other. A minority of wrong clocks can then move it
 //! by no more than that, and a single one never forward. No controller, log entry or disk is involved.
 //!
+//! Clocks that are set by one server can all be wrong together. So a date that has leapt ahead of our monotonic clock is
+//! not agreed until it has stood for as long as it leapt. Things meanwhile age by the time that their broker runs.
+//!
 //! Of the brokers at one IP address only one is asked, and brokers on other machines take the places of the rest.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -29,6 +32,8 @@ const PENDING_FOR: Duration = ms(3000);
 const PAUSE_PER_BROKER: Duration = ms(100);
 /// An answer counts for this many pauses, so that a lost datagram or two change nothing.
 const PAUSES_AN_ANSWER_LASTS: u32 = 3;
+/// A smaller step passes for a correction. A producer's clock may be as far ahead.
+const LEAP: Duration = ms(3_600_000);
 /// A cluster with fewer voters also asks other brokers.
 const FEWEST_ASKED: usize = 3;
 
@@ -44,6 +49,10 @@ pub struct Clocks {
     answers: BTreeMap<BrokerId, (i64, Now)>,
     /// The last date that was agreed, and when. We can go on from it by the monotonic clock.
     last_agreed: Option<(i64, Moment)>,
+    /// The furthest date that we have believed, and when.
+    believed: Option<(i64, Moment)>,
+    /// Since when the clocks have agreed on a date that is a leap beyond that.
+    leapt_at: Option<Moment>,
     started: Now,
     /// `None` once enough clocks have answered.
     pending_until: Option<Moment>,
@@ -69,6 +78,8 @@ impl Clocks {
             retry: FIRST_RETRY,
             answers: BTreeMap::new(),
             last_agreed: None,
+            believed: None,
+            leapt_at: None,
             started: now,
             pending_until: Some(now.at),
             has_news: false,
@@ -133,8 +144,10 @@ impl Clocks {
             let ahead_ms = now.unix_ms.saturating_sub(unix_ms);
             mark!("membership: a broker's clock is outvoted", if ahead_ms.unsigned_abs() > TOLERANCE_MS);
             let own = (ahead_ms.unsigned_abs() <= TOLERANCE_MS).then_some(now.unix_ms);
-            let possible_ms = span(agreeing.iter().copied().chain(own));
-            let date = Date { as_of: now, unix_ms, agreed: true, possible_ms, pending: false };
+            let expected_ms = self.doubt_leap(now.at, unix_ms);
+            let possible_ms = span(agreeing.iter().copied().chain(own).chain(expected_ms));
+            let date =
+                Date { as_of: now, unix_ms, agreed: expected_ms.is_none(), possible_ms, pending: false };
             return Comparison { date, state: judge(ahead_ms, recorded) };
         }
 
@@ -149,6 +162,28 @@ impl Clocks {
             _ => recorded,
         };
         Comparison { date: self.guess(now, &readings), state }
+    }
+
+    /// Returns the date that we expected, if the one that the clocks agree on is not to be believed yet.
+    fn doubt_leap(&mut self, now: Moment, unix_ms: i64) -> Option<i64> {
+        let carry_on = |(unix_ms, at): (i64, Moment)| unix_ms.saturating_add((now - at).as_millis() as i64);
+        let expected_ms = self.believed.map_or(unix_ms, carry_on);
+        let leap = ms(unix_ms.saturating_sub(expected_ms).max(0).unsigned_abs());
+        if leap > LEAP {
+            let since = *self.leapt_at.get_or_insert_with(|| {
+                tracing::warn!(
+                    "the cluster's clocks have leapt {} s ahead, so nothing expires by the date for as long; if they are \
+                     right, restart this broker to end that",
+                    leap.as_secs()
+                );
+                now
+            });
+            if now - since < leap {
+                return Some(expected_ms);
+            }
+        }
+        (self.believed, self.leapt_at) = (Some((unix_ms.max(expected_ms), now)), None);
+        None
     }
 
     /// While no date is agreed, any clock may be the right one, and so may one that has since been set.
@@ -249,10 +284,12 @@ mod tests {
     const TRUE_MS: i64 = 1_800_000_000_000;
     const WEEK_MS: i64 = 7 * 86_400_000;
 
+    fn sender(id: usize) -> Sender {
+        Sender { id: BrokerId(id as i32), incarnation: Incarnation(1), address: ([10, 0, 0, 1], 9093).into() }
+    }
+
     /// What broker 0 concludes from the errors of the panel's clocks, its own first. `None` does not answer.
     fn compare(errors_ms: &[Option<i64>]) -> Comparison {
-        let address = "10.0.0.1:9093".parse().unwrap();
-        let sender = |id| Sender { id: BrokerId(id as i32), incarnation: Incarnation(1), address };
         let now = Now { at: Moment::START, unix_ms: TRUE_MS + errors_ms[0].unwrap() };
         let mut clocks =
             Clocks { panel: (0..errors_ms.len()).map(sender).collect(), ..Clocks::new(sender(0), now) };
@@ -301,6 +338,19 @@ mod tests {
         assert_eq!(panel(&[1, 2, 1, 2, 3, 4]), [0, 1, 4]);
         assert_eq!(panel(&[1, 2, 1, 2]), [0, 1]);
         assert_eq!(panel(&[1, 1, 1]), [0]);
+    }
+
+    #[test]
+    fn a_leap_is_believed_once_it_has_stood_for_as_long_and_a_way_back_is_no_leap() {
+        let mut clocks = Clocks::new(sender(0), Now { at: Moment::START, unix_ms: TRUE_MS });
+        let mut is_believed = |after_ms: i64, error_ms| {
+            clocks.doubt_leap(Moment::START + ms(after_ms as u64), TRUE_MS + after_ms + error_ms).is_none()
+        };
+        assert!(is_believed(0, 0) && is_believed(1, -WEEK_MS) && is_believed(2, 0));
+        assert!(!is_believed(3, WEEK_MS) && is_believed(4, 0));
+        assert!(
+            !is_believed(5, WEEK_MS) && !is_believed(WEEK_MS, WEEK_MS) && is_believed(WEEK_MS + 5, WEEK_MS)
+        );
     }
 
     #[test]

@@ -374,6 +374,14 @@ impl Image {
         Ok(())
     }
 
+    /// Whether [`Self::apply_encoded`] would succeed, on any image.
+    pub fn can_apply_encoded(mut records: &[u8]) -> bool {
+        let Ok(count) = decode_next::<usize>(&mut records) else { return false };
+        (0..count).all(|_| {
+            Packed::take_change(&mut records, None).is_some() || decode_next::<Record>(&mut records).is_ok()
+        })
+    }
+
     fn change_page(&mut self, topic: TopicId, stretch: &mut Vec<(u32, Packed)>, delta: &mut Delta) {
         if !stretch.is_empty() {
             let holder = delta.holder;

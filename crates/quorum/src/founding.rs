@@ -15,6 +15,7 @@ use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
 use shoal_base::{ClusterId, Moment, Sender};
 
+use crate::log::Position;
 use crate::message::{Body, Message, News};
 use crate::state::{Seat, State};
 use crate::{Config, JoinList, Output, listed};
@@ -109,7 +110,7 @@ impl Founding {
     /// A message from a broker that knows of no cluster either.
     pub fn handle(&mut self, now: Moment, from: Sender, body: Body, out: &mut Vec<Output>) {
         match body {
-            Body::Call { dialed } if !self.may_have_cluster(now) => {
+            Body::Call { dialed, .. } if !self.may_have_cluster(now) => {
                 out.push(send(from.address, Body::Unfounded { dialed, rack: self.config.rack.clone() }));
             }
             Body::Unfounded { dialed, rack } if self.config.join.contains(&dialed) => {
@@ -129,7 +130,9 @@ impl Founding {
             self.next_ask = now + ASK_EVERY;
             let caller = self.caller(now).map(|caller| &caller.address);
             let others = join.iter().chain(caller).filter(|address| **address != me.address);
-            out.extend(others.map(|&dialed| send(dialed, Body::Call { dialed })));
+            out.extend(
+                others.map(|&dialed| send(dialed, Body::Call { dialed, witnessed: Position::default() })),
+            );
         }
         let is_first = self.founders().first().is_some_and(|first| first.from == *me);
         if self.may_have_cluster(now)

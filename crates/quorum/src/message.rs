@@ -48,6 +48,9 @@ pub enum Body {
     /// Asks for a beacon.
     Call {
         dialed: SocketAddr,
+        /// The newest entry that the sender has known to be committed, though it may hold none.
+        #[serde(deserialize_with = "or_default")]
+        witnessed: Position,
     },
     /// Answers a call: the sender knows of no cluster.
     Unfounded {
@@ -87,6 +90,9 @@ pub enum Body {
         /// The sender has a log from before this trouble, or has been a registered member all along.
         #[serde(deserialize_with = "or_default")]
         remembers: bool,
+        /// As in a call.
+        #[serde(deserialize_with = "or_default")]
+        witnessed: Position,
     },
     /// From a broker that is about to take over.
     AskTail {
@@ -132,6 +138,16 @@ pub enum Rpc {
     StandNow,
 }
 
+impl Body {
+    pub(crate) fn entries(&self) -> Option<&Run> {
+        match self {
+            Self::Committed(run) | Self::Tail(run) => Some(run),
+            Self::Raft(RaftMessage { rpc: Rpc::Append { run, .. }, .. }) => Some(run),
+            _ => None,
+        }
+    }
+}
+
 impl Message {
     pub(crate) fn is_plausible(&self) -> bool {
         let fits = |run: &Run, term| run.after.index < LARGEST_COUNT && run.is_possible_in(term);
@@ -145,8 +161,59 @@ impl Message {
                         _ => true,
                     }
             }
+            Body::Call { witnessed, .. } | Body::Present { witnessed, .. } => witnessed.index < LARGEST_COUNT,
             _ => true,
         };
         body && self.news.term < LARGEST_COUNT && self.news.applied < LARGEST_COUNT
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use shoal_base::{BrokerId, ClusterId, Moment, Now};
+    use shoal_disk::MemoryDisk;
+
+    use super::*;
+    use crate::log::Entry;
+    use crate::state::{Seat, State, pack};
+    use crate::{Config, Output, Quorum};
+
+    #[test]
+    fn an_entry_that_cannot_be_read_is_refused_and_stops_no_broker() {
+        let run = |id: u8| Sender {
+            id: BrokerId(id.into()),
+            incarnation: Incarnation(1),
+            address: ([10, 0, 0, id], 9093).into(),
+        };
+        let (me, peer, cluster) = (run(1), run(2), ClusterId::default());
+        let (rack, join, pinned) = (String::new(), vec![peer.address], Some(cluster));
+        let config = Config { me, rack, join, pinned, logs_of: None, take_over: None, seed: 0 };
+        let (disk, now) = (MemoryDisk::new(), Now { at: Moment::START, unix_ms: 0 });
+        let mut quorum = Quorum::recover(config, &disk, now).unwrap();
+        let mut tell = |body| {
+            let (message, mut out) =
+                (Message { news: News { term: 1, ..News::default() }, body }, Vec::new());
+            quorum.handle_message(now, peer, Some(cluster), message);
+            quorum.poll(now, &mut out);
+            for output in out {
+                match output {
+                    Output::Disk(job) => quorum.handle_done(now, job.run(&disk)),
+                    Output::Fatal(why) => panic!("{why}"),
+                    Output::Send { .. } | Output::Knock(_) => {}
+                }
+            }
+            quorum.image().index
+        };
+        let state = State::founded(cluster, vec![Seat { id: peer.id, address: peer.address }]);
+        let entry =
+            |data| Body::Committed(Run { after: state.position(), entries: vec![Entry { term: 1, data }] });
+        tell(Body::Beacon);
+        assert_eq!(tell(Body::Snapshot { index: 1, packed: pack(&state) }), 1);
+        let (records, count, unknown_kind) = (0_u8, 1_u8, 127_u8);
+        for data in [pack(&[records, count, unknown_kind]), pack(&unknown_kind), Bytes::from_static(b"noise")]
+        {
+            assert_eq!(tell(entry(data)), 1);
+        }
+        assert_eq!(tell(entry(Bytes::new())), 2);
     }
 }

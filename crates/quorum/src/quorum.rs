@@ -8,6 +8,7 @@ use shoal_disk::Disk;
 use shoal_metadata::{Delta, Image, QuorumStatus, Record, VoterStatus};
 
 use crate::founding::Founding;
+use crate::log::Position;
 use crate::member::Member;
 use crate::state::{Change, State};
 use crate::store::{self, Found, Identity, Stored, Writer};
@@ -17,6 +18,8 @@ pub struct Quorum {
     config: Config,
     stage: Stage,
     blank: Image,
+    /// What this machine's memory held at the start.
+    last_decision: Option<(ClusterId, Position)>,
     /// Of the last poll.
     now: Moment,
     /// When the last poll wanted the next.
@@ -48,8 +51,18 @@ impl Quorum {
             Found::Member(found) => Stage::Member(Box::new(Member::new(&config, found.0, found.1, now.at))),
         };
         let (blank, outbox) = (Image::default(), Vec::new());
-        let mut quorum = Self { config, stage, blank, now: now.at, next_poll: None, has_input: true, outbox };
-        quorum.attempt(|member| member.start(now.at));
+        let last_decision = store::last_decision(disk);
+        let mut quorum = Self {
+            config,
+            stage,
+            blank,
+            last_decision,
+            now: now.at,
+            next_poll: None,
+            has_input: true,
+            outbox,
+        };
+        quorum.attempt(|member| member.start(now.at, last_decision));
         Ok(quorum)
     }
 
@@ -307,13 +320,15 @@ impl Quorum {
     fn enter(&mut self, now: Moment, state: State, through: Option<Sender>) {
         let (cluster, contacts) =
             (state.image.cluster, through.iter().map(|member| member.address).collect());
-        let mut writer = Writer::new(Identity { broker: self.config.me.id, cluster, contacts }, true);
+        let identity =
+            Identity { broker: self.config.me.id, cluster, contacts, witnessed: Position::default() };
+        let mut writer = Writer::new(identity, true);
         if through.is_none() {
             writer.note_new_log();
         }
         tracing::info!(%cluster, "{} a cluster", if through.is_none() { "founding" } else { "joining" });
         let mut member = Member::new(&self.config, Stored::at(state), writer, now);
-        member.start(now).expect("there is no entry to apply yet");
+        member.start(now, self.last_decision).expect("there is no entry to apply yet");
         self.stage = Stage::Storing(Box::new(member));
         // Answers that we know of no cluster are no longer true.
         self.outbox.clear();

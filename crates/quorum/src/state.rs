@@ -8,6 +8,8 @@ use serde::{Deserialize, Serialize};
 use shoal_base::{BrokerId, ClusterId, Threshold, threshold};
 use shoal_metadata::{Delta, Image, Record};
 
+use crate::log::Position;
+
 /// No LZ4 block expands by more than this, so a larger claim is refused before anything is allocated.
 const GREATEST_EXPANSION: usize = 255;
 const LARGEST_UNPACKED: usize = 1 << 30;
@@ -100,6 +102,10 @@ impl State {
         self.image.index
     }
 
+    pub fn position(&self) -> Position {
+        Position { term: self.term, index: self.index() }
+    }
+
     pub fn voter_ids(&self) -> Vec<BrokerId> {
         self.voters.iter().map(|seat| seat.id).collect()
     }
@@ -139,6 +145,15 @@ impl State {
         self.on_probation = newcomer.filter(|_| (before.len(), voters.len()) == (2, 3));
         self.voters = voters;
     }
+}
+
+/// Whether [`State::apply`] would take this entry.
+pub fn is_readable(data: &[u8]) -> bool {
+    data.is_empty()
+        || expand(data).is_ok_and(|plain| match plain.split_first() {
+            Some((&RECORDS, records)) => Image::can_apply_encoded(records),
+            _ => State::blank(ClusterId::default()).apply(0, data, &mut Delta::default()).is_ok(),
+        })
 }
 
 /// An entry is packed once, by its proposer, and stored and relayed as it is.

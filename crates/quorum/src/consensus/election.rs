@@ -26,7 +26,7 @@ use super::translate::raft_id;
 use crate::listed;
 use crate::log::Position;
 use crate::message::Rpc;
-use crate::state::Anchors;
+use crate::state::{Anchors, State};
 
 /// Of a leader, before the first in rank stands.
 const SILENCE: Duration = Duration::from_millis(1000);
@@ -60,6 +60,9 @@ const BALLOTS: [Duration; 2] = [Duration::from_millis(150), Duration::from_milli
 const LONGEST_BALLOT: Duration = Duration::from_millis(2400);
 /// A ballot that has lasted longer was paused, and no longer counts on suspects.
 const VOTES_LAST: Duration = Duration::from_secs(10);
+/// Voters that have all gone back would begin a term again, and write other entries at positions that are taken. Nobody
+/// could then tell the two histories apart. So a run's first ballot that needs suspects skips up to this many terms.
+const MOST_TERMS_SKIPPED: u64 = 1000;
 
 pub struct Election {
     /// When this run began.
@@ -86,6 +89,7 @@ pub struct Election {
     has_stalled: bool,
     /// Without a hurry we do that once a term, since the better candidate may be one that cannot win.
     has_made_way: bool,
+    has_skipped_terms: bool,
     /// Those who voted for us in the ballot under way, each as it stood when it did.
     votes: BTreeMap<BrokerId, Vote>,
     /// The voters whose present runs we have met only since this term began.
@@ -124,6 +128,7 @@ impl Election {
             trial_ends: now,
             has_stalled: false,
             has_made_way: false,
+            has_skipped_terms: false,
             votes: BTreeMap::new(),
             latecomers: BTreeSet::new(),
             voted_for: None,
@@ -325,7 +330,7 @@ impl Consensus {
         }
     }
 
-    pub(super) fn poll_election(&mut self, now: Moment) {
+    pub(super) fn poll_election(&mut self, now: Moment, state: &State) {
         let alone = self.voters.len() == 1;
         // A lone voter wins as it stands, and raft-rs insists that a winner's log is synced.
         let able = if alone { self.writer.is_clean() } else { self.is_willing(now) };
@@ -334,7 +339,7 @@ impl Consensus {
         {
             self.consider_trial(now, trial);
         }
-        self.close_ballot(now);
+        self.close_ballot(now, state);
         if mem::take(&mut self.election.invited) && able && self.leadership.is_none() {
             self.drive(now, |raft| raft.campaign(raft::CAMPAIGN_ELECTION));
         }
@@ -355,7 +360,7 @@ impl Consensus {
     }
 
     /// raft-rs would win on a bare majority, so it is shown the votes only once they are enough.
-    fn close_ballot(&mut self, now: Moment) {
+    fn close_ballot(&mut self, now: Moment, state: &State) {
         let Some((term, trial)) = self.ballot() else { return };
         if !trial && now - self.election.term_began > VOTES_LAST {
             self.election.votes.retain(|_, vote| vote.trusted);
@@ -370,12 +375,25 @@ impl Consensus {
                 false => can_elect_with_one_blank(self.voters.len(), &self.anchors, &votes),
             }
         };
-        let has_votes = suffice(&|vote| vote.trusted)
-            || suffice(&|vote| trial || !self.election.latecomers.contains(&vote.from));
-        if has_votes && has_waited && (trial || self.writer.is_clean()) {
-            for voter in mem::take(&mut self.election.votes).into_keys() {
-                self.step(now, voter, term, &Rpc::Vote { trial, granted: true });
-            }
+        // Once every voter agrees, there is nobody left to wait for.
+        let may_count_suspects = self.unmet_witness().is_none() || votes.len() == self.voters.len();
+        let needs_suspects = !suffice(&|vote| vote.trusted);
+        let has_votes = !needs_suspects
+            || may_count_suspects && suffice(&|vote| trial || !self.election.latecomers.contains(&vote.from));
+        if !(has_votes && has_waited && (trial || self.writer.is_clean())) {
+            return;
+        }
+        let has_history = state.image.brokers().next().is_some();
+        if trial && needs_suspects && has_history && !mem::replace(&mut self.election.has_skipped_terms, true)
+        {
+            let skipped = self.election.rng.random_range(0..MOST_TERMS_SKIPPED);
+            return self.drive(now, |raft| {
+                raft.become_follower(raft.term + skipped, raft::INVALID_ID);
+                raft.campaign(raft::CAMPAIGN_ELECTION);
+            });
+        }
+        for voter in mem::take(&mut self.election.votes).into_keys() {
+            self.step(now, voter, term, &Rpc::Vote { trial, granted: true });
         }
     }
 

@@ -56,6 +56,19 @@ impl Consensus {
         true
     }
 
+    /// Whether this has another entry in the place of one that we know to be committed. No leader of our term or a
+    /// later one has, unless more disks have forgotten than we allow for.
+    pub(super) fn is_contradicted_by(&self, run: &Run) -> bool {
+        let terms = [run.after.term].into_iter().chain(run.entries.iter().map(|entry| entry.term));
+        let mut theirs = (run.after.index..=self.committed).zip(terms);
+        theirs.any(|(index, term)| self.log().position(index).is_some_and(|ours| ours.term != term))
+    }
+
+    /// A voter that has led with other decisions than ours.
+    pub fn other_history(&self) -> Option<BrokerId> {
+        self.peers.iter().find(|(_, peer)| peer.has_other_history).map(|(id, _)| *id)
+    }
+
     /// Starts the log afresh from a snapshot, and returns true, unless the log leads there already. In that
     /// case it is kept, because we may have acknowledged entries beyond.
     pub fn restart_from(&mut self, now: Moment, snapshot: &State) -> bool {

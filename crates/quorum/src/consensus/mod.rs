@@ -64,6 +64,8 @@ pub struct Consensus {
     runs_at_end: Option<(Position, Runs)>,
     /// Whether everybody that we know of has said that it knows of nothing newer, or need not be asked.
     is_roll_complete: bool,
+    /// The highest index that anybody has told this run is committed, and who has (`member/witness.rs`).
+    witnessed: Option<(BrokerId, u64)>,
     aside: bool,
     election: Election,
     leadership: Option<Leadership>,
@@ -81,6 +83,8 @@ struct Peer {
     blank: bool,
     willing: bool,
     past: Past,
+    /// It has led with a log that contradicts what we know to be committed, so it neither leads us nor counts for us.
+    has_other_history: bool,
 }
 
 impl Consensus {
@@ -102,6 +106,7 @@ impl Consensus {
             runs: Runs::of(&state),
             runs_at_end: None,
             is_roll_complete: false,
+            witnessed: None,
             aside: false,
             election: Election::new(seed, now),
             leadership: None,
@@ -174,6 +179,17 @@ impl Consensus {
         self.is_roll_complete = is_complete;
     }
 
+    pub fn note_witness(&mut self, who: BrokerId, index: u64) {
+        if self.witnessed.is_none_or(|(_, highest)| index > highest) {
+            self.witnessed = Some((who, index));
+        }
+    }
+
+    /// Who knows of a committed entry beyond our log, and its index. A run that is trusted is past such doubts.
+    pub fn unmet_witness(&self) -> Option<(BrokerId, u64)> {
+        self.witnessed.filter(|(_, index)| *index > self.log().end().index && !self.is_trusted())
+    }
+
     fn is_willing(&self, now: Moment) -> bool {
         !self.aside && !self.writer.is_stuck(now)
     }
@@ -210,6 +226,7 @@ impl Consensus {
             blank: false,
             willing: false,
             past: Past::default(),
+            has_other_history: false,
         };
         self.peers.insert(from.id, peer);
         if self.leadership.is_some() {
@@ -223,8 +240,15 @@ impl Consensus {
     pub fn handle(&mut self, now: Moment, from: Sender, message: RaftMessage) -> bool {
         let RaftMessage { to, trusted, blank, willing, term, rpc, past } = message;
         let for_this_run = to == Some(self.me.incarnation) || matches!(rpc, Rpc::AskVote { .. });
+        let contradicts =
+            matches!(&rpc, Rpc::Append { run, .. } if term >= self.raft.term && self.is_contradicted_by(run));
         let peer = self.peers.get_mut(&from.id);
         let Some(peer) = peer.filter(|peer| for_this_run && peer.sender == from) else { return false };
+        peer.has_other_history |= contradicts;
+        // Our probes go on until it has found that out too.
+        if peer.has_other_history && !matches!(rpc, Rpc::AppendRefused { .. } | Rpc::HeartbeatHeard { .. }) {
+            return true;
+        }
         peer.trusted |= trusted;
         peer.blank = blank;
         peer.willing = willing;
@@ -275,7 +299,7 @@ impl Consensus {
         self.begin_line();
         self.review_runs(now, state);
         if self.is_voter() && self.leadership.is_none() {
-            self.poll_election(now);
+            self.poll_election(now, state);
         }
         self.poll_leadership(now, state);
         // Answers to what we have just appended may come before the next poll.

@@ -2,6 +2,7 @@
 
 mod roll_call;
 mod take_over;
+mod witness;
 
 use std::collections::BTreeSet;
 use std::mem;
@@ -12,11 +13,13 @@ use shoal_base::{BrokerId, ClusterId, Moment, Now, Sender, earliest};
 use shoal_metadata::Delta;
 
 use self::take_over::TakeOver;
+use self::witness::Witness;
 use crate::consensus::Consensus;
 use crate::founding::LISTEN;
+use crate::log::{Position, Run};
 use crate::message::{Body, LARGEST_COUNT, Message, News};
 use crate::spread::{Calling, CatchUp, Pulses, Push, Relay};
-use crate::state::{State, Unreadable, unpack};
+use crate::state::{State, Unreadable, is_readable, unpack};
 use crate::store::{Stored, Writer};
 use crate::{Config, JoinList, Output, listed};
 
@@ -45,6 +48,7 @@ pub struct Member {
     /// The names of the join list that have no address yet.
     unresolved: Vec<String>,
     take_over: Option<TakeOver>,
+    witness: Witness,
     outbox: Vec<(SocketAddr, Body)>,
 }
 
@@ -72,6 +76,7 @@ impl Member {
             once_known: BTreeSet::new(),
             unresolved: Vec::new(),
             take_over: config.take_over.map(|term| TakeOver::new(now, term)),
+            witness: Witness::default(),
             outbox: Vec::new(),
         }
     }
@@ -83,10 +88,16 @@ impl Member {
     }
 
     pub fn waiting_for(&self, now: Moment) -> Option<String> {
-        if self.controller(now).is_some() {
+        if let Some(awaited) = self.awaited_for_history(now) {
+            Some(awaited)
+        } else if self.controller(now).is_some() {
             None
         } else if self.consensus.is_voter() {
-            let obstacle = self.consensus.obstacle(now).or_else(|| self.awaited_by_roll_call());
+            let obstacle = self
+                .consensus
+                .obstacle(now)
+                .or_else(|| self.awaited_for_witness())
+                .or_else(|| self.awaited_by_roll_call());
             let voters = listed(self.state.voter_ids());
             obstacle.or_else(|| Some(format!("the voters (brokers {voters}) to elect a controller")))
         } else if self.state.voters.is_empty() {
@@ -104,12 +115,14 @@ impl Member {
         body: Body,
     ) -> Result<(), String> {
         match (body, cluster) {
-            (Body::Call { dialed }, None) => {
+            (Body::Call { dialed, .. }, None) => {
                 let knows_caller = self.state.address_of(from.id) == Some(from.address);
                 let join = self.calling.whole_list();
                 self.outbox.push((from.address, Body::Founded { dialed, join, knows_caller }))
             }
-            (Body::Call { dialed }, Some(_)) => self.outbox.push((from.address, Body::Foreign { dialed })),
+            (Body::Call { dialed, .. }, Some(_)) => {
+                self.outbox.push((from.address, Body::Foreign { dialed }))
+            }
             (Body::Foreign { dialed }, Some(theirs)) if self.calling.note_foreign(dialed) => {
                 return Err(format!(
                     "the data folder belongs to cluster {0}, but the --join addresses answer for cluster {theirs}; \
@@ -142,26 +155,37 @@ impl Member {
     }
 
     pub fn handle(&mut self, now: Moment, from: Sender, Message { news, body }: Message) {
+        if body.entries().is_some_and(|run| !self.can_read(run)) {
+            return tracing::warn!(
+                "broker {} sent a metadata entry that cannot be read; ignoring it",
+                from.id
+            );
+        }
         self.calling.note_member();
         self.consensus.hear(now, from, news.term);
 
-        if let Some((pulse, good_for)) = news.pulse.filter(|(pulse, _)| pulse.term <= news.term) {
+        // A pulse may have been held up for any time, and an entry of a later term shows that its reign is over.
+        let terms = self.consensus.log().end().term..=news.term;
+        if let Some((pulse, good_for)) = news.pulse.filter(|(pulse, _)| terms.contains(&pulse.term)) {
             self.pulses.hear(now, pulse, good_for);
         }
         let mut push = if self.consensus.is_voter() { Push::Due } else { self.push_by_hearsay() };
         match body {
             Body::Beacon | Body::Unfounded { .. } | Body::Foreign { .. } | Body::Founded { .. } => {}
             Body::Nudge => push = if self.is_in_tree() { Push::Due } else { push },
-            Body::Call { .. } => {
+            Body::Call { witnessed, .. } => {
+                self.hear_witness(from.id, witnessed);
                 self.outbox.push((from.address, Body::Beacon));
                 // A broker that has moved can be asked only where it calls from.
                 let on_record = self.state.address_of(from.id);
                 self.call_roll(on_record.filter(|it| self.absent().contains(it)).map(|_| from.address));
             }
-            Body::RollCall { dialed, by } => self
-                .outbox
-                .push((from.address, Body::Present { dialed, to: by, remembers: self.remembers() })),
-            Body::Present { dialed, to, remembers } if to == self.me.incarnation => {
+            Body::RollCall { dialed, by } => {
+                let (remembers, witnessed) = (self.remembers(), self.witness.knows);
+                self.outbox.push((from.address, Body::Present { dialed, to: by, remembers, witnessed }))
+            }
+            Body::Present { dialed, to, remembers, witnessed } if to == self.me.incarnation => {
+                self.hear_witness(from.id, witnessed);
                 self.note_answer(now, from, news);
                 self.handle_present(from, dialed, news, remembers)
             }
@@ -257,10 +281,17 @@ impl Member {
         self.state.image.is_live(self.me.id) && self.state.image.is_current(self.me.id, self.me.incarnation)
     }
 
+    /// Whatever gets into the log must be applied, and can never be skipped.
+    fn can_read(&self, run: &Run) -> bool {
+        let known = self.consensus.committed().saturating_sub(run.after.index) as usize;
+        run.entries.iter().skip(known).all(|entry| is_readable(&entry.data))
+    }
+
     fn is_plausible(&self, snapshot: &State, term: u64) -> bool {
         snapshot.image.cluster == self.state.image.cluster
             && snapshot.index() < LARGEST_COUNT
-            && (1..=term).contains(&snapshot.term)
+            // One that is further on in an earlier term is of another history.
+            && (self.state.term.max(1)..=term).contains(&snapshot.term)
             && !snapshot.voters.is_empty()
     }
 
@@ -271,8 +302,8 @@ impl Member {
         }
     }
 
-    /// Applies what the folder held.
-    pub fn start(&mut self, now: Moment) -> Result<(), String> {
+    /// Applies what the folder held. `in_memo` is the last decision that the machine remembers.
+    pub fn start(&mut self, now: Moment, in_memo: Option<(ClusterId, Position)>) -> Result<(), String> {
         if self.state.index() > 0 {
             self.apply(now)?;
             if self.is_only_voter() {
@@ -281,6 +312,9 @@ impl Member {
             self.remember_names();
             self.note_applied(now, Delta::everything(), true);
         }
+        let in_memo = in_memo.filter(|(cluster, _)| *cluster == self.state.image.cluster).map(|(_, it)| it);
+        let remembered = [self.state.position(), self.consensus.writer.identity().witnessed];
+        self.witness = Witness::of(remembered.into_iter().chain(in_memo));
         Ok(())
     }
 
@@ -325,7 +359,15 @@ impl Member {
         }
         self.apply(now)?;
         self.take_over(time)?;
-        self.has_had_controller |= self.controller(now).is_some();
+        self.bear_witness(time);
+        if let Some(controller) = self.controller(now)
+            && !mem::replace(&mut self.has_had_controller, true)
+            && controller != self.me
+        {
+            // Our first calls may have missed it, and only a controller can raise the alarm.
+            let (dialed, witnessed) = (controller.address, self.witness.knows);
+            self.outbox.push((dialed, Body::Call { dialed, witnessed }));
+        }
         self.review_roll();
         if self.controller(now).is_some_and(|it| it != self.me)
             || !self.is_roll_complete()
@@ -358,8 +400,9 @@ impl Member {
         self.relay.push(state, consensus.log(), self.pulses.take_unrelayed(), outbox);
         consensus.trim(state);
         outbox.extend(self.catch_up.poll(now, state.index()).map(|source| (source, Body::Pull)));
-        let has_asked = self.calling.ask(now, needy, state, &consensus.writer.identity().contacts, outbox);
-        self.calling.remind(now, state, outbox);
+        let (contacts, witnessed) = (&consensus.writer.identity().contacts, self.witness.knows);
+        let has_asked = self.calling.ask(now, needy, state, contacts, witnessed, outbox);
+        self.calling.remind(now, state, witnessed, outbox);
         consensus.invite(now, state, outbox);
         if has_asked {
             self.call_roll(self.awaited());
@@ -373,6 +416,7 @@ impl Member {
             self.consensus.deadline(),
             self.catch_up.deadline(),
             self.calling.deadline(),
+            self.witness.deadline(),
             expects_pulse.then(|| self.pulses.overdue_at()),
             self.take_over.as_ref().map(TakeOver::deadline),
         ])

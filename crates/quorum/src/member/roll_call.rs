@@ -66,7 +66,7 @@ impl Member {
     /// A name without an address cannot be asked, and may stand for one who knows better.
     pub(super) fn is_roll_complete(&self) -> bool {
         self.absent().is_empty()
-            && (self.unresolved.is_empty() || !self.is_in_doubt())
+            && (self.unresolved.is_empty() && self.consensus.unmet_witness().is_none() || !self.is_in_doubt())
             && !self.lacks_witness()
     }
 

@@ -113,7 +113,8 @@ impl Member {
 
         let mut state = self.state.clone();
         state.term = self.consensus.term() + TERM_LEAP;
-        state.image.index += INDEX_LEAP;
+        state.image.index =
+            self.consensus.unmet_witness().map_or(state.index(), |(_, index)| index) + INDEX_LEAP;
         state.image.leap_past_lost_decisions();
         let text = format!(
             "broker {} took over as the only voter by an operator's override; decisions that only the other \

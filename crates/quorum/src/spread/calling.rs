@@ -10,6 +10,7 @@ use rand::{RngExt, SeedableRng};
 use shoal_base::{Moment, Sender, earliest};
 
 use crate::founding::LISTEN;
+use crate::log::Position;
 use crate::message::Body;
 use crate::state::State;
 
@@ -98,6 +99,7 @@ impl Calling {
         needy: bool,
         state: &State,
         contacts: &[SocketAddr],
+        witnessed: Position,
         out: &mut Vec<(SocketAddr, Body)>,
     ) -> bool {
         if !needy {
@@ -117,19 +119,25 @@ impl Calling {
             known.collect()
         };
         let others = called.into_iter().filter(|address| *address != self.me.address);
-        out.extend(others.map(|dialed| (dialed, Body::Call { dialed })));
+        out.extend(others.map(|dialed| (dialed, Body::Call { dialed, witnessed })));
         true
     }
 
     /// Seeds that were wiped know nobody, and would found a second cluster if nobody spoke to them.
-    pub fn remind(&mut self, now: Moment, state: &State, out: &mut Vec<(SocketAddr, Body)>) {
+    pub fn remind(
+        &mut self,
+        now: Moment,
+        state: &State,
+        witnessed: Position,
+        out: &mut Vec<(SocketAddr, Body)>,
+    ) {
         if now < self.next_reminder || self.join.is_empty() {
             return;
         }
         let live = state.image.brokers().filter(|broker| broker.is_live()).count() as u32;
         let pause = LISTEN * 2 / 5 * (live / REMINDING_MEMBERS).max(1);
         self.next_reminder = now + self.rng.random_range(pause / 2..pause * 3 / 2);
-        let body = |dialed| if self.has_met_member { Body::Beacon } else { Body::Call { dialed } };
+        let body = |dialed| if self.has_met_member { Body::Beacon } else { Body::Call { dialed, witnessed } };
         out.extend(self.join.iter().map(|&address| (address, body(address))));
     }
 

@@ -6,6 +6,7 @@ use shoal_base::{ClusterId, Incarnation, encode};
 use shoal_disk::{Disk, File, Reserve};
 
 use super::{IDENTITY, Identity, LOG, Origin, Step, frames, memo};
+use crate::log::Position;
 use crate::state::{State, pack};
 
 #[derive(Debug)]
@@ -19,6 +20,7 @@ pub(super) struct Writes {
     /// For the memo of that step.
     pub line: Vec<Incarnation>,
     pub shared: Option<ClusterId>,
+    pub applied: Position,
     pub reserve: Reserve,
     /// What the reserve should hold afterwards.
     pub reserve_bytes: u64,
@@ -68,7 +70,7 @@ impl Writes {
     fn write(&self, disk: &dyn Disk) -> Result<Option<u64>, Failure> {
         let length = self.log.as_ref().map(|(place, step)| self.write_log(disk, place, step)).transpose()?;
         if let Some((_, step)) = &self.log {
-            memo::leave(disk, &self.line, step.promise, step.run.end(), self.shared);
+            memo::leave(disk, &self.line, step.promise, step.run.end(), self.shared, self.applied);
         }
         if self.identity_changed {
             // Replacing the identity syncs the folder, and so makes the reserve's name durable too.

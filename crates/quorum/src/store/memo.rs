@@ -5,7 +5,7 @@
 //! `consensus/heirs.rs` says when that counts.
 
 use serde::{Deserialize, Serialize};
-use shoal_base::{ClusterId, Incarnation, decode, encode};
+use shoal_base::{ClusterId, Incarnation, decode, encode, or_default};
 use shoal_disk::Disk;
 
 use super::{Promise, Stored, frames};
@@ -22,6 +22,8 @@ struct Memo {
     log_end: Position,
     /// The cluster, if it had several voters.
     shared: Option<ClusterId>,
+    #[serde(deserialize_with = "or_default")]
+    applied: Position,
 }
 
 pub fn shared(state: &State) -> Option<ClusterId> {
@@ -38,21 +40,28 @@ pub fn knows_of_later_voters(disk: &dyn Disk, stored: &Stored) -> bool {
         .is_some_and(|it| it.shared == Some(stored.state.image.cluster) && it.log_end > stored.log.end())
 }
 
+/// The newest entry that a voter on this machine has known to be committed, whatever has become of its folder.
+pub fn last_decision(disk: &dyn Disk) -> Option<(ClusterId, Position)> {
+    read(disk).and_then(|memo| Some((memo.shared?, memo.applied)))
+}
+
 pub fn leave(
     disk: &dyn Disk,
     line: &[Incarnation],
     promise: Promise,
     log_end: Position,
     shared: Option<ClusterId>,
+    applied: Position,
 ) {
     let mut bytes = Vec::new();
-    frames::push(&mut bytes, &encode(&Memo { line: line.to_vec(), promise, log_end, shared }));
+    frames::push(&mut bytes, &encode(&Memo { line: line.to_vec(), promise, log_end, shared, applied }));
     disk.leave_memo(&bytes);
 }
 
 /// The line that this run continues, with itself at the end. It is empty if the disk may have forgotten something.
 pub fn inherit(disk: &dyn Disk, stored: &Stored, me: Incarnation) -> Vec<Incarnation> {
-    let Some(Memo { mut line, shared, .. }) = read(disk).filter(|it| it.is_honoured_by(stored)) else {
+    let Some(Memo { mut line, shared, applied, .. }) = read(disk).filter(|it| it.is_honoured_by(stored))
+    else {
         return Vec::new();
     };
     line.retain(|run| *run != me);
@@ -61,7 +70,7 @@ pub fn inherit(disk: &dyn Disk, stored: &Stored, me: Incarnation) -> Vec<Incarna
     }
     line.truncate(LONGEST_LINE - 1);
     line.push(me);
-    leave(disk, &line, stored.promise, stored.log.end(), shared);
+    leave(disk, &line, stored.promise, stored.log.end(), shared, applied);
     line
 }
 

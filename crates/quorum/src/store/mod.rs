@@ -1,7 +1,7 @@
 //! The two files of the metadata folder, beside which lies a [`shoal_disk::Reserve`] for a full disk.
 //!
-//! `identity` says whose folder this is, in which cluster, and whom to call. `log` is a voter's: a snapshot,
-//! then one frame for each sync. Other brokers keep no log, and fetch the state anew when they start.
+//! `identity` says whose folder this is, in which cluster, whom to call, and how far the log had got. `log` is a voter's:
+//! a snapshot, then one frame for each sync. Other brokers keep no log, and fetch the state anew when they start.
 
 mod frames;
 mod job;
@@ -15,7 +15,7 @@ use serde::{Deserialize, Serialize};
 use shoal_base::{BrokerId, ClusterId, Incarnation, or_default};
 
 pub use self::job::{Done, Job};
-pub use self::memo::LONGEST_LINE;
+pub use self::memo::{LONGEST_LINE, last_decision};
 pub use self::recover::{Found, StartError, recover};
 pub use self::writer::{Ticket, Writer};
 use crate::log::{Log, Position, Run};
@@ -30,6 +30,9 @@ pub struct Identity {
     pub broker: BrokerId,
     pub cluster: ClusterId,
     pub contacts: Vec<SocketAddr>,
+    /// The newest entry that this broker has known to be committed, unless its own log holds that.
+    #[serde(deserialize_with = "or_default")]
+    pub witnessed: Position,
 }
 
 /// Raft's hard state. `committed` is never worth a sync of its own, but is written with every entry.
@@ -46,7 +49,7 @@ pub struct Promise {
 /// Where a voter's disk comes from, as far as it can tell.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Past {
-    /// Its log file is a copy, so it may be a backup, and it has not registered since.
+    /// Its log file is a copy, or lacks what its machine remembers. So it may be a backup, and it has not registered since.
     pub is_copy: bool,
     /// The first state that it was given did not name its broker. So if it is blank, it has had nothing to forget.
     pub is_first: bool,

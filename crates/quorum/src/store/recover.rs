@@ -125,6 +125,7 @@ pub fn recover(config: &Config, disk: &dyn Disk) -> Result<Found, StartError> {
             file.sync()?;
             disk.sync_names()?;
             stored.had_later_voters = memo::knows_of_later_voters(disk, stored);
+            stored.past.is_copy |= stored.had_later_voters;
             stored.past.line = memo::inherit(disk, stored, config.me.incarnation);
         }
     }

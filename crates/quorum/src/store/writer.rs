@@ -88,6 +88,10 @@ impl Writer {
         self.identity.contacts = contacts;
     }
 
+    pub fn set_witnessed(&mut self, witnessed: Position) {
+        (self.identity.witnessed, self.identity_changed) = (witnessed, true);
+    }
+
     /// Has the identity written again as it is, unless a job is running anyway.
     pub fn probe(&mut self) {
         self.identity_changed |= self.running_since.is_none();
@@ -161,6 +165,7 @@ impl Writer {
                 log,
                 line: past.line.clone(),
                 shared: memo::shared(state),
+                applied: state.position(),
                 reserve,
                 reserve_bytes,
             }))

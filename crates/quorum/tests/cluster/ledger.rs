@@ -20,9 +20,12 @@ pub fn last_decision(image: &Image) -> i64 {
     decisions(image).next().map_or(0, |event| event.unix_ms)
 }
 
-/// Newest first. The quorum adds one event of its own, the alarm of a take-over.
+/// Newest first. The quorum adds events of its own, which are all alarms.
 fn decisions(image: &Image) -> impl Iterator<Item = &Event> {
-    image.events().rev().filter(|event| !event.text.contains("took over"))
+    image
+        .events()
+        .rev()
+        .filter(|event| !["took over", "has gone back"].iter().any(|it| event.text.contains(it)))
 }
 
 pub fn decision(name: i64, image: &Image) -> Record {

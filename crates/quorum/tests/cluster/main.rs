@@ -16,4 +16,5 @@ mod own_word;
 mod process;
 mod spreading;
 mod voters;
+mod witnesses;
 mod world;

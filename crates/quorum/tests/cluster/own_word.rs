@@ -364,7 +364,6 @@ fn a_take_over_is_called_off_by_a_leader_that_can_only_be_heard() {
 
 /// A broker that has stalled passes on a pulse of a term that the heir itself has ended, and whose controller has left.
 #[test]
-#[should_panic(expected = "a former controller has barred the take-over")]
 fn a_take_over_is_not_called_off_by_the_pulse_of_an_earlier_term() {
     let mut world = World::formed(1, 5, 3);
     let (former, stalled) = (world.leader().unwrap(), 4);

@@ -77,6 +77,8 @@ pub struct World {
     pub garbling: f64,
     /// Whether a machine keeps its memos when its process ends. Without them every restart is a reboot.
     pub has_memos: bool,
+    /// More disks have forgotten than are allowed for, so the ledger is not kept.
+    pub may_fork: bool,
     events: BTreeMap<(Moment, u64), (usize, Event)>,
     counter: u64,
 }
@@ -98,6 +100,7 @@ impl World {
             held: BTreeMap::new(),
             garbling: 0.0,
             has_memos: false,
+            may_fork: false,
             events: BTreeMap::new(),
             counter: 0,
         }
@@ -315,10 +318,11 @@ impl World {
         let process = self.machines[n].process.as_mut().unwrap();
         let controller = process.poll(now, &mut outputs);
         let (me, cluster) = (process.me, process.quorum.cluster());
-        if process.quorum.take_delta().is_some() && self.garbling == 0.0 {
+        let is_checked = self.garbling == 0.0 && !self.may_fork;
+        if process.quorum.take_delta().is_some() && is_checked {
             self.ledger.check_image(me.id, process.quorum.image());
         }
-        if let Some(term) = process.quorum.leading().filter(|_| self.garbling == 0.0) {
+        if let Some(term) = process.quorum.leading().filter(|_| is_checked) {
             self.ledger.check_leader(term, me);
         }
         if let Some(at) = process.deadline().filter(|at| process.wake_at.is_none_or(|set| *at < set)) {

@@ -114,6 +114,10 @@ fn a_group_that_was_deleted_while_its_coordinator_was_away_stays_deleted() {
         // The segment is closed and compacted after a week, and the tombstone goes a day later.
         for days in [8, 10] {
             cluster.everyone().into_iter().for_each(|broker| cluster.shift_clock(broker, days * 86_400));
+            // A run that has seen the clocks leap does not go by them.
+            let running = cluster.running();
+            cluster.kill(&running);
+            cluster.start(&running);
             sleep(Duration::from_secs(5));
         }
 

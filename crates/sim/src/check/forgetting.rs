@@ -25,12 +25,9 @@ impl World {
         let image = &self.checks.order.newest;
         let standings =
             image.partitions().filter_map(|(_, partition)| Some(partition.replica(broker)?.standing));
-        // A voter that has not applied the restart may still be a leader or a candidate of an older term.
-        let mut voters = self.brokers().filter_map(|other| Some(&self.process(other)?.control));
         self.machine(broker).devices.iter().all(|device| !device.rotten)
             && image.is_current(broker, process.incarnation)
             && standings.into_iter().all(|standing| standing != Standing::Suspect)
             && (process.control.is_trusted() || !self.voters().contains(&broker))
-            && voters.all(|plane| plane.image().is_current(broker, process.incarnation))
     }
 }

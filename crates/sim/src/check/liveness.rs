@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use shoal_base::{BrokerId, LeaderEpoch, PartitionId};
-use shoal_metadata::{LogDisk, Partition, Replica, Standing};
+use shoal_metadata::{Duty, LogDisk, Partition, Replica, Standing};
 use shoal_storage::Identity;
 
 use super::cuts::Cuts;
@@ -19,6 +19,8 @@ use crate::{ms, secs};
 pub(super) const NEW_LEADER_WITHIN: Duration = secs(15);
 /// How we read "prompt".
 const ANSWER_WITHIN: Duration = secs(5);
+/// A controller looks for fenced voters once a second, and we ten times.
+const KNOCKS_APART: Duration = ms(1200);
 
 pub struct Liveness {
     /// By broker: since when it has been well, and in touch with all others that have this.
@@ -27,6 +29,10 @@ pub struct Liveness {
     kept_out_at: Vec<Option<Duration>>,
     /// By broker: whether a run of it has ended since all were last on record, and none knew of anchors.
     has_exited: Vec<bool>,
+    /// By broker: whether it has, in that same time, been a fenced voter once `silent.voter.wait.ms` had passed.
+    was_given_up: Vec<bool>,
+    /// The first and the last sight of a fenced voter, with no gap that a controller is sure to have noticed.
+    voters_fenced: Option<(Duration, Duration)>,
     /// Since when enough of the voters of the day have been among those.
     majority_since: Option<Duration>,
     /// Since when each has lacked a working leader, and the epoch of the last leader that it had.
@@ -41,6 +47,8 @@ impl Liveness {
             steady_since: never.clone(),
             kept_out_at: never,
             has_exited: vec![false; brokers],
+            was_given_up: vec![false; brokers],
+            voters_fenced: None,
             majority_since: None,
             leaderless: BTreeMap::new(),
             cuts: Cuts::default(),
@@ -79,6 +87,27 @@ impl World {
         let is_whole = self.brokers().all(|it| stays(it) && self.anchors_of(it).is_empty());
         for (has_exited, stays) in self.checks.liveness.has_exited.iter_mut().zip(are_staying) {
             *has_exited = !is_whole && (*has_exited || !stays);
+        }
+        if is_whole {
+            self.checks.liveness.was_given_up.fill(false);
+        }
+        self.note_silent_voters();
+    }
+
+    fn note_silent_voters(&mut self) {
+        let (image, now) = (&self.checks.order.newest, self.now);
+        let fenced =
+            Vec::from_iter(self.voters().into_iter().filter(|&it| image.duty(it) == Some(Duty::Fenced)));
+        let wait =
+            image.settings().given.get("silent.voter.wait.ms").and_then(|text| text.parse().ok()).map(ms);
+        let liveness = &mut self.checks.liveness;
+        for voter in fenced {
+            let ongoing = liveness.voters_fenced.filter(|(_, last)| now - *last <= KNOCKS_APART);
+            let since = ongoing.map_or(now, |(since, _)| since);
+            liveness.voters_fenced = Some((since, now));
+            // We look only now and then, and a controller's clock may run a little fast.
+            let lasted = (now - since + ms(300)).mul_f64(1.1);
+            liveness.was_given_up[voter.0 as usize] |= wait.is_some_and(|wait| lasted >= wait);
         }
     }
 
@@ -257,7 +286,7 @@ impl World {
 
     /// Anchors are lifted two entries after a voter's return has committed. A majority that lacks them is
     /// excused if that was cut short, and if a voter that is no anchor has really exited. It is excused for the sake of a
-    /// voter that was merely out of reach only if the operator has asked for that.
+    /// voter that was merely out of reach only if that voter was fenced for as long as the operator had set.
     fn still_needs_anchors(&self, believer: BrokerId, majority: &[BrokerId]) -> bool {
         let anchors = self.anchors_of(believer);
         let (held, others): (Vec<BrokerId>, Vec<_>) = majority.iter().partition(|it| anchors.contains(it));
@@ -266,8 +295,8 @@ impl World {
             |it: &BrokerId| !anchors.contains(it) && self.checks.liveness.has_exited[it.0 as usize];
         let is_cut_short = others.iter().any(|&other| self.checks.order.newest.is_live(other))
             && self.voters().iter().any(has_exited);
-        held.len() < required
-            && (is_cut_short || self.checks.ledger.terms.may_have_changed(None, "silent.voter.wait.ms"))
+        let was_given_up = others.iter().any(|other| self.checks.liveness.was_given_up[other.0 as usize]);
+        held.len() < required && (is_cut_short || was_given_up)
     }
 
     /// By the word of the running broker that has applied the most.

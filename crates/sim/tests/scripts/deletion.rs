@@ -66,6 +66,23 @@ fn no_two_of_five_voters_can_bring_the_date_forward_together() {
     }
 }
 
+/// As when the one time server is wrong. What is due by the time that has really passed still goes.
+#[test]
+fn clocks_that_leap_ahead_together_delete_nothing_early() {
+    script(Setup::of(3), async |sim| {
+        sim.settle().await;
+        sim.configure_cluster(&[("retention.grace.ms", "0".to_owned())]).await;
+        let (kept, _) = written(sim, "t", &sim.brokers()).await;
+        let brief = sim.create_partition_with("u", &sim.brokers(), &[("retention.ms", "30000")]).await;
+        sim.producer(&brief).await.write().await;
+        sim.brokers().into_iter().for_each(|broker| sim.set_wall_clock_error(broker, 20 * DAY_MS));
+        let starts = || [&kept, &brief].map(|partition| start(sim, sim.brokers()[0], partition));
+        sim.expect_throughout(secs(25), "nothing goes early", || starts() == [0, 0]).await;
+        sim.expect(secs(35), "what is due goes", || starts() == [0, 1]).await;
+        sim.expect_throughout(FOR_GOOD, "the rest stays", || starts() == [0, 1]).await;
+    });
+}
+
 #[test]
 fn a_wrong_clock_does_not_stop_retention_and_is_put_on_record() {
     for brokers in [1, 2, 3] {

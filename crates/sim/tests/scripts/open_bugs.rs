@@ -19,6 +19,10 @@ fn clocks_wrong_together() {
         let (partition, _) = written(sim, "t", &sim.brokers()).await;
         sim.waive("t");
         sim.brokers().into_iter().for_each(|broker| sim.set_wall_clock_error(broker, 20 * 86_400_000));
+        // Only a run that has seen the leap knows of it.
+        sim.brokers().into_iter().for_each(|broker| sim.crash(broker));
+        sim.brokers().into_iter().for_each(|broker| sim.start(broker));
+        sim.settle().await;
         let is_kept = || sim.log_of(sim.brokers()[0], &partition).is_some_and(|log| log.start == 0);
         sim.expect_throughout(secs(60), "clocks that are wrong together delete nothing", is_kept).await;
     });

@@ -450,6 +450,25 @@ fn an_operator_can_bring_back_a_copy_that_was_just_removed() {
     });
 }
 
+/// No log of a partition contradicts the old metadata, so only the brokers without a vote can tell.
+#[test]
+fn a_setting_that_every_voter_has_forgotten_raises_an_alarm() {
+    apart(async |sim| {
+        sim.settle().await;
+        let backups = Vec::from_iter(sim.voters().into_iter().map(|voter| sim.copy_disks(voter)));
+        sim.configure_cluster(&[("rebuild.after.ms", "600000".to_owned())]).await;
+        sim.sleep(secs(2)).await;
+        blackout(sim);
+        sim.allow_alarms();
+        sim.restore_all_metadata(&backups);
+        sim.heal();
+        let has_alarm =
+            || sim.image().losses().texts().any(|text| text.contains("the metadata has gone back"));
+        sim.expect(FAILOVER, "the loss raises an alarm", has_alarm).await;
+        sim.settle().await;
+    });
+}
+
 /// A known bug: `journal/bug-rollback-unseen.md`.
 #[test]
 #[should_panic(expected = "every copy went back unnoticed")]
