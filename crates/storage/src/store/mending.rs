@@ -179,7 +179,7 @@ impl Store {
     }
 
     pub(super) fn forget_outdated_damage(&mut self, id: PartitionId) {
-        if self.logs.get_mut(&id).is_some_and(Log::forget_outdated_damage) {
+        if self.logs.get_mut(&id).is_some_and(|log| log.forget_outdated_damage()) {
             self.notices.push_back(Notice::Mended(id));
         }
     }

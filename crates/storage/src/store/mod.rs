@@ -85,7 +85,8 @@ pub struct Health {
 /// a prefix of that order. Changing a log that is not open is a bug, and panics.
 pub struct Store {
     limits: Limits,
-    logs: FxHashMap<PartitionId, Log>,
+    /// Boxed, since over half of a table's places may be empty, and a log takes 700 bytes.
+    logs: FxHashMap<PartitionId, Box<Log>>,
     journal: Journal,
     background: Background,
     reads: Reads,
@@ -112,7 +113,7 @@ impl Store {
     }
 
     pub fn log(&self, id: PartitionId) -> Option<&Log> {
-        self.logs.get(&id)
+        self.logs.get(&id).map(Box::as_ref)
     }
 
     /// Creates the log in memory if it is missing, and sets its retention.
@@ -397,7 +398,7 @@ impl Store {
     }
 
     fn segments(&self) -> impl Iterator<Item = &Segment> {
-        self.logs.values().flat_map(Log::segments)
+        self.logs.values().flat_map(|log| log.segments())
     }
 
     /// Drops all work that rests on what the log's segments held.

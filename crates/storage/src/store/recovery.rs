@@ -73,7 +73,7 @@ impl Store {
         let room = Room::of(disk)?;
         let mut store = Self {
             limits,
-            logs: logs.into_iter().map(|(id, saved)| (id, Log::restore(saved))).collect(),
+            logs: logs.into_iter().map(|(id, saved)| (id, Box::new(Log::restore(saved)))).collect(),
             journal: Journal::new(limits, Mark::FIRST, [0; 2], false, 0),
             background: Background::new(first_copy, room.reserve.clone(), limits.last_resort()),
             reads: Reads::default(),
@@ -119,7 +119,7 @@ impl Store {
         store.remove_when_synced(grown.iter().map(|segment| Garbage::End(segment.file, segment.size)));
         while let Some(written) = frame {
             for (id, change) in &written.entries {
-                if !store.logs.get(id).unwrap_or(&Log::default()).admits(change) {
+                if !store.log(*id).unwrap_or(&Log::default()).admits(change) {
                     return Err(io::Error::other(format!("the journal contradicts itself about log {id}")));
                 }
                 store.timekeeper.resume_from(change.uptime_ms());
@@ -159,7 +159,7 @@ impl Store {
             store.sweep.touched = true;
         }
 
-        let suspected: Vec<_> = store.logs.values_mut().filter_map(Log::take_suspicion).collect();
+        let suspected: Vec<_> = store.logs.values_mut().filter_map(|log| log.take_suspicion()).collect();
         for (file, from) in suspected.into_iter().chain(short.into_iter().map(|file| (file, Offset::MAX))) {
             store.inspect(disk, file, from)?;
         }
@@ -222,7 +222,7 @@ impl Store {
     /// Reads the batch at this offset, or the segment's end. A short file is no damage if the journal has since
     /// dropped all that it lacks.
     fn inspect(&mut self, disk: &dyn Disk, file: FileId, from: Offset) -> io::Result<()> {
-        let segments = self.logs.get(&file.partition).map_or(&[][..], Log::segments);
+        let segments = self.logs.get(&file.partition).map_or(&[][..], |log| log.segments());
         let Some(&segment) = segments.iter().find(|segment| segment.file == file) else { return Ok(()) };
         let scanned = Scan::new(disk, segment, from, i64::MIN).and_then(|mut scan| {
             while scan.next()?.is_some() && scan.offset() <= from {}

@@ -12,7 +12,6 @@ use shoal_disk::{BLOCK, Disk, Reserve};
 use super::Store;
 use crate::background::Garbage;
 use crate::limits::Limits;
-use crate::log::Log;
 use crate::segment::Segment;
 
 /// Of a segment's batches in shared files, so many bytes are freed in one step.
@@ -45,7 +44,7 @@ impl Room {
 impl Store {
     /// The sizes of all logs.
     pub fn stored_bytes(&self) -> u64 {
-        self.logs.values().map(Log::bytes).sum()
+        self.logs.values().map(|log| log.bytes()).sum()
     }
 
     /// How many more bytes of batches could be taken in before the disk counts as full, as last measured.

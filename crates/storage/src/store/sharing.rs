@@ -10,7 +10,6 @@ use shoal_base::mark;
 use super::Store;
 use crate::background::Garbage;
 use crate::journal::{SharedFile, Written};
-use crate::log::Log;
 use crate::segment::{FileId, Segment};
 
 pub(super) struct Sharing {
@@ -50,12 +49,12 @@ impl Store {
         let live = self.live_bytes(self.segments());
         let files = live.iter().map(|(file, &live)| (*file, live, self.sharing.sizes[file].max(1)));
         let waste: u64 = files.clone().map(|(_, live, size)| size.saturating_sub(live)).sum();
-        if waste <= self.logs.values().map(Log::bytes).sum::<u64>() / 4 + 2 * self.limits.shared_file {
+        if waste <= self.logs.values().map(|log| log.bytes()).sum::<u64>() / 4 + 2 * self.limits.shared_file {
             return None;
         }
         mark!("storage: shared files hold too much waste");
         let (emptiest, ..) = files.min_by_key(|&(_, live, size)| live * 1000 / size)?;
-        let mut sound = self.logs.values().filter(|log| !log.is_damaged()).flat_map(Log::segments);
+        let mut sound = self.logs.values().filter(|log| !log.is_damaged()).flat_map(|log| log.segments());
         let pins = |segment: &&Segment| segment.shared.is_some_and(|it| it.files().contains(&emptiest));
         // A copy that filled the disk would stop the writes, be given up, and begin again.
         let fits = |segment: &&Segment| self.has_room_for(2 * segment.bytes() + self.limits.margin);
