@@ -1,11 +1,23 @@
 # slow-and-lossy-leader
 
-**Status:** open, no time. **Kind:** E.
+**Status:** partly fixed. **Kind:** E.
 
-**What is left:** A leader whose disk is slow and whose network also loses many packets can keep its partitions without writes for over 15 s, while `shoal status` does not say Failing. Nothing is lost. Stop that broker. The case `slow-and-lossy-leader` is expected to fail now and then.
+**What is left:** A leader whose network is so slow that every write is overdue is replaced only if its peers have found it to lag. They do not if `slow.broker.detection.enable` is off, or the budget for such reactions is spent. `shoal status` does not say Failing meanwhile. Nothing is lost. Stop that broker. `open_bugs::slow_and_lossy_leader` is expected to fail.
 
-An independent check found it at `0272723`, in the storm with seed 610321 on three brokers, on a very busy machine. Each write to the controller's write-ahead log took 400 ms,
+**How it showed.** An independent check found it at `0272723`, in the storm with seed 610321 on three brokers, on a very busy machine. Each write to the controller's write-ahead log took 400 ms,
 and 30% of the packets between it and its peers were dropped. It was said to lag at once, and was replaced as the controller after 6 s. It was demoted only after 18.5 s, and six partitions took no write for 19 s.
 
-The cause is not known, and no fix was tried. **The case has the same two faults, but has not yet failed:** it held in three runs of three at `0a2b635`, without the storm's load.
-`storm/storm BINARY --brokers 3 --faults slow,lossy --drills ''` draws such waves.
+**The cause.** Every detector looked at a means, and none at the end. A sync of 400 ms is not late. A link that delivers every three seconds is not lost. A silence of over 1.5 s is taken for a stall, and so is no
+evidence of slowness. But a write needs two rounds and is refused after 2.8 s, so together they let none through. The simulator shows this for as long as the fault lasts, with links that deliver in bursts or only trickle.
+
+That this was the storm's cause is inferred. Ten more such waves on real processes did not break the limit even without the fix, and neither does the case `slow-and-lossy-leader`.
+
+**The fix.** A leader now watches the outcome (`replication/src/leader/drought.rs`). If writes are overdue and no new one is acknowledged for 5 s more, it resigns, provided that there is evidence against it:
+it is on record as lagging, or its own disk was late while no follower was. The controller does not wait for a lagging broker to repeat that, since its word may get through only now and then.
+
+**The tests.** The first three scripts of `droughts.rs` had no write for 19 to 20 s without the fix, which was all the time that they ran, and have none for 8 to 11 s with it. The fourth demands that no leader moves when every disk crawls.
+
+**Attempts that failed.** The leader at first had to have known its controller for 4 s, as for other resignations. With links that deliver in bursts it kept losing that word, and with some dice never resigned.
+It was also at first enough to have lagged at some time. When all disks began to crawl together, the leader was then blamed for a moment, and resigned 6 s later.
+
+**The cost.** This is a new reason to move a leader. It needs a partition that has acknowledged nothing for nearly 8 s.

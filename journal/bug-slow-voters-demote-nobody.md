@@ -2,7 +2,7 @@
 
 **Status:** partly fixed. **Kind:** C.
 
-**What is left:** While the disks of most voters are late themselves, nobody is demoted for late work, so writes wait for a leader whose disk crawls even if its followers are well. Give the voters disks of their own. `open_bugs::slow_voters_demote_nobody` is expected to fail.
+**What is left:** While the disks of most voters are late themselves, nobody is demoted for late work. A leader whose disk crawls gives up a partition only once its writes have been overdue for 5 s, and keeps the rest. Give the voters disks of their own. `open_bugs::slow_voters_demote_nobody` is expected to fail.
 
 **How it showed.** With every turn of the voters taking 350 to 700 ms, a broker that had lost power was never fenced, and one whose journal hung was never demoted.
 
@@ -16,6 +16,9 @@ A witness whose turns were late also held no late work against anybody.
 - Late turns of its own no longer make a witness excuse the late syncs of another broker's journal.
 
 A witness whose own disk is late still excuses others, since the cause may be shared storage, and demoting most brokers would help nobody.
+
+A leader no longer depends on the witnesses for that: it [resigns](bug-slow-and-lossy-leader.md) a partition whose writes are overdue because of its own disk alone.
+`droughts::so_is_one_whose_disk_crawls_beside_voters_whose_disks_do` failed without that. The 5 s of the second clock [have since been shortened](bug-starved-failover-is-late.md).
 
 **The tests.** In `starvation.rs`: `starved_voters_replace_and_fence_a_dead_leader`, which was the expected failure and now runs eight seeds, and `a_leader_whose_journal_hangs_is_demoted_although_the_controller_or_every_voter_is_starved`.
 We saw both fail without the fix. `starved_voters_fence_nobody_for_a_stall_or_for_a_cut_that_spares_one_of_them` guards the other side. An independent check added stalls 300 ms apart, a cut of UDP and a bare majority, and nobody was fenced wrongly. None of this has run with starved real processes.

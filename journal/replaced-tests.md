@@ -637,6 +637,13 @@ A restart of the process [no longer makes a voter a suspect](heirs.md). So that 
 | The model's `RecordDamage` | It begins no epoch for a copy that is not trusted and has not reported, while there is no leader. | Its first form left out the report, and an independent check found it unsafe by reading. It now has the rule that the check asked for, which is the controller's. |
 | The simulator's seeds | 6% run on crowded disks, where it was 4%, and most of those upset a rebuild in place of waiting 4 to 16 s. A voter's metadata disk may hang for long. Every disk may fill as a leader dies amid a commit. Four rare faults are likelier. | No check changed. It is wider, and thinner: the plain absence on crowded disks went from 4% of the seeds to 1.8%, and the new faults dilute the others a little. |
 
+## Two more scripts that leant on their dice
+
+| Test | What changed | Is it as strict? |
+|---|---|---|
+| `a_broker_puts_a_lost_address_back…` | It waits until no address is being added before it takes the interfaces away. A job that is running then fails, which is rightly an event. | Its demands and limits are the same. |
+| `a_machine_that_is_reverted_with_its_memory_restarts…` | The broker restarts once before the story. The simulator makes a reverted memory from the disks. With some dice those named the run and not yet the topic, which no real memory would. | Its demands and limits are the same. |
+
 ## What we learnt
 
 Four of the nine tests that were restored had not been touched. A new mechanism, the reserve, had quietly taken their fault away. So when the

@@ -123,11 +123,16 @@ upsets a rebuild on purpose, a new fault hangs a voter's metadata disk, and thre
 | `a_change_of_voters_is_finished…` | 4 of 20 | It could send the drain to the broker without power. | Replaced, 0 of 20 |
 | `a_forced_leader_gets_no_epoch…` | 3 of 20 | It demanded an alarm for a last write, which [then raised none](bug-last-second-cut-without-alarm.md). | Unchanged, and 0 of 20 since that bug was fixed |
 | `a_machine_that_is_reverted_with_its_memory…` | 4 of 30 | The check of trusted replicas may look before the reverted run has been noticed. | That check now passes over such a run. |
-| `a_broker_puts_a_lost_address_back…` | 1 of 20 | The interface may go while a hook runs, and that failure is rightly an event. | Unchanged |
-| `brokers_keep_word_of_a_controller…` | 1 of 30 | Not traced | Unchanged |
-| `a_new_controller_is_not_deposed…` | 1 of 8 | Not traced | Unchanged |
+| `a_broker_puts_a_lost_address_back…` | 1 of 20 | The interface may go while a hook runs, and that failure is rightly an event. | It now waits until no hook runs. |
+| `brokers_keep_word_of_a_controller…` | 1 of 30 | Not traced | Unchanged, and 0 of 50 since [the witnesses' waits changed](bug-starved-failover-is-late.md) |
+| `a_new_controller_is_not_deposed…` | 1 of 8 | [A bug](bug-busy-controller-is-deposed.md) | Fixed, and 0 of 25 |
 
 `slow_voters_demote_nobody` gave the same verdict with all 20.
+
+A mark that 12 seeds reach on average is missed by other dice once in 160,000 commits. The three rarest had 12, 13 and 13 seeds before a change of every witness's timing, and 12, 13 and 14 after it.
+
+A topic of 32,767 partitions took 128 MB of the 136 MB that the fuzzers' targets allow it, so a field more in a leader could fail the suite. The store's table of logs was half empty, and held them in line.
+They are now boxed, and it takes 105 MB. That costs one more pointer to follow for each use of a log, which we did not measure.
 
 `cargo xtask fresh` has now run from end to end, and needed no change. With the number 1799163378 it found nothing.
 
@@ -137,7 +142,7 @@ upsets a rebuild on purpose, a new fault hangs a voter's metadata disk, and thre
 - **Sarama threw one EOF** behind the proxy in that run. [The proxy's resets](bug-franz-go-waits.md) may have cured that, but we never saw it again, with or without them.
 - **Three tests of `slow`** wait 43 to 47 s of their 60, nearly all of it for a probation and a hold-down of 40 s. A lag verdict on the same broker rightly begins that hold-down anew, and would fail them. We have not seen one.
   They also fail if all three brokers are starved so that the victim does not stand out.
-- **The deaf broker** must be replaced in 6 s. That takes 3.3 s, and longer by the time in which the witnesses wait for a core: up to 6.8 s when twenty stories shared what others left of eight cores.
+- **The deaf broker** must be replaced in 6 s. That takes 3.3 s, and [longer where control threads wait for a core](bug-starved-failover-is-late.md).
 - **The two tests that were restored,** of the dead clients and of the broker that leads all traffic, are among the first to fail when the suite is starved.
 - **librdkafka read a record twice** in two of about 700 runs of the consumer group's test, [on a very busy machine](bug-librdkafka-rereads.md).
 - **The flood of the peer port** once had the controller replaced in one of 16 runs. It passed all of these.

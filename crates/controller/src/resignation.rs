@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use rustc_hash::FxHashMap;
 use shoal_base::{BrokerId, LeaderEpoch, Moment, PartitionId};
-use shoal_metadata::{Partition, Task};
+use shoal_metadata::{Duty, Partition, Task};
 
 use crate::draft::Draft;
 use crate::health;
@@ -173,7 +173,10 @@ impl Resignations {
                 continue;
             }
             let insisted_for = self.spells.entry(leader).or_insert(Spell::new(now)).repeat(now);
-            if insisted_for < SECOND_THOUGHTS {
+            // Its peers have already agreed that the fault is its own, and its word may get through only now and then.
+            let is_admission =
+                word == Word::Leaders && draft.image().duty(leader).is_some_and(Duty::is_sidelined);
+            if insisted_for < SECOND_THOUGHTS && !is_admission {
                 continue;
             }
             let may_succeed = |broker| {
@@ -195,7 +198,7 @@ impl Resignations {
             let mut health = draft.image().broker(leader).expect("a leader is registered").health.clone();
             health.hold_down = health.hold_down.max(HOLD_DOWN);
             let why = match word {
-                Word::Leaders => "resigned, as it reached no second replica, or its own disk hung",
+                Word::Leaders => "resigned, as it reached no second replica, or kept its writes waiting",
                 Word::Followers => "gave way, as its followers did not reach it",
             };
             health.cause = format!("it {why}");

@@ -4,7 +4,7 @@
 //! two racks fences neither, since the third speaks for both; and a controller that was isolated finds
 //! nobody to second what it saw.
 //!
-//! Starved voters have no fresh word. Older word will do if it is unanimous, and rests on one of the long waits.
+//! Starved voters have no fresh word. Older word will do if it rests on one of the long waits, and every witness shares the doubt.
 
 use std::collections::BTreeMap;
 
@@ -50,11 +50,13 @@ impl Testimony {
         self.latest.retain(|witness, _| voters.contains(witness));
     }
 
-    /// How many other witnesses have lately found the broker of no use for a long wait, if all that have spoken did.
-    pub fn unanimous_against(&self, now: Moment, id: BrokerId, ordinal: Ordinal) -> Option<usize> {
+    /// How many other witnesses have lately found the broker of no use for a long wait, if all that have spoken at
+    /// least doubt it. One whose wait began later is no word against the others.
+    pub fn unopposed_against(&self, now: Moment, id: BrokerId, ordinal: Ordinal) -> Option<usize> {
         let lately =
             self.latest.iter().filter(|&(&witness, it)| witness != id && now - it.asked < LATE_WORD_LASTS);
-        lately.map(|(_, it)| it.report.grade(ordinal).filter(|it| it.keeps()).map(|_| 1)).sum()
+        let vote = |grade: Grade| (grade != Grade::Well).then_some(usize::from(grade.keeps()));
+        lately.map(|(_, it)| vote(it.report.grade(ordinal)?)).sum()
     }
 
     pub fn fresh(&self, now: Moment) -> impl Iterator<Item = (BrokerId, Incarnation, &Report)> {

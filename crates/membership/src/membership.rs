@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use shoal_base::{BrokerId, Complaint, Moment, Now, Sender, Stall, Work, earliest};
+use shoal_base::{BrokerId, Complaint, Moment, Now, Sender, Stall, Verdict, Work, earliest};
 use shoal_metadata::{Duty, Image};
 
 use crate::clocks::{Clocks, Comparison};
@@ -271,13 +271,14 @@ impl Membership {
         self.is_reverted
     }
 
-    /// Whether this broker should leave the controller's office to another, if there is one.
-    pub fn is_unfit_to_control(&self) -> bool {
+    /// Whether this broker should leave the controller's office to another, if there is one. The age of its metadata
+    /// disk's job counts even while another stall is its worst, so that the election does not follow the long wait.
+    pub fn is_unfit_to_control(&self, metadata_job: Duration) -> bool {
         let hinders = |stall: Stall| stall.work.hinders_a_controller() && stall.lasted > TOO_STALLED_TO_LEAD;
         match self.image.duty(self.me.id) {
             Some(Duty::Slow(_)) => true,
             Some(Duty::Demoted(_)) => self.stall.is_some(),
-            _ => self.stall.is_some_and(hinders),
+            _ => self.stall.is_some_and(hinders) || metadata_job > TOO_STALLED_TO_LEAD,
         }
     }
 
@@ -321,10 +322,17 @@ impl Membership {
         }
         let verdicts = self.complaints.poll(now.at, &self.image);
         if self.controller == Some(self.me.id) {
-            verdicts.into_iter().for_each(|verdict| outbox.push(Output::Verdict(verdict)));
+            let ripe = verdicts.into_iter().filter(|verdict| !self.is_premature(now.at, verdict));
+            ripe.for_each(|verdict| outbox.push(Output::Verdict(verdict)));
         }
         self.clocks.poll(now.at, outbox);
         self.fallback.copy(now.at, outputs, first);
+    }
+
+    /// Complaints of a broker also end when it falls silent or hangs. That is no cure, and its fence must not have to
+    /// wait while one is committed.
+    fn is_premature(&self, now: Moment, verdict: &Verdict) -> bool {
+        matches!(verdict, Verdict::Prompt(who) if self.witness.as_ref().is_some_and(|it| it.all_doubt(now, who.id)))
     }
 
     pub fn deadline(&self) -> Option<Moment> {

@@ -14,8 +14,8 @@ pub const BEAT: Duration = ms(20);
 /// A stall must clearly outlast 2 s before it costs a broker its leadership.
 pub const LONG_WAIT: Duration = ms(3000);
 
-/// A starved witness has no clock to go by but the other voters' answers. This much silence by that clock is proof enough,
-/// and the latest word of another witness counts for [`LATE_WORD_LASTS`].
+/// A starved witness has no clock to go by but the other voters' answers. This much silence by that clock is proof enough
+/// however starved it is, and the latest word of another witness counts for [`LATE_WORD_LASTS`].
 pub const LONG_WAIT_IF_STARVED: Duration = ms(5000);
 pub const LATE_WORD_LASTS: Duration = ms(4000);
 

@@ -18,6 +18,8 @@ use crate::witness::presence::Search;
 const NOTABLE_SILENCE: Duration = ms(100);
 /// How often a broker is pinged that answers, but is stalled, demoted, fenced or doubted by others.
 const FOLLOW_UP: Duration = ms(100);
+/// Of the time between two pongs, this much counts towards a stall. It covers a wait for a core, and little of a pause.
+const LONGEST_SEEN_GAP: Duration = ms(750);
 /// One pong speaks for a broker that others doubt for this long. It is asked several times meanwhile.
 const VETO_LASTS: Duration = ms(2000);
 
@@ -61,6 +63,8 @@ struct Doubt {
     since: Moment,
     /// For so much of the time since it was asked, a majority of the voters have answered what we asked them.
     outlasted: Duration,
+    /// The longest step in which that time grew. It shows how late we and they can be, and the broker may be as late.
+    longest_round: Duration,
     /// Somebody saw its link break, so knock without waiting, and trust no pong to an older ping.
     hinted: Option<Moment>,
     pings: u32,
@@ -74,6 +78,11 @@ struct Doubt {
 impl Doubt {
     fn new(now: Moment) -> Self {
         Self { asked: now, opened: now, since: now, ..Self::default() }
+    }
+
+    /// Whether the long wait is over by the voters' clock. Lateness is forgiven once, and not for each late turn.
+    fn is_outlasted(&self, round_trip: Duration) -> bool {
+        self.outlasted >= (LONG_WAIT + self.longest_round.max(round_trip)).min(LONG_WAIT_IF_STARVED)
     }
 }
 
@@ -152,7 +161,7 @@ impl Watch {
         let was_stalled = doubt.as_ref().is_some_and(|doubt| doubt.accepted > 0);
         let lapsed = doubt.is_some_and(|doubt| now - doubt.since > STALL_OF_NOTE);
         let before = self.answer;
-        let seen = before.map_or(Duration::ZERO, |it| it.stuck_for + (now - it.at).min(FOLLOW_UP * 3));
+        let seen = before.map_or(Duration::ZERO, |it| it.stuck_for + (now - it.at).min(LONGEST_SEEN_GAP));
         let stuck_for = stall.map_or(Duration::ZERO, |stall| stall.lasted.min(seen.max(STALL_OF_NOTE)));
         let is_replaced = from != self.broker.incarnation;
         // A fenced broker returns once it answers its clients. If other work is still late, it is demoted next.
@@ -195,7 +204,9 @@ impl Watch {
     /// A majority of the voters have answered the pings that we sent in the time `gained` before `horizon`.
     pub fn note_others_answered(&mut self, horizon: Moment, gained: Duration) {
         if let Some(doubt) = &mut self.doubt {
-            doubt.outlasted += gained.min(horizon - doubt.asked);
+            let round = gained.min(horizon - doubt.asked);
+            doubt.outlasted += round;
+            doubt.longest_round = doubt.longest_round.max(round);
         }
     }
 
@@ -211,8 +222,9 @@ impl Watch {
     pub fn reopen(&mut self, now: Moment) {
         if let Some(doubt) = &mut self.doubt {
             let excess = (now - doubt.since).saturating_sub(LONG_WAIT - ms(500));
-            let (asked, outlasted) = (doubt.asked, doubt.outlasted);
-            *doubt = Doubt { since: doubt.since + excess, asked, outlasted, ..Doubt::new(now) };
+            let Doubt { asked, outlasted, longest_round, .. } = *doubt;
+            *doubt =
+                Doubt { since: doubt.since + excess, asked, outlasted, longest_round, ..Doubt::new(now) };
         }
     }
 
@@ -322,9 +334,7 @@ impl Watch {
             Some(Grade::Gone)
         } else if replaced_for.is_some_and(|time| time >= TIME_TO_REGISTER) {
             Some(Grade::Replaced)
-        } else if silence >= LONG_WAIT
-            || self.doubt.as_ref().is_some_and(|it| it.outlasted >= LONG_WAIT_IF_STARVED)
-        {
+        } else if silence >= LONG_WAIT || self.doubt.as_ref().is_some_and(|it| it.is_outlasted(round_trip)) {
             Some(Grade::Silent)
         } else if let Some(stall) = long_stall {
             Some(if stall.is_total() { Grade::Hung } else { Grade::Stalled })

@@ -32,7 +32,7 @@ pub enum Request {
     /// The sender is about to exit.
     HandOver,
     ChangeInSync(Vec<InSyncProposal>),
-    /// The sender leads these, but reaches no second replica, or its own disk hangs.
+    /// The sender leads these, but reaches no second replica, or is itself too slow to acknowledge a write.
     Resign(Vec<(PartitionId, LeaderEpoch)>),
     ReportLogs(Vec<LogReport>),
     /// The sender's synced copy of these can no longer be read whole.

@@ -86,6 +86,14 @@ impl Witness {
         !self.report.racks.is_empty()
     }
 
+    /// Whether we and all other witnesses that have lately spoken find the broker silent or stalled.
+    pub fn all_doubt(&self, now: Moment, id: BrokerId) -> bool {
+        self.watches.get(&id).is_some_and(|watch| {
+            self.report.grade(watch.ordinal).is_some_and(|grade| grade != Grade::Well)
+                && self.testimony.unopposed_against(now, id, watch.ordinal).is_some()
+        })
+    }
+
     /// A controller that is short of CPU may send its heartbeats, and yet find every report stale when it reads it.
     /// Voters that are as short have no jury either, so only those that could do better hold this against it.
     fn is_fence_overdue(&mut self, now: Moment) -> bool {
@@ -109,7 +117,7 @@ impl Witness {
                 // No witness watches itself, so a controller can be demoted only by its successor.
                 let is_useless = self.report.grade(watch.ordinal) == Some(Grade::Stalled);
                 // Raft has its own, shorter wait for a controller whose heartbeats have stopped too.
-                let stalled = if Some(id) == self.controller { LONG_WAIT } else { VOTER_STALLED };
+                let stalled = if Some(id) == self.last_controller { LONG_WAIT } else { VOTER_STALLED };
                 watch.is_refused()
                     || is_useless
                     || watch.silence(now) >= wait && ignored_for >= wait / 2 && knocks >= 2
@@ -185,7 +193,7 @@ impl Witness {
             return Some(jury.witnesses_against(ordinal));
         }
         self.report.grade(ordinal).filter(|grade| grade.keeps())?;
-        let witnesses = 1 + self.testimony.unanimous_against(now, id, ordinal)?;
+        let witnesses = 1 + self.testimony.unopposed_against(now, id, ordinal)?;
         (witnesses >= self.majority()).then_some(witnesses)
     }
 

@@ -42,6 +42,8 @@ pub struct Witness {
     voters: Vec<BrokerId>,
     controller: Option<BrokerId>,
     controller_since: Moment,
+    /// It may still be in office while we have no word of a controller, since it sends none while its voters are slow.
+    last_controller: Option<BrokerId>,
     /// Every registered broker but us.
     watches: BTreeMap<BrokerId, Watch>,
     racks: BTreeMap<String, Rack>,
@@ -74,6 +76,7 @@ impl Witness {
             voters: Vec::new(),
             controller: None,
             controller_since: now,
+            last_controller: None,
             watches: BTreeMap::new(),
             racks: BTreeMap::new(),
             machines: Machines::default(),
@@ -102,6 +105,7 @@ impl Witness {
     ) {
         let is_same = image.shares_brokers_with(&self.image) && voters == self.voters;
         self.image = image.clone();
+        self.last_controller = controller.or(self.last_controller);
         if controller != self.controller {
             (self.controller, self.controller_since) = (controller, now);
             self.next_review = now;

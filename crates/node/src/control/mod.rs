@@ -42,6 +42,8 @@ use crate::{Config, ToData};
 
 /// A broker that has lacked its peers' metadata for this long gives clients none of its own.
 const STALE_AFTER: Duration = Duration::from_secs(5);
+/// A broker whose last turn is older than this may have been fenced since.
+const STATUS_LASTS: Duration = Duration::from_secs(3);
 const FIRST_COMPLAINT: Duration = Duration::from_secs(3);
 const NEXT_COMPLAINT: Duration = Duration::from_secs(15);
 
@@ -142,11 +144,13 @@ impl ControlPlane {
     /// Costs no more than a few clones, whatever the cluster's size.
     pub fn sample(&self, now: Moment) -> Sample {
         let moves = self.office.as_ref().map(|office| office.controller.load_moves()).unwrap_or_default();
+        // After a pause, no timer has yet had the chance to notice that the controller has not been heard.
+        let controller = self.status.controller.filter(|_| now - self.polled_at < STATUS_LASTS);
         Sample {
             me: self.me.id,
             registered: self.serving,
             image: self.image().clone(),
-            quorum: self.status.clone(),
+            quorum: QuorumStatus { controller, ..self.status.clone() },
             waiting: self.waiting_for(),
             stall: self.stall(now),
             without_udp: self.membership.peers_without_udp(now),
@@ -188,7 +192,8 @@ impl ControlPlane {
         self.stirred = true;
         while std::mem::take(&mut self.stirred) {
             // A slow controller is better than none, so a stalled broker stands again once there is none.
-            let defers = self.membership.is_unfit_to_control() && self.quorum.controller().is_some();
+            let is_unfit = self.membership.is_unfit_to_control(self.quorum.stalled_for(now.at));
+            let defers = is_unfit && self.quorum.controller().is_some();
             self.quorum.step_aside(defers || self.life.has_handed_over());
             self.poll_quorum(now);
             // The data thread must not see this image, by which it may lead.

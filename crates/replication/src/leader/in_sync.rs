@@ -8,6 +8,7 @@ use shoal_metadata::{InSyncProposal, Standing, Task};
 use smallvec::SmallVec;
 
 use super::Leader;
+use super::drought::Signs;
 use super::progress::{Feed, Progress};
 use crate::context::{Asked, Context};
 use crate::message::{FromLeader, Message};
@@ -46,8 +47,9 @@ impl Leader {
         };
         let alone = (self.stuck || awaited.clone().next().is_some()) && awaited.all(is_unreachable);
         // What cost the cluster its controller may have silenced every link, and a successor's too.
-        let is_our_fault =
-            (alone || self.is_only_one_late(cx, &lags)) && cx.now.at - cx.controller_since > UNREACHABLE;
+        let is_our_fault = (alone || self.is_only_one_late(cx, &lags))
+            && cx.now.at - cx.controller_since > UNREACHABLE
+            || self.drought.calls_for_another_leader(cx.now.at, cx.is_sidelined(cx.me.id));
         if is_our_fault && self.has_successor() && self.asked.again(cx) {
             asks.resignations.push((self.id, self.epoch));
         } else if self.proposal.is_some() && self.asked.again_after(cx, self.pause_between_asks(&lags)) {
@@ -63,6 +65,7 @@ impl Leader {
             && self.pause_between_asks(&lags) == ASK_AGAIN_AT_LEISURE;
         self.watched = is_deleting
             || self.stuck
+            || self.drought.is_on()
             || log.committed() < log.end()
             || !self.waiting.is_empty()
             || self.confirmations.oldest_wait(cx).is_some()
@@ -230,8 +233,11 @@ impl Leader {
         let counted = self.followers.iter().zip(lags).filter(|(follower, _)| follower.counts());
         // A follower's lag starts afresh when it restarts or when we stall, and a client's wait does not.
         let oldest_write = self.waiting.iter().map(|write| cx.now.at - write.since).max();
-        let longest = counted.map(|(_, &lag)| lag).chain(self.own.lag(&cx.clock)).chain(oldest_write).max();
-        self.stuck = self.isr_size() < self.safe_isr || longest > Some(GIVE_UP);
+        let followers_lag = counted.map(|(_, &lag)| lag).max().unwrap_or_default();
+        let own_lag = self.own.lag(&cx.clock).unwrap_or_default();
+        let is_overdue = followers_lag.max(own_lag).max(oldest_write.unwrap_or_default()) > GIVE_UP;
+        self.drought.review(cx.now.at, Signs { is_overdue, own_lag, followers_lag });
+        self.stuck = self.isr_size() < self.safe_isr || is_overdue;
         if self.stuck {
             let refusal =
                 if self.lacks_replicas() { Refusal::TooFewReplicasAfterAppend } else { Refusal::Overdue };

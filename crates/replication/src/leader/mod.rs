@@ -7,6 +7,7 @@
 
 mod confirm;
 mod deletion;
+mod drought;
 mod in_sync;
 mod lease;
 mod overhang;
@@ -23,6 +24,7 @@ use shoal_storage::{Cutoffs, SequenceCheck};
 use smallvec::SmallVec;
 
 use self::confirm::{Confirmations, Purpose};
+use self::drought::Drought;
 pub use self::lease::Lease;
 use self::lease::Renewals;
 use self::progress::{Durability, Feed, Progress};
@@ -63,6 +65,7 @@ pub struct Leader {
     own_promise: OwnPromise,
     /// Writes have waited too long, and new ones are refused until that changes.
     stuck: bool,
+    drought: Drought,
     /// It is listed for the next review.
     watched: bool,
     pub usage: UsageCounter,
@@ -107,6 +110,7 @@ impl Leader {
             settled_start: SettledStart::default(),
             own_promise: OwnPromise::default(),
             stuck: false,
+            drought: Drought::default(),
             watched: false,
             usage: UsageCounter::default(),
         }
@@ -306,6 +310,9 @@ impl Leader {
     /// No write waits while the ISR is below `min_isr`: none is accepted, and those that waited have failed.
     fn acknowledge(&mut self, cx: &mut Context) {
         while let Some(done) = self.waiting.pop_front_if(|first| first.end <= self.acknowledged) {
+            if done.is_new {
+                self.drought.end();
+            }
             cx.notices.push_back(Notice::Written(done.waiter, Ok(done.written)));
         }
     }

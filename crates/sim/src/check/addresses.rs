@@ -162,6 +162,11 @@ impl Sim {
         self.world().addresses.tickles.get(&floating_ip_of(owner)).cloned().unwrap_or_default()
     }
 
+    /// How many jobs for floating addresses are running, on all machines.
+    pub fn address_jobs(&self) -> usize {
+        self.world().addresses.jobs()
+    }
+
     /// The machine that a client reaches at this broker's floating address, if any answers there.
     pub fn reached_at(&self, owner: BrokerId) -> Option<BrokerId> {
         let (world, ip) = (self.world(), floating_ip_of(owner));

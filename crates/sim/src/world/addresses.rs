@@ -145,6 +145,10 @@ impl Addresses {
         self.hosts[broker.0 as usize].added.contains(&(run, ip))
     }
 
+    pub fn jobs(&self) -> usize {
+        self.hosts.iter().map(|host| host.running.len()).sum()
+    }
+
     pub fn has_troubled_job(&self, now: Duration, broker: BrokerId) -> bool {
         self.host(broker).was_troubled(now, Duration::ZERO)
     }

@@ -278,6 +278,8 @@ fn a_broker_puts_a_lost_address_back_and_is_fenced_only_if_it_cannot() {
         script(floating(3, how), async |sim| {
             let owner = sim.controller().unwrap();
             sim.sleep(secs(70)).await;
+            // A job that is running when its interface goes would fail, and that is news.
+            sim.expect(secs(1), "no address is being added", || sim.address_jobs() == 0).await;
             let told = sim.image().last_event();
             for broker in sim.brokers() {
                 [false, true].into_iter().for_each(|exists| sim.set_interface(broker, exists));

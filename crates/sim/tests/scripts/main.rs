@@ -12,6 +12,7 @@ mod cleanup;
 mod cuts;
 mod damage;
 mod deletion;
+mod droughts;
 mod floating;
 mod floods;
 mod full_disks;

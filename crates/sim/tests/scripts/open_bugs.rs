@@ -1,10 +1,14 @@
 //! Bugs that are still open. Each story demands what the brief promises, and is expected to fail at that demand.
 //! When one passes, take its mark away, and bring its entry in the journal and the README's known issues up to date.
 
-use shoal_sim::{Drive, Floating, HookFault, JobKind, Setup, Sim, TopicPartition, Trouble, ms, script, secs};
+use shoal_sim::{
+    BadLink, Drive, Floating, HookFault, JobKind, Setup, Sim, TopicPartition, Trouble, ms, script, secs,
+};
 use shoal_storage::Limits;
 
 use crate::cast::*;
+use crate::droughts::longest_drought;
+use crate::starvation::{deafen, mean_failover};
 
 fn is_led(sim: &Sim, partition: &TopicPartition) -> bool {
     sim.leader_of(partition).is_some_and(|leader| sim.is_up(leader))
@@ -132,6 +136,28 @@ fn slow_voters_demote_nobody() {
         producer.enqueue(1).await;
         let what = "a leader whose disk crawls is replaced beside voters whose disks do";
         sim.expect(FAILOVER, what, || sim.leader_of(&partition) != Some(A)).await;
+    });
+}
+
+#[test]
+#[should_panic(expected = "a deaf broker is replaced in 6 s on very busy cores")]
+fn starved_failover_is_late() {
+    assert!(
+        mean_failover(8, ms(1200), deafen) <= secs(6),
+        "a deaf broker is replaced in 6 s on very busy cores"
+    );
+}
+
+#[test]
+#[should_panic(expected = "writes resume beside a slow leader of which nobody complains")]
+fn slow_and_lossy_leader() {
+    apart(async |sim| {
+        let (partition, _) = written(sim, "t", &[A, B, C]).await;
+        sim.configure_cluster(&[("slow.broker.detection.enable", false.to_string())]).await;
+        sim.delay_jobs(A, JobKind::Journal, ms(400));
+        sim.set_uplink(A, BadLink { delay: ms(1600), ..BadLink::default() });
+        let drought = longest_drought(sim, &partition, FOR_GOOD).await;
+        assert!(drought <= FAILOVER, "writes resume beside a slow leader of which nobody complains");
     });
 }
 

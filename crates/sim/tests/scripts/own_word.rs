@@ -126,6 +126,11 @@ fn what_a_leader_lacks_after_a_take_over_is_set_aside() {
 #[test]
 fn a_machine_that_is_reverted_with_its_memory_restarts_and_must_be_vouched_for() {
     apart(async |sim| {
+        // The simulator makes the memory anew from the disks. If those named this run and not yet the topic, which no
+        // real memory would, B would set its log aside. So the story begins with a run that they do not name.
+        sim.crash(B);
+        sim.start(B);
+        sim.settle().await;
         let (partition, mut producer) = written(sim, "t", &[A, B]).await;
         let snapshot = sim.copy_disks(B);
         let last = producer.write().await;

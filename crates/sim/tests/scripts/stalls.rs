@@ -460,3 +460,19 @@ fn a_leader_whose_journal_is_in_time_only_now_and_then_is_replaced() {
         [load, fault].into_iter().for_each(|task| sim.cancel(task));
     });
 }
+
+/// A request may have waited out the pause, and be answered before the broker has taken a turn.
+#[test]
+fn a_broker_that_was_fenced_during_a_pause_is_not_ready_as_it_wakes() {
+    apart(async |sim| {
+        assert_eq!(sim.unready(A), None);
+        sim.isolate(&[A]);
+        sim.pause(A);
+        sim.sleep(secs(10)).await;
+        sim.resume(A);
+        for _ in 0..100 {
+            assert!(sim.unready(A).is_some());
+            sim.sleep(ms(1)).await;
+        }
+    });
+}

@@ -1,15 +1,21 @@
 //! Voters that are short of CPU, as when a thousand brokers share one machine. They may be slow, but must get on.
 
+use std::cell::Cell;
+use std::rc::Rc;
 use std::time::Duration;
 
 use shoal_base::BrokerId;
-use shoal_sim::{HANG, JobKind, NewTopic, Setup, Sim, Starvation, ms, script, secs};
+use shoal_sim::{Drive, HANG, JobKind, NewTopic, Producer, Setup, Sim, Starvation, Task, ms, script, secs};
 
 use crate::cast::*;
 
 /// Five starved voters and four other brokers, in a cluster whose controller has long been in office.
 fn starved(starvation: Starvation, story: impl AsyncFn(&Sim, BrokerId) + Copy + 'static) {
-    for seed in 0..3 {
+    starved_in(3, starvation, story);
+}
+
+fn starved_in(seeds: u64, starvation: Starvation, story: impl AsyncFn(&Sim, BrokerId) + Copy + 'static) {
+    for seed in 0..seeds {
         script(Setup { seed, ..Setup::of(9) }, async move |sim| {
             let voters = voters::<5>(sim).await;
             sim.create_topic(&NewTopic { name: "t".into(), partitions: 180, copies: 3, config: Vec::new() })
@@ -52,7 +58,7 @@ fn a_new_controller_does_not_resign_while_it_works_through_the_loss_of_a_rack() 
 /// Here the other voters are a majority without it.
 #[test]
 fn a_new_controller_is_not_deposed_while_it_works_through_the_loss_of_the_last() {
-    starved(Starvation { wait: ms(5), per_kilobyte: ms(3500) }, async |sim, controller| {
+    starved_in(12, Starvation { wait: ms(5), per_kilobyte: ms(3500) }, async |sim, controller| {
         one_election_replaces(sim, &[controller]).await;
     });
 }
@@ -147,4 +153,105 @@ fn starved_voters_fence_nobody_for_a_stall_or_for_a_cut_that_spares_one_of_them(
             }
         });
     }
+}
+
+/// Every broker's control thread now and then waits this long for a core, in about half of its time.
+fn share_busy_cores(sim: &Sim, wait: Duration) -> Vec<Task> {
+    let harm = |broker| {
+        sim.spawn(async move |sim| {
+            loop {
+                sim.sleep(sim.roll(|dice| dice.up_to(wait * 3 / 2))).await;
+                sim.starve(broker, Some(Starvation { wait, per_kilobyte: Duration::ZERO }));
+                sim.sleep(wait / 2).await;
+                sim.starve(broker, None);
+            }
+        })
+    };
+    sim.brokers().into_iter().map(harm).collect()
+}
+
+/// The stories of the fault tests that allow 6 s, on cores as busy as those on which one of them failed. A commit or an
+/// election can take seconds there by chance, so the limit is for the mean, which was 6 s and more.
+fn half_dead_on_busy_cores(harm: fn(&Sim, BrokerId)) {
+    let mean = mean_failover(16, ms(500), harm);
+    println!("FIGURES replaced in {mean:.1?}");
+    assert!(mean <= ms(5600), "it led for a mean of {mean:?} more");
+}
+
+/// Every second victim is the controller.
+pub fn mean_failover(runs: u32, wait: Duration, harm: fn(&Sim, BrokerId)) -> Duration {
+    let total = Rc::new(Cell::new(Duration::ZERO));
+    for seed in 0..runs.into() {
+        let total = Rc::clone(&total);
+        script(Setup { seed, ..Setup::of(6) }, async move |sim| {
+            let victim = voters::<5>(sim).await[seed as usize % 2];
+            let replicas = [0, 1, 2].map(|step| BrokerId((victim.0 + step) % 6));
+            let (partition, producer) = written(sim, "t", &replicas).await;
+            let mut tasks = share_busy_cores(sim, wait);
+            tasks.push(keep_writing(sim, producer));
+            sim.sleep(secs(3)).await;
+            let began = sim.now();
+            harm(sim, victim);
+            let is_replaced = || {
+                let image = sim.image_of(replicas[1]).unwrap();
+                leader_in(&image, &partition).is_some_and(|leader| leader != victim)
+            };
+            sim.expect(FAILOVER, "another leads", is_replaced).await;
+            total.update(|total| total + (sim.now() - began));
+            tasks.into_iter().for_each(|task| sim.cancel(task));
+        });
+    }
+    total.get() / runs
+}
+
+#[test]
+fn a_deaf_broker_is_soon_replaced_on_busy_cores() {
+    half_dead_on_busy_cores(deafen);
+}
+
+pub fn deafen(sim: &Sim, victim: BrokerId) {
+    sim.cut_one_way(&sim.all_but(&[victim]), &[victim]);
+}
+
+#[test]
+fn so_is_one_whose_disks_hang() {
+    half_dead_on_busy_cores(|sim, victim| Drive::BOTH.iter().for_each(|&drive| sim.hang_disk(victim, drive)));
+}
+
+#[test]
+fn stalls_of_two_seconds_move_no_leader_on_busy_cores() {
+    for seed in 0..4 {
+        script(Setup { seed, ..Setup::of(6) }, async move |sim| {
+            let [controller, voter, ..] = voters::<5>(sim).await;
+            let topic = NewTopic { name: "t".into(), partitions: 6, copies: 3, config: Vec::new() };
+            let mut tasks = Vec::new();
+            for partition in sim.create_topic(&topic).await {
+                tasks.push(keep_writing(sim, sim.producer(&partition).await));
+            }
+            tasks.extend(share_busy_cores(sim, ms(500)));
+            let is_calm = || sim.image().partitions().all(|(_, it)| it.epoch.0 == 0);
+            for victim in [voter, controller, sim.all_but(&sim.voters())[0]] {
+                for is_pause in [true, true, false, false, true] {
+                    match is_pause {
+                        true => sim.pause(victim),
+                        false => Drive::BOTH.iter().for_each(|&drive| sim.hang_disk(victim, drive)),
+                    }
+                    sim.expect_throughout(secs(2), "no leader moves", is_calm).await;
+                    sim.resume(victim);
+                    Drive::BOTH.iter().for_each(|&drive| sim.repair_disk(victim, drive));
+                    sim.expect_throughout(ms(1000), "no leader moves", is_calm).await;
+                }
+            }
+            tasks.into_iter().for_each(|task| sim.cancel(task));
+        });
+    }
+}
+
+fn keep_writing(sim: &Sim, mut producer: Producer) -> Task {
+    sim.spawn(async move |sim| {
+        loop {
+            producer.write().await;
+            sim.sleep(ms(50)).await;
+        }
+    })
 }

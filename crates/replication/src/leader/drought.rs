@@ -1,0 +1,67 @@
+//! A leader may get all its work done, and yet so late that every write is overdue first. No job of its hangs, and no link
+//! is lost, so only the outcome shows it: writes fail, and none is acknowledged.
+//!
+//! Another leader would do no better if the cause is a common one. So the leader resigns only on evidence against itself.
+
+use std::time::Duration;
+
+use shoal_base::Moment;
+
+use crate::patience::SLOW;
+
+/// From the first overdue write until the leader resigns.
+const LONGEST: Duration = Duration::from_secs(5);
+/// Writes must have been overdue over this much of that time, or it was one hiccup before the producers fell silent.
+const LEAST_SPREAD: Duration = Duration::from_secs(2);
+/// A drought in which no write has been overdue for this long is over.
+const ENDS_AFTER: Duration = Duration::from_secs(5);
+
+/// What one review of the leader finds.
+#[derive(Clone, Copy)]
+pub struct Signs {
+    pub is_overdue: bool,
+    pub own_lag: Duration,
+    pub followers_lag: Duration,
+}
+
+/// The time since a write was overdue, if no new one has been acknowledged since.
+#[derive(Default)]
+pub struct Drought(Option<Box<Spell>>);
+
+#[derive(Default)]
+struct Spell {
+    first_overdue: Moment,
+    last_overdue: Moment,
+    was_own_disk_late: bool,
+    was_a_follower_late: bool,
+}
+
+impl Drought {
+    pub fn review(&mut self, now: Moment, signs: Signs) {
+        self.0.take_if(|spell| now - spell.last_overdue >= ENDS_AFTER);
+        if signs.is_overdue {
+            let new = || Box::new(Spell { first_overdue: now, ..Spell::default() });
+            self.0.get_or_insert_with(new).last_overdue = now;
+        }
+        if let Some(spell) = &mut self.0 {
+            spell.was_own_disk_late |= signs.own_lag >= SLOW;
+            spell.was_a_follower_late |= signs.followers_lag >= SLOW;
+        }
+    }
+
+    pub fn end(&mut self) {
+        self.0 = None;
+    }
+
+    pub fn is_on(&self) -> bool {
+        self.0.is_some()
+    }
+
+    /// `is_sidelined` says that the peers of this broker still agree that it keeps them waiting.
+    pub fn calls_for_another_leader(&self, now: Moment, is_sidelined: bool) -> bool {
+        self.0.as_ref().is_some_and(|it| {
+            let is_ours = is_sidelined || it.was_own_disk_late && !it.was_a_follower_late;
+            is_ours && now - it.first_overdue >= LONGEST && it.last_overdue - it.first_overdue >= LEAST_SPREAD
+        })
+    }
+}
