@@ -9,3 +9,5 @@ No message and no disk tells the two apart, so no rule by the date can keep the 
 
 A rule by uptime alone could, at the price that expired records outlive their retention by the length of every outage, and that a copy which is rebuilt starts its wait anew. That is a setting already: a record is deleted only once
 it has been on its disk for `retention.grace.ms` of running time, or for its retention if that is shorter. So the grace bounds how young a record this can take, and an operator who would rather keep too much can make it as long as the longest retention.
+
+Clocks that are all far behind make brokers refuse right timestamps, for the same reason. `open_bugs::clocks_behind_together` shows that, since the end of a seed sets such clocks right.

@@ -663,6 +663,16 @@ A restart of the process [no longer makes a voter a suspect](heirs.md). So that 
 | `a_record_of_the_next_version_does_not_stop_a_broker`, an expected failure | It demanded that a broker skip a record that it does not know, which would be [a worse bug](bug-upgrade-never-run.md). `a_record_of_the_next_version_is_never_skipped` and `a_new_kind_of_record_comes_with_a_new_format` replace it. | It asks for something else: that no broker is sent such a record. |
 | `open_bugs::damaged_full_disk_stays_down`, an expected failure | The [fix](bug-damaged-full-disk-stays-down.md) is in the server's start, which the simulator does not run. A test on real processes replaces it. | It also demands that the broker comes back by itself, and has kept the frames. |
 
+## Strictness that was given back
+
+| What was lost | What demands it again | What is still missing |
+|---|---|---|
+| `losses::the_last_copy_is_set_aside…` no longer follows an election that the controller held by itself. | `blank_disks::a_record_that_two_old_disks_have_outvoted_is_set_aside` does, and now also demands the file's range, and that it outlasts a restart with no second alarm. | It is a script. On real processes, whether such disks are noticed depends on the machine's speed. |
+| `deletion::an_old_delete_records_holds_for_a_restored_disk…` no longer tries a disk that nobody notices. | `cleanup::an_old_deletion_holds_for_a_restored_disk_that_nobody_notices…`, with no operator | The same |
+| `heal` sets right the clocks that are behind together (`check-heals-clocks`). | `open_bugs::clocks_behind_together` is expected to fail for what that hides. | The seeds still do not show it. |
+
+The two excuses of `has_successor` stay as they were.
+
 ## What we learnt
 
 Four of the nine tests that were restored had not been touched. A new mechanism, the reserve, had quietly taken their fault away. So when the

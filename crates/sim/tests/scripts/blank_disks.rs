@@ -115,6 +115,22 @@ fn a_record_that_two_old_disks_have_outvoted_is_set_aside() {
             sim.expect(FAILOVER, "C sets the record aside", || files() != Default::default()).await;
             assert_eq!((files().committed_files, files().unconfirmed_files), (1, 0));
             assert_eq!(sim.image().losses().open(), 1);
+
+            // The file holds just that record, outlasts a restart, and raises no second alarm.
+            let kept = || {
+                let all = sim.files(C, Drive::Logs).into_iter();
+                Vec::from_iter(all.filter(|(name, _)| name.starts_with("set-aside.")))
+            };
+            let before = kept();
+            assert!(
+                matches!(&before[..], [(name, 1..)] if name.ends_with(".t-0.1-2.committed")),
+                "{before:?}"
+            );
+            sim.cut_power(C);
+            sim.start(C);
+            sim.settle().await;
+            sim.sleep(ms(5000)).await;
+            assert_eq!((kept(), files().committed_files, sim.image().losses().open()), (before, 1, 1));
         });
     }
 }

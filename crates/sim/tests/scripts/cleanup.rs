@@ -126,3 +126,35 @@ fn records_that_were_deleted_between_two_forced_elections_stay_deleted() {
         assert_eq!(extents, [Some(10..10), Some(10..10)]);
     });
 }
+
+/// The disk goes back too soon for the metadata to know how far it had got, so no operator is asked.
+#[test]
+fn an_old_deletion_holds_for_a_restored_disk_that_nobody_notices_and_spares_what_is_written_to_it() {
+    apart(async |sim| {
+        let (partition, mut producer) = written(sim, "t", &[A]).await;
+        sim.waive("t");
+        let backup = sim.copy_disks(A);
+        for _ in 1..10 {
+            producer.write().await;
+        }
+        sim.delete_records(A, &partition, 10).await.unwrap();
+        sim.cut_power(A);
+        sim.restore(&backup, &[Drive::Logs]);
+        sim.start(A);
+
+        let mut producer = sim.producer(&partition).await;
+        let first = sim.within(FAILOVER, "it serves with no operator", producer.write()).await;
+        for _ in 1..5 {
+            producer.write().await;
+        }
+        // Every broker looks at all its partitions again when a topic is made, and when it starts.
+        written(sim, "unrelated", &[A, B, C]).await;
+        let extent = || sim.log_of(A, &partition).map(|it| it.start..it.end);
+        assert_eq!(extent(), Some(first..first + 5));
+        sim.delete_records(A, &partition, first + 2).await.unwrap();
+        sim.crash(A);
+        sim.start(A);
+        sim.settle().await;
+        assert_eq!(extent(), Some(first + 2..first + 5));
+    });
+}

@@ -122,6 +122,19 @@ fn slow_voters_demote_nobody() {
     });
 }
 
+/// The refusing side of `clocks_wrong_together`. The end of a seed sets such clocks right, and so cannot show it.
+#[test]
+#[should_panic(expected = "clocks that are behind together refuse no right timestamp")]
+fn clocks_behind_together() {
+    script(Setup::of(3), async |sim| {
+        let (_, mut producer) = written(sim, "t", &sim.brokers()).await;
+        sim.brokers().into_iter().for_each(|broker| sim.set_wall_clock_error(broker, -20 * 86_400_000));
+        sim.sleep(FOR_GOOD).await;
+        let outcome = producer.try_write_at(sim.brokers()[0]).await;
+        assert!(outcome.is_ok(), "clocks that are behind together refuse no right timestamp");
+    });
+}
+
 #[test]
 #[should_panic(expected = "a deaf broker is replaced in 6 s on very busy cores")]
 fn starved_failover_is_late() {
