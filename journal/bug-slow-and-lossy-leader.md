@@ -20,4 +20,6 @@ it is on record as lagging, or its own disk was late while no follower was. The 
 **Attempts that failed.** The leader at first had to have known its controller for 4 s, as for other resignations. With links that deliver in bursts it kept losing that word, and with some dice never resigned.
 It was also at first enough to have lagged at some time. When all disks began to crawl together, the leader was then blamed for a moment, and resigned 6 s later.
 
+An independent check found, by reading, that a leader whose disk had recovered would still resign a quiet partition. It must now still be late, which a unit test holds.
+
 **The cost.** This is a new reason to move a leader. It needs a partition that has acknowledged nothing for nearly 8 s.

@@ -34,6 +34,8 @@ struct Spell {
     last_overdue: Moment,
     was_own_disk_late: bool,
     was_a_follower_late: bool,
+    /// On a quiet partition, no new write may come to show that the trouble has passed.
+    is_still_late: bool,
 }
 
 impl Drought {
@@ -45,6 +47,7 @@ impl Drought {
         }
         if let Some(spell) = &mut self.0 {
             spell.was_own_disk_late |= signs.own_lag >= SLOW;
+            spell.is_still_late = signs.is_overdue || signs.own_lag.max(signs.followers_lag) >= SLOW;
             spell.was_a_follower_late |= signs.followers_lag >= SLOW;
         }
     }
@@ -61,7 +64,30 @@ impl Drought {
     pub fn calls_for_another_leader(&self, now: Moment, is_sidelined: bool) -> bool {
         self.0.as_ref().is_some_and(|it| {
             let is_ours = is_sidelined || it.was_own_disk_late && !it.was_a_follower_late;
-            is_ours && now - it.first_overdue >= LONGEST && it.last_overdue - it.first_overdue >= LEAST_SPREAD
+            is_ours
+                && it.is_still_late
+                && now - it.first_overdue >= LONGEST
+                && it.last_overdue - it.first_overdue >= LEAST_SPREAD
         })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_leader_whose_disk_has_recovered_stays_though_no_new_write_has_come() {
+        for (hangs_for_s, resigns) in [(6, false), (9, true)] {
+            let (mut drought, at) = (Drought::default(), |s| Moment::START + Duration::from_secs(s));
+            for s in 3..=8 {
+                let own_lag = Duration::from_secs(if s < hangs_for_s { s } else { 0 });
+                drought.review(
+                    at(s),
+                    Signs { is_overdue: s < hangs_for_s, own_lag, followers_lag: Duration::ZERO },
+                );
+            }
+            assert_eq!(drought.calls_for_another_leader(at(8), false), resigns);
+        }
     }
 }
