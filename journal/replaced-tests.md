@@ -653,6 +653,12 @@ A restart of the process [no longer makes a voter a suspect](heirs.md). So that 
 | `has_successor` | Its excuse for copies that have all forgotten what another knows to be committed now also looks at the log of a removed replica, since [elections hear that](bug-live-copy-is-not-asked.md). It still needs a fault of the run on each of those disks. | Not yet checked |
 | `a_log_that_has_missed_many_elections_is_doubted_no_further_than_they_call_for` | It was expected to fail. It now demands the exact offset for the alarm, and lets the log [set aside more](bug-false-loss-alarms.md). It has 29 elections, and had 9. | Not yet checked |
 | `records_and_images_keep_their_bytes` | A lineage has a new encoding, and there is a new kind of record. `a_lineage_of_an_earlier_format_is_read` holds the old bytes. | Not yet checked |
+## Two more scripts that leant on their dice
+
+| Test | What changed | Is it as strict? |
+|---|---|---|
+| `a_broker_puts_a_lost_address_back…` | It waits until no address is being added before it takes the interfaces away. A job that is running then fails, which is rightly an event. | Its demands and limits are the same. |
+| `a_machine_that_is_reverted_with_its_memory_restarts…` | The broker restarts once before the story. The simulator makes a reverted memory from the disks. With some dice those named the run and not yet the topic, which no real memory would. | Its demands and limits are the same. |
 ## Tombstones, evictions and records that were given up
 
 | Test | Change, and why | Verdict |
@@ -669,6 +675,16 @@ A restart of the process [no longer makes a voter a suspect](heirs.md). So that 
 | `a_record_of_the_next_version_does_not_stop_a_broker`, an expected failure | It demanded that a broker skip a record that it does not know, which would be [a worse bug](bug-upgrade-never-run.md). `a_record_of_the_next_version_is_never_skipped` and `a_new_kind_of_record_comes_with_a_new_format` replace it. | It asks for something else: that no broker is sent such a record. |
 | `open_bugs::damaged_full_disk_stays_down`, an expected failure | The [fix](bug-damaged-full-disk-stays-down.md) is in the server's start, which the simulator does not run. A test on real processes replaces it. | It also demands that the broker comes back by itself, and has kept the frames. |
 | `a_record_that_was_given_up_stays_so_when_a_move_is_cancelled` | It was expected to fail, and demanded as many records on both disks. The copy that returns now keeps the record, so it demands that each serves the same offsets when it leads. | To be checked |
+
+## Strictness that was given back
+
+| What was lost | What demands it again | What is still missing |
+|---|---|---|
+| `losses::the_last_copy_is_set_aside…` no longer follows an election that the controller held by itself. | `blank_disks::a_record_that_two_old_disks_have_outvoted_is_set_aside` does, and now also demands the file's range, and that it outlasts a restart with no second alarm. | It is a script. On real processes, whether such disks are noticed depends on the machine's speed. |
+| `deletion::an_old_delete_records_holds_for_a_restored_disk…` no longer tries a disk that nobody notices. | `cleanup::an_old_deletion_holds_for_a_restored_disk_that_nobody_notices…`, with no operator | The same |
+| `heal` sets right the clocks that are behind together (`check-heals-clocks`). | `open_bugs::clocks_behind_together` is expected to fail for what that hides. | The seeds still do not show it. |
+
+The two excuses of `has_successor` stay as they were.
 
 ## What we learnt
 
