@@ -155,7 +155,6 @@ fn starved_voters_fence_nobody_for_a_stall_or_for_a_cut_that_spares_one_of_them(
     }
 }
 
-<<<<<<< HEAD
 /// A known bug: `journal/bug-no-controller-unexplained.md`. Every voter that is left runs, and answers in the end.
 #[test]
 #[should_panic(expected = "starved voters give word of a controller")]
@@ -165,7 +164,8 @@ fn voters_whose_turns_take_seconds_give_word_of_a_controller() {
         sim.sleep(secs(5)).await;
         sim.expect(secs(20), "starved voters give word of a controller", || all_have_a_controller(sim)).await;
     });
-=======
+}
+
 /// Every broker's control thread now and then waits this long for a core, in about half of its time.
 fn share_busy_cores(sim: &Sim, wait: Duration) -> Vec<Task> {
     let harm = |broker| {
@@ -265,5 +265,4 @@ fn keep_writing(sim: &Sim, mut producer: Producer) -> Task {
             sim.sleep(ms(50)).await;
         }
     })
->>>>>>> steady
 }
