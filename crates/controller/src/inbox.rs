@@ -94,8 +94,11 @@ impl Inbox {
             | Request::RenewEpochs(led)
             | Request::ReportLostLeaders { followed: led, .. } => led.len(),
             Request::RaiseFloors(deleted) => deleted.len(),
+            Request::ReportDropped(dropped) => dropped.len(),
+            Request::ReportInheritance(news) => news.len(),
             Request::ReportLogs(reports) => reports.len(),
             Request::ReportDamage(damaged) => damaged.len(),
+            Request::GiveUp(lost) => lost.len(),
             Request::ReportVerified(verified) => verified.len(),
             Request::ReportDeletions(report) => report.topics.len(),
             Request::ReleaseIps(removed) => removed.len(),

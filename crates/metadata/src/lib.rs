@@ -24,6 +24,7 @@ mod partitions;
 mod quotas;
 mod record;
 mod request;
+mod skip;
 mod topic;
 mod usage;
 mod waiting;
@@ -40,7 +41,7 @@ pub use event::{Event, EventKind};
 pub use floating::{Claim, FloatingIp};
 pub use health::{BrokerHealth, Budget, Duty, Fitness, Task};
 pub use image::Image;
-pub use lineage::Lineage;
+pub use lineage::{Doubt, Inheritance, Lineage, Past, Prefix};
 pub use log_disk::{DiskMark, LogDisk};
 pub use loss::{Losses, SetAside, Unreadable};
 pub use partition::{Motion, Partition, Replica, Standing};
@@ -51,6 +52,7 @@ pub use request::{
     Admin, Done, InSyncProposal, ListEdit, LogReport, NewPartitions, QuorumStatus, Refusal, RefusalKind,
     Reply, Request, VoterStatus,
 };
+pub use skip::Skip;
 pub use topic::{Floor, Topic};
 pub use usage::{DiskUsage, Usage, UsageReport};
 pub use warrant::{Caller, Issued, Warrant};

@@ -2,7 +2,8 @@
 //! looks at just those partitions, and gathers what they need from the controller into a few requests.
 
 use shoal_base::{LeaderEpoch, PartitionId};
-use shoal_metadata::{Floor, InSyncProposal, LogReport, Request};
+use shoal_metadata::{Floor, InSyncProposal, LogReport, Request, Skip};
+use shoal_storage::Log;
 
 use crate::Replicas;
 use crate::notice::Output;
@@ -18,6 +19,7 @@ pub struct Asks {
     pub needs_echo: bool,
     reports: Vec<LogReport>,
     pub damage: Vec<PartitionId>,
+    pub skips: Vec<(PartitionId, LeaderEpoch, Skip)>,
     verified: Vec<(PartitionId, u32)>,
 }
 
@@ -33,10 +35,16 @@ impl Asks {
             any(self.floors, Request::RaiseFloors),
             any(self.reports, Request::ReportLogs),
             any(self.damage, Request::ReportDamage),
+            any(self.skips, Request::GiveUp),
             any(self.verified, Request::ReportVerified),
         ];
         requests.into_iter().flatten()
     }
+}
+
+pub fn report_of(partition: PartitionId, epoch: LeaderEpoch, log: &Log) -> LogReport {
+    let (stamp, start, committed, end) = (log.stamp(), log.start(), log.committed(), log.end());
+    LogReport { partition, epoch, stamp, start, committed, end }
 }
 
 impl Replicas {
@@ -82,18 +90,11 @@ impl Replicas {
             Some(Role::Leader(leader)) => leader.review(cx, asks),
             Some(Role::Leaderless { epoch, written, asked }) => {
                 if cx.store.synced() >= *written && asked.again(cx) {
-                    let log = cx.log(id);
-                    let yields = self.damaged.get(&id).is_some_and(|damage| damage.yields(cx.now.at));
-                    let (stamp, end) =
-                        if yields { (None, LogReport::YIELDS) } else { (log.stamp(), log.end()) };
-                    asks.reports.push(LogReport {
-                        partition: id,
-                        epoch: *epoch,
-                        stamp,
-                        start: log.start(),
-                        committed: log.committed(),
-                        end,
-                    });
+                    let mut report = report_of(id, *epoch, cx.log(id));
+                    if self.damaged.get(&id).is_some_and(|damage| damage.yields(cx.now.at)) {
+                        (report.stamp, report.end) = (None, LogReport::YIELDS);
+                    }
+                    asks.reports.push(report);
                 }
                 true
             }

@@ -7,6 +7,7 @@
 
 mod confirm;
 mod deletion;
+mod drought;
 mod in_sync;
 mod lease;
 mod overhang;
@@ -23,8 +24,9 @@ use shoal_storage::{Cutoffs, SequenceCheck};
 use smallvec::SmallVec;
 
 use self::confirm::{Confirmations, Purpose};
-pub use self::lease::Lease;
+use self::drought::Drought;
 use self::lease::Renewals;
+pub use self::lease::{Lease, Suspensions};
 use self::progress::{Durability, Feed, Progress};
 pub use self::sessions::{BATCH_OVERHEAD, Fed};
 use self::settled_start::SettledStart;
@@ -49,7 +51,7 @@ pub struct Leader {
     own: Durability,
     followers: SmallVec<[Progress; 2]>,
     /// Every copy that counts has synced a high watermark of at least this.
-    acknowledged: Offset,
+    pub acknowledged: Offset,
     /// In the order of their ends, all above `acknowledged`.
     waiting: VecDeque<Waiting>,
     confirmations: Confirmations,
@@ -63,6 +65,7 @@ pub struct Leader {
     own_promise: OwnPromise,
     /// Writes have waited too long, and new ones are refused until that changes.
     stuck: bool,
+    drought: Drought,
     /// It is listed for the next review.
     watched: bool,
     pub usage: UsageCounter,
@@ -107,6 +110,7 @@ impl Leader {
             settled_start: SettledStart::default(),
             own_promise: OwnPromise::default(),
             stuck: false,
+            drought: Drought::default(),
             watched: false,
             usage: UsageCounter::default(),
         }
@@ -225,6 +229,7 @@ impl Leader {
 
         for follower in &mut self.followers {
             follower.durability.records.owe(end, now);
+            let is_awaited = follower.counts();
             if let Feed::Streaming { session, sent, told } = &mut follower.feed
                 && *sent == base_offset
                 && let Some(peer) = cx.links.peer(follower.broker)
@@ -234,7 +239,7 @@ impl Leader {
                     (*sent, *told) = (end, high_watermark);
                 } else {
                     mark!("replication: a link's window is full");
-                    peer.fall_behind(self.id);
+                    if is_awaited { peer.overflow(self.id) } else { peer.fall_behind(self.id) }
                 }
             }
         }
@@ -306,6 +311,9 @@ impl Leader {
     /// No write waits while the ISR is below `min_isr`: none is accepted, and those that waited have failed.
     fn acknowledge(&mut self, cx: &mut Context) {
         while let Some(done) = self.waiting.pop_front_if(|first| first.end <= self.acknowledged) {
+            if done.is_new {
+                self.drought.end();
+            }
             cx.notices.push_back(Notice::Written(done.waiter, Ok(done.written)));
         }
     }
