@@ -8,8 +8,8 @@
 no time, so the check did not count it as work, and a turn may have room for only one look. The traces show that over 70% of the last visits were such looks. While the processor was slow, the
 requests that went in between them counted as work, which is why the failure came just afterwards.
 
-**What is checked now.** A turn also counts as work if it looked at a waiting request and put it off for at least a millisecond. A thread that asks for turn after turn and does nothing, or that looks at one request
-again and again at shorter intervals, still fails after 1,000 turns. With only that changed, the three seeds pass, so their threads came to rest.
+**What is checked now.** A turn also counts as work if it looked at a waiting request and put it off for at least a millisecond. A thread that asks for turn after turn and does nothing, or that puts a request off
+for less, still fails after 1,000 turns. One that ignored the delay and looked again at once would now pass. With only that changed, the three seeds pass, so their threads came to rest.
 
 **The test.** `floods::the_data_thread_rests_after_thousands_of_admin_requests_have_waited_for_an_echo` was seen to fail with the old check.
 

@@ -1,11 +1,15 @@
 # two-waits-add-up
 
-**Status:** open, no time. **Kind:** E.
+**Status:** fixed. **Kind:** E.
 
-**What is left:** With floating addresses, a partition can wait 17 s for a leader if its leader receives no metadata, both followers have restarted, and one of those was fenced for a moment and its address given to that leader. Nothing is lost, and the wait ends by itself. `open_bugs::two_waits_add_up` is expected to fail.
+**How it showed.** In seeds 92003643 and 95001393 of working trees after `eaaf552`, a partition had no working leader for over 15 s. Its leader received no metadata, both followers had restarted, and one of those was fenced for a moment and its
+floating address given to that leader.
 
-Seed 92003643 showed it, in a working tree after `eaaf552`. The fenced follower waits 12 s for its heir to give the address up, which is as long as a job of the heir's hook may last. Only then can the two followers hold an election, and they wait
-5 s for the leader's report, in case both of their disks are old.
+**The cause.** The follower waited 12 s for its heir to give the address up, which the heir could not know to do. Only then could the two followers hold an election, and they waited 5 s for the leader's report, in case both of their disks were old.
 
-Each wait is for safety, and they cannot run together, since the leader makes way only for two followers that serve. We worked through shortening each, and built neither. To count the first from the heir's demotion would have gained under 3 s in that seed.
-To drop the second for a broker that is demoted for its metadata would end the bug, but would let two old disks outvote a copy that was about to report.
+**The fix.** A broker does not wait for a former holder that is demoted because it receives no metadata, as it does not for one that is fenced (`node/src/control/addresses.rs`). Such a holder may add the address whenever its old metadata reaches it,
+so the 12 s did not guard against it. We kept the wait for the report, which guards records.
+
+**The test.** `floating::an_heir_that_receives_no_metadata_does_not_keep_the_owner_from_an_election` was seen to fail without the fix.
+
+**The cost.** If that heir also has an `add` that has been running for over 5 s, it can draw the owner's clients away until the owner's next `add`. No acknowledged write depends on that.

@@ -142,7 +142,7 @@ These failed at `eaaf552`, or at the commit that is named. The seeds about tombs
 | 78064033, 78072337 and 78088217 | [The check for a spinning thread](bug-spin-after-a-flood.md). |
 | 78009469 and 91021478 | [A known bug](bug-full-restart-hides-the-tail.md), which is not fixed, on a disk that its excuse did not cover. |
 | 91032761 | The story's own writes set off moves for load, and it then lowered their rate to 20 KB a second and gave them 90 s. Left alone they ended after 126 s. It now lets them end before it lowers the rate. The controller went on beginning such moves for 100 s after the load had gone. |
-| 92003643, in a working tree | [Two waits that add up](bug-two-waits-add-up.md), which is not fixed. |
+| 92003643 and 95001393, in working trees | [Two waits that added up](bug-two-waits-add-up.md). |
 | 93001456, in a working tree | [Damage that was not read again](bug-damage-not-read-again.md). |
 | 94001417, in a working tree | [The late pulse of a former controller barred a take-over](bug-former-controller-bars-take-over.md). |
 | 45004921 at `0272723` | All three clocks were behind, by two hours or more, so the brokers rightly refused the clients' timestamps. Healing has since left too few clocks behind for that. `cleanup::healing_leaves_clocks_by_which_any_two_brokers_take_writes` fails without that rule. |

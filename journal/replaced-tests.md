@@ -650,13 +650,13 @@ A restart of the process [no longer makes a voter a suspect](heirs.md). So that 
 
 | Test | Change, and why | Verdict |
 |---|---|---|
-| The check for a thread that spins | A turn that puts a waiting request off for a millisecond or more [counts as work](bug-spin-after-a-flood.md). The limit is the same. | Not yet checked |
-| The registration after a take-over | Its 5 s [count from the fence](bug-rare-seeds-stall.md) of a lost voter that had the survivor's floating address, if there is one. That fence may take 10 s. | Not yet checked |
-| The excuse for an unknown end | It also holds on a disk whose size leaves less than twice the batch that the follower lacks. | Not yet checked. It is weaker, by those cases of [a known bug](bug-full-restart-hides-the-tail.md). |
-| The check of survivors | It waits until removed replicas have dealt with their logs, and demands that they do so within 12 s. | Not yet checked |
-| The story of crowded disks | It settles before it lowers the rate of moves, where it did so just afterwards. The limit is the same. | Not yet checked |
-| The pinned seeds 78064033 and 78067319 | Scripts retell them, and pass. | Not yet checked |
-| `damage_always_ends_the_epoch` | It demanded an epoch for a second copy of one report, which is [the bug](bug-repeated-damage-voids-election.md). It now demands none for that, and one for the report of a copy that is not trusted once anything else has changed. | Not yet checked |
+| The check for a thread that spins | A turn that puts a waiting request off for a millisecond or more [counts as work](bug-spin-after-a-flood.md). The limit is the same. | Slightly weaker, says an independent check, by reading: a thread that looked at a request in a tight loop, and put it off by a millisecond each time, would pass. A shorter delay is still no work. |
+| The registration after a take-over | Its 5 s [count from the fence](bug-rare-seeds-stall.md) of a lost voter that had the survivor's floating address, if there is one. That fence may take 10 s. | As strict where no lost voter has the address, says an independent check, by reading. Otherwise it allows up to 10 s more, tied to the run. |
+| The excuse for an unknown end | It also holds on a disk whose size leaves less than twice the batch that the follower lacks. | **Weaker,** as an independent check confirms by reading, and tied to the disk's real size. It hides those cases of [a known bug](bug-full-restart-hides-the-tail.md). |
+| The check of survivors | It waits until removed replicas have dealt with their logs, and demands that they do so within 12 s. | As strict, with one more demand, says an independent check, by reading. |
+| The story of crowded disks | It settles before it lowers the rate of moves, where it did so just afterwards. The limit is the same. | As strict, says an independent check, by reading. No story now begins amid slow moves. |
+| The pinned seeds 78064033 and 78067319 | Scripts retell them, and pass. | Not checked apart. Each script was seen to fail with the seed's own message or at the seed's 15 s. |
+| `damage_always_ends_the_epoch` | It demanded an epoch for a second copy of one report, which is [the bug](bug-repeated-damage-voids-election.md). It now demands none for that, and one for the report of a copy that is not trusted once anything else has changed. | As strict but for the second copy, says an independent check, by reading. |
 | `a_damaged_copy_that_hears_no_metadata_ends_only_one_epoch` | It was expected to fail, and now passes unchanged. | As strict |
 ## Leftovers and lineages
 

@@ -22,7 +22,7 @@ use std::time::Duration;
 
 use rustc_hash::FxHashMap;
 use shoal_base::{BrokerId, LeaderEpoch, Moment, Offset, PartitionId, Sender, mark};
-use shoal_metadata::{Broker, Image, Lineage, LogReport, Partition, Replica, Standing};
+use shoal_metadata::{Image, Lineage, LogReport, Partition, Replica, Standing};
 use smallvec::SmallVec;
 
 use crate::draft::Draft;
@@ -184,20 +184,19 @@ impl Reports {
         self.heard.get(&id).into_iter().flatten().filter(|heard| counts(image, heard.from, &heard.report))
     }
 
-    /// Whether this controller found the election open, and the broker's demotion, which is likely to have begun it, is
-    /// as old as a whole wait. To notice a stall and then to wait twice would take longer than is promised for a new leader.
+    /// Whether this controller found the election open, and the broker is demoted and has had a whole wait already. No
+    /// member's state has changed for that long, so the election is no younger. To notice a stall and then to wait twice
+    /// would take longer than is promised for a new leader.
     fn was_awaited_before(&self, draft: &Draft, id: PartitionId, broker: BrokerId) -> bool {
-        let (now, history) = (draft.now(), draft.history);
+        let (now, history, image) = (draft.now(), draft.history, draft.image());
         let is_inherited =
             |it: &Heard| it.since - history.term_began < TIME_TO_REPORT && now - it.since >= TIME_TO_REPORT;
-        let is_of_age = |it: &Broker| {
-            (history.unchanged_for(it, WAIT_FOR_ALL)..history.unchanged_for(it, 3 * WAIT_FOR_ALL))
-                .contains(&now)
-        };
+        let is_unchanged =
+            |it| image.broker(it).is_some_and(|it| history.unchanged_for(it, WAIT_FOR_ALL) <= now);
         draft.is_demoted(broker)
-            && draft.image().broker(broker).is_some_and(is_of_age)
+            && image.partition(id).is_some_and(|partition| partition.brokers().all(is_unchanged))
             && !history.is_after_blackout(now)
-            && self.current(draft.image(), id).any(is_inherited)
+            && self.current(image, id).any(is_inherited)
     }
 
     fn winner(

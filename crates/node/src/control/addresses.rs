@@ -18,7 +18,7 @@ use std::net::IpAddr;
 use std::time::Duration;
 
 use shoal_base::{BrokerId, Incarnation, Moment, Stall, Work, earliest, mark};
-use shoal_metadata::{Image, Registration, Request};
+use shoal_metadata::{Duty, Image, Registration, Request};
 use shoal_view::Floating;
 
 /// The driver ends a job that takes longer, and reports that it failed.
@@ -302,7 +302,8 @@ impl Addresses {
     }
 
     /// `AddedIn` means that clients reach this machine at its own address, and that no live run is about to
-    /// draw them away again. One that is fenced or has died cannot be waited for, and rules 2 and 3 mend what it does.
+    /// draw them away again. One that is fenced, has died or receives no metadata cannot be waited for, and rules 2 and 3
+    /// mend what it does.
     pub fn own_address(&self, now: Moment, image: &Image) -> OwnAddress {
         let address = self.own.and_then(|ip| self.addresses.get(&ip)).filter(|address| address.is_reached);
         match address {
@@ -320,7 +321,8 @@ impl Addresses {
 
     fn live_former_holder(&self, image: &Image) -> Option<BrokerId> {
         let mut former = image.floating_ip(self.own?)?.former_holders.iter();
-        former.find(|&&(id, run)| image.is_live(id) && image.is_current(id, run)).map(|&(id, _)| id)
+        let can_answer = |id| image.is_live(id) && image.duty(id) != Some(Duty::Demoted(Work::Metadata));
+        former.find(|&&(id, run)| can_answer(id) && image.is_current(id, run)).map(|&(id, _)| id)
     }
 
     /// Why this run is not admitted, if its address is the reason.

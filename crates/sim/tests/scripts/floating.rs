@@ -2,7 +2,7 @@
 //! against the routes, and at the end each address must be with its owner alone.
 
 use shoal_base::BrokerId;
-use shoal_metadata::Duty;
+use shoal_metadata::{Duty, Standing};
 use shoal_sim::{Drive, Floating, HookFault, ROUTER, Setup, Sim, ms, script, secs};
 
 use crate::cast::*;
@@ -394,5 +394,27 @@ fn a_late_request_to_return_does_not_admit_a_broker_whose_address_is_retired() {
         sim.repair_disk(A, Drive::Logs);
         sim.mend(&[A], &sim.brokers());
         sim.expect_throughout(secs(5), "it stays fenced", || !sim.image().is_live(A)).await;
+    });
+}
+
+#[test]
+fn an_heir_that_receives_no_metadata_does_not_keep_the_owner_from_an_election() {
+    apart_on(floating(8, Floating::Hook), async |sim| {
+        sim.isolate(&[B]);
+        sim.expect(FAILOVER, "an heir has its address", || sim.reached_at(B).is_some_and(|it| it != B)).await;
+        let heir = sim.reached_at(B).unwrap();
+        sim.heal();
+        sim.settle().await;
+        let (partition, _) = written(sim, "t", &[heir, A, B]).await;
+        sim.delay_metadata(heir, secs(300));
+        [A, B].into_iter().for_each(|broker| sim.crash(broker));
+        [A, B].into_iter().for_each(|broker| sim.start(broker));
+        let has_restarted = |it| standing(sim, &partition, it) == Standing::Suspect;
+        sim.expect(FAILOVER, "both register", || has_restarted(A) && has_restarted(B)).await;
+        sim.isolate(&[B]);
+        sim.expect(FAILOVER, "it is fenced", || !sim.image().is_live(B)).await;
+        sim.mend(&[B], &sim.brokers());
+        let what = "two restarted replicas elect a leader beside a useless heir";
+        sim.expect(FAILOVER, what, || sim.leader_of(&partition).is_some_and(|it| it != heir)).await;
     });
 }

@@ -1,7 +1,6 @@
 //! Bugs that are still open. Each story demands what the brief promises, and is expected to fail at that demand.
 //! When one passes, take its mark away, and bring its entry in the journal and the README's known issues up to date.
 
-use shoal_metadata::Standing;
 use shoal_sim::{
     BadLink, Drive, Floating, HookFault, JobKind, Setup, Sim, TopicPartition, Trouble, ms, script, secs,
 };
@@ -182,28 +181,5 @@ fn sometimes_in_time() {
         });
         let what = "a leader whose journal is late most of the time is replaced";
         sim.expect(FOR_GOOD, what, || sim.leader_of(&partition) == Some(B)).await;
-    });
-}
-
-#[test]
-#[should_panic(expected = "two restarted replicas elect a leader beside a useless heir")]
-fn two_waits_add_up() {
-    apart_on(Setup { floating: Some(Floating::Hook), ..Setup::of(8) }, async |sim| {
-        sim.isolate(&[B]);
-        sim.expect(FAILOVER, "an heir has its address", || sim.reached_at(B).is_some_and(|it| it != B)).await;
-        let heir = sim.reached_at(B).unwrap();
-        sim.heal();
-        sim.settle().await;
-        let (partition, _) = written(sim, "t", &[heir, A, B]).await;
-        sim.delay_metadata(heir, secs(300));
-        [A, B].into_iter().for_each(|broker| sim.crash(broker));
-        [A, B].into_iter().for_each(|broker| sim.start(broker));
-        let has_restarted = |it| standing(sim, &partition, it) == Standing::Suspect;
-        sim.expect(FAILOVER, "both register", || has_restarted(A) && has_restarted(B)).await;
-        sim.isolate(&[B]);
-        sim.expect(FAILOVER, "it is fenced", || !sim.image().is_live(B)).await;
-        sim.mend(&[B], &sim.brokers());
-        let what = "two restarted replicas elect a leader beside a useless heir";
-        sim.expect(FAILOVER, what, || sim.leader_of(&partition).is_some_and(|it| it != heir)).await;
     });
 }

@@ -510,3 +510,15 @@ fn a_new_controller_does_not_wait_all_over_for_the_report_of_a_demoted_leader() 
             .await;
     });
 }
+
+#[test]
+fn but_it_waits_in_full_if_a_replica_has_only_just_restarted() {
+    apart(async |sim| {
+        let partition = make_way(sim).await;
+        sim.sleep(ms(4500)).await;
+        sim.crash(B);
+        sim.start(B);
+        sim.terminate(sim.controller().unwrap());
+        sim.expect_throughout(secs(3), "its report is awaited", || sim.leader_of(&partition).is_none()).await;
+    });
+}
