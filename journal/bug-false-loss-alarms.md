@@ -2,7 +2,7 @@
 
 **Status:** partly fixed. **Kind:** B.
 
-**What is left:** A log that has followed a leader whom a take-over has forgotten may raise an alarm for records that the cluster still has, if it can no longer be compared with its leader's. So may one that lacks the last records from before the take-over, and has agreed with a later leader than the one that wrote them. Nothing is lost: compare the file with the topic. `a_log_is_doubted_only_from_where_it_parts_with_the_leader_after_a_take_over` is expected to fail.
+**What is left:** A log that has followed a leader whom a take-over has forgotten may raise an alarm for records that the cluster still has, if it can no longer be compared with its leader's. So may one that lacks the last records from before the take-over, and has agreed with a later leader than the one that wrote them, and a compacted one that must start over before the take-over's leader has a second copy. Nothing is lost: compare the file with the topic. `a_log_is_doubted_only_from_where_it_parts_with_the_leader_after_a_take_over` is expected to fail.
 
 A loss alarm says that records may be lost. A log that is compared with its leader's raises one only for committed records that the leader lacks. False ones come from logs that are dropped without being compared,
 because their replica was removed or the leader has deleted those offsets. They go by what the partition's lineage says of the elections that they missed (`metadata/src/lineage`).
@@ -36,6 +36,8 @@ At `eaaf552` that storm failed with two alarms: broker 2 set aside `__consumer_o
 
 In 610622 the logs were very old too: in the replay `__consumer_offsets-22` had passed offset 18,000 by then. The case `backup-from-before-a-take-over` has just those ingredients, and gives that alarm on `eaaf552`.
 
+With the fixes, a storm of that seed with only blackouts (30), restores (12), kills and moves, and three drills that may take over, raised no false alarm. The whole storm was not run again by the fixes' author.
+
 We first blamed the merged elections, since the storm's own take-over is its last drill. The case `very-old-backup` showed that they give the same alarm. But seed 710602 had had only three elections.
 
 ## Costs
@@ -45,8 +47,10 @@ We first blamed the merged elections, since the storm's own take-over is its las
 - A backup from more than eight elections ago is still copied to a file, which now ends in `.unconfirmed`.
 - One real loss is now told only by that file and its event: records that only such a backup holds, though its broker was heard in the election that lost them, or has been vouched for since.
   That takes every copy to have gone back [unseen](bug-rollback-unseen.md), or two copies while the third's disk was not mounted. The elections of a partition that has never been moved were not recorded at all if they heard everybody.
+- A copy that has missed an override and then eight elections is judged by those elections alone. The override has raised an alarm of its own.
 
 ## Why the rest stays
 
 A take-over may have forgotten an override, so two logs can hold other records at the same committed offsets. The lineage has two points of the leader's history, and clears a log that passes through either or is older than the first.
 To clear every other log would take the leader's whole list of epochs in the metadata, or a comparison over a link that a removed replica does not have. Neither was built.
+An independent check, by reading, found the last case: until its followers have confirmed anything, a leader reports only what it has deleted.

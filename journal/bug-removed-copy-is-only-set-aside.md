@@ -10,4 +10,7 @@ If that log wins, its broker gets a replica again, as one that is leaving. It le
 
 `own_word::an_override_falls_back_on_a_copy_that_was_just_removed` was expected to fail, and now passes. It also demands that the records end on the move's destination.
 
+An independent check found that a single copy which was brought back beside a dead destination counted as two, and took no writes. Its move now begins anew.
+`a_single_copy_that_an_override_has_brought_back_takes_writes_alone` is that check's story, which failed before. It also tried two copies, a blackout just after a move, and a deletion after the removal, and those held.
+
 **Cost.** The override now also acts if no replica is up but a removed copy is. It says beforehand that this may lose every write since that copy fell out of sync.

@@ -53,7 +53,7 @@ pub fn hear_verified(draft: &mut Draft, broker: BrokerId, verified: &[(Partition
 
 /// A single copy has fallen behind an arrival, which alone holds the writes and is now to leave. Counted as two
 /// copies, they would need a second report for an election, and only one is in sync to give any.
-fn start_from_the_arrival(partition: &mut Partition) {
+pub fn start_from_the_arrival(partition: &mut Partition) {
     partition.replicas.retain(|replica| replica.is_in_sync() || replica.motion != Motion::Leaving);
     for replica in partition.replicas.iter_mut().filter(|replica| !replica.is_in_sync()) {
         replica.motion = Motion::Arriving;

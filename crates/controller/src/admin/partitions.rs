@@ -120,7 +120,9 @@ pub fn elect_unvouched(draft: &mut Draft, reports: &Reports, id: PartitionId) ->
     for replica in after.replicas.iter_mut().filter(|replica| replica.is_in_sync()) {
         replica.standing = Standing::Suspect;
     }
-    after.replicas.extend(before.replica(best.broker).is_none().then_some(*best));
+    if before.replica(best.broker).is_none() {
+        bring_back(&mut after, best.broker);
+    }
     // Committed records are the same in every log, unless a decision that parted their histories has been forgotten.
     let report =
         reports.of(image, id, best.broker).filter(|it| it.stamp < Some(before.epoch) && !it.is_blank());
@@ -128,4 +130,17 @@ pub fn elect_unvouched(draft: &mut Draft, reports: &Reports, id: PartitionId) ->
     let epoch = reports.crown(draft, id, &before, after, best.broker);
     draft.edit_lineage(id, |lineage| lineage.add_override(epoch, report.map_or(0, |it| it.committed), reach));
     Ok(())
+}
+
+/// Gives a broker its replica again, until the others have caught up with it. A single copy needs no second to take writes,
+/// so its move begins anew.
+fn bring_back(partition: &mut Partition, broker: BrokerId) {
+    let is_single = partition.least_in_sync() == 1;
+    if is_single {
+        partition.replicas.iter_mut().for_each(|replica| replica.standing = Standing::Behind);
+    }
+    partition.replicas.push(Replica::new(broker, Standing::Suspect, Motion::Leaving));
+    if is_single {
+        reassignment::start_from_the_arrival(partition);
+    }
 }

@@ -500,7 +500,22 @@ fn an_override_falls_back_on_a_copy_that_was_just_removed() {
     });
 }
 
-/// The leader has deleted all that `behind` holds, so the two logs cannot be compared.
+#[test]
+fn a_single_copy_that_an_override_has_brought_back_takes_writes_alone() {
+    apart(async |sim| {
+        let (partition, mut producer) = written(sim, "t", &[A]).await;
+        sim.reassign(&partition, Some(&[B])).await.unwrap();
+        sim.expect(FAILOVER, "A is removed", || sim.state_of(&partition).unwrap().replica(A).is_none()).await;
+        sim.cut_power(B);
+        sim.sleep(FAILOVER).await;
+        while sim.leader_of(&partition).is_none() {
+            _ = sim.force_leader(&partition).await;
+        }
+        assert_eq!(sim.within(FAILOVER, "writes resume", producer.write()).await, 1);
+    });
+}
+
+/// A copy that has missed these writes can then no longer be compared with the leader's.
 async fn delete_past(sim: &Sim, partition: &TopicPartition, producer: &mut shoal_sim::Producer) {
     producer.write().await;
     let last = producer.write().await;
