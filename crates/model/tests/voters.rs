@@ -66,9 +66,9 @@ holds! {
     three_voters_survive_a_crash_as_well: Voters { crashes: 1, ..THREE };
     #[ignore = "takes up to a few minutes"]
     three_voters_survive_three_campaigns: Voters { campaigns: 3, rollbacks: 1, ..THREE };
-    #[ignore = "takes up to a few minutes"]
+    #[ignore = "needs over 14 GB, and has not been finished"]
     five_voters_survive_with_two_entries: Voters { entries: 2, ..IN_TURN };
-    #[ignore = "takes up to a few minutes"]
+    #[ignore = "needs over ten minutes, and has not been finished"]
     five_voters_survive_two_rollbacks_among_rival_candidates: Voters { campaigns: 2, ..IN_TURN };
     #[ignore = "takes up to a few minutes"]
     two_anchors_are_lifted_around_an_entry: Voters { entries: 1, ..ANCHORED };

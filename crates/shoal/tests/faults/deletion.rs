@@ -101,6 +101,16 @@ fn delete_records_and_forget(forget_and_start: fn(&mut Cluster, Broker)) {
 fn a_group_that_was_deleted_while_its_coordinator_was_away_stays_deleted() {
     without_load(3, |cluster| {
         OwnTopic::create(cluster, "t", 3, &[]).write(cluster, &[("key", Some("value"))]);
+        // Brokers doubt a leap to a date that they have never seen, so the story begins ten days ago.
+        let go_to = |cluster: &Cluster, day: i64| {
+            cluster
+                .everyone()
+                .into_iter()
+                .for_each(|broker| cluster.shift_clock(broker, (day - 10) * 86_400));
+            sleep(Duration::from_secs(5));
+        };
+        sleep(Duration::from_secs(3));
+        go_to(cluster, 0);
         let groups = |cluster: &Cluster, at| {
             let groups = cluster.block_on(cluster.client_of(at).groups(None)).ok()?;
             groups.unanswered.is_empty().then_some(groups.found)
@@ -112,14 +122,7 @@ fn a_group_that_was_deleted_while_its_coordinator_was_away_stays_deleted() {
         let witness = cluster.running()[0];
         wait_for("it is deleted", || cluster.block_on(cluster.client_of(witness).delete_group("g")).ok());
         // The segment is closed and compacted after a week, and the tombstone goes a day later.
-        for days in [8, 10] {
-            cluster.everyone().into_iter().for_each(|broker| cluster.shift_clock(broker, days * 86_400));
-            // A run that has seen the clocks leap does not go by them.
-            let running = cluster.running();
-            cluster.kill(&running);
-            cluster.start(&running);
-            sleep(Duration::from_secs(5));
-        }
+        [8, 10].into_iter().for_each(|day| go_to(cluster, day));
 
         cluster.start(&[absent]);
         wait_for("it leads all that it did", || {
