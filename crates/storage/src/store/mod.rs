@@ -85,7 +85,8 @@ pub struct Health {
 /// a prefix of that order. Changing a log that is not open is a bug, and panics.
 pub struct Store {
     limits: Limits,
-    logs: FxHashMap<PartitionId, Log>,
+    /// Boxed, since over half of a table's places may be empty, and a log takes 700 bytes.
+    logs: FxHashMap<PartitionId, Box<Log>>,
     journal: Journal,
     background: Background,
     reads: Reads,
@@ -112,7 +113,7 @@ impl Store {
     }
 
     pub fn log(&self, id: PartitionId) -> Option<&Log> {
-        self.logs.get(&id)
+        self.logs.get(&id).map(Box::as_ref)
     }
 
     /// Creates the log in memory if it is missing, and sets its retention.
@@ -342,7 +343,9 @@ impl Store {
     /// newer one can tell that cutting those last records would be a loss. On full disks it may also be all that makes them readable.
     fn journal_high_watermarks(&mut self) {
         let may_be_last = |log: &Log| log.committed() == log.end() || self.is_full();
-        let is_news = |log: &Log| log.committed() != log.journaled_commit && may_be_last(log);
+        // Before any log is opened, no frame may be counted: see [`Self::note_short_of`].
+        let is_open = |log: &Log| log.retention.is_some();
+        let is_news = |log: &Log| is_open(log) && log.committed() != log.journaled_commit && may_be_last(log);
         let news = self.logs.iter().filter(|(_, log)| is_news(log) && self.can_store(0));
         for (id, committed) in news.map(|(&id, log)| (id, log.committed())).collect::<Vec<_>>() {
             self.record(id, Change::Commit(committed));
@@ -397,7 +400,7 @@ impl Store {
     }
 
     fn segments(&self) -> impl Iterator<Item = &Segment> {
-        self.logs.values().flat_map(Log::segments)
+        self.logs.values().flat_map(|log| log.segments())
     }
 
     /// Drops all work that rests on what the log's segments held.
