@@ -22,3 +22,5 @@ The first limit was a minute. A fault test that passes ten minutes by setting th
 **Why the rest stays.** A broker that starts has no monotonic clock to go by. To it a date 20 days on is an outage of 20 days, and only the grace above tells the two apart.
 
 Clocks that are all far behind make brokers refuse right timestamps, for the same reason. `open_bugs::clocks_behind_together` shows that, since the end of a seed sets such clocks right.
+
+An independent check restarted a follower after a leap of 20 days, and wrote during one. Nothing was deleted, and writes went on.

@@ -40,7 +40,9 @@ The tests are in `crates/quorum/tests/cluster/witnesses.rs`, and the script `a_s
 **The cost.** A broker without a vote replaces its identity file, with two syncs, at most once a second while there are decisions. Terms leap after a blackout. The identity, the memo and two messages have a new field at their ends, which older brokers skip.
 
 **Its limits.** A witness does not know the decisions of its last second, and a memo does not know the last one. The alarm needs the witness's call to reach a leader that still has that index in memory, which is about 1,000 entries.
-Unlike a take-over, it skips no leader epochs. A broker without a vote that ran all along on the lost history serves by it until it is restarted or is sent a snapshot.
+Unlike a take-over, it skips no leader epochs and no indexes. So a witness of the lost history that stays down, and returns just during a later blackout that a voter does not survive, makes that election wait for `--take-over`. A broker without a vote that ran all along on the lost history serves by it until it is restarted or is sent a snapshot.
 
 **No fix is possible for the rest.** Let the power fail at some moment, and neither the fifth voter nor any other broker return. Or let the cluster decide something more, and four machines then be put back, block for block, to that moment.
 The four have the same disks, no memory and the same silence in both. They must come back by themselves in the first, and must not in the second.
+
+An independent check restored all five voters after three blackouts, with the other brokers restarted beside them or 20 s late, and got the alarm each time. With the others still running, they handed the lost entries back. It found no break, and mixed clusters of this build and the last held on real processes.

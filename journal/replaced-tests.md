@@ -619,10 +619,10 @@ A restart of the process [no longer makes a voter a suspect](heirs.md). So that 
 | The simulator's settings | They draw `silent.voter.wait.ms` from 0 upwards. A majority that lacks its anchors is excused once the operator has set it, since that is what the setting buys. | The range is restored. The excuse is new and wide, says an independent check: it holds for the whole of a run that sets it, whatever the value. It hides [the price of that setting](bug-long-silent-voter-cannot-stand-in.md). |
 | `check-excuses-lost-anchors` | Otherwise the excuse now also needs a voter that is no anchor to have really exited, by the run's own record. It hides [anchors-outlast-a-return](bug-anchors-outlast-a-return.md). | Stricter with the default, says an independent check. |
 | `check-narrows-forgetful-voter` | The narrower assumption now covers heirs too. It hides [lingering-candidate](bug-lingering-candidate.md), whose counter-example runs in CI. | As strict for all that was checked before, says an independent check, by reading. The new rows rest on the narrower assumption. |
-| The voters' model, and the simulator's next forgetful disk | Neither waits any more for a leader or a candidate that was left behind, since [that bug is fixed](bug-lingering-candidate.md). | Stricter, but that two ignored searches of five voters have grown so much that they were not finished. |
-| The simulator's excuse for `silent.voter.wait.ms` | It holds only for a majority that needs a voter which was fenced when the wait in force had passed, and only until the cluster is whole again. | Stricter. It allows 300 ms and a tenth for its own sampling and for the controller's clock. |
-| `open_bugs::clocks_wrong_together` | It restarts the brokers after the leap, and is still expected to fail. Its first form is now a test that passes. | As strict. |
-| `deletion::a_group_that_was_deleted_while_…` (faults) | It passes eight days by setting every clock, which a running broker [now doubts](bug-clocks-wrong-together.md). It would have passed with no tombstone purged, so it now begins ten days ago and leaps back to the present. | No assertion changed. **Neither form fails with `follower-skips-a-tombstone` any more,** also with the doubt switched off, and we did not find out since when. `a_key_that_was_deleted_…` still does. |
+| The voters' model, and the simulator's next forgetful disk | Neither waits any more for a leader or a candidate that was left behind, since [that bug is fixed](bug-lingering-candidate.md). | Stricter, says an independent check, by reading. Weaker in that two ignored searches of five voters have grown so much that they were not finished. |
+| The simulator's excuse for `silent.voter.wait.ms` | It holds only for a majority that needs a voter which was fenced when the wait in force had passed, and only until the cluster is whole again. | Stricter, says an independent check, by reading. It allows 300 ms and a tenth for its own sampling and for the controller's clock. |
+| `open_bugs::clocks_wrong_together` | It restarts the brokers after the leap, and is still expected to fail. Its first form is now a test that passes. | As strict, says an independent check, by reading. |
+| `deletion::a_group_that_was_deleted_while_…` (faults) | It passes eight days by setting every clock, which a running broker [now doubts](bug-clocks-wrong-together.md). It would have passed with no tombstone purged, so it now begins ten days ago and leaps back to the present. | No assertion changed, says an independent check, but on a starved machine a broker may miss the first date, and then purges nothing. **Neither form fails with `follower-skips-a-tombstone` any more,** also with the doubt switched off, and we did not find out since when. `a_key_that_was_deleted_…` still does. |
 | `check-eases-forgotten-topic` | Unchanged. The old layout must wait. The new one hides nothing: it is [metadata-goes-back](bug-metadata-goes-back.md). The rig now restores a voter's log in place, so that voters still cannot tell. | The rig keeps the harder fault, says an independent check, by reading. |
 | `two_of_three_voters_come_back_empty_and_wait_for_the_third` (faults) | It demanded that one disk leads two empty voters, which [loses records](bug-old-voters-come-back.md) if that disk lags. It now demands the wait and its reason, then mounts one disk, and ends as before. | **Weaker about availability,** by design, says an independent check: it ends with two disks where it had one. |
 | `a_voter_survives_a_crash_once_another_has_long_been_silent` | It sets the wait that was the default, and has a new name. With the default, the same story [is expected to fail](bug-reboot-beside-silent-voter.md). | **Weaker for the default,** says an independent check: a reboot beside a voter that had long been silent went on, and now waits. |
