@@ -138,6 +138,36 @@ def restored_voters_outvote(cluster):
     return lost(cluster, "t", 100)
 
 
+def overwrite_four_voters(cluster, brokers, how):
+    cluster.grow(3), cluster.grow(brokers)
+    assert until(20, lambda: len(voters(cluster, 5)) == 5) and cluster.healthy()
+    *four, fifth = sorted(voters(cluster, 5))
+    log = lambda broker: cluster.data(broker) / "metadata" / "log"
+    old = {broker: log(broker).read_bytes() for broker in four}
+    cluster.create("t")
+    assert put(cluster, "t", batch(b"k", b"v", 100))
+    time.sleep(2)
+    cluster.end(*cluster.running, how=how)
+    [FAULT and log(broker).write_bytes(old[broker]) for broker in four]
+    [cluster.start(broker) for broker in range(1, brokers + 1) if broker != fifth]
+    time.sleep(10)
+    cluster.start(fifth)
+    settle(cluster, 10)
+    return lost(cluster, "t", 100)
+
+
+@case
+def overwritten_voters_outvote(cluster):
+    """Four voters of five are stopped, and their metadata is overwritten in place. The fifth starts 10 s after them."""
+    return overwrite_four_voters(cluster, 5, signal.SIGTERM)
+
+
+@case
+def old_voters_ignore_a_witness(cluster):
+    """The same after a blackout, which leaves no memo, but with a sixth broker that has no vote."""
+    return overwrite_four_voters(cluster, 6, signal.SIGKILL)
+
+
 @case
 def lagging_voter_leads_empty_ones(cluster):
     """One broker of three is down while a topic is written. All then start, the other two before their disks are mounted."""

@@ -36,6 +36,7 @@ writes that beside its identity, a second after the decision. A voter has it in 
 
 The tests are in `crates/quorum/tests/cluster/witnesses.rs`, and the script `a_setting_that_every_voter_has_forgotten_raises_an_alarm` has whole brokers. Each of the planted bugs `witnesses-are-not-heard`, `lost-decisions-raise-no-alarm`,
 `other-history-is-followed` and `old-voters-begin-the-same-term` was seen to fail some of the first.
+On real processes, the cases `overwritten-voters-outvote` and `old-voters-ignore-a-witness` each lost 100 of 100 records before, and hold. With a reboot and no sixth broker, the same story still loses them all.
 
 **The cost.** A broker without a vote replaces its identity file, with two syncs, at most once a second while there are decisions. Terms leap after a blackout. The identity, the memo and two messages have a new field at their ends, which older brokers skip.
 
