@@ -38,5 +38,5 @@ The last two rules cost more:
 - A client that keeps its epoch after the refusal, and sends the very same record again, is refused until it sends another.
 - **For up to two days after evicted ids were coarsened, the first batch of every new producer is refused in that partition if its id comes from one of the older runs of brokers.** An application that makes a producer for each
   message then fails for most or all of them. It takes a full budget, of which the evicted ids alone have a sixteenth (20 bytes for each run of a broker and user in each log), or ids of 16,384 runs in one log, which only a forger has.
-  Raising `producer.state.max.bytes` prevents it, but does not end it sooner. Status and `ShoalProducersRefused` show it.
+  Raising `producer.state.max.bytes` prevents it, but does not end it sooner. Status and `ShoalProducersRefused` show it, and it is [listed as a bug](bug-coarsened-ids-refuse-newcomers.md).
 - The first record of each idempotent batch goes through a second checksum. That was not measured.

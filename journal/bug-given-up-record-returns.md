@@ -1,6 +1,8 @@
 # given-up-record-returns
 
-**Status:** fixed. **Kind:** B.
+**Status:** partly fixed. **Kind:** B.
+
+**What is left:** In a compacted topic, a copy that comes back with a record which `unclean.record.skip.enable` has given up does not serve it, but still drops the older values of its key. So that key has its older value or none, by who leads. Write such keys again, or wipe the disk that came back. `damage::a_record_that_was_given_up_replaces_no_value_in_any_copy` is expected to fail.
 
 An independent check of [the override](bug-lost-record-strands-new-copies.md) found this. `unclean.record.skip.enable` gave up records without waiting for any replica that was down. One that returned still had them,
 and nothing compares two logs within an epoch. The record was then served or not, by who led.
@@ -13,11 +15,12 @@ setting is in force. Only then does the leader put empty batches there. A copy t
 The leader asks for none while its disk refuses to read the bytes, since they may be sound.
 
 `a_record_that_was_given_up_stays_so_when_a_move_is_cancelled` and `…_when_a_disk_is_mounted_late` failed without this. They are scripts of `damage`, as is `records_are_not_given_up_while_their_disk_only_refuses_to_read_them`,
-which guards what held before. No seed gives up a record, and this was not run on real processes.
+which guards what held before. No seed gives up a record. On real processes the cases `runbook-damage-everywhere` and `runbook-unreadable-bytes-zeroed` use the override and hold, but no copy returns in them.
 
 We chose not to make the returning copy cut its log. It may be in sync on record, and be elected before it has followed anybody.
 
-**Limits.** A copy that returns is not searched for what was given up: the records stay hidden, and go with it if it is moved away. In a compacted topic such a copy may have dropped an older value of the same key, which the
-others serve. Records that an earlier version gave up have no skip, and a skip is forgotten if the metadata is rolled back past it.
+**Limits.** A copy that returns is not searched for what was given up: the records stay hidden, and go with it if it is moved away.
+An independent check pointed out what is left. To keep hidden records out of compaction would mend only half of it, since the copy may have compacted before it went away. That was not built.
+Records that an earlier version gave up have no skip, and a skip is forgotten if the metadata is rolled back past it.
 
-**Cost.** A partition's lineage keeps each skip for as long as the topic exists, and brokers have a new request to the controller. Every read for a client looks the lineage up, which was not measured.
+**Cost.** A partition's lineage keeps its last thousand skips, and brokers have a new request to the controller. Every read for a client looks the lineage up, which was not measured.

@@ -663,18 +663,18 @@ A restart of the process [no longer makes a voter a suspect](heirs.md). So that 
 
 | Test | Change, and why | Verdict |
 |---|---|---|
-| The pinned seed 78023879 | A test of the store has its name and its story. | To be checked |
-| The simulator's check of values whose tombstones are purged | It [asked too much](bug-compacted-value-returns.md). It now allows such a value only if the next record of that key on the serving replica's disk lies beyond every purge. With `promise-to-compact-is-not-kept` planted, the old and the new check fail the same 11 of seeds 0 to 1,499. | To be checked |
-| `a_new_producer_can_begin_although_ids_were_coarsened` | It demanded the opposite of `a_first_batch_is_stored_once_although_ids_were_coarsened`, in the same state. It now demands one refusal, and that the replacement is taken. | **Weaker for availability**, which is [the cost of that fix](bug-evicted-retry-stored-twice.md). |
+| The pinned seed 78023879 | A test of the store has its name and its story. | As strict, says an independent check, by reading. |
+| The simulator's check of values whose tombstones are purged | It [asked too much](bug-compacted-value-returns.md). It now allows such a value only if the next record of that key on the serving replica's disk lies beyond every purge. With `promise-to-compact-is-not-kept` planted, the old and the new check fail the same 11 of seeds 0 to 1,499. | Weaker by that one case, and rightly, says an independent check, by reading: whoever passes the value must meet the later record. |
+| `a_new_producer_can_begin_although_ids_were_coarsened` | It demanded the opposite of `a_first_batch_is_stored_once_although_ids_were_coarsened`, in the same state. It is now [expected to fail](bug-coarsened-ids-refuse-newcomers.md), and a new test demands that the replacement is taken. | **Weaker for availability**, which is [the cost of that fix](bug-evicted-retry-stored-twice.md). |
 | The simulated producer's `write` | After a refusal for an eviction it took a new id. It now takes a new epoch on the same connection, and a new id only if that fails too. | **Weaker for availability**, for the same reason: a client that only ever takes a new id is not simulated any more. |
-| `a_retry_with_a_new_date_is_refused_after_an_eviction_…` | It demanded that the refused record be stored if it came again with a later date, which was the bug. It now demands a refusal of that, and that another record is stored. | To be checked |
+| `a_retry_with_a_new_date_is_refused_after_an_eviction_…` | It demanded that the refused record be stored if it came again with a later date, which was the bug. It now demands a refusal of that, and that another record is stored. | Stricter, says an independent check, by reading. |
 ## Upgrades, and starts that wait for room
 
 | Test | What changed | Verdict |
 |---|---|---|
 | `a_record_of_the_next_version_does_not_stop_a_broker`, an expected failure | It demanded that a broker skip a record that it does not know, which would be [a worse bug](bug-upgrade-never-run.md). `a_record_of_the_next_version_is_never_skipped` and `a_new_kind_of_record_comes_with_a_new_format` replace it. | It asks for something else: that no broker is sent such a record. |
 | `open_bugs::damaged_full_disk_stays_down`, an expected failure | The [fix](bug-damaged-full-disk-stays-down.md) is in the server's start, which the simulator does not run. A test on real processes replaces it. | It also demands that the broker comes back by itself, and has kept the frames. |
-| `a_record_that_was_given_up_stays_so_when_a_move_is_cancelled` | It was expected to fail, and demanded as many records on both disks. The copy that returns now keeps the record, so it demands that each serves the same offsets when it leads. | To be checked |
+| `a_record_that_was_given_up_stays_so_when_a_move_is_cancelled` | It was expected to fail, and demanded as many records on both disks. The copy that returns now keeps the record, so it demands that each serves the same offsets when it leads. | As strict for clients, says an independent check, by reading. |
 
 ## Strictness that was given back
 

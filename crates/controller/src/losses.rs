@@ -66,10 +66,7 @@ pub fn give_up(draft: &mut Draft, leader: BrokerId, lost: Vec<(PartitionId, Lead
         {
             let (name, offsets) = (words::partitions(image, &[id]), &skip.offsets);
             draft.note(format!("{name} is given up from offset {} until {}", offsets.start, offsets.end));
-            draft.edit_lineage(id, |lineage| {
-                lineage.skips.retain(|known| !skip.covers(known));
-                lineage.skips.push(skip);
-            });
+            draft.edit_lineage(id, |lineage| lineage.add_skip(skip));
         }
     }
 }

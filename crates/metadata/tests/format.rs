@@ -47,7 +47,7 @@ fn one_of_each_kind() -> Vec<Record> {
     let mut lineage = Lineage::default();
     lineage.add_election(LeaderEpoch(15), 16, &[broker]);
     lineage.add_removal(broker, LeaderEpoch(17));
-    lineage.skips.push(Skip { offsets: 32..33, epochs: LeaderEpoch(15)..=LeaderEpoch(17) });
+    lineage.add_skip(Skip { offsets: 32..33, epochs: LeaderEpoch(15)..=LeaderEpoch(17) });
     let set_aside =
         SetAside { committed_files: 1, unconfirmed_files: 18, newest_committed: Some("file".into()) };
     let health = BrokerHealth {

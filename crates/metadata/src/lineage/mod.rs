@@ -17,6 +17,7 @@ pub use self::recovery::{Inheritance, Past, Prefix};
 use crate::Skip;
 
 const RECOVERIES_KEPT: usize = 8;
+const SKIPS_KEPT: usize = 1000;
 const REMOVALS_KEPT: usize = 8;
 const ABSENTEES_KEPT: usize = 16;
 
@@ -34,8 +35,8 @@ pub struct Lineage {
     removals: Vec<Removal>,
     /// Where the latest move began, if it has been redirected so that its replicas no longer show that.
     pub origin: Option<Vec<BrokerId>>,
-    /// None covers another.
-    pub skips: Vec<Skip>,
+    /// Oldest first. None covers another.
+    pub(crate) skips: Vec<Skip>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -175,6 +176,13 @@ impl Lineage {
     /// The broker's log has been compared with a leader's, or is gone.
     pub fn end_absence(&mut self, broker: BrokerId) {
         self.absentees.retain(|it| it.0 != broker);
+    }
+
+    /// One that is pushed out matters only to a copy that had its records, and has kept them through all the later ones.
+    pub fn add_skip(&mut self, skip: Skip) {
+        self.skips.retain(|known| !skip.covers(known));
+        self.skips.push(skip);
+        self.skips.drain(..self.skips.len().saturating_sub(SKIPS_KEPT));
     }
 
     pub fn has_removals(&self) -> bool {

@@ -537,6 +537,33 @@ fn a_record_that_was_given_up_stays_so_when_a_disk_is_mounted_late() {
     });
 }
 
+/// A known bug: `journal/bug-given-up-record-returns.md`.
+#[test]
+#[should_panic(expected = "the copies serve other values")]
+fn a_record_that_was_given_up_replaces_no_value_in_any_copy() {
+    apart(async |sim| {
+        let (partition, _) = on_disk(sim, &[A, B]).await;
+        sim.crash(B);
+        let backup = sim.copy_disks(B);
+        sim.wipe(B, &[Drive::Logs]);
+        let (last, size) = sim.files(A, Drive::Logs).into_iter().rfind(|it| it.0.ends_with(".log")).unwrap();
+        sim.flip_bit(A, Drive::Logs, &last, 8 * (size - 1));
+        sim.start(B);
+        await_alarm(sim).await;
+        give_up(sim, &partition, A).await;
+        await_mending(sim, &partition, &[A, B]).await;
+        sim.restore(&backup, &[Drive::Logs]);
+        sim.start(B);
+        sim.configure_topic("t", &[("cleanup.policy", "compact".into()), ("segment.ms", "100".into())]).await;
+        sim.sleep(FOR_GOOD).await;
+        let of_a = served_by(sim, A, &partition).await;
+        sim.crash(A);
+        sim.expect(FAILOVER, "B leads", || leader_in(&sim.image_of(B).unwrap(), &partition) == Some(B)).await;
+        let of_b = served_by(sim, B, &partition).await;
+        assert!(of_a == of_b, "the copies serve other values: {of_a:?} and {of_b:?}");
+    });
+}
+
 #[test]
 fn records_are_not_given_up_while_their_disk_only_refuses_to_read_them() {
     apart(async |sim| {

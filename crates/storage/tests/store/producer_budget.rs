@@ -241,6 +241,14 @@ fn after_a_flood_from_many_givers() -> Rig {
     rig
 }
 
+/// `journal/bug-coarsened-ids-refuse-newcomers.md`
+#[test]
+#[should_panic(expected = "a new producer is refused")]
+fn a_new_producer_can_begin_although_ids_were_coarsened() {
+    let check = check(&after_a_flood_from_many_givers(), P, batch(1 << 32 | 8, 0, 0, 101));
+    assert!(check == Next, "a new producer is refused");
+}
+
 #[test]
 fn a_new_producer_can_begin_after_one_refusal_although_ids_were_coarsened() {
     let rig = after_a_flood_from_many_givers();
