@@ -9,6 +9,7 @@ Raft still knew it as its leader, and began an election.
 
 **The fix.** A witness gives the longer wait to the last controller that it has known, also while it knows of none (`membership/src/witness`).
 
-**The test.** `a_new_controller_is_not_deposed…` failed with the values 6, 14 and 29 without the fix, and passes with them. It now runs twelve seeds, where it ran three.
+**The tests.** `a_controller_whose_word_has_lapsed_still_gets_the_long_wait` in `crates/membership/tests/verdicts.rs` fails with the planted bug `silent-controller-gets-a-voters-wait`.
+The script failed with the values 6, 14 and 29 without the fix, and passes with them.
 
 **The cost.** None that we know of. A controller that has died or lost power is given up as quickly as before, and Raft has its own wait for one that hangs.

@@ -17,7 +17,10 @@ On a quiet machine it takes 3.3 s. In the run of 7.0 s the verdict came after 5.
 | Complaints of a broker end when it falls silent, so it was found to lag no longer. That entry was in flight just when the fence was due. | A broker that all witnesses doubt is not found cured. |
 | A controller whose disks both hung gave up its office only after the long wait, since the journal's stall hid that of the metadata disk. | The metadata disk's job counts by itself, so the election and the wait go on together. |
 
-**The runs.** The simulator's figures are of 40 runs each, half of them with the controller as the victim.
+A sixth showed on real processes, where the test of a hung disk then took 6.03 s with a fifth of a session's weight. Its cause there is inferred. One late sync at a witness started its count of another broker's stall afresh.
+A stall of its own now excuses no job that has hung for three times as long. `a_hung_disk_is_found_in_six_seconds_by_witnesses_whose_own_syncs_are_late_now_and_then` took 6.9 s without that, and takes 3.2 s.
+
+**The runs.** They are from before the sixth fix. The simulator's figures are of 40 runs each, half of them with the controller as the victim.
 
 | | Before | After |
 |---|---|---|
@@ -33,5 +36,7 @@ The last row is far harsher than any run of the suite, and the binaries ran at t
 
 **Attempts that failed.** In that harsh setting we also changed the control threads' scheduling from outside. A short time slice gained nothing. `nice` -10 helped the failover, but it needs a privilege that the
 service's unit does not give, and takes its share from the data threads. We did not try a real-time policy: a flood of the peer port could then stop a broker that has one core.
+
+The four fault tests of `stalls` passed twice each with a fifth of a session's weight, at a load of over 120, so that a stall of 2 s still moved no leader there.
 
 **The cost.** Where a whole cluster is short of CPU, a broker that answers 3 to 4 s later than most voters is now fenced, where it took 5 s. A stall of 2 s of both of the controller's disks causes an election more often, which moves no partition's leader.

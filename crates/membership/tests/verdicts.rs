@@ -158,6 +158,16 @@ fn the_election_hears_of_the_controllers_rack_mates_first() {
 }
 
 #[test]
+fn a_controller_whose_word_has_lapsed_still_gets_the_long_wait() {
+    for mut world in worlds(NINE, 5) {
+        world.detector.is_controller_heard = false;
+        world.pause(&[0], ms(2000));
+        world.run(ms(3000));
+        assert_eq!(world.detector.lost, []);
+    }
+}
+
+#[test]
 fn anything_less_certain_is_fenced_after_the_long_wait() {
     type Fault = fn(&mut World<Graded>, usize);
     let faults: [Fault; 5] = [

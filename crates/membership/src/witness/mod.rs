@@ -163,11 +163,12 @@ impl Witness {
             self.next_review = now;
         }
         let is_prompt = watch.handle_pong(now, from.incarnation, pinged, stall);
-        // A shortage of CPU makes our own turns late, and explains no late syncs of another's disk.
-        let is_unrelated = self
-            .own_stall
-            .zip(stall)
-            .is_some_and(|(ours, theirs)| (ours.work, theirs.work) == (Work::DataThread, Work::Journal));
+        // A shortage of CPU makes our own turns late, and explains no late syncs of another's disk. Nor does a short
+        // stall of ours explain a job that has hung for several times as long.
+        let is_unrelated = self.own_stall.zip(stall).is_some_and(|(ours, theirs)| {
+            (ours.work, theirs.work) == (Work::DataThread, Work::Journal)
+                || theirs.oldest_job >= ours.lasted * 3
+        });
         if self.is_stalled && !is_unrelated {
             watch.excuse_stall();
         }

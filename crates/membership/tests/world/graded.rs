@@ -19,6 +19,8 @@ pub struct Graded {
     pub controller: usize,
     /// Off, it keeps a deposed controller in office, as an isolated one believes itself to be.
     pub holds_elections: bool,
+    /// Off, the brokers have no word of the controller, as while it waits for slow voters.
+    pub is_controller_heard: bool,
     /// (who said so, whom it lost)
     pub lost: Vec<(usize, usize)>,
     /// Changes a byte of every other message.
@@ -74,6 +76,7 @@ impl Graded {
             image: Image::default(),
             controller: 0,
             holds_elections: true,
+            is_controller_heard: true,
             lost: Vec::new(),
             mangler: None,
             brokers: (0..layout.brokers).map(broker).collect(),
@@ -157,7 +160,12 @@ impl Detector for Graded {
         }
         let broker = &mut self.brokers[number];
         if broker.follows_log {
-            broker.membership.handle_roster(clock(now), &self.image, &self.voters, Some(id(self.controller)));
+            broker.membership.handle_roster(
+                clock(now),
+                &self.image,
+                &self.voters,
+                self.is_controller_heard.then_some(id(self.controller)),
+            );
         }
         let mut outputs = Vec::new();
         broker.membership.poll(clock(now), &mut outputs);

@@ -11,11 +11,7 @@ use crate::cast::*;
 
 /// Five starved voters and four other brokers, in a cluster whose controller has long been in office.
 fn starved(starvation: Starvation, story: impl AsyncFn(&Sim, BrokerId) + Copy + 'static) {
-    starved_in(3, starvation, story);
-}
-
-fn starved_in(seeds: u64, starvation: Starvation, story: impl AsyncFn(&Sim, BrokerId) + Copy + 'static) {
-    for seed in 0..seeds {
+    for seed in 0..3 {
         script(Setup { seed, ..Setup::of(9) }, async move |sim| {
             let voters = voters::<5>(sim).await;
             sim.create_topic(&NewTopic { name: "t".into(), partitions: 180, copies: 3, config: Vec::new() })
@@ -58,7 +54,7 @@ fn a_new_controller_does_not_resign_while_it_works_through_the_loss_of_a_rack() 
 /// Here the other voters are a majority without it.
 #[test]
 fn a_new_controller_is_not_deposed_while_it_works_through_the_loss_of_the_last() {
-    starved_in(12, Starvation { wait: ms(5), per_kilobyte: ms(3500) }, async |sim, controller| {
+    starved(Starvation { wait: ms(5), per_kilobyte: ms(3500) }, async |sim, controller| {
         one_election_replaces(sim, &[controller]).await;
     });
 }
@@ -254,4 +250,26 @@ fn keep_writing(sim: &Sim, mut producer: Producer) -> Task {
             sim.sleep(ms(50)).await;
         }
     })
+}
+
+/// A late sync now and then says nothing of why another broker's has not ended for seconds.
+#[test]
+fn a_hung_disk_is_found_in_six_seconds_by_witnesses_whose_own_syncs_are_late_now_and_then() {
+    apart(async |sim| {
+        let (partition, producer) = written(sim, "t", &[A, B, C]).await;
+        let mut tasks = vec![keep_writing(sim, producer)];
+        for voter in sim.voters() {
+            tasks.push(keep_writing(sim, written(sim, &format!("of-{voter}"), &[voter]).await.1));
+        }
+        sim.hang_disk(A, Drive::Logs);
+        tasks.push(sim.spawn(async |sim| {
+            sim.sleep(ms(1900)).await;
+            for delay in [ms(900), ms(0), ms(900), ms(0)] {
+                sim.voters().into_iter().for_each(|voter| sim.delay_jobs(voter, JobKind::Journal, delay));
+                sim.sleep(ms(800)).await;
+            }
+        }));
+        sim.expect(secs(6), "another leads", || sim.leader_of(&partition) != Some(A)).await;
+        tasks.into_iter().for_each(|task| sim.cancel(task));
+    });
 }
