@@ -405,6 +405,7 @@ An independent check judged both, by reading.
 | The planted bug `compaction-drops-the-last-value` | It follows the line that changed. | The same bug. |
 | The helper `scram` of `api/tests/api/login.rs` | It lets 50 ms pass before it reads the verdict, since [a wrong proof delays the next](bug-guessing-not-slowed.md). | As strict: other tests demand that a right proof is answered at once. |
 | `login::scram_guesses_are_checked_slowly` | It was expected to fail, and demanded that not all of twenty guesses be judged at once. It now demands one in 50 ms. | Stricter. |
+| The planted bug `new-coordinator-forgets-offsets` | It follows the line that changed. | The same bug. |
 | `limits::many_groups_leave_room_for_a_small_one` | It is still expected to fail, and now makes all its groups as one user, where it had no logins. | The same demand. |
 | `hostile::strangers_at_thousands_of_addresses_do_not_hold_up_a_login` | It [demands a second of work](bug-login-test-is-weaker.md) beside its 4 s. | Stricter. |
 
@@ -618,6 +619,10 @@ A restart of the process [no longer makes a voter a suspect](heirs.md). So that 
 | The simulator's settings | They draw `silent.voter.wait.ms` from 0 upwards. A majority that lacks its anchors is excused once the operator has set it, since that is what the setting buys. | The range is restored. The excuse is new and wide, says an independent check: it holds for the whole of a run that sets it, whatever the value. It hides [the price of that setting](bug-long-silent-voter-cannot-stand-in.md). |
 | `check-excuses-lost-anchors` | Otherwise the excuse now also needs a voter that is no anchor to have really exited, by the run's own record. It hides [anchors-outlast-a-return](bug-anchors-outlast-a-return.md). | Stricter with the default, says an independent check. |
 | `check-narrows-forgetful-voter` | The narrower assumption now covers heirs too. It hides [lingering-candidate](bug-lingering-candidate.md), whose counter-example runs in CI. | As strict for all that was checked before, says an independent check, by reading. The new rows rest on the narrower assumption. |
+| The voters' model, and the simulator's next forgetful disk | Neither waits any more for a leader or a candidate that was left behind, since [that bug is fixed](bug-lingering-candidate.md). | Stricter, but that the ignored search of five voters with two entries no longer fits 14 GB. |
+| The simulator's excuse for `silent.voter.wait.ms` | It holds only for a majority that needs a voter which was fenced when the wait in force had passed, and only until the cluster is whole again. | Stricter. It allows 300 ms and a tenth for its own sampling and for the controller's clock. |
+| `open_bugs::clocks_wrong_together` | It restarts the brokers after the leap, and is still expected to fail. Its first form is now a test that passes. | As strict. |
+| `deletion::a_group_that_was_deleted_while_…` (faults) | It passes eight days by setting every clock, which a running broker [now doubts](bug-clocks-wrong-together.md). It would have passed with no tombstone purged, so it restarts the brokers after each leap. | No assertion changed. |
 | `check-eases-forgotten-topic` | Unchanged. The old layout must wait. The new one hides nothing: it is [metadata-goes-back](bug-metadata-goes-back.md). The rig now restores a voter's log in place, so that voters still cannot tell. | The rig keeps the harder fault, says an independent check, by reading. |
 | `two_of_three_voters_come_back_empty_and_wait_for_the_third` (faults) | It demanded that one disk leads two empty voters, which [loses records](bug-old-voters-come-back.md) if that disk lags. It now demands the wait and its reason, then mounts one disk, and ends as before. | **Weaker about availability,** by design, says an independent check: it ends with two disks where it had one. |
 | `a_voter_survives_a_crash_once_another_has_long_been_silent` | It sets the wait that was the default, and has a new name. With the default, the same story [is expected to fail](bug-reboot-beside-silent-voter.md). | **Weaker for the default,** says an independent check: a reboot beside a voter that had long been silent went on, and now waits. |
@@ -641,6 +646,13 @@ A restart of the process [no longer makes a voter a suspect](heirs.md). So that 
 | The model's `RecordDamage` | It begins no epoch for a copy that is not trusted and has not reported, while there is no leader. | Its first form left out the report, and an independent check found it unsafe by reading. It now has the rule that the check asked for, which is the controller's. |
 | The simulator's seeds | 6% run on crowded disks, where it was 4%, and most of those upset a rebuild in place of waiting 4 to 16 s. A voter's metadata disk may hang for long. Every disk may fill as a leader dies amid a commit. Four rare faults are likelier. | No check changed. It is wider, and thinner: the plain absence on crowded disks went from 4% of the seeds to 1.8%, and the new faults dilute the others a little. |
 
+## Leftovers and lineages
+
+| Test | Change, and why | Verdict |
+|---|---|---|
+| `has_successor` | Its excuse for copies that have all forgotten what another knows to be committed now also looks at the log of a removed replica, since [elections hear that](bug-live-copy-is-not-asked.md). It still needs a fault of the run on each of those disks. | Not yet checked |
+| `a_log_that_has_missed_many_elections_is_doubted_no_further_than_they_call_for` | It was expected to fail. It now demands the exact offset for the alarm, and lets the log [set aside more](bug-false-loss-alarms.md). It has 29 elections, and had 9. | Not yet checked |
+| `records_and_images_keep_their_bytes` | A lineage has a new encoding, and there is a new kind of record. `a_lineage_of_an_earlier_format_is_read` holds the old bytes. | Not yet checked |
 ## Two more scripts that leant on their dice
 
 | Test | What changed | Is it as strict? |
@@ -652,7 +664,7 @@ A restart of the process [no longer makes a voter a suspect](heirs.md). So that 
 | Test | Change, and why | Verdict |
 |---|---|---|
 | The pinned seed 78023879 | A test of the store has its name and its story. | To be checked |
-| The simulator's check of values whose tombstones are purged | It [asked too much](bug-compacted-value-returns.md). It now allows such a value only if the next record of that key on the serving replica's disk lies beyond every purge. | To be checked |
+| The simulator's check of values whose tombstones are purged | It [asked too much](bug-compacted-value-returns.md). It now allows such a value only if the next record of that key on the serving replica's disk lies beyond every purge. With `promise-to-compact-is-not-kept` planted, the old and the new check fail the same 11 of seeds 0 to 1,499. | To be checked |
 | `a_new_producer_can_begin_although_ids_were_coarsened` | It demanded the opposite of `a_first_batch_is_stored_once_although_ids_were_coarsened`, in the same state. It now demands one refusal, and that the replacement is taken. | **Weaker for availability**, which is [the cost of that fix](bug-evicted-retry-stored-twice.md). |
 | The simulated producer's `write` | After a refusal for an eviction it took a new id. It now takes a new epoch on the same connection, and a new id only if that fails too. | **Weaker for availability**, for the same reason: a client that only ever takes a new id is not simulated any more. |
 | `a_retry_with_a_new_date_is_refused_after_an_eviction_…` | It demanded that the refused record be stored if it came again with a later date, which was the bug. It now demands a refusal of that, and that another record is stored. | To be checked |
@@ -662,6 +674,7 @@ A restart of the process [no longer makes a voter a suspect](heirs.md). So that 
 |---|---|---|
 | `a_record_of_the_next_version_does_not_stop_a_broker`, an expected failure | It demanded that a broker skip a record that it does not know, which would be [a worse bug](bug-upgrade-never-run.md). `a_record_of_the_next_version_is_never_skipped` and `a_new_kind_of_record_comes_with_a_new_format` replace it. | It asks for something else: that no broker is sent such a record. |
 | `open_bugs::damaged_full_disk_stays_down`, an expected failure | The [fix](bug-damaged-full-disk-stays-down.md) is in the server's start, which the simulator does not run. A test on real processes replaces it. | It also demands that the broker comes back by itself, and has kept the frames. |
+| `a_record_that_was_given_up_stays_so_when_a_move_is_cancelled` | It was expected to fail, and demanded as many records on both disks. The copy that returns now keeps the record, so it demands that each serves the same offsets when it leads. | To be checked |
 
 ## Strictness that was given back
 

@@ -1,6 +1,6 @@
 //! All the replicas of one broker, and their rhythm: inputs only take note, and `poll` acts on them.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use rustc_hash::FxHashMap;
@@ -15,6 +15,7 @@ use crate::damage::Damage;
 use crate::deleted_topics::DeletionReporter;
 use crate::echo::Echoes;
 use crate::expiry::Expiries;
+use crate::leader::Suspensions;
 use crate::link::{LinkId, Links};
 use crate::message::{FromFollower, Message};
 use crate::notice::{Notice, Output};
@@ -33,6 +34,10 @@ pub struct Replicas {
     pub(crate) verifications: Verifications,
     /// Logs that are still kept though their replica was removed, and when we learnt of that.
     pub(crate) removed_at: BTreeMap<PartitionId, Moment>,
+    /// The partitions of which the metadata says that we may hold such a log.
+    pub(crate) expected_leftovers: BTreeSet<PartitionId>,
+    /// Ours, whose lineage may have yet to say what was kept of the records from before a take-over.
+    pub(crate) taken_over: BTreeSet<PartitionId>,
     pub(crate) echoes: Echoes,
     pub(crate) deletion_reporter: DeletionReporter,
     pub(crate) throttle: Throttle,
@@ -65,6 +70,7 @@ impl Replicas {
             links: Links::default(),
             now: Now::default(),
             clock: Stopwatch::default(),
+            suspensions: Suspensions::default(),
             controller: None,
             controller_since: Moment::START,
             disk_full: false,
@@ -87,6 +93,8 @@ impl Replicas {
             damaged: BTreeMap::new(),
             verifications: Verifications::new(),
             removed_at: BTreeMap::new(),
+            expected_leftovers: BTreeSet::new(),
+            taken_over: BTreeSet::new(),
             echoes: Echoes::default(),
             deletion_reporter: DeletionReporter::default(),
             throttle: Throttle::default(),
@@ -215,6 +223,7 @@ impl Replicas {
 
     pub(crate) fn set_time(&mut self, now: Now) {
         self.cx.now = now;
+        self.cx.suspensions.look(now);
         self.cx.clock.advance(now.at, self.review_at);
     }
 

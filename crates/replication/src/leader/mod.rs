@@ -25,8 +25,8 @@ use smallvec::SmallVec;
 
 use self::confirm::{Confirmations, Purpose};
 use self::drought::Drought;
-pub use self::lease::Lease;
 use self::lease::Renewals;
+pub use self::lease::{Lease, Suspensions};
 use self::progress::{Durability, Feed, Progress};
 pub use self::sessions::{BATCH_OVERHEAD, Fed};
 use self::settled_start::SettledStart;
@@ -51,7 +51,7 @@ pub struct Leader {
     own: Durability,
     followers: SmallVec<[Progress; 2]>,
     /// Every copy that counts has synced a high watermark of at least this.
-    acknowledged: Offset,
+    pub acknowledged: Offset,
     /// In the order of their ends, all above `acknowledged`.
     waiting: VecDeque<Waiting>,
     confirmations: Confirmations,
@@ -229,6 +229,7 @@ impl Leader {
 
         for follower in &mut self.followers {
             follower.durability.records.owe(end, now);
+            let is_awaited = follower.counts();
             if let Feed::Streaming { session, sent, told } = &mut follower.feed
                 && *sent == base_offset
                 && let Some(peer) = cx.links.peer(follower.broker)
@@ -238,7 +239,7 @@ impl Leader {
                     (*sent, *told) = (end, high_watermark);
                 } else {
                     mark!("replication: a link's window is full");
-                    peer.fall_behind(self.id);
+                    if is_awaited { peer.overflow(self.id) } else { peer.fall_behind(self.id) }
                 }
             }
         }

@@ -66,6 +66,23 @@ fn no_two_of_five_voters_can_bring_the_date_forward_together() {
     }
 }
 
+/// As when the one time server is wrong. What is due by the time that has really passed still goes.
+#[test]
+fn clocks_that_leap_ahead_together_delete_nothing_early() {
+    script(Setup::of(3), async |sim| {
+        sim.settle().await;
+        sim.configure_cluster(&[("retention.grace.ms", "0".to_owned())]).await;
+        let (kept, _) = written(sim, "t", &sim.brokers()).await;
+        let brief = sim.create_partition_with("u", &sim.brokers(), &[("retention.ms", "30000")]).await;
+        sim.producer(&brief).await.write().await;
+        sim.brokers().into_iter().for_each(|broker| sim.set_wall_clock_error(broker, 20 * DAY_MS));
+        let starts = || [&kept, &brief].map(|partition| start(sim, sim.brokers()[0], partition));
+        sim.expect_throughout(secs(25), "nothing goes early", || starts() == [0, 0]).await;
+        sim.expect(secs(35), "what is due goes", || starts() == [0, 1]).await;
+        sim.expect_throughout(FOR_GOOD, "the rest stays", || starts() == [0, 1]).await;
+    });
+}
+
 #[test]
 fn a_wrong_clock_does_not_stop_retention_and_is_put_on_record() {
     for brokers in [1, 2, 3] {
@@ -445,6 +462,38 @@ fn a_deposed_leader_serves_no_record_that_its_successor_has_said_is_deleted() {
         }
         assert!(sim.fetch_at(A, &partition, 0).await.is_err(), "a deleted record was served");
     });
+}
+
+/// A's machine is suspended, and its monotonic clock does not count that time. Nor need its wall clock.
+fn is_served_after_a_suspension(stops_the_wall_clock: bool) {
+    apart(async move |sim| {
+        let (partition, mut producer) = written(sim, "t", &[A, B, C]).await;
+        producer.write().await;
+        let suspended_at = sim.now();
+        sim.set_clock_rate(A, 1);
+        sim.pause(A);
+        sim.isolate(&[A]);
+        producer.write().await;
+        sim.delete_records(sim.leader_of(&partition).unwrap(), &partition, 1).await.unwrap();
+        if stops_the_wall_clock {
+            sim.set_wall_clock_error(A, -((sim.now() - suspended_at).as_millis() as i64));
+        }
+        sim.set_clock_rate(A, 100);
+        sim.resume(A);
+        assert!(sim.fetch_at(A, &partition, 0).await.is_err(), "a deleted record was served");
+    });
+}
+
+#[test]
+fn a_leader_whose_monotonic_clock_stood_still_serves_no_deleted_record() {
+    is_served_after_a_suspension(false);
+}
+
+/// A known bug: `journal/bug-lease-outlasts-a-suspension.md`.
+#[test]
+#[should_panic(expected = "a deleted record was served")]
+fn a_leader_whose_clocks_both_stood_still_serves_no_deleted_record() {
+    is_served_after_a_suspension(true);
 }
 
 #[test]
