@@ -9,7 +9,10 @@ The cause, by reading: `Control::sample` reports the quorum's status and the reg
 
 The case failed in both of its runs on `eaaf552`, and holds when the broker is only cut off.
 
-**The fix.** A sample names no controller if the control thread's last turn is over 3 s old, so such a broker is not ready until it has taken a turn. It costs nothing.
-A broker that hears its peers may then take old word from its socket for new, for the moment until the fence reaches it, as any broker may just after it was fenced.
+**The fix.** A sample names no controller if the control thread's last turn is over 3 s old, nor for 4 s after such a pause. By then old word from its sockets has run out, and a controller has missed its voters.
 
-**The test.** `stalls::a_broker_that_was_fenced_during_a_pause_is_not_ready_as_it_wakes` failed without the fix.
+**An attempt that failed.** We first doubted only until the next turn. The script passed, and the case did not: that turn may come before the question, and still believe in a controller.
+
+**The test.** `stalls::a_broker_that_was_fenced_during_a_pause_is_not_ready_as_it_wakes` failed without the fix, and in its present form with that first attempt. The case holds.
+
+**The cost.** A broker whose control thread has stood still for 3 s fails `/readyz` for 4 s more, even if nobody has fenced it.

@@ -46,6 +46,8 @@ use crate::{Config, ToData};
 const STALE_AFTER: Duration = Duration::from_secs(5);
 /// A broker whose last turn is older than this may have been fenced since.
 const STATUS_LASTS: Duration = Duration::from_secs(3);
+/// After such a pause, it takes this long for word from before it to run out, or for a controller to miss its voters.
+const TIME_TO_WAKE: Duration = Duration::from_secs(4);
 const FIRST_COMPLAINT: Duration = Duration::from_secs(3);
 const NEXT_COMPLAINT: Duration = Duration::from_secs(15);
 
@@ -96,6 +98,8 @@ pub struct ControlPlane {
     status: QuorumStatus,
     complain_at: Option<Moment>,
     polled_at: Moment,
+    /// Until then, what it believes of the controller may be from before a long pause.
+    doubtful_until: Option<Moment>,
     /// One part has had an input from another since it was last polled.
     stirred: bool,
     outputs: Vec<ControlOutput>,
@@ -129,6 +133,7 @@ impl ControlPlane {
             status: QuorumStatus::default(),
             complain_at: None,
             polled_at: now.at,
+            doubtful_until: None,
             stirred: false,
             outputs: Vec::new(),
         })
@@ -150,8 +155,9 @@ impl ControlPlane {
     /// Costs no more than a few clones, whatever the cluster's size.
     pub fn sample(&self, now: Moment) -> Sample {
         let moves = self.office.as_ref().map(|office| office.controller.load_moves()).unwrap_or_default();
-        // After a pause, no timer has yet had the chance to notice that the controller has not been heard.
-        let controller = self.status.controller.filter(|_| now - self.polled_at < STATUS_LASTS);
+        let is_current =
+            now - self.polled_at < STATUS_LASTS && self.doubtful_until.is_none_or(|until| now >= until);
+        let controller = self.status.controller.filter(|_| is_current);
         Sample {
             me: self.me.id,
             registered: self.serving,
@@ -180,7 +186,9 @@ impl ControlPlane {
             return outputs.push(exit_of_a_reverted_run());
         }
         self.excuse_last_turn(now.at);
-        self.polled_at = now.at;
+        if now.at - std::mem::replace(&mut self.polled_at, now.at) >= STATUS_LASTS {
+            self.doubtful_until = Some(now.at + TIME_TO_WAKE);
+        }
         let is_checkup_due = self.vitals.poll(now.at, self.quorum.image().index);
         if is_checkup_due || self.membership.has_news_of_clocks() {
             self.compare_clocks(now);

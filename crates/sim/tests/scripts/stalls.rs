@@ -464,15 +464,16 @@ fn a_leader_whose_journal_is_in_time_only_now_and_then_is_replaced() {
 /// A request may have waited out the pause, and be answered before the broker has taken a turn.
 #[test]
 fn a_broker_that_was_fenced_during_a_pause_is_not_ready_as_it_wakes() {
-    apart(async |sim| {
-        assert_eq!(sim.unready(A), None);
-        sim.isolate(&[A]);
-        sim.pause(A);
-        sim.sleep(secs(10)).await;
-        sim.resume(A);
-        for _ in 0..100 {
-            assert!(sim.unready(A).is_some());
-            sim.sleep(ms(1)).await;
-        }
-    });
+    for is_the_controller in [false, true] {
+        apart(async move |sim| {
+            let sleeper = if is_the_controller { sim.controller().unwrap() } else { A };
+            assert_eq!(sim.unready(sleeper), None);
+            sim.pause(sleeper);
+            sim.sleep(ms(1100)).await;
+            sim.isolate(&[sleeper]);
+            sim.sleep(secs(10)).await;
+            sim.resume(sleeper);
+            sim.expect_throughout(secs(10), "it is not ready", || sim.unready(sleeper).is_some()).await;
+        });
+    }
 }
