@@ -173,3 +173,17 @@ def woken_broker_says_ready(cluster):
             if link.recv(12).endswith(b"200"):
                 return f"broker {sleeper} is ready, though it has heard from nobody for 10 s"
         cluster.mend()
+
+
+@case
+def woken_broker_believes_old_word(cluster):
+    """The same, but the cut comes a second into the pause, so that word from before it still lies in the broker's sockets."""
+    cluster.segment(3)
+    hundred_records(cluster)
+    for sleeper in (1, 2, 3):
+        assert cluster.healthy()
+        FAULT and cluster.running[sleeper].send_signal(signal.SIGSTOP), time.sleep(1), cluster.cut([sleeper]), time.sleep(9)
+        cluster.running[sleeper].send_signal(signal.SIGCONT)
+        if (ready := sum(bool(cluster.http(sleeper, "/readyz")) for _ in range(40) if not time.sleep(0.1))):
+            return f"broker {sleeper} is ready in {ready} of 40 answers, 9 to 13 s after it was cut off"
+        cluster.mend()

@@ -659,6 +659,8 @@ A restart of the process [no longer makes a voter a suspect](heirs.md). So that 
 |---|---|---|
 | `a_broker_puts_a_lost_address_back…` | It waits until no address is being added before it takes the interfaces away. A job that is running then fails, which is rightly an event. | Its demands and limits are the same. |
 | `a_machine_that_is_reverted_with_its_memory_restarts…` | The broker restarts once before the story. The simulator makes a reverted memory from the disks. With some dice those named the run and not yet the topic, which no real memory would. | Its demands and limits are the same. |
+An independent check read both changes, and found every demand and limit as it was. The first script no longer meets an interface that goes while a hook runs. In the second, the reverted run is one that the disks do not name.
+
 ## Tombstones, evictions and records that were given up
 
 | Test | Change, and why | Verdict |
