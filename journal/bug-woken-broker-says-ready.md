@@ -16,3 +16,6 @@ The case failed in both of its runs on `eaaf552`, and holds when the broker is o
 **The test.** `stalls::a_broker_that_was_fenced_during_a_pause_is_not_ready_as_it_wakes` failed without the fix, and in its present form with that first attempt. The case holds.
 
 **The cost.** A broker whose control thread has stood still for 3 s fails `/readyz` for 4 s more, even if nobody has fenced it.
+
+**An independent check** of the first attempt found that a broker which is cut off only 2 s into its pause takes the word in its sockets for new. It was ready in 35 of 40 answers over its first 4 s.
+That is the case `woken-broker-believes-old-word`, which now holds too.
