@@ -16,6 +16,7 @@ allow about 5,500 a second at each broker, and at a familiar address little is s
 judged that the worse bug. The two cannot both be closed: until the verdict, a user and a guesser with its name and address differ in nothing, so a limit of R a second makes the user wait for C/R behind C connections.
 
 The tests are `scram_guesses_are_checked_slowly` and the two after it in `api/tests/api/login.rs`, which failed with the turns taken out, and `a_scram_guesser_behind_the_same_proxy_…`. The first version kept its user out.
+On real processes, a guesser with one connection at a time got 61 verdicts in 3 s, where it had got 6,402.
 
 **Cost.** Beside guessers that use its name, a user's first login from an address may take 3 s longer, if they share that address or it has just mistyped. Later ones may take 100 ms longer. Meanwhile the login keeps a stranger's place, so a guesser at
 its address that also opens as many connections in 3 s as there are places (16,384, or fewer at a full broker) pushes it out. An independent check found that by reading. Before, that took as many within a few milliseconds.
@@ -25,6 +26,7 @@ its address that also opens as many connections in 3 s as there are places (16,3
 A decoy's salt differed from broker to broker and always had 32 bytes, where a real one is the same everywhere and looks as its tool made it. Decoys now come from one random key in the metadata, and take the length,
 the alphabet and the iterations of the real credentials (`auth/src/decoys.rs`). Brokers propose a key once the cluster has a user, and the first stays. It is kept as the credential of the empty name, so no format changed.
 An earlier version lists that name as a user. The tests are `the_salt_of_an_unknown_user_is_the_same_…` and `the_salts_of_unknown_users_look_as_the_real_ones_do`. Both failed with the key and the models ignored.
+Three real brokers showed one salt for an unknown name, before and after a restart of all, where they had shown six.
 
 A stranger who watches one name for long still sees its salt change when the user is made or given a password. One whose credential has a style that none of the first 1,000 users has stands out, and so does `admin`.
 A stranger at an address from which a user has logged in can tell that by the shorter wait. The time of a PLAIN check still shows a user whose credential is not the usual SHA-256 with 4,096 iterations.

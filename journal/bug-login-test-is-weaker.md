@@ -15,4 +15,4 @@ The test on real processes now demands the second again, beside its 4 s of the c
 adds nothing. It leaves out the flood's first second of work, as the first test began after a second of the clock. On a quiet machine the flood keeps that thread busy, and the two measures are the same.
 
 With 1.2 ms planted in the parsing of each of the flood's requests, it failed in both of two runs, which the 4 s let pass. The flood's first round, which is all that a login can wait for, took up to 0.9 s of work on a machine with three times more work
-than cores. So a core would have to be over twice as slow as that to fail it. A broker that slept while a login waited would be caught only by the 4 s, and by the simulator.
+than cores. So a core would have to be over twice as slow as that to fail it. An independent check ran it three times on a busy machine, saw 20 ms of work each time, and judged it stricter than the 4 s alone. A broker that slept while a login waited would be caught only by the 4 s, and by the simulator.

@@ -13,7 +13,7 @@ A first form, which picked messages evenly, found no panic in 300,000 stories. T
 | A leader reports a log of 2^64 bytes. | The controller's sums overflowed, which is a panic in a development build. | Sizes are bounded where they come in. | `room::sizes_that_no_disk_could_have_overflow_no_sum` |
 | Peers take a broker for down under a name that beats its own. | It came back under a new name, was told that it was down, and so on, as fast as the network went. | After ten comebacks at once, it ignores gossip for 100 ms after each. | `gossip::tests::a_broker_whose_later_run_…` |
 
-Each test failed without its fix. With them, 25,000 stories found nothing. The story has three brokers, no groups, no damage and no logins, and a lie that changes the length of a packed entry only makes it unreadable. The fixes cost nothing.
+Each test failed without its fix. With them, 25,000 stories found nothing, and nor did 4,500 new ones of an independent check. The story has three brokers, no groups, no damage and no logins, and a lie that changes the length of a packed entry only makes it unreadable. The fixes cost nothing.
 
 **An entry that cannot be read** ended every broker that it was sent to, and a voter at each later start too, since it had stored it. Such an entry can never be skipped. So it is now refused with its whole message before it gets into the log,
 with a warning. `message::tests::an_entry_that_cannot_be_read_is_refused_and_stops_no_broker` failed before. The cost is that each entry is unpacked and read through once more by each broker, which we did not measure.

@@ -15,4 +15,6 @@ The case then held in six runs of six, on a machine with four times more work th
 **A first attempt** sent the probe with the second knock, on the witness's own connection. The case still failed in four runs of six. A kernel that has lately received bytes holds its acknowledgement back for 40 ms, and the voters wait
 for only 50. The probe now goes with the first knock, on the connection that the other broker dialled, which is idle in that direction.
 
-**Cost.** An empty message for each knock. Earlier versions ignore it. It takes a connection each way, which a controller has with its voters, and two other brokers may lack. The simulator's kernels have no queue, so it sees none of this.
+An independent check found that a broker took each probe for a message of another version, and logged a false warning. Probes are now dropped where they arrive, and the same test failed without that.
+
+**Cost.** An empty message for each knock. Earlier versions ignore it, and warn once that the cluster is mixed. It takes a connection each way, which a controller has with its voters, and two other brokers may lack. The simulator's kernels have no queue, so it sees none of this.

@@ -10,7 +10,7 @@ Beyond each of the three there is now a reserve of a quarter, for users who hold
 At the controller users take turns, and whoever has most is turned away (`controller/src/admin/queue.rs`). The tests are `limits::a_user_who_has_taken_the_room_for_sessions_…`, `limits::a_user_whose_changes_fill_the_room_…`
 and `warrants::one_users_backlog_…`. Each failed without its fix.
 
-An independent check then found or confirmed three holes.
+A second look then found or confirmed three holes.
 
 | Hole | Fix | Test, which failed without it |
 |---|---|---|

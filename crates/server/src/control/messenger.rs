@@ -146,6 +146,8 @@ impl Messenger {
     pub fn read(&mut self, now: Moment, scratch: &mut Scratch, inputs: &mut Vec<ControlInput>) {
         let mut broken = Vec::new();
         self.channels.read(scratch, |id, arrival| match arrival {
+            // Only probes come this way.
+            Arrival::Frame(_) if self.dialled.contains_key(&id) => {}
             Arrival::Frame(message) => inputs.push(ControlInput::Message(message)),
             Arrival::End => match self.dialled.remove(&id) {
                 Some(address) => broken.push(address),

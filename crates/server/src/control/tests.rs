@@ -178,6 +178,9 @@ fn a_stalled_broker_whose_queue_strangers_have_filled_is_not_taken_for_a_dead_ma
         !a.heard.is_empty()
     });
     assert!(matches!(a.heard[0], ControlInput::Knocked(at, Knock::Accepted) if at == address));
+
+    (0..20).for_each(|_| stalled.turn());
+    assert_eq!(stalled.messages(), ["hello"], "a probe is no message");
 }
 
 /// `journal/bug-peer-flood-replaces-controller.md`
