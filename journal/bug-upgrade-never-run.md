@@ -24,7 +24,7 @@ is replaced. The hole was rather that nothing tied a new kind of record to a new
 `a_new_kind_of_record_comes_with_a_new_format` fails until a new kind has raised the format. So a broker is refused, at the door or at its start, before it can meet such a record.
 A new variant inside an old record, or a new message, must still be noticed by whoever adds it.
 
-**The test in CI.** `upgrade::a_folder_of_format_6_keeps_its_records_offsets_settings_and_users` starts twice on a folder that `51b49a6` left when it was killed, and compares what both versions show of it.
+**The test in CI.** `upgrade::a_folder_of_format_6_keeps_its_records_offsets_settings_and_users` starts twice on a folder that `51b49a6` left when it was killed, and compares what both versions show of it. Another does so with a folder of `eaaf552`.
 The upgrade had no fault, so we did not see this test fail for one.
 
 **The cost.** An upgrade to another format stops the whole cluster, and there is no way back.

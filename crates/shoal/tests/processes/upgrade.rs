@@ -8,12 +8,21 @@ const OLD_FOLDERS: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/processes/
 
 #[test]
 fn a_folder_of_format_6_keeps_its_records_offsets_settings_and_users() {
+    is_read_as_before("format-6");
+}
+
+#[test]
+fn so_does_one_of_format_7() {
+    is_read_as_before("format-7");
+}
+
+fn is_read_as_before(name: &str) {
     let mut cluster = Cluster::of(1);
     cluster.kill(&[0]);
     let (listen, peer_listen) = (cluster.layout().address(0), cluster.layout().peer_address(0));
     let old = cluster.folder.join("old");
     fs::create_dir(&old).unwrap();
-    cluster.shell(&format!("tar -xzmof {OLD_FOLDERS}/format-6.tar.gz -C {}", old.display()));
+    cluster.shell(&format!("tar -xzmof {OLD_FOLDERS}/{name}.tar.gz -C {}", old.display()));
     // The second start finds what the first has made of it.
     for start in ["first", "second"] {
         let mut broker =
