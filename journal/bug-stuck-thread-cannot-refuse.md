@@ -15,4 +15,7 @@ We saw the case fail without the fix.
 **Why it is no refusal.** Another thread cannot know how much of a request or an answer the stuck one has moved, nor the state of its TLS. Any bytes that it wrote could be taken for part of another answer.
 Without a fence we do not hang up, since the clients would only come back, and a broker that is merely starved would have to take them in again.
 
+**An independent check** stopped data threads for 4 to 9 s under an idempotent producer, with eleven hang-ups, and none of its 24,517 records failed or was lost or doubled. Another noted, by reading, that hanging up takes two free descriptors.
+A broker that has none only logs a warning.
+
 **The cost.** The clients of a broker that recovers after such a stall connect anew.

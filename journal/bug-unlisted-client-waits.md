@@ -15,4 +15,8 @@ those of an older connection already were. If the machine dies before that, the 
 
 **The cost:** a client that has Nagle's algorithm on, and writes its first request in two parts, waits 40 ms once.
 
+**It has since failed a test.** At a load of 200 on 32 cores, a quiet franz-go producer in `floating_addresses_free_every_client_on_one_segment` dialled a broker within some tens of milliseconds of that broker's loss of power.
+Its dial, which includes the TLS handshake, ran into its time-out of 10 s. We take it that the kernel had acknowledged its hello before the broker answered. A hello of two segments may be acknowledged at once, whatever the option says.
+We have no packets of that run.
+
 The rest is out of a broker's reach, since a process that does not run cannot keep its kernel from acknowledging.
