@@ -13,3 +13,6 @@ the date is next compared, about a second later. That is the safe side for judgi
 **The test.** `timestamps_go_on_when_the_wall_clock_is_set_back`, in `crates/base/src/cluster_time.rs`, was seen to fail without the fix. The seed passes with it.
 
 **The cost.** None.
+
+**What an independent check found,** by reading. A clock that is behind by less than the 2 s within which clocks count as agreeing is still believed, so its timestamps are that early, and retention with them.
+That is the precision of the agreed date, with or without a jump, and the simulator's check allows for it.
