@@ -32,8 +32,9 @@ const PENDING_FOR: Duration = ms(3000);
 const PAUSE_PER_BROKER: Duration = ms(100);
 /// An answer counts for this many pauses, so that a lost datagram or two change nothing.
 const PAUSES_AN_ANSWER_LASTS: u32 = 3;
-/// A smaller step passes for a correction. A producer's clock may be as far ahead.
-const LEAP: Duration = ms(3_600_000);
+/// A smaller step passes for a correction. A producer's clock may be an hour ahead, and a step of just an hour, as
+/// for summer time, must not be believed or doubted by the chance of our readings.
+const LEAP: Duration = ms(3_600_000 + WRONG_MS);
 /// A cluster with fewer voters also asks other brokers.
 const FEWEST_ASKED: usize = 3;
 
