@@ -652,6 +652,7 @@ A restart of the process [no longer makes a voter a suspect](heirs.md). So that 
 |---|---|---|
 | `has_successor` | Its excuse for copies that have all forgotten what another knows to be committed now also looks at the log of a removed replica, since [elections hear that](bug-live-copy-is-not-asked.md). It still needs a fault of the run on each of those disks. | As strict in a run without removed logs, says an independent check, by reading. The excuse is wider by just the evidence that elections now hear. |
 | `a_log_that_has_missed_many_elections_is_doubted_no_further_than_they_call_for` | It was expected to fail. It now demands the exact offset for the alarm, and lets the log [set aside more](bug-false-loss-alarms.md). It has 29 elections, and had 9. | As strict for the alarm, and weaker for what is set aside, says the same check. |
+| `losses::a_copy_that_was_rebuilt_elsewhere_is_set_aside_if_the_others_have_been_lost_since` | It demanded that an override pass over a removed copy that was up, which was [the bug](bug-removed-copy-is-only-set-aside.md). That broker now starts just after the override. Every demand is the same. | Not yet checked |
 | `records_and_images_keep_their_bytes` | A lineage has a new encoding, and there is a new kind of record. `a_lineage_of_an_earlier_format_is_read` holds the old bytes. | As strict, says the same check. |
 ## Two more scripts that leant on their dice
 

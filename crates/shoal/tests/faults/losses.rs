@@ -148,11 +148,13 @@ fn a_copy_that_was_rebuilt_elsewhere_is_set_aside_if_the_others_have_been_lost_s
         let others = cluster.running();
         cluster.kill(&others);
         others.iter().for_each(|&broker| cluster.disk(broker).unmount("logs"));
-        cluster.start(&cluster.everyone());
+        cluster.start(&others);
         cluster.await_status(0, &["Failing.", "waiting for a disk to be mounted again"]);
         cluster.await_unready(0, "copies are behind");
         assert!(cluster.run(0, "force-leader --yes").contains("every acknowledged write"));
 
+        // Had it been up, the override would have fallen back on it.
+        cluster.start(&[4]);
         cluster.await_status(0, &["set aside on broker 4"]);
         assert_eq!(cluster.read_set_aside(4), held);
         acknowledge(cluster, 0, "operator's override");
