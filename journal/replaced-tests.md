@@ -619,10 +619,10 @@ A restart of the process [no longer makes a voter a suspect](heirs.md). So that 
 | The simulator's settings | They draw `silent.voter.wait.ms` from 0 upwards. A majority that lacks its anchors is excused once the operator has set it, since that is what the setting buys. | The range is restored. The excuse is new and wide, says an independent check: it holds for the whole of a run that sets it, whatever the value. It hides [the price of that setting](bug-long-silent-voter-cannot-stand-in.md). |
 | `check-excuses-lost-anchors` | Otherwise the excuse now also needs a voter that is no anchor to have really exited, by the run's own record. It hides [anchors-outlast-a-return](bug-anchors-outlast-a-return.md). | Stricter with the default, says an independent check. |
 | `check-narrows-forgetful-voter` | The narrower assumption now covers heirs too. It hides [lingering-candidate](bug-lingering-candidate.md), whose counter-example runs in CI. | As strict for all that was checked before, says an independent check, by reading. The new rows rest on the narrower assumption. |
-| The voters' model, and the simulator's next forgetful disk | Neither waits any more for a leader or a candidate that was left behind, since [that bug is fixed](bug-lingering-candidate.md). | Stricter, but that the ignored search of five voters with two entries no longer fits 14 GB. |
-| The simulator's excuse for `silent.voter.wait.ms` | It holds only for a majority that needs a voter which was fenced when the wait in force had passed, and only until the cluster is whole again. | Stricter. It allows 300 ms and a tenth for its own sampling and for the controller's clock. |
-| `open_bugs::clocks_wrong_together` | It restarts the brokers after the leap, and is still expected to fail. Its first form is now a test that passes. | As strict. |
-| `deletion::a_group_that_was_deleted_while_…` (faults) | It passes eight days by setting every clock, which a running broker [now doubts](bug-clocks-wrong-together.md). It would have passed with no tombstone purged, so it restarts the brokers after each leap. | No assertion changed. |
+| The voters' model, and the simulator's next forgetful disk | Neither waits any more for a leader or a candidate that was left behind, since [that bug is fixed](bug-lingering-candidate.md). | Stricter, says an independent check, by reading. Weaker in that two ignored searches of five voters have grown so much that they were not finished. |
+| The simulator's excuse for `silent.voter.wait.ms` | It holds only for a majority that needs a voter which was fenced when the wait in force had passed, and only until the cluster is whole again. | Stricter, says an independent check, by reading. It allows 300 ms and a tenth for its own sampling and for the controller's clock. |
+| `open_bugs::clocks_wrong_together` | It restarts the brokers after the leap, and is still expected to fail. Its first form is now a test that passes. | As strict, says an independent check, by reading. |
+| `deletion::a_group_that_was_deleted_while_…` (faults) | It passes eight days by setting every clock, which a running broker [now doubts](bug-clocks-wrong-together.md). It would have passed with no tombstone purged, so it now begins ten days ago and leaps back to the present. | No assertion changed, says an independent check, but on a starved machine a broker may miss the first date, and then purges nothing. **Neither form fails with `follower-skips-a-tombstone` any more,** also with the doubt switched off, and we did not find out since when. `a_key_that_was_deleted_…` still does. |
 | `check-eases-forgotten-topic` | Unchanged. The old layout must wait. The new one hides nothing: it is [metadata-goes-back](bug-metadata-goes-back.md). The rig now restores a voter's log in place, so that voters still cannot tell. | The rig keeps the harder fault, says an independent check, by reading. |
 | `two_of_three_voters_come_back_empty_and_wait_for_the_third` (faults) | It demanded that one disk leads two empty voters, which [loses records](bug-old-voters-come-back.md) if that disk lags. It now demands the wait and its reason, then mounts one disk, and ends as before. | **Weaker about availability,** by design, says an independent check: it ends with two disks where it had one. |
 | `a_voter_survives_a_crash_once_another_has_long_been_silent` | It sets the wait that was the default, and has a new name. With the default, the same story [is expected to fail](bug-reboot-beside-silent-voter.md). | **Weaker for the default,** says an independent check: a reboot beside a voter that had long been silent went on, and now waits. |
@@ -646,6 +646,18 @@ A restart of the process [no longer makes a voter a suspect](heirs.md). So that 
 | The model's `RecordDamage` | It begins no epoch for a copy that is not trusted and has not reported, while there is no leader. | Its first form left out the report, and an independent check found it unsafe by reading. It now has the rule that the check asked for, which is the controller's. |
 | The simulator's seeds | 6% run on crowded disks, where it was 4%, and most of those upset a rebuild in place of waiting 4 to 16 s. A voter's metadata disk may hang for long. Every disk may fill as a leader dies amid a commit. Four rare faults are likelier. | No check changed. It is wider, and thinner: the plain absence on crowded disks went from 4% of the seeds to 1.8%, and the new faults dilute the others a little. |
 
+## The rest of 100,000 seeds
+
+| Test | Change, and why | Verdict |
+|---|---|---|
+| The check for a thread that spins | A turn that puts a waiting request off for a millisecond or more [counts as work](bug-spin-after-a-flood.md). The limit is the same. | Slightly weaker, says an independent check, by reading: a thread that looked at a request in a tight loop, and put it off by a millisecond each time, would pass. A shorter delay is still no work. |
+| The registration after a take-over | Its 5 s [count from the fence](bug-rare-seeds-stall.md) of a lost voter that had the survivor's floating address, if there is one. That fence may take 10 s. | As strict where no lost voter has the address, says an independent check, by reading. Otherwise it allows up to 10 s more, tied to the run. |
+| The excuse for an unknown end | It also holds on a disk whose size leaves less than twice the batch that the follower lacks. | **Weaker,** as an independent check confirms by reading, and tied to the disk's real size. It hides those cases of [a known bug](bug-full-restart-hides-the-tail.md). |
+| The check of survivors | It waits until removed replicas have dealt with their logs, and demands that they do so within 12 s. | As strict, with one more demand, says an independent check, by reading. |
+| The story of crowded disks | It settles before it lowers the rate of moves, where it did so just afterwards. The limit is the same. | As strict, says an independent check, by reading. No story now begins amid slow moves. |
+| The pinned seeds 78064033 and 78067319 | Scripts retell them, and pass. | Not checked apart. Each script was seen to fail with the seed's own message or at the seed's 15 s. |
+| `damage_always_ends_the_epoch` | It demanded an epoch for a second copy of one report, which is [the bug](bug-repeated-damage-voids-election.md). It now demands none for that, and one for the report of a copy that is not trusted once anything else has changed. | As strict but for the second copy, says an independent check, by reading. |
+| `a_damaged_copy_that_hears_no_metadata_ends_only_one_epoch` | It was expected to fail, and now passes unchanged. | As strict |
 ## Leftovers and lineages
 
 | Test | Change, and why | Verdict |
@@ -660,21 +672,26 @@ A restart of the process [no longer makes a voter a suspect](heirs.md). So that 
 |---|---|---|
 | `a_broker_puts_a_lost_address_back…` | It waits until no address is being added before it takes the interfaces away. A job that is running then fails, which is rightly an event. | Its demands and limits are the same. |
 | `a_machine_that_is_reverted_with_its_memory_restarts…` | The broker restarts once before the story. The simulator makes a reverted memory from the disks. With some dice those named the run and not yet the topic, which no real memory would. | Its demands and limits are the same. |
+An independent check read both changes, and found every demand and limit as it was. The first script no longer meets an interface that goes while a hook runs. In the second, the reverted run is one that the disks do not name.
+
 ## Tombstones, evictions and records that were given up
 
 | Test | Change, and why | Verdict |
 |---|---|---|
-| The pinned seed 78023879 | A test of the store has its name and its story. | To be checked |
-| The simulator's check of values whose tombstones are purged | It [asked too much](bug-compacted-value-returns.md). It now allows such a value only if the next record of that key on the serving replica's disk lies beyond every purge. With `promise-to-compact-is-not-kept` planted, the old and the new check fail the same 11 of seeds 0 to 1,499. | To be checked |
-| `a_new_producer_can_begin_although_ids_were_coarsened` | It demanded the opposite of `a_first_batch_is_stored_once_although_ids_were_coarsened`, in the same state. It now demands one refusal, and that the replacement is taken. | **Weaker for availability**, which is [the cost of that fix](bug-evicted-retry-stored-twice.md). |
+| The pinned seed 78023879 | A test of the store has its name and its story. | As strict, says an independent check, by reading. |
+| The simulator's check of values whose tombstones are purged | It [asked too much](bug-compacted-value-returns.md). It now allows such a value only if the next record of that key on the serving replica's disk lies beyond every purge. With `promise-to-compact-is-not-kept` planted, the old and the new check fail the same 11 of seeds 0 to 1,499. | Weaker by that one case, and rightly, says an independent check, by reading: whoever passes the value must meet the later record. |
+| `a_new_producer_can_begin_although_ids_were_coarsened` | It demanded the opposite of `a_first_batch_is_stored_once_although_ids_were_coarsened`, in the same state. It is now [expected to fail](bug-coarsened-ids-refuse-newcomers.md), and a new test demands that the replacement is taken. | **Weaker for availability**, which is [the cost of that fix](bug-evicted-retry-stored-twice.md). |
 | The simulated producer's `write` | After a refusal for an eviction it took a new id. It now takes a new epoch on the same connection, and a new id only if that fails too. | **Weaker for availability**, for the same reason: a client that only ever takes a new id is not simulated any more. |
-| `a_retry_with_a_new_date_is_refused_after_an_eviction_…` | It demanded that the refused record be stored if it came again with a later date, which was the bug. It now demands a refusal of that, and that another record is stored. | To be checked |
+| `a_retry_with_a_new_date_is_refused_after_an_eviction_…` | It demanded that the refused record be stored if it came again with a later date, which was the bug. It now demands a refusal of that, and that another record is stored. | Stricter, says an independent check, by reading. |
 ## Upgrades, and starts that wait for room
 
 | Test | What changed | Verdict |
 |---|---|---|
 | `a_record_of_the_next_version_does_not_stop_a_broker`, an expected failure | It demanded that a broker skip a record that it does not know, which would be [a worse bug](bug-upgrade-never-run.md). `a_record_of_the_next_version_is_never_skipped` and `a_new_kind_of_record_comes_with_a_new_format` replace it. | It asks for something else: that no broker is sent such a record. |
 | `open_bugs::damaged_full_disk_stays_down`, an expected failure | The [fix](bug-damaged-full-disk-stays-down.md) is in the server's start, which the simulator does not run. A test on real processes replaces it. | It also demands that the broker comes back by itself, and has kept the frames. |
+| `a_record_that_was_given_up_stays_so_when_a_move_is_cancelled` | It was expected to fail, and demanded as many records on both disks. The copy that returns now keeps the record, so it demands that each serves the same offsets when it leads. | As strict for clients, says an independent check, by reading. |
+| `a_record_of_the_next_version_does_not_stop_a_broker`, an expected failure | It demanded that a broker skip a record that it does not know, which would be [a worse bug](bug-upgrade-never-run.md). `a_record_of_the_next_version_is_never_skipped` and `a_new_kind_of_record_comes_with_a_new_format` replace it. | It asks for something else: that no broker is sent such a record. Two independent checks found that right. |
+| `open_bugs::damaged_full_disk_stays_down`, an expected failure | The [fix](bug-damaged-full-disk-stays-down.md) is in the server's start, which the simulator does not run. A test on real processes replaces it. | It also demands that the broker comes back by itself, and has kept the frames. Stricter, says an independent check, but it needs root. |
 | `a_record_that_was_given_up_stays_so_when_a_move_is_cancelled` | It was expected to fail, and demanded as many records on both disks. The copy that returns now keeps the record, so it demands that each serves the same offsets when it leads. | To be checked |
 
 ## Strictness that was given back
