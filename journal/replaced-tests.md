@@ -664,7 +664,7 @@ A restart of the process [no longer makes a voter a suspect](heirs.md). So that 
 |---|---|---|
 | `has_successor` | Its excuse for copies that have all forgotten what another knows to be committed now also looks at the log of a removed replica, since [elections hear that](bug-live-copy-is-not-asked.md). It still needs a fault of the run on each of those disks. | As strict in a run without removed logs, says an independent check, by reading. The excuse is wider by just the evidence that elections now hear. |
 | `a_log_that_has_missed_many_elections_is_doubted_no_further_than_they_call_for` | It was expected to fail. It now demands the exact offset for the alarm, and lets the log [set aside more](bug-false-loss-alarms.md). It has 29 elections, and had 9. | As strict for the alarm, and weaker for what is set aside, says the same check. |
-| `losses::a_copy_that_was_rebuilt_elsewhere_is_set_aside_if_the_others_have_been_lost_since` | It demanded that an override pass over a removed copy that was up, which was [the bug](bug-removed-copy-is-only-set-aside.md). That broker now starts just after the override. Every demand is the same. | Not yet checked |
+| `losses::a_copy_that_was_rebuilt_elsewhere_is_set_aside_if_the_others_have_been_lost_since` | It demanded that an override pass over a removed copy that was up, which was [the bug](bug-removed-copy-is-only-set-aside.md). That broker now starts just after the override. Every demand is the same. | As strict in what it demands, says an independent check, by reading. It is a change of timing: the old order is now `an_override_falls_back_on_a_copy_that_was_just_removed`, with the opposite outcome. |
 | `records_and_images_keep_their_bytes` | A lineage has a new encoding, and there is a new kind of record. `a_lineage_of_an_earlier_format_is_read` holds the old bytes. | As strict, says the same check. |
 ## Two more scripts that leant on their dice
 
@@ -687,12 +687,9 @@ An independent check read both changes, and found every demand and limit as it w
 
 | Test | What changed | Verdict |
 |---|---|---|
-| `a_record_of_the_next_version_does_not_stop_a_broker`, an expected failure | It demanded that a broker skip a record that it does not know, which would be [a worse bug](bug-upgrade-never-run.md). `a_record_of_the_next_version_is_never_skipped` and `a_new_kind_of_record_comes_with_a_new_format` replace it. | It asks for something else: that no broker is sent such a record. |
-| `open_bugs::damaged_full_disk_stays_down`, an expected failure | The [fix](bug-damaged-full-disk-stays-down.md) is in the server's start, which the simulator does not run. A test on real processes replaces it. | It also demands that the broker comes back by itself, and has kept the frames. |
-| `a_record_that_was_given_up_stays_so_when_a_move_is_cancelled` | It was expected to fail, and demanded as many records on both disks. The copy that returns now keeps the record, so it demands that each serves the same offsets when it leads. | As strict for clients, says an independent check, by reading. |
 | `a_record_of_the_next_version_does_not_stop_a_broker`, an expected failure | It demanded that a broker skip a record that it does not know, which would be [a worse bug](bug-upgrade-never-run.md). `a_record_of_the_next_version_is_never_skipped` and `a_new_kind_of_record_comes_with_a_new_format` replace it. | It asks for something else: that no broker is sent such a record. Two independent checks found that right. |
 | `open_bugs::damaged_full_disk_stays_down`, an expected failure | The [fix](bug-damaged-full-disk-stays-down.md) is in the server's start, which the simulator does not run. A test on real processes replaces it. | It also demands that the broker comes back by itself, and has kept the frames. Stricter, says an independent check, but it needs root. |
-| `a_record_that_was_given_up_stays_so_when_a_move_is_cancelled` | It was expected to fail, and demanded as many records on both disks. The copy that returns now keeps the record, so it demands that each serves the same offsets when it leads. | To be checked |
+| `a_record_that_was_given_up_stays_so_when_a_move_is_cancelled` | It was expected to fail, and demanded as many records on both disks. The copy that returns now keeps the record, so it demands that each serves the same offsets when it leads. | As strict for the offsets that are served, and **weaker** for the disks, say two independent checks, by reading. In a compacted topic [clients can still see the difference](bug-given-up-record-returns.md). |
 
 ## Strictness that was given back
 
@@ -703,6 +700,17 @@ An independent check read both changes, and found every demand and limit as it w
 | `heal` sets right the clocks that are behind together (`check-heals-clocks`). | `open_bugs::clocks_behind_together` is expected to fail for what that hides. | The seeds still do not show it. |
 
 The two excuses of `has_successor` stay as they were.
+
+## Changes that an independent check found unlisted
+
+| Test | What changed | Verdict |
+|---|---|---|
+| The quorum's ledger | It passed over every alarm that the metadata has gone back. | That was a new excuse. Such an alarm now fails every test but the two that put all voters back. |
+| The seeds' disasters | Half of those with a late broker also replace it. | Wider, and it halves the old story. |
+| The planted bugs | Nine follow lines that have moved. | Eight are the same, by reading, and `override-doubts-every-record` is coarser. They were not planted again. |
+| `cases/known-failures.txt` | `overload-refuses-nothing` and `slow-and-lossy-leader` have left it, so CI no longer runs them. | Both were marked `luck`, and so could not fail CI. |
+| The pinned seed 78067319 | A script replaces it. | **Slightly weaker:** it accepts a new epoch in either partition, and demands no write afterwards. |
+| `has_successor` | Its excuse reads the log of any registered broker. | That is wider than the removed replicas which an election waits for. |
 
 ## What we learnt
 

@@ -9,6 +9,8 @@ use shoal_metadata::{Event, Image, Record};
 pub struct Ledger {
     /// A cluster whose folder a test has brought in, and whose history is its own.
     pub foreign: Option<ClusterId>,
+    /// The test has made the voters forget decisions, so an alarm may say so.
+    pub may_have_gone_back: bool,
     /// Each applied decision, by the one that it follows.
     successors: BTreeMap<i64, i64>,
     images: BTreeMap<u64, Image>,
@@ -37,6 +39,8 @@ impl Ledger {
         if self.foreign == Some(image.cluster) {
             return;
         }
+        let is_alarmed = image.events().any(|event| event.text.contains("has gone back"));
+        assert!(!is_alarmed || self.may_have_gone_back, "broker {broker} has a false alarm");
         let first = self.images.entry(image.index).or_insert_with(|| image.clone());
         assert!(first == image, "broker {broker} has another image at index {}", image.index);
         for event in decisions(image) {

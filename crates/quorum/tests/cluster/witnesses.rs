@@ -85,6 +85,7 @@ fn when_every_voter_goes_back_a_broker_without_a_vote_raises_the_alarm_however_l
     for late_by in [0, 20_000] {
         let (mut world, _, copies) = go_down(1, false, |_| {});
         world.ledger = Default::default();
+        world.ledger.may_have_gone_back = true;
         restore(&mut world, 5, copies);
         world.run(ms(late_by));
         // The new history may be the longer one by then.
@@ -99,6 +100,7 @@ fn when_every_voter_goes_back_a_broker_without_a_vote_raises_the_alarm_however_l
 fn when_every_voter_goes_back_their_machines_raise_the_alarm() {
     let (mut world, _, copies) = go_down(1, true, |_| {});
     world.ledger = Default::default();
+    world.ledger.may_have_gone_back = true;
     restore(&mut world, 5, copies);
     world.settle();
     assert!(has_alarm(&world));

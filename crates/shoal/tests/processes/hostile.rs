@@ -67,8 +67,8 @@ fn a_broker_that_strangers_keep_busy_names_them_and_is_not_taken_for_ill() {
 }
 
 /// The second is counted in the data thread's CPU time. The flood keeps that thread busy, so on a quiet machine it is a
-/// second of the clock, and other work on the machine can only make it less. So is the second for which the flood runs
-/// before the first login.
+/// second of the clock, while waits for a core do not count. So is the second for which the flood runs before the first
+/// login.
 #[test]
 fn strangers_at_thousands_of_addresses_do_not_hold_up_a_login() {
     let locked = Locked::of(1);
