@@ -1,13 +1,15 @@
 # rare-seeds-stall
 
-**Status:** fixed. **Kind:** E.
+**Status:** partly fixed. **Kind:** E.
 
-Four seeds of 100,000 failed at `806633e`, and again at `eaaf552`. Each had a cause of its own, and has a script that was seen to fail without its fix, unless the check was at fault.
+**What is left:** About one fresh seed in 4,000 still fails, each so far for a new reason. Of the first four, [an election that waits twice](bug-election-waits-twice.md) is not fixed. `stalls::a_new_controller_does_not_wait_all_over_for_the_report_of_a_demoted_leader` is expected to fail.
+
+Four seeds of 100,000 failed at `806633e`, and again at `eaaf552`. Each had a cause of its own. The two that are fixed have scripts that were seen to fail without the fix.
 
 | Seed | What failed | The cause |
 |---|---|---|
 | 78067319 | No working leader for 15 s | [A link that hung one way passed its trial](bug-half-hung-link-passes-its-trial.md). |
-| 78094306 | No leader for 15 s | [A new controller waited all over for a report](bug-election-waits-twice.md). |
+| 78094306 | No leader for 15 s | [A new controller waited all over for a report](bug-election-waits-twice.md). It is not fixed. |
 | 78039099 | An address led to the wrong broker | [A broker was admitted after its address was retired](bug-retired-address-admitted.md). |
 | 78053579 | No registration within 5 s of a take-over | The check, as follows. |
 

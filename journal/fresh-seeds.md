@@ -145,6 +145,7 @@ These failed at `eaaf552`, or at the commit that is named. The seeds about tombs
 | 92003643 and 95001393, in working trees | [Two waits that added up](bug-two-waits-add-up.md). |
 | 93001456, in a working tree | [Damage that was not read again](bug-damage-not-read-again.md). |
 | 94001417, in a working tree | [The late pulse of a former controller barred a take-over](bug-former-controller-bars-take-over.md). |
+| 95002924, in a working tree | A take-over was declined, since the other survivor was in a later term than the one that the story had read at the heir. The refusal names that term. Why it had begun was not traced, and nothing was changed. |
 | 45004921 at `0272723` | All three clocks were behind, by two hours or more, so the brokers rightly refused the clients' timestamps. Healing has since left too few clocks behind for that. `cleanup::healing_leaves_clocks_by_which_any_two_brokers_take_writes` fails without that rule. |
 | 22019406 at `a1e97be` | A removed replica keeps its log for 10 s before it sets records aside, and the check looked after 9 s and called them destroyed. It now waits for such logs to go, and fails if they take over 12 s. |
 
@@ -178,3 +179,4 @@ last commit was not met. About one seed in 10,000 failed, each for a new reason,
 | `806633e` | 78000000..78030000 | Four, none of them mended. 78023879 is [a tombstone that went early](bug-tombstone-goes-within-the-lag.md). 78017661 is [a demoted leader that keeps its partition](bug-demoted-leader-keeps-it.md). 78009469 looks like [a restart on full disks](bug-full-restart-hides-the-tail.md). In 78019261 the check of tombstones asks too much: a leader served a value whose tombstone later values had replaced, and a reader goes on to those. That check is unchanged. |
 | `806633e` | 78030000..78100000 | Eleven, none of them mended. 78031588 looks like 78019261. Three are [a thread that spins](bug-spin-after-a-flood.md), and four are [stalls and an address](bug-rare-seeds-stall.md). 78071396, 78077536 and 78093025 raise [an alarm though nothing was lost](bug-false-loss-alarms.md), and were not traced. So 15 of 100,000 seeds fail. |
 | `eaaf552` | 91000000..91037500 | Four. 91003366 is [a timestamp that stood still](bug-timestamps-stand-still.md), and 91036501 [a false alarm](bug-false-loss-alarms.md). 91021478 and 91032761 are [explained above](#the-rest-of-100000). |
+| Four working trees after `eaaf552`, with other changes merged in between | About 20,000 in all, from 92000000, 93000000, 94000000 and 95000000 | Five: 92003643, 93001456, 94001417, 95001393 and 95002924, [listed above](#the-rest-of-100000). No sweep of 100,000 has passed. |

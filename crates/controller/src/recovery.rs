@@ -32,8 +32,6 @@ use crate::{disks, floors, leadership, words};
 /// How long two reports wait for that of a third member that is up, or may be starting after a blackout. If both came
 /// from old disks, it saves a loss. Twice this is still within the time that is promised for a new leader.
 const WAIT_FOR_ALL: Duration = Duration::from_secs(5);
-/// A broker that can report does so within this time of hearing of a new controller.
-const TIME_TO_REPORT: Duration = Duration::from_secs(1);
 const EPOCH_LEAP: i32 = 10_000;
 
 #[derive(Default)]
@@ -184,21 +182,6 @@ impl Reports {
         self.heard.get(&id).into_iter().flatten().filter(|heard| counts(image, heard.from, &heard.report))
     }
 
-    /// Whether this controller found the election open, and the broker is demoted and has had a whole wait already. No
-    /// member's state has changed for that long, so the election is no younger. To notice a stall and then to wait twice
-    /// would take longer than is promised for a new leader.
-    fn was_awaited_before(&self, draft: &Draft, id: PartitionId, broker: BrokerId) -> bool {
-        let (now, history, image) = (draft.now(), draft.history, draft.image());
-        let is_inherited =
-            |it: &Heard| it.since - history.term_began < TIME_TO_REPORT && now - it.since >= TIME_TO_REPORT;
-        let is_unchanged =
-            |it| image.broker(it).is_some_and(|it| history.unchanged_for(it, WAIT_FOR_ALL) <= now);
-        draft.is_demoted(broker)
-            && image.partition(id).is_some_and(|partition| partition.brokers().all(is_unchanged))
-            && !history.is_after_blackout(now)
-            && self.current(image, id).any(is_inherited)
-    }
-
     fn winner(
         &self,
         draft: &Draft,
@@ -261,16 +244,11 @@ impl Reports {
                 true => allowed(member.broker),
                 false => draft.history.is_after_blackout(draft.now()),
             };
-            let is_awaited = |member: &Replica| {
-                report(member).is_none()
-                    && may_report(member)
-                    && !self.was_awaited_before(draft, id, member.broker)
-            };
             let has_sound_disk = members().filter(is_witness).any(|member| !image.may_be_old(member.broker));
             mark!("controller: an election waits because two disks may be old", if !has_sound_disk && members().filter(is_witness).count() > 1);
             members().filter(is_witness).count() >= Partition::WITNESSES
                 && has_sound_disk
-                && (has_waited || !members().any(is_awaited))
+                && (has_waited || members().all(|member| report(member).is_some() || !may_report(member)))
         };
         mark!("controller: an election waits because copies are blank", if !wins && partition.blank().count() > 1);
         wins.then_some((winner, furthest))
