@@ -2,7 +2,7 @@
 
 **Status:** partly fixed. **Kind:** E.
 
-**What is left:** A leader whose network is so slow that every write is overdue is replaced only if its peers have found it to lag. They do not if `slow.broker.detection.enable` is off, or the budget for such reactions is spent. `shoal status` does not say Failing meanwhile. Nothing is lost. Stop that broker. `open_bugs::slow_and_lossy_leader` is expected to fail.
+**What is left:** A leader whose network is so slow that every write is overdue is replaced only if its peers have found it to lag. They do not if `slow.broker.detection.enable` is off, or the budget for such reactions is spent. Nor is it replaced for this if its peers are slow too, or its own syncs are late. `shoal status` does not say Failing meanwhile. Nothing is lost. Stop that broker. `open_bugs::slow_and_lossy_leader` is expected to fail.
 
 **How it showed.** An independent check found it at `0272723`, in the storm with seed 610321 on three brokers, on a very busy machine. Each write to the controller's write-ahead log took 400 ms,
 and 30% of the packets between it and its peers were dropped. It was said to lag at once, and was replaced as the controller after 6 s. It was demoted only after 18.5 s, and six partitions took no write for 19 s.
@@ -13,12 +13,15 @@ evidence of slowness. But a write needs two rounds and is refused after 2.8 s, s
 That this was the storm's cause is inferred. Ten more such waves on real processes did not break the limit even without the fix, and neither does the case `slow-and-lossy-leader`.
 
 **The fix.** A leader now watches the outcome (`replication/src/leader/drought.rs`). If writes are overdue and no new one is acknowledged for 5 s more, it resigns, provided that there is evidence against it:
-it is on record as lagging, or its own disk was late while no follower was. The controller does not wait for a lagging broker to repeat that, since its word may get through only now and then.
+it is on record as lagging beside prompt peers while its own disk is in time, or its own disk was late while no follower was. The controller does not wait for a lagging broker to repeat that, since its word may get through only now and then.
 
 **The tests.** The first three scripts of `droughts.rs` had no write for 19 to 20 s without the fix, which was all the time that they ran, and have none for 8 to 11 s with it. The fourth demands that no leader moves when every disk crawls.
 
 **Attempts that failed.** The leader at first had to have known its controller for 4 s, as for other resignations. With links that deliver in bursts it kept losing that word, and with some dice never resigned.
 It was also at first enough to have lagged at some time. When all disks began to crawl together, the leader was then blamed for a moment, and resigned 6 s later.
+
+Even lagging at that very time was too little. It made the fault test `when_every_disk_crawls_no_leader_moves…` fail once, where one broker had taken 2 s and the others 1 s.
+So the others must have been prompt, and the leader's own disk must be in time. `droughts::nor_when_the_leaders_crawls_most` failed without that.
 
 An independent check found, by reading, that a leader whose disk had recovered would still resign a quiet partition. It must now still be late, which a unit test holds.
 

@@ -14,6 +14,13 @@ pub struct Lag {
     pub others_took: Duration,
 }
 
+impl Lag {
+    /// Whether the others were prompt. Where all are slow, chance can make one of them twice as slow for a while.
+    pub fn is_alone(self) -> bool {
+        self.others_took < Duration::from_millis(250)
+    }
+}
+
 impl fmt::Display for Lag {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let (took, others_took) = (self.took.as_millis(), self.others_took.as_millis());

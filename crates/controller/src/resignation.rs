@@ -10,7 +10,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use rustc_hash::FxHashMap;
-use shoal_base::{BrokerId, LeaderEpoch, Moment, PartitionId};
+use shoal_base::{BrokerId, Lag, LeaderEpoch, Moment, PartitionId};
 use shoal_metadata::{Duty, Partition, Task};
 
 use crate::draft::Draft;
@@ -174,8 +174,8 @@ impl Resignations {
             }
             let insisted_for = self.spells.entry(leader).or_insert(Spell::new(now)).repeat(now);
             // Its peers have already agreed that the fault is its own, and its word may get through only now and then.
-            let is_admission =
-                word == Word::Leaders && draft.image().duty(leader).is_some_and(Duty::is_sidelined);
+            let is_admission = word == Word::Leaders
+                && draft.image().duty(leader).and_then(Duty::lag).is_some_and(Lag::is_alone);
             if insisted_for < SECOND_THOUGHTS && !is_admission {
                 continue;
             }

@@ -60,10 +60,9 @@ impl Drought {
         self.0.is_some()
     }
 
-    /// `is_sidelined` says that the peers of this broker still agree that it keeps them waiting.
-    pub fn calls_for_another_leader(&self, now: Moment, is_sidelined: bool) -> bool {
+    pub fn calls_for_another_leader(&self, now: Moment, has_bad_links: impl FnOnce() -> bool) -> bool {
         self.0.as_ref().is_some_and(|it| {
-            let is_ours = is_sidelined || it.was_own_disk_late && !it.was_a_follower_late;
+            let is_ours = it.was_own_disk_late && !it.was_a_follower_late || has_bad_links();
             is_ours
                 && it.is_still_late
                 && now - it.first_overdue >= LONGEST
@@ -87,7 +86,7 @@ mod tests {
                     Signs { is_overdue: s < hangs_for_s, own_lag, followers_lag: Duration::ZERO },
                 );
             }
-            assert_eq!(drought.calls_for_another_leader(at(8), false), resigns);
+            assert_eq!(drought.calls_for_another_leader(at(8), || false), resigns);
         }
     }
 }

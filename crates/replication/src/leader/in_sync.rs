@@ -3,8 +3,8 @@
 
 use std::time::Duration;
 
-use shoal_base::mark;
-use shoal_metadata::{InSyncProposal, Standing, Task};
+use shoal_base::{Lag, mark};
+use shoal_metadata::{Duty, InSyncProposal, Standing, Task};
 use smallvec::SmallVec;
 
 use super::Leader;
@@ -49,7 +49,7 @@ impl Leader {
         // What cost the cluster its controller may have silenced every link, and a successor's too.
         let is_our_fault = (alone || self.is_only_one_late(cx, &lags))
             && cx.now.at - cx.controller_since > UNREACHABLE
-            || self.drought.calls_for_another_leader(cx.now.at, cx.is_sidelined(cx.me.id));
+            || self.drought.calls_for_another_leader(cx.now.at, || has_bad_links(cx));
         if is_our_fault && self.has_successor() && self.asked.again(cx) {
             asks.resignations.push((self.id, self.epoch));
         } else if self.proposal.is_some() && self.asked.again_after(cx, self.pause_between_asks(&lags)) {
@@ -246,6 +246,13 @@ impl Leader {
             self.fail_confirmations(cx);
         }
     }
+}
+
+/// Whether this broker alone keeps its peers waiting, although its disk is in time. A disk that is late is judged by
+/// the witnesses, who know whether theirs are too.
+fn has_bad_links(cx: &Context) -> bool {
+    cx.image.duty(cx.me.id).and_then(Duty::lag).is_some_and(Lag::is_alone)
+        && cx.store.health(cx.now).stall.is_none()
 }
 
 /// How long a follower has kept this partition waiting. A link that is already silent need not be waited

@@ -31,6 +31,8 @@ struct Disaster<'a> {
     kind: Kind,
     /// The old metadata is from before the topic was created, and another topic is likely to take its id.
     forgets_topic: bool,
+    /// The one sound copy stays away while a leader is forced and its replica is removed, so that nobody compares its log.
+    strands_a_copy: bool,
     topic: NewTopic,
     partitions: Vec<TopicPartition>,
 }
@@ -49,13 +51,16 @@ pub async fn strike(sim: &Sim) {
         true => dice.pick(&restored),
         false => dice.pick(&kinds),
     };
+    // Dice of its own leave every other disaster as it is.
+    let may_strand = matches!(kind, Kind::BlankLogs | Kind::OldOrBlankLogs) && sim.brokers().len() >= 4;
+    let strands_a_copy = may_strand && Dice::new(!sim.world().setup.seed).chance(0.5);
     let config =
         vec![("retention.ms", "-1".to_owned()), ("segment.bytes", dice.scale(1024, 8192).to_string())];
     let (partitions, copies) = (dice.scale(1, 4) as i32, dice.pick(&[1, 2, 3, 3, 3, 3]));
     let topic = NewTopic { name: "precious".to_owned(), partitions, copies, config };
     info!("* a disaster is coming: {kind:?} for {topic:?}");
     sim.world().tally.add("fault: more disks forget than are allowed for", 1);
-    let disaster = Disaster { sim, dice, kind, forgets_topic, topic, partitions: Vec::new() };
+    let disaster = Disaster { sim, dice, kind, forgets_topic, strands_a_copy, topic, partitions: Vec::new() };
     sim.within(4 * TIME_TO_MEND, "the cluster gets over a disaster", disaster.unfold()).await;
 }
 
@@ -73,7 +78,7 @@ impl Disaster<'_> {
         sim.waive_all();
 
         let mut late = sim.any_broker();
-        if is_restored && self.dice.chance(0.7) {
+        if self.strands_a_copy || is_restored && self.dice.chance(0.7) {
             // It is to be the one that knows better.
             let state = sim.state_of(&self.partitions[0]).expect("it was created");
             late = self.dice.pick(&Vec::from_iter(state.in_sync()));
@@ -81,7 +86,7 @@ impl Disaster<'_> {
         }
         let unmounted = self.forget(&old_disks);
         sim.brokers().into_iter().for_each(|broker| survivors.look_at(sim, broker));
-        let is_impatient = self.dice.chance(0.2);
+        let is_impatient = self.dice.chance(0.2) || self.strands_a_copy;
         self.return_in_turn(late, is_impatient).await;
         for disk in unmounted {
             survivors.lose_disk_of(sim, disk.broker);
@@ -141,7 +146,7 @@ impl Disaster<'_> {
         }
         let share = self.dice.pick(&[0.5, 0.7, 1.0]);
         for old in old_disks {
-            if !self.dice.chance(share) {
+            if !self.dice.chance(share) && !self.strands_a_copy {
                 continue;
             }
             match self.kind {
@@ -161,7 +166,7 @@ impl Disaster<'_> {
     async fn return_in_turn(&mut self, late: BrokerId, is_impatient: bool) {
         let sim = self.sim;
         sim.all_but(&[late]).into_iter().for_each(|broker| sim.start(broker));
-        sim.sleep(self.dice.span(ms(10), secs(12))).await;
+        sim.sleep(self.dice.span(if self.strands_a_copy { secs(10) } else { ms(10) }, secs(12))).await;
         if is_impatient {
             sim.force_leaders().await;
         }
@@ -174,7 +179,7 @@ impl Disaster<'_> {
             sim.scribble(partition, self.dice.scale(1, 200) as usize).await;
         }
         // Its log is then never compared with a leader's.
-        if self.kind != Kind::OldMetadata && self.dice.chance(0.5) {
+        if self.kind != Kind::OldMetadata && self.dice.chance(0.5) || self.strands_a_copy {
             let others = sim.all_but(&[late]);
             for partition in self.partitions.iter().filter(|_| !others.is_empty()) {
                 let replicas = self.dice.several(self.topic.copies as usize, others.clone());

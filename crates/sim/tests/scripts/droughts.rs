@@ -94,3 +94,19 @@ fn but_no_leader_moves_when_every_disk_crawls() {
         assert_eq!(sim.state_of(&partition).unwrap().epoch.0, 0);
     });
 }
+
+/// Among disks that all crawl, chance can make one of them lag on record.
+#[test]
+fn nor_when_the_leaders_crawls_most() {
+    script(Setup { storage: Limits::default(), ..Setup::of(3) }, async |sim| {
+        let brokers @ [.., leader] = voters::<3>(sim).await;
+        let (partition, _) = written(sim, "t", &[leader, brokers[0], brokers[1]]).await;
+        let load = Load::placed(sim).await;
+        sim.delay_jobs(leader, JobKind::Journal, ms(2000));
+        sim.sleep(ms(1000)).await;
+        brokers[..2].iter().for_each(|&broker| sim.delay_jobs(broker, JobKind::Journal, ms(600)));
+        longest_drought(sim, &partition, secs(15)).await;
+        assert_eq!(sim.state_of(&partition).unwrap().epoch.0, 0);
+        load.stop(sim);
+    });
+}
