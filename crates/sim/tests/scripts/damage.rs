@@ -424,9 +424,7 @@ fn a_move_to_fewer_copies_waits_until_a_mend_would_outlast_a_power_cut() {
     });
 }
 
-/// A known bug: `journal/bug-repeated-damage-voids-election.md`.
 #[test]
-#[should_panic(expected = "one damaged copy ends one epoch")]
 fn a_damaged_copy_that_hears_no_metadata_ends_only_one_epoch() {
     apart(async |sim| {
         let (partition, _) = on_disk(sim, &[A, B, C]).await;
@@ -537,6 +535,33 @@ fn a_record_that_was_given_up_stays_so_when_a_disk_is_mounted_late() {
     });
 }
 
+/// A known bug: `journal/bug-given-up-record-returns.md`.
+#[test]
+#[should_panic(expected = "the copies serve other values")]
+fn a_record_that_was_given_up_replaces_no_value_in_any_copy() {
+    apart(async |sim| {
+        let (partition, _) = on_disk(sim, &[A, B]).await;
+        sim.crash(B);
+        let backup = sim.copy_disks(B);
+        sim.wipe(B, &[Drive::Logs]);
+        let (last, size) = sim.files(A, Drive::Logs).into_iter().rfind(|it| it.0.ends_with(".log")).unwrap();
+        sim.flip_bit(A, Drive::Logs, &last, 8 * (size - 1));
+        sim.start(B);
+        await_alarm(sim).await;
+        give_up(sim, &partition, A).await;
+        await_mending(sim, &partition, &[A, B]).await;
+        sim.restore(&backup, &[Drive::Logs]);
+        sim.start(B);
+        sim.configure_topic("t", &[("cleanup.policy", "compact".into()), ("segment.ms", "100".into())]).await;
+        sim.sleep(FOR_GOOD).await;
+        let of_a = served_by(sim, A, &partition).await;
+        sim.crash(A);
+        sim.expect(FAILOVER, "B leads", || leader_in(&sim.image_of(B).unwrap(), &partition) == Some(B)).await;
+        let of_b = served_by(sim, B, &partition).await;
+        assert!(of_a == of_b, "the copies serve other values: {of_a:?} and {of_b:?}");
+    });
+}
+
 #[test]
 fn records_are_not_given_up_while_their_disk_only_refuses_to_read_them() {
     apart(async |sim| {
@@ -548,5 +573,30 @@ fn records_are_not_given_up_while_their_disk_only_refuses_to_read_them() {
         sim.heal();
         sim.expect(FOUND, "all can be read again", || sim.damage_of(A, &partition).is_empty()).await;
         assert_eq!(served_by(sim, A, &partition).await.len(), 101);
+    });
+}
+
+/// Seed 93001456 of a tree after eaaf552.
+#[test]
+fn a_passing_read_error_is_taken_back_although_readers_keep_that_log_busy() {
+    let lowered = [("storage: cold reads of one log", 1)].into();
+    apart_on(Setup { lowered, ..Setup::of(8) }, async |sim| {
+        let partition = sim.create_partition_with("t", &[A], &[("segment.bytes", "2048")]).await;
+        let mut producer = sim.producer(&partition).await;
+        while producer.write().await < 3000 {}
+        sim.sleep(secs(5)).await;
+        sim.fail_reads(A, EUCLEAN);
+        sim.timeout(ms(200), sim.consumer(&partition).read_to(1)).await;
+        let is_damaged = || sim.damage_of(A, &partition).iter().any(|it| it.contains(&0));
+        assert!(is_damaged());
+        sim.stop_failing_reads(A);
+        sim.delay_jobs(A, JobKind::Reads, ms(200));
+        let readers = [1000, 2000].map(|position| {
+            let mut consumer = sim.consumer(&partition);
+            consumer.position = position;
+            sim.spawn(async move |_| consumer.read_to(3000).await)
+        });
+        sim.expect(secs(3), "it is read again", || !is_damaged()).await;
+        readers.into_iter().for_each(|reader| sim.cancel(reader));
     });
 }
