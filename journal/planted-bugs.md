@@ -173,3 +173,20 @@ The seeds now hold each take-over to its rule (`check_take_over`): it keeps what
   rolled-back candidate learns it from its trial ballot and stands in the next. Only an invitation to succeed the leader
   skips the trial, and a new script in `crates/quorum` goes that way.
 - The seeds were not sharpened for these. Each needs a long, exact sequence, which a script gives at no cost to the mix.
+
+## A part of them, run again
+
+While the fixes that followed `eaaf552` were being merged, we planted 33 of the 239 bugs again. Most are those of lost data and wrong answers that name a test of their own. **The rest were not run,**
+among them all that only the seeds or real processes catch.
+
+`floor-stops-at-a-forced-election` got through. A floor now also reaches as far as two logs are known to agree, so its test no longer needed the part that the patch took away. The patch now takes away both.
+No test fails if only the floors for earlier elections are missing.
+
+With that, each of these was caught:
+
+`abandoned-admin-request-goes-in`, `any-user-may-use-any-producer-id`, `blank-single-copy-elects`, `compaction-keeps-old-records-young`, `copied-log-passes-for-its-original`,
+`damage-bars-all-later-reads`, `damage-outlives-its-record`, `damaged-voter-is-only-old`, `drought-moves-no-leader`, `election-does-not-wait-for-a-late-third`,
+`empty-voters-call-no-roll`, `floor-stops-at-a-forced-election`, `forced-leader-goes-by-the-record`, `frames-are-not-recorded`, `late-errand-undoes-a-later-one`,
+`live-copy-is-not-asked`, `lone-voter-ignores-its-memo`, `nudges-never-calm-down`, `old-in-sync-set-elects`, `one-disk-leads-empty-voters`, `override-doubts-every-record`,
+`producer-ids-count-from-zero`, `receipts-are-not-read`, `redated-retry-is-taken-for-new`, `restarted-voters-do-not-wait`, `reverted-run-goes-on`, `set-aside-stops-at-damage`,
+`silent-controller-gets-a-voters-wait`, `status-needs-no-echo`, `take-over-casts-no-doubt`, `take-over-doubts-removed-logs`, `take-over-ignores-other-logs`, `twin-is-registered`.

@@ -133,6 +133,8 @@ upsets a rebuild on purpose, a new fault hangs a voter's metadata disk, and thre
 `slow_voters_demote_nobody` gave the same verdict with all 20.
 
 A mark that 12 seeds reach on average is missed by other dice once in 160,000 commits. The three rarest had 12, 13 and 13 seeds before a change of every witness's timing, and 12, 13 and 14 after it.
+Fixes of false alarms then left one of them with 4 seeds, which other dice would miss once in 55 commits. Half of the disasters that empty or restore the logs of four or more brokers now strand a copy on purpose,
+with a forced leader, and the rarest marks had 15 seeds. Those disasters no longer demand that the survivors' records are served, as none does that forces a leader.
 
 A topic of 32,767 partitions took 128 MB of the 136 MB that the fuzzers' targets allow it, so a field more in a leader could fail the suite. The store's table of logs was half empty, and held them in line.
 They are now boxed, and it takes 105 MB. That costs one more pointer to follow for each use of a log, which we did not measure.
