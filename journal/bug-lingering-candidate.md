@@ -27,7 +27,7 @@ The model's assumption is now only that no disk forgets while the last is still 
 | 3 | 1 | 2 | A return to an old machine, and a rollback | 13,025,125* |
 | 3 | 1 | 1 | Two rollbacks, under two anchors / one | 28,454,304 / 37,991,407* |
 
-\* Only with `--ignored`. **The search of five voters with two entries ran out of 14 GB, and the one with two campaigns out of ten minutes,** without having found anything. Without `AcksNeedAMuster` the first finds a
+\* Only with `--ignored`. **The search of five voters with two entries ran out of 14 GB (and depth first, out of 20 minutes), and the one with two campaigns out of ten minutes,** without having found anything. Without `AcksNeedAMuster` the first finds a
 lingering leader's loss in 15 steps, after 4,579,318 states. So that a leader's muster is enough among five voters rests on an unfinished search, the tests and reasoning.
 
 **The cost.** When a voter restarts, a commit that needs a suspect waits for one more round trip.
