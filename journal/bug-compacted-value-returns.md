@@ -27,7 +27,7 @@ the old value and after it the later ones, which lay beyond every purge. No read
 **Attempts that fell short.** A new leader first held its readers off for at most 5 s, and only if it had heard of a purge. That left a slow pass, and a purge that came later. A new leader also purges
 nothing for 10 minutes, or for a tenth of the life. That is kept, for the sake of old disks. To begin the whole life anew with each leader would keep tombstones for ever where leaders keep changing.
 
-**Limits.** A disk that is rolled back forgets its promise, and if that replica is elected before it has followed anybody, nothing reminds it ([rollback-unseen](bug-rollback-unseen.md)).
+**Limits.** A disk that is rolled back forgets its promise. [An election reminds it](bug-old-disk-forgets-its-promise.md), but an override does not, nor can anybody if every copy has gone back ([rollback-unseen](bug-rollback-unseen.md)).
 A topic that is no longer compacted serves whatever its leader holds.
 
 **Cost.**

@@ -1,7 +1,7 @@
 //! What brokers tell of the logs that a partition's lineage is about.
 
 use shoal_base::{BrokerId, LeaderEpoch, PartitionId};
-use shoal_metadata::Inheritance;
+use shoal_metadata::{Inheritance, LogReport};
 
 use crate::draft::Draft;
 
@@ -27,5 +27,21 @@ pub fn hear_inheritance(
         if draft.image().partition(id).is_some_and(|it| it.leader == Some(leader) && it.epoch == epoch) {
             draft.edit_lineage(id, |lineage| lineage.note_inheritance(inheritance));
         }
+    }
+}
+
+/// Tombstones age only once every in-sync replica has promised to serve no value that they replaced. A winner that has
+/// promised less than another may have an old disk, so it is bound to as much. Only committed records of its own history count.
+pub fn recall_promise(draft: &mut Draft, id: PartitionId, winner: &LogReport, reports: &[LogReport]) {
+    let lineage = draft.image().lineage(id);
+    let owed_to = |report: &LogReport| {
+        let stamps = report.stamp.zip(winner.stamp).filter(|(its, winners)| its <= winners)?;
+        let shared_before = lineage.and_then(|it| it.parted_from(stamps.0, stamps.1)).unwrap_or(winner.end);
+        Some(report.promised.min(report.committed).min(shared_before).min(winner.end))
+    };
+    let owed = reports.iter().filter_map(owed_to).max();
+    let forgotten = owed.filter(|&owed| owed > winner.promised.max(winner.start)).unwrap_or(0);
+    if forgotten != lineage.map_or(0, |it| it.forgotten_promise) {
+        draft.edit_lineage(id, |lineage| lineage.forgotten_promise = forgotten);
     }
 }

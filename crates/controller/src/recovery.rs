@@ -27,7 +27,7 @@ use smallvec::SmallVec;
 
 use crate::draft::Draft;
 use crate::resignation::Resignations;
-use crate::{disks, floors, leadership, words};
+use crate::{disks, floors, leadership, lineages, words};
 
 /// How long two reports wait for that of a third member that is up, or may be starting after a blackout. If both came
 /// from old disks, it saves a loss. Twice this is still within the time that is promised for a new leader.
@@ -83,6 +83,7 @@ impl Reports {
             if !unheard.is_empty() || draft.image().lineage(id).is_some_and(Lineage::has_removals) {
                 draft.edit_lineage(id, |lineage| lineage.add_election(epoch, report.end.max(0), &unheard));
             }
+            lineages::recall_promise(draft, id, &report, &reports);
             self.heard.remove(&id);
             recovered.push(id);
         }
@@ -213,7 +214,8 @@ impl Reports {
         let report = |member: &Replica| self.of(image, id, member.broker);
         let live = || members().filter(|member| image.is_live(member.broker) && allowed(member.broker));
         let candidates = live().filter_map(|member| Some((member.broker, report(member)?)));
-        let (winner, furthest) = candidates.min_by_key(|(_, report)| Reverse(reach(report)))?;
+        // Of equal logs the one that has promised most, since any other would keep its readers waiting for a compaction.
+        let (winner, furthest) = candidates.min_by_key(|(_, it)| Reverse((reach(it), it.promised)))?;
 
         // A log yields to one that held all it had committed, which a blank one has since lost. But if two members
         // have kept their disks and have never caught up with a leader, nothing has ever been acknowledged.

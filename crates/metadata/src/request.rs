@@ -138,6 +138,8 @@ pub struct LogReport {
     /// The last epoch whose start this log has reached.
     pub stamp: Option<LeaderEpoch>,
     pub start: Offset,
+    /// How far it has promised to serve no value that a tombstone has replaced.
+    pub promised: Offset,
     /// The high watermark, as far as the log knows it.
     pub committed: Offset,
     pub end: Offset,

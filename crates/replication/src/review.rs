@@ -44,7 +44,7 @@ impl Asks {
 
 pub fn report_of(partition: PartitionId, epoch: LeaderEpoch, log: &Log) -> LogReport {
     let (stamp, start, committed, end) = (log.stamp(), log.start(), log.committed(), log.end());
-    LogReport { partition, epoch, stamp, start, committed, end }
+    LogReport { partition, epoch, stamp, start, promised: log.promised(), committed, end }
 }
 
 impl Replicas {

@@ -131,6 +131,7 @@ impl Chaos {
                 epoch: partition.epoch,
                 stamp: Some(LeaderEpoch(0)),
                 start: 0,
+                promised: 0,
                 committed: 0,
                 end,
             }

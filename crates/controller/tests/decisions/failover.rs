@@ -156,11 +156,33 @@ fn two_reports_elect_by_stamp_before_length() {
 }
 
 #[test]
+fn a_winner_is_bound_to_compact_as_far_as_any_other_had_promised() {
+    for (first_end, shown, owed) in [(9, "1? 2* 3?", 0), (10, "1* 2? 3?", 7)] {
+        let mut world = world();
+        world.restart([1, 2, 3]);
+        for (broker, promised, end) in [(1, 0, first_end), (2, 7, 9), (3, 0, 9)] {
+            let (epoch, stamp) = (world.p().epoch, Some(LeaderEpoch(0)));
+            let report = LogReport { partition: P, epoch, stamp, start: 0, promised, committed: 9, end };
+            world.send(broker, Request::ReportLogs(vec![report]));
+        }
+        assert_eq!(world.show(), shown);
+        assert_eq!(world.image.lineage(P).map_or(0, |it| it.forgotten_promise), owed);
+    }
+}
+
+#[test]
 fn a_report_dies_with_its_epoch_and_with_its_process() {
     let mut world = world();
     world.restart([1, 2, 3]);
-    let early =
-        LogReport { partition: P, epoch: LeaderEpoch(0), stamp: None, start: 0, committed: 0, end: 0 };
+    let early = LogReport {
+        partition: P,
+        epoch: LeaderEpoch(0),
+        stamp: None,
+        start: 0,
+        promised: 0,
+        committed: 0,
+        end: 0,
+    };
     world.send(3, Request::ReportLogs(vec![early]));
     world.report(1, 0, 5);
     world.restart([1]);
@@ -239,8 +261,15 @@ fn a_damaged_log_does_not_yield_to_a_blank_one() {
     world.fence([3]);
     world.restart([1, 2]);
     for (broker, end) in [(1, LogReport::YIELDS), (2, 0)] {
-        let report =
-            LogReport { partition: P, epoch: world.p().epoch, stamp: None, start: 0, committed: 0, end };
+        let report = LogReport {
+            partition: P,
+            epoch: world.p().epoch,
+            stamp: None,
+            start: 0,
+            promised: 0,
+            committed: 0,
+            end,
+        };
         world.send(broker, Request::ReportLogs(vec![report]));
     }
     assert_eq!(world.show(), "1? 2? 3-");

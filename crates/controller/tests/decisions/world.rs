@@ -281,6 +281,7 @@ impl World {
             epoch: self.p().epoch,
             stamp: Some(LeaderEpoch(stamp)),
             start: 0,
+            promised: 0,
             committed: 0,
             end,
         };

@@ -37,6 +37,9 @@ pub struct Lineage {
     pub origin: Option<Vec<BrokerId>>,
     /// Oldest first. None covers another.
     pub(crate) skips: Vec<Skip>,
+    /// The promise to compact that the winner of the last election had forgotten, or zero. Every leader since has those
+    /// records, and makes it again.
+    pub forgotten_promise: Offset,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -98,6 +101,7 @@ impl Lineage {
     }
 
     fn add(&mut self, epoch: LeaderEpoch, recovery: Recovery) {
+        self.forgotten_promise = 0;
         self.recoveries.push((epoch, recovery));
         if self.recoveries.len() > RECOVERIES_KEPT {
             let (began, oldest) = self.recoveries.remove(0);

@@ -86,6 +86,7 @@ impl Leader {
         let epoch_start = cx.log(id).end();
         cx.store.begin_leading(id);
         cx.store.stamp(id, epoch);
+        cx.store.promise(id, cx.image.lineage(id).map_or(0, |lineage| lineage.forgotten_promise));
         let saved = cx.store.save_commit(id);
         cx.after_sync(AfterSync::LeaderSaved(id, epoch, saved));
         cx.after_sync(AfterSync::LeaderHolds(id, epoch, epoch_start));

@@ -370,6 +370,36 @@ fn nor_does_one_that_takes_long_to_compact() {
     read_from_a_leader_that_missed_a_purge(secs(7));
 }
 
+/// That disk has every record, but has forgotten the promise to compact them.
+#[test]
+fn nor_does_an_election_beside_an_old_disk_bring_such_a_value_back() {
+    apart(async |sim| {
+        let partition = sim.create_partition_with("t", &[A, B], PURGES_SOON).await;
+        let mut producer = sim.producer(&partition).await;
+        producer.record_bytes = 1;
+        sim.delay_jobs(A, JobKind::Segments, ms(300));
+        producer.enqueue(20).await;
+        producer.flush().await;
+        producer.tombstone_share = 1.0;
+        producer.enqueue(60).await;
+        producer.flush().await;
+        let backup = sim.copy_disks(A);
+        sim.expect(secs(10), "B purges", || sim.log_of(B, &partition).unwrap().purged == 80).await;
+        [A, B].into_iter().for_each(|broker| sim.cut_power(broker));
+        sim.restore(&backup, &[Drive::Logs]);
+        sim.expect(FAILOVER, "nobody leads", || sim.state_of(&partition).unwrap().leader.is_none()).await;
+        sim.delay_jobs(A, JobKind::Segments, ms(500));
+        [A, B].into_iter().for_each(|broker| sim.start(broker));
+        sim.expect(FAILOVER, "one leads", || sim.leader_of(&partition).is_some()).await;
+
+        let served = || sim.tally_of("clients: records read");
+        let (mut consumer, before) = (sim.consumer(&partition), served());
+        consumer.max_bytes = 1;
+        consumer.read_to(20).await;
+        assert!(served() == before, "a value was served whose tombstone is gone from the other replica");
+    });
+}
+
 /// Whatever the leader in between has served, its reader has a tombstone's whole life in which to reach the tombstone.
 #[test]
 fn a_tombstone_outlives_the_last_read_of_its_value_from_any_leader() {
