@@ -44,6 +44,7 @@ use crate::disks::Frames;
 use crate::draft::Draft;
 use crate::floating::Floating;
 use crate::history::History;
+use crate::in_sync::Distrusted;
 use crate::inbox::Inbox;
 use crate::names::Creations;
 use crate::recovery::Reports;
@@ -69,6 +70,7 @@ pub struct Controller {
     creations: Creations,
     history: History,
     reports: Reports,
+    distrusted: Distrusted,
     frames: Frames,
     resignations: Resignations,
     repair: Repair,
@@ -89,6 +91,7 @@ impl Controller {
             creations: Creations::default(),
             history: History::new(me, now.at, clock),
             reports: Reports::default(),
+            distrusted: Distrusted::default(),
             frames: Frames::default(),
             resignations: Resignations::default(),
             repair: Repair::new(now.at),
@@ -195,7 +198,7 @@ impl Controller {
                 Request::ReportInheritance(news) => lineages::hear_inheritance(&mut draft, from.id, &news),
                 Request::ReportLogs(reports) => self.reports.hear(&draft, from, &reports),
                 Request::ReportDamage(damaged) => {
-                    in_sync::distrust(&mut draft, &self.reports, from.id, &damaged)
+                    in_sync::distrust(&mut draft, &self.reports, &mut self.distrusted, from.id, &damaged)
                 }
                 Request::ReportVerified(verified) => {
                     reassignment::hear_verified(&mut draft, from.id, &verified)
@@ -253,6 +256,7 @@ impl Controller {
                 draft.note(note);
             }
             self.reports.prune(draft.image());
+            self.distrusted.prune(draft.image());
             self.repair.survey(&mut draft);
         }
         self.floating.settle(&mut draft);

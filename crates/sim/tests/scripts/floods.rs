@@ -4,6 +4,7 @@ use std::cell::RefCell;
 use std::rc::Rc;
 use std::time::Duration;
 
+use kafka_protocol::messages::ApiKey;
 use shoal_node::Tenant;
 use shoal_sim::{Flood, JobKind, Junk, Producer, Setup, Sim, ms, script, secs};
 use shoal_storage::Limits;
@@ -188,4 +189,23 @@ fn a_burst_that_overflows_the_links_is_not_refused() {
 #[should_panic(expected = "writes are refused")]
 fn nor_is_one_that_the_disks_need_seconds_for() {
     burst(100, ms(600));
+}
+
+/// Seed 78064033 of eaaf552. Each waiting request is looked at every few milliseconds, and here a turn has time for one.
+#[test]
+fn the_data_thread_rests_after_thousands_of_admin_requests_have_waited_for_an_echo() {
+    let lowered = [("node: the clients' part of a turn", 1)].into();
+    apart_on(Setup { lowered, has_logins: true, ..Setup::of(8) }, async |sim| {
+        sim.delay_metadata(A, ms(100));
+        let junk = vec![Junk::Sample(ApiKey::CreatePartitions, 1)];
+        let flood = Flood {
+            tenant: mallory(),
+            junk,
+            topic: "t".into(),
+            connections: 3000,
+            pipelined: 1,
+            reconnecting: 0.0,
+        };
+        sim.flood(A, &flood, ms(300)).await;
+    });
 }
