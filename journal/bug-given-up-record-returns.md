@@ -12,10 +12,15 @@ called off. It also left a disk that was not mounted when its broker was asked, 
 
 Now no record is given up until the metadata says so, and from then on no copy serves it (`replication/src/skips.rs`). The leader asks for a *skip*, which names the offsets and their epochs, and the controller grants it only while the
 setting is in force. Only then does the leader put empty batches there. A copy that still has the records keeps them on its disk, and its readers get an empty batch too.
-The leader asks for none while its disk refuses to read the bytes, since they may be sound.
+The leader asks only for offsets whose bytes a read has just found wrong or missing. If its disk refuses to read them, they may be sound.
 
 `a_record_that_was_given_up_stays_so_when_a_move_is_cancelled` and `…_when_a_disk_is_mounted_late` failed without this. They are scripts of `damage`, as is `records_are_not_given_up_while_their_disk_only_refuses_to_read_them`,
 which guards what held before. No seed gives up a record. On real processes the cases `runbook-damage-everywhere` and `runbook-unreadable-bytes-zeroed` use the override and hold, but no copy returns in them.
+
+**The skips at first brought a worse bug: they could hide sound records for ever.** An independent check found it by reading. The leader asked for whatever counted as damaged and not as refused. A segment that cannot be read
+counts as damaged whole, and is cleared one read at a time. If it could be read again and its first batch was bad, the rest no longer counted as refused, and was given up. So was a missing file that had been put back since its last test.
+Now a skip needs a read that has found those very offsets bad since the last review, 25 ms ago, and the leader reads there again to get one. `sound_records_are_not_given_up_with_a_bad_one_when_their_disk_stops_refusing`
+and `records_are_not_given_up_if_their_file_has_just_been_put_back` failed without this. It costs a read of each lost range, repeated every 2 s while the setting is on and the disk refuses. Nobody has checked this repair independently.
 
 We chose not to make the returning copy cut its log. It may be in sync on record, and be elected before it has followed anybody.
 

@@ -36,7 +36,7 @@ const MOST_VAIN_YIELDS: u32 = 3;
 #[derive(Default)]
 pub struct Damage {
     report: Report,
-    asked_to_skip: Asked,
+    reread_to_skip: Asked,
     /// When we last led with records that we cannot pass on, so that we must lose the next election.
     stranding_at: Option<Moment>,
     is_yielding_an_election: bool,
@@ -137,16 +137,16 @@ impl Replicas {
         self.damaged.retain(|&id, _| cx.store.log(id).is_some_and(|log| log.is_damaged()));
         for (&id, damage) in &mut self.damaged {
             let has_lasted = cx.now.at - *damage.unmended_since.get_or_insert(cx.now.at) >= YIELDS_AFTER;
+            // They are taken in every role, so that none is older than the last review.
+            let bad_reads = cx.store.take_bad_reads(id);
             match self.roles.get_mut(&id) {
                 Some(Role::Leader(leader)) => {
                     damage.vain_yields += u32::from(std::mem::take(&mut damage.is_yielding_an_election));
                     if has_lasted && damage.vain_yields < MOST_VAIN_YIELDS && leader.strands_a_suspect(cx) {
                         damage.stranding_at = Some(cx.now.at);
                     }
-                    let wanted = cx.wanted_skips(id);
-                    if !wanted.is_empty() && damage.asked_to_skip.again(cx) {
-                        asks.skips.extend(wanted.into_iter().map(|skip| (id, leader.epoch, skip)));
-                    }
+                    let wanted = cx.wanted_skips(id, &bad_reads, &mut damage.reread_to_skip);
+                    asks.skips.extend(wanted.into_iter().map(|skip| (id, leader.epoch, skip)));
                 }
                 Some(Role::Leaderless { .. }) => damage.is_yielding_an_election |= damage.yields(cx.now.at),
                 Some(Role::Follower(follower)) => {

@@ -9,19 +9,52 @@ use std::ops::Range;
 use shoal_base::{Batch, NewBatch, Offset, PartitionId};
 use shoal_metadata::Skip;
 
-use crate::context::Context;
+use crate::context::{Asked, Context};
+use crate::patience::ASK_AGAIN_AT_LEISURE;
 
 impl Context {
     pub fn skips_unreadable(&self, id: PartitionId) -> bool {
         self.image.topic(id.topic).is_some_and(|topic| topic.config.skips_unreadable)
     }
 
-    /// What of our damage no copy can supply, and is yet to be given up. Bytes that the disk refuses to read may be sound.
-    pub fn wanted_skips(&self, id: PartitionId) -> Vec<Skip> {
+    /// What of our damage no copy can supply, and is yet to be given up.
+    fn damage_to_give_up(&self, id: PartitionId) -> Vec<Range<Offset>> {
         let lost = self.image.lost_offsets(id).filter(|_| self.skips_unreadable(id));
-        let ours = lost.flat_map(|lost| self.damage_within(id, lost));
-        let is_new = |wanted: &Skip| !self.image.skips(id).iter().any(|skip| skip.covers(wanted));
-        ours.filter(|it| !self.store.is_refused(id, &it.offsets)).filter(is_new).collect()
+        let mut ours =
+            Vec::from_iter(lost.flat_map(|lost| self.damage_within(id, lost)).map(|it| it.offsets));
+        for offsets in &mut ours {
+            while let Some(skip) = self.skip_at(id, offsets.start).filter(|_| offsets.start < offsets.end) {
+                offsets.start = skip.offsets.end;
+            }
+        }
+        ours.retain(|offsets| !offsets.is_empty());
+        ours
+    }
+
+    fn skip_at(&self, id: PartitionId, offset: Offset) -> Option<&Skip> {
+        let first = self.damage_within(id, &(offset..offset + 1)).next()?;
+        self.image.skips(id).iter().find(|skip| skip.covers(&first))
+    }
+
+    /// What to ask the controller for. That offsets count as damaged is not enough, since a skip is for ever: they must be
+    /// among `bad_reads`, which have only just failed. The others are read again.
+    pub fn wanted_skips(
+        &mut self,
+        id: PartitionId,
+        bad_reads: &[Range<Offset>],
+        reread: &mut Asked,
+    ) -> Vec<Skip> {
+        let mut wanted = Vec::new();
+        let mut unproven = self.damage_to_give_up(id);
+        unproven.retain(|offsets| {
+            let Some(bad) = bad_reads.iter().find(|bad| bad.contains(&offsets.start)) else { return true };
+            wanted.extend(self.damage_within(id, &(offsets.start..offsets.end.min(bad.end))));
+            false
+        });
+        if !unproven.is_empty() && reread.again_after(self, ASK_AGAIN_AT_LEISURE) {
+            unproven.into_iter().for_each(|offsets| self.store.test_damage_at(id, offsets.start));
+        }
+        wanted
     }
 
     /// What of our damage has been given up. Of two that begin together, the longer comes first.

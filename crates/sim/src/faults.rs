@@ -333,6 +333,16 @@ impl Sim {
         zeroed.and_then(|()| file.sync()).expect("the disk is well");
     }
 
+    /// Copies one file of the logs back, under a running broker.
+    pub fn put_file_back(&self, backup: &Backup, name: &str) {
+        info!("* b{}'s {name} is put back", backup.broker);
+        let old = backup.disks[Drive::Logs as usize].0.open_existing(name).expect("the backup has the file");
+        let file = self.rot(backup.broker, Drive::Logs).open_existing(name).expect("the file exists");
+        let mut bytes = vec![0; old.size().expect("the backup is well") as usize];
+        let copied = old.read_at(0, &mut bytes).and_then(|_| file.write_at(0, &bytes));
+        copied.and_then(|()| file.sync()).expect("the disk is well");
+    }
+
     /// Until the disk is repaired, the files of old records that it has now give this error. No byte is harmed.
     pub fn fail_reads(&self, broker: BrokerId, error: i32) {
         info!("* b{broker}'s segments give the error {error}");

@@ -576,6 +576,42 @@ fn records_are_not_given_up_while_their_disk_only_refuses_to_read_them() {
     });
 }
 
+/// Only the first batch is bad, but for a while the rest of its segment counts as damaged too.
+async fn assert_only_the_first_is_given_up(sim: &Sim, partition: &TopicPartition) {
+    sim.expect(FOUND, "all can be read again", || sim.damage_of(A, partition).is_empty()).await;
+    assert_eq!(served_by(sim, A, partition).await, Vec::from_iter(1..101));
+}
+
+#[test]
+fn sound_records_are_not_given_up_with_a_bad_one_when_their_disk_stops_refusing() {
+    apart(async |sim| {
+        let (partition, _) = on_disk(sim, &[A]).await;
+        sim.waive(&partition.topic);
+        sim.configure_topic("t", &[("unclean.record.skip.enable", "true".to_owned())]).await;
+        sim.fail_reads(A, EIO);
+        await_alarm(sim).await;
+        sim.delay_jobs(A, JobKind::Reads, ms(200));
+        flip(sim, A, 10);
+        sim.stop_failing_reads(A);
+        assert_only_the_first_is_given_up(sim, &partition).await;
+    });
+}
+
+#[test]
+fn records_are_not_given_up_if_their_file_has_just_been_put_back() {
+    apart(async |sim| {
+        let (partition, _) = on_disk(sim, &[A]).await;
+        sim.waive(&partition.topic);
+        let (backup, file) = (sim.copy_disks(A), segment_with(sim, A, 10));
+        sim.truncate_file(A, Drive::Logs, &file, 0);
+        await_alarm(sim).await;
+        sim.put_file_back(&backup, &file);
+        flip(sim, A, 10);
+        sim.configure_topic("t", &[("unclean.record.skip.enable", "true".to_owned())]).await;
+        assert_only_the_first_is_given_up(sim, &partition).await;
+    });
+}
+
 /// Seed 93001456 of a tree after eaaf552.
 #[test]
 fn a_passing_read_error_is_taken_back_although_readers_keep_that_log_busy() {

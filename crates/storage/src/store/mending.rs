@@ -32,8 +32,8 @@ pub(super) struct Mending {
     in_flight: bool,
     /// Damaged files that have been replaced, but to which a start would go back until a checkpoint says so.
     unsaved: Vec<FileId>,
-    /// The damage whose last read the disk has refused.
-    refused: Vec<(PartitionId, Range<Offset>)>,
+    /// Where reads have found bad bytes since [`Store::take_bad_reads`], unless a later one has found otherwise in any part.
+    bad_reads: Vec<(PartitionId, Range<Offset>)>,
     /// `None` while no log is damaged.
     test_at: Option<Moment>,
     /// Zero after any change, which the next poll answers with the shortest pause.
@@ -145,9 +145,14 @@ impl Store {
         }
     }
 
-    /// Whether the disk has refused the last read of any of these damaged offsets, whose bytes may then be sound.
-    pub fn is_refused(&self, id: PartitionId, offsets: &Range<Offset>) -> bool {
-        self.mending.refused.iter().any(|(of, refused)| *of == id && overlap(refused, offsets))
+    /// The offsets whose bytes a read has found wrong or missing since the last call. Other damage may be sound: the disk
+    /// has only refused to read it, or its file has been put back since.
+    pub fn take_bad_reads(&mut self, id: PartitionId) -> Vec<Range<Offset>> {
+        self.mending.bad_reads.extract_if(.., |(of, _)| *of == id).map(|(_, offsets)| offsets).collect()
+    }
+
+    fn forget_bad_reads(&mut self, id: PartitionId, offsets: &Range<Offset>) {
+        self.mending.bad_reads.retain(|(of, known)| !(*of == id && overlap(known, offsets)));
     }
 
     pub(super) fn has_unsaved_mend(&self, id: PartitionId) -> bool {
@@ -165,11 +170,10 @@ impl Store {
     }
 
     pub(super) fn note_damage(&mut self, file: FileId, flaw: Flaw) {
+        self.forget_bad_reads(file.partition, &flaw.offsets);
         let Some(log) = self.logs.get_mut(&file.partition) else { return };
         let (was_damaged, Range { start, end }) = (log.is_damaged(), flaw.offsets);
-        let refused = &mut self.mending.refused;
-        refused.retain(|(of, known)| !(*of == file.partition && overlap(known, &(start..end))));
-        refused.extend(flaw.error.is_some().then_some((file.partition, start..end)));
+        self.mending.bad_reads.extend(flaw.error.is_none().then_some((file.partition, start..end)));
         if log.note_damage(file, start..end) {
             let why = flaw.error.map_or(String::new(), |error| format!(": {error}"));
             tracing::error!("{} is damaged or missing from offset {start} until {end}{why}", file.log_name());
@@ -180,6 +184,7 @@ impl Store {
 
     pub(super) fn note_sound(&mut self, now: Moment, file: FileId, offsets: &Range<Offset>) {
         if self.logs.get_mut(&file.partition).is_some_and(|log| log.note_sound(file, offsets)) {
+            self.forget_bad_reads(file.partition, offsets);
             tracing::info!("{} can be read again from offset {} on", file.log_name(), offsets.start);
             self.notices.push_back(Notice::Mended(file.partition));
             // One read covers a megabyte or so, and the rest is likely to be sound too.
@@ -204,14 +209,15 @@ impl Store {
         mending.tests += usize::from(is_due);
         let in_turn = |log: &Log| log.damage().nth(mending.tests.checked_rem(log.damage().count())?);
         let places: Vec<_> = self.logs.iter().filter_map(|(&id, log)| Some((id, in_turn(log)?))).collect();
-        mending.refused.retain(|(of, _)| places.iter().any(|(id, _)| id == of));
+        mending.bad_reads.retain(|(of, _)| places.iter().any(|(id, _)| id == of));
         mending.test_at = (!places.is_empty()).then_some(now + mending.pause);
         for (id, damage) in places.into_iter().filter(|_| is_due) {
             self.test_damage_at(id, damage.start);
         }
     }
 
-    fn test_damage_at(&mut self, id: PartitionId, from: Offset) {
+    /// Reads the log again from this offset, if it is damaged.
+    pub fn test_damage_at(&mut self, id: PartitionId, from: Offset) {
         let log = &self.logs[&id];
         let Some(damage) = log.damage_at(from) else { return };
         let segment = log.segments().iter().find(|it| it.end > from).expect("damage lies in a segment");
