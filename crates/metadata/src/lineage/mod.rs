@@ -86,8 +86,8 @@ impl Lineage {
         self.absentees.drain(..self.absentees.len().saturating_sub(ABSENTEES_KEPT));
     }
 
-    /// An operator has forced a leader that knows its records below `committed` to be committed. `reach` is its stamp
-    /// and its end.
+    /// An operator has forced a leader whose records below `committed` are committed, and of the history that the
+    /// partition has had until now. `reach` is its stamp and its end.
     pub fn add_override(&mut self, epoch: LeaderEpoch, committed: Offset, reach: Option<Prefix>) {
         self.add(epoch, Recovery::Override { committed, reach });
     }

@@ -500,6 +500,41 @@ fn an_override_falls_back_on_a_copy_that_was_just_removed() {
     });
 }
 
+/// A and B have committed other records at offsets 1 and 2, and B's log is dropped without being compared.
+#[test]
+fn an_override_that_undoes_another_has_the_records_in_between_set_aside() {
+    apart(async |sim| {
+        let (partition, mut producer) = written(sim, "t", &[A, B]).await;
+        sim.waive(&partition.topic);
+        sim.sleep(secs(2)).await;
+        let backup = sim.copy_disks(B);
+        while producer.write().await < 5 {}
+        sim.sleep(secs(2)).await;
+        [A, B].into_iter().for_each(|broker| sim.crash(broker));
+        sim.restore(&backup, &[Drive::Logs]);
+        let is_removed = |broker| sim.state_of(&partition).unwrap().replica(broker).is_none();
+        let force_and_replace = async |winner, loser, newcomer| {
+            sim.start(winner);
+            sim.sleep(FAILOVER).await;
+            sim.force_leader(&partition).await.unwrap();
+            sim.reassign_at(winner, &partition, Some(&[winner, newcomer])).await.unwrap();
+            sim.expect(FAILOVER, "the loser is replaced", || is_removed(loser)).await;
+        };
+        force_and_replace(B, A, C).await;
+        let mut producer = sim.producer(&partition).await;
+        assert_eq!([producer.write().await, producer.write().await], [1, 2]);
+        sim.sleep(secs(2)).await;
+        [B, C].into_iter().for_each(|broker| sim.crash(broker));
+        sim.wipe(C, &[Drive::Logs]);
+        sim.start(C);
+        force_and_replace(A, B, C).await;
+
+        sim.start(B);
+        sim.sleep(FOR_GOOD).await;
+        assert_eq!(sim.image().broker(B).unwrap().set_aside.committed_files, 1);
+    });
+}
+
 #[test]
 fn a_single_copy_that_an_override_has_brought_back_takes_writes_alone() {
     apart(async |sim| {
