@@ -2,7 +2,7 @@
 
 **Status:** partly fixed. **Kind:** B.
 
-**What is left:** A log that has followed a leader whom a take-over has forgotten may raise an alarm for records that the cluster still has, if it can no longer be compared with its leader's. So may one that lacks the last records from before the take-over, and has agreed with a later leader than the one that wrote them, and a compacted one that must start over before the take-over's leader has a second copy. Nothing is lost: compare the file with the topic. `a_log_is_doubted_only_from_where_it_parts_with_the_leader_after_a_take_over` is expected to fail.
+**What is left:** A log that has followed a leader whom a take-over has forgotten may raise an alarm for records that the cluster still has, if it can no longer be compared with its leader's. So may one that lacks the last records from before the take-over, and has agreed with a later leader than the one that wrote them, and a compacted one that must start over before the take-over's leader has a second copy. Nothing is lost: compare the file with the topic. An alarm can also be missing: if a copy has been away since an election that a folder of format 7 or earlier recorded, and eight more have followed, what that election lost is set aside as `.unconfirmed`, so look into such files too. `a_log_is_doubted_only_from_where_it_parts_with_the_leader_after_a_take_over` is expected to fail. `an_election_of_an_earlier_format_shows_a_loss_after_it_has_passed_into_the_summary` is expected to fail.
 
 A loss alarm says that records may be lost. A log that is compared with its leader's raises one only for committed records that the leader lacks. False ones come from logs that are dropped without being compared,
 because their replica was removed or the leader has deleted those offsets. They go by what the partition's lineage says of the elections that they missed (`metadata/src/lineage`).
@@ -10,7 +10,7 @@ because their replica was removed or the leader has deleted those offsets. They 
 | The false alarm | Now | Test, in `own_word.rs` |
 |---|---|---|
 | A single copy came back on another disk, though it was only unmounted. | [It waits](bug-single-copy-unmounted.md), and raises none if its disk returns. | `a_single_copy_waits_for_its_disk_to_be_mounted` |
-| An override cast doubt on every record of every other copy. | It casts doubt from the winner's high watermark on, since committed records are the same in every log. | `a_copy_that_missed_an_override_raises_no_alarm_for_what_the_winner_had` |
+| An override cast doubt on every record of every other copy. | It casts doubt from the winner's high watermark on, since committed records are the same in every log, [unless the winner has missed a recovery](bug-override-trusts-another-history.md). | `a_copy_that_missed_an_override_raises_no_alarm_for_what_the_winner_had` |
 | The old leader knew a later high watermark than the override's winner, which had those records all the same. | A log that has seen no later leader than the winner is doubted only from the winner's end. | `a_copy_that_missed_an_override_raises_no_alarm_for_the_winners_tail` |
 | [A take-over](bug-old-replica-after-take-over.md) cast doubt on every record of a log that was away. Seeds 78071396, 78077536 and 91036501 at `eaaf552`. | Each leader tells the controller which records from before the take-over it and all its in-sync replicas have. A log waits for that, and is doubted only beyond them. | `a_copy_that_missed_a_take_over_and_must_start_over_raises_no_alarm`, `…_and_was_replaced_raises_no_alarm`, `a_copy_that_was_removed_before_a_take_over_raises_no_alarm`, and the case `backup-from-before-a-take-over` |
 | A lineage kept eight elections, and merged older ones towards more doubt. An old backup then seemed to have lost what it had committed since the oldest. | The summary of older elections still says what is set aside. It raises an alarm only for a copy that one of them did not hear, that nobody has vouched for since, and that has more than the winner had. | `a_very_old_backup_raises_no_alarm`, and the case `very-old-backup` |
@@ -54,3 +54,6 @@ We first blamed the merged elections, since the storm's own take-over is its las
 A take-over may have forgotten an override, so two logs can hold other records at the same committed offsets. The lineage has two points of the leader's history, and clears a log that passes through either or is older than the first.
 To clear every other log would take the leader's whole list of epochs in the metadata, or a comparison over a link that a removed replica does not have. Neither was built.
 An independent check, by reading, found the last case: until its followers have confirmed anything, a leader reports only what it has deleted.
+
+The missing alarm was found by reading too. A lineage of format 7 or earlier does not say whom its elections did not hear, so it is read without absentees (`lineage/stored.rs`), and its summary raises no alarm for them.
+The records are still set aside. The decoder does not know the partition's replicas, and to count every broker as absent until it is vouched for would take a new encoding. That was not built.

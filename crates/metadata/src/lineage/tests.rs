@@ -101,3 +101,14 @@ fn a_lineage_of_an_earlier_format_is_read() {
     assert_eq!(lineage.origin, Some(vec![HEARD]));
     assert_eq!(decode::<Lineage>(&encode(&lineage)).unwrap(), lineage);
 }
+
+/// A known bug: `journal/bug-false-loss-alarms.md`.
+#[test]
+#[should_panic(expected = "the loss raises no alarm")]
+fn an_election_of_an_earlier_format_shows_a_loss_after_it_has_passed_into_the_summary() {
+    let old =
+        (vec![(LeaderEpoch(2), 2 as Offset)], Vec::<(BrokerId, LeaderEpoch)>::new(), None::<Vec<BrokerId>>);
+    let mut lineage: Lineage = decode(&encode(&old)).unwrap();
+    add_elections(&mut lineage, 10..18, &[AWAY]);
+    assert_eq!(lineage.doubt(AWAY, &Log(1, &[])).unwrap().loss_from, 2, "the loss raises no alarm");
+}
