@@ -43,6 +43,12 @@ On real processes, the cases `overwritten-voters-outvote` and `old-voters-ignore
 **Its limits.** A witness does not know the decisions of its last second, and a memo does not know the last one. The alarm needs the witness's call to reach a leader that still has that index in memory, which is about 1,000 entries.
 Unlike a take-over, it skips no leader epochs and no indexes. So a witness of the lost history that stays down, and returns just during a later blackout that a voter does not survive, makes that election wait for `--take-over`. A broker without a vote that ran all along on the lost history serves by it until it is restarted or is sent a snapshot.
 
+**What an independent check found by reading.** Each test named here is in `witnesses.rs`, and was seen to fail without its fix.
+
+- **A candidate could miss the only witness,** which calls voters at random, and win with the votes of those that had heard it. Now a restarted voter whose log ends before such an entry names the witness and the index in every Raft message,
+  so no vote comes without that word. It stops once it is trusted or its log reaches that far, as after a take-over, and such hearsay raises no alarm. The cost is one more field at the end of those messages, which older brokers skip.
+  The test is `old_voters_tell_a_candidate_of_a_witness_that_it_has_not_heard`.
+
 **No fix is possible for the rest.** Let the power fail at some moment, and neither the fifth voter nor any other broker return. Or let the cluster decide something more, and four machines then be put back, block for block, to that moment.
 The four have the same disks, no memory and the same silence in both. They must come back by themselves in the first, and must not in the second.
 

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use shoal_base::{Incarnation, Sender, or_default};
+use shoal_base::{BrokerId, Incarnation, Sender, or_default};
 
 use crate::log::{Position, Run};
 use crate::store::Past;
@@ -124,6 +124,9 @@ pub struct RaftMessage {
     pub rpc: Rpc,
     #[serde(deserialize_with = "or_default")]
     pub past: Box<Past>,
+    /// Who knows of a committed entry beyond the sender's log, and its index. So no vote comes without that word.
+    #[serde(deserialize_with = "or_default")]
+    pub unmet_witness: Option<(BrokerId, u64)>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -153,8 +156,9 @@ impl Message {
         let fits = |run: &Run, term| run.after.index < LARGEST_COUNT && run.is_possible_in(term);
         let body = match &self.body {
             Body::Committed(run) | Body::Tail(run) => fits(run, self.news.term),
-            Body::Raft(RaftMessage { term, rpc, .. }) => {
+            Body::Raft(RaftMessage { term, rpc, unmet_witness, .. }) => {
                 (1..LARGEST_COUNT).contains(term)
+                    && unmet_witness.is_none_or(|(_, index)| index < LARGEST_COUNT)
                     && match rpc {
                         Rpc::Append { run, .. } => fits(run, *term),
                         Rpc::AppendRefused { hint, .. } => hint.index < LARGEST_COUNT,

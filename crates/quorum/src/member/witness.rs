@@ -2,8 +2,8 @@
 //!
 //! The voters' own rules allow for one old disk. If more have gone back, somebody else may remember how far the log had
 //! got: a broker without a vote has that beside its identity, a machine in its memo, and a late voter in its log. Each says so
-//! whenever it calls. Restarted voters then do not elect a shorter log while a voter who may hold the rest is missing.
-//! And a leader that turns out to lack such a decision raises the alarm.
+//! whenever it calls, and voters pass that on with their votes. Restarted voters then do not elect a shorter log while a
+//! voter who may hold the rest is missing. And a leader that turns out to lack such a decision raises the alarm.
 
 use std::time::Duration;
 

@@ -160,3 +160,23 @@ fn former_voters_and_empty_disks_wait_if_a_broker_without_a_vote_remembers_more(
     world.settle();
     assert!(world.has_applied(0, decision));
 }
+
+/// A witness calls voters at random, so it may miss the one that comes last.
+#[test]
+fn old_voters_tell_a_candidate_of_a_witness_that_it_has_not_heard() {
+    let (mut world, decision, mut copies) = go_down(1, false, |_| {});
+    let fourth = copies.remove(3);
+    restore(&mut world, 3, copies);
+    world.start(5);
+    world.run(ms(5000));
+    world.cuts.extend([(5, 3), (3, 5)]);
+    world.restart_with(3, fourth);
+    world.run(ms(20_000));
+    assert_eq!(world.leader(), None, "the metadata has gone back");
+    let advice = world.quorum(3).waiting_for().unwrap();
+    assert!(advice.contains("because broker 5 knows that it was committed"), "{advice}");
+    world.cuts.clear();
+    world.start(4);
+    world.settle();
+    assert!(world.has_applied(3, decision) && !has_alarm(&world));
+}
