@@ -48,6 +48,9 @@ Unlike a take-over, it skips no leader epochs and no indexes. So a witness of th
 - **A candidate could miss the only witness,** which calls voters at random, and win with the votes of those that had heard it. Now a restarted voter whose log ends before such an entry names the witness and the index in every Raft message,
   so no vote comes without that word. It stops once it is trusted or its log reaches that far, as after a take-over, and such hearsay raises no alarm. The cost is one more field at the end of those messages, which older brokers skip.
   The test is `old_voters_tell_a_candidate_of_a_witness_that_it_has_not_heard`.
+- **A memo outlived the history that it named.** A voter of an abandoned history that was wiped, and joined again without a vote, raised the alarm anew after each restart, since only a write of the log replaced its memo. Now the job that writes its word
+  beside the identity corrects a memo that names more. Preferring the later term would not do, since the abandoned history may have it. A broker that restarts within a second of registering still repeats the alarm.
+  The test is `a_machine_forgets_a_lost_history_once_its_broker_has_joined_the_other_without_a_vote`.
 
 **No fix is possible for the rest.** Let the power fail at some moment, and neither the fifth voter nor any other broker return. Or let the cluster decide something more, and four machines then be put back, block for block, to that moment.
 The four have the same disks, no memory and the same silence in both. They must come back by themselves in the first, and must not in the second.

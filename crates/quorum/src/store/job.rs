@@ -16,6 +16,7 @@ pub struct Job(pub(super) Box<Writes>);
 pub(super) struct Writes {
     pub identity: Identity,
     pub identity_changed: bool,
+    pub witnessed_changed: bool,
     pub log: Option<(Place, Step)>,
     /// For the memo of that step.
     pub line: Vec<Incarnation>,
@@ -72,7 +73,10 @@ impl Writes {
         if let Some((_, step)) = &self.log {
             memo::leave(disk, &self.line, step.promise, step.run.end(), self.shared, self.applied);
         }
-        if self.identity_changed {
+        if self.witnessed_changed {
+            memo::take_back(disk, self.identity.cluster, self.identity.witnessed);
+        }
+        if self.identity_changed || self.witnessed_changed {
             // Replacing the identity syncs the folder, and so makes the reserve's name durable too.
             _ = disk.open(Reserve::FILE);
             let mut bytes = Vec::new();

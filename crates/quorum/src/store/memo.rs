@@ -58,6 +58,16 @@ pub fn leave(
     disk.leave_memo(&bytes);
 }
 
+/// Only a write of the log leaves a new memo. So without this, a machine whose broker has lost its vote would bear witness
+/// for ever to a history that was given up. Terms cannot tell, since that history may have the later one.
+pub fn take_back(disk: &dyn Disk, cluster: ClusterId, witnessed: Position) {
+    let is_beyond =
+        |it: &Memo| it.shared == Some(cluster) && (1..=it.applied.index).contains(&witnessed.index);
+    if let Some(Memo { line, promise, log_end, shared, .. }) = read(disk).filter(is_beyond) {
+        leave(disk, &line, promise, log_end, shared, witnessed);
+    }
+}
+
 /// The line that this run continues, with itself at the end. It is empty if the disk may have forgotten something.
 pub fn inherit(disk: &dyn Disk, stored: &Stored, me: Incarnation) -> Vec<Incarnation> {
     let Some(Memo { mut line, shared, applied, .. }) = read(disk).filter(|it| it.is_honoured_by(stored))

@@ -37,7 +37,9 @@ enum Need {
 
 pub struct Writer {
     identity: Identity,
+    /// In anything but `witnessed`.
     identity_changed: bool,
+    witnessed_changed: bool,
     need: Need,
     /// Entries up to here are the same in memory as in the jobs handed out.
     unchanged_through: u64,
@@ -60,6 +62,7 @@ impl Writer {
         Self {
             identity,
             identity_changed,
+            witnessed_changed: false,
             need: Need::Nothing,
             unchanged_through: u64::MAX,
             file_bytes: 0,
@@ -89,7 +92,7 @@ impl Writer {
     }
 
     pub fn set_witnessed(&mut self, witnessed: Position) {
-        (self.identity.witnessed, self.identity_changed) = (witnessed, true);
+        (self.identity.witnessed, self.witnessed_changed) = (witnessed, true);
     }
 
     /// Has the identity written again as it is, unless a job is running anyway.
@@ -153,7 +156,8 @@ impl Writer {
         } else {
             let log = self.next_log_write(state, log, promise, past);
             let identity_changed = mem::take(&mut self.identity_changed);
-            if log.is_none() && !identity_changed {
+            let witnessed_changed = mem::take(&mut self.witnessed_changed);
+            if log.is_none() && !identity_changed && !witnessed_changed {
                 return None;
             }
             self.started.0 += 1;
@@ -162,6 +166,7 @@ impl Writer {
             Job(Box::new(Writes {
                 identity,
                 identity_changed,
+                witnessed_changed,
                 log,
                 line: past.line.clone(),
                 shared: memo::shared(state),

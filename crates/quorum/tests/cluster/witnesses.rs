@@ -1,6 +1,6 @@
 //! More voters go back than are allowed for, and somebody else remembers how far the log had got.
 
-use shoal_disk::MemoryDisk;
+use shoal_disk::{Disk, MemoryDisk};
 
 use crate::world::{World, ms};
 
@@ -179,4 +179,35 @@ fn old_voters_tell_a_candidate_of_a_witness_that_it_has_not_heard() {
     world.start(4);
     world.settle();
     assert!(world.has_applied(3, decision) && !has_alarm(&world));
+}
+
+/// The history that is given up is the longer one, and may have the later term too.
+#[test]
+fn a_machine_forgets_a_lost_history_once_its_broker_has_joined_the_other_without_a_vote() {
+    let decide: fn(&mut World) = |world| (0..40).for_each(|_| _ = world.commit(vec![]));
+    let after_blackouts: fn(&mut World) = |world| {
+        for _ in 0..6 {
+            (0..6).for_each(|n| world.cut_power(n));
+            world.start_all();
+            world.settle();
+        }
+        (0..40).for_each(|_| _ = world.commit(vec![]));
+    };
+    for meanwhile in [decide, after_blackouts] {
+        let (mut world, _, copies) = go_down(1, true, meanwhile);
+        (0..4).for_each(|n| world.machines[n].disk.discard_memo());
+        world.ledger = Default::default();
+        world.ledger.may_have_gone_back = true;
+        restore(&mut world, 4, copies);
+        world.settle();
+        world.move_voters(&[0, 1, 2]);
+        world.restart_with(4, MemoryDisk::new());
+        world.settle();
+        world.run(ms(1500));
+        let raised = world.quorum(0).image().losses().raised;
+        (0..5).for_each(|n| world.crash(n));
+        (0..5).for_each(|n| world.start(n));
+        world.settle();
+        assert_eq!(world.quorum(0).image().losses().raised, raised);
+    }
 }
