@@ -51,6 +51,8 @@ pub struct Writer {
     started: Ticket,
     finished: Ticket,
     running_since: Option<Moment>,
+    /// The last job that was started changes nothing but `witnessed`, on which no promise rests.
+    is_advisory: bool,
     /// A job that found the disk full, and when to try it again.
     refused: Option<(Job, Moment)>,
     full: bool,
@@ -71,6 +73,7 @@ impl Writer {
             started: Ticket(0),
             finished: Ticket(0),
             running_since: None,
+            is_advisory: false,
             refused: None,
             full: false,
             reserve: Reserve::default(),
@@ -95,9 +98,9 @@ impl Writer {
         (self.identity.witnessed, self.witnessed_changed) = (witnessed, true);
     }
 
-    /// Has the identity written again as it is, unless a job is running anyway.
+    /// Has the identity written again as it is, unless a job that counts is running anyway.
     pub fn probe(&mut self) {
-        self.identity_changed |= self.running_since.is_none();
+        self.identity_changed |= self.running_since.is_none() || self.is_advisory;
     }
 
     /// The term or the vote has changed, or entries were put in after some index.
@@ -127,8 +130,10 @@ impl Writer {
         self.finished > Ticket(0)
     }
 
+    /// An advisory job counts only while something else waits behind it.
     pub fn stalled_for(&self, now: Moment) -> Duration {
-        self.running_since.map_or(Duration::ZERO, |since| now - since)
+        let is_awaited = !self.is_advisory || self.identity_changed || self.need != Need::Nothing;
+        self.running_since.filter(|_| is_awaited).map_or(Duration::ZERO, |since| now - since)
     }
 
     pub fn is_full(&self) -> bool {
@@ -161,6 +166,7 @@ impl Writer {
                 return None;
             }
             self.started.0 += 1;
+            self.is_advisory = log.is_none() && !identity_changed;
             let reserve_bytes = if log.is_some() { self.reserve_bytes() } else { IDENTITY_RESERVE_BYTES };
             let (identity, reserve) = (self.identity.clone(), self.reserve.clone());
             Job(Box::new(Writes {
@@ -235,6 +241,14 @@ impl Writer {
             }
             Err(Failure::Full) => {
                 self.refused = Some((done.job, now + RETRY_WHEN_FULL));
+                Ok(None)
+            }
+            // No file is in doubt. The draft takes the identity's name only once it is synced, and each try writes it anew.
+            Err(Failure::Broken(error)) if self.is_advisory => {
+                tracing::warn!(
+                    "the metadata disk failed while noting the newest decision ({error}); repair or replace it"
+                );
+                self.finished = self.started;
                 Ok(None)
             }
             Err(Failure::Broken(error)) => Err(format!(

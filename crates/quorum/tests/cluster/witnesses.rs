@@ -211,3 +211,36 @@ fn a_machine_forgets_a_lost_history_once_its_broker_has_joined_the_other_without
         assert_eq!(world.quorum(0).image().losses().raised, raised);
     }
 }
+
+#[test]
+fn a_hung_disk_is_no_stall_while_only_the_word_of_a_witness_waits_for_it() {
+    let mut world = World::formed(1, 4, 3);
+    world.run(ms(1500));
+    world.machines[3].disk_hung_until = world.now + ms(60_000);
+    world.commit(vec![]);
+    world.run(ms(10_000));
+    assert!(world.machines[3].process.as_ref().unwrap().job.is_some());
+    assert_eq!(world.quorum(3).stalled_for(world.now), ms(0));
+    world.with(3, |process, _| process.quorum.probe_disk());
+    assert!(world.quorum(3).stalled_for(world.now) > ms(5000));
+}
+
+#[test]
+fn a_witness_that_cannot_write_its_word_down_goes_on_and_its_folder_stays_sound() {
+    for failing in 0..16 {
+        let mut world = World::formed(1, 4, 3);
+        world.run(ms(1500));
+        let calls = world.machines[3].disk.calls();
+        world.machines[3].disk.fail_calls(calls + failing..u64::MAX);
+        for _ in 0..2 {
+            world.commit(vec![]);
+            world.run(ms(1500));
+        }
+        assert_eq!(world.machines[3].last_words, None);
+        world.machines[3].disk.fail_calls(0..0);
+        world.cut_power(3);
+        world.start(3);
+        assert_eq!(world.quorum(3).cluster(), world.quorum(0).cluster());
+        world.settle();
+    }
+}
