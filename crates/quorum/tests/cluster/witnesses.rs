@@ -1,6 +1,6 @@
 //! More voters go back than are allowed for, and somebody else remembers how far the log had got.
 
-use shoal_disk::MemoryDisk;
+use shoal_disk::{Disk, MemoryDisk};
 
 use crate::world::{World, ms};
 
@@ -159,4 +159,88 @@ fn former_voters_and_empty_disks_wait_if_a_broker_without_a_vote_remembers_more(
     world.start(4);
     world.settle();
     assert!(world.has_applied(0, decision));
+}
+
+/// A witness calls voters at random, so it may miss the one that comes last.
+#[test]
+fn old_voters_tell_a_candidate_of_a_witness_that_it_has_not_heard() {
+    let (mut world, decision, mut copies) = go_down(1, false, |_| {});
+    let fourth = copies.remove(3);
+    restore(&mut world, 3, copies);
+    world.start(5);
+    world.run(ms(5000));
+    world.cuts.extend([(5, 3), (3, 5)]);
+    world.restart_with(3, fourth);
+    world.run(ms(20_000));
+    assert_eq!(world.leader(), None, "the metadata has gone back");
+    let advice = world.quorum(3).waiting_for().unwrap();
+    assert!(advice.contains("because broker 5 knows that it was committed"), "{advice}");
+    world.cuts.clear();
+    world.start(4);
+    world.settle();
+    assert!(world.has_applied(3, decision) && !has_alarm(&world));
+}
+
+/// The history that is given up is the longer one, and may have the later term too.
+#[test]
+fn a_machine_forgets_a_lost_history_once_its_broker_has_joined_the_other_without_a_vote() {
+    let decide: fn(&mut World) = |world| (0..40).for_each(|_| _ = world.commit(vec![]));
+    let after_blackouts: fn(&mut World) = |world| {
+        for _ in 0..6 {
+            (0..6).for_each(|n| world.cut_power(n));
+            world.start_all();
+            world.settle();
+        }
+        (0..40).for_each(|_| _ = world.commit(vec![]));
+    };
+    for meanwhile in [decide, after_blackouts] {
+        let (mut world, _, copies) = go_down(1, true, meanwhile);
+        (0..4).for_each(|n| world.machines[n].disk.discard_memo());
+        world.ledger = Default::default();
+        world.ledger.may_have_gone_back = true;
+        restore(&mut world, 4, copies);
+        world.settle();
+        world.move_voters(&[0, 1, 2]);
+        world.restart_with(4, MemoryDisk::new());
+        world.settle();
+        world.run(ms(1500));
+        let raised = world.quorum(0).image().losses().raised;
+        (0..5).for_each(|n| world.crash(n));
+        (0..5).for_each(|n| world.start(n));
+        world.settle();
+        assert_eq!(world.quorum(0).image().losses().raised, raised);
+    }
+}
+
+#[test]
+fn a_hung_disk_is_no_stall_while_only_the_word_of_a_witness_waits_for_it() {
+    let mut world = World::formed(1, 4, 3);
+    world.run(ms(1500));
+    world.machines[3].disk_hung_until = world.now + ms(60_000);
+    world.commit(vec![]);
+    world.run(ms(10_000));
+    assert!(world.machines[3].process.as_ref().unwrap().job.is_some());
+    assert_eq!(world.quorum(3).stalled_for(world.now), ms(0));
+    world.with(3, |process, _| process.quorum.probe_disk());
+    assert!(world.quorum(3).stalled_for(world.now) > ms(5000));
+}
+
+#[test]
+fn a_witness_that_cannot_write_its_word_down_goes_on_and_its_folder_stays_sound() {
+    for failing in 0..16 {
+        let mut world = World::formed(1, 4, 3);
+        world.run(ms(1500));
+        let calls = world.machines[3].disk.calls();
+        world.machines[3].disk.fail_calls(calls + failing..u64::MAX);
+        for _ in 0..2 {
+            world.commit(vec![]);
+            world.run(ms(1500));
+        }
+        assert_eq!(world.machines[3].last_words, None);
+        world.machines[3].disk.fail_calls(0..0);
+        world.cut_power(3);
+        world.start(3);
+        assert_eq!(world.quorum(3).cluster(), world.quorum(0).cluster());
+        world.settle();
+    }
 }
