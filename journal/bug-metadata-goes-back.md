@@ -38,7 +38,7 @@ The tests are in `crates/quorum/tests/cluster/witnesses.rs`, and the script `a_s
 `other-history-is-followed` and `old-voters-begin-the-same-term` was seen to fail some of the first.
 On real processes, the cases `overwritten-voters-outvote` and `old-voters-ignore-a-witness` each lost 100 of 100 records before, and hold. With a reboot and no sixth broker, the same story still loses them all.
 
-**The cost.** A broker without a vote replaces its identity file, with two syncs, at most once a second while there are decisions. Terms leap after a blackout. The identity, the memo and two messages have a new field at their ends, which older brokers skip.
+**The cost.** A broker without a vote replaces its identity file, with two syncs, at most once a second while there are decisions. Terms leap after a blackout. The identity, the memo and three messages have a new field at their ends, which older brokers skip.
 
 **Its limits.** A witness does not know the decisions of its last second, and a memo does not know the last one. The alarm needs the witness's call to reach a leader that still has that index in memory, which is about 1,000 entries.
 Unlike a take-over, it skips no leader epochs and no indexes. So a witness of the lost history that stays down, and returns just during a later blackout that a voter does not survive, makes that election wait for `--take-over`. A broker without a vote that ran all along on the lost history serves by it until it is restarted or is sent a snapshot.
@@ -46,10 +46,10 @@ Unlike a take-over, it skips no leader epochs and no indexes. So a witness of th
 **What an independent check found by reading.** Each test named here is in `witnesses.rs`, and was seen to fail without its fix.
 
 - **A candidate could miss the only witness,** which calls voters at random, and win with the votes of those that had heard it. Now a restarted voter whose log ends before such an entry names the witness and the index in every Raft message,
-  so no vote comes without that word. It stops once it is trusted or its log reaches that far, as after a take-over, and such hearsay raises no alarm. The cost is one more field at the end of those messages, which older brokers skip.
+  so no vote comes without that word. It stops once it is trusted or its log reaches that far, as after a take-over, and such hearsay raises no alarm.
   The test is `old_voters_tell_a_candidate_of_a_witness_that_it_has_not_heard`.
 - **A memo outlived the history that it named.** A voter of an abandoned history that was wiped, and joined again without a vote, raised the alarm anew after each restart, since only a write of the log replaced its memo. Now the job that writes its word
-  beside the identity corrects a memo that names more. Preferring the later term would not do, since the abandoned history may have it. A broker that restarts within a second of registering still repeats the alarm.
+  beside the identity corrects a memo that names more. Preferring the later term was tried, and failed the test, since the abandoned history may have it. A broker that restarts within a second of registering still repeats the alarm.
   The test is `a_machine_forgets_a_lost_history_once_its_broker_has_joined_the_other_without_a_vote`.
 - **The witness's write could demote or stop a broker without a vote,** if its metadata disk hung or failed. Now a job that changes nothing else is no stall until other work waits behind it, and its failure is a warning, after which the next decision tries again.
   The old identity or the new one stays whole, since a draft is renamed only once it is synced. The cost is that such a witness may remember less after a restart. The tests are `a_hung_disk_is_no_stall_while_only_the_word_of_a_witness_waits_for_it`

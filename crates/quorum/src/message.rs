@@ -126,7 +126,7 @@ pub struct RaftMessage {
     pub past: Box<Past>,
     /// Who knows of a committed entry beyond the sender's log, and its index. So no vote comes without that word.
     #[serde(deserialize_with = "or_default")]
-    pub unmet_witness: Option<(BrokerId, u64)>,
+    pub unmet_witness: Option<Box<(BrokerId, u64)>>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -158,7 +158,7 @@ impl Message {
             Body::Committed(run) | Body::Tail(run) => fits(run, self.news.term),
             Body::Raft(RaftMessage { term, rpc, unmet_witness, .. }) => {
                 (1..LARGEST_COUNT).contains(term)
-                    && unmet_witness.is_none_or(|(_, index)| index < LARGEST_COUNT)
+                    && unmet_witness.as_deref().is_none_or(|(_, index)| *index < LARGEST_COUNT)
                     && match rpc {
                         Rpc::Append { run, .. } => fits(run, *term),
                         Rpc::AppendRefused { hint, .. } => hint.index < LARGEST_COUNT,

@@ -239,7 +239,7 @@ impl Consensus {
     /// Call `hear` first. Returns false if the sender is mistaken about who we are, and should be told.
     pub fn handle(&mut self, now: Moment, from: Sender, message: RaftMessage) -> bool {
         let RaftMessage { to, trusted, blank, willing, term, rpc, past, unmet_witness } = message;
-        if let Some((who, index)) = unmet_witness {
+        if let Some(&(who, index)) = unmet_witness.as_deref() {
             self.note_witness(who, index);
         }
         let for_this_run = to == Some(self.me.incarnation) || matches!(rpc, Rpc::AskVote { .. });
@@ -408,7 +408,7 @@ impl Consensus {
             term: message.term,
             rpc,
             past: self.past.clone().into(),
-            unmet_witness: self.unmet_witness(),
+            unmet_witness: self.unmet_witness().map(Box::new),
         };
         self.outbox.push((ticket, to, ours));
     }
