@@ -59,3 +59,5 @@ Unlike a take-over, it skips no leader epochs and no indexes. So a witness of th
 The four have the same disks, no memory and the same silence in both. They must come back by themselves in the first, and must not in the second.
 
 An independent check restored all five voters after three blackouts, with the other brokers restarted beside them or 20 s late, and got the alarm each time. With the others still running, they handed the lost entries back. It found no break, and mixed clusters of this build and the last held on real processes.
+
+An independent check read the voters' passing on of a witness's word, the correction of memos, and the writes that only advise, and found no fault in them.

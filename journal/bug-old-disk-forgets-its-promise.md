@@ -16,3 +16,6 @@ The controller's `a_winner_is_bound_to_compact_as_far_as_any_other_had_promised`
 **An attempt that failed.** The report first said how far tombstones had begun to age, which differs from the winner's promise only beside an old disk. But a crash may forget that, and the script and the seed still failed.
 
 **The cost.** A longer log that wins beside a further promise refuses reads from before that offset until it has compacted, also where no disk is old. Reports and lineages have one more field. An override hears no promises.
+
+**What an independent check found,** by reading. It found no lost or uncommitted record. A second fault of a disk undoes the fix: the winner crashes before it has synced the promise, and the replica that had made it returns blank or yields for damage.
+That is beyond the one forgetful disk that is promised, and was not mended.

@@ -180,3 +180,4 @@ last commit was not met. About one seed in 10,000 failed, each for a new reason,
 | `806633e` | 78030000..78100000 | Eleven, none of them mended. 78031588 looks like 78019261. Three are [a thread that spins](bug-spin-after-a-flood.md), and four are [stalls and an address](bug-rare-seeds-stall.md). 78071396, 78077536 and 78093025 raise [an alarm though nothing was lost](bug-false-loss-alarms.md), and were not traced. So 15 of 100,000 seeds fail. |
 | `eaaf552` | 91000000..91037500 | Four. 91003366 is [a timestamp that stood still](bug-timestamps-stand-still.md), and 91036501 [a false alarm](bug-false-loss-alarms.md). 91021478 and 91032761 are [explained above](#the-rest-of-100000). |
 | Four working trees after `eaaf552`, with other changes merged in between | About 20,000 in all, from 92000000, 93000000, 94000000 and 95000000 | Five: 92003643, 93001456, 94001417, 95001393 and 95002924, [listed above](#the-rest-of-100000). No sweep of 100,000 has passed. |
+| `d8360cb` | 96000000..96027500 | 96003083, [an old disk that forgot its promise](bug-old-disk-forgets-its-promise.md), which is mended |

@@ -699,7 +699,7 @@ An independent check read both changes, and found every demand and limit as it w
 | `deletion::an_old_delete_records_holds_for_a_restored_disk…` no longer tries a disk that nobody notices. | `cleanup::an_old_deletion_holds_for_a_restored_disk_that_nobody_notices…`, with no operator | The same |
 | `heal` sets right the clocks that are behind together (`check-heals-clocks`). | `open_bugs::clocks_behind_together` is expected to fail for what that hides. | The seeds still do not show it. |
 
-The two excuses of `has_successor` stay as they were. One change is **a little weaker,** and has had no independent check: some disasters now [force a leader on purpose](steady-tests.md#marks-and-scripts-when-the-dice-change), so fewer demand that what survives is served.
+The two excuses of `has_successor` stay as they were. One change is **weaker in what it covers,** says an independent check, by reading: some disasters now [force a leader on purpose](steady-tests.md#marks-and-scripts-when-the-dice-change). The checks are the same, but of the disasters with blank logs on four or more brokers, 40% demand that what survives is served, where 80% did.
 
 ## Changes that an independent check found unlisted
 
