@@ -51,9 +51,10 @@ Unlike a take-over, it skips no leader epochs and no indexes. So a witness of th
 - **A memo outlived the history that it named.** A voter of an abandoned history that was wiped, and joined again without a vote, raised the alarm anew after each restart, since only a write of the log replaced its memo. Now the job that writes its word
   beside the identity corrects a memo that names more. Preferring the later term was tried, and failed the test, since the abandoned history may have it. A broker that restarts within a second of registering still repeats the alarm.
   The test is `a_machine_forgets_a_lost_history_once_its_broker_has_joined_the_other_without_a_vote`.
-- **The witness's write could demote or stop a broker without a vote,** if its metadata disk hung or failed. Now a job that changes nothing else is no stall until other work waits behind it, and its failure is a warning, after which the next decision tries again.
-  The old identity or the new one stays whole, since a draft is renamed only once it is synced. The cost is that such a witness may remember less after a restart. The tests are `a_hung_disk_is_no_stall_while_only_the_word_of_a_witness_waits_for_it`
-  and `a_witness_that_cannot_write_its_word_down_goes_on_and_its_folder_stays_sound`.
+- **The witness's write could demote or stop a broker without a vote,** if its metadata disk hung or failed. Now the failure of a job that changes nothing else is a warning, after which the next decision tries again.
+  The old identity or the new one stays whole, since a draft is renamed only once it is synced. The cost is that such a witness may remember less after a restart. The test is `a_witness_that_cannot_write_its_word_down_goes_on_and_its_folder_stays_sound`.
+  We also tried to count no stall for such a job. Seeds 97007666, 97011913, 97014308 and 97019306 at `7c0a39f4` then kept a leader whose disk hung, against the fourth promise, so that was undone and its test now demands the stall.
+  A hung metadata disk therefore demotes a broker without a vote too.
 
 **No fix is possible for the rest.** Let the power fail at some moment, and neither the fifth voter nor any other broker return. Or let the cluster decide something more, and four machines then be put back, block for block, to that moment.
 The four have the same disks, no memory and the same silence in both. They must come back by themselves in the first, and must not in the second.

@@ -98,9 +98,9 @@ impl Writer {
         (self.identity.witnessed, self.witnessed_changed) = (witnessed, true);
     }
 
-    /// Has the identity written again as it is, unless a job that counts is running anyway.
+    /// Has the identity written again as it is, unless a job is running anyway.
     pub fn probe(&mut self) {
-        self.identity_changed |= self.running_since.is_none() || self.is_advisory;
+        self.identity_changed |= self.running_since.is_none();
     }
 
     /// The term or the vote has changed, or entries were put in after some index.
@@ -130,10 +130,8 @@ impl Writer {
         self.finished > Ticket(0)
     }
 
-    /// An advisory job counts only while something else waits behind it.
     pub fn stalled_for(&self, now: Moment) -> Duration {
-        let is_awaited = !self.is_advisory || self.identity_changed || self.need != Need::Nothing;
-        self.running_since.filter(|_| is_awaited).map_or(Duration::ZERO, |since| now - since)
+        self.running_since.map_or(Duration::ZERO, |since| now - since)
     }
 
     pub fn is_full(&self) -> bool {

@@ -213,15 +213,13 @@ fn a_machine_forgets_a_lost_history_once_its_broker_has_joined_the_other_without
 }
 
 #[test]
-fn a_hung_disk_is_no_stall_while_only_the_word_of_a_witness_waits_for_it() {
+fn a_hung_disk_is_a_stall_though_only_the_word_of_a_witness_waits_for_it() {
     let mut world = World::formed(1, 4, 3);
     world.run(ms(1500));
     world.machines[3].disk_hung_until = world.now + ms(60_000);
     world.commit(vec![]);
     world.run(ms(10_000));
     assert!(world.machines[3].process.as_ref().unwrap().job.is_some());
-    assert_eq!(world.quorum(3).stalled_for(world.now), ms(0));
-    world.with(3, |process, _| process.quorum.probe_disk());
     assert!(world.quorum(3).stalled_for(world.now) > ms(5000));
 }
 
