@@ -97,13 +97,13 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [two-waits-add-up](bug-two-waits-add-up.md), [udp-blocked](bug-udp-blocked.md), [upgrade-never-run](bug-upgrade-never-run.md),
   [woken-broker-says-ready](bug-woken-broker-says-ready.md), [young-gap](bug-young-gap.md).
 
-## Partly fixed (29)
+## Partly fixed (30)
 
 - **Lost data:** [clocks-wrong-together](bug-clocks-wrong-together.md), [metadata-goes-back](bug-metadata-goes-back.md),
   [old-voters-come-back](bug-old-voters-come-back.md), [reverted-machine-stays-trusted](bug-reverted-machine-stays-trusted.md),
   [two-old-disks-outvote](bug-two-old-disks-outvote.md), [unseen-damage-is-a-second-disk](bug-unseen-damage-is-a-second-disk.md).
-- **Wrong answers:** [false-loss-alarms](bug-false-loss-alarms.md), [given-up-record-returns](bug-given-up-record-returns.md),
-  [lease-outlasts-a-suspension](bug-lease-outlasts-a-suspension.md).
+- **Wrong answers:** [abandoned-commit](bug-abandoned-commit.md), [false-loss-alarms](bug-false-loss-alarms.md),
+  [given-up-record-returns](bug-given-up-record-returns.md), [lease-outlasts-a-suspension](bug-lease-outlasts-a-suspension.md).
 - **Crashes and hangs:** [full-cluster-stays-full](bug-full-cluster-stays-full.md), [full-restart-hides-the-tail](bug-full-restart-hides-the-tail.md),
   [lost-record-strands-new-copies](bug-lost-record-strands-new-copies.md), [slow-voters-demote-nobody](bug-slow-voters-demote-nobody.md),
   [stuck-thread-cannot-refuse](bug-stuck-thread-cannot-refuse.md).

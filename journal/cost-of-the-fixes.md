@@ -60,3 +60,12 @@ These runs did take turns. The host was short of CPU during the last two of `8dc
 | `rack-loss-stock` | The writes' p99, in ms | 44, 59, 59 | 49, 105, 111 |
 | | The longest wait, in ms | 703, 832, 724 | 520, 905, 1,109 |
 | | Until new leaders, in s | 0.27, 0.25, 0.28 | 0.24, 0.27, 0.24 |
+
+## After the rule for droughts
+
+A leader now [resigns if its writes stay overdue](bug-slow-and-lossy-leader.md), so the calm workloads were run again, three times each at `0b536c85`, and not in turn with another commit. No leader moved, no write failed, and in `hiccups` no copy left an in-sync set.
+
+| | The writes' median, in ms | The writes' p99, in ms | CPU a message, in µs |
+|---|--:|--:|--:|
+| `stalls` | 17.4, 22.0, 17.3 | 2,048, 2,017, 1,962 | 103, 103, 99 |
+| `hiccups` | 15.8, 17.1, 15.6 | 65, 74, 58 | 112, 112, 109 |

@@ -56,8 +56,9 @@ These are the runs of `.ci/run` itself, each from a fresh clone:
 | `8dca57b` | Beside cases and builds | Passed, in 799 s. A third run was ended at its start. |
 | `eaaf552` | Beside one storm | Passed, in 784 s |
 | `eaaf552` | Quiet | Passed, in 768 s |
+| `7c0a39f4` | Beside two storms, two audits and 16 threads of seeds | Passed, in 1,026 s |
 
-So the suite has passed beside other work, but not yet five times out of five. Five more runs were in a kept checkout, while fixes were being merged:
+So the suite has passed beside other work, but not yet five times out of five. More runs were made while fixes were being merged, most of them in a kept checkout:
 
 | Commit | Verdict |
 |---|---|
@@ -65,6 +66,10 @@ So the suite has passed beside other work, but not yet five times out of five. F
 | With the first fixes, at a load of up to 385 | **Failed:** four seeds, two expected texts, eight fault tests and a login, [below](#the-rig-starved-its-own-brokers). It was ended early. |
 | `04dfcf1`, with a higher priority | **Failed:** an expected text, and the memory that a new topic takes. Both were mended in the brokers. |
 | `228b258`, with a higher priority | **Failed:** the same two, and a planted bug that no longer applied |
+| `eaaf552`, from a fresh clone, at a load of up to 518 | **Failed:** six tests with limits of time |
+| `15fb06d`, at a load of over 100 | **Failed:** three of `stock_clients`, whose binary lay in a folder that they hide; the making of a topic timed out; and `load::a_broker_that_leads_all…`, whose busy broker was found to lag. It was ended early. |
+| After `4dfaef2`, at a load of about 170 | **Failed:** `losses::a_copy_that_was_rebuilt_elsewhere…`, which was replaced; `useless::when_every_disk_crawls…`, by a new rule that was mended; two pinned seeds; and one franz-go producer waited 10.02 s, probably by [unlisted-client-waits](bug-unlisted-client-waits.md). |
+| After `d8360cb`, beside builds and seeds | **Failed:** the first two of those again, before their fixes, and `load::a_broker_that_leads_all…`, whose busy broker lagged again. **Nothing was changed for that one,** so it can still fail on saturated cores. |
 
 ## A starved run
 

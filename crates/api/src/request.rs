@@ -118,6 +118,11 @@ impl Request {
         self.handler.is_awaited_write()
     }
 
+    /// Whether it commits offsets. If its client has gone, that may have committed later ones since, so it must be dropped.
+    pub fn is_commit(&self) -> bool {
+        self.header.key == ApiKey::OffsetCommit
+    }
+
     /// Whether it is an operator's request that waits for the controller. If its client has gone, it must be dropped.
     pub fn awaits_echo(&self) -> bool {
         self.echo_need != EchoNeed::None

@@ -114,7 +114,8 @@ impl<S: Socket> Connection<S> {
 
     /// Whether the client has hung up on what must not be carried out without it, or cannot be answered.
     pub fn has_given_up(&self) -> bool {
-        self.socket.has_hung_up() && (self.socket.is_broken() || self.awaits_writes)
+        let commits_next = matches!(&self.next, Some(Ok(Incoming::Request(request))) if request.is_commit());
+        self.socket.has_hung_up() && (self.socket.is_broken() || self.awaits_writes || commits_next)
     }
 
     /// Whether the client has just hung up on a request. One that only closes its own half still gets an answer that
