@@ -23,7 +23,7 @@ const LARGE_ANSWER_BYTES: usize = 32 << 10;
 /// Kafka's name for the user of a client that does not authenticate.
 const ANONYMOUS: &str = "ANONYMOUS";
 
-/// Chosen by the driver, and never used twice.
+/// Chosen by the driver, and never used twice. A later connection has a higher one.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct ConnectionId(pub u64);
 

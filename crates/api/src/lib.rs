@@ -134,6 +134,7 @@ impl Api {
     pub fn handle_connected(&mut self, now: Now, connection: ConnectionId, origin: Origin) {
         let rights = self.logins.greet(now, connection, &origin);
         self.connections.open(connection, origin, rights);
+        self.groups.coordinator.handle_connected(connection.0);
     }
 
     pub fn handle_gone(&mut self, connection: ConnectionId) {

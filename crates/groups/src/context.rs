@@ -22,6 +22,8 @@ pub struct World<'a> {
     pub image: &'a Image,
     /// Grows when a topic is created, grown or deleted, and when an ACL changes.
     pub topics_version: u64,
+    /// Higher than the number of any connection that has been opened.
+    pub next_connection: u64,
     pub rng: &'a mut SmallRng,
     pub room: &'a mut Room,
 }
@@ -32,11 +34,22 @@ impl<'a> World<'a> {
         replicas: &Replicas,
         image: &'a Image,
         topics_version: u64,
+        next_connection: u64,
         rng: &'a mut SmallRng,
         room: &'a mut Room,
     ) -> Self {
         let (time, confirmed_time) = (replicas.timekeeper().time(now), replicas.confirmed_time());
-        Self { now, time, confirmed_time, wants_time_confirmed: false, image, topics_version, rng, room }
+        Self {
+            now,
+            time,
+            confirmed_time,
+            wants_time_confirmed: false,
+            image,
+            topics_version,
+            next_connection,
+            rng,
+            room,
+        }
     }
 }
 

@@ -6,13 +6,16 @@ use std::time::Duration;
 
 use rand::SeedableRng;
 use rand::rngs::SmallRng;
-use shoal_base::{Moment, Now, Offset, PartitionId, Threshold, earliest, mark, threshold};
+use shoal_base::{
+    Batch, LeaderEpoch, Moment, Now, Offset, PartitionId, Threshold, earliest, mark, threshold,
+};
 use shoal_metadata::{Delta, Image};
 use shoal_replication::{Replicas, Waiter};
 
 use crate::context::World;
 use crate::early_commits::EarlyCommits;
 use crate::held::Held;
+use crate::late_commits::Fence;
 use crate::limits::{LONGEST_ID, Room};
 use crate::shard::Shard;
 use crate::topic::PARTITIONS;
@@ -31,10 +34,22 @@ const _: () = assert!(PARTITIONS <= 256);
 /// A partition of the topic that we lead.
 struct Seat {
     id: PartitionId,
+    epoch: LeaderEpoch,
+    /// The last term in which we led it before, in this run.
+    former: Option<FormerTerm>,
+    /// The first connection that was opened after all that is being loaded had been written.
+    first_connection: u64,
     stage: Stage,
     shard: Shard,
     held: Held,
     early_commits: EarlyCommits,
+}
+
+/// The connections of that time may still hold commits that were meant for it.
+#[derive(Clone, Copy)]
+struct FormerTerm {
+    epoch: LeaderEpoch,
+    next_connection: u64,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -52,6 +67,8 @@ enum Stage {
 
 pub struct Coordinator {
     seats: BTreeMap<u32, Seat>,
+    former_terms: BTreeMap<PartitionId, FormerTerm>,
+    next_connection: u64,
     answers: VecDeque<(Ticket, Outcome)>,
     topics_version: u64,
     rng: SmallRng,
@@ -68,6 +85,8 @@ impl Coordinator {
         let (seats, answers, rng) = (BTreeMap::new(), VecDeque::new(), SmallRng::seed_from_u64(seed));
         Self {
             seats,
+            former_terms: BTreeMap::new(),
+            next_connection: 0,
             answers,
             topics_version: 0,
             rng,
@@ -96,7 +115,15 @@ impl Coordinator {
             Some(seat) => seat.serving(replicas),
             None => Err(Refusal::NotCoordinator),
         };
-        let world = &mut World::new(now, replicas, image, self.topics_version, &mut self.rng, &mut self.room);
+        let world = &mut World::new(
+            now,
+            replicas,
+            image,
+            self.topics_version,
+            self.next_connection,
+            &mut self.rng,
+            &mut self.room,
+        );
         match shard {
             Ok(shard) => shard.handle(world, asked),
             Err(refusal) => {
@@ -129,15 +156,23 @@ impl Coordinator {
         self.answers.pop_front()
     }
 
+    pub fn handle_connected(&mut self, connection: u64) {
+        self.next_connection = self.next_connection.max(connection + 1);
+    }
+
     pub fn handle_image(&mut self, image: &Image, delta: &Delta) {
         self.room.set_users(image.access().most_users());
         self.topics_version += u64::from(delta.everything || delta.acls || !delta.topics.is_empty());
     }
 
     pub fn handle_elected(&mut self, image: &Image, id: PartitionId) {
-        if image.topic(id.topic).is_some_and(|topic| topic.name == TOPIC) {
+        if image.topic(id.topic).is_some_and(|topic| topic.name == TOPIC)
+            && let Some(partition) = image.partition(id)
+        {
+            let (epoch, former) = (partition.epoch, self.former_terms.remove(&id));
+            let (first_connection, early_commits) = (self.next_connection, EarlyCommits::default());
             let (stage, shard, held) = (Stage::Loading { next: 0 }, Shard::default(), Held::default());
-            let seat = Seat { id, stage, shard, held, early_commits: EarlyCommits::default() };
+            let seat = Seat { id, epoch, former, first_connection, stage, shard, held, early_commits };
             if let Some(mut earlier) = self.seats.insert(id.index, seat) {
                 earlier.clear(&mut self.room, &mut self.answers);
             }
@@ -148,6 +183,8 @@ impl Coordinator {
     pub fn handle_deposed(&mut self, id: PartitionId) {
         if let Some(seat) = self.seats.get_mut(&id.index).filter(|seat| seat.id == id) {
             seat.clear(&mut self.room, &mut self.answers);
+            self.former_terms
+                .insert(id, FormerTerm { epoch: seat.epoch, next_connection: self.next_connection });
             self.seats.remove(&id.index);
             self.busy = true;
         }
@@ -164,7 +201,7 @@ impl Coordinator {
         if succeeded {
             seat.held.open(waiter, &mut self.answers);
         } else {
-            seat.start_over(now, replicas, &mut self.room, &mut self.answers);
+            seat.start_over(now, replicas, self.next_connection, &mut self.room, &mut self.answers);
             self.busy = true;
         }
     }
@@ -175,7 +212,15 @@ impl Coordinator {
             return;
         }
         let (image, mut allowance) = (&replicas.image().clone(), LOAD_BYTES.get());
-        let world = &mut World::new(now, replicas, image, self.topics_version, &mut self.rng, &mut self.room);
+        let world = &mut World::new(
+            now,
+            replicas,
+            image,
+            self.topics_version,
+            self.next_connection,
+            &mut self.rng,
+            &mut self.room,
+        );
         for seat in self.seats.values_mut() {
             seat.load(world, replicas, &mut allowance);
             while let Some(ticket) = seat.early_commits.take_overdue(now.at) {
@@ -188,7 +233,7 @@ impl Coordinator {
                 }
                 seat.shard.run_timers(world);
                 if seat.write(now, replicas, &mut self.serial).is_err() {
-                    seat.start_over(now, replicas, world.room, &mut self.answers);
+                    seat.start_over(now, replicas, world.next_connection, world.room, &mut self.answers);
                 }
             }
         }
@@ -239,7 +284,8 @@ impl Seat {
             let next = batches.last().map_or(committed, |last| last.header().end_offset());
             self.stage = Stage::Loading { next };
             *allowance = allowance.saturating_sub(batches.iter().map(|batch| batch.len()).sum());
-            if batches.iter().try_for_each(|batch| self.shard.restore(batch)).is_none() {
+            if batches.iter().try_for_each(|batch| self.shard.restore(batch, self.fence_of(batch))).is_none()
+            {
                 tracing::error!(
                     "partition {} of {TOPIC} holds a record that this version cannot read",
                     self.id.index
@@ -247,6 +293,12 @@ impl Seat {
                 (self.stage, self.shard) = (Stage::Unreadable, Shard::default());
             }
         }
+    }
+
+    /// What was committed after our former term is later than all that was meant for that term.
+    fn fence_of(&self, batch: &Batch) -> Fence {
+        let overtaken = self.former.filter(|term| term.epoch < batch.header().leader_epoch());
+        Fence::new(overtaken.map_or(0, |term| term.next_connection), self.first_connection)
     }
 
     /// An append that commits shows that we still led, so only a turn without records needs a confirmation.
@@ -278,10 +330,12 @@ impl Seat {
         &mut self,
         now: Now,
         replicas: &Replicas,
+        next_connection: u64,
         room: &mut Room,
         answers: &mut VecDeque<(Ticket, Outcome)>,
     ) {
         self.clear(room, answers);
+        self.first_connection = next_connection;
         mark!("groups: a coordinator starts over");
         let mib = replicas.leading(self.id).map_or(0, |leading| leading.log.bytes() >> 20);
         self.stage = Stage::Resting { until: now.at + REST + REST_PER_MIB * mib.min(100) as u32 };

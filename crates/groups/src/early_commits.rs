@@ -31,7 +31,7 @@ impl EarlyCommits {
     /// Returns whether the question now waits here. If not, the caller must refuse it.
     pub fn keep(&mut self, now: Moment, asked: Asked<&str>) -> bool {
         let Asked { ticket, account, group, question } = asked;
-        let Question::Commit(_, positions) = &question else { return false };
+        let Question::Commit(.., positions) = &question else { return false };
         let has_room =
             self.waiting.len() < MOST_COMMITS && self.partitions + positions.len() <= MOST_PARTITIONS;
         if has_room {
@@ -49,7 +49,7 @@ impl EarlyCommits {
     /// Takes one that has waited for as long as it may.
     pub fn take_overdue(&mut self, now: Moment) -> Option<Ticket> {
         let overdue = self.waiting.pop_front_if(|commit| commit.until <= now)?.asked;
-        if let Question::Commit(_, positions) = &overdue.question {
+        if let Question::Commit(.., positions) = &overdue.question {
             self.partitions -= positions.len();
         }
         Some(overdue.ticket)

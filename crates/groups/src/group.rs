@@ -9,6 +9,7 @@ use shoal_base::{Account, Moment, TopicId, Undecodable, decode, or_default};
 use crate::classic::Classic;
 use crate::consumer::Consumer;
 use crate::context::{Context, World};
+use crate::late_commits::Fence;
 use crate::limits::{LONGEST_ID, MOST_MEMBERS};
 use crate::offsets::{Entry, Offsets};
 use crate::record::Key;
@@ -82,9 +83,9 @@ impl Group {
             Question::Leave(callers) => Ok(self.classic.leave(cx, &callers)),
             Question::Beat(_) if !self.classic.is_empty() => Err(Refusal::OtherKind),
             Question::Beat(beat) => self.consumer.beat(cx, beat),
-            Question::Commit(caller, positions) => {
+            Question::Commit(caller, sender, positions) => {
                 self.check_committer(cx, &caller, &positions.keys().copied().collect())?;
-                self.offsets.commit(cx, positions).map(|()| Answer::Done)
+                self.offsets.commit(cx, sender, positions).map(|()| Answer::Done)
             }
             Question::Offsets(caller, wanted) => {
                 if self.kind() == Kind::Consumer && caller.epoch.is_some() {
@@ -155,7 +156,7 @@ impl Group {
         }
     }
 
-    pub fn restore(&mut self, key: Key<'_>, value: Option<&[u8]>) -> Result<(), Undecodable> {
+    pub fn restore(&mut self, key: Key<'_>, value: Option<&[u8]>, fence: Fence) -> Result<(), Undecodable> {
         fn read<T: DeserializeOwned>(value: Option<&[u8]>) -> Result<Option<T>, Undecodable> {
             value.map(decode).transpose()
         }
@@ -167,7 +168,7 @@ impl Group {
             Key::Offset(id) => {
                 let entry: Option<Entry> = read(value)?;
                 self.restore_owner(entry.as_ref().map(|entry| entry.owner));
-                self.offsets.set(id, entry);
+                self.offsets.restore(id, entry, fence);
             }
             Key::Classic => self.classic.restore(read(value)?),
             Key::ClassicMember(id) => self.classic.restore_member(id, read(value)?),

@@ -19,6 +19,7 @@ mod early_commits;
 mod epoch;
 mod group;
 mod held;
+mod late_commits;
 mod limits;
 mod offsets;
 mod question;
@@ -34,6 +35,7 @@ pub use answer::{
 };
 pub use consumer::Assignor;
 pub use coordinator::Coordinator;
+pub use late_commits::Sender;
 pub use limits::LONGEST_NOTE;
 pub use question::{Asked, Beat, Caller, Client, Join, Partitions, Position, Question, Step, Sync, Ticket};
 pub use topic::{TOPIC, creation, home_of};

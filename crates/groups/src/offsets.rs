@@ -1,14 +1,16 @@
 //! One group's committed offsets.
 
+use std::cmp::Ordering;
 use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
-use shoal_base::{Account, PartitionId, or_default};
+use shoal_base::{Account, PartitionId, mark, or_default};
 
 use crate::context::Context;
+use crate::late_commits::Fence;
 use crate::record::Key;
 use crate::since::Since;
-use crate::{Committed, Partitions, Position, Refusal};
+use crate::{Committed, Partitions, Position, Refusal, Sender};
 
 #[derive(Serialize, Deserialize)]
 pub struct Entry {
@@ -17,6 +19,8 @@ pub struct Entry {
     /// Of the group.
     #[serde(deserialize_with = "or_default")]
     pub owner: Account,
+    #[serde(skip)]
+    fence: Fence,
 }
 
 #[derive(Default)]
@@ -34,7 +38,14 @@ impl Offsets {
         self.bytes
     }
 
-    pub fn commit(&mut self, cx: &mut Context, positions: Committed) -> Result<(), Refusal> {
+    pub fn commit(&mut self, cx: &mut Context, sender: Sender, positions: Committed) -> Result<(), Refusal> {
+        let is_refused = |(id, new)| {
+            self.entries.get(id).is_some_and(|old: &Entry| old.fence.refuses(sender, &old.position, new))
+        };
+        if positions.iter().any(is_refused) {
+            mark!("groups: a late commit is refused");
+            return Err(Refusal::Overtaken);
+        }
         let growth = positions.iter().map(|(id, position)| {
             weight(position).saturating_sub(self.entries.get(id).map_or(0, |old| weight(&old.position)))
         });
@@ -42,7 +53,11 @@ impl Offsets {
             return Err(Refusal::NoRoomForOffsets);
         }
         for (id, position) in positions {
-            let entry = Entry { position, committed: Since::new(cx.world.time), owner: cx.owner };
+            let old = self.entries.get(&id);
+            let step = old.map_or(Ordering::Greater, |old| position.offset.cmp(&old.position.offset));
+            let fence =
+                old.map(|old| old.fence).unwrap_or_default().after(sender, step, cx.world.next_connection);
+            let entry = Entry { position, committed: Since::new(cx.world.time), owner: cx.owner, fence };
             cx.save(Key::Offset(id), &entry);
             self.set(id, Some(entry));
         }
@@ -64,8 +79,12 @@ impl Offsets {
         }
     }
 
+    pub fn restore(&mut self, id: PartitionId, entry: Option<Entry>, fence: Fence) {
+        self.set(id, entry.map(|entry| Entry { fence, ..entry }));
+    }
+
     /// In memory only.
-    pub fn set(&mut self, id: PartitionId, entry: Option<Entry>) {
+    fn set(&mut self, id: PartitionId, entry: Option<Entry>) {
         self.bytes -= self.entries.remove(&id).map_or(0, |old| weight(&old.position));
         if let Some(entry) = entry {
             self.bytes += weight(&entry.position);

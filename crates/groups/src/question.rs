@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use shoal_base::{Account, Offset, PartitionId};
 use shoal_metadata::Caller as User;
 
-use crate::Assignor;
+use crate::{Assignor, Sender};
 
 /// The asker's own name for a question.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -35,7 +35,7 @@ pub enum Question {
     /// The whole of the consumer protocol (KIP-848), in which the coordinator assigns them.
     Beat(Beat),
 
-    Commit(Caller, BTreeMap<PartitionId, Position>),
+    Commit(Caller, Sender, BTreeMap<PartitionId, Position>),
     /// Of these partitions, or of all.
     Offsets(Caller, Option<Partitions>),
     DeleteOffsets(Partitions),

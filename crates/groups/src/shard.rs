@@ -9,6 +9,7 @@ use shoal_records::Records;
 
 use crate::context::{Context, Turn, World};
 use crate::group::Group;
+use crate::late_commits::Fence;
 use crate::limits::{GROUP_BYTES, Room, SHARD_BYTES};
 use crate::record::read_key;
 use crate::{Answer, Asked, Ticket};
@@ -32,11 +33,11 @@ pub struct Shard {
 
 impl Shard {
     /// Fails on a record that this version cannot read. Skipping it could bring back an older offset.
-    pub fn restore(&mut self, batch: &Batch) -> Option<()> {
+    pub fn restore(&mut self, batch: &Batch, fence: Fence) -> Option<()> {
         let mut records = Records::of(batch).ok()?;
         while let Some(record) = records.next_record().ok()? {
             let (name, key) = read_key(record.key?)?;
-            self.groups.entry(name.into()).or_default().restore(key, record.value).ok()?;
+            self.groups.entry(name.into()).or_default().restore(key, record.value, fence).ok()?;
         }
         Some(())
     }

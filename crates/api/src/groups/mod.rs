@@ -28,7 +28,7 @@ use crate::security::Rights;
 
 pub(crate) use inquiries::Inquiries;
 
-/// A request along with its client's name for itself, which a group keeps for people to see.
+/// A request along with its client's name for itself.
 pub(crate) struct Signed<R> {
     pub client: String,
     pub request: R,
@@ -90,7 +90,7 @@ fn name_of_state(state: State) -> &'static str {
 impl From<Refusal> for Failure {
     fn from(refusal: Refusal) -> Self {
         let code = match refusal {
-            Refusal::NotCoordinator => ErrorCode::NotCoordinator,
+            Refusal::NotCoordinator | Refusal::Overtaken => ErrorCode::NotCoordinator,
             Refusal::Loading | Refusal::Busy => ErrorCode::CoordinatorLoadInProgress,
             Refusal::InvalidGroupId => ErrorCode::InvalidGroupId,
             Refusal::UnknownGroup | Refusal::OtherKind => ErrorCode::GroupIdNotFound,

@@ -56,7 +56,8 @@ passed!(DescribeConfigsRequest, AlterConfigsRequest, IncrementalAlterConfigsRequ
 
 // These go through `Inquiries`, which lets no question reach a group without the right that it needs.
 passed!(Signed<JoinGroupRequest>, SyncGroupRequest, HeartbeatRequest, LeaveGroupRequest);
-passed!(Signed<ConsumerGroupHeartbeatRequest>, OffsetCommitRequest, OffsetFetchRequest, OffsetDeleteRequest);
+passed!(Signed<ConsumerGroupHeartbeatRequest>, Signed<OffsetCommitRequest>);
+passed!(OffsetFetchRequest, OffsetDeleteRequest);
 passed!(ListGroupsRequest, DescribeGroupsRequest, ConsumerGroupDescribeRequest, DeleteGroupsRequest);
 
 /// A request that needs one right on the cluster, and how it is refused.

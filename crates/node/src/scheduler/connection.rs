@@ -114,8 +114,16 @@ impl<S: Socket> Connection<S> {
 
     /// Whether the client has hung up on what must not be carried out without it, or cannot be answered.
     pub fn has_given_up(&self) -> bool {
-        let commits_next = matches!(&self.next, Some(Ok(Incoming::Request(request))) if request.is_commit());
-        self.socket.has_hung_up() && (self.socket.is_broken() || self.awaits_writes || commits_next)
+        self.socket.has_hung_up() && (self.socket.is_broken() || self.awaits_writes || self.commits_next())
+    }
+
+    /// Whether its visit must wait for its socket: to take a request, or to see that a commit has not been given up.
+    pub fn awaits_socket(&self) -> bool {
+        self.socket.is_lent() && (self.next.is_none() || self.commits_next())
+    }
+
+    fn commits_next(&self) -> bool {
+        matches!(&self.next, Some(Ok(Incoming::Request(request))) if request.is_commit())
     }
 
     /// Whether the client has just hung up on a request. One that only closes its own half still gets an answer that

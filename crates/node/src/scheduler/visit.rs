@@ -108,6 +108,10 @@ impl<S: Socket> Scheduler<S> {
                 self.timers.insert((until, Timer::Connection(key.slot)));
                 return Ok(());
             }
+            if connection.awaits_socket() {
+                connection.state = State::Lent;
+                return Ok(());
+            }
             match connection
                 .next
                 .take()
@@ -135,10 +139,6 @@ impl<S: Socket> Scheduler<S> {
                 Some(costly) => {
                     connection.next = Some(Ok(costly));
                     self.enqueue(now, key.slot, Resource::Parser, Priority::UrgentTenant);
-                    return Ok(());
-                }
-                None if connection.socket.is_lent() => {
-                    connection.state = State::Lent;
                     return Ok(());
                 }
                 None => match driver.take(&mut connection.socket, is_stranger)? {

@@ -265,9 +265,13 @@ async fn consume(sim: &Sim, partition: &TopicPartition) {
 async fn commit(sim: &Sim, bookmark: &Bookmark, pace: Duration) {
     let dice = &mut sim.dice();
     loop {
-        let connection = &mut sim.connect(sim.coordinator(bookmark).await);
-        while sim.commit(connection, bookmark).await.is_ok() {
+        let mut connection = sim.connect(sim.coordinator(bookmark).await);
+        while sim.commit(&mut connection, bookmark).await.is_ok() {
             sim.sleep(dice.up_to(2 * pace)).await;
+            if dice.chance(0.05) {
+                sim.commit_late(connection, bookmark, dice.span(ms(5), secs(15)));
+                break;
+            }
         }
         sim.sleep(dice.span(ms(5), ms(400))).await;
     }

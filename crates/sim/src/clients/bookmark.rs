@@ -41,6 +41,12 @@ pub(super) struct Committer {
     pub epoch: i32,
 }
 
+impl Committer {
+    fn outsider() -> Self {
+        Self { member: StrBytes::default(), instance: None, epoch: -1 }
+    }
+}
+
 impl Sim {
     /// Waits until some broker names one.
     pub async fn coordinator(&self, bookmark: &Bookmark) -> BrokerId {
@@ -50,8 +56,7 @@ impl Sim {
 
     /// Commits, once, an offset higher than any before it.
     pub async fn commit(&self, connection: &mut Connection, bookmark: &Bookmark) -> Result<Offset, Trouble> {
-        let outsider = Committer { member: StrBytes::default(), instance: None, epoch: -1 };
-        self.commit_as(connection, bookmark, outsider).await
+        self.commit_as(connection, bookmark, Committer::outsider()).await
     }
 
     pub(super) async fn commit_as(
@@ -60,9 +65,35 @@ impl Sim {
         bookmark: &Bookmark,
         committer: Committer,
     ) -> Result<Offset, Trouble> {
+        let (offset, request) = self.next_commit(connection, bookmark, committer);
+        let answer = connection.call(&request, 9, COMMIT_TIMEOUT).await?;
+        let committed = outcome(answer.topics[0].partitions[0].error_code);
+        debug!("{bookmark} to {offset} at b{}: {committed:?}", connection.broker);
+        let world = &mut *self.world();
+        world.checks.bookmarks.answer(bookmark, offset, committed.is_ok());
+        world.tally.add("clients: offset commits acknowledged", committed.is_ok().into());
+        committed.map(|()| offset)
+    }
+
+    /// An outsider gives up a commit and its connection now, but the network delivers the commit only after a delay.
+    pub fn commit_late(&self, mut connection: Connection, bookmark: &Bookmark, delay: Duration) {
+        let (_, request) = self.next_commit(&connection, bookmark, Committer::outsider());
+        self.spawn(async move |sim| {
+            sim.sleep(delay).await;
+            let answer = connection.call(&request, 9, COMMIT_TIMEOUT).await;
+            sim.world().tally.add("clients: late commits answered", answer.is_ok().into());
+        });
+    }
+
+    fn next_commit(
+        &self,
+        connection: &Connection,
+        bookmark: &Bookmark,
+        committer: Committer,
+    ) -> (Offset, OffsetCommitRequest) {
         let unix_ms = self.world().unix_ms();
-        let (offset, partition) =
-            (self.world().checks.bookmarks.send(bookmark, unix_ms), &bookmark.partition);
+        let offset = self.world().checks.bookmarks.send(bookmark, unix_ms, connection.has_been_answered());
+        let partition = &bookmark.partition;
         let position = OffsetCommitRequestPartition::default()
             .with_partition_index(partition.index)
             .with_committed_offset(offset);
@@ -75,13 +106,7 @@ impl Sim {
             .with_group_instance_id(committer.instance)
             .with_generation_id_or_member_epoch(committer.epoch)
             .with_topics(vec![topic]);
-        let answer = connection.call(&request, 9, COMMIT_TIMEOUT).await?;
-        let committed = outcome(answer.topics[0].partitions[0].error_code);
-        debug!("{bookmark} to {offset} at b{}: {committed:?}", connection.broker);
-        let world = &mut *self.world();
-        world.checks.bookmarks.answer(bookmark, offset, committed.is_ok());
-        world.tally.add("clients: offset commits acknowledged", committed.is_ok().into());
-        committed.map(|()| offset)
+        (offset, request)
     }
 
     /// Asks once, for a group whose only offset this is, and whose commits have all been answered.

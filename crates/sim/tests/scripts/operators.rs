@@ -47,17 +47,6 @@ fn a_request_whose_client_gave_up_while_its_broker_was_frozen_is_dropped() {
 /// Its client may have committed more since, over another connection.
 #[test]
 fn so_is_a_commit_of_offsets() {
-    give_up_a_commit(true);
-}
-
-/// See `journal/bug-abandoned-commit.md`.
-#[test]
-#[should_panic(expected = "a commit that was given up has been carried out")]
-fn so_is_a_commit_that_arrives_ahead_of_its_close() {
-    give_up_a_commit(false);
-}
-
-fn give_up_a_commit(is_closed_in_time: bool) {
     apart(async move |sim| {
         let (partition, _) = written(sim, "t", &[B, C]).await;
         let bookmark = Bookmark { group: "g".into(), partition };
@@ -68,12 +57,27 @@ fn give_up_a_commit(is_closed_in_time: bool) {
         let given_up = bookmark.clone();
         let task = sim.spawn(async move |sim| _ = sim.commit(&mut connection, &given_up).await);
         sim.sleep(ms(20)).await;
-        if is_closed_in_time {
-            sim.cancel(task);
-        }
+        sim.cancel(task);
         sim.sleep(ms(20)).await;
         sim.resume(coordinator);
         sim.sleep(secs(1)).await;
+        let found = sim.committed(&mut sim.connect(coordinator), &bookmark).await;
+        assert_eq!(found, Ok(Some(confirmed)), "a commit that was given up has been carried out");
+    });
+}
+
+/// The network has kept the commit since before the later one was sent, and has yet to deliver the close.
+#[test]
+fn so_is_a_commit_that_arrives_ahead_of_its_close() {
+    apart(async |sim| {
+        let (partition, _) = written(sim, "t", &[B, C]).await;
+        let bookmark = Bookmark { group: "g".into(), partition };
+        let coordinator = sim.coordinator(&bookmark).await;
+        let mut connection = sim.connect(coordinator);
+        sim.commit(&mut connection, &bookmark).await.unwrap();
+        sim.commit_late(connection, &bookmark, secs(1));
+        let confirmed = sim.commit(&mut sim.connect(coordinator), &bookmark).await.unwrap();
+        sim.sleep(secs(2)).await;
         let found = sim.committed(&mut sim.connect(coordinator), &bookmark).await;
         assert_eq!(found, Ok(Some(confirmed)), "a commit that was given up has been carried out");
     });

@@ -2,6 +2,7 @@
 
 mod classic;
 mod consumer;
+mod late_commits;
 mod offsets;
 
 use shoal_base::{BrokerId, PartitionId};

@@ -20,7 +20,7 @@ fn offsets_in(response: OffsetFetchResponse) -> Result<Vec<i64>, ErrorCode> {
     ErrorCode::try_from_code(response.error_code).map_or(Ok(offsets.collect()), Err)
 }
 
-fn committed(cluster: &mut Cluster, broker: usize) -> Result<Vec<i64>, ErrorCode> {
+pub fn committed(cluster: &mut Cluster, broker: usize) -> Result<Vec<i64>, ErrorCode> {
     offsets_in(cluster.ask(broker, 7, &fetch_all()))
 }
 

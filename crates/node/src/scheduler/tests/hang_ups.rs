@@ -66,3 +66,20 @@ fn they_go_in_from_a_connection_that_was_reset_even_if_they_need_a_parser() {
         );
     }
 }
+
+/// The commit waits behind a write, whose answer a socket thread is sending when the client hangs up.
+#[test]
+fn a_commit_goes_in_only_once_its_socket_is_back_and_shows_that_its_client_still_waits() {
+    let commit = Bytes::from([&[0, 8, 0, 2, 0, 0, 0, 1][..], &[0; 22]].concat());
+    for has_hung_up in [false, true] {
+        let (mut scheduler, id, now) =
+            (Scheduler::new(ClientLimits::default()), ConnectionId(1), Moment::START);
+        let frames = [write_of(3000), commit.clone()].into();
+        scheduler.open(now, id, user("ann"), Pipe { frames, ..Pipe::default() });
+        assert_eq!(Turn::of(&mut scheduler, now).handled.len(), 1);
+        scheduler.handle_reply(now, id, |pipe| (pipe.is_lent, pipe.has_hung_up) = (true, has_hung_up));
+        assert_eq!(Turn::of(&mut scheduler, now).handled, []);
+        scheduler.update(now, id, |pipe| pipe.is_lent = false);
+        assert_eq!(Turn::of(&mut scheduler, now).handled.len(), usize::from(!has_hung_up));
+    }
+}

@@ -38,6 +38,7 @@ struct Pipe {
     /// What each takes besides, once it goes in.
     handling: Duration,
     is_costly: bool,
+    is_lent: bool,
     has_hung_up: bool,
     is_broken: bool,
     held_bytes: usize,
@@ -54,11 +55,11 @@ impl Socket for Pipe {
     }
 
     fn is_lent(&self) -> bool {
-        false
+        self.is_lent
     }
 
     fn has_hung_up(&self) -> bool {
-        self.has_hung_up
+        self.has_hung_up && !self.is_lent
     }
 
     fn is_broken(&self) -> bool {

@@ -1,0 +1,111 @@
+//! A commit that arrives late, over a connection that its client has left, undoes none that the client has made since.
+
+use super::offsets::committed;
+use super::*;
+use crate::cluster::Client;
+
+fn as_outsider(offset: i64) -> OffsetCommitRequest {
+    commit(&[(0, offset)])
+}
+
+/// Returns a cluster whose group has one member, and that member's commit of any offset.
+fn with_member() -> (Cluster, impl Fn(i64) -> OffsetCommitRequest) {
+    let mut cluster = cluster(1);
+    let joined = cluster.ask(0, 1, &join_request("ann"));
+    let member = as_outsider(0).with_member_id(joined.member_id.unwrap());
+    let member = member.with_generation_id_or_member_epoch(joined.member_epoch);
+    (cluster, move |offset| member.clone().with_topics(as_outsider(offset).topics))
+}
+
+/// Whether it is taken. If not, its client must be made to try again, over a new connection.
+fn takes(cluster: &mut Cluster, client: Client, request: &OffsetCommitRequest) -> bool {
+    let code = cluster.call(client, 9, request).topics[0].partitions[0].error_code;
+    let outcome = (code, cluster.closed.contains(&client.id));
+    assert!([(OK, false), (ErrorCode::NotCoordinator.code(), true)].contains(&outcome), "{outcome:?}");
+    code == OK
+}
+
+fn commit_anew(cluster: &mut Cluster, broker: usize, request: &OffsetCommitRequest) {
+    let client = cluster.connect(broker);
+    assert!(takes(cluster, client, request), "a new connection is refused");
+}
+
+#[test]
+fn a_member_is_refused_on_an_older_connection_whichever_way_it_commits() {
+    for late in [10, 30] {
+        let (mut cluster, commit) = with_member();
+        let old = cluster.connect(0);
+        commit_anew(&mut cluster, 0, &commit(20));
+        assert!(!takes(&mut cluster, old, &commit(late)));
+        assert_eq!(committed(&mut cluster, 0), Ok(vec![20]));
+        commit_anew(&mut cluster, 0, &commit(late));
+    }
+}
+
+#[test]
+fn so_it_is_if_the_coordinator_has_been_elsewhere_meanwhile() {
+    for late in [10, 30] {
+        let (mut cluster, commit) = with_member();
+        let old = cluster.connect(0);
+        move_coordinator(&mut cluster, 1);
+        commit_anew(&mut cluster, 1, &commit(20));
+        move_coordinator(&mut cluster, 0);
+        assert!(!takes(&mut cluster, old, &commit(late)));
+        assert_eq!(committed(&mut cluster, 0), Ok(vec![20]));
+        commit_anew(&mut cluster, 0, &commit(late));
+    }
+}
+
+#[test]
+fn a_move_alone_refuses_nobody_who_goes_forward() {
+    let (mut cluster, commit) = with_member();
+    let clients = [cluster.connect(0), cluster.connect(1)];
+    assert!(takes(&mut cluster, clients[0], &commit(10)));
+    move_coordinator(&mut cluster, 1);
+    assert!(takes(&mut cluster, clients[1], &commit(20)));
+    move_coordinator(&mut cluster, 0);
+    move_coordinator(&mut cluster, 1);
+    assert!(takes(&mut cluster, clients[1], &commit(30)));
+}
+
+#[test]
+fn a_client_may_rewind_over_the_connection_of_its_last_commit() {
+    let mut cluster = cluster(1);
+    let (client, _) = (cluster.connect(0), cluster.connect(0));
+    assert!([20, 10, 5, 30].into_iter().all(|offset| takes(&mut cluster, client, &as_outsider(offset))));
+}
+
+#[test]
+fn outsiders_may_take_turns_but_undo_neither_a_step_forward_nor_a_rewind() {
+    let mut cluster = cluster(1);
+    let [first, second, third] = [(); 3].map(|()| cluster.connect(0));
+    for (client, offset) in [(second, 10), (first, 20), (third, 30), (first, 40)] {
+        assert!(takes(&mut cluster, client, &as_outsider(offset)));
+    }
+    assert!(!takes(&mut cluster, third, &as_outsider(35)));
+    commit_anew(&mut cluster, 0, &as_outsider(5));
+    assert!(!takes(&mut cluster, second, &as_outsider(50)));
+    assert_eq!(committed(&mut cluster, 0), Ok(vec![5]));
+}
+
+#[test]
+fn a_member_may_rewind_what_another_has_committed() {
+    let mut cluster = cluster(1);
+    let old = cluster.connect(0);
+    commit_anew(&mut cluster, 0, &as_outsider(20));
+    let joined = cluster.call(old, 1, &join_request("ann"));
+    let rewind = as_outsider(10).with_member_id(joined.member_id.unwrap());
+    assert!(takes(&mut cluster, old, &rewind.with_generation_id_or_member_epoch(joined.member_epoch)));
+}
+
+/// A known bug: `journal/bug-abandoned-commit.md`. The client has gone back from 30 to 20, which the coordinator takes for
+/// a step forward.
+#[test]
+#[should_panic(expected = "a late commit has undone a rewind")]
+fn an_outsiders_late_commit_undoes_no_rewind_that_stays_above_the_last_commit() {
+    let mut cluster = cluster(1);
+    let old = cluster.connect(0);
+    assert!(takes(&mut cluster, old, &as_outsider(10)));
+    commit_anew(&mut cluster, 0, &as_outsider(20));
+    assert!(!takes(&mut cluster, old, &as_outsider(30)), "a late commit has undone a rewind");
+}
