@@ -23,12 +23,19 @@ pub struct Connect {
     #[arg(long, global = true, help_heading = "Connection", env = "SHOAL_BOOTSTRAP")]
     #[arg(value_name = "HOST:PORT,...", value_delimiter = ',', default_value = "127.0.0.1:9092")]
     bootstrap: Vec<String>,
+    // Gains an encrypted connection to a broker that has proved its name; no gain was measured. It is off
+    // because brokers have no TLS by default. Turn it on when they have --tls-cert. No journal entry is about
+    // the commands' flags; journal/security.md treats of the brokers' side.
     /// Use TLS, trusting the system's authorities
     #[arg(long, global = true, help_heading = "Connection", env = "SHOAL_TLS")]
     tls: bool,
+    // Gains what --tls does, unmeasured too, and is off for the same reason. Give it when the system does not
+    // know the brokers' authority. No journal entry is about it.
     /// Use TLS, trusting the authorities in this PEM file
     #[arg(long, global = true, help_heading = "Connection", env = "SHOAL_TLS_CA", value_name = "FILE")]
     tls_ca: Option<PathBuf>,
+    // Gains a name, and so rights, without a password; no gain was measured. It is off because brokers ask
+    // for no certificate by default. Give it when they have --tls-client-ca. No journal entry is about it.
     /// Use TLS, and show this certificate
     #[arg(long, global = true, help_heading = "Connection", env = "SHOAL_CLIENT_CERT", value_name = "FILE")]
     client_cert: Option<PathBuf>,
@@ -36,6 +43,8 @@ pub struct Connect {
     #[arg(long, global = true, help_heading = "Connection", env = "SHOAL_CLIENT_KEY", value_name = "FILE")]
     #[arg(requires = "client_cert")]
     client_key: Option<PathBuf>,
+    // Gains a user's rights; no gain was measured. It is off because brokers take no logins by default. Give
+    // it when they have --sasl. No journal entry is about it.
     /// Log in as this user, with the password in SHOAL_PASSWORD
     #[arg(long, global = true, help_heading = "Connection", env = "SHOAL_USER", value_name = "NAME")]
     user: Option<String>,

@@ -56,6 +56,9 @@ pub fn for_peers(identity: &Identity, authorities: Option<&Authorities>) -> (Cli
         .dangerous()
         .with_custom_certificate_verifier(Arc::new(AnyName::new(authorities)))
         .with_client_cert_resolver(identity.presenter());
+    // Resuming would gain a cheaper handshake on a redial; no gain was measured. It is off because the other
+    // end keeps no sessions (see `serve`), and could be turned on only with that. No journal entry treats of
+    // it.
     dialler.resumption = Resumption::disabled();
     let builder = ServerConfig::builder_with_provider(provider()).with_protocol_versions(&[&version::TLS13]);
     let callers = authorities.map_or(Callers::Anyone, Callers::MustShow);
@@ -85,6 +88,8 @@ fn serve(
     let verifier = Arc::new(ShortChains(verifier.expect("there is at least one authority")));
     let mut config = builder.with_client_cert_verifier(verifier).with_cert_resolver(identity.presenter());
     // Connections last for hours, so resuming would save little, and it would outlive a certificate.
+    // So it is off, and its gain, a cheaper handshake, was not measured. Turn it on only if handshakes become
+    // the limit, and a session can be made to end with its certificate. No journal entry treats of it.
     config.session_storage = Arc::new(NoServerSessionStorage {});
     config.send_tls13_tickets = 0;
     config

@@ -81,6 +81,9 @@ impl Settings {
     }
 
     pub const KEYS: &[ConfigKey<Self>] = &[
+        // Gains topics that nobody has to create first; no gain was measured. It is off, so that a mistyped
+        // name makes no topic. Turn it on for applications that count on creation on first use. No journal
+        // entry treats of it or records the choice; docs/compatibility.md describes it.
         ConfigKey {
             name: "auto.create.topics.enable",
             kind: Boolean,
@@ -88,6 +91,10 @@ impl Settings {
             doc: "Create a topic when a client first asks for it.",
             set: |settings, value| boolean(value).map(|on| settings.auto_create_topics = on),
         },
+        // Gains a deleted topic's name back while brokers that may still answer for the old topic are away;
+        // no gain was measured. It is off because writes that they acknowledge under that name vanish. Turn
+        // it on only when those brokers are known to be stopped, create the topic, and unset it. See
+        // journal/bug-recreated-topic.md.
         ConfigKey {
             name: "unclean.topic.recreation.enable",
             kind: Boolean,
@@ -143,6 +150,11 @@ impl Settings {
             doc: "Move leaders, and then copies, away from a broker that carries much more than its share of the traffic.",
             set: |settings, value| boolean(value).map(|on| settings.balance_load = on),
         },
+        // A wait gains a controller after a power cut beside a silent voter, where there is otherwise none
+        // until that voter returns; no gain was measured. It is off (-1) because a voter that was only cut
+        // off then cannot stand in for one that fails: with a wait of 12 s, two voters of three elected
+        // nobody in 30 s. Set it to 0 while a silent voter is known to be dead. See
+        // journal/bug-reboot-beside-silent-voter.md and journal/bug-long-silent-voter-cannot-stand-in.md.
         ConfigKey {
             name: "silent.voter.wait.ms",
             kind: Long,
@@ -214,6 +226,12 @@ impl Settings {
             doc: "How long such a rack must be silent, even to TCP, on top of the measured round trip.",
             set: |settings, value| millis(value, 50).map(|wait| settings.rack_silence = wait),
         },
+        // Gains a quicker failover when one machine loses power: new leaders took 0.43 to 0.47 s instead of
+        // 3.0 s, and the longest write 1.1 to 1.6 s instead of 3.7 to 4.5 s, in three runs each of builds
+        // with and without it. It is off because a virtual machine that is frozen for 600 ms then loses its
+        // leaders, and a stall of 2 s is to move none. Turn it on where machines are never frozen, or where
+        // such moves matter less than the wait. See journal/one-silent-machine.md and
+        // journal/bug-frozen-machine-loses-leaders.md.
         ConfigKey {
             name: "machine.shortcut.enable",
             kind: Boolean,
@@ -237,6 +255,13 @@ impl Settings {
                 between(value, 0, 20_000).map(|us| settings.longest_gathering = Duration::from_micros(us))
             },
         },
+        // Gains shorter waits for light producers beside heavy ones, but little has been shown. In single
+        // trials near the capacity their p99 went from 68 to 54 ms with one-record batches, and from 42 to 52
+        // ms with full ones. The window has changed since, and its gain in a real flood was not measured. It
+        // is off because heavy producers pay (their p99 went from 134 to 479 ms, and from 58 to 119 ms), and
+        // a load that starts all at once looks like a flood. Turn it on if floods make a disk or a follower
+        // the limit, and light producers matter more than throughput. See journal/scheduler.md and
+        // journal/bug-shedding-never-begins.md.
         ConfigKey {
             name: "load.shedding.enable",
             kind: Boolean,
@@ -272,6 +297,11 @@ impl Settings {
                 between(value, 1024, 2 << 30).map(|bytes| settings.producer_state_bytes = bytes)
             },
         },
+        // Gains that a broker which is cut off from the controller takes no writes, also none under rights
+        // that were taken back meanwhile; no gain was measured. It is off because every outage of the
+        // controller then stops all writes, even where a whole in-sync set could safely go on. Turn it on if
+        // that is the lesser harm. No journal entry is about the setting itself;
+        // journal/bug-cut-off-broker-keeps-acls.md tells of the hole that it narrows.
         ConfigKey {
             name: "writes.need.controller",
             kind: Boolean,

@@ -79,6 +79,10 @@ impl TopicConfig {
                 limit(value).map(|ms| config.retention.max_age = ms.map(Duration::from_millis))
             },
         },
+        // A limit gains a bound on a partition's size, give or take a segment; no gain was measured. It is
+        // off (-1), as in Kafka, because it deletes records however young they are. Set it where a topic
+        // could fill its disks before retention.ms frees them. See journal/deletion.md, and
+        // journal/full-disks.md for its limits.
         ConfigKey {
             name: "retention.bytes",
             kind: Long,
@@ -102,6 +106,10 @@ impl TopicConfig {
             doc: "The age at which a segment is closed.",
             set: |config, value| millis(value, 1).map(|age| config.retention.segment_age = age),
         },
+        // A lag gains readers that much time to see every value of a key; no gain was measured. It is off
+        // (0), as in Kafka, and a lag keeps replaced values on disk for longer. Set it on a compacted topic
+        // whose readers need each change, and not only the last. No journal entry weighs the default;
+        // journal/bug-tombstone-goes-within-the-lag.md tells how a lag is kept.
         ConfigKey {
             name: "min.compaction.lag.ms",
             kind: Long,
@@ -143,6 +151,10 @@ impl TopicConfig {
                   even where this says 1.",
             set: |config, value| between(value, 1, i16::MAX as u64).map(|n| config.min_in_sync = n as usize),
         },
+        // This cannot be turned on, and no gain was measured. It would gain a leader when no replica is known
+        // to hold every acknowledged write, and could lose such writes unasked. Use `shoal force-leader`
+        // then. No journal entry is about the key; journal/bug-wiped-plus-dead-stops.md tells why a partition
+        // waits.
         ConfigKey {
             name: "unclean.leader.election.enable",
             kind: Boolean,
@@ -150,6 +162,10 @@ impl TopicConfig {
             doc: "Only false: a replica that may lack acknowledged writes is never elected unasked.",
             set: |_, value| only_false(value),
         },
+        // Gains new copies, and writes that wait for one, past a record that no replica can read; no gain was
+        // measured. It is off because it gives that record up for good, and reads that fail for a quarter of
+        // a minute look like a loss too. Turn it on when `shoal status` advises it and no disk with the
+        // record will come back, and unset it afterwards. See journal/bug-lost-record-strands-new-copies.md.
         ConfigKey {
             name: "unclean.record.skip.enable",
             kind: Boolean,
@@ -158,6 +174,8 @@ impl TopicConfig {
                   copies then skip them without an error.",
             set: |config, value| boolean(value).map(|skips| config.skips_unreadable = skips),
         },
+        // This cannot be turned on, since tiered storage was not built. So no gain was measured, and no
+        // journal entry treats of it.
         ConfigKey {
             name: "remote.storage.enable",
             kind: Boolean,
@@ -179,6 +197,10 @@ impl TopicConfig {
             doc: "Only the default: compaction has no deadline.",
             set: |_, value| one_of(value, &[FOREVER]),
         },
+        // A limit gains the refusal of records that are dated too far back, which retention would soon
+        // delete; no gain was measured. It is off, as in Kafka, and a limit refuses backfills too. Set it
+        // where an old date can only be a producer's mistake. No journal entry is about the key;
+        // journal/deletion.md tells what becomes of such records.
         ConfigKey {
             name: "message.timestamp.before.max.ms",
             kind: Long,

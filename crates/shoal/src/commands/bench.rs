@@ -40,6 +40,9 @@ pub struct Args {
     /// Copies of each partition
     #[arg(long, help_heading = "Topics", default_value_t = 3)]
     copies: i16,
+    // A pause gains fewer packets: on 30 brokers, 100 ms took the median machine from 69,000 to 61,000
+    // segments a second, in one run of 15 s each. It is off (0) because it delays reads and makes the load
+    // lighter. Set it where packets limit a large run, and say so with the result. See journal/scale.md.
     /// How long a reader waits between fetches from a broker, which saves packets
     #[arg(long, help_heading = "Topics", default_value_t = 0)]
     read_pause_ms: u32,

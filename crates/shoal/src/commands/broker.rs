@@ -14,8 +14,14 @@ use shoal_server::{Config, FloatingIp, Probe, Secret, TlsFiles};
 use tracing::level_filters::LevelFilter;
 use tracing_appender::non_blocking::{NonBlockingBuilder, WorkerGuard};
 
+// The secret gains peers on other machines, and keeps out whoever lacks it; no gain was measured. It is unset
+// because a default would be no secret, and a broker then takes peers on loopback only. Set it for every
+// cluster of more than one machine. See journal/peer-authentication.md.
 /// Only from the environment, since anyone on the machine can read a command line.
 const SECRET: &str = "SHOAL_CLUSTER_SECRET";
+// The password gains a first user, who can make the others; no gain was measured. It is unset because a
+// default would be known to all. Set it with --sasl, unless --super-users names another user. No journal
+// entry is about it; docs/security.md describes it.
 const ADMIN_PASSWORD: &str = "SHOAL_ADMIN_PASSWORD";
 const SHORT_SECRET_BYTES: usize = 16;
 
@@ -44,26 +50,47 @@ pub struct Args {
     /// Where clients are told to connect, if not to --listen.
     #[arg(long, env = "SHOAL_ADVERTISE", value_name = "HOST:PORT", value_parser = endpoint)]
     advertise: Option<Endpoint>,
+    // Gains a quick failover for clients with stock settings: through a rack's loss the p99 of Java producers
+    // was 48 to 66 ms in three runs, against 25 s in an earlier series without it. It is off because it needs
+    // a spare address for each broker, a network that lets addresses move, and capabilities. Turn it on where
+    // you have those and cannot tune every client. See journal/floating-addresses.md.
     /// A second address for clients, at the port of --listen, and the one that they are told. Another broker holds
     /// it while this one is down, so that they need not wait for their time-outs.
     #[arg(long, env = "SHOAL_FLOATING_IP", value_name = "IP")]
     floating_ip: Option<IpAddr>,
+    // Gains floating addresses on a routed network; no gain over one segment was measured. It is off because
+    // the program depends on the network, and one that fails keeps its broker out of service. Give it where
+    // the brokers share no segment. See journal/floating-addresses.md and
+    // journal/bug-broken-hook-stops-brokers.md.
     /// Run as `PROGRAM add IP` and `PROGRAM remove IP` to move floating addresses. Without it the broker adds them
     /// to its own interface, which needs CAP_NET_ADMIN and CAP_NET_RAW.
     #[arg(long, env = "SHOAL_FLOATING_IP_HOOK", value_name = "PROGRAM", requires = "floating_ip")]
     floating_ip_hook: Option<PathBuf>,
+    // Gains a start where the probe would call every address taken, and saves the probe's 450 ms for a new
+    // address; no other gain was measured. It is off because a mistyped address, such as the router's, is
+    // then taken and can cut every client off. Turn it on only where the network answers for unused
+    // addresses. journal/floating-addresses.md tells of the probe, though not of this flag.
     /// Take a new floating address without asking whether it is in use, for a network that answers for unused ones.
     #[arg(long, env = "SHOAL_FLOATING_IP_NO_PROBE", requires = "floating_ip")]
     floating_ip_no_probe: bool,
     /// Where other brokers are told to connect, if not to --peer-listen.
     #[arg(long, env = "SHOAL_PEER_ADVERTISE", value_name = "HOST:PORT", value_parser = endpoint)]
     peer_advertise: Option<Endpoint>,
+    // Gains the dashboard, metrics, health checks and the verdicts that a proxy needs; no gain was measured.
+    // It is off because it opens one more port, whose metrics and checks take anyone. Turn it on wherever a
+    // cluster is watched, or stands behind a proxy. See journal/watching.md, which also has its cost.
     /// Where it serves the dashboard, /metrics, /livez and /readyz. Without this, nowhere.
     #[arg(long, env = "SHOAL_HTTP", value_name = "HOST:PORT", value_parser = endpoint)]
     http: Option<Endpoint>,
+    // Gains that seeds which are all wiped and cut off found no second cluster; no gain was measured. It is
+    // off because a new cluster has no id yet, and a pinned broker founds none. Set it on every broker once
+    // `shoal status` shows the id. See journal/founding.md and journal/bug-wiped-seeds-found-again.md.
     /// Belong to this cluster only, and never found a new one.
     #[arg(long, env = "SHOAL_CLUSTER_ID", value_name = "ID")]
     cluster_id: Option<uuid::Uuid>,
+    // Gains a controller when a majority of the voters is lost; no gain was measured. It is off because
+    // decisions that only they held are lost, and no broker can tell that they will not return. Give it to
+    // one survivor, once they are known to be gone for good. See journal/forgetful-voters.md.
     /// Last resort when most controllers are gone for good: become the only one, losing any decision
     /// that only they held. The broker's log names the term to give.
     #[arg(long, env = "SHOAL_TAKE_OVER", value_name = "TERM")]
@@ -75,6 +102,10 @@ pub struct Args {
     #[arg(long, env = "SHOAL_LOG_FORMAT", value_name = "FORMAT", default_value = "text")]
     log_format: LogFormat,
 
+    // Gains encryption, and clients can tell the broker from an impostor; no gain was measured, and its cost
+    // in CPU was less than the difference between runs (159 to 176 µs a message, against 146 to 173, in
+    // docs/benchmarks.md). It is off because it needs a certificate, and shuts out clients without TLS. Turn
+    // it on wherever others can reach or read the network. See journal/security.md.
     /// Take clients over TLS only, and encrypt between brokers. A PEM chain, read again when it changes.
     #[arg(long, help_heading = "Security", env = "SHOAL_TLS_CERT", value_name = "FILE")]
     tls_cert: Option<PathBuf>,
@@ -87,6 +118,9 @@ pub struct Args {
         requires = "tls_cert"
     )]
     tls_key: Option<PathBuf>,
+    // Gains clients that are known, and bound by ACLs, without passwords; no gain was measured. It is off
+    // because it needs an authority, and shuts out clients that can prove no name. Turn it on where clients
+    // have certificates. No journal entry is about the flag; journal/security.md treats of TLS and rights.
     /// Know clients by certificates that these authorities have signed.
     #[arg(
         long,
@@ -96,6 +130,9 @@ pub struct Args {
         requires = "tls_cert"
     )]
     tls_client_ca: Option<PathBuf>,
+    // Gains that the secret alone no longer admits a broker; no gain was measured. It is off because an
+    // expired certificate can then stop the cluster. Turn it on if the secret might leak and certificates are
+    // renewed reliably. See journal/security.md.
     /// Take only brokers that have, besides the secret, a certificate that these authorities have signed.
     #[arg(
         long,
@@ -105,9 +142,15 @@ pub struct Args {
         requires = "tls_cert"
     )]
     tls_peer_ca: Option<PathBuf>,
+    // Gains logins, and with them ACLs; no gain was measured, and runs with TLS and logins could not tell
+    // their cost from the noise. It is off because it needs a first password, and shuts out clients without
+    // one. Turn it on wherever not everybody who can reach the port is trusted. See journal/security.md.
     /// Know clients by passwords. SHOAL_ADMIN_PASSWORD sets that of the first user, admin.
     #[arg(long, help_heading = "Security", env = "SHOAL_SASL")]
     sasl: bool,
+    // Gains a way to unlock a cluster; no gain was measured. It is off because one broker that checks nobody
+    // opens the whole cluster. Turn it on only to take logins away on purpose. See
+    // journal/bug-one-open-broker.md.
     /// Start without --sasl or --tls-client-ca although other brokers have them, or there are users or ACLs. This broker then lets anyone do anything.
     #[arg(long, help_heading = "Security", env = "SHOAL_LET_EVERYONE_IN", conflicts_with_all = ["sasl", "tls_client_ca"])]
     let_everyone_in: bool,

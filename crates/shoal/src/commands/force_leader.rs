@@ -18,6 +18,10 @@ pub struct Args {
     /// [default: every partition that has no leader]
     #[arg(short, long, requires = "topic")]
     partition: Option<u32>,
+    // Gains a forced election from a script; no gain was measured. It is off because the election may lose
+    // acknowledged records, so a person should first read what is at risk. Give it only once that is
+    // accepted. No journal entry is about the flag; journal/bug-wiped-plus-dead-stops.md tells why the
+    // election is left to an operator.
     /// Do not ask first
     #[arg(long)]
     yes: bool,

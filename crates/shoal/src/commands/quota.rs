@@ -59,9 +59,14 @@ pub struct Entity {
 #[derive(clap::Args)]
 #[group(required = true, multiple = true)]
 pub struct Rates {
+    // A quota gains a fixed limit on a writer: under 400 kB a second, Java wrote 405 and librdkafka 375.
+    // There is none by default, since nobody knows the right number, and without logins all clients may look
+    // alike. Set one where a tenant must keep to a known rate. See journal/fairness.md.
     /// Bytes a second that it may write to one broker
     #[arg(long, value_name = "BYTES")]
     produce: Option<NonZero<u64>>,
+    // The same for a reader, and off for the same reasons: under 200 kB a second, Java read 200 and
+    // librdkafka 208. Set one where a tenant's reads must keep to a known rate. See journal/fairness.md.
     /// Bytes a second that it may read from one broker
     #[arg(long, value_name = "BYTES")]
     consume: Option<NonZero<u64>>,

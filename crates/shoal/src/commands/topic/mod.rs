@@ -58,6 +58,9 @@ pub enum Action {
     /// Delete a topic and all its records
     Delete {
         topic: String,
+        // Gains a deletion from a script; no gain was measured. It is off because a deletion cannot be
+        // undone. Give it where no person is there to ask and the name is certain. No journal entry is about
+        // it.
         /// Do not ask first
         #[arg(long)]
         yes: bool,
