@@ -2,6 +2,8 @@
 
 **Status:** fixed. **Kind:** A.
 
+**Found by:** the survey of `a6a1108`, from which the list of bugs was made.
+
 A request for a retention of 1 s timed out at a frozen broker. It was made elsewhere and undone. Then that broker thawed and applied it.
 A closed connection cancelled only writes, and the controller checked no age.
 

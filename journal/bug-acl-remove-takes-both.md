@@ -2,6 +2,8 @@
 
 **Status:** fixed. **Kind:** D.
 
+**Found by:** the survey of `a6a1108`, by reading.
+
 Seen by reading: `shoal acl remove` took an allow and a deny away together, so taking a right back could lift a denial.
 It now removes one kind only. If both are written just so, it refuses until `--only allow` or `--only deny` says which.
 

@@ -2,6 +2,8 @@
 
 **Status:** fixed. **Kind:** C.
 
+**Found by:** the survey of `a6a1108`, by reading.
+
 **How it showed.** A move whose new broker was cut from the partition's leader, but from nobody else, waited for as long as the cut lasted. This was seen by reading, and a script confirmed it.
 
 **The cause.** A move was called off only if its new copy's broker was lost, draining or short of room. The controller did not know that a copy made no progress.

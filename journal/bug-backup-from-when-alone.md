@@ -2,6 +2,8 @@
 
 **Status:** fixed. **Kind:** A.
 
+**Found by:** the survey of `a6a1108`, from which the list of bugs was made.
+
 A broker that was restored from a backup of when it was the only voter elected itself after a second, and began a second history.
 
 It was mended before this round, by [the roll call](forgetful-voters.md#a-disk-from-when-there-was-one-voter), and its case holds at `a1e97be`.

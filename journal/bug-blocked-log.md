@@ -2,6 +2,8 @@
 
 **Status:** fixed. **Kind:** C.
 
+**Found by:** the survey of `a6a1108`, from which the list of bugs was made.
+
 When nobody read the pipe that took a broker's output, it did not exit after SIGTERM, and a panic could leave it hung. Its last words were
 written straight to the pipe.
 

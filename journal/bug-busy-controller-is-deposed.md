@@ -2,6 +2,8 @@
 
 **Status:** fixed. **Kind:** E.
 
+**Found by:** a script of the simulator, run with other seeds.
+
 **How it showed.** `starvation::a_new_controller_is_not_deposed_while_it_works_through_the_loss_of_the_last` failed with about one value of `RESHUFFLE` in ten. A new controller committed a large fence, and was deposed a second later.
 
 **The cause.** A controller sends no word while its voters are slow. If its word lapsed just then, the witnesses took it for an ordinary voter, which they give up after 1 s of silence, where a controller gets 3 s.

@@ -2,6 +2,8 @@
 
 **Status:** fixed. **Kind:** B.
 
+**Found by:** the survey of `a6a1108`, from which the list of bugs was made.
+
 A move was changed and then cancelled, and the partition was left with four replicas. An arrival that is in sync and no longer wanted is
 marked as leaving, since it may hold a write, and so passed for an original.
 

@@ -4,6 +4,8 @@
 
 **What is left:** If most voters' clocks are far ahead in the same way, as with one bad time server, a broker that starts while they are deletes records older than `retention.grace.ms` early. So does any broker after steps of under an hour, or once a leap has stood for as long as it leapt. Use several time sources, or raise that grace. `open_bugs::clocks_wrong_together` is expected to fail.
 
+**Found by:** the survey of `a6a1108`, among the limits that the documents admitted.
+
 It was first thought that no fix is possible. Retention goes by the date on which most voters' clocks agree. If they all jump 20 days ahead, every broker sees just what it would see after all the machines had been suspended for 20 days, when deleting is right.
 No message and no disk tells the two apart, so no rule by the date can keep the records in one case and delete them in the other.
 

@@ -2,6 +2,8 @@
 
 **Status:** fixed. **Kind:** C, D.
 
+**Found by:** the survey of `a6a1108`, from which the list of bugs was made.
+
 After one request of 5 MB with 65,536 chosen producer ids, the leader answered nobody for up to 30 s. The ids were the keys of a table with a hash that anyone can invert.
 
 The table is now a B-tree, which needs no secret and gives the simulator one trace for one seed. So are the two other tables whose keys a client chooses: the debts of client ids, and tenants' addresses.

@@ -2,6 +2,8 @@
 
 **Status:** fixed. **Kind:** A.
 
+**Found by:** the survey of `a6a1108`, from which the list of bugs was made.
+
 A coordinator whose metadata was late turned a topic's name into the id of the deleted topic, and acknowledged a commit that then belonged
 to nothing.
 

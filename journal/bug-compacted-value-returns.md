@@ -2,6 +2,8 @@
 
 **Status:** fixed. **Kind:** B.
 
+**Found by:** the survey of `a6a1108`, among the limits that the documents admitted.
+
 A consumer of a compacted topic could read a value from one leader, and miss its tombstone at the next. It then kept a deleted key. Replicas compact at
 different times, and each counted a tombstone's life from its own pass. So one replica could serve a value long after another had purged its tombstone.
 

@@ -2,6 +2,8 @@
 
 **Status:** fixed. **Kind:** C, D.
 
+**Found by:** the survey of `a6a1108`, from which the list of bugs was made.
+
 Compacting 1 MB of highly compressed records stopped another topic's writes for 20 s. A slice was measured in compressed bytes, here 32 GB once inflated, and segment writes queued behind it.
 
 A slice now also ends with the batch that brings it to 8 MB of records (`storage/src/compaction.rs`). The test is `a_slice_ends_with_the_batch_that_has_inflated_enough`, which failed without that.

@@ -2,6 +2,8 @@
 
 **Status:** fixed. **Kind:** C, D.
 
+**Found by:** the survey of `a6a1108`, from which the list of bugs was made.
+
 Twenty compressed records with keys of 60 MB took a broker to 1.3 GB when it compacted. Whole keys were kept, and their limit was looked at only after a megabyte of compressed bytes.
 
 A key of over 32 bytes is now replaced by its BLAKE3 hash, and new keys count towards the end of a slice (`storage/src/compaction.rs`). So the limit is passed by at most 8 MB and one batch's keys.

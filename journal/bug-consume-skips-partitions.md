@@ -2,6 +2,8 @@
 
 **Status:** fixed. **Kind:** B.
 
+**Found by:** the survey of `a6a1108`, from which the list of bugs was made.
+
 With three of five brokers dead, `shoal consume` printed 6,131 of 18,000 records and exited with 0. Where no end had been told, it took an
 empty answer for the end, but an answer is also empty when other partitions fill it.
 

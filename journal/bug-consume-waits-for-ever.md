@@ -2,6 +2,8 @@
 
 **Status:** fixed. **Kind:** C.
 
+**Found by:** the survey of `a6a1108`, by reading.
+
 Seen by reading: `shoal consume` never ended if a lone leader's high watermark stayed below the end that it had been told. Every round
 was answered, so its patience never ran out.
 

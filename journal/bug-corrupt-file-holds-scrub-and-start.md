@@ -2,6 +2,8 @@
 
 **Status:** fixed. **Kind:** C.
 
+**Found by:** the survey of `a6a1108`, by reading.
+
 Seen by reading: a segment that gave EUCLEAN held the scrub for ever, and stopped a start if it was also short.
 
 Such an error is now damage ([mending](mending.md)), behind which the scrub goes on, and which a start only notes. Tests: `the_scrub_goes_on_behind_damage_of_any_kind` and

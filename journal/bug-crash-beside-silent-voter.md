@@ -2,6 +2,8 @@
 
 **Status:** fixed. **Kind:** E.
 
+**Found by:** the survey of `a6a1108`, from which the list of bugs was made.
+
 One voter of three had been without power for 20 s. Another crashed and restarted, and no controller was elected, since a restarted voter counts only towards a majority plus one.
 
 The first fix set [anchors](needless-stops.md) after 12 s of silence. It left those seconds open, and [caused another bug](bug-long-silent-voter-cannot-stand-in.md). Now a voter whose process has crashed counts at once,

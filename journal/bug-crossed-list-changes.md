@@ -2,6 +2,8 @@
 
 **Status:** fixed. **Kind:** A.
 
+**Found by:** the survey of `a6a1108`, from which the list of bugs was made.
+
 Subtracting `delete` from `cleanup.policy` and appending `compact` were both acknowledged, and `delete` was back. The broker worked out
 the whole list from its own image.
 

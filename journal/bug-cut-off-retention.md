@@ -2,6 +2,8 @@
 
 **Status:** fixed. **Kind:** A.
 
+**Found by:** the survey of `a6a1108`, from which the list of bugs was made.
+
 A partition's three brokers were cut off together, its retention was lengthened, and they deleted all 100 records by the old one. The leader needed only its followers' word, and they were as stale as it was.
 
 It was mended by [the echo](settings-in-force.md#settings): what has expired goes only once the controller has confirmed the settings, after the finding. Without a controller nothing expires.

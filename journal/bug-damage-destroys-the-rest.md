@@ -2,6 +2,8 @@
 
 **Status:** fixed. **Kind:** A.
 
+**Found by:** the survey of `a6a1108`, from which the list of bugs was made.
+
 After a blackout each of three disks had one flipped bit, in different records of its write-ahead log. The three starts erased 70 of 100
 acknowledged records from every disk. The case `recovery-erases-sound-records` shows the same on one disk.
 

@@ -2,6 +2,8 @@
 
 **Status:** fixed. **Kind:** E.
 
+**Found by:** the simulator's seeds.
+
 **How it showed.** In seed 93001456 of a tree after `eaaf552`, a single copy's disk gave read errors for two seconds. Eight seconds after it was well again, the broker raised an alarm for records that it could not read, and it refused them to readers for 19 s.
 
 **The cause.** The store reads damaged offsets again after pauses that double, up to 8 s. But a log may have only a few cold reads at once, and a read beyond those is dropped, since its client will ask again. The test of the damage was dropped

@@ -2,6 +2,8 @@
 
 **Status:** fixed. **Kind:** C.
 
+**Found by:** not recorded.
+
 **How it showed.** A broker whose write-ahead log was damaged, and whose disk had no room to keep what lay behind the damage, exited at its start. P36 says that a full disk ends no broker.
 
 **The cause.** A start [no longer erases](bug-damage-destroys-the-rest.md) what may be the last copy, so it must first copy it. Lack of room for that was an error like any other.

@@ -2,6 +2,8 @@
 
 **Status:** fixed. **Kind:** C.
 
+**Found by:** the simulator's seeds.
+
 Seed 31003883 of `5f19665` showed this. A new topic's first leader had written a record that its followers never got, all three restarted, and that record was then found damaged.
 The leader cannot feed its followers past the damage, so it yields. They have never caught up with a leader, so they are blank, and [might not win against a log that yields](bug-yield-to-a-blank-copy.md).
 After 5 s the first was elected again, and yielded again, for ever.

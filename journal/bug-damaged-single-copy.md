@@ -2,6 +2,8 @@
 
 **Status:** fixed. **Kind:** A.
 
+**Found by:** the survey of `a6a1108`, from which the list of bugs was made.
+
 One flipped bit in a single copy made all later records unreadable, also those written afterwards, and the status stayed Healthy
 (`damage-called-healthy`). Damage was one offset that barred all later reads, and a lone copy told nobody.
 

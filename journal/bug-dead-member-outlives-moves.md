@@ -2,6 +2,8 @@
 
 **Status:** fixed. **Kind:** C.
 
+**Found by:** the survey of `a6a1108`, in the simulator's seeds.
+
 Heartbeats are not written down, so each new coordinator gave every member a whole session, and a dead one kept its partitions for as long
 as the coordinator kept moving.
 

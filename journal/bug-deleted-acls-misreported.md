@@ -2,6 +2,8 @@
 
 **Status:** fixed. **Kind:** B.
 
+**Found by:** the survey of `a6a1108`, among the limits that the documents admitted.
+
 DeleteAcls listed the ACLs that the asked broker knew of, while the controller deleted those that it knew of.
 
 The controller's reply now carries the ACLs that it deleted, and the broker lists each under every filter that matches it. A deposed

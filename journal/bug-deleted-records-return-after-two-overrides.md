@@ -2,6 +2,8 @@
 
 **Status:** fixed. **Kind:** B.
 
+**Found by:** not recorded.
+
 Records that a DeleteRecords had removed came back after two forced elections, if the second winner had missed both the first election and the deletion.
 
 A floor named only the epoch of its last record, and [does not reach across an election at which histories may have parted](settings-in-force.md#two-forced-elections). But the leader that deletes knows what its own log

@@ -2,6 +2,8 @@
 
 **Status:** fixed. **Kind:** D.
 
+**Found by:** the survey of `a6a1108`, among the limits that the documents admitted.
+
 Deleting a user, or changing its password, ended none of its connections. For a super-user, whom no ACL binds, nothing but a restart did.
 
 A connection now ends when a broker hears that the credential by which it logged in has gone (`api/src/security/login.rs`). One that awaits the controller gets that answer first, and nothing more, so a user

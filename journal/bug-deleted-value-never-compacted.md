@@ -2,6 +2,8 @@
 
 **Status:** fixed. **Kind:** E.
 
+**Found by:** the survey of `a6a1108`, among the limits that the documents admitted.
+
 Nothing bounded how long a deleted key's old value stayed in a compacted topic. A pass began only when half of the log was new
 ([compaction](compaction.md)), which in a large topic with few writes may be never.
 

@@ -2,6 +2,8 @@
 
 **Status:** fixed. **Kind:** B.
 
+**Found by:** the survey of `a6a1108`, from which the list of bugs was made.
+
 A leader with late metadata gave the old topic's latest offset, and told a consumer of the new one that it was out of range
 (`stale-leader-resets-consumer`). Its followers knew of the deletion, but objected only to an old epoch of a partition that they still had.
 

@@ -2,6 +2,8 @@
 
 **Status:** fixed. **Kind:** E.
 
+**Found by:** the simulator's fresh seeds.
+
 **How it showed.** In seed 78017661 of `eaaf552`, a leader that received no metadata was demoted, and made way for its two restarted followers. An operator reassigned the partition 10 ms later, and the demoted broker led again,
 for as long as its fault lasted. We first took that for [demoted-leader-keeps-it](bug-demoted-leader-keeps-it.md).
 

@@ -2,6 +2,8 @@
 
 **Status:** fixed. **Kind:** C.
 
+**Found by:** the survey of `a6a1108`, from which the list of bugs was made.
+
 With `min.insync.replicas=3`, writes stopped once a demoted follower's copy began to be rebuilt. The leader proposed that follower because it was needed. During a move the controller settled each
 proposal, and dropped the follower again, every 25 ms.
 

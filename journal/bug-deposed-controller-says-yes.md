@@ -2,6 +2,8 @@
 
 **Status:** fixed. **Kind:** A.
 
+**Found by:** the survey of `a6a1108`, from which the list of bugs was made.
+
 A controller that had been frozen and replaced confirmed a change that changed nothing in its own stale image. Records were then deleted
 by the setting that its successor held.
 

@@ -2,6 +2,8 @@
 
 **Status:** fixed. **Kind:** B.
 
+**Found by:** the developers, by reading, in the search for the cause of [librdkafka-rereads](bug-librdkafka-rereads.md).
+
 This was found by reading, in the search for the cause of [librdkafka-rereads](bug-librdkafka-rereads.md). A consumer that had a position in a later
 epoch, and old metadata, could ask a deposed leader where that epoch ended. It was told -1, which means that the epoch never was. librdkafka then
 applies `auto.offset.reset`, and so skips or repeats records.

@@ -4,6 +4,8 @@
 
 **What is left:** If a leader is demoted, both of its followers have restarted, and the controller changes during their election, the partition can wait some seconds more than 15 for a leader. Nothing is lost, and the wait ends by itself. `stalls::a_new_controller_does_not_wait_all_over_for_the_report_of_a_demoted_leader` is expected to fail.
 
+**Found by:** the simulator's fresh seeds.
+
 **How it showed.** In seed 78094306 of `eaaf552`, a leader got its metadata 30 s late, and both of its followers restarted. The partition had no working leader for over 15 s.
 
 **The cause.** It took 5.5 s to demote the leader. The two followers then waited 5 s for its report, in case both of their disks were old. Just before that wait ended the controller was stopped, and its successor, which knew

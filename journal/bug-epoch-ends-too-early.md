@@ -2,6 +2,8 @@
 
 **Status:** fixed. **Kind:** B.
 
+**Found by:** the developers, by reading.
+
 A leader that had been replaced, and did not know it, could answer OffsetForLeaderEpoch with an end that lay before records which consumers had read in that epoch. A consumer that starts from a committed offset
 checks it in this way. Java's then throws `LogTruncationException` or goes back and reads the records again. We found it by reading, and made no stock client meet it.
 

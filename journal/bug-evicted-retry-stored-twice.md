@@ -2,6 +2,8 @@
 
 **Status:** fixed. **Kind:** B.
 
+**Found by:** the survey of `a6a1108`, among the limits that the documents admitted.
+
 An evicted producer's retry fails, since it may have been stored. The log told a retry by its id, its epoch and its first timestamp, and so missed two kinds.
 
 **Renumbered.** The client takes a new epoch after that failure, and sends the batches behind it again. Renumbering keeps the timestamps, so a batch that is dated no later than the evicted ones

@@ -2,6 +2,8 @@
 
 **Status:** fixed. **Kind:** B.
 
+**Found by:** the survey of `a6a1108`, among the limits that the documents admitted.
+
 After a change of leader, records that had expired could be read again, and the earliest offset went back. There were five ways to it.
 
 **A successor that had not deleted.** A leader does not wait for an in-sync follower that is down or full before it deletes, and a new leader

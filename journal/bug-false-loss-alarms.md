@@ -4,6 +4,8 @@
 
 **What is left:** A log that has followed a leader whom a take-over has forgotten may raise an alarm for records that the cluster still has, if it can no longer be compared with its leader's. So may one that lacks the last records from before the take-over, and has agreed with a later leader than the one that wrote them, and a compacted one that must start over before the take-over's leader has a second copy. Nothing is lost: compare the file with the topic. An alarm can also be missing: if a copy has been away since an election that a folder of format 7 or earlier recorded, and eight more have followed, what that election lost is set aside as `.unconfirmed`, so look into such files too. `a_log_is_doubted_only_from_where_it_parts_with_the_leader_after_a_take_over` is expected to fail. `an_election_of_an_earlier_format_shows_a_loss_after_it_has_passed_into_the_summary` is expected to fail.
 
+**Found by:** the survey of `a6a1108`, among the limits that the documents admitted.
+
 A loss alarm says that records may be lost. A log that is compared with its leader's raises one only for committed records that the leader lacks. False ones come from logs that are dropped without being compared,
 because their replica was removed or the leader has deleted those offsets. They go by what the partition's lineage says of the elections that they missed (`metadata/src/lineage`).
 

@@ -2,6 +2,8 @@
 
 **Status:** fixed. **Kind:** B.
 
+**Found by:** the survey of `a6a1108`, from which the list of bugs was made.
+
 A replica that was rebuilt from a compacted log said that epoch 0 ended at offset 1, not 100, and librdkafka reported a truncation. A gap between
 two epochs is given to the later one. That is the safe guess between replicas, and the unsafe one for clients.
 

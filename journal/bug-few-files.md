@@ -2,6 +2,8 @@
 
 **Status:** fixed. **Kind:** C, D.
 
+**Found by:** the survey of `a6a1108`, from which the list of bugs was made.
+
 With a limit of 1,024 open files, a stranger's idle connections to the three ports took them all, and the broker exited at its next metadata snapshot, blaming its disk.
 Each port had chosen its own share, and they added up to more than the limit.
 

@@ -2,6 +2,8 @@
 
 **Status:** fixed. **Kind:** A.
 
+**Found by:** the survey of `a6a1108`, from which the list of bugs was made.
+
 A leader got EUCLEAN for a segment, and retried for ever beside two sound copies, with the status Healthy. Only EIO counted as damage.
 
 Now every error of the operating system does, but for a lack of descriptors or memory and an interrupted call (`blames_the_file`). That is safe

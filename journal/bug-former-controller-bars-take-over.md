@@ -2,6 +2,8 @@
 
 **Status:** fixed. **Kind:** E.
 
+**Found by:** the simulator's seeds.
+
 It was seen once, in seed 1449 of a working tree just after `d3424a6`. Broker 1 had succeeded broker 0, which was being drained, as the controller. Its two fellow voters then lost power, and it was restarted with the right term.
 It said that broker 0 "was the controller a moment ago", 22 s after it had itself taken that office. We did not trace where that word came from. It resembles [take-over-declined](bug-take-over-declined.md).
 

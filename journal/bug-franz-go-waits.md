@@ -2,6 +2,8 @@
 
 **Status:** fixed. **Kind:** E.
 
+**Found by:** a run of the tests.
+
 `stock_clients::a_reloaded_proxy_frees_every_client…` failed once, at `26eda01`, on a busy machine. One quiet consumer of franz-go waited 11.3 s, and every other client at most 2.5 s.
 No log of that run was kept, so we ran 66 of its consumers with their debug log on, on two cores, three times. The longest waits were 3.2, 3.8 and 5.2 s, and the logs showed what they were made of.
 

@@ -2,6 +2,8 @@
 
 **Status:** fixed. **Kind:** D, E.
 
+**Found by:** the survey of `a6a1108`, from which the list of bugs was made.
+
 A user without rights sent 100 large OffsetFetch requests at once, and the controller answered nobody for 2 s. The answers were built later, all in one poll, and on nobody's account.
 
 The case already held once such users were hung up on for large requests, but one right was enough to get past that ([reader-demotes](bug-reader-demotes.md)). An answer about groups that need not wait is now built

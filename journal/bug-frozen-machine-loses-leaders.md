@@ -2,6 +2,8 @@
 
 **Status:** fixed. **Kind:** E.
 
+**Found by:** the survey of `a6a1108`, from which the list of bugs was made.
+
 A virtual machine that was frozen for 1.8 s was fenced and lost its leaders, though a stall of 2 s is to move none. [One silent machine](one-silent-machine.md) was fenced after 400 ms by default.
 
 `machine.shortcut.enable` is now off by default, and the short wait for a whole rack stays. `a_machine_that_is_frozen_for_two_seconds_is_not_fenced_by_default` shows it. It fails with the fix taken out. The lower limit of

@@ -4,6 +4,8 @@
 
 **What is left:** On btrfs or ZFS, or after a burst, a cluster whose disks are all full may not be able to free room. Use ext4, and heed the alert for disks that fill. `full_disks_that_keep_no_reserve_can_be_freed` is expected to fail.
 
+**Found by:** the survey of `a6a1108`, among the limits that the documents admitted.
+
 Deleting needs a little room, which a reserved file gives only where shortening a file frees its blocks at once ([full-disks](full-disks.md#limits)).
 
 **Without free inodes** the simulator showed two ways to stay stuck. The write-ahead log waited for a new shared file, the deletion waited behind it, and the checkpoint that could have overtaken both waited for a new segment.

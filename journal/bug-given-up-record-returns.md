@@ -4,6 +4,8 @@
 
 **What is left:** In a compacted topic, a copy that comes back with a record which `unclean.record.skip.enable` has given up does not serve it, but still drops the older values of its key. So that key has its older value or none, by who leads. Write such keys again, or wipe the disk that came back. `damage::a_record_that_was_given_up_replaces_no_value_in_any_copy` is expected to fail.
 
+**Found by:** an independent check of the fix of [lost-record-strands-new-copies](bug-lost-record-strands-new-copies.md).
+
 An independent check of [the override](bug-lost-record-strands-new-copies.md) found this. `unclean.record.skip.enable` gave up records without waiting for any replica that was down. One that returned still had them,
 and nothing compares two logs within an epoch. The record was then served or not, by who led.
 

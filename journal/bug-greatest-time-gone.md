@@ -2,6 +2,8 @@
 
 **Status:** fixed. **Kind:** B.
 
+**Found by:** the survey of `a6a1108`, from which the list of bugs was made.
+
 Once the record with the greatest timestamp had been deleted, ListOffsets answered -1, because a segment's greatest time still counted it.
 
 If that search finds nothing, it now takes the next segment's greatest time as a floor, and reads the segments that reach it for the greatest that is left. Test:

@@ -2,6 +2,8 @@
 
 **Status:** fixed. **Kind:** E.
 
+**Found by:** the simulator's fresh seeds.
+
 **How it showed.** In seed 78067319 of `eaaf552`, the large packets to and from one broker were lost. It kept a partition for over 15 s, which took writes only for a moment every three seconds.
 
 **The cause.** A link that follows a failed one is [on trial](lost-leaders.md#what-a-working-link-is) until it has answered at the age of 1 s. But any frame counted as an answer. Each new link soon hung in one direction, and the peer's

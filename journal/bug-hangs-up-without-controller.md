@@ -2,6 +2,8 @@
 
 **Status:** fixed. **Kind:** E.
 
+**Found by:** an independent check, with the audit.
+
 A restarted broker that had found no controller yet closed the connection on a write or a read, where the brief promises a retriable
 Kafka error. An independent check found this with the audit's check of refusals.
 

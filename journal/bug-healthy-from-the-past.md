@@ -2,6 +2,8 @@
 
 **Status:** fixed. **Kind:** A.
 
+**Found by:** the survey of `a6a1108`, from which the list of bugs was made.
+
 `shoal status --wait` asked a broker that had just lost its metadata link. It said Healthy after each wipe, so a script that followed
 the runbook replaced three disks in 1.4 s, and all records went. The broker answered from its own image.
 

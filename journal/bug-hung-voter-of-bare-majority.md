@@ -2,6 +2,8 @@
 
 **Status:** fixed. **Kind:** E.
 
+**Found by:** the survey of `a6a1108`, from which the list of bugs was made.
+
 Two voters of five were dead, and the write-ahead log of a third hung. It kept its partition for all 30 s of the case, since a verdict needs three witnesses and none watches itself.
 
 While the live voters are a bare majority, a voter's own report of its stall now counts as one witness. The others must still agree. The script found a second form: the hung voter was the controller, and the other two

@@ -2,6 +2,8 @@
 
 **Status:** fixed. **Kind:** C.
 
+**Found by:** the survey of `a6a1108`, from which the list of bugs was made.
+
 A broker's interface was made anew. It lost its floating address and kept its leaders, while the status said Healthy. The broker had kept the interface's index for ever.
 
 It now looks for its address from time to time, and adds it again. While it cannot, it counts as stalled, and loses its leaders. [floating-addresses](floating-addresses.md) tells the design.

@@ -2,6 +2,8 @@
 
 **Status:** fixed. **Kind:** B.
 
+**Found by:** the survey of `a6a1108`, from which the list of bugs was made.
+
 A dead broker's address was given to a founder of a new cluster with the same secret. All three founders joined the old cluster, and their clients read its records.
 An empty broker joined the first cluster that spoke to it.
 

@@ -2,6 +2,8 @@
 
 **Status:** fixed. **Kind:** A.
 
+**Found by:** the survey of `a6a1108`, from which the list of bugs was made.
+
 A single copy's write-ahead log was damaged, and its broker was killed during the start that found this. After the next start 90 of 100 records were gone,
 and the status was Healthy.
 

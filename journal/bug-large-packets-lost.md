@@ -2,6 +2,8 @@
 
 **Status:** fixed. **Kind:** E.
 
+**Found by:** the survey of `a6a1108`, from which the list of bugs was made.
+
 A leader's packets of over 1,400 bytes stopped reaching its peers, and its partition took no write for all 40 s of the case. Its followers still talked, so it took them for
 overloaded, and its pongs were small, so nobody fenced it.
 

@@ -2,6 +2,8 @@
 
 **Status:** fixed. **Kind:** A.
 
+**Found by:** the survey of `a6a1108`, among the limits that the documents admitted.
+
 When [two old disks have outvoted a third copy](bug-two-old-disks-outvote.md), that copy sets aside what the winner lacks. It raises an alarm only if it knows one of those records to be committed.
 Its high watermark reached the disk with the next write, so the alarm was missing when the two disks lacked only the last writes before the blackout.
 

@@ -2,6 +2,8 @@
 
 **Status:** fixed. **Kind:** A.
 
+**Found by:** the survey of `a6a1108`, from which the list of bugs was made.
+
 A single copy's last acknowledged write was damaged. The start took it for a torn write, and dropped it with no alarm.
 
 **After a clean stop,** the number of the last synced frame is in a file's name ([`id.frames.N`](bug-missing-journal.md)). A start that does not reach that frame

@@ -2,6 +2,8 @@
 
 **Status:** fixed. **Kind:** A.
 
+**Found by:** the survey of `a6a1108`, from which the list of bugs was made.
+
 `logs` was mounted under running brokers, which then overwrote its files, since they opened files by path.
 
 A folder's path is now [looked up once](settings-in-force.md#folders), and every file is named within that folder. The broker goes on in the folder that the mount has hidden, and finds another disk at its next start.

@@ -4,6 +4,8 @@
 
 **What is left:** A leader whose machine is stopped together with both of its clocks, as a virtual machine can be, may for 500 ms after it wakes serve records that its successor has deleted, and the old earliest offset. Nothing is lost. Restart the broker of such a machine before it takes clients again. `deletion::a_leader_whose_clocks_both_stood_still_serves_no_deleted_record` is expected to fail.
 
+**Found by:** not recorded. The entry of [expired-records-return](bug-expired-records-return.md) admitted it first.
+
 [The lease for reads](bug-expired-records-return.md) goes by the leader's monotonic clock, which does not count the time for which a machine is suspended. That entry admitted it, but it breaks the promise that no answer depends on
 one machine's clock (P22), and no list of bugs had it. In a script, a leader was suspended, its successor acknowledged a DeleteRecords, and the old leader woke and served the record.
 

@@ -2,6 +2,8 @@
 
 **Status:** fixed. **Kind:** E.
 
+**Found by:** a new check of the simulator, in an old script.
+
 **How it showed.** The simulator's [new check of cuts](lost-leaders.md#tests) failed an old script. Large packets from both followers to a leader were lost, and every write waited about 3 s, for as long as the cut lasted.
 
 **The cause.** The followers sent the leader large batches of other partitions, so each link hung, and was made anew every 3 s. Each new link let one write through, so the leader was never stuck for long enough to resign.

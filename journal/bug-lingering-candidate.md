@@ -2,6 +2,8 @@
 
 **Status:** fixed. **Kind:** A.
 
+**Found by:** the voters' model.
+
 **How it showed.** The voters' model found this, and its assumption was narrowed to leave it out ([needless-stops](needless-stops.md), [model-check](model-check.md)). It was never seen in a seed or on real processes.
 A voter gives a candidate its vote, forgets that, and recovers under the old leader, which decides something. A second voter then forgets too, and gives the candidate its last vote. At no moment were two disks forgetful.
 A deposed leader could add up acknowledgements in the same way, and so commit a second history, or end a read.

@@ -2,6 +2,8 @@
 
 **Status:** fixed. **Kind:** A.
 
+**Found by:** an independent check.
+
 An independent check found this on real processes. Of four replicas one stopped cleanly with all 1,000 records, and so left the in-sync set. The leader died, and the other two came back on recent snapshots.
 The first was up again and had reported its log, yet an old disk was elected, and 900 acknowledged records left the log. An election looked only at the reports of in-sync replicas.
 

@@ -2,6 +2,8 @@
 
 **Status:** fixed. **Kind:** E.
 
+**Found by:** a run of the tests.
+
 `hostile::strangers_at_thousands…` first demanded a login within 1 s beside a flood from 2,000 addresses. It failed on a busy machine, was ignored, and came back with 4 s. The scheduler's model still demanded 1 s, but has no parser or passwords.
 Counting the second in the data thread's CPU time did not help, since the flood keeps that thread busy while the test waits for a core.
 

@@ -2,6 +2,8 @@
 
 **Status:** fixed. **Kind:** E.
 
+**Found by:** the survey of `a6a1108`, among the limits that the documents admitted.
+
 A replica that was left alone did not serve what its dead leader had acknowledged in the last 25 ms. A follower learnt the high watermark after the producer had its acknowledgement, so it could not tell
 the last acknowledged records from ones that only it held. If it served those, they could disappear with its disk.
 

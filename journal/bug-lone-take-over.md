@@ -2,6 +2,8 @@
 
 **Status:** fixed. **Kind:** A.
 
+**Found by:** the survey of `a6a1108`, from which the list of bugs was made.
+
 A lone broker with damaged metadata asked for `--take-over`, and then ignored it. It elected itself at once, saw a controller at 3 s, and so neither leapt nor raised an alarm.
 A producer id was given out twice, and 100 acknowledged records were never stored.
 

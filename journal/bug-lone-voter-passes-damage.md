@@ -2,6 +2,8 @@
 
 **Status:** fixed. **Kind:** A.
 
+**Found by:** the survey of `a6a1108`, from which the list of bugs was made.
+
 A lone broker whose `--join` named a second address started past a flipped bit in its metadata, said Healthy, and deleted records by a retention that it had forgotten was lengthened.
 
 The case held at `a1e97be`, but only because that address never answers the roll call. If a broker without a seat answered there, the voter still went on. Its start had also cut

@@ -2,6 +2,8 @@
 
 **Status:** fixed. **Kind:** E.
 
+**Found by:** an independent check of the fix of [crash-beside-silent-voter](bug-crash-beside-silent-voter.md).
+
 The first fix of [crash-beside-silent-voter](bug-crash-beside-silent-voter.md) set anchors against a voter that had been silent for 12 s. An independent check showed the price in the case `cut-off-voter-returns`: the controller
 failed as the cut healed, two voters of three answered, neither had restarted, and no controller was elected in 30 s. That broke the fourth promise, which had held there before.
 

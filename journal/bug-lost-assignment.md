@@ -2,6 +2,8 @@
 
 **Status:** fixed. **Kind:** B.
 
+**Found by:** a run of the tests.
+
 `groups::a_consumer_group_rebalances_through_the_loss_of_its_coordinator` failed in a run of the whole suite: the group never committed one partition. It failed in the same way in one of about 700 further runs, that time with the client's traces on.
 A heartbeat of the new protocol had timed out after 0.5 s, and its answer held the member's new partition. We sent an assignment again only to a client that repeated all its settings, as Java's does after an error.
 librdkafka does not, so the group counted the partition as that member's, and nobody read it, with no error. The first failure left no client's trace, so that it had this cause is inference.

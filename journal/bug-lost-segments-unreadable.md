@@ -2,6 +2,8 @@
 
 **Status:** fixed. **Kind:** A.
 
+**Found by:** the survey of `a6a1108`, among the limits that the documents admitted.
+
 The documents admitted that a store which has lost both copies of its checkpoint renames its segments to `.lost`, and that no tool reads them. Reading the code showed two more losses.
 The damaged copies, which hold each log's last batches, were later overwritten. And a second such accident could rename new segments over the first `.lost` files.
 

@@ -2,6 +2,8 @@
 
 **Status:** fixed. **Kind:** C.
 
+**Found by:** the survey of `a6a1108`, among the limits that the documents admitted.
+
 Peers are trusted to follow the protocol, and [the fuzzers](fuzzing.md#limits) mostly make messages that do not decode. `fuzz/src/lies.rs` puts one number in the place of another, behind the signature, so that
 the message stays well-formed. It picks rare kinds of message as often as common ones, tells up to three lies in a story, and repeats some. `cargo run --package shoal-fuzz --example lies 0 10000` runs it.
 

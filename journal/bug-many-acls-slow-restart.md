@@ -2,6 +2,8 @@
 
 **Status:** fixed. **Kind:** C.
 
+**Found by:** the survey of `a6a1108`, from which the list of bugs was made.
+
 With 100,000 ACLs for one user, each replayed entry that added one copied them all, and a restart took over 20 s.
 
 A user's ACLs are now kept by name in a persistent map, whose encoding is the same. The rules on one name are still copied together.

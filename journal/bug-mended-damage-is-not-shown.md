@@ -2,6 +2,8 @@
 
 **Status:** fixed. **Kind:** E.
 
+**Found by:** not recorded.
+
 Since [damage is mended in place](mending.md), it may last only a moment. `shoal status` then never told of it, even while another broker was down and every write rested on the disk that had just
 given bad bytes. The fault test `a_bit_flips_while_another_broker_is_down` had demanded that, and was changed to read the broker's log instead.
 

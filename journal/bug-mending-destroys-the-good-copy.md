@@ -2,6 +2,8 @@
 
 **Status:** fixed. **Kind:** A.
 
+**Found by:** the survey of `a6a1108`, from which the list of bugs was made.
+
 A read failed once on a sound leader, whose follower had an unseen damaged record. The sound copy was cut, and the record was then on no disk.
 
 The cause and the fix are those of [two-flipped-bits](bug-two-flipped-bits.md): the old file stays until its replacement is synced. Test: the script

@@ -4,6 +4,8 @@
 
 **What is left:** If two or more voters are put back from snapshots of their devices, their machines have rebooted, and every broker that knows better is over 3 s late, with or without a vote, decisions are lost. The alarm comes only when such a broker returns. Restore no `metadata` folder while any voter has its own. `old_voters_wait_for_a_fifth_that_returns_much_later` is expected to fail.
 
+**Found by:** the survey of `a6a1108`, among the limits that the documents admitted.
+
 Restarted voters count towards a majority plus one, which allows for one old disk. If more have forgotten, the metadata can go back or split, and settings, users and ACLs with it.
 
 **The attempt that failed** was to count restarted voters only if every voter agrees. One dead machine then left a cluster without a controller after every blackout, until a take-over. Three scripts

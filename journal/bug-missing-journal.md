@@ -2,6 +2,8 @@
 
 **Status:** fixed. **Kind:** A.
 
+**Found by:** the survey of `a6a1108`, from which the list of bugs was made.
+
 The two files of a stopped broker's write-ahead log were removed. The start made them anew and kept the disk's id, so a single copy lost its last 100 records
 with no alarm, and any copy counted as a full witness. Files that were emptied or cut short had the same effect.
 

@@ -2,6 +2,8 @@
 
 **Status:** fixed. **Kind:** E.
 
+**Found by:** the survey of `a6a1108`, among the limits that the documents admitted.
+
 A move ended once two of its remaining replicas were in sync, whatever `min.insync.replicas` said, and so could stop writes. Seed 22004795 of `a1e97be` showed a second form: a demoted arrival ended
 the move, and was dropped from the in-sync set in the same decision.
 

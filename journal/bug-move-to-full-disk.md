@@ -2,6 +2,8 @@
 
 **Status:** fixed. **Kind:** C.
 
+**Found by:** the survey of `a6a1108`, from which the list of bugs was made.
+
 A rebuild waited for ever on a disk that had filled up, although another broker had room. A move was redirected only away from lost or draining brokers.
 
 [The rule of room](room.md) calls such a move off, and it begins again elsewhere. That was done before this entry, which only confirms it: the case holds. The controller's test is

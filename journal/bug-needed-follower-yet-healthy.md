@@ -2,6 +2,8 @@
 
 **Status:** fixed. **Kind:** E.
 
+**Found by:** an independent check.
+
 An independent check cut one follower from both other replicas of a topic with `min.insync.replicas=3`. Writes were rightly refused, but `shoal status` still said Healthy after 45 s. The leader kept the follower
 in sync on record, since dropping it would gain no write, and status goes by that record.
 

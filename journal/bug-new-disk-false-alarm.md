@@ -2,6 +2,8 @@
 
 **Status:** fixed. **Kind:** B.
 
+**Found by:** the survey of `a6a1108`, in the simulator's seeds.
+
 In seed 7103857 of an earlier commit, a new disk filled before its first checkpoint, power failed, and a false loss alarm followed. A start takes a segment with neither a frame nor a checkpoint for all that
 is left of a store which has lost both.
 

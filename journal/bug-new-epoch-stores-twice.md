@@ -4,6 +4,8 @@
 
 **What is left:** A client that takes a new epoch, as after a delivery time-out, can store unacknowledged records twice. Make the delivery time-out longer than any outage, or set librdkafka's `enable.gapless.guarantee`. `produce::a_batch_that_is_sent_again_in_a_new_epoch_is_stored_once` shows it, and is expected to fail.
 
+**Found by:** the survey of `a6a1108`, among the limits that the documents admitted.
+
 When one of its records times out, a client takes a new epoch, and sends what is unacknowledged again from sequence 0. Some of that may be
 in the log.
 

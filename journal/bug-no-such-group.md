@@ -2,6 +2,8 @@
 
 **Status:** fixed. **Kind:** B.
 
+**Found by:** the survey of `a6a1108`, from which the list of bugs was made.
+
 While a group's brokers were down, `shoal group describe` said that there is no such group, and `shoal group list` was empty and exited with 0.
 Only live brokers are asked for their lists, and absence was taken for proof.
 

@@ -2,6 +2,8 @@
 
 **Status:** fixed. **Kind:** D.
 
+**Found by:** not recorded. The survey of `a6a1108` lists it as reported of later work.
+
 A user without rights kept asking the controller about 29,000 groups, and got it demoted and replaced. Each request took just under the 20 ms from which a broker counted itself as kept busy, and part of that went
 on [an answer that nobody paid for](bug-free-answers.md).
 

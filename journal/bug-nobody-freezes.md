@@ -2,6 +2,8 @@
 
 **Status:** fixed. **Kind:** C, D.
 
+**Found by:** the survey of `a6a1108`, from which the list of bugs was made.
+
 A user without rights, or a stranger (`stranger-stalls`), pipelined ApiVersions on thousands of connections, and the broker froze for up to 44 s. It admitted no newly ready client while
 the socket threads were behind.
 

@@ -2,6 +2,8 @@
 
 **Status:** fixed. **Kind:** B.
 
+**Found by:** the simulator's seeds.
+
 **How it showed.** In the simulator's seed 96003083, at `d8360cb`, a leader served a value whose tombstone the other replica had purged. A consumer could so have kept a deleted key.
 
 **The cause.** Each replica [promises on its disk](bug-compacted-value-returns.md) to serve no such value. One disk was put back to a moment at which it had every record, but not yet that promise. Both replicas restarted, their logs were equal,

@@ -2,6 +2,8 @@
 
 **Status:** fixed. **Kind:** A.
 
+**Found by:** the survey of `a6a1108`, from which the list of bugs was made.
+
 A replica that was only down during a take-over returned and led, because two histories shared a leader epoch. That was mended before this round:
 [every epoch leaps](forgetful-voters.md#what-a-take-over-must-leap-past), and the case holds at `a1e97be`.
 

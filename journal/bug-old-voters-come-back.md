@@ -4,6 +4,8 @@
 
 **What is left:** If two voters of three come back empty after a reboot, and two other brokers kept metadata from before the same later voter joined, they begin a second history while that voter is down and not on `--join`. Every other broker that they know of must have missed its joining too. Wipe a replaced voter's disk, and start brokers with empty disks last. `two_former_voters_and_two_empty_disks_wait_for_a_successor_that_they_never_knew` is expected to fail.
 
+**Found by:** the survey of `a6a1108`, from which the list of bugs was made.
+
 A voter that had been replaced while it was down started beside two empty disks. They copied its state and elected it. When the good copy returned,
 50 of 150 acknowledged records were gone, and brokers exited. A unanimous vote counted however many voters were blank, but it was a vote of outdated voters.
 

@@ -2,6 +2,8 @@
 
 **Status:** fixed. **Kind:** A.
 
+**Found by:** the survey of `a6a1108`, from which the list of bugs was made.
+
 Two new brokers started together on one `logs` volume, and overwrote each other's write-ahead log. The lock lay beside `logs`, and the owner was checked long before it was claimed.
 
 A broker now locks the folders `logs` and `metadata` themselves, before it writes anything (`server/src/folder.rs`). The lock leaves no file, and holds by whatever path the folder is reached.

@@ -2,6 +2,8 @@
 
 **Status:** fixed. **Kind:** A.
 
+**Found by:** the survey of `a6a1108`, from which the list of bugs was made.
+
 Two machines ran two brokers each. One machine's clock was 8 days ahead for 10 s, and all 100 records were deleted. The date was a vote among brokers, and that machine had two of the three votes.
 
 The panel of clocks now has one broker for each peer IP address (`membership/src/clocks.rs`). Brokers on other machines fill the places of voters that share one. An agreed date so takes two machines.

@@ -2,6 +2,8 @@
 
 **Status:** fixed. **Kind:** D.
 
+**Found by:** the survey of `a6a1108`, among the limits that the documents admitted.
+
 One broker that was started without `--sasl` let everyone into a locked cluster, and only warned.
 
 A broker's greeting now says whether it checks clients. One that does not exits, and says why, if before it serves it meets a peer that does, or finds that the cluster has users or ACLs. `--let-everyone-in` overrides that.

@@ -2,6 +2,8 @@
 
 **Status:** fixed. **Kind:** A.
 
+**Found by:** an independent check of the fix of [false-loss-alarms](bug-false-loss-alarms.md).
+
 An independent check found this by reading. It came with the fix for [false alarms](bug-false-loss-alarms.md), by which an override casts no doubt below its winner's high watermark, since committed records are the same in every log.
 That is untrue if the winner has missed an earlier override.
 

@@ -2,6 +2,8 @@
 
 **Status:** fixed. **Kind:** C.
 
+**Found by:** the survey of `a6a1108`, from which the list of bugs was made.
+
 The two brokers of a cluster restarted at each other's addresses, and exited with "already in use" again and again.
 
 Each took any process that accepted a connection at its old address for its twin. [The knock is gone](bug-twin-unseats-live-broker.md): a twin is believed in only when the controller's witnesses

@@ -2,6 +2,8 @@
 
 **Status:** fixed. **Kind:** B.
 
+**Found by:** the survey of `a6a1108`, from which the list of bugs was made.
+
 A pattern matched topics that its member could not describe. The group counted their partitions as given, and the answer hid them, so a
 later ACL changed nothing.
 

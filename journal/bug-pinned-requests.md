@@ -2,6 +2,8 @@
 
 **Status:** fixed. **Kind:** D, E.
 
+**Found by:** the survey of `a6a1108`, from which the list of bugs was made.
+
 Eleven idle connections held 1.09 GB. A small request that waited behind a large one was a slice of its buffer, and was counted by its own length.
 
 What is left in a buffer is now moved out once the frames before it come to three times its length (`server/src/net/inbox.rs`). The test is

@@ -2,6 +2,8 @@
 
 **Status:** fixed. **Kind:** B.
 
+**Found by:** the survey of `a6a1108`, from which the list of bugs was made.
+
 A replica was away while a tombstone was purged, and the topic was then switched from compact to delete. A loss alarm followed, because the check asked
 whether the topic is compacted now.
 

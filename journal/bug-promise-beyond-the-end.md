@@ -2,6 +2,8 @@
 
 **Status:** fixed. **Kind:** E.
 
+**Found by:** an independent check of the fix of [compacted-value-returns](bug-compacted-value-returns.md).
+
 An independent check of [the promises to compact](bug-compacted-value-returns.md) read that a follower whose disk is full could report a promise beyond the end of its own log. A leader does not hold a purge up for such a follower,
 and a purge raised the promise in memory to its own offset, while the journal got it only as far as the end.
 

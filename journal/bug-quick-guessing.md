@@ -2,6 +2,8 @@
 
 **Status:** fixed. **Kind:** E.
 
+**Found by:** the survey of `a6a1108`, from which the list of bugs was made.
+
 Once a user had logged in by PLAIN, a stranger tested 156 guesses a second where 20 are promised. A password that had fitted was accepted at once, so silence meant "wrong", and hanging up cancelled the check.
 
 Hanging up on a guess now makes [a guesser](bug-plain-lock-out.md). An address that has lately offered any other password for a user is answered only in its turn, even for the recognised one. The dashboard had the same hole, and has the same rule.

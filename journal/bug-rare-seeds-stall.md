@@ -4,6 +4,8 @@
 
 **What is left:** Two of the last 65,000 fresh seeds failed, and more in earlier sweeps. Those that are not mended show a partition without a working leader for over 15 s, a late or declined take-over, or an alarm that closes late. None of them lost a record. Of the first four, [an election that waits twice](bug-election-waits-twice.md) is not fixed. `stalls::a_new_controller_does_not_wait_all_over_for_the_report_of_a_demoted_leader` is expected to fail.
 
+**Found by:** the simulator's fresh seeds.
+
 Four seeds of 100,000 failed at `806633e`, and again at `eaaf552`. Each had a cause of its own. The two that are fixed have scripts that were seen to fail without the fix.
 
 | Seed | What failed | The cause |

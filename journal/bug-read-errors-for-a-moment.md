@@ -2,6 +2,8 @@
 
 **Status:** fixed. **Kind:** A.
 
+**Found by:** the survey of `a6a1108`, from which the list of bugs was made.
+
 Reads failed with EIO for 2 s on three brokers, and 400 records stayed unreadable for good. One error set a mark that was saved, and no
 read beyond it was ever tried again.
 

@@ -2,6 +2,8 @@
 
 **Status:** fixed. **Kind:** D.
 
+**Found by:** an attack on the first fix of [free-answers](bug-free-answers.md).
+
 A user who could read one group kept asking its coordinator for 500,000 offsets, and got that healthy broker demoted. This was found by attacking the first fix of [free-answers](bug-free-answers.md), which spread
 the answers over polls and still charged nobody for them.
 

@@ -2,6 +2,8 @@
 
 **Status:** fixed. **Kind:** B.
 
+**Found by:** the survey of `a6a1108`, from which the list of bugs was made.
+
 A running idempotent producer died of OUT_OF_ORDER_SEQUENCE_NUMBER after its topic was deleted and made again, since a producer that a log
 does not know must begin at sequence 0.
 

@@ -2,6 +2,8 @@
 
 **Status:** fixed. **Kind:** A.
 
+**Found by:** the survey of `a6a1108`, from which the list of bugs was made.
+
 A partition's three brokers were cut off together, and its topic was deleted and made again. The old leader went on acknowledging writes
 under that name, and they vanished without an alarm. A whole in-sync set needs no controller, and the controller gave the name out at once.
 

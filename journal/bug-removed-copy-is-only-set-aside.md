@@ -2,6 +2,8 @@
 
 **Status:** fixed. **Kind:** E.
 
+**Found by:** the survey of `a6a1108`, as a check of the simulator that had been made weaker.
+
 If a partition lost all its disks just after a move, `shoal force-leader` did not fall back on the copy that the move had removed. Its records were set aside with an alarm, and were not served.
 A removed replica's log is kept for 10 s, and for as long as its partition has no leader. But only replicas reported their logs, so no election considered it.
 

@@ -2,6 +2,8 @@
 
 **Status:** fixed. **Kind:** E.
 
+**Found by:** the simulator's seeds.
+
 In seed 45000436 of `0272723`, two replicas had restarted and were well. The third got its metadata 30 s late, and found damage. The partition had no leader for over 15 s.
 
 A broker repeated its report of damage until it heard that it was no longer trusted, and the controller began a new epoch for each one. That voided the reports of the other two, before they had waited their second for the third.

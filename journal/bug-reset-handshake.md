@@ -2,6 +2,8 @@
 
 **Status:** fixed. **Kind:** C, D.
 
+**Found by:** the survey of `a6a1108`, from which the list of bugs was made.
+
 A stranger reset its connection just after a TLS 1.2 handshake, and the broker panicked. The handshake's last message stayed unwritten, and was taken off a total
 of held bytes to which it had never been added.
 

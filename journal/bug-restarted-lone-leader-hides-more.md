@@ -2,6 +2,8 @@
 
 **Status:** fixed. **Kind:** E.
 
+**Found by:** the survey of `a6a1108`, among the limits that the documents admitted.
+
 A leader that was alone after a restart, as after `shoal force-leader`, hid about the last second of acknowledged records. The high watermark reached its disk with the next write, or about a second later.
 
 It is now [synced on every in-sync replica before the acknowledgement](bug-lone-replica-hides-the-tail.md), where the cost is recorded too.

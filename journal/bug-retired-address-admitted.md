@@ -2,6 +2,8 @@
 
 **Status:** fixed. **Kind:** E.
 
+**Found by:** the simulator's fresh seeds.
+
 **How it showed.** In seed 78039099 of `eaaf552`, a fenced broker was admitted and given three leaders, while its floating address led to another machine.
 
 **The cause.** Its metadata was late, so it still asked to return from being full or demoted, which needs no claim on the address. The controller ignores that from a fenced broker with a floating address. But an operator had

@@ -2,6 +2,8 @@
 
 **Status:** fixed. **Kind:** D.
 
+**Found by:** the survey of `a6a1108`, from which the list of bugs was made.
+
 A user who had lost Alter asked a cut-off broker for all rights, and the controller granted them when the link healed. Only the broker checked rights.
 
 The broker now checks them by an image that an echo has confirmed ([healthy-from-the-past](bug-healthy-from-the-past.md)). The request also carries its principal and host,

@@ -2,6 +2,8 @@
 
 **Status:** fixed. **Kind:** B.
 
+**Found by:** an independent check.
+
 An independent check blacked out a locked cluster. A broker that had restarted and had found no controller yet answered the right password of any user but `admin` with SASL_AUTHENTICATION_FAILED, 153 times in one storm.
 Clients do not retry that error. The broker had no metadata yet, and took every user for an unknown one.
 

@@ -4,6 +4,8 @@
 
 **What is left:** If every copy is restored from a backup, and the backup is from the last 21 s of writes or every broker's metadata goes back too, what was written since is gone with no alarm. Whoever restores them must tell the topics' owners. `own_word::a_rollback_of_every_copy_raises_an_alarm` is expected to fail.
 
+**Found by:** the survey of `a6a1108`, among the limits that the documents admitted.
+
 Take a cluster at some moment, and two futures. In the first its power fails at once. In the second it acknowledges a write, its power fails, and every disk that stored anything meanwhile is put back.
 Every disk then holds the same bytes in both, and no broker has any other memory. So any program does the same in both, and an alarm for the second would follow every blackout.
 The same holds for as long as the only disk that differs stays away.

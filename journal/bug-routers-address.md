@@ -2,6 +2,8 @@
 
 **Status:** fixed. **Kind:** C.
 
+**Found by:** the survey of `a6a1108`, from which the list of bugs was made.
+
 One mistyped `--floating-ip` took the router's address, cut the clients off from every broker, and lived on in an heir. A broker checked only its own addresses.
 
 A broker now probes for an address that it does not own yet, and does not start if another machine answers (`server/src/floating/probe.rs`). `shoal retire-address` takes back one that was given by mistake.

@@ -4,6 +4,8 @@
 
 **What is left:** If every seed is replaced by an empty machine at a new address, and the members' resolvers give the old addresses for more than about 2 s, the seeds found a second cluster. Pin the cluster's id with `SHOAL_CLUSTER_ID`. The case `members-learn-the-name-late` is expected to fail.
 
+**Found by:** the survey of `a6a1108`, from which the list of bugs was made.
+
 The only seed was replaced by an empty machine with the same name and a new address. It founded a second cluster, which told clients that their topic did not exist.
 Names were looked up once, at the start, so the members went on calling the old address.
 

@@ -2,6 +2,8 @@
 
 **Status:** fixed. **Kind:** E.
 
+**Found by:** the survey of `a6a1108`, from which the list of bugs was made.
+
 One seed of three died, and its name went with it. A new broker never joined, since one with an empty folder waited for every name before it called anybody.
 
 After 3 s every broker now starts with the names that it has, and goes on looking for the rest. While one is missing it may join, but it founds nothing and lets nobody else found.

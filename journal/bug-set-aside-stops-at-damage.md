@@ -2,6 +2,8 @@
 
 **Status:** fixed. **Kind:** A.
 
+**Found by:** the survey of `a6a1108`, from which the list of bugs was made.
+
 A log with one damaged record was set aside without the rest of that segment, which was then deleted.
 
 Now the copy goes on behind the damage, and the bytes that failed their checksum are kept in a file that ends in `.damaged`. Test:

@@ -2,6 +2,8 @@
 
 **Status:** fixed. **Kind:** E.
 
+**Found by:** the survey of `a6a1108`, from runs of the tests.
+
 **How it showed.** `heavy::writes_that_wait_in_line_are_not_lost_with_the_power` failed now and then, since no broker held a producer back. At `a1e97be` it still
 failed in 3 of 13 runs on a busy machine, and in one more the first producer was held only after 54 s.
 

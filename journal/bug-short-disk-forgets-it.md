@@ -2,6 +2,8 @@
 
 **Status:** fixed. **Kind:** A.
 
+**Found by:** reading, and then tests of the store; by whom is not recorded.
+
 **How it showed.** By reading, and then in tests of the store. A disk that has gone back soon counts as many frames as it had before, with other contents. Only an empty file, `id.was-short-of.N`, then tells
 the next start that this is not the disk that was vouched for ([two-old-disks-outvote](bug-two-old-disks-outvote.md)). That file could be missing. After one more restart the controller would have ended its doubt, and
 believed an old disk in an election. We showed the missing file, and not that election.

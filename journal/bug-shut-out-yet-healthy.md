@@ -2,6 +2,8 @@
 
 **Status:** fixed. **Kind:** B.
 
+**Found by:** the survey of `a6a1108`, from which the list of bugs was made.
+
 A firewall dropped a leader's client port, and `shoal status` said Healthy. It judged by metadata alone.
 
 Before it says Healthy, the command now connects to the advertised address of each broker with copies (`shoal/src/commands/status/knock.rs`).

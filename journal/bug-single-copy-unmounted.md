@@ -2,6 +2,8 @@
 
 **Status:** fixed. **Kind:** A.
 
+**Found by:** the survey of `a6a1108`, from which the list of bugs was made.
+
 A lone broker started before `logs` was mounted, and acknowledged offset 0 again. Mounting the disk then hid those records.
 
 A single copy won its election even when it was blank, [by choice](blank-disks.md#knowing-that-a-disk-is-blank). That exception is gone, and so is its alarm. The partition waits for its disk, the status says so,

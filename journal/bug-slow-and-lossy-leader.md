@@ -4,6 +4,8 @@
 
 **What is left:** A leader whose network is so slow that every write is overdue is replaced only if its peers have found it to lag. They do not if `slow.broker.detection.enable` is off, or the budget for such reactions is spent. Nor is it replaced for this if its peers were slow too when it was found to lag, or its own syncs are late. `shoal status` does not say Failing meanwhile. Nothing is lost. Stop that broker. `open_bugs::slow_and_lossy_leader` is expected to fail.
 
+**Found by:** an independent check, in the storm.
+
 **How it showed.** An independent check found it at `0272723`, in the storm with seed 610321 on three brokers, on a very busy machine. Each write to the controller's write-ahead log took 400 ms,
 and 30% of the packets between it and its peers were dropped. It was said to lag at once, and was replaced as the controller after 6 s. It was demoted only after 18.5 s, and six partitions took no write for 19 s.
 

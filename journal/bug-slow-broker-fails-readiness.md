@@ -4,6 +4,8 @@
 
 **What is left:** In one run `/readyz` failed for tens of seconds on the two brokers beside a slow one, and the causes that we found explain only a second of that. Nothing is lost. Do not restart a broker for failing `/readyz`. No test is marked for this, since we could not make it happen again.
 
+**Found by:** the audit.
+
 **How it showed.** The audit saw this in two runs on three brokers, on a busy machine: twice with seed 520314, and 56 times with seed 520334. While one broker was slow, `/readyz` said `catching_up` on that one and, in the second run, on the other two.
 
 **The causes.** The simulator showed two, with 100 ms of delay at one broker and slow disks at all.

@@ -2,6 +2,8 @@
 
 **Status:** fixed. **Kind:** E.
 
+**Found by:** the survey of `a6a1108`, from runs of the tests.
+
 **How it showed.** At `a6a1108`, `failover::a_slow_network_moves_no_leader_and_still_lets_a_dead_rack_be_replaced` failed in every whole run of the suite.
 
 **The cause.** A leader dropped a follower at a fixed 250 ms, although the other one took 200 ms too. Its probation then grew to 16 s, and the cluster was never whole.

@@ -2,6 +2,8 @@
 
 **Status:** not a bug. **Kind:** C.
 
+**Found by:** the simulator's seeds.
+
 **How it showed.** In seeds 78064033, 78072337 and 78088217 of `eaaf552`, the simulator found that a data thread took 1,000 turns in a row without work, just after a flood on about 3,000 connections.
 
 **The cause** was in the check. The flood's admin requests waited for [an echo](../crates/api/src/admin/gate.rs), and the scheduler looks at each such request again after 1 to 50 ms, for 8 s at most. In the simulator that look takes

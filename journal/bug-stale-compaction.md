@@ -2,6 +2,8 @@
 
 **Status:** fixed. **Kind:** A.
 
+**Found by:** the survey of `a6a1108`, from which the list of bugs was made.
+
 A replica was cut off while its topic was switched from compact to delete. It compacted anyway, returned and led, and 99 of 100 records were gone. Every replica compacted by its own copy of the settings.
 
 It was mended by [the echo](settings-in-force.md#settings): a pass reaches only as far as a finding that the controller has confirmed since. Without a controller nothing is compacted.

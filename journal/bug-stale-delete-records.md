@@ -2,6 +2,8 @@
 
 **Status:** fixed. **Kind:** B.
 
+**Found by:** the survey of `a6a1108`, from which the list of bugs was made.
+
 A deposed leader judged the offset of a DeleteRecords by its own old high watermark, and said that an acknowledged offset was out of range.
 
 The first fix had the handler confirm its leadership, as ListOffsets does. It was taken out again when every admin request came to wait for

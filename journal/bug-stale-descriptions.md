@@ -2,6 +2,8 @@
 
 **Status:** fixed. **Kind:** B.
 
+**Found by:** an independent check.
+
 An independent check changed a retention, and a broker whose metadata was late went on describing the old one without an error. So did a broker that reached no controller, and it did the same with ACLs, users and quotas.
 
 These four requests now wait up to 2 s for an echo ([healthy-from-the-past](bug-healthy-from-the-past.md)), and are never answered without one. A broker that believes in a controller then hangs up, so that the client asks another.

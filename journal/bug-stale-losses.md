@@ -2,6 +2,8 @@
 
 **Status:** fixed. **Kind:** B.
 
+**Found by:** the survey of `a6a1108`, by reading.
+
 Seen by reading: `shoal losses` and `shoal force-leader` believed any broker, and so could say that no alarm is open, or explain a risk
 that was no longer the true one.
 

@@ -2,6 +2,8 @@
 
 **Status:** fixed. **Kind:** E.
 
+**Found by:** the simulator's seeds.
+
 Seed 41010934 of `51b49a6` showed this. A broker's write-ahead log was damaged while its segments gave read errors. The start had to keep the end of a segment, could not read it, and refused with
 "cannot write", which sends an operator the wrong way.
 

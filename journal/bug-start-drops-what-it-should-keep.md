@@ -2,6 +2,8 @@
 
 **Status:** fixed. **Kind:** A.
 
+**Found by:** new tests of a start, and a reading; by whom is not recorded.
+
 A start that finds its write-ahead log harmed must keep whatever may be the last copy ([damage-destroys-the-rest](bug-damage-destroys-the-rest.md)). Its tests harmed one small folder in one way. New ones harm folders that
 a seeded script has left, in four ways, and then fail each call of the start in turn: once or for good, with EIO or ENOSPC, with and without a power cut. What is kept in the end must be no less than without that failure.
 They and a reading found four holes. Each needs a harmed write-ahead log first, and costs acknowledged records only where no other replica has them.

@@ -2,6 +2,8 @@
 
 **Status:** fixed. **Kind:** E.
 
+**Found by:** the simulator's fresh seeds.
+
 A controller that alone was starved of CPU went on sending heartbeats, but found every report too old, and fenced nobody. A dead leader kept its partitions beyond the 15 s (seed 20021210, in [fresh-seeds](fresh-seeds.md#after-seven-more)).
 The first cure was there, but behind a setting that was off: a voter whose own jury has found a broker dead for 6 s counts the controller as lost. The setting is gone, and the rule always holds.
 `a_controller_that_alone_is_too_starved_to_fence_is_replaced` shows that the leader is replaced.

@@ -2,6 +2,8 @@
 
 **Status:** fixed. **Kind:** B.
 
+**Found by:** the survey of `a6a1108`, among the limits that the documents admitted.
+
 `shoal status` could not tell a damaged copy from one that was catching up, and said that writes may be refused. The metadata had only the replica's standing.
 
 Brokers now report their damaged logs, and which of those have caught up. The status names those brokers, says what the mend needs, and counts such a copy as one that takes

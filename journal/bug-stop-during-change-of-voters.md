@@ -2,6 +2,8 @@
 
 **Status:** fixed. **Kind:** C.
 
+**Found by:** the survey of `a6a1108`, in the simulator's seeds.
+
 In seeds 7006366, 7311670 and 7316128 of `a6a1108`, one voter was down, another stopped cleanly while there were four, and no controller followed. There were three causes.
 
 - The change was needless, and no change went on while a voter was stopping. [fresh-seeds](fresh-seeds.md#faults-of-the-system) tells how those two were mended. Their scripts are

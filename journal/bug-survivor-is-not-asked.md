@@ -2,6 +2,8 @@
 
 **Status:** fixed. **Kind:** A.
 
+**Found by:** the survey of `a6a1108`, from which the list of bugs was made.
+
 This is also `take-over-forgets`. Two voters of five survived, and the one that was behind took over. A longer retention, or the deletion of a user, that the other held was dropped.
 
 Peers gave it only what they had applied, and a restarted voter has not applied its last entry. A broker that is about to take over now asks every broker that it knows of for the rest of its log,

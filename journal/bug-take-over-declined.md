@@ -2,6 +2,8 @@
 
 **Status:** fixed. **Kind:** E.
 
+**Found by:** the simulator's seeds.
+
 In seed 31008981 of `5f19665`, three of five voters were wiped, and a survivor was restarted with the term that it had named. It declined to take over, and did not say which of three reasons it had.
 
 We replayed the seed at that commit. The former controller had survived and had stepped down 19 s before. But the network had held packets back for about that long, and the new run held one of its pulses as fresh. It gave up for good.

@@ -2,6 +2,8 @@
 
 **Status:** fixed. **Kind:** A.
 
+**Found by:** the simulator's seeds.
+
 **How it showed.** In the simulator's seed 91003366, at `eaaf552`, retention deleted a record of a topic with `LogAppendTime` 2.2 s after it was written, where `retention.ms` was 2,492.
 Its leader's wall clock had been set back by eleven days, 0.4 s before the write.
 

@@ -2,6 +2,8 @@
 
 **Status:** fixed. **Kind:** A.
 
+**Found by:** the simulator's fresh seeds.
+
 A fresh seed found it: 78023879 at `806633e`. A tombstone was written under a lag of zero. `min.compaction.lag.ms` was then raised to an hour, `delete.retention.ms` was lowered to a second, and 31 s after its writing the tombstone was gone.
 
 The leader decided on a purge by asking only whether the tombstone's life was over. A replica that has compacted already hides that, since it runs no pass over young segments. But one that still owes

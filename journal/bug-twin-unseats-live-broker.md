@@ -2,6 +2,8 @@
 
 **Status:** fixed. **Kind:** A.
 
+**Found by:** the survey of `a6a1108`, from which the list of bugs was made.
+
 A new broker was given a live one's id, and a firewall lay between them. After 8 s of unanswered knocks it registered, and the live one exited with a topic's only copy.
 
 The newcomer decided by itself that the other was dead. Now only the controller decides (`crates/membership/src/witness/presence.rs`). It takes a registration from another address once

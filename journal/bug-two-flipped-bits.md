@@ -2,6 +2,8 @@
 
 **Status:** fixed. **Kind:** A.
 
+**Found by:** the survey of `a6a1108`, from which the list of bugs was made.
+
 Two copies were damaged in different records. One was cut at its damage before the other had been read, which destroyed the only sound copy of a record.
 
 Now only the damaged offsets are fetched, in either direction, and nothing is cut ([mending](mending.md)). Tests: the script

@@ -2,6 +2,8 @@
 
 **Status:** fixed. **Kind:** E.
 
+**Found by:** the simulator's seeds.
+
 **How it showed.** In seeds 92003643 and 95001393 of working trees after `eaaf552`, a partition had no working leader for over 15 s. Its leader received no metadata, both followers had restarted, and one of those was fenced for a moment and its
 floating address given to that leader.
 

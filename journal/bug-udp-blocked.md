@@ -2,6 +2,8 @@
 
 **Status:** fixed. **Kind:** E.
 
+**Found by:** the survey of `a6a1108`, from which the list of bugs was made.
+
 **How it showed.** A firewall dropped UDP between brokers, a leader crashed, and no write was acknowledged for all 30 s of the case. [The followers' word](lost-leaders.md) then moved such a leader.
 But nobody was fenced, demoted or let back after a fence, so a leader whose disk crawled kept writes waiting while `shoal status` said Healthy (the case `crawling-leader-without-udp`).
 

@@ -2,6 +2,8 @@
 
 **Status:** fixed. **Kind:** B.
 
+**Found by:** the survey of `a6a1108`, by reading.
+
 This was seen by reading. A write with `acks=0` was dropped if its client closed the connection while it lay behind a request of another kind,
 behind a write that wanted an answer, or if the connection was reset. A hang-up during any of those gave the whole connection up.
 

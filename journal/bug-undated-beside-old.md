@@ -2,6 +2,8 @@
 
 **Status:** fixed. **Kind:** A.
 
+**Found by:** the survey of `a6a1108`, from which the list of bugs was made.
+
 335 records with timestamp -1 were deleted within 25 s under a week's retention, because one backfilled record shared their segment. A segment kept only its greatest timestamp, so one old date made all of it old.
 
 A segment now also notes whether it has an undated batch, and then stays for the whole retention after its last arrival (`storage/src/log/retention.rs`). `min.compaction.lag.ms` goes by the same rule.

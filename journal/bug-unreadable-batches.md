@@ -2,6 +2,8 @@
 
 **Status:** fixed. **Kind:** B.
 
+**Found by:** the survey of `a6a1108`, from which the list of bugs was made.
+
 Four kinds of batch were acknowledged that stock consumers cannot get past, because our decoders take more than theirs. A produced batch in
 LZ4 must now be exactly one whole frame of independent blocks (`records/src/lz4.rs`), and no number but a timestamp may take over five
 bytes. The others get INVALID_RECORD.

@@ -2,6 +2,8 @@
 
 **Status:** fixed. **Kind:** C.
 
+**Found by:** the survey of `a6a1108`, by reading.
+
 This was found by reading. A start reads every block of the write-ahead log, a megabyte at a time, so one bad sector anywhere in its files stopped the broker.
 
 A read that fails is now tried again for only the blocks that are needed (`storage/src/journal/reader.rs`). Unreadable blocks behind a journal that ends as it should are

@@ -4,6 +4,8 @@
 
 **What is left:** A record is lost, with an alarm, if a disk dies or is wiped while every other copy has unseen damage in that same record. With two copies one bad bit is enough, and Healthy does not rule it out. Keep three copies, and drain a broker before you wipe it. No fix is possible for this part, short of parity within each copy, which would cover only small damage. `a_wipe_costs_nothing_while_no_damage_is_known` is expected to fail.
 
+**Found by:** the survey of `a6a1108`, among the limits that the documents admitted.
+
 Damage that nobody had read used up the one forgetful disk that is allowed, because finding it later cost the whole rest of that copy. And a move could remove the only sound copy of a record.
 
 **Damaged copies mend each other** ([mending](mending.md)), and each loses only the batches that are damaged. Test: `copies_that_are_all_damaged_in_different_records_mend_each_other`.

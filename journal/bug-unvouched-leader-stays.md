@@ -2,6 +2,8 @@
 
 **Status:** fixed. **Kind:** C.
 
+**Found by:** the survey of `a6a1108`, from which the list of bugs was made.
+
 After a power cut the elected leader reached neither follower, and took no write for all 35 s of the case. A resignation needed a trusted successor, and only that leader could vouch for one.
 
 [The followers' word](lost-leaders.md) now gives the partition a leaderless epoch if two restarted members serve. They elect one of themselves by the usual rule, and the old leader is passed over for 10 s.

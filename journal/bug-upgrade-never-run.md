@@ -2,6 +2,8 @@
 
 **Status:** fixed. **Kind:** E.
 
+**Found by:** the survey of `a6a1108`, among the limits that the documents admitted.
+
 **How it showed.** The way from the folders of `51b49a6` (format 6) to today's had only unit tests, no mixed cluster had been run, and a broker exits on a kind of record that it does not know.
 
 **What was run.** `cases/upgrade OLD NEW` founds five brokers with the old binary, and gives them plain, large, compacted, single and paired topics, a deleted topic, a raised start, committed offsets, settings and a quota.

@@ -4,6 +4,8 @@
 
 **What is left:** Seeds that are all wiped, and cut off from every member, found a second cluster, whose clients see no old topic. Pin the cluster's id with `SHOAL_CLUSTER_ID`. `seeds_that_are_all_wiped_and_cut_off_found_no_second_cluster` is expected to fail.
 
+**Found by:** the survey of `a6a1108`, among the limits that the documents admitted.
+
 The brief wants the same command line at every start, and no format step. So a seed with an empty folder has only its flags, and what it hears. Take the first start of a new cluster, and the start of wiped seeds that no member can reach:
 the flags, the folders and every message are the same in both. Whatever founds a cluster in the first founds one in the second. Listening for longer only needs a longer cut.
 

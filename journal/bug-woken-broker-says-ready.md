@@ -2,6 +2,8 @@
 
 **Status:** fixed. **Kind:** E.
 
+**Found by:** an independent check, in the storm.
+
 An independent check met this in the storm, with seed 710301 on `eaaf552`. A broker was paused for 10 s and could hear nobody. Four requests that had waited for it were answered with 200 as it woke,
 7 s after the others had fenced it. P76 promises 200 only while the broker serves and has a controller.
 

@@ -2,6 +2,8 @@
 
 **Status:** fixed. **Kind:** A.
 
+**Found by:** the simulator's first seeds with failing reads.
+
 Found by the first thousand seeds with failing reads. A leader could not read its newest records for a moment, and so yielded the next election to a follower that had all the
 committed ones. That follower's disk was then wiped. The first went on yielding, and the empty log won. The records were set aside, but no longer served.
 

@@ -2,6 +2,8 @@
 
 **Status:** fixed. **Kind:** A.
 
+**Found by:** an independent check of the fix of [missing-journal](bug-missing-journal.md).
+
 An independent check of [missing-journal](bug-missing-journal.md) found this. The write-ahead log is prepared with zeros, so zeros in place of its last frames, as a discard or a file system's repair
 leaves them, look like its end. After a crash, a single copy lost those records with no alarm. If only a header was zeroed, and the frames behind it could not be read, the start overwrote them.
 
