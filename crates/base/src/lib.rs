@@ -11,6 +11,7 @@ pub mod marks;
 mod producer_id;
 mod retention;
 mod shares;
+mod skip;
 mod slowness;
 mod stall;
 mod strangers;
@@ -29,6 +30,7 @@ pub use ids::{BrokerId, ClusterId, DiskId, Incarnation, LeaderEpoch, Offset, Par
 pub use producer_id::ProducerOwner;
 pub use retention::Retention;
 pub use shares::{Account, Shares};
+pub use skip::Skip;
 pub use slowness::{Complaint, Grievance, Lag};
 pub use stall::{JobTimer, Stall, Work};
 pub use strangers::{Network, Strangers};

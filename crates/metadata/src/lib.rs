@@ -24,7 +24,6 @@ mod partitions;
 mod quotas;
 mod record;
 mod request;
-mod skip;
 mod topic;
 mod usage;
 mod waiting;
@@ -52,7 +51,7 @@ pub use request::{
     Admin, Done, InSyncProposal, ListEdit, LogReport, NewPartitions, QuorumStatus, Refusal, RefusalKind,
     Reply, Request, VoterStatus,
 };
-pub use skip::Skip;
+pub use shoal_base::Skip;
 pub use topic::{Floor, Topic};
 pub use usage::{DiskUsage, Usage, UsageReport};
 pub use warrant::{Caller, Issued, Warrant};

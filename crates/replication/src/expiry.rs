@@ -61,7 +61,7 @@ impl Replicas {
                 uncommitted_before.into_iter().for_each(|offset| leader.skip_overhang(cx, offset));
             }
             if let Some(offset) = compact_before {
-                cx.store.compact_before(id, offset);
+                cx.store.compact_before(id, offset, cx.image.skips(id));
             }
         }
     }

@@ -9,7 +9,7 @@ use std::mem;
 use std::ops::Range;
 use std::time::Duration;
 
-use shoal_base::{Batch, Offset};
+use shoal_base::{Batch, Offset, Skip};
 use shoal_disk::Disk;
 use shoal_records::{Record, Records, retain};
 
@@ -53,6 +53,8 @@ pub(crate) struct Plan {
     pub pinned: Vec<Offset>,
     /// Any batch here may be one of those too, of a producer that this replica has evicted.
     pub evicted: Range<Offset>,
+    /// Records that have been given up replace nothing, since the other copies do not have them.
+    pub skips: Vec<Skip>,
     pub segment_bytes: u64,
     /// Given if records expire by age. A segment goes when its newest record does, so one that took in younger
     /// records at every pass would never go.
@@ -199,6 +201,9 @@ impl Pass {
 
     /// Returns the size of the records, and of the keys that are new.
     fn note_keys(&mut self, batch: &Batch) -> u64 {
+        if self.plan.skips.iter().any(|skip| skip.hides(batch.header())) {
+            return 0;
+        }
         let (Ok(mut records), mut inflated) = (Records::of(batch), 0) else { return 0 };
         while let Ok(Some(record)) = records.next_record() {
             inflated += record.size() as u64;
@@ -268,6 +273,7 @@ mod tests {
             horizon,
             pinned,
             evicted,
+            skips,
             segment_bytes,
             segment_age,
             keeps_all,
@@ -280,6 +286,7 @@ mod tests {
             horizon,
             pinned,
             evicted,
+            skips,
             segment_bytes,
             segment_age,
             keeps_all,

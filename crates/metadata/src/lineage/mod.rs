@@ -10,11 +10,11 @@ mod stored;
 mod tests;
 
 use serde::{Deserialize, Serialize};
-use shoal_base::{BrokerId, LeaderEpoch, Offset};
+use shoal_base::{BrokerId, LeaderEpoch, Offset, PartitionId, Skip};
 
 use self::recovery::Recovery;
 pub use self::recovery::{Inheritance, Past, Prefix};
-use crate::Skip;
+use crate::Image;
 
 const RECOVERIES_KEPT: usize = 8;
 const SKIPS_KEPT: usize = 1000;
@@ -36,7 +36,7 @@ pub struct Lineage {
     /// Where the latest move began, if it has been redirected so that its replicas no longer show that.
     pub origin: Option<Vec<BrokerId>>,
     /// Oldest first. None covers another.
-    pub(crate) skips: Vec<Skip>,
+    skips: Vec<Skip>,
     /// The promise to compact that the winner of the last election had forgotten, or zero. Every leader since has those
     /// records, and makes it again.
     pub forgotten_promise: Offset,
@@ -216,5 +216,11 @@ impl Lineage {
 
     pub fn end_leftover(&mut self, broker: BrokerId) {
         self.removals.iter_mut().filter(|it| it.broker == broker).for_each(|it| it.is_left_over = false);
+    }
+}
+
+impl Image {
+    pub fn skips(&self, id: PartitionId) -> &[Skip] {
+        self.lineage(id).map_or(&[], |lineage| &lineage.skips)
     }
 }

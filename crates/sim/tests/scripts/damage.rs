@@ -535,12 +535,31 @@ fn a_record_that_was_given_up_stays_so_when_a_disk_is_mounted_late() {
     });
 }
 
+#[test]
+fn a_record_that_was_given_up_replaces_no_value_in_any_copy() {
+    give_up_a_value(false);
+}
+
 /// A known bug: `journal/bug-given-up-record-returns.md`.
 #[test]
 #[should_panic(expected = "the copies serve other values")]
-fn a_record_that_was_given_up_replaces_no_value_in_any_copy() {
-    apart(async |sim| {
+fn nor_in_one_that_was_compacted_before_the_record_was_given_up() {
+    give_up_a_value(true);
+}
+
+fn give_up_a_value(has_b_compacted: bool) {
+    apart(async move |sim| {
         let (partition, _) = on_disk(sim, &[A, B]).await;
+        if has_b_compacted {
+            sim.crash(A);
+            sim.configure_topic("t", &[("cleanup.policy", "compact".into()), ("segment.ms", "100".into())])
+                .await;
+            sim.sleep(FOR_GOOD).await;
+            sim.configure_topic("t", &[("cleanup.policy", "delete".into())]).await;
+            sim.start(A);
+            sim.expect(secs(120), "A leads again", || sim.leader_of(&partition) == Some(A)).await;
+            sim.settle().await;
+        }
         sim.crash(B);
         let backup = sim.copy_disks(B);
         sim.wipe(B, &[Drive::Logs]);

@@ -8,7 +8,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use shoal_base::{ClusterTime, Offset, Retention, mark};
+use shoal_base::{ClusterTime, Offset, Retention, Skip, mark};
 
 use super::retention::Vintage;
 use super::{Log, State};
@@ -265,7 +265,7 @@ impl Log {
     }
 
     /// Only after [`Need::Pass`]. `None` if no segment ends by `until`.
-    pub(crate) fn plan_pass(&self, time: ClusterTime, until: Offset) -> Option<Plan> {
+    pub(crate) fn plan_pass(&self, time: ClusterTime, until: Offset, skips: Vec<Skip>) -> Option<Plan> {
         let retention = self.retention.unwrap_or_default();
         let ripe = self.ripe_segments(&retention, time);
         let inputs = &ripe[..ripe.partition_point(|segment| segment.end <= until)];
@@ -278,6 +278,7 @@ impl Log {
             horizon: self.state.cleaning.purge_before,
             pinned: self.state.producers.remembered_batches(),
             evicted: self.state.producers.evicted_offsets(),
+            skips,
             segment_bytes: retention.segment_bytes,
             segment_age: retention.max_age.filter(|_| retention.delete).map(|_| retention.segment_age),
             keeps_all: false,
@@ -302,6 +303,7 @@ impl Log {
             horizon,
             pinned,
             evicted,
+            skips: Vec::new(),
             segment_bytes,
             segment_age,
             keeps_all: true,

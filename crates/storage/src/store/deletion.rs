@@ -1,7 +1,7 @@
 //! What the store is told about time and deletion. It finds out what has expired, and says so, but it deletes
 //! only on its caller's word, so that all the replicas of a partition delete the same.
 
-use shoal_base::{Date, Now, Offset, PartitionId, Timekeeper};
+use shoal_base::{Date, Now, Offset, PartitionId, Skip, Timekeeper};
 
 use super::Store;
 use crate::change::Change;
@@ -58,8 +58,8 @@ impl Store {
     }
 
     /// Has the log compacted soon, as far as its [`Expiry`](crate::Expiry) said.
-    pub fn compact_before(&mut self, id: PartitionId, offset: Offset) {
-        self.sweep.needy.push_back((id, offset));
+    pub fn compact_before(&mut self, id: PartitionId, offset: Offset, skips: &[Skip]) {
+        self.sweep.needy.push_back((id, offset, skips.to_vec()));
         self.sweep.touched = true;
     }
 

@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::mem;
 use std::time::Duration;
 
-use shoal_base::{Moment, Now, Offset, PartitionId, earliest, mark};
+use shoal_base::{Moment, Now, Offset, PartitionId, Skip, earliest, mark};
 
 use super::{Notice, Store};
 use crate::background::Garbage;
@@ -22,8 +22,8 @@ pub(super) struct Sweep {
     /// Whether anything that a sweep goes by has changed since the last poll.
     pub touched: bool,
     pub due: Option<Moment>,
-    /// Logs that want a flush or a pass, in turn, each with how far it may be compacted.
-    pub needy: VecDeque<(PartitionId, Offset)>,
+    /// Logs that want a flush or a pass, in turn, each with how far it may be compacted and what it has that was given up.
+    pub needy: VecDeque<(PartitionId, Offset, Vec<Skip>)>,
     /// A segment that is mostly deleted, or that keeps too much of the shared files from being freed.
     wasteful: Option<FileId>,
     /// The log being compacted. Its pass is in `resting` between two slices.
@@ -66,7 +66,7 @@ impl Store {
             match log.compaction_need(time, self.limits.slice) {
                 Need::Wait(time_left) => wait(time_left),
                 Need::Flush => {
-                    sweep.needy.extend(refill.then_some((id, 0)));
+                    sweep.needy.extend(refill.then_some((id, 0, Vec::new())));
                     wait(Some(Duration::ZERO));
                 }
                 Need::Pass { until } => {
@@ -105,14 +105,14 @@ impl Store {
                 self.sweep.compacting = Some(file.partition);
                 break;
             }
-            let (id, until) = self.sweep.needy.pop_front()?;
+            let (id, until, skips) = self.sweep.needy.pop_front()?;
             let Some(log) = self.logs.get_mut(&id) else { continue };
             let time = self.timekeeper.time(now);
             match log.compaction_need(time, self.limits.slice) {
                 Need::Wait(_) => {}
                 Need::Flush => self.flush(id, true),
                 Need::Pass { .. } => {
-                    let Some(plan) = log.plan_pass(time, until) else { continue };
+                    let Some(plan) = log.plan_pass(time, until, skips) else { continue };
                     self.sweep.resting = Some(Box::new(Pass::new(plan, self.limits)));
                     self.sweep.compacting = Some(id);
                 }

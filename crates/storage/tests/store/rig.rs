@@ -83,7 +83,7 @@ impl Rig {
         while let Some(notice) = self.store.next_notice() {
             if let Notice::Expired(id, Expiry { cutoffs, compact_before, .. }) = notice {
                 let cutoffs = cutoffs.unwrap_or_default();
-                compact_before.into_iter().for_each(|offset| self.store.compact_before(id, offset));
+                compact_before.into_iter().for_each(|offset| self.store.compact_before(id, offset, &[]));
                 self.store.raise_start(id, cutoffs.start);
                 self.store.purge_before(id, cutoffs.purge);
                 self.store.poll(self.now, &mut self.jobs);

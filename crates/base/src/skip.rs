@@ -6,9 +6,8 @@
 use std::ops::{Range, RangeInclusive};
 
 use serde::{Deserialize, Serialize};
-use shoal_base::{BatchHeader, LeaderEpoch, Offset, PartitionId};
 
-use crate::Image;
+use crate::{BatchHeader, LeaderEpoch, Offset};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Skip {
@@ -28,11 +27,5 @@ impl Skip {
         self.offsets.start < batch.end_offset()
             && batch.base_offset() < self.offsets.end
             && self.epochs.contains(&batch.leader_epoch())
-    }
-}
-
-impl Image {
-    pub fn skips(&self, id: PartitionId) -> &[Skip] {
-        self.lineage(id).map_or(&[], |lineage| &lineage.skips)
     }
 }
