@@ -23,7 +23,7 @@ pub fn hear_inheritance(
     leader: BrokerId,
     news: &[(PartitionId, LeaderEpoch, Inheritance)],
 ) {
-    for &(id, epoch, inheritance) in news {
+    for &(id, epoch, ref inheritance) in news {
         if draft.image().partition(id).is_some_and(|it| it.leader == Some(leader) && it.epoch == epoch) {
             draft.edit_lineage(id, |lineage| lineage.note_inheritance(inheritance));
         }

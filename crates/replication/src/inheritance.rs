@@ -24,7 +24,7 @@ impl Replicas {
                 let log = cx.log(id);
                 let unrecorded =
                     lineage.unrecorded_inheritance(&PastOf(log), leader.acknowledged.max(log.start()));
-                news.extend(unrecorded.iter().map(|&inheritance| (id, leader.epoch, inheritance)));
+                news.extend(unrecorded.iter().map(|inheritance| (id, leader.epoch, inheritance.clone())));
                 !unrecorded.is_empty() || !lineage.is_final()
             }
             (Some(Role::Follower(follower)), Some(lineage)) => {

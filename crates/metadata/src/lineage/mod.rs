@@ -31,6 +31,9 @@ pub struct Lineage {
     /// The copies that an election did not hear, and that nobody has vouched for since. Each comes with the shortest log
     /// that has won without it.
     absentees: Vec<(BrokerId, Offset)>,
+    /// The epoch and the winner's end of each election that an earlier format recorded. That did not say whom they had not
+    /// heard, so every log from before one counts as absent from it.
+    unwitnessed: Vec<(LeaderEpoch, Offset)>,
     /// Oldest first.
     removals: Vec<Removal>,
     /// Where the latest move began, if it has been redirected so that its replicas no longer show that.
@@ -125,6 +128,8 @@ impl Lineage {
         let summed_up = self.summary.filter(|&(last, _)| Some(last) > log.agreed_epoch()).map(|(_, from)| {
             let missed = self.absentees.iter().find(|it| it.0 == broker);
             let loss_from = missed.map_or(Offset::MAX, |&(_, shortest)| shortest.max(from));
+            let unwitnessed = self.unwitnessed.iter().filter(|it| Some(it.0) > log.agreed_epoch());
+            let loss_from = unwitnessed.map(|&(_, end)| end.max(from)).fold(loss_from, Offset::min);
             Doubt { from, loss_from, is_pending: false }
         });
         self.after(log.agreed_epoch()).map(|recovery| recovery.doubt(log)).chain(summed_up).reduce(Doubt::and)
@@ -160,14 +165,14 @@ impl Lineage {
     /// What a leader with this log has from before each take-over, where that is news. Every replica that could succeed it
     /// has the records below `held`, or they have been deleted. The record of who is in sync may be outdated, and so shows nothing.
     pub fn unrecorded_inheritance(&self, log: &impl Past, held: Offset) -> Vec<Inheritance> {
-        let news = |&(began, recovery): &(_, Recovery)| {
-            let inheritance = recovery.inheritance(began, log, held)?;
-            (recovery.with(inheritance) != recovery).then_some(inheritance)
+        let news = |(began, recovery): &(_, Recovery)| {
+            let inheritance = recovery.inheritance(*began, log, held)?;
+            (recovery.with(&inheritance) != *recovery).then_some(inheritance)
         };
         self.recoveries.iter().filter_map(news).collect()
     }
 
-    pub fn note_inheritance(&mut self, inheritance: Inheritance) {
+    pub fn note_inheritance(&mut self, inheritance: &Inheritance) {
         for (_, recovery) in self.recoveries.iter_mut().filter(|it| it.0 == inheritance.take_over) {
             *recovery = recovery.with(inheritance);
         }

@@ -1,9 +1,15 @@
 //! One leader that no earlier leader had vouched for, and how much of an older log it is known to have.
 
+use std::collections::BTreeMap;
+use std::iter::successors;
+
 use serde::{Deserialize, Serialize};
 use shoal_base::{LeaderEpoch, Offset};
 
 use super::Doubt;
+
+/// Of the epochs from before a take-over, so many of the newest are on record.
+const EPOCHS_KEPT: usize = 32;
 
 /// What a log knows of the leaders that it has had.
 pub trait Past {
@@ -21,19 +27,19 @@ pub struct Prefix {
 }
 
 /// The records from before a take-over that a later leader and all its in-sync replicas hold.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Inheritance {
     /// The epoch that the take-over began.
     pub(super) take_over: LeaderEpoch,
     /// Of the epochs that are on record.
     known: Option<Prefix>,
-    /// Of those that the take-over may have forgotten too.
-    last: Option<Prefix>,
+    /// Of each epoch that has records, even if the take-over has forgotten it. Newest first.
+    written: Vec<Prefix>,
     /// The leader has no others that its followers have yet to confirm.
     is_whole: bool,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) enum Recovery {
     /// The winner is taken to hold every committed record below its log's end.
     Election { end: Offset },
@@ -55,7 +61,7 @@ impl Recovery {
 
     pub fn is_final(&self) -> bool {
         match self {
-            Self::TakeOver { inherited, .. } => inherited.is_some_and(|it| it.is_whole),
+            Self::TakeOver { inherited, .. } => inherited.as_ref().is_some_and(|it| it.is_whole),
             _ => true,
         }
     }
@@ -79,8 +85,9 @@ impl Recovery {
         let held = match *self {
             Self::Election { .. } | Self::TakeOver { inherited: None, .. } => None,
             Self::Override { reach, .. } => reach.and_then(as_successor),
-            Self::TakeOver { inherited: Some(Inheritance { known, last, .. }), .. } => {
-                known.and_then(as_successor).max(known.and_then(as_writer)).max(last.and_then(as_writer))
+            Self::TakeOver { inherited: Some(Inheritance { known, ref written, .. }), .. } => {
+                let shared = written.iter().copied().chain(known).filter_map(as_writer).max();
+                known.and_then(as_successor).max(shared)
             }
         };
         Doubt { is_pending: self.is_pending(), ..Doubt::from(held.unwrap_or(0).max(self.parts_from())) }
@@ -90,20 +97,30 @@ impl Recovery {
     pub fn inheritance(&self, began: LeaderEpoch, log: &impl Past, held: Offset) -> Option<Inheritance> {
         let Self::TakeOver { known, .. } = *self else { return None };
         let up_to = |epoch| log.end_of_epoch(epoch).map(|(epoch, end)| Prefix { epoch, end: end.min(held) });
-        let before = LeaderEpoch(began.0.saturating_sub(1));
-        let is_whole = log.end_of_epoch(before).is_none_or(|(_, end)| end <= held);
-        Some(Inheritance { take_over: began, known: known.and_then(up_to), last: up_to(before), is_whole })
+        let before = |epoch: LeaderEpoch| LeaderEpoch(epoch.0.saturating_sub(1));
+        let written =
+            successors(up_to(before(began)), |it| up_to(before(it.epoch))).take(EPOCHS_KEPT).collect();
+        let is_whole = log.end_of_epoch(before(began)).is_none_or(|(_, end)| end <= held);
+        Some(Inheritance { take_over: began, known: known.and_then(up_to), written, is_whole })
     }
 
     /// What is on record only grows, since a leader forgets its early epochs as it deletes their records.
-    pub fn with(self, new: Inheritance) -> Self {
-        let Self::TakeOver { known, inherited } = self else { return self };
-        let old = inherited.unwrap_or(new);
+    pub fn with(&self, new: &Inheritance) -> Self {
+        let &Self::TakeOver { known, ref inherited } = self else { return self.clone() };
+        let (old, mut ends) = (inherited.as_ref().unwrap_or(new), BTreeMap::new());
+        for &Prefix { epoch, end } in old.written.iter().chain(&new.written) {
+            ends.entry(epoch).and_modify(|longest| *longest = end.max(*longest)).or_insert(end);
+        }
         let inherited = Inheritance {
             known: new.known.max(old.known),
-            last: new.last.max(old.last),
+            written: ends
+                .into_iter()
+                .rev()
+                .take(EPOCHS_KEPT)
+                .map(|(epoch, end)| Prefix { epoch, end })
+                .collect(),
             is_whole: new.is_whole || old.is_whole,
-            ..new
+            take_over: new.take_over,
         };
         Self::TakeOver { known, inherited: Some(inherited) }
     }

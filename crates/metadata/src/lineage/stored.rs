@@ -45,7 +45,9 @@ impl<'de> Deserialize<'de> for Lineage {
         // In a full list the oldest stood for any number of earlier ones.
         if let Some(&(last, from)) = recoveries.first().filter(|_| recoveries.len() == RECOVERIES_KEPT) {
             lineage.summary = Some((last, from.max(0)));
+            lineage.unwitnessed.extend((from < 0).then_some((last, 0)));
         }
+        lineage.unwitnessed.extend(recoveries.iter().filter(|&&(_, end)| end >= 0));
         for (epoch, end) in recoveries {
             let take_over = Recovery::TakeOver { known: None, inherited: None };
             lineage.add(epoch, if end < 0 { take_over } else { Recovery::Election { end } });

@@ -56,7 +56,7 @@ fn a_take_over_casts_doubt_on_what_its_leader_is_not_known_to_have() {
     let leader = Log(100, &[(1, 10), (3, 20), (50, 30), (100, 40)]);
     for held in [15, 40] {
         assert!(!lineage.is_final());
-        lineage.unrecorded_inheritance(&leader, held).into_iter().for_each(|it| lineage.note_inheritance(it));
+        lineage.unrecorded_inheritance(&leader, held).iter().for_each(|it| lineage.note_inheritance(it));
     }
     assert_eq!(lineage.unrecorded_inheritance(&Log(100, &[(100, 40)]), 40), []);
 
@@ -65,20 +65,39 @@ fn a_take_over_casts_doubt_on_what_its_leader_is_not_known_to_have() {
     assert_eq!(doubt(Log(5, &[(3, 18), (4, 25)])), Doubt::from(18));
     assert_eq!(doubt(Log(50, &[(3, 20), (50, 35)])), Doubt::from(30));
     // A forgotten override may have brought back a history that the leader of epoch 4 or 40 never had.
-    assert_eq!(doubt(Log(4, &[(1, 10), (4, 15)])), Doubt::from(0));
+    assert_eq!(doubt(Log(4, &[(1, 10), (4, 15)])), Doubt::from(10));
     assert_eq!(doubt(Log(40, &[(3, 20), (40, 25)])), Doubt::from(20));
 }
 
-/// A known bug: `journal/bug-false-loss-alarms.md`.
 #[test]
-#[should_panic(expected = "the leader has all that it holds")]
 fn a_log_is_doubted_only_from_where_it_parts_with_the_leader_after_a_take_over() {
     let mut lineage = Lineage::default();
     lineage.add_take_over(LeaderEpoch(100), LeaderEpoch(5));
     let leader = Log(100, &[(3, 20), (40, 25), (50, 30)]);
-    lineage.unrecorded_inheritance(&leader, 30).into_iter().for_each(|it| lineage.note_inheritance(it));
+    lineage.unrecorded_inheritance(&leader, 30).iter().for_each(|it| lineage.note_inheritance(it));
     let doubt = lineage.doubt(AWAY, &Log(40, &[(3, 20), (40, 25)])).unwrap();
     assert!(doubt.loss_from >= 25, "the leader has all that it holds");
+}
+
+#[test]
+fn so_is_one_that_has_agreed_with_a_later_leader_than_wrote_its_last_records() {
+    let mut lineage = Lineage::default();
+    lineage.add_take_over(LeaderEpoch(100), LeaderEpoch(5));
+    let leader = Log(100, &[(1, 10), (3, 20)]);
+    lineage.unrecorded_inheritance(&leader, 20).iter().for_each(|it| lineage.note_inheritance(it));
+    assert_eq!(lineage.doubt(AWAY, &Log(4, &[(1, 8)])), Some(Doubt::from(8)));
+}
+
+/// A known bug: `journal/bug-false-loss-alarms.md`.
+#[test]
+#[should_panic(expected = "the leader had all that it holds")]
+fn so_is_one_whose_epochs_the_leader_has_deleted_and_forgotten() {
+    let mut lineage = Lineage::default();
+    lineage.add_take_over(LeaderEpoch(100), LeaderEpoch(5));
+    let leader = Log(100, &[(50, 30)]);
+    lineage.unrecorded_inheritance(&leader, 30).iter().for_each(|it| lineage.note_inheritance(it));
+    let doubt = lineage.doubt(AWAY, &Log(40, &[(3, 20), (40, 25)])).unwrap();
+    assert!(doubt.loss_from >= 25, "the leader had all that it holds");
 }
 
 #[test]
@@ -102,13 +121,13 @@ fn a_lineage_of_an_earlier_format_is_read() {
     assert_eq!(decode::<Lineage>(&encode(&lineage)).unwrap(), lineage);
 }
 
-/// A known bug: `journal/bug-false-loss-alarms.md`.
 #[test]
-#[should_panic(expected = "the loss raises no alarm")]
 fn an_election_of_an_earlier_format_shows_a_loss_after_it_has_passed_into_the_summary() {
     let old =
         (vec![(LeaderEpoch(2), 2 as Offset)], Vec::<(BrokerId, LeaderEpoch)>::new(), None::<Vec<BrokerId>>);
     let mut lineage: Lineage = decode(&encode(&old)).unwrap();
     add_elections(&mut lineage, 10..18, &[AWAY]);
     assert_eq!(lineage.doubt(AWAY, &Log(1, &[])).unwrap().loss_from, 2, "the loss raises no alarm");
+    assert_eq!(lineage.doubt(HEARD, &Log(1, &[])).unwrap().loss_from, 2);
+    assert_eq!(lineage.doubt(HEARD, &Log(2, &[])).unwrap().loss_from, 10, "it has followed the winner");
 }
