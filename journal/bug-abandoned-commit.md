@@ -6,8 +6,6 @@
 
 **Found by:** the storm. An independent check of the first fix found what that left.
 
-**Found by:** the storm.
-
 **How it showed.** In the storm's seed 810301, at `7c0a39f4` on three brokers, a group's committed offsets went back in six partitions, in one of them from 7,201 to 7,167. The next commit mended it within a second.
 
 **The cause is inferred,** from the record and not from packets. The consumer began to commit 7,167 just after broker 3 had been unplugged. It gave that up, committed it at broker 1, and went on. Broker 3 came back and became the coordinator,

@@ -2,7 +2,7 @@
 
 **Status:** partly fixed. **Kind:** B.
 
-**What is left:** A log that has followed a leader whom a take-over has forgotten may raise an alarm for records that the cluster still has, if it can no longer be compared with its leader's. So may one that lacks the last records from before the take-over, and has agreed with a later leader than the one that wrote them, and a compacted one that must start over before the take-over's leader has a second copy. Nothing is lost: compare the file with the topic. An alarm can also be missing: if a copy has been away since an election that a folder of format 7 or earlier recorded, and eight more have followed, what that election lost is set aside as `.unconfirmed`, so look into such files too. `a_log_is_doubted_only_from_where_it_parts_with_the_leader_after_a_take_over` is expected to fail. `an_election_of_an_earlier_format_shows_a_loss_after_it_has_passed_into_the_summary` is expected to fail.
+**What is left:** After a take-over, a log that can no longer be compared with its leader's may raise an alarm for records that the cluster has not lost. That takes a log which has agreed with a leader later than the last one on record that wrote anything, and whose own last epoch the present leader has deleted, or has followed with 32 others. So may a compacted log that must start over before the take-over's leader has a second copy, and a backup from before an election that a folder of format 7 or earlier recorded, once eight more have followed. Nothing is lost: compare the file with the topic. `so_is_one_whose_epochs_the_leader_has_deleted_and_forgotten` is expected to fail.
 
 **Found by:** the survey of `a6a1108`, among the limits that the documents admitted.
 
@@ -51,11 +51,20 @@ We first blamed the merged elections, since the storm's own take-over is its las
   That takes every copy to have gone back [unseen](bug-rollback-unseen.md), or two copies while the third's disk was not mounted. The elections of a partition that has never been moved were not recorded at all if they heard everybody.
 - A copy that has missed an override and then eight elections is judged by those elections alone. The override has raised an alarm of its own.
 
+## The missing alarm
+
+An independent check found it by reading. A lineage of format 7 or earlier does not say whom its elections did not hear, so it was read without absentees. Once such an election had passed into the summary, what it had lost was set aside as `.unconfirmed`.
+The lineage now keeps those elections, of which there are eight at most, and counts every log from before one as absent from it (`lineage/stored.rs`). `an_election_of_an_earlier_format_shows_a_loss_after_it_has_passed_into_the_summary` failed without this.
+In return a backup from before such an election may raise a false alarm, as it did in format 7.
+
+## Every epoch of the leader
+
+A take-over may have forgotten an override, so two logs can hold other records at the same committed offsets. The lineage had two points of the leader's history, and cleared only a log that passed through either or was older than the first.
+It now has the end of each of the leader's last 32 epochs from before the take-over. One leader wrote all records of an epoch, so a log is cleared as far as it shares any of them.
+`a_log_is_doubted_only_from_where_it_parts_with_the_leader_after_a_take_over` failed without this. An older test had expected doubt from offset 0 for a log that shares an epoch with the leader up to offset 10, and now expects it from there.
+It costs a few bytes of metadata for each such epoch, and changes the lineage's encoding within format 8.
+
 ## Why the rest stays
 
-A take-over may have forgotten an override, so two logs can hold other records at the same committed offsets. The lineage has two points of the leader's history, and clears a log that passes through either or is older than the first.
-To clear every other log would take the leader's whole list of epochs in the metadata, or a comparison over a link that a removed replica does not have. Neither was built.
-An independent check, by reading, found the last case: until its followers have confirmed anything, a leader reports only what it has deleted.
-
-The missing alarm was found by reading too. A lineage of format 7 or earlier does not say whom its elections did not hear, so it is read without absentees (`lineage/stored.rs`), and its summary raises no alarm for them.
-The records are still set aside. The decoder does not know the partition's replicas, and to count every broker as absent until it is vouched for would take a new encoding. That was not built.
+A leader forgets an epoch when it has deleted its records. Nothing then says whether a log of that epoch is of the leader's history or of one that a forgotten override ended, and an alarm is the safe side.
+An independent check, by reading, found another case: until its followers have confirmed anything, a leader reports only what it has deleted. The log that must start over may be the very follower that it waits for.

@@ -2,7 +2,7 @@
 
 **Status:** partly fixed. **Kind:** B.
 
-**What is left:** In a compacted topic, a copy that comes back with a record which `unclean.record.skip.enable` has given up does not serve it, but still drops the older values of its key. So that key has its older value or none, by who leads. Write such keys again, or wipe the disk that came back. `damage::a_record_that_was_given_up_replaces_no_value_in_any_copy` is expected to fail.
+**What is left:** In a compacted topic, a copy that was compacted before `unclean.record.skip.enable` gave up a record has dropped the older values of its key, which another copy may still have. So that key has its older value or none, by who leads. Write such keys again, or wipe the disk that came back. `damage::nor_in_one_that_was_compacted_before_the_record_was_given_up` is expected to fail.
 
 **Found by:** an independent check of the fix of [lost-record-strands-new-copies](bug-lost-record-strands-new-copies.md).
 
@@ -24,10 +24,13 @@ counts as damaged whole, and is cleared one read at a time. If it could be read 
 Now a skip needs a read that has found those very offsets bad since the last review, 25 ms ago, and the leader reads there again to get one. `sound_records_are_not_given_up_with_a_bad_one_when_their_disk_stops_refusing`
 and `records_are_not_given_up_if_their_file_has_just_been_put_back` failed without this. It costs a read of each lost range, repeated every 2 s while the setting is on and the disk refuses. Nobody has checked this repair independently.
 
+**A hidden record still replaced the older values of its key,** as an independent check pointed out. Compaction now notes no key of a batch that a skip hides. It waits for an echo anyway, so it knows every skip
+from before that. `a_record_that_was_given_up_replaces_no_value_in_any_copy` failed without this. It does not help a copy that was compacted earlier. That copy no longer has the older value, and the others cannot drop it, since they cannot read which key was given up.
+Only copying the whole log again would make them agree, and that was not built.
+
 We chose not to make the returning copy cut its log. It may be in sync on record, and be elected before it has followed anybody.
 
 **Limits.** A copy that returns is not searched for what was given up: the records stay hidden, and go with it if it is moved away.
-An independent check pointed out what is left. To keep hidden records out of compaction would mend only half of it, since the copy may have compacted before it went away. That was not built.
 Records that an earlier version gave up have no skip, and a skip is forgotten if the metadata is rolled back past it.
 
 **Cost.** A partition's lineage keeps its last thousand skips, and brokers have a new request to the controller. Every read for a client looks the lineage up, which was not measured.

@@ -15,13 +15,15 @@ use kafka_protocol::messages::{
     OffsetFetchRequest,
 };
 use serde::Serialize;
-use shoal_view::Question;
+use shoal_view::{Question, UNLISTED_TAG};
 use tokio::task::JoinSet;
 
 use crate::admin::{only, topic_name};
 use crate::{Client, Edge, Error, Offsets, Result, Target, check};
 
 const TOPIC: &str = "__consumer_offsets";
+/// Of those that a broker is asked about. For a longer one, the lists must cover all groups.
+const LONGEST_NAME: usize = 255;
 
 #[derive(Debug, Default)]
 pub struct Groups {
@@ -73,15 +75,21 @@ impl Client {
             calls.spawn(async move { (id, client.groups_at(id, named).await) });
         }
         let (mut groups, mut asked) = (Groups::default(), BTreeSet::new());
+        let mut unlisted = u64::MAX;
         for (broker, answer) in calls.join_all().await {
             asked.insert(broker);
             match answer {
-                Ok(Groups { found, forbidden, .. }) => {
+                Ok((Groups { found, forbidden, .. }, unlisted_there)) => {
+                    unlisted &= unlisted_there;
                     groups.found.extend(found);
                     groups.forbidden.extend(forbidden);
                 }
                 Err(_) => groups.unanswered.push(broker.0),
             }
+        }
+        // A coordinator that has moved may have left one broker before it was asked, and come to the other after.
+        if unlisted != 0 && groups.unanswered.is_empty() {
+            asked.clear();
         }
         groups.lacks_coordinator = match named {
             Some(_) if !groups.found.is_empty() => false,
@@ -89,6 +97,7 @@ impl Client {
         };
         groups.forbidden.sort();
         groups.found.sort_by(|a, b| a.name.cmp(&b.name));
+        groups.found.dedup_by(|a, b| a.name == b.name);
         groups.unanswered.sort_unstable();
 
         let positions = groups.found.iter().flat_map(|group| &group.positions);
@@ -125,13 +134,18 @@ impl Client {
         }
     }
 
-    async fn groups_at(&self, broker: BrokerId, named: Option<String>) -> Result<Groups> {
+    /// Also gives what the list does not cover: see [`UNLISTED_TAG`]. A broker of an earlier version does not say.
+    async fn groups_at(&self, broker: BrokerId, named: Option<String>) -> Result<(Groups, u64)> {
         let there = Target::Broker(broker);
-        let mut listed = self.call_once(there, &ListGroupsRequest::default()).await?;
+        let name = named.clone().filter(|name| name.len() <= LONGEST_NAME).unwrap_or_default();
+        let request = ListGroupsRequest::default().with_unknown_tagged_field(UNLISTED_TAG, name.into());
+        let mut listed = self.call_once(there, &request).await?;
         check(listed.error_code, None)?;
+        let tag = listed.unknown_tagged_fields.get(&UNLISTED_TAG).and_then(|bits| bits[..].try_into().ok());
+        let unlisted = tag.map_or(0, u64::from_be_bytes);
         listed.groups.retain(|group| named.as_ref().is_none_or(|name| **group.group_id == **name));
         if listed.groups.is_empty() {
-            return Ok(Groups::default());
+            return Ok((Groups::default(), unlisted));
         }
         let ids = Vec::from_iter(listed.groups.iter().map(|group| group.group_id.clone()));
         // Each of the two protocols has its own request, which finds only its own groups.
@@ -190,11 +204,8 @@ impl Client {
                 positions: positions.collect(),
             }
         });
-        Ok(Groups {
-            found: groups.collect(),
-            forbidden: forbidden.into_iter().collect(),
-            ..Groups::default()
-        })
+        let (found, forbidden) = (groups.collect(), forbidden.into_iter().collect());
+        Ok((Groups { found, forbidden, ..Groups::default() }, unlisted))
     }
 
     /// Refused while the group has members.

@@ -36,7 +36,8 @@ pub enum Answer {
     /// The offsets were deleted, except these, whose topics the group still reads.
     DeletedExcept(Partitions),
     Described(Description),
-    Listed(Vec<(String, Summary)>),
+    /// The groups of this partition of the topic.
+    Listed(u32, Vec<(String, Summary)>),
 }
 
 impl Answer {
@@ -71,7 +72,7 @@ impl Answer {
                 Members::Classic { members, .. } => members.iter().map(classic).sum(),
                 Members::Consumer { members, .. } => members.iter().map(consumer).sum(),
             },
-            Self::Listed(groups) => {
+            Self::Listed(_, groups) => {
                 groups.iter().map(|(id, summary)| ENTRY + id.len() + summary.protocol_type.len()).sum()
             }
         }

@@ -142,9 +142,9 @@ impl Coordinator {
     /// Asks each shard for its groups. One answer follows for each ticket taken. Returns their size.
     pub fn list(&mut self, replicas: &Replicas, mut take_ticket: impl FnMut() -> Ticket) -> usize {
         let mut bytes = 0;
-        for seat in self.seats.values_mut() {
+        for (&index, seat) in &mut self.seats {
             match seat.serving(replicas) {
-                Ok(shard) => bytes += shard.list(take_ticket()),
+                Ok(shard) => bytes += shard.list(index, take_ticket()),
                 Err(refusal) => self.answers.push_back((take_ticket(), Err(refusal))),
             }
         }

@@ -38,4 +38,4 @@ pub use coordinator::Coordinator;
 pub use late_commits::Sender;
 pub use limits::LONGEST_NOTE;
 pub use question::{Asked, Beat, Caller, Client, Join, Partitions, Position, Question, Step, Sync, Ticket};
-pub use topic::{TOPIC, creation, home_of};
+pub use topic::{PARTITIONS, TOPIC, creation, home_of};

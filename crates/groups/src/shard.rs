@@ -64,10 +64,10 @@ impl Shard {
     }
 
     /// Returns the size of the answer.
-    pub fn list(&mut self, ticket: Ticket) -> usize {
+    pub fn list(&mut self, index: u32, ticket: Ticket) -> usize {
         let groups = self.groups.iter().filter(|(_, group)| group.exists());
         let listed =
-            Answer::Listed(groups.map(|(name, group)| (name.to_string(), group.summary())).collect());
+            Answer::Listed(index, groups.map(|(name, group)| (name.to_string(), group.summary())).collect());
         let bytes = listed.bytes();
         self.turn.answers.push((ticket, Ok(listed)));
         bytes

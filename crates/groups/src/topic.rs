@@ -5,7 +5,7 @@ use shoal_metadata::{Admin, Image, NewPartitions, Topic};
 
 pub const TOPIC: &str = Topic::OF_GROUPS;
 /// For good: another number would part groups from their records.
-pub(crate) const PARTITIONS: u32 = 50;
+pub const PARTITIONS: u32 = 50;
 
 /// What to ask of the controller when a group is first used.
 pub fn creation() -> Admin {

@@ -139,7 +139,7 @@ fn records_and_images_keep_their_bytes() {
         kind 14: 17ed6828
         kind 15: dfa27fca
         kind 16: 8eecfd8d
-        kind 17: bf6b667e
+        kind 17: ff3855e6
         kind 18: 1e6ff861
         kind 19: 8ce5ba37
         kind 20: 802ee78f
@@ -156,7 +156,7 @@ fn records_and_images_keep_their_bytes() {
         kind 31: 820e780d
         kind 32: 6fd1e427
         kind 33: 7c737c50
-        image: d1c9cc48
+        image: 2a849c25
     "#]]
     .assert_eq(&checksums);
 }

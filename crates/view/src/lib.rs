@@ -15,7 +15,7 @@ mod traffic;
 pub use census::{Counts, TopicSummary};
 pub use leaderless::Leaderless;
 pub use losses::{Losses, SetAside};
-pub use question::Question;
+pub use question::{Question, UNLISTED_TAG};
 pub use sample::{Busiest, Debt, Floating, Load, Modes, Sample, Shedding, Throttling};
 pub use status::{BrokerState, BrokerStatus, Finding, Happening, Health, Status, Viewpoint};
 pub use traffic::{Meter, Second, Traffic, Waits};

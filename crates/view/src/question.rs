@@ -40,3 +40,8 @@ pub enum Question {
     /// Gives whether this broker's metadata now has every decision from before the question. It needs no right either.
     IsCurrent,
 }
+
+/// A tagged field of ListGroups, by which Shoal's own tools learn whether the brokers' lists add up to the whole. In the
+/// request it is a group's name, or empty for all groups. In the response it is a big-endian `u64`, with a bit for each
+/// partition of `__consumer_offsets` that may hold such a group and that the list does not cover.
+pub const UNLISTED_TAG: i32 = 0x5368;

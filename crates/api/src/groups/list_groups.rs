@@ -1,7 +1,8 @@
 //! ListGroups: those that this broker coordinates. Clients ask every broker.
 
-use shoal_groups::{Answer, Kind, Summary};
-use shoal_metadata::Operation;
+use shoal_groups::{Answer, Kind, PARTITIONS, Summary, home_of};
+use shoal_metadata::{Image, Operation};
+use shoal_view::UNLISTED_TAG;
 use shoal_wire::messages::list_groups_response::ListedGroup;
 use shoal_wire::messages::{GroupId, ListGroupsRequest, ListGroupsResponse};
 use shoal_wire::{ErrorCode, StrBytes};
@@ -15,13 +16,14 @@ impl Handler for ListGroupsRequest {
         let rights = call.to.rights.clone();
         api.groups.list(call, move |image, answers| {
             let sees_all = rights.on_cluster(image, Operation::Describe).is_ok();
-            let mut groups = Vec::new();
+            let (mut groups, mut covered) = (Vec::new(), 0_u64);
             for answer in answers {
                 // Part of a list would pass for the whole. This is the error on which tools ask again.
-                let Ok(Answer::Listed(listed)) = answer else {
+                let Ok(Answer::Listed(index, listed)) = answer else {
                     return ListGroupsResponse::default()
                         .with_error_code(ErrorCode::CoordinatorLoadInProgress.code());
                 };
+                covered |= 1 << index;
                 groups.extend(listed.into_iter().map(|(id, summary)| group(id, summary)));
             }
             groups.retain(|group| {
@@ -29,9 +31,21 @@ impl Handler for ListGroupsRequest {
                     && passes(&self.states_filter, &group.group_state)
                     && passes(&self.types_filter, &group.group_type)
             });
-            ListGroupsResponse::default().with_groups(groups)
+            let unlisted =
+                self.unknown_tagged_fields.get(&UNLISTED_TAG).map(|name| homes(image, name) & !covered);
+            let tag = unlisted.map(|bits| (UNLISTED_TAG, bits.to_be_bytes().to_vec().into()));
+            ListGroupsResponse::default()
+                .with_groups(groups)
+                .with_unknown_tagged_fields(tag.into_iter().collect())
         });
     }
+}
+
+/// A bit for each partition that may hold the group. An empty name stands for every group.
+fn homes(image: &Image, name: &[u8]) -> u64 {
+    let home =
+        str::from_utf8(name).ok().filter(|name| !name.is_empty()).and_then(|name| home_of(image, name));
+    home.map_or((1 << PARTITIONS) - 1, |home| 1 << home.index)
 }
 
 fn group(id: String, summary: Summary) -> ListedGroup {

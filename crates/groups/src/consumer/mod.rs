@@ -4,6 +4,7 @@
 
 mod assignor;
 mod beat;
+mod dialect;
 mod member;
 mod patterns;
 

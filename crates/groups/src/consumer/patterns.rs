@@ -13,6 +13,7 @@ use regex_automata::{Anchored, Input, MatchKind};
 use shoal_base::TopicId;
 use shoal_metadata::Image;
 
+use super::dialect::translate;
 use crate::Refusal;
 use crate::limits::{LONGEST_PATTERN, MOST_PATTERNS};
 
@@ -93,7 +94,7 @@ fn compile(pattern: &str) -> Option<DFA> {
         .syntax(syntax::Config::new().unicode(false).utf8(false))
         .thompson(thompson::Config::new().utf8(false).nfa_size_limit(Some(COMPILED_BYTES)))
         .configure(search)
-        .build(pattern)
+        .build(&translate(pattern))
         .ok()
 }
 
@@ -136,6 +137,29 @@ mod tests {
             ("trips", "air-trips", 0),
         ] {
             assert_eq!(try_on(&image_with([name.to_owned()]), pattern), (1, matches), "{pattern} on {name}");
+        }
+    }
+
+    #[test]
+    fn a_pattern_means_what_it_does_to_kafka() {
+        for (pattern, matching, other) in [
+            (r"\Qapp.\E.*", "app.1", "app-1"),
+            (r"a\Q.", "a.", "ab"),
+            (r"app[\w-.]+", "app-1.a", "app"),
+            (r"[\d-a]+", "1-a", "b"),
+            (r"a\056b", "a.b", "a-b"),
+            (r"b{,2}|a{2}|c{1,}", "aa", "b"),
+            (r"[a&&b]", "a", "c"),
+            (r"[a[b]c]?", "bc", "b"),
+            (r"[]a-c-]+", "b-", "d"),
+            (r"[^[:digit:]\x2d-\x{2e}é]\.", "a.", "-."),
+            (r"\<?a", "a", "b"),
+        ] {
+            let matches = [matching, other].map(|name| try_on(&image_with([name.to_owned()]), pattern).1);
+            assert_eq!(matches, [1, 0], "{pattern}");
+        }
+        for malformed in ["[a", "[a-", "a\\", r"\1", r"\x", r"\xé", r"\x{", "[z-a]", "(a"] {
+            assert_eq!(Patterns::default().check(malformed), Err(Refusal::InvalidPattern), "{malformed}");
         }
     }
 

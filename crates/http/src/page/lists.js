@@ -40,7 +40,7 @@ export function groups(answer, filter) {
       group => [group.name, el(`span.pill.${group.state === "Stable" ? "up" : ""}`, group.state), group.members, group.topics.join(", "), lag(group)],
       "No consumer groups."),
     answer.unanswered.length > 0 && el("p.empty", `${count(answer.unanswered.length, "broker")} did not answer, so some may be missing.`),
-    answer.is_partial && el("p.empty", "Some may be missing, because their coordinator is down or this user may not describe them."),
+    answer.is_partial && el("p.empty", "Some may be missing, because their coordinator is down or has just moved, or this user may not describe them."),
   ];
 }
 

@@ -87,7 +87,7 @@ fn complete(Groups { unanswered, lacks_coordinator, forbidden, .. }: &Groups) ->
     );
     ensure!(
         !lacks_coordinator,
-        "some groups cannot be seen, because their coordinator is down; see `shoal status`"
+        "some groups cannot be seen, because their coordinator is down or has just moved; try again, or see `shoal status`"
     );
     Ok(())
 }

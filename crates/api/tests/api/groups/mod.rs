@@ -7,6 +7,7 @@ mod offsets;
 
 use shoal_base::{BrokerId, PartitionId};
 use shoal_metadata::{Partition, Record, Topic};
+use shoal_view::UNLISTED_TAG;
 use shoal_wire::ErrorCode;
 use shoal_wire::messages::offset_commit_request::{OffsetCommitRequestPartition, OffsetCommitRequestTopic};
 use shoal_wire::messages::*;
@@ -87,4 +88,22 @@ fn the_first_use_of_a_group_creates_the_topic_and_transactions_are_refused() {
     cluster.create(Topic::OF_GROUPS, Uuid::from_u128(1), 50);
     move_coordinator(&mut cluster, 1);
     assert_eq!(cluster.ask(2, 0, &find).host.as_str(), "host1");
+}
+
+/// The next coordinator is asked before the move, and the last one after it.
+#[test]
+fn lists_that_a_moving_group_slips_between_say_that_they_do_not_cover_it() {
+    let unlisted = |cluster: &mut Cluster, broker, name: &'static str| {
+        let request = ListGroupsRequest::default().with_unknown_tagged_field(UNLISTED_TAG, name.into());
+        let tags = cluster.ask(broker, 5, &request).unknown_tagged_fields;
+        u64::from_be_bytes(tags[&UNLISTED_TAG][..].try_into().unwrap())
+    };
+    for name in ["", "dispatch"] {
+        let mut cluster = cluster(1);
+        let before = unlisted(&mut cluster, 1, name);
+        move_coordinator(&mut cluster, 1);
+        let [old, new] = [0, 1].map(|broker| unlisted(&mut cluster, broker, name));
+        assert_eq!((before & old, new & old), (1 << home(&cluster).index, 0));
+        assert!(cluster.ask(1, 5, &ListGroupsRequest::default()).unknown_tagged_fields.is_empty());
+    }
 }
