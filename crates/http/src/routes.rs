@@ -137,11 +137,13 @@ impl Site {
     fn survey(&self, key: &str, login: Option<Login>) -> Option<Rc<Survey>> {
         let mut surveys = self.surveys.borrow_mut();
         surveys.retain(|_, survey| survey.strong_count() > 0);
-        surveys.get(key).and_then(Weak::upgrade).or_else(|| {
+        // A survey keeps the authorities that it began with, so new ones need a new survey.
+        let (edition, tls) = self.tls.as_ref().map(Tls::for_client).unzip();
+        let key = format!("{} {key}", edition.unwrap_or_default());
+        surveys.get(&key).and_then(Weak::upgrade).or_else(|| {
             (surveys.len() < MAX_SURVEYS).then(|| {
-                let tls = self.tls.as_ref().map(Tls::for_client);
                 let survey = Survey::start(self.sampler.clone(), Security { tls, login });
-                surveys.insert(key.to_owned(), Rc::downgrade(&survey));
+                surveys.insert(key, Rc::downgrade(&survey));
                 survey
             })
         })

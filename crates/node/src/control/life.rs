@@ -110,6 +110,14 @@ impl Life {
         if earliest([self.exit_at, self.linger_until]).is_some_and(|at| at <= now) {
             return Some(Step::Exit(Ok(())));
         }
+        if self.registered && world.image.broker(self.me.id).is_none() {
+            // That is no failure, or a supervisor would undo the drain by starting us again.
+            tracing::warn!(
+                "broker {} was drained and has been forgotten; start it again to rejoin",
+                self.me.id
+            );
+            return Some(Step::Exit(Ok(())));
+        }
         let wish = match self.wish(now, world) {
             Ok(wish) => wish.zip(world.controller),
             Err(reason) => return Some(Step::Exit(Err(reason))),
@@ -135,14 +143,11 @@ impl Life {
         let entry = world.image.broker(id);
         let Some(ours) = entry.filter(|entry| entry.incarnation() == self.me.incarnation) else {
             return match entry {
-                _ if !self.registered => self.register(world),
-                Some(other) => Err(format!(
+                Some(other) if self.registered => Err(format!(
                     "another process at {} has taken over as broker {id}; give each broker its own --id",
                     other.registration.peer_address
                 )),
-                None => {
-                    Err(format!("broker {id} has been removed from the cluster; start it again to rejoin"))
-                }
+                _ => self.register(world),
             };
         };
         (self.registered, self.twin) = (true, None);

@@ -1,8 +1,8 @@
 //! `shoal settings`: those of the whole cluster. They take effect at once, on every broker.
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use console::style;
-use shoal_client::{Scope, Setting};
+use shoal_client::{Client, Scope, Setting};
 
 use crate::print::Table;
 
@@ -31,12 +31,12 @@ pub fn run(Args { action, format, connect }: Args) -> Result<()> {
             Action::Set { settings } => Changes::setting(settings),
             Action::Unset { names } => Changes::unsetting(names),
         };
-        client.change_settings(Scope::Cluster, &changes.0).await?;
+        changes.make(&client, Scope::Cluster).await?;
         format.done(changes.describe())
     })
 }
 
-pub struct Changes(pub Vec<(String, Option<String>)>);
+pub struct Changes(Vec<(String, Option<String>)>);
 
 impl Changes {
     pub fn setting(settings: Vec<(String, String)>) -> Self {
@@ -45,6 +45,18 @@ impl Changes {
 
     pub fn unsetting(names: Vec<String>) -> Self {
         Self(names.into_iter().map(|name| (name, None)).collect())
+    }
+
+    /// As in Kafka, a broker agrees to unset any name at all. So a mistyped one must be caught here.
+    pub async fn make(&self, client: &Client, scope: Scope<'_>) -> Result<()> {
+        if self.0.iter().any(|(_, value)| value.is_none()) {
+            let known = client.settings(scope).await?;
+            for (name, _) in &self.0 {
+                let exists = known.iter().any(|setting| setting.name == *name);
+                ensure!(exists, "there is no setting called {name}, so nothing was changed");
+            }
+        }
+        Ok(client.change_settings(scope, &self.0).await?)
     }
 
     pub fn describe(&self) -> String {

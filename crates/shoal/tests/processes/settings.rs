@@ -5,7 +5,7 @@ use std::fs;
 use serde_json::{Value, json};
 use shoal_local::{Signal, private_address};
 
-use crate::harness::{Expect, Folder, shoal};
+use crate::harness::{Cluster, Expect, Folder, shoal};
 
 #[test]
 fn a_flag_beats_the_environment_which_beats_the_file() {
@@ -38,4 +38,14 @@ fn a_flag_beats_the_environment_which_beats_the_file() {
     let lines =
         Vec::from_iter(first.succeeds().lines().map(|line| serde_json::from_str::<Value>(line).unwrap()));
     assert_eq!(lines.iter().filter(|line| line["message"] == "broker 7 joined").count(), 1);
+}
+
+#[test]
+fn a_name_that_does_not_exist_cannot_be_unset() {
+    let mut cluster = Cluster::of(1);
+    cluster.create_topic("trips", 1);
+    for command in ["settings unset unclean.topic.recreation", "topic unset trips retention"] {
+        let said = cluster.shell(&format!("shoal {command} 2>&1 || echo failed"));
+        assert!(said.contains("there is no setting called") && said.contains("failed"), "{said}");
+    }
 }

@@ -9,6 +9,7 @@ use shoal_local::private_address;
 
 use crate::certificates::Authority;
 use crate::harness::{Cluster, Expect, Folder, PATIENCE, eventually, shoal};
+use crate::http::get;
 
 fn connect(cluster: &Cluster, security: Security) -> Result<Connection, Error> {
     let (address, config) = (cluster.layout().address(0), Config { security, ..Config::new(Vec::new()) });
@@ -104,4 +105,45 @@ fn a_floating_address_takes_only_tls_and_is_the_one_that_clients_are_told() {
     let client = Client::new(Config { security: authority.client(None), ..plain });
     let told = runtime.block_on(client.metadata(None)).unwrap().brokers.remove(0);
     assert_eq!(format!("{}:{}", &*told.host, told.port), floating.to_string());
+}
+
+#[test]
+fn status_is_not_healthy_while_clients_cannot_believe_a_broker() {
+    let folder = Folder::new();
+    let (authority, stranger) = (Authority::new(&folder, "authority"), Authority::new(&folder, "stranger"));
+    let mut cluster = Cluster::locked(3, folder, authority.locks());
+    cluster.create_topic("trips", 3);
+    cluster.kill(&[2]);
+    cluster.locks.environment = vec![("SHOAL_TLS_CERT", stranger.issue("unknown").into())];
+    cluster.revive(&[2]).unwrap();
+    let status = format!("shoal status --tls-ca '{}' || true", authority.file.display());
+    eventually("word of the certificate", || {
+        let said = cluster.shell(&status);
+        said.starts_with("Degraded.") && said.contains("broker 2 fails at TLS")
+    });
+}
+
+#[test]
+fn the_dashboard_follows_a_new_authority() {
+    let folder = Folder::new();
+    let (old, new) = (Authority::new(&folder, "old"), Authority::new(&folder, "new"));
+    let trusted = folder.join("trusted.crt");
+    fs::copy(&old.file, &trusted).unwrap();
+    let mut locks = old.locks();
+    locks.environment.push(("SHOAL_TLS_PEER_CA", trusted.clone().into()));
+    let cluster = Cluster::locked(1, folder, locks);
+    let overview = || get(&cluster, "https", "/overview.json", &["--insecure"]).1;
+    overview();
+
+    fs::copy(&new.file, &trusted).unwrap();
+    new.issue("broker");
+    eventually("the new certificate", || connect(&cluster, new.client(None)).is_ok());
+    // A connection that stands would hide whom the dashboard believes, so the broker's own is withdrawn.
+    fs::copy(Authority::new(&cluster.folder, "other").file, &trusted).unwrap();
+    eventually("the dashboard to disbelieve the broker", || overview().contains("TLS failed"));
+    fs::copy(&new.file, &trusted).unwrap();
+    eventually("the dashboard to believe it again", || {
+        let page = overview();
+        page.contains("traffic") && !page.contains("TLS failed")
+    });
 }

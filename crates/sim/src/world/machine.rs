@@ -239,12 +239,13 @@ impl World {
             self.machine(broker).device(Drive::Metadata).disk.discard_memo();
         }
         let says = |words| outcome.as_ref().is_err_and(|why| why.contains(words));
-        if says("has been removed from the cluster") && self.checks.order.was_drained(broker)
+        let is_forgotten = self.process(broker).expect("it runs").control.image().broker(broker).is_none();
+        if outcome.is_ok() && !terminating && is_forgotten && self.checks.order.was_drained(broker)
             || says("put back to a snapshot") && self.machine_mut(broker).reverts_to.take().is_some()
             || says("has been retired") && self.checks.order.was_without_address(broker)
         {
-            // While it was silent, it was forgotten after a drain, was reverted or lost its address. Its supervisor
-            // starts it again.
+            // While it was silent, it was forgotten after a drain, was reverted or lost its address. Its operator or
+            // its supervisor starts it again.
             self.kill(broker);
             return self.start(broker);
         }

@@ -118,6 +118,20 @@ fn a_broker_that_was_drained_and_removed_holds_no_name() {
     });
 }
 
+/// The simulator fails any run in which a broker ends with an error, which a supervisor would answer with a new start.
+#[test]
+fn a_drained_broker_that_was_forgotten_while_cut_off_ends_without_an_error() {
+    apart(async |sim| {
+        while sim.drain(A).await.is_err() {}
+        let run = sim.image().broker(A).unwrap().incarnation();
+        sim.isolate(&[A]);
+        sim.expect(secs(120), "it is forgotten", || sim.image().broker(A).is_none()).await;
+        sim.heal();
+        let is_new = || sim.image().broker(A).is_some_and(|it| it.incarnation() != run);
+        sim.expect(secs(60), "it has ended, and its operator has started it again", is_new).await;
+    });
+}
+
 /// Nor may it delete only up to its own end, and say that it has deleted all.
 #[test]
 fn a_deposed_leader_does_not_judge_the_offset_of_a_deletion() {

@@ -1,10 +1,12 @@
-//! The brokers watch each other's peer ports. Only from outside does it show whether clients can reach a broker.
-//! It also shows that one has just been killed, which the cluster needs a moment to find out.
+//! The brokers watch each other's peer ports. Only from outside does it show whether clients can reach a broker,
+//! believe its certificate, and find the right broker there. It also shows that one has just been killed, which the
+//! cluster needs a moment to find out.
 
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use shoal_base::BrokerId;
+use shoal_client::{Client, Error};
 use shoal_metadata::words;
 use shoal_view::{Finding, Health, Status};
 use tokio::net::TcpStream;
@@ -16,38 +18,71 @@ const PATIENCE: Duration = Duration::from_millis(2500);
 /// Well within the usual limit on open files.
 const AT_ONCE: usize = 200;
 
-/// Takes Healthy back if the advertised address of a broker with copies accepts no connection.
-pub async fn try_brokers(status: &mut Status) {
+/// What keeps a client from using a broker at its advertised address.
+#[derive(PartialEq, Eq, PartialOrd, Ord)]
+enum Obstacle {
+    Closed,
+    HangsUp,
+    Tls(String),
+    AnotherBroker(i32),
+}
+
+/// Takes Healthy back if a client could not use the advertised address of a broker with copies.
+pub async fn try_brokers(client: &Client, status: &mut Status) {
     let tried = Vec::from_iter(status.brokers.iter().filter(|it| it.copies > 0 || it.id == status.seen_by));
-    let (mut closed, mut is_any_open) = (BTreeSet::new(), false);
+    let (mut obstacles, mut is_any_open) = (BTreeMap::<_, Vec<_>>::new(), false);
     for brokers in tried.chunks(AT_ONCE) {
         let knocks = JoinSet::from_iter(brokers.iter().map(|broker| {
             let (id, has_copies, address) = (broker.id, broker.copies > 0, broker.address.clone());
-            async move {
-                (id, has_copies, matches!(timeout(PATIENCE, TcpStream::connect(address)).await, Ok(Ok(_))))
-            }
+            let client = client.clone();
+            async move { (id, has_copies, knock(&client, id, &address).await) }
         }));
-        for (id, has_copies, is_open) in knocks.join_all().await {
-            is_any_open |= is_open;
-            closed.extend((has_copies && !is_open).then_some(BrokerId(id)));
+        for (id, has_copies, obstacle) in knocks.join_all().await {
+            is_any_open |= obstacle != Some(Obstacle::Closed);
+            if let Some(obstacle) = obstacle.filter(|_| has_copies) {
+                obstacles.entry(obstacle).or_default().push(BrokerId(id));
+            }
         }
     }
-    if !closed.is_empty() {
-        report(status, &Vec::from_iter(closed), is_any_open);
-    }
-}
-
-/// Where no advertised address is open, not even that of the broker which has just answered, this command runs outside
-/// the clients' network, as behind a forwarded port. Then the knocks say nothing about the cluster.
-fn report(status: &mut Status, closed: &[BrokerId], is_any_open: bool) {
-    if is_any_open {
+    // Where no advertised address is open, not even that of the broker which has just answered, this command runs outside
+    // the clients' network, as behind a forwarded port. Then the knocks say nothing about the cluster.
+    if is_any_open && !obstacles.is_empty() {
         status.health = Health::Degraded;
         status.headline =
             "The cluster knows of nothing wrong, but some brokers cannot be reached from here.".to_owned();
     }
-    status.findings.push(Finding {
-        what: format!("The advertised address of {} accepts no connection from here.", words::brokers(closed)),
-        advice: "Clients that are shut out too cannot write there. Check firewalls and --advertise, or stop the broker."
-            .to_owned(),
-    });
+    for (obstacle, mut brokers) in obstacles {
+        brokers.sort();
+        status.findings.push(obstacle.finding(&brokers));
+    }
+}
+
+/// A broker that is slow to answer is the cluster's to judge, and one that refuses this user may take others.
+async fn knock(client: &Client, id: i32, address: &str) -> Option<Obstacle> {
+    if !matches!(timeout(PATIENCE, TcpStream::connect(address)).await, Ok(Ok(_))) {
+        return Some(Obstacle::Closed);
+    }
+    match timeout(PATIENCE, client.status_at(address)).await.ok()? {
+        Ok(status) => (status.seen_by != id).then_some(Obstacle::AnotherBroker(status.seen_by)),
+        Err(Error::Tls(why)) => Some(Obstacle::Tls(why.to_string())),
+        Err(Error::Disconnected(_)) => Some(Obstacle::HangsUp),
+        Err(_) => None,
+    }
+}
+
+impl Obstacle {
+    fn finding(&self, brokers: &[BrokerId]) -> Finding {
+        let (what, check) = match self {
+            Self::Closed => ("accepts no connection from here".to_owned(), "firewalls and --advertise"),
+            Self::HangsUp => ("hangs up without an answer".to_owned(), "--tls-cert and any proxy"),
+            Self::Tls(why) => (format!("fails at TLS from here ({why})"), "its certificate"),
+            Self::AnotherBroker(other) => (format!("leads to broker {other}"), "--advertise and any proxy"),
+        };
+        Finding {
+            what: format!("The advertised address of {} {what}.", words::brokers(brokers)),
+            advice: format!(
+                "Clients that are shut out too cannot write there. Check {check}, or stop the broker."
+            ),
+        }
+    }
 }

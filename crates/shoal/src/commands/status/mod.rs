@@ -50,7 +50,7 @@ pub fn run(Args { brokers, load, wait, expect, format, connect }: Args) -> Resul
         let status = loop {
             let mut status = best_informed(&client).await.map(|status| status.expecting(expect));
             if let Ok(status @ Status { health: Health::Healthy, .. }) = &mut status {
-                knock::try_brokers(status).await;
+                knock::try_brokers(&client, status).await;
             }
             if status.as_ref().is_ok_and(|it| it.health == Health::Healthy) || Instant::now() >= give_up {
                 break status?;

@@ -103,6 +103,6 @@ pub fn run(Args { action, format, connect }: Args) -> Result<()> {
 
 async fn change(client: &Client, format: Format, topic: &str, changes: Changes) -> Result<()> {
     find_topic(client, topic).await?;
-    client.change_settings(Scope::Topic(topic), &changes.0).await?;
+    changes.make(client, Scope::Topic(topic)).await?;
     format.done(changes.describe())
 }

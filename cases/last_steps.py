@@ -1,0 +1,44 @@
+"""The last steps of an operator's procedures: stopping a drained broker, and unsetting an override."""
+
+import time
+
+from rig import FAULT, case, hundred_records, until
+
+
+@case
+def unset_unknown_name(cluster):
+    """The runbook's last step, "unset it again", with a name that is not quite right."""
+    hundred_records(cluster)
+    assert cluster.cli("settings set unclean.topic.recreation.enable=true").returncode == 0
+    ran = cluster.cli("settings unset unclean.topic.recreation" + ".enable" * (not FAULT))
+    return ran.returncode == 0 and "true (set)" in cluster.cli("settings").stdout and f"it says '{ran.stdout.strip()}', and the override stays on"
+
+
+@case
+def drained_broker_rejoins(cluster):
+    """A drained broker is cut off for 40 s before the operator gets round to stopping it. Nobody but systemd starts it."""
+    cluster.segment(4), cluster.grow(4), cluster.create("t", "--partitions 12 --copies 1"), cluster.create("three", "--partitions 12")
+    assert cluster.cli("produce t -s :", "".join(f"{n}:{n}\n" for n in range(600))).returncode == 0
+    assert "holds nothing now" in cluster.cli("drain 4").stdout
+    FAULT and cluster.cut([4])
+    time.sleep(40), cluster.mend()
+    if until(15, cluster.running[4].poll):  # Restart=on-failure, RestartSec=2
+        time.sleep(2), cluster.start(4)
+    time.sleep(15)
+    cluster.stop(4), time.sleep(3)  # the runbook's next line: systemctl disable --now shoal
+    ran = cluster.cli("status")
+    said = [line for line in (cluster.folder / "4.log").read_text().splitlines() if line.startswith("error")]
+    return ran.returncode and f"{said}, and once it is stopped for good: {ran.stdout.splitlines()[0]}"
+
+
+@case
+def drained_broker_reboots(cluster):
+    """A drained broker's machine is down for 40 s before the operator gets round to it, and starts the broker as it boots."""
+    cluster.grow(4), cluster.create("t", "--partitions 12 --copies 1")
+    assert "holds nothing now" in cluster.cli("drain 4").stdout
+    if FAULT:
+        cluster.end(4), time.sleep(40), cluster.start(4)
+    time.sleep(15)
+    cluster.stop(4), time.sleep(3)
+    ran = cluster.cli("status")
+    return ran.returncode and f"once it is stopped for good: {ran.stdout.splitlines()[0]}"
