@@ -19,5 +19,6 @@ The controller's `a_winner_is_bound_to_compact_as_far_as_any_other_had_promised`
 
 **The cost.** A longer log that wins beside a further promise refuses reads from before that offset until it has compacted, also where no disk is old. Reports and lineages have one more field. An override hears no promises.
 
-**What an independent check found,** by reading. It found no lost or uncommitted record. A second fault of a disk undoes the fix: the winner crashes before it has synced the promise, and the replica that had made it returns blank or yields for damage.
-That is beyond the one forgetful disk that is promised, and was not mended.
+**What an independent check found,** by reading. It found no lost or uncommitted record. A second fault of a disk undid the fix: the winner crashes before it has synced the promise, and the replica that had made it returns blank or yields for damage.
+The next election then erased what the lineage said. Now each election carries it on, as far as its winner's log reaches, and only an override or a take-over ends it.
+The controller's `a_promise_that_was_recalled_outlasts_later_elections` failed without that.

@@ -41,7 +41,10 @@ pub fn recall_promise(draft: &mut Draft, id: PartitionId, winner: &LogReport, re
     };
     let owed = reports.iter().filter_map(owed_to).max();
     let forgotten = owed.filter(|&owed| owed > winner.promised.max(winner.start)).unwrap_or(0);
-    if forgotten != lineage.map_or(0, |it| it.forgotten_promise) {
+    // The last winner may have crashed before it synced what it owed, and whoever had made that promise may be gone.
+    let on_record = lineage.map_or(0, |it| it.forgotten_promise);
+    let forgotten = forgotten.max(on_record.min(winner.end));
+    if forgotten != on_record {
         draft.edit_lineage(id, |lineage| lineage.forgotten_promise = forgotten);
     }
 }

@@ -170,6 +170,29 @@ fn a_winner_is_bound_to_compact_as_far_as_any_other_had_promised() {
     }
 }
 
+/// The winner crashes before it has synced the promise, and the replica that had made it stays away or has lost it.
+#[test]
+fn a_promise_that_was_recalled_outlasts_later_elections() {
+    for reporters in [&[1, 2, 3][..], &[1, 3]] {
+        let mut world = world();
+        for promised_by_2 in [7, 0] {
+            world.restart([1, 2, 3]);
+            for wait in [5000, 0] {
+                for &broker in if promised_by_2 > 0 { &[1, 2, 3] } else { reporters } {
+                    let (epoch, stamp) = (world.p().epoch, Some(LeaderEpoch(0)));
+                    let (promised, end) = [(0, 10), (promised_by_2, 9), (0, 9)][broker as usize - 1];
+                    let report =
+                        LogReport { partition: P, epoch, stamp, start: 0, promised, committed: 9, end };
+                    world.send(broker, Request::ReportLogs(vec![report]));
+                }
+                world.wait(wait);
+            }
+            assert_eq!(world.show(), "1* 2? 3?");
+            assert_eq!(world.image.lineage(P).map_or(0, |it| it.forgotten_promise), 7);
+        }
+    }
+}
+
 #[test]
 fn a_report_dies_with_its_epoch_and_with_its_process() {
     let mut world = world();

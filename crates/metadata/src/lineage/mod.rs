@@ -37,8 +37,8 @@ pub struct Lineage {
     pub origin: Option<Vec<BrokerId>>,
     /// Oldest first. None covers another.
     pub(crate) skips: Vec<Skip>,
-    /// The promise to compact that the winner of the last election had forgotten, or zero. Every leader since has those
-    /// records, and makes it again.
+    /// The promise to compact that the winner of an election had forgotten, or zero. Every leader since has those
+    /// records, and makes it again. After an override or a take-over, its offsets may be of another history.
     pub forgotten_promise: Offset,
 }
 
@@ -101,7 +101,9 @@ impl Lineage {
     }
 
     fn add(&mut self, epoch: LeaderEpoch, recovery: Recovery) {
-        self.forgotten_promise = 0;
+        if !matches!(recovery, Recovery::Election { .. }) {
+            self.forgotten_promise = 0;
+        }
         self.recoveries.push((epoch, recovery));
         if self.recoveries.len() > RECOVERIES_KEPT {
             let (began, oldest) = self.recoveries.remove(0);
