@@ -2,7 +2,7 @@
 //! pass, then copy the log's old segments to new ones without the records that those replace.
 //!
 //! A pass advances one short slice a job, so it never keeps flushes waiting. The old segments are not
-//! touched, and the store swaps in the new ones only if the log still has them.
+//! touched, and the store swaps in the new ones only if the log still has them, or has deleted them from its front.
 
 use std::collections::HashMap;
 use std::mem;

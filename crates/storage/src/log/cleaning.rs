@@ -328,6 +328,18 @@ impl Log {
         self.segments().iter().take_while(|segment| segment.file != plan.inputs[0].file).count()
     }
 
+    /// Takes out of the plan what has been deleted from the log's front, so that retention does not call off every pass
+    /// that outlasts a segment. What was copied from there lies before the start, as in any first segment.
+    pub(crate) fn trim_plan(&self, plan: &mut Plan) {
+        let is_gone = |input: &&Segment| {
+            input.end <= self.start() && self.segments().first().is_some_and(|first| first.base >= input.end)
+        };
+        let gone = plan.inputs.iter().take_while(is_gone).count();
+        if gone < plan.inputs.len() {
+            plan.inputs.drain(..gone);
+        }
+    }
+
     /// Whether the pass's inputs are still the log's, whole, and still to be compacted.
     pub(crate) fn still_suits(&self, plan: &Plan) -> bool {
         let extent = |segment: &Segment| (segment.file, segment.end);

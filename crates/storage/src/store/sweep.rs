@@ -119,6 +119,7 @@ impl Store {
             }
         }
         let (id, mut pass) = (self.sweep.compacting?, self.sweep.resting.take()?);
+        self.logs.get(&id).into_iter().for_each(|log| log.trim_plan(&mut pass.plan));
         pass.spare_file.get_or_insert_with(|| self.upkeep.new_file(id));
         Some(pass)
     }
@@ -128,6 +129,7 @@ impl Store {
         self.room.note_free_bytes(pass.free_bytes);
         // A pass is given up before it makes the disk count as full, which would stop the writes.
         let has_room = !self.is_full() && self.has_room_for(pass.room_needed());
+        self.logs.get(&id).into_iter().for_each(|log| log.trim_plan(&mut pass.plan));
         let log = self.logs.get_mut(&id).filter(|log| log.still_suits(&pass.plan));
         let outcome = match (pass.stop.take(), log) {
             (None, Some(_)) if has_room => {

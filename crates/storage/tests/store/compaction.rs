@@ -153,6 +153,34 @@ fn power_can_fail_at_every_disk_call_of_a_pass() {
     }
 }
 
+/// Retention takes the first segment several times in the course of one pass.
+#[test]
+fn a_pass_goes_on_when_its_first_inputs_are_deleted() {
+    let mut rig = Rig::new(compacted());
+    let pair = |at: u32| ((at % 5) as u8, Some(at as u8).filter(|_| !at.is_multiple_of(7)));
+    let written: Vec<_> = (0..600).flat_map(|at| put(&mut rig, &[pair(at)], Codec::None, None)).collect();
+    rig.wait(5);
+    rig.store.promise(P, 600);
+    for round in 0.. {
+        if !rig.log().must_compact_first(0) {
+            break;
+        }
+        assert!(round < 1000, "no pass ends while the start rises");
+        rig.store.raise_start(P, round / 2);
+        rig.tick(Duration::from_millis(100));
+        rig.poll();
+        for lane in LANES {
+            rig.run_one(lane);
+            rig.report_one();
+        }
+    }
+    rig.wait(5);
+    assert!(rig.log().start() > 20, "segments have gone meanwhile");
+    for mut rig in [rig.after_power_cut(0), rig] {
+        assert_eq!(table(&records(&rig.read_all(P))), table(&written));
+    }
+}
+
 #[test]
 fn a_tombstone_outlives_its_values_and_then_goes_but_the_end_stays() {
     let mut rig = Rig::new(compacted());
