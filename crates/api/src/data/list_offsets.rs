@@ -349,10 +349,11 @@ impl Question {
 
     /// To hear that its epoch never was, or ended before what it has read, makes a consumer skip or repeat records.
     fn end_of_epoch(&self, asked: i32, replicas: &Replicas) -> Result<Option<Found>, ErrorCode> {
-        let Leading { epoch, log, .. } = leading_in(replicas, self.id?, self.epoch)?;
+        let Leading { epoch, epoch_start, high_watermark, log } = leading_in(replicas, self.id?, self.epoch)?;
         let (epoch, offset) = match asked {
             _ if self.unconfirmed.is_some() => return Ok(None),
-            _ if asked == epoch.0 => (asked, log.end()),
+            // A successor may lack what is not committed, and no consumer has read that.
+            _ if asked == epoch.0 => (asked, high_watermark.max(epoch_start)),
             _ if !(0..epoch.0).contains(&asked) => return Ok(Some(NOTHING)),
             _ => {
                 let end = log.first_batch_after(LeaderEpoch(asked));
@@ -407,10 +408,10 @@ impl Question {
 }
 
 /// Whether no successor can have more of that epoch than we do. Until a record of a later one is committed, a replica may
-/// hold more of it, be elected, and serve that.
+/// hold more of it, be elected, and serve that. Likewise a successor may commit more of our own epoch than we have.
 fn knows_end_of(leading: &Leading<'_>, epoch: i32) -> bool {
     epoch < 0
-        || epoch == leading.epoch.0
+        || epoch == leading.epoch.0 && leading.high_watermark == leading.log.end()
         || leading.log.first_batch_after(LeaderEpoch(epoch)) < leading.high_watermark
 }
 

@@ -85,6 +85,19 @@ fn a_deposed_leader_does_not_say_that_an_epoch_ended_before_a_record_that_was_re
 }
 
 #[test]
+fn nor_does_a_leader_end_its_own_epoch_after_a_record_that_its_successor_may_lack() {
+    apart(async |sim| {
+        let (partition, mut producer) = written(sim, "t", &[A, B, C]).await;
+        sim.isolate(&[A]);
+        producer.enqueue(1).await;
+        producer.work_for(ms(50)).await;
+        assert_eq!(sim.log_of(A, &partition).unwrap().end, 2);
+        let end = sim.end_of_epoch(A, &partition, 0).await;
+        assert!(end != Ok(2), "A says that its epoch ends after a record that only it has");
+    });
+}
+
+#[test]
 fn no_client_may_write_to_delete_or_grow_the_topic_of_the_groups() {
     script(Setup::of(3), async |sim| {
         let bookmark = committed_once(sim).await;

@@ -1,0 +1,15 @@
+# own-epoch-ends-too-late
+
+**Status:** fixed. **Kind:** B.
+
+**Found by:** an independent check of the promises.
+
+**How it showed.** A leader that had been replaced answered OffsetForLeaderEpoch for its own epoch with 10,634, and its successor with 10,622. Kafka answers the same, and we know of no client that it harms, but the guarantees promise otherwise.
+
+**The cause.** [The earlier fix](bug-epoch-ends-too-early.md) only ruled out an end that is too small. For its own epoch a leader gave the end of its log at once, with records that were not committed.
+
+**The fix.** It gives its high watermark, or the start of its epoch if that is later. Unless its whole log is committed, it first confirms that it still leads, since a successor may have committed more of that epoch.
+
+**The test.** `answers::nor_does_a_leader_end_its_own_epoch_after_a_record_that_its_successor_may_lack` failed without the fix.
+
+**The cost.** While writes are under way, such a question costs a round trip to the followers, as a latest offset does, and fails with a retriable error where that fails.
