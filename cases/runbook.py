@@ -7,8 +7,8 @@ import time
 
 from disks import FILLER, fail_reads, files_with, flip, grow_with_bad_reads, named, push_out_of_memory, read_until
 from promises import copies, status
-from quorums import ONE, cli_at, place, put, start, voters
-from rig import batch, case, hundred_records, lost, sh, until
+from quorums import ONE, cli_at, place, put, return_empty, start, voters
+from rig import FAULT, batch, case, hundred_records, lost, sh, until
 
 
 def is_whole(cluster, written, seconds=60):
@@ -237,3 +237,19 @@ def runbook_other_formats(cluster):
             other.rename(mark)
     cluster.start(3)
     return is_whole(cluster, 100)
+
+
+@case
+def force_understates_loss(cluster):
+    """The survivor of a lost majority had been down. Its disk has forgotten nothing, and force-leader says that only that is at risk."""
+    hundred_records(cluster)
+    FAULT and (cluster.end(1), time.sleep(5))
+    assert put(cluster, "t", batch(b"k", b"v", 100))
+    cluster.end(*cluster.running), cluster.start(1)
+    term = until(30, lambda: re.search(r"--take-over (\d+)", cli_at(cluster, 1, "status").stdout))
+    cluster.stop(1), start(cluster, 1, take_over=term[1])
+    until(30, lambda: "No leader for" in cluster.cli("status").stdout), time.sleep(2)
+    risk = re.search("may lose (.*)", cluster.cli("force-leader --yes").stdout)[1]
+    return_empty(cluster, 2, 3), cluster.healthy()
+    is_understated = re.fullmatch(r"any acknowledged write that the disk of broker 1 has forgotten(, even if .*)?", risk)
+    return is_understated and (missing := lost(cluster, "t", 200)) and f"it said that it may lose '{risk}', and {missing}"

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
 use shoal_base::{BrokerId, PartitionId};
-use shoal_metadata::{Image, Partition, words};
+use shoal_metadata::{Image, Lineage, Partition, words};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Leaderless {
@@ -43,12 +43,53 @@ fn at_risk(image: &Image, id: PartitionId, partition: &Partition) -> Option<Stri
         } else {
             format!(", even if it is still on {}", words::brokers(&down))
         };
-        Some(format!("any acknowledged write that the disk of {} has forgotten{spare}", words::brokers(&up)))
+        let up = words::brokers(&up);
+        // The decisions that a take-over has lost may have dropped any member.
+        Some(match image.lineage(id).is_some_and(Lineage::awaits_inheritance) {
+            true => format!(
+                "every write acknowledged since {up} last was in sync, which the take-over has left unknown{spare}"
+            ),
+            false => format!("any acknowledged write that the disk of {up} has forgotten{spare}"),
+        })
     } else if !behind.is_empty() {
         Some(format!("every write acknowledged since {} fell out of sync", words::brokers(&behind)))
     } else if !blank.is_empty() {
         Some(format!("every acknowledged write, since only the new disk of {} is up", words::brokers(&blank)))
     } else {
         None
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use shoal_base::{LeaderEpoch, TopicId};
+    use shoal_metadata::{Delta, Endpoint, Record, Registration};
+
+    use super::*;
+
+    #[test]
+    fn after_a_take_over_the_in_sync_set_on_record_does_not_limit_the_risk() {
+        let (survivor, id) = (BrokerId(1), PartitionId { topic: TopicId(0), index: 0 });
+        let partition = Partition { leader: None, ..Partition::new([survivor, BrokerId(2)]) };
+        let registration = Registration {
+            id: survivor,
+            incarnation: shoal_base::Incarnation(1),
+            rack: String::new(),
+            client_endpoint: Endpoint { host: "host".into(), port: 9092 },
+            peer_address: ([10, 0, 0, 1], 9093).into(),
+            disk: None,
+            floating_ip: None,
+        };
+        let mut lineage = Lineage::default();
+        lineage.add_take_over(LeaderEpoch(9), LeaderEpoch(0));
+        let mut image = Image::default();
+        let mut risk_after = |record| {
+            image.apply(record, &mut Delta::default());
+            at_risk(&image, id, &partition).unwrap_or_default()
+        };
+        risk_after(Record::TopicCreated { id: id.topic, uuid: Default::default(), name: "t".into() });
+        assert!(risk_after(Record::BrokerRegistered(registration.into())).contains("has forgotten"));
+        let risk = risk_after(Record::LineageChanged(id, lineage.into()));
+        assert!(risk.starts_with("every write acknowledged since broker 1 last was in sync"), "{risk}");
     }
 }
