@@ -45,4 +45,6 @@ pub enum FromData {
     Usage(UsageReport),
     Complain(Vec<Complaint>),
     Checkup(Health, Box<Load>),
+    /// A follower has shown that this machine was put back to a snapshot with its memory.
+    Reverted,
 }

@@ -197,6 +197,7 @@ impl DataPlane {
             replication::Output::Disk(job) => DataOutput::Disk(job),
             replication::Output::Ask(request) => DataOutput::Control(FromData::Ask(request)),
             replication::Output::Suspect(broker) => DataOutput::Control(FromData::Suspect(broker)),
+            replication::Output::Reverted => DataOutput::Control(FromData::Reverted),
             replication::Output::Complain(complaints) => DataOutput::Control(FromData::Complain(complaints)),
         }));
         outputs.extend(self.from_api.drain(..).map(|output| match output {

@@ -25,6 +25,8 @@ pub struct Context {
     pub controller: Option<BrokerId>,
     pub controller_since: Moment,
     pub disk_full: bool,
+    /// A follower has shown that this run has forgotten records, and the control thread has yet to be told.
+    pub is_reverted: bool,
     /// The disk is so far behind that writes are refused.
     pub overwhelmed: bool,
     pub copying: Copying,

@@ -60,4 +60,6 @@ pub enum Output {
     Suspect(BrokerId),
     /// For the voters: these peers answer later than our others.
     Complain(Vec<Complaint>),
+    /// This machine was put back to a snapshot with its memory, and the run must end.
+    Reverted,
 }

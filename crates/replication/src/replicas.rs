@@ -74,6 +74,7 @@ impl Replicas {
             controller: None,
             controller_since: Moment::START,
             disk_full: false,
+            is_reverted: false,
             overwhelmed: false,
             copying: Copying::All,
             room_for_writes: 0,
@@ -201,6 +202,7 @@ impl Replicas {
             Step::Sync | Step::Both => self.cx.store.poll(now, &mut self.jobs),
         }
         self.read_storage_notices();
+        outputs.extend(std::mem::take(&mut self.cx.is_reverted).then_some(Output::Reverted));
         outputs.extend(self.jobs.drain(..).map(Output::Disk));
         if step != Step::Sync {
             self.cx.links.flush(outputs);

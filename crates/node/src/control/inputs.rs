@@ -71,6 +71,7 @@ impl ControlPlane {
                 self.errands.add(now.at, token, admin, warrant)
             }
             ControlInput::Data(FromData::Suspect(broker)) => self.membership.handle_hint(now, broker),
+            ControlInput::Data(FromData::Reverted) => self.outputs.push(super::exit_of_a_reverted_run()),
             ControlInput::Data(FromData::Clients(clients)) => {
                 self.tickles.handle_clients(clients);
                 self.leave_client_list(now.at);

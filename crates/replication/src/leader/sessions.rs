@@ -1,5 +1,7 @@
 //! The leader's side of a session: finding where a follower's log agrees, and feeding it from there.
 
+use std::cmp::Ordering;
+
 use shoal_base::{BrokerId, LeaderEpoch, Offset, mark};
 use shoal_metadata::Standing;
 use shoal_storage::{Log, Lookup};
@@ -74,6 +76,9 @@ impl Leader {
                     cx.links.send(from, &Message::ToFollower(session, begin));
                     self.tell_high_watermark(cx);
                 }
+                Some(Objection::Diverged(_)) if self.has_forgotten(cx, from, position) => {
+                    cx.is_reverted = true
+                }
                 Some(Objection::Diverged(ours)) => {
                     let diverged = FromLeader::Diverged {
                         epoch_end: ours,
@@ -108,6 +113,21 @@ impl Leader {
             | FromFollower::Leave(_) => {}
         }
         self.watch(cx);
+    }
+
+    /// Whether a trusted follower has records that we must once have had: some of our own epoch, or committed ones from
+    /// leaders that vouched for us. Only a machine that was put back with its memory goes on leading without them.
+    fn has_forgotten(&self, cx: &Context, from: BrokerId, theirs: Position) -> bool {
+        let is_trusted =
+            self.followers.iter().any(|it| it.broker == from && it.standing == Standing::Trusted);
+        let Some(last_epoch) = theirs.last_epoch.filter(|_| is_trusted) else { return false };
+        let has_parted =
+            || cx.image.lineage(self.id).and_then(|it| it.parted_from(last_epoch, self.epoch)).is_some();
+        match last_epoch.cmp(&self.epoch) {
+            Ordering::Equal => theirs.end > cx.log(self.id).end(),
+            Ordering::Less => theirs.committed > theirs.start.max(self.epoch_start) && !has_parted(),
+            Ordering::Greater => false,
+        }
     }
 
     /// Where disks are full, our high watermark may not rise for long, and the last leader knew a later one.

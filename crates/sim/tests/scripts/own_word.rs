@@ -190,6 +190,33 @@ fn the_decision_that_elects_a_broker_tells_it_how_far_its_disk_had_got() {
     });
 }
 
+/// The voters are down meanwhile, so that none hears of the write or remembers a pong. But C has the write.
+#[test]
+fn a_reverted_leader_learns_of_it_from_a_follower_and_cuts_nothing() {
+    for reverted in [A, B] {
+        apart(async move |sim| {
+            // As above, the story begins with a run that the disks do not name.
+            sim.crash(reverted);
+            sim.start(reverted);
+            sim.settle().await;
+            let (partition, mut producer) = written(sim, "t", &[A, B, C]).await;
+            let (voters, snapshot) = (sim.voters(), sim.copy_disks(reverted));
+            voters.iter().for_each(|&voter| sim.crash(voter));
+            let last = producer.write().await;
+            sim.sleep(ms(200)).await;
+            sim.waive(&partition.topic);
+            if reverted != A {
+                sim.crash(A);
+            }
+            sim.revert(&snapshot);
+            voters.iter().for_each(|&voter| sim.start(voter));
+            let is_kept = || sim.log_of(C, &partition).is_some_and(|log| log.end > last);
+            sim.expect_throughout(FOR_GOOD, "the follower keeps the write", is_kept).await;
+            assert_eq!(sim.within(FAILOVER, "writes resume", producer.write()).await, last + 1);
+        });
+    }
+}
+
 /// A known bug: `journal/bug-reverted-machine-stays-trusted.md`.
 #[test]
 #[should_panic(expected = "the reverted copy does not lead")]
