@@ -2,7 +2,7 @@
 
 **Status:** partly fixed. **Kind:** A.
 
-**What is left:** If most voters' clocks are far ahead in the same way, as with one bad time server, a broker that starts while they are deletes records older than `retention.grace.ms` early. So does any broker after steps of under an hour, or once a leap has stood for as long as it leapt. Use several time sources, or raise that grace. `open_bugs::clocks_wrong_together` is expected to fail.
+**What is left:** If most voters' clocks are far ahead from a cluster's first start, or its first start at this version, records with right timestamps are deleted after `retention.grace.ms`. Later, clocks that step together by up to about an hour are believed, and so is a drift of 1%. Check the clocks before founding a cluster. `open_bugs::clocks_wrong_together` is expected to fail.
 
 **Found by:** the survey of `a6a1108`, among the limits that the documents admitted.
 
@@ -12,17 +12,30 @@ No message and no disk tells the two apart, so no rule by the date can keep the 
 A rule by uptime alone could, at the price that expired records outlive their retention by the length of every outage, and that a copy which is rebuilt starts its wait anew. That is a setting already: a record is deleted only once
 it has been on its disk for `retention.grace.ms` of running time, or for its retention if that is shorter. So the grace bounds how young a record this can take, and an operator who would rather keep too much can make it as long as the longest retention.
 
-**That argument proved too much.** After a suspension deleting is right, but nothing demands it at once, and keeping a record longer loses nothing. A broker that is running sees the date leap ahead of its monotonic clock.
-If that is by over an hour, it now takes the date for not agreed (`doubt_leap` in `crates/membership/src/clocks.rs`), and says so in its log. Things then age by the time that it runs, as they do in a cluster on one machine, so what is due still goes and no disk fills.
-The doubt ends when the clocks go back, when the broker restarts, or when the leap has stood for as long as it leapt. New timestamps follow the clocks meanwhile, since too late a one does less harm.
+**That argument proved too much.** After a suspension deleting is right, but nothing demands it at once, and keeping a record longer loses nothing.
+The first fix made a running broker doubt a date that had leapt ahead of its monotonic clock by over an hour. That doubt ended with a restart, or once the leap had stood for as long as it leapt, and `shoal status` did not show it.
 
-`deletion::clocks_that_leap_ahead_together_delete_nothing_early` failed before the fix. The expected failure now restarts the brokers after the leap.
+## The fix
 
-**The cost.** After a true suspension of over an hour, or a correction of clocks that had been behind from the start, deletion is late by that much until the broker is restarted. `shoal status` does not show the doubt.
-The first limit was a minute. A fault test that passes ten minutes by setting the clocks showed that such steps are believed today, and an hour is what a producer's clock may be ahead.
+The doubt now belongs to the cluster (`crates/membership/src/leaps.rs`). The metadata keeps a date that was believed, which is renewed every ten minutes. Every broker carries it on by its monotonic clock, also one that has just
+started or has a new disk. Clocks that are over an hour beyond that, or over an hour before the date on record, are not taken for agreed.
 
-**Why the rest stays.** A broker that starts has no monotonic clock to go by. To it a date 20 days on is an outage of 20 days, and only the grace above tells the two apart.
+- Things then age by the time that their broker runs, as in a cluster on one machine. So what is due still goes, and no disk fills.
+- Timestamps are accepted by either date, and LogAppendTime takes the later. Clocks that were all set back used to refuse right timestamps, and to stamp records that expired when the clocks were corrected.
+- Small steps add up, since the carried date gains no more than 1% on the monotonic clock.
+- `shoal status` and `shoal events` say that the clocks have leapt. The verdict stays Healthy, since nothing is at risk.
+- The doubt ends when the clocks come back, or when an operator sets `confirmed.date.ms` to within an hour of them.
 
-Clocks that are all far behind make brokers refuse right timestamps, for the same reason. `open_bugs::clocks_behind_together` shows that, since the end of a seed sets such clocks right.
+**The tests** are in `crates/sim/tests/scripts/deletion.rs`. `nor_do_they_if_every_broker_restarts` was the expected failure. `clocks_that_are_behind_together_refuse_no_right_timestamp_and_their_return_deletes_nothing` grew out of another.
+`nor_on_a_rebuilt_copy_until_an_operator_whom_the_status_tells_has_confirmed_them` has a new disk, the status and the setting.
 
-An independent check restarted a follower after a leap of 20 days, and wrote during one. Nothing was deleted, and writes went on.
+**The cost.** No broker can tell a leap from an outage. So after every broker has been down for about an hour, the date stays in doubt until an operator confirms it. Meanwhile deletion is late by the downtime, a backfill stays for the
+whole retention, a rebuilt copy begins its wait anew, and committed offsets age anew with each coordinator. The same follows when clocks that were wrong at the founding are corrected, and if they were ahead, LogAppendTime stays ahead until then.
+Even an idle cluster writes one entry of metadata every ten minutes. There is a new record, a new request and a new field at the end of a snapshot.
+
+## Why the rest cannot be closed
+
+Found one cluster on day 20 with right clocks, and backfill it with records of day 0. Found another on day 0 with all clocks 20 days ahead, and write records with right timestamps. Every clock reading, message and disk is the same in both.
+Retention by timestamp, as Kafka has it, demands that the records go in the first, and P49 forbids it in the second. `retention.grace.ms` is the operator's choice between the two. For the same reason, clocks that are behind from the founding refuse right timestamps.
+
+The hour and the 1% are choices. Some margin is needed, since a time service corrects right clocks too, and every blackout looks like a step. With a smaller one, shorter outages would need the operator.

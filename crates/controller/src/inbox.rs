@@ -112,6 +112,7 @@ impl Inbox {
             | Request::Echo(_)
             | Request::EchoForAdmin(_)
             | Request::ReportClock(_)
+            | Request::RenewDate { .. }
             | Request::ReportFrames(_)
             | Request::ReportUnreadable(_)
             | Request::ReportSetAside(_) => 0,

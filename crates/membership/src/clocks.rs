@@ -2,10 +2,10 @@
 //!
 //! Every broker asks the voters for their wall clocks every few seconds, or less often in a large cluster. The date is *agreed* while a majority of
 //! them, and at least two, are within [`TOLERANCE_MS`] of each other. A minority of wrong clocks can then move it
-//! by no more than that, and a single one never forward. No controller, log entry or disk is involved.
+//! by no more than that, and a single one never forward.
 //!
-//! Clocks that are set by one server can all be wrong together. So a date that has leapt ahead of our monotonic clock is
-//! not agreed until it has stood for as long as it leapt. Things meanwhile age by the time that their broker runs.
+//! Clocks that are set by one server can all be wrong together. So a date that has leapt is not agreed (`leaps.rs`).
+//! Things meanwhile age by the time that their broker runs.
 //!
 //! Of the brokers at one IP address only one is asked, and brokers on other machines take the places of the rest.
 
@@ -15,6 +15,7 @@ use std::time::Duration;
 use shoal_base::{BrokerId, Date, Moment, Now, Sender, mark};
 use shoal_metadata::{Broker, ClockState, Image};
 
+use crate::leaps::{Belief, Leaps};
 use crate::message::{Body, Outbox, Reading};
 use crate::timing::ms;
 
@@ -32,9 +33,6 @@ const PENDING_FOR: Duration = ms(3000);
 const PAUSE_PER_BROKER: Duration = ms(100);
 /// An answer counts for this many pauses, so that a lost datagram or two change nothing.
 const PAUSES_AN_ANSWER_LASTS: u32 = 3;
-/// A smaller step passes for a correction. A producer's clock may be an hour ahead, and a step of just an hour, as
-/// for summer time, must not be believed or doubted by the chance of our readings.
-const LEAP: Duration = ms(3_600_000 + WRONG_MS);
 /// A cluster with fewer voters also asks other brokers.
 const FEWEST_ASKED: usize = 3;
 
@@ -50,10 +48,7 @@ pub struct Clocks {
     answers: BTreeMap<BrokerId, (i64, Now)>,
     /// The last date that was agreed, and when. We can go on from it by the monotonic clock.
     last_agreed: Option<(i64, Moment)>,
-    /// The furthest date that we have believed, and when.
-    believed: Option<(i64, Moment)>,
-    /// Since when the clocks have agreed on a date that is a leap beyond that.
-    leapt_at: Option<Moment>,
+    leaps: Leaps,
     started: Now,
     /// `None` once enough clocks have answered.
     pending_until: Option<Moment>,
@@ -67,6 +62,8 @@ pub struct Comparison {
     pub date: Date,
     /// What the metadata should say of our own clock.
     pub state: ClockState,
+    /// The date that it should have, if its own is due to be renewed.
+    pub renewal_ms: Option<i64>,
 }
 
 impl Clocks {
@@ -79,8 +76,7 @@ impl Clocks {
             retry: FIRST_RETRY,
             answers: BTreeMap::new(),
             last_agreed: None,
-            believed: None,
-            leapt_at: None,
+            leaps: Leaps::default(),
             started: now,
             pending_until: Some(now.at),
             has_news: false,
@@ -89,6 +85,7 @@ impl Clocks {
     }
 
     pub fn handle_roster(&mut self, now: Moment, image: &Image, voters: &[BrokerId]) {
+        self.leaps.handle_image(now, image);
         let others = image.brokers().filter(|broker| !voters.contains(&broker.id()));
         let voting = voters.iter().filter_map(|&id| image.broker(id));
         let candidates = voting.chain(others).map(|broker| broker.registration.sender());
@@ -141,15 +138,23 @@ impl Clocks {
         if let Some(agreeing) = largest_agreement(&readings).filter(|agreeing| agreeing.len() >= needed) {
             // Of two the earlier, so that one clock cannot bring the date forward.
             let unix_ms = agreeing[(agreeing.len() - 1) / 2];
-            (self.last_agreed, self.disputed_since) = (Some((unix_ms, now.at)), None);
             let ahead_ms = now.unix_ms.saturating_sub(unix_ms);
             mark!("membership: a broker's clock is outvoted", if ahead_ms.unsigned_abs() > TOLERANCE_MS);
             let own = (ahead_ms.unsigned_abs() <= TOLERANCE_MS).then_some(now.unix_ms);
-            let expected_ms = self.doubt_leap(now.at, unix_ms);
+            let Belief { expected_ms, renewal_ms } = self.leaps.judge(now.at, unix_ms, self.is_on_panel());
+            let state = match (judge(ahead_ms, recorded), expected_ms) {
+                (ClockState::Right, Some(expected_ms)) => {
+                    leapt(unix_ms.saturating_sub(expected_ms), recorded)
+                }
+                (state, _) => state,
+            };
             let possible_ms = span(agreeing.iter().copied().chain(own).chain(expected_ms));
+            // Too late a timestamp on a record does less harm than too early a one.
+            let unix_ms = unix_ms.max(expected_ms.unwrap_or(unix_ms));
+            (self.last_agreed, self.disputed_since) = (Some((unix_ms, now.at)), None);
             let date =
                 Date { as_of: now, unix_ms, agreed: expected_ms.is_none(), possible_ms, pending: false };
-            return Comparison { date, state: judge(ahead_ms, recorded) };
+            return Comparison { date, state, renewal_ms };
         }
 
         // When all clocks are set at once, the answers in hand disagree until the next are in.
@@ -162,29 +167,7 @@ impl Clocks {
             _ if has_lasted => ClockState::Disputed,
             _ => recorded,
         };
-        Comparison { date: self.guess(now, &readings), state }
-    }
-
-    /// Returns the date that we expected, if the one that the clocks agree on is not to be believed yet.
-    fn doubt_leap(&mut self, now: Moment, unix_ms: i64) -> Option<i64> {
-        let carry_on = |(unix_ms, at): (i64, Moment)| unix_ms.saturating_add((now - at).as_millis() as i64);
-        let expected_ms = self.believed.map_or(unix_ms, carry_on);
-        let leap = ms(unix_ms.saturating_sub(expected_ms).max(0).unsigned_abs());
-        if leap > LEAP {
-            let since = *self.leapt_at.get_or_insert_with(|| {
-                tracing::warn!(
-                    "the cluster's clocks have leapt {} s ahead, so nothing expires by the date for as long; if they are \
-                     right, restart this broker to end that",
-                    leap.as_secs()
-                );
-                now
-            });
-            if now - since < leap {
-                return Some(expected_ms);
-            }
-        }
-        (self.believed, self.leapt_at) = (Some((unix_ms.max(expected_ms), now)), None);
-        None
+        Comparison { date: self.guess(now, &readings), state, renewal_ms: None }
     }
 
     /// While no date is agreed, any clock may be the right one, and so may one that has since been set.
@@ -223,10 +206,14 @@ impl Clocks {
     fn readings(&self, now: Now) -> Vec<i64> {
         let theirs =
             self.answers.values().map(|&(unix_ms, heard)| unix_ms.saturating_add(now.ms_since(heard)));
-        let own = self.panel.iter().any(|member| member.id == self.me.id).then_some(now.unix_ms);
+        let own = self.is_on_panel().then_some(now.unix_ms);
         let mut readings: Vec<_> = theirs.chain(own).collect();
         readings.sort_unstable();
         readings
+    }
+
+    fn is_on_panel(&self) -> bool {
+        self.panel.iter().any(|member| member.id == self.me.id)
     }
 
     fn needed(&self) -> usize {
@@ -273,6 +260,16 @@ fn judge(ahead_ms: i64, recorded: ClockState) -> ClockState {
         }
         _ if error_ms < WRONG_MS => ClockState::Right,
         _ => ClockState::Wrong { ahead_ms },
+    }
+}
+
+/// Likewise.
+fn leapt(ahead_ms: i64, recorded: ClockState) -> ClockState {
+    match recorded {
+        ClockState::Leapt { ahead_ms: known } if known.abs_diff(ahead_ms) <= ahead_ms.unsigned_abs() / 4 => {
+            recorded
+        }
+        _ => ClockState::Leapt { ahead_ms },
     }
 }
 
@@ -339,19 +336,6 @@ mod tests {
         assert_eq!(panel(&[1, 2, 1, 2, 3, 4]), [0, 1, 4]);
         assert_eq!(panel(&[1, 2, 1, 2]), [0, 1]);
         assert_eq!(panel(&[1, 1, 1]), [0]);
-    }
-
-    #[test]
-    fn a_leap_is_believed_once_it_has_stood_for_as_long_and_a_way_back_is_no_leap() {
-        let mut clocks = Clocks::new(sender(0), Now { at: Moment::START, unix_ms: TRUE_MS });
-        let mut is_believed = |after_ms: i64, error_ms| {
-            clocks.doubt_leap(Moment::START + ms(after_ms as u64), TRUE_MS + after_ms + error_ms).is_none()
-        };
-        assert!(is_believed(0, 0) && is_believed(1, -WEEK_MS) && is_believed(2, 0));
-        assert!(!is_believed(3, WEEK_MS) && is_believed(4, 0));
-        assert!(
-            !is_believed(5, WEEK_MS) && !is_believed(WEEK_MS, WEEK_MS) && is_believed(WEEK_MS + 5, WEEK_MS)
-        );
     }
 
     #[test]

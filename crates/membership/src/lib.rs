@@ -29,6 +29,7 @@ mod fallback;
 mod gossip;
 mod hints;
 mod jury;
+mod leaps;
 mod machines;
 mod membership;
 mod message;

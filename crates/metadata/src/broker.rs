@@ -49,6 +49,10 @@ pub enum ClockState {
     },
     /// Enough voters answer, but no majority of them agrees on the date.
     Disputed,
+    /// It agrees with the others, but all are this far from the date that the cluster has carried on, and are not believed.
+    Leapt {
+        ahead_ms: i64,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -108,6 +108,7 @@ fn one_of_each_kind() -> Vec<Record> {
         Record::FramesSynced(vec![(broker, 31)]),
         Record::DiskVouchedFor(broker),
         Record::DiskContradicted(broker),
+        Record::DateRenewed(34),
     ]
 }
 
@@ -156,6 +157,7 @@ fn records_and_images_keep_their_bytes() {
         kind 31: 820e780d
         kind 32: 6fd1e427
         kind 33: 7c737c50
+        kind 34: 2f4e2e9d
         image: d1c9cc48
     "#]]
     .assert_eq(&checksums);

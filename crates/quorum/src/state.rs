@@ -4,8 +4,8 @@ use std::net::SocketAddr;
 
 use bytes::Bytes;
 use serde::de::DeserializeOwned;
-use serde::{Deserialize, Serialize};
-use shoal_base::{BrokerId, ClusterId, Threshold, threshold};
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
+use shoal_base::{BrokerId, ClusterId, Threshold, or_default, threshold};
 use shoal_metadata::{Delta, Image, Record};
 
 use crate::log::Position;
@@ -59,6 +59,7 @@ pub enum Change {
 
 /// Packed, this is a snapshot.
 #[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(remote = "Self")]
 pub struct State {
     pub image: Image,
     /// Of the entry at `image.index`.
@@ -68,6 +69,29 @@ pub struct State {
     /// for the reason that `consensus/seating.rs` gives.
     pub on_probation: Option<BrokerId>,
     pub anchors: Anchors,
+}
+
+/// A snapshot of format 7 or earlier ends before the date.
+#[derive(Serialize, Deserialize)]
+struct Snapshot {
+    #[serde(with = "State")]
+    state: State,
+    #[serde(deserialize_with = "or_default")]
+    date_ms: Option<i64>,
+}
+
+impl Serialize for State {
+    fn serialize<S: Serializer>(&self, to: S) -> Result<S::Ok, S::Error> {
+        Snapshot { state: self.clone(), date_ms: self.image.date_ms }.serialize(to)
+    }
+}
+
+impl<'de> Deserialize<'de> for State {
+    fn deserialize<D: Deserializer<'de>>(from: D) -> Result<Self, D::Error> {
+        let Snapshot { mut state, date_ms } = Snapshot::deserialize(from)?;
+        state.image.date_ms = date_ms;
+        Ok(state)
+    }
 }
 
 #[derive(Debug)]
@@ -192,6 +216,16 @@ mod tests {
         let (count, unknown_kind) = (1_u8, 127_u8);
         let (mut state, entry) = (State::blank(ClusterId::default()), pack(&[RECORDS, count, unknown_kind]));
         assert!(state.apply(1, &entry, &mut Delta::default()).is_err());
+    }
+
+    #[test]
+    fn a_snapshot_keeps_the_date_and_one_that_ends_before_it_is_read() {
+        let mut state = State::blank(ClusterId::default());
+        let mut older = shoal_base::encode(&state);
+        assert_eq!(older.pop(), Some(0));
+        assert_eq!(shoal_base::decode::<State>(&older).unwrap().image, state.image);
+        state.image.date_ms = Some(7);
+        assert_eq!(unpack::<State>(&pack(&state)).unwrap().image, state.image);
     }
 
     #[test]

@@ -309,6 +309,15 @@ pub fn list(from: Viewpoint<'_>, partitions: Counts, brokers: &[BrokerStatus]) -
             "Set them right. Meanwhile nothing is deleted early: records age only while their broker runs.",
         );
     }
+    if let Some(leap_ms) = brokers.iter().find_map(|broker| broker.clock_leap_ms) {
+        found(
+            format!(
+                "the clocks are all {} by the time that the cluster has counted, as after an outage or with a bad time server",
+                words::clock_error(leap_ms)
+            ),
+            "If they are right, run `shoal settings set confirmed.date.ms=$(date +%s)000`. Meanwhile records age only while their broker runs.",
+        );
+    }
     if let Some(who) = subject(brokers, |broker| broker.draining && broker.copies > 0) {
         found(format!("{who} being drained"), "`shoal drain ID` shows how far it has come.");
     }

@@ -33,6 +33,7 @@ pub struct Settings {
     pub default_partitions: u32,
     pub offsets_retention: Duration,
     pub retention_grace: Duration,
+    pub confirmed_date_ms: Option<i64>,
     pub longest_gathering: Duration,
     pub longest_congested_gathering: Duration,
     pub shed_load: bool,
@@ -64,6 +65,7 @@ impl Default for Settings {
             default_partitions: 1,
             offsets_retention: Duration::from_mins(10_080),
             retention_grace: Retention::default().grace,
+            confirmed_date_ms: None,
             longest_gathering: Duration::from_millis(1),
             longest_congested_gathering: Duration::from_millis(4),
             shed_load: false,
@@ -128,6 +130,16 @@ impl Settings {
             default: "300000",
             doc: "How long a record with an old timestamp is kept after it arrives, or retention.ms if that is less.",
             set: |settings, value| millis(value, 0).map(|grace| settings.retention_grace = grace),
+        },
+        ConfigKey {
+            name: "confirmed.date.ms",
+            kind: Long,
+            default: "0",
+            doc: "The true date, in milliseconds since 1970. Clocks that have leapt to within an hour of it are believed.",
+            set: |settings, value| {
+                between(value, 0, i64::MAX as u64)
+                    .map(|unix_ms| settings.confirmed_date_ms = Some(unix_ms as i64).filter(|&it| it > 0))
+            },
         },
         ConfigKey {
             name: "auto.leader.rebalance.enable",

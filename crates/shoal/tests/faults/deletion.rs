@@ -101,8 +101,10 @@ fn delete_records_and_forget(forget_and_start: fn(&mut Cluster, Broker)) {
 fn a_group_that_was_deleted_while_its_coordinator_was_away_stays_deleted() {
     without_load(3, |cluster| {
         OwnTopic::create(cluster, "t", 3, &[]).write(cluster, &[("key", Some("value"))]);
-        // Brokers doubt a leap to a date that they have never seen, so the story begins ten days ago.
+        // Brokers doubt a leap unless it is confirmed. The story begins ten days ago.
         let go_to = |cluster: &Cluster, day: i64| {
+            let date_ms = true_time_ms() + (day - 10) * 86_400_000;
+            cluster.run(cluster.running()[0], &format!("settings set confirmed.date.ms={date_ms}"));
             cluster
                 .everyone()
                 .into_iter()

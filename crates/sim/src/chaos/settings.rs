@@ -46,7 +46,7 @@ fn draw_value<T>(dice: &mut Dice, key: &ConfigKey<T>) -> Option<String> {
         | "remote.storage.enable"
         | "unclean.leader.election.enable" => return Some(key.default.to_owned()),
         // Overrides, which void a promise.
-        "unclean.record.skip.enable" | "unclean.topic.recreation.enable" => {
+        "unclean.record.skip.enable" | "unclean.topic.recreation.enable" | "confirmed.date.ms" => {
             return Some(key.default.to_owned());
         }
         _ if key.kind == ConfigKind::Boolean => return Some(dice.chance(0.5).to_string()),

@@ -84,6 +84,80 @@ fn clocks_that_leap_ahead_together_delete_nothing_early() {
 }
 
 #[test]
+fn nor_do_they_if_every_broker_restarts() {
+    script(Setup::of(3), async |sim| {
+        sim.settle().await;
+        sim.configure_cluster(&[("retention.grace.ms", "0".to_owned())]).await;
+        let (partition, _) = written(sim, "t", &sim.brokers()).await;
+        sim.waive("t");
+        sim.brokers().into_iter().for_each(|broker| sim.set_wall_clock_error(broker, 20 * 86_400_000));
+        sim.brokers().into_iter().for_each(|broker| sim.crash(broker));
+        sim.brokers().into_iter().for_each(|broker| sim.start(broker));
+        sim.settle().await;
+        let is_kept = || sim.log_of(sim.brokers()[0], &partition).is_some_and(|log| log.start == 0);
+        sim.expect_throughout(secs(60), "clocks that are wrong together delete nothing", is_kept).await;
+    });
+}
+
+/// A broker with a new disk has no past of its own to go by.
+#[test]
+fn nor_on_a_rebuilt_copy_until_an_operator_whom_the_status_tells_has_confirmed_them() {
+    script(Setup::of(3), async |sim| {
+        let [rebuilt, other, _] = voters::<3>(sim).await;
+        sim.configure_cluster(&[("retention.grace.ms", "0".to_owned())]).await;
+        let (partition, mut producer) = written(sim, "t", &[rebuilt, other]).await;
+        sim.waive("t");
+        let leapt_to_ms = sim.image().date_ms.unwrap() + 20 * DAY_MS;
+        sim.brokers().into_iter().for_each(|broker| sim.set_wall_clock_error(broker, 20 * DAY_MS));
+        sim.wipe(rebuilt, Drive::BOTH);
+        sim.start(rebuilt);
+        sim.settle().await;
+        sim.expect(secs(120), "it leads again", || sim.leader_of(&partition) == Some(rebuilt)).await;
+        producer.write().await;
+        sim.expect_throughout(FOR_GOOD, "nothing goes early", || start(sim, rebuilt, &partition) == 0).await;
+
+        let findings = async || sim.status_at(other).await.unwrap().findings;
+        assert!(findings().await[0].what.starts_with("The clocks are all 20 days ahead"));
+        sim.configure_cluster(&[("confirmed.date.ms", leapt_to_ms.to_string())]).await;
+        sim.expect(FOR_GOOD, "the date counts again", || start(sim, rebuilt, &partition) == 2).await;
+        sim.sleep(secs(10)).await;
+        assert!(findings().await.is_empty());
+    });
+}
+
+#[test]
+fn clocks_that_are_behind_together_refuse_no_right_timestamp_and_their_return_deletes_nothing() {
+    script(Setup::of(3), async |sim| {
+        sim.settle().await;
+        let (_, mut producer) = written(sim, "t", &sim.brokers()).await;
+        let config = [("message.timestamp.type", "LogAppendTime")];
+        let stamped = sim.create_partition_with("u", &sim.brokers(), &config).await;
+        sim.brokers().into_iter().for_each(|broker| sim.set_wall_clock_error(broker, -20 * DAY_MS));
+        sim.sleep(FOR_GOOD).await;
+        sim.producer(&stamped).await.write().await;
+        let outcome = producer.try_write_at(sim.brokers()[0]).await;
+        sim.brokers().into_iter().for_each(|broker| sim.set_wall_clock_error(broker, 0));
+        let is_kept = || start(sim, sim.brokers()[0], &stamped) == 0;
+        sim.expect_throughout(FOR_GOOD, "what was stamped meanwhile stays", is_kept).await;
+        assert!(outcome.is_ok(), "clocks that are behind together refuse no right timestamp");
+    });
+}
+
+#[test]
+fn a_blackout_after_idle_days_casts_no_doubt_on_the_date() {
+    script(Setup::of(3), async |sim| {
+        voters::<3>(sim).await;
+        sim.sleep(secs(5)).await;
+        sim.skip(secs(3 * 86_400));
+        sim.sleep(secs(10)).await;
+        blackout(sim);
+        sim.heal();
+        let is_believed = || sim.image().brokers().all(|it| it.clock == ClockState::Right);
+        sim.expect_throughout(FOR_GOOD, "the date is believed", is_believed).await;
+    });
+}
+
+#[test]
 fn a_wrong_clock_does_not_stop_retention_and_is_put_on_record() {
     for brokers in [1, 2, 3] {
         script(Setup::of(brokers), async move |sim| {

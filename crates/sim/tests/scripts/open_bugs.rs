@@ -2,7 +2,8 @@
 //! When one passes, take its mark away, and bring its entry in the journal and the README's known issues up to date.
 
 use shoal_sim::{
-    BadLink, Drive, Floating, HookFault, JobKind, Setup, Sim, TopicPartition, Trouble, ms, script, secs,
+    BadLink, Drive, Floating, HookFault, JobKind, Setup, Sim, TopicPartition, Trouble, ms, script,
+    script_from_nothing, secs,
 };
 
 use crate::cast::*;
@@ -14,20 +15,18 @@ fn is_led(sim: &Sim, partition: &TopicPartition) -> bool {
 }
 
 #[test]
-#[should_panic(expected = "clocks that are wrong together delete nothing")]
+#[should_panic(expected = "clocks that were wrong from the founding delete nothing")]
 fn clocks_wrong_together() {
-    script(Setup::of(3), async |sim| {
+    script_from_nothing(Setup::of(3), async |sim| {
+        sim.brokers().into_iter().for_each(|broker| sim.set_wall_clock_error(broker, 20 * 86_400_000));
+        sim.heal();
         sim.settle().await;
         sim.configure_cluster(&[("retention.grace.ms", "0".to_owned())]).await;
         let (partition, _) = written(sim, "t", &sim.brokers()).await;
         sim.waive("t");
-        sim.brokers().into_iter().for_each(|broker| sim.set_wall_clock_error(broker, 20 * 86_400_000));
-        // Only a run that has seen the leap knows of it.
-        sim.brokers().into_iter().for_each(|broker| sim.crash(broker));
-        sim.brokers().into_iter().for_each(|broker| sim.start(broker));
-        sim.settle().await;
         let is_kept = || sim.log_of(sim.brokers()[0], &partition).is_some_and(|log| log.start == 0);
-        sim.expect_throughout(secs(60), "clocks that are wrong together delete nothing", is_kept).await;
+        sim.expect_throughout(secs(60), "clocks that were wrong from the founding delete nothing", is_kept)
+            .await;
     });
 }
 
@@ -53,6 +52,19 @@ fn wiped_plus_dead_stops() {
         [A, B].into_iter().for_each(|broker| sim.start(broker));
         sim.sleep(secs(5)).await;
         sim.expect(secs(10), "the one sound replica leads", || is_led(sim, &partition)).await;
+    });
+}
+
+#[test]
+#[should_panic(expected = "one of two sound replicas leads")]
+fn two_of_three_return_in_vain() {
+    apart(async |sim| {
+        let (partition, _) = written(sim, "t", &[A, B, C]).await;
+        drop_follower(sim, &partition, B).await;
+        [A, C].into_iter().for_each(|broker| sim.cut_power(broker));
+        [A, B].into_iter().for_each(|broker| sim.start(broker));
+        sim.sleep(secs(5)).await;
+        sim.expect(secs(10), "one of two sound replicas leads", || is_led(sim, &partition)).await;
     });
 }
 
@@ -123,19 +135,6 @@ fn slow_voters_demote_nobody() {
         producer.enqueue(1).await;
         let what = "a leader whose disk crawls is replaced beside voters whose disks do";
         sim.expect(FAILOVER, what, || sim.leader_of(&partition) != Some(A)).await;
-    });
-}
-
-/// The refusing side of `clocks_wrong_together`. The end of a seed sets such clocks right, and so cannot show it.
-#[test]
-#[should_panic(expected = "clocks that are behind together refuse no right timestamp")]
-fn clocks_behind_together() {
-    script(Setup::of(3), async |sim| {
-        let (_, mut producer) = written(sim, "t", &sim.brokers()).await;
-        sim.brokers().into_iter().for_each(|broker| sim.set_wall_clock_error(broker, -20 * 86_400_000));
-        sim.sleep(FOR_GOOD).await;
-        let outcome = producer.try_write_at(sim.brokers()[0]).await;
-        assert!(outcome.is_ok(), "clocks that are behind together refuse no right timestamp");
     });
 }
 

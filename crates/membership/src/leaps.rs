@@ -1,0 +1,126 @@
+//! Whether to believe the date on which the clocks agree. If one server sets them, they can all be wrong together.
+//!
+//! The metadata keeps a date that was believed, and every broker carries that on by its monotonic clock. A date that is
+//! over an hour beyond this, or before the one on record, is a *leap*. No restart ends that doubt, since a broker cannot tell
+//! a leap from an outage. The clocks must come back, or an operator must confirm them.
+//!
+//! This only ever vetoes a date, so whatever is on record makes nothing older than the clocks say.
+
+use shoal_base::Moment;
+use shoal_metadata::Image;
+
+/// A smaller step passes for a correction. A producer's clock may be an hour ahead, and a step of just an hour, as
+/// for summer time, must not be believed or doubted by the chance of our readings.
+const LEAP_MS: i64 = 3_605_000;
+/// The date on record is renewed this often. After a blackout, the time since then counts as part of the outage.
+const RENEW_MS: i64 = 600_000;
+/// A date that is believed may gain one part in so many on the monotonic clock, which makes up for drift and short outages.
+const GAIN: i64 = 100;
+
+#[derive(Default)]
+pub struct Leaps {
+    on_record: Option<i64>,
+    /// That date, or else the first that was agreed in this run, and when we learnt of it.
+    base: Option<(i64, Moment)>,
+    confirmed_ms: Option<i64>,
+}
+
+/// What to make of the date on which the clocks agree.
+#[derive(Debug, PartialEq)]
+pub struct Belief {
+    /// The date that we expected, if theirs is not to be believed.
+    pub expected_ms: Option<i64>,
+    /// The date that should take the place of the one on record.
+    pub renewal_ms: Option<i64>,
+}
+
+impl Leaps {
+    pub fn handle_image(&mut self, now: Moment, image: &Image) {
+        if image.date_ms != self.on_record {
+            (self.on_record, self.base) = (image.date_ms, image.date_ms.map(|unix_ms| (unix_ms, now)));
+        }
+        self.confirmed_ms = image.settings().confirmed_date_ms;
+    }
+
+    /// A few brokers renew the date. The others do so only if those have fallen behind, as by a restart of them all.
+    pub fn judge(&mut self, now: Moment, agreed_ms: i64, is_first_to_renew: bool) -> Belief {
+        let (base_ms, since) = *self.base.get_or_insert((agreed_ms, now));
+        let passed_ms = (now - since).as_millis() as i64;
+        let expected_ms = base_ms.saturating_add(passed_ms);
+        let latest_ms = expected_ms.saturating_add(passed_ms / GAIN);
+
+        // The way back is measured from the record, so that one monotonic clock that runs fast casts no doubt.
+        let has_leapt = agreed_ms.saturating_sub(latest_ms) > LEAP_MS
+            || self.on_record.is_some_and(|it| it.saturating_sub(agreed_ms) > LEAP_MS);
+        if has_leapt && self.confirmed_ms.is_some_and(|it| it.abs_diff(agreed_ms) <= LEAP_MS as u64) {
+            return Belief { expected_ms: None, renewal_ms: Some(agreed_ms) };
+        }
+        let sure_ms = agreed_ms.min(if has_leapt { expected_ms } else { latest_ms });
+        let is_due = match self.on_record {
+            None => is_first_to_renew,
+            Some(it) => sure_ms.saturating_sub(it) >= RENEW_MS * if is_first_to_renew { 1 } else { 2 },
+        };
+        Belief { expected_ms: has_leapt.then_some(expected_ms), renewal_ms: is_due.then_some(sure_ms) }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::timing::ms;
+
+    const TRUE_MS: i64 = 1_800_000_000_000;
+    const MINUTE_MS: i64 = 60_000;
+    const WEEK_MS: i64 = 7 * 86_400_000;
+
+    /// A cluster that renews its date whenever that is due.
+    #[derive(Default)]
+    struct Story {
+        leaps: Leaps,
+        image: Image,
+        passed_ms: i64,
+    }
+
+    impl Story {
+        /// Lets the minutes pass with this error on all clocks, and returns whether those are then believed.
+        fn believes(&mut self, minutes: i64, error_ms: i64) -> bool {
+            let mut is_believed = false;
+            for _ in 0..minutes {
+                self.passed_ms += MINUTE_MS;
+                let now = Moment::START + ms(self.passed_ms as u64);
+                let belief = self.leaps.judge(now, TRUE_MS + self.passed_ms + error_ms, true);
+                self.image.date_ms = belief.renewal_ms.or(self.image.date_ms);
+                self.leaps.handle_image(now, &self.image);
+                is_believed = belief.expected_ms.is_none();
+            }
+            is_believed
+        }
+    }
+
+    #[test]
+    fn a_leap_either_way_is_doubted_until_the_clocks_come_back() {
+        for error_ms in [WEEK_MS, -2 * WEEK_MS] {
+            let mut story = Story::default();
+            assert!(story.believes(30, 0));
+            assert!(!story.believes(1, error_ms) && !story.believes(WEEK_MS / MINUTE_MS + 1, error_ms));
+            assert!(story.believes(1, 0));
+        }
+    }
+
+    #[test]
+    fn small_steps_add_up_unless_they_are_days_apart() {
+        for (minutes_apart, is_believed) in [(60, false), (4 * 24 * 60, true)] {
+            let mut story = Story::default();
+            assert!(story.believes(1, 0) && story.believes(minutes_apart, 50 * MINUTE_MS));
+            assert_eq!(story.believes(1, 100 * MINUTE_MS), is_believed);
+        }
+    }
+
+    #[test]
+    fn a_monotonic_clock_that_jumps_casts_no_doubt_and_puts_nothing_on_record() {
+        let mut story = Story::default();
+        assert!(story.believes(1, 0));
+        let belief = story.leaps.judge(Moment::START + ms(WEEK_MS as u64), TRUE_MS + 2 * MINUTE_MS, true);
+        assert_eq!(belief, Belief { expected_ms: None, renewal_ms: None });
+    }
+}
