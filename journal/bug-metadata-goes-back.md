@@ -60,6 +60,9 @@ Unlike a take-over, it skips no leader epochs and no indexes. So a witness of th
 
 **No fix is possible for the rest.** Let the power fail at some moment, and neither the fifth voter nor any other broker return. Or let the cluster decide something more, and four machines then be put back, block for block, to that moment.
 The four have the same disks, no memory and the same silence in both. They must come back by themselves in the first, and must not in the second.
+The first has only faults that promise 1 names, a power cut and the crash of a minority, and without a controller no record can be read after it. So waiting would not merely cost time: it breaks that promise as well as P3 and P23.
+The attempt was repeated after `d6bdc8e`, by letting restarted voters wait for ever for a missing one. The expected failure then no longer failed, but `a_tail_that_only_a_dead_controller_held_blocks_no_election_after_a_blackout` and
+`voters_whose_files_were_all_copied_go_on_together_and_are_then_doubted_no_more` did.
 
 An independent check restored all five voters after three blackouts, with the other brokers restarted beside them or 20 s late, and got the alarm each time. With the others still running, they handed the lost entries back. It found no break, and mixed clusters of this build and the last held on real processes.
 

@@ -35,6 +35,10 @@ Let A, B and C hold a partition, and take snapshots of A and B. In one history t
 By P29 that write needs no broker but those three, so let it be the only one, and let the power fail before any other broker has synced a word of it. Then every disk that is up holds the same bytes in both histories, and no memory has survived.
 P3 and P23 demand a leader within 15 s in the first, and P37 forbids it in the second. In a cluster of three there is no other broker, so this holds for snapshots of any age.
 
+**This is not a matter of letting promise 5 win over promise 4.** The first history has only faults that promise 1 names, a power cut and the crash of a minority, and its two copies vouch for each other. To wait there leaves acknowledged records unreadable for good,
+or until an override that voids the promises. So either rule breaks a promise about data, and we keep the one whose faults are promised. The attempt was repeated after `d6bdc8e`. With it the expected failure no longer failed, but `two_replicas_are_enough_after_a_blackout`,
+`one_restored_disk_beside_a_sound_one_needs_no_third` and `disks_that_were_replaced_and_rebuilt_are_witnesses_though_their_single_copies_still_wait` did.
+
 Only the length of the window is a choice. Each entry of the metadata is synced by every broker, so a record each second would cost every disk a sync each second for as long as anything is written. That was not done,
 since a cluster that is written to in more than one partition mostly has the evidence in its logs.
 
