@@ -158,7 +158,7 @@ fn records_and_images_keep_their_bytes() {
         kind 32: 6fd1e427
         kind 33: 7c737c50
         kind 34: 2f4e2e9d
-        image: d1c9cc48
+        image: 2a849c25
     "#]]
     .assert_eq(&checksums);
 }

@@ -12,6 +12,9 @@ use crate::limits::CONSUMER_SESSION;
 use crate::silence::Session;
 use crate::{Assignor, Beat, Client, ConsumerMember, Partitions, Refusal};
 
+/// So many more answers repeat an assignment that may not have been heard, before any of it is taken back.
+const REPEATS_BEFORE_REVOKING: u8 = 2;
+
 /// What a member says of itself.
 #[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
 pub struct Profile {
@@ -42,6 +45,9 @@ pub struct Member {
     /// It has told this coordinator that it owns just what it is assigned.
     #[serde(skip)]
     has_confirmed: bool,
+    /// Counts up to [`REPEATS_BEFORE_REVOKING`].
+    #[serde(skip)]
+    repeats: u8,
     #[serde(skip)]
     pub session: Session,
     /// Counts only while it is revoking.
@@ -147,6 +153,11 @@ impl Member {
     ) -> bool {
         let mut moved = self.release(owned, taken);
         if self.revoking.is_empty() && self.epoch != group_epoch {
+            if owned.is_none() && self.must_hear_again(cx.world.image) {
+                self.repeats += 1;
+                return moved;
+            }
+            self.repeats = 0;
             self.revoking.extend(self.assigned.extract_if(.., |id, _| !self.target.contains(id)));
             // It may never have heard of a topic that has gone, and would then not say that it has let go.
             let gone = self.revoking.extract_if(.., |id, _| cx.world.image.topic(id.topic).is_none());
@@ -166,6 +177,13 @@ impl Member {
             }
         }
         moved
+    }
+
+    /// A member that never heard of a partition would not say that it has let go of it. But one that has heard need not
+    /// say so again to a new coordinator, so this does not wait for its word.
+    fn must_hear_again(&self, image: &Image) -> bool {
+        let must_go = |id: &PartitionId| !self.target.contains(id) && image.topic(id.topic).is_some();
+        !self.has_confirmed && self.repeats < REPEATS_BEFORE_REVOKING && self.assigned.keys().any(must_go)
     }
 
     /// Frees what it was revoking, if it owns none of that. Returns whether it did.

@@ -334,3 +334,44 @@ fn coordinators_of_four_seconds_each_expel_the_dead_within_two_sessions_and_spar
     }
     assert_eq!(shares(&mut cluster, &mut [&mut a]), [4]);
 }
+
+/// Like librdkafka, the member names its partitions only after an answer has changed them.
+#[test]
+fn a_partition_moves_on_from_a_member_that_never_heard_of_it() {
+    for does_the_coordinator_move in [false, true] {
+        let mut cluster = cluster(2);
+        let by_range = |id| join_request(id).with_server_assignor(Some("range".into()));
+        let [mut a, mut c] = ["a", "c"].map(|id| Member::join(&mut cluster, by_range(id)));
+        c.beat(&mut cluster);
+        shares(&mut cluster, &mut [&mut a]);
+        let terse =
+            ConsumerGroupHeartbeatRequest::default().with_group_id(group()).with_member_id("c".into());
+        let terse = terse.with_member_epoch(c.epoch);
+        let lost = cluster.ask(0, 1, &terse);
+        assert_eq!(lost.assignment.unwrap().topic_partitions.len(), 1);
+        let mut b = Member::join(&mut cluster, by_range("b"));
+        if does_the_coordinator_move {
+            move_coordinator(&mut cluster, 1);
+        }
+        let heard = cluster.ask(does_the_coordinator_move.into(), 1, &terse).assignment.unwrap();
+        if let Some(topic) = heard.topic_partitions.first() {
+            c.owned.insert((topic.topic_id, topic.partitions[0]));
+            shares(&mut cluster, &mut [&mut c]);
+        }
+        assert_eq!(shares(&mut cluster, &mut [&mut a, &mut b]), [1, 1], "nobody reads the partition");
+    }
+}
+
+#[test]
+fn a_member_that_confirms_nothing_to_a_new_coordinator_is_still_told_to_let_go() {
+    let mut cluster = cluster(2);
+    let mut a = Member::join(&mut cluster, join_request("a"));
+    a.beat(&mut cluster);
+    move_coordinator(&mut cluster, 1);
+    Member::join(&mut cluster, join_request("b"));
+    let terse = ConsumerGroupHeartbeatRequest::default().with_group_id(group()).with_member_id("a".into());
+    let terse = terse.with_member_epoch(a.epoch);
+    let told =
+        [(); 3].map(|()| cluster.ask(1, 1, &terse).assignment.unwrap().topic_partitions[0].partitions.len());
+    assert_eq!(told, [2, 2, 1]);
+}
