@@ -62,9 +62,15 @@ impl Handler for EnvelopeRequest {
             Ok(Question::AcknowledgeLosses { through }) => {
                 return change(api, call, vec![Admin::AcknowledgeLosses(through)]);
             }
-            Ok(Question::ForceLeaders { topic, partitions }) => match topics::named(image, &topic) {
+            Ok(Question::ForceLeaders { topic, partitions, up }) => match topics::named(image, &topic) {
                 Ok(topic) => {
-                    let force = |index| Admin::ElectUnvouched(PartitionId { topic: topic.id, index });
+                    let force = |index| {
+                        let id = PartitionId { topic: topic.id, index };
+                        Admin::ElectUnvouched(
+                            id,
+                            Leaderless::holders(image, id).filter(|it| up.contains(&it.0)).collect(),
+                        )
+                    };
                     let steps = partitions.into_iter().take(topic.partitions.len()).map(force).collect();
                     return change(api, call, steps);
                 }

@@ -213,7 +213,8 @@ pub enum Admin {
         cancel: bool,
     },
     /// The operator's override: lead with what is left, though acknowledged writes may be missing.
-    ElectUnvouched(PartitionId),
+    /// The brokers are those with copies that were up when the operator was told the risk, and must still be.
+    ElectUnvouched(PartitionId, Vec<BrokerId>),
     /// Answers as the request would, and changes nothing.
     Rehearse(Box<Admin>),
     /// `None` removes it.

@@ -13,6 +13,9 @@ pub struct Leaderless {
     pub waiting_for: String,
     /// What forcing a leader may lose. `None` if no copy is up to be forced.
     pub at_risk: Option<String>,
+    /// The live brokers with a copy, on which that judgement rests.
+    #[serde(default)]
+    pub up: Vec<i32>,
 }
 
 impl Leaderless {
@@ -24,10 +27,17 @@ impl Leaderless {
                     topic: topic.name.clone(),
                     partition: id.index,
                     at_risk: at_risk(image, id, partition),
+                    up: Self::holders(image, id).filter(|&it| image.is_live(it)).map(|it| it.0).collect(),
                 })
             })
         });
         of_topics.collect()
+    }
+
+    /// The brokers whose copies could be forced to lead, whether they are up or not.
+    pub fn holders(image: &Image, id: PartitionId) -> impl Iterator<Item = BrokerId> {
+        let of = move |partition| Partition::in_sync(partition).chain(image.outsiders(id));
+        image.partition(id).into_iter().flat_map(of)
     }
 }
 

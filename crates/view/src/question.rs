@@ -1,5 +1,7 @@
 //! What Kafka's protocol has no request for.
 
+use std::collections::BTreeSet;
+
 use serde::{Deserialize, Serialize};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -30,6 +32,9 @@ pub enum Question {
     ForceLeaders {
         topic: String,
         partitions: Vec<u32>,
+        /// The brokers that were up when the risk was told. No partition is forced if one with a copy of it has gone.
+        #[serde(default)]
+        up: BTreeSet<i32>,
     },
     /// Ends the alarms up to [`Losses::raised`](crate::Losses::raised).
     AcknowledgeLosses {

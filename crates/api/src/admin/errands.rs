@@ -256,7 +256,7 @@ fn refuse_repeats(steps: &mut [Result<Admin, Failure>]) {
             Admin::DeleteRecords { partition, .. }
             | Admin::Reassign { partition, .. }
             | Admin::ElectPreferred(partition)
-            | Admin::ElectUnvouched(partition),
+            | Admin::ElectUnvouched(partition, _),
         ) = step
             && !seen.insert(*partition)
         {

@@ -193,7 +193,7 @@ fn a_user_who_may_only_describe_the_cluster_changes_nothing_with_our_own_command
     let changes = [
         Question::Drain { broker: 1, cancel: false },
         Question::RetireAddress { ip: [10, 0, 0, 7].into() },
-        Question::ForceLeaders { topic: TOPIC.into(), partitions: vec![0] },
+        Question::ForceLeaders { topic: TOPIC.into(), partitions: vec![0], up: Default::default() },
         Question::AcknowledgeLosses { through: 1 },
     ];
     for question in changes {

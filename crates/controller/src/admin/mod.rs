@@ -100,8 +100,8 @@ impl<'a> Desk<'a> {
             Admin::ElectPreferred(id) => {
                 partitions::elect_preferred(draft, id).map(|()| self.preferred.push(id))
             }
-            Admin::ElectUnvouched(id) => {
-                partitions::elect_unvouched(draft, self.reports, id).map(|()| self.overridden.push(id))
+            Admin::ElectUnvouched(id, up) => {
+                partitions::elect_unvouched(draft, self.reports, id, &up).map(|()| self.overridden.push(id))
             }
             Admin::Drain { broker, cancel } => drain(draft, broker, cancel),
             Admin::RetireAddress(ip) => retire_address(draft, ip),

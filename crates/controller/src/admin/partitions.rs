@@ -72,11 +72,16 @@ pub fn elect_preferred(draft: &mut Draft, id: PartitionId) -> Answer {
     Ok(())
 }
 
-pub fn elect_unvouched(draft: &mut Draft, reports: &Reports, id: PartitionId) -> Answer {
+pub fn elect_unvouched(draft: &mut Draft, reports: &Reports, id: PartitionId, up: &[BrokerId]) -> Answer {
     let image = draft.image();
     let before = find_partition(image, id)?;
     if before.leader.is_some() {
         return refuse(RefusalKind::ElectionNotNeeded, "The partition has a leader.");
+    }
+    if let Some(gone) = up.iter().find(|&&broker| !image.is_live(broker)) {
+        let message =
+            format!("Broker {gone} has gone down, so more may be at risk than was said; look again.");
+        return refuse(RefusalKind::InvalidAssignment, message);
     }
     // A log that is left over from a removed replica stands as one that is out of sync, and on its way out.
     let mut copies = before.replicas.clone();

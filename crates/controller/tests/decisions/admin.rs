@@ -55,7 +55,7 @@ fn a_refusal_names_its_kind_and_leaves_no_trace() {
         (reassign(&[1, 2, 9]), InvalidAssignment),
         (CANCEL, NoReassignment),
         (Admin::ElectPreferred(P), ElectionNotNeeded),
-        (Admin::ElectUnvouched(P), ElectionNotNeeded),
+        (Admin::ElectUnvouched(P, Vec::new()), ElectionNotNeeded),
         (Admin::Drain { broker: BrokerId(9), cancel: false }, UnknownBroker),
     ] {
         assert_eq!(world.admin(admin.clone()), Err(kind), "{admin:?}");

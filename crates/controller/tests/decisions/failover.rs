@@ -228,6 +228,16 @@ fn a_dead_broker_with_the_furthest_log_is_waited_for_unless_two_others_report() 
 }
 
 #[test]
+fn no_leader_is_forced_once_a_copy_that_the_operator_counted_on_is_down() {
+    let mut world = world();
+    world.fence([1, 2, 3]);
+    world.restart([1]);
+    world.report(1, 0, 5);
+    assert!(world.admin(Admin::ElectUnvouched(P, vec![BrokerId(1), BrokerId(2)])).is_err());
+    world.admin(Admin::ElectUnvouched(P, vec![BrokerId(1)])).unwrap();
+}
+
+#[test]
 fn any_two_replicas_that_outlive_a_blackout_recover() {
     let mut world = world();
     world.restart([0]);
@@ -264,7 +274,7 @@ fn a_lone_suspect_waits_for_a_witness_or_an_operator() {
         world.image.waiting_for(P).unwrap(),
         "waiting for broker 1 to return: broker 2 has restarted or found damage, and may lack writes"
     );
-    world.admin(Admin::ElectUnvouched(P)).unwrap();
+    world.admin(Admin::ElectUnvouched(P, Vec::new())).unwrap();
     assert_eq!(world.show(), "1? 2* 3-");
     assert!(world.last_event().contains("may be lost"));
 }
@@ -382,8 +392,8 @@ fn an_override_waits_for_the_report_of_a_copy_that_is_up() {
     world.fence([1]);
     world.restart([2, 3]);
     world.report(2, 0, 5);
-    assert!(world.admin(Admin::ElectUnvouched(P)).is_err());
+    assert!(world.admin(Admin::ElectUnvouched(P, Vec::new())).is_err());
     world.report(3, 0, 9);
-    world.admin(Admin::ElectUnvouched(P)).unwrap();
+    world.admin(Admin::ElectUnvouched(P, Vec::new())).unwrap();
     assert_eq!(world.p().leader, Some(BrokerId(3)));
 }

@@ -5,6 +5,8 @@ use std::collections::BTreeMap;
 
 use anyhow::{Result, ensure};
 use console::style;
+use kafka_protocol::ResponseError;
+use shoal_client::Client;
 use shoal_metadata::words::count;
 use shoal_view::{Leaderless, Question};
 
@@ -45,20 +47,49 @@ pub fn run(Args { topic, partition, yes, connect }: Args) -> Result<()> {
 
         let mut by_topic = BTreeMap::<_, Vec<_>>::new();
         for it in stuck.into_iter().filter(|it| it.at_risk.is_some()) {
-            by_topic.entry(it.topic).or_default().push(it.partition);
+            by_topic.entry(it.topic.clone()).or_default().push(it);
         }
         ensure!(!by_topic.is_empty(), "no copy is up that could lead; start one of those brokers");
         print::line("Waiting loses nothing. Forcing cannot be undone, and consumers may find other records at offsets they have read.")?;
         if !yes {
             print::confirm("lose writes")?;
         }
-        for (topic, partitions) in by_topic {
-            let done = format!("Forced a leader for {} of {topic}.", count(partitions.len(), "partition"));
-            client.ask::<()>(&Question::ForceLeaders { topic, partitions }).await?;
-            print::line(done)?;
+        let now: Vec<Leaderless> = client.ask(&Question::Leaderless).await?;
+        let risks = BTreeMap::from_iter(now.iter().map(|it| ((&it.topic, it.partition), &it.at_risk)));
+        let mut changed = 0;
+        for (topic, told) in by_topic {
+            let still_stuck = told.iter().filter_map(|it| Some((it, *risks.get(&(&topic, it.partition))?)));
+            let (same, other): (Vec<_>, Vec<_>) = still_stuck.partition(|(it, risk)| it.at_risk == **risk);
+            changed += other.len();
+            let mut led = told.len() - same.len() - other.len();
+            if !same.is_empty() {
+                if force(&client, &topic, same.iter().map(|(it, _)| *it)).await? {
+                    print::line(format!("Forced a leader for {} of {topic}.", count(same.len(), "partition")))?;
+                } else {
+                    led += same.len();
+                }
+            }
+            if led > 0 {
+                print::line(format!("{} of {topic} found a leader meanwhile.", count(led, "partition")))?;
+            }
         }
+        ensure!(changed == 0, "the risk has changed for {}, where nothing was forced; look again", count(changed, "partition"));
         Ok(())
     })
+}
+
+/// Returns whether any of the partitions still needed it.
+async fn force(
+    client: &Client,
+    topic: &str,
+    told: impl Iterator<Item = &Leaderless> + Clone,
+) -> Result<bool> {
+    let partitions = told.clone().map(|it| it.partition).collect();
+    let up = told.flat_map(|it| it.up.iter().copied()).collect();
+    match client.ask::<()>(&Question::ForceLeaders { topic: topic.to_owned(), partitions, up }).await {
+        Err(error) if error.code() == Some(ResponseError::ElectionNotNeeded) => Ok(false),
+        outcome => Ok(outcome.map(|()| true)?),
+    }
 }
 
 /// Partitions in the same plight are told together.

@@ -58,7 +58,7 @@ pub fn note_command(admin: &Admin) {
         Admin::ElectPreferred(_) => mark!("operator: elects a preferred leader"),
         Admin::Drain { cancel: false, .. } => mark!("operator: drains a broker"),
         Admin::Drain { cancel: true, .. } => mark!("operator: cancels a drain"),
-        Admin::ElectUnvouched(_) => mark!("operator: forces a leader"),
+        Admin::ElectUnvouched(..) => mark!("operator: forces a leader"),
         Admin::Rehearse(_) => mark!("operator: only validates a request"),
         Admin::SetCredential { .. } => mark!("operator: changes a user"),
         Admin::AcknowledgeLosses(_) => mark!("operator: acknowledges losses"),
