@@ -177,6 +177,54 @@ fn old_records_come_from_disk_even_for_a_fetch_that_will_not_wait() {
     assert_eq!(read, Vec::from_iter(0..300));
 }
 
+/// Partition 0 has left memory, and the others are new at each fetch. The consumer pauses for longer than a read is kept.
+/// Returns how many of eight fetches brought records of each partition.
+fn served_to_a_slow_consumer(order: &[i32], max_bytes: usize, in_session: bool) -> [usize; 3] {
+    let mut cluster = Cluster::with_limits(3, Limits::tiny);
+    (0..3000).for_each(|_| _ = cluster.write(0, &small()));
+    let (client, mut session) = (cluster.connect(0), 0);
+    let (mut offsets, mut served) = ([0; 3], [0; 3]);
+    for epoch in 0..8 {
+        cluster.wait(3000);
+        (1..3).for_each(|index| _ = cluster.write(index, &small()));
+        let positions = order.iter().map(|&index| (index, offsets.get(index as usize).copied().unwrap_or(0)));
+        let request = fetch(&Vec::from_iter(positions)).with_max_bytes(max_bytes as i32);
+        let request =
+            request.with_session_id(session).with_session_epoch(if in_session { epoch } else { -1 });
+        cluster.send(client, 17, &request);
+        cluster.wait(100);
+        let response = cluster.receive::<FetchRequest>(client, 17).unwrap();
+        session = response.session_id;
+        for (index, _, batches) in fetched(&response) {
+            if let Some(last) = batches.last() {
+                offsets[index as usize] = last + 1;
+                served[index as usize] += 1;
+            }
+        }
+    }
+    served
+}
+
+#[test]
+fn a_slow_consumer_gets_old_records_beside_new_ones_and_errors() {
+    for order in [[0, 1], [1, 0], [0, 7], [7, 0]] {
+        for in_session in [false, true] {
+            assert_eq!(served_to_a_slow_consumer(&order, 1 << 20, in_session)[0], 8, "{order:?}");
+        }
+    }
+}
+
+#[test]
+fn old_records_get_their_turn_when_new_ones_would_fill_the_response() {
+    assert_eq!(served_to_a_slow_consumer(&[0, 1, 2], 1, false), [8, 0, 0]);
+    for order in [[0, 1, 2], [1, 0, 2], [1, 2, 0]] {
+        for max_bytes in [1, small().len() + 1] {
+            let served = served_to_a_slow_consumer(&order, max_bytes, true);
+            assert!(served.iter().all(|&times| times >= 2), "{order:?}: {served:?}");
+        }
+    }
+}
+
 #[test]
 fn records_that_the_follower_lacks_are_neither_shown_nor_out_of_range() {
     let mut cluster = Cluster::new(1);

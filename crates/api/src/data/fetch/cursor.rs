@@ -58,13 +58,24 @@ pub(super) struct Part {
     pub bounds: Bounds,
     pub batches: Vec<Batch>,
     pub bytes: usize,
-    /// A read from disk or a confirmation is under way.
-    pub expecting: bool,
+    pub expecting: Option<Expecting>,
+}
+
+/// What is under way for a part.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Expecting {
+    ColdRead,
+    Confirmation,
 }
 
 impl Part {
     pub fn new(cursor: usize) -> Self {
-        Self { cursor, error: None, bounds: Bounds::UNKNOWN, batches: Vec::new(), bytes: 0, expecting: false }
+        Self { cursor, error: None, bounds: Bounds::UNKNOWN, batches: Vec::new(), bytes: 0, expecting: None }
+    }
+
+    /// Whether it has no records, only because they are still on their way from the disk.
+    pub fn is_loading(&self) -> bool {
+        self.expecting == Some(Expecting::ColdRead) && self.batches.is_empty()
     }
 
     fn fail(&mut self, error: ErrorCode, quota: &mut Quota) {
@@ -159,7 +170,7 @@ impl Cursor {
         part: &mut Part,
         quota: &mut Quota,
     ) -> Progress {
-        (part.error, part.expecting) = (None, false);
+        (part.error, part.expecting) = (None, None);
         // Asked each time, since a session outlives any change to the ACLs.
         let allowed = rights.on_topic_key(replicas.image(), Operation::Read, &self.topic);
         allowed.and_then(|()| self.try_gather(now, replicas, watch, part, quota)).unwrap_or_else(|error| {
@@ -213,7 +224,7 @@ impl Cursor {
         };
         if self.offset > end {
             self.question_leadership(now, id, replicas, watch)?;
-            part.expecting = true;
+            part.expecting = Some(Expecting::Confirmation);
             return Ok(Progress::Waiting);
         }
         if self.offset < high_watermark && replicas.lease(now, id, quota.arrived) != Lease::Held {
@@ -280,7 +291,7 @@ impl Cursor {
             }
             let room = left.min(self.max_bytes.saturating_sub(part.bytes));
             let read = replicas.read(id, from, room).map_err(code_of)?;
-            part.expecting = read.is_none();
+            part.expecting = read.is_none().then_some(Expecting::ColdRead);
             let Some(batches) = read.filter(|batches| !batches.is_empty()) else {
                 return Ok(Progress::Waiting);
             };

@@ -21,6 +21,10 @@ use crate::topics::TopicKey;
 /// How long past its time an empty response waits for an answer that is on its way from a disk or a peer.
 const GRACE: Duration = Duration::from_secs(1);
 
+/// How long a response that could go waits for the cold reads that it began. What they bring is kept only briefly, so a
+/// consumer that pauses between its fetches would never find it there.
+const COLD_READ_WAIT: Duration = Duration::from_secs(1);
+
 /// A response smaller than this costs both sides far more as a request than as bytes.
 const TRICKLE_BYTES: usize = 16 << 10;
 
@@ -67,8 +71,12 @@ pub(super) struct Poll {
     quota: Quota,
     /// Set once there is a reason not to wait for more.
     urgent: bool,
+    /// Set once it can take no more records, so that cold reads are not worth waiting for either.
+    is_full: bool,
+    /// The end of its wait for cold reads, once it has begun one.
+    reads_due: Option<Moment>,
     /// It has not gathered from its marked cursors, so news of any of them must wake it.
-    awaits_leases: bool,
+    is_held_up: bool,
 }
 
 impl Poll {
@@ -89,7 +97,9 @@ impl Poll {
             alarm: None,
             quota,
             urgent: false,
-            awaits_leases: false,
+            is_full: false,
+            reads_due: None,
+            is_held_up: false,
         }
     }
 
@@ -100,6 +110,12 @@ impl Poll {
         self.rests_until = (now + debt).min(self.due.max(now + SHORTEST_THROTTLE));
         self.quota.is_throttled = self.rests_until < now + debt;
         mark!("api: a fetch waits for its quota", if !debt.is_zero());
+    }
+
+    /// Until when it waits for a cold read, unless that time has passed.
+    fn awaits_reads(&mut self, now: Moment) -> Option<Moment> {
+        let until = *self.reads_due.get_or_insert(now + COLD_READ_WAIT);
+        Some(until.min(self.due + GRACE)).filter(|&until| now < until && !self.is_full)
     }
 
     fn set_alarm(&mut self, alarm: Option<Moment>, alarms: &mut Alarms) {
@@ -194,12 +210,12 @@ impl Session {
 
     /// Whether this is the first news for a waiting fetch since it last looked.
     pub fn mark(&mut self, key: usize) -> bool {
-        let awaited_leases = self.poll.as_mut().is_some_and(|poll| mem::take(&mut poll.awaits_leases));
+        let was_held_up = self.poll.as_mut().is_some_and(|poll| mem::take(&mut poll.is_held_up));
         if mem::replace(&mut self.cursors[key].marked, true) {
-            return awaited_leases;
+            return was_held_up;
         }
         self.marked.push(key);
-        awaited_leases || self.poll.is_some() && self.marked.len() == 1
+        was_held_up || self.poll.is_some() && self.marked.len() == 1
     }
 
     /// As `mark`. The cursor that asked may have gone or moved since.
@@ -231,33 +247,46 @@ impl Session {
             .iter()
             .filter_map(|&key| self.cursors[key].awaits_lease(now, replicas, watch, arrived));
         if let Some(until) = renewals.max() {
-            poll.awaits_leases = true;
+            poll.is_held_up = true;
             poll.set_alarm(Some(until), alarms);
             return None;
         }
+        let mut held_until = None;
         self.marked.retain(|&key| {
+            if held_until.is_some() {
+                return true;
+            }
             let cursor = &mut self.cursors[key];
             let position = *cursor.part.get_or_insert_with(|| {
                 self.parts.push(Part::new(key));
                 self.parts.len() - 1
             });
-            let progress = cursor.gather(
-                now,
-                replicas,
-                &poll.to.rights,
-                watch,
-                &mut self.parts[position],
-                &mut poll.quota,
-            );
+            let part = &mut self.parts[position];
+            let progress = cursor.gather(now, replicas, &poll.to.rights, watch, part, &mut poll.quota);
+            // The first with records is sure of room, so those behind it wait while it loads.
+            if part.is_loading() && poll.quota.bytes == 0 {
+                held_until = poll.awaits_reads(now.at);
+            }
+            poll.is_full |= progress == Progress::Crowded;
             poll.urgent |= progress != Progress::Waiting;
             // One that found no room keeps its place, and so goes first next time.
-            cursor.marked = progress == Progress::Crowded && self.parts[position].batches.is_empty();
+            cursor.marked = held_until.is_some() || progress == Progress::Crowded && part.batches.is_empty();
             cursor.marked
         });
-        poll.urgent |= poll.quota.bytes > may_hold;
+        poll.is_held_up = held_until.is_some();
+        poll.is_full |= poll.quota.bytes > may_hold;
+        poll.urgent |= poll.is_full;
+        if self.parts.iter().any(Part::is_loading)
+            && let Some(until) = poll.awaits_reads(now.at)
+        {
+            mark!("api: records wait for another partition's cold read", if poll.quota.bytes > 0);
+            poll.set_alarm(Some(until), alarms);
+            return None;
+        }
 
         let mut until = poll.due;
-        if now.at >= until && poll.quota.bytes == 0 && self.parts.iter().any(|part| part.expecting) {
+        if now.at >= until && poll.quota.bytes == 0 && self.parts.iter().any(|part| part.expecting.is_some())
+        {
             until = until + GRACE;
         }
         let alarm =
@@ -313,6 +342,9 @@ impl Session {
 
     fn respond(&mut self, poll: &Poll, throttle_time: Duration, replicas: &Replicas) -> Frame {
         let mut parts = mem::take(&mut self.parts);
+        // Those that are left without their records go first next time, in the order that they had.
+        parts.iter().filter(|part| part.is_loading()).for_each(|part| _ = self.mark(part.cursor));
+        self.marked.sort_by_key(|&key| self.cursors[key].part);
         parts.retain(|part| {
             let cursor = &mut self.cursors[part.cursor];
             cursor.part = None;
