@@ -1,6 +1,6 @@
 use shoal_base::TopicId;
-use shoal_metadata::{Delta, Record};
-use shoal_records::Codec;
+use shoal_metadata::{Delta, Record, TopicConfig};
+use shoal_records::{BatchBuilder, Codec};
 use shoal_storage::Limits;
 use shoal_wire::ErrorCode;
 use shoal_wire::messages::FetchRequest;
@@ -223,6 +223,57 @@ fn old_records_get_their_turn_when_new_ones_would_fill_the_response() {
             assert!(served.iter().all(|&times| times >= 2), "{order:?}: {served:?}");
         }
     }
+}
+
+/// A compacted partition with values at offsets 0 and 2, whose last write, at 3, was a tombstone that has gone.
+fn ending_in_an_emptied_batch() -> Cluster {
+    let mut cluster = Cluster::with_limits(1, Limits::tiny);
+    let settings = [("cleanup.policy", "compact"), ("segment.ms", "5000"), ("delete.retention.ms", "1000")];
+    let config =
+        TopicConfig::parse(settings.map(|(name, value)| (name.into(), value.into())).into()).unwrap();
+    cluster.commit([Record::TopicConfigured(TopicId(0), Box::new(config))]);
+    for (key, value) in [(b"a", Some(&b"1"[..])), (b"b", Some(b"1")), (b"c", Some(b"1")), (b"b", None)] {
+        write_keyed(&mut cluster, key, value);
+    }
+    for _ in 0..60 {
+        cluster.now.unix_ms += 1000;
+        cluster.wait(1000);
+    }
+    cluster
+}
+
+fn write_keyed(cluster: &mut Cluster, key: &[u8], value: Option<&[u8]>) {
+    let mut builder = BatchBuilder::default();
+    builder.push(1, Some(key), value);
+    cluster.write(0, &builder.finish(Codec::None, None));
+}
+
+#[test]
+fn an_emptied_batch_is_passed_over_when_records_follow() {
+    let mut cluster = ending_in_an_emptied_batch();
+    write_keyed(&mut cluster, b"d", Some(b"1"));
+    assert_eq!(fetched(&cluster.ask(0, 17, &fetch(&[(0, 3)]))), [(0, 0, vec![4])]);
+    let all = fetch(&[(0, 0)]).with_min_bytes(3 * 65);
+    assert_eq!(fetched(&cluster.ask(0, 17, &all)), [(0, 0, vec![0, 2, 4])]);
+}
+
+#[test]
+fn an_emptied_batch_at_the_end_does_not_cut_a_long_poll_short() {
+    let mut cluster = ending_in_an_emptied_batch();
+    let client = cluster.connect(0);
+    cluster.send(client, 17, &fetch(&[(0, 3)]));
+    cluster.wait(490);
+    assert!(cluster.frame(client).is_none());
+    cluster.wait(10);
+    assert_eq!(fetched(&cluster.receive::<FetchRequest>(client, 17).unwrap()), [(0, 0, vec![3])]);
+}
+
+#[test]
+#[should_panic(expected = "no response is only a batch without records")]
+fn a_quiet_compacted_partition_never_ends_in_an_emptied_batch() {
+    let response = ending_in_an_emptied_batch().ask(0, 17, &fetch(&[(0, 3)]).with_max_wait_ms(0));
+    let bytes = response.responses[0].partitions[0].records.as_ref().unwrap().len();
+    assert_ne!(bytes, shoal_base::BatchHeader::SIZE, "no response is only a batch without records");
 }
 
 #[test]

@@ -96,7 +96,7 @@ impl Log {
     /// Returns the start that retention allows now, and how long it is until age raises it further.
     ///
     /// Segments go whole. Batches that have no segment yet go one by one, since a quiet log may never
-    /// get one. It takes no account of the high watermark.
+    /// get one. Age can take the start past the high watermark.
     pub(crate) fn retained_start(
         &self,
         retention: &Retention,
@@ -106,9 +106,7 @@ impl Log {
         if !retention.delete {
             return (start, None);
         }
-        // Not the files' sizes: our own framing, and batches that were cut off, must not push records out.
-        let in_segments = self.segments().iter().map(|segment| segment.least_batch_bytes);
-        let mut bytes = in_segments.fold(self.tail.unflushed_bytes(), u64::saturating_add);
+        let mut bytes = retention.max_bytes.map_or(0, |_| self.least_committed_bytes());
         let segments = self
             .segments()
             .iter()
@@ -127,6 +125,21 @@ impl Log {
             (start, bytes) = (end, bytes.saturating_sub(size));
         }
         (start, None)
+    }
+
+    /// What counts towards `retention.bytes`. Our own framing must not push records out, and nor must batches that were
+    /// cut off or may yet be.
+    fn least_committed_bytes(&self) -> u64 {
+        let committed = self.committed();
+        let sizes = |segments: &[Segment], in_tail| {
+            segments.iter().map(|segment| segment.least_batch_bytes).fold(in_tail, u64::saturating_add)
+        };
+        if committed < self.tail.from() {
+            // Memory no longer says how much of the segment with the high watermark lies below it.
+            return sizes(&self.segments()[..self.segments().partition_point(|it| it.end <= committed)], 0);
+        }
+        let uncommitted = self.tail.ending_after(committed).map(|batch| batch.len() as u64).sum();
+        sizes(self.segments(), self.tail.unflushed_bytes()).saturating_sub(uncommitted)
     }
 
     /// The first segment, if most of it lies before the start, and how long to wait before copying the rest.

@@ -135,6 +135,21 @@ fn batches_that_were_cut_off_do_not_count_towards_the_size() {
 }
 
 #[test]
+fn nor_do_batches_that_may_yet_be_cut_off() {
+    for (uncommitted, waited_s) in [(5, 0), (40, 0), (5, 5), (40, 5), (200, 5)] {
+        let mut rig = Rig::new(Retention { delete: true, max_bytes: Some(5000), ..keep_all() });
+        rig.fill(100 + uncommitted);
+        rig.wait(waited_s);
+        rig.store.commit(P, 100);
+        rig.wait(2);
+        rig.store.truncate(P, 100);
+        assert!(rig.log().start() > 0);
+        let kept = rig.read_all(P).iter().map(|batch| batch.len()).sum::<usize>();
+        assert!(kept >= 5000, "{kept} bytes are left beside {uncommitted} uncommitted batches");
+    }
+}
+
+#[test]
 fn a_filling_disk_is_noticed_while_writes_still_succeed() {
     let mut rig = Rig::new(keep_all());
     rig.disk.set_capacity(Some(200_000));

@@ -56,7 +56,9 @@ pub(super) struct Part {
     pub cursor: usize,
     pub error: Option<ErrorCode>,
     pub bounds: Bounds,
+    /// Only the last can be one that compaction has emptied. It then brings the consumer to the end of a gap.
     pub batches: Vec<Batch>,
+    /// Of the batches that have records.
     pub bytes: usize,
     pub expecting: Option<Expecting>,
 }
@@ -75,13 +77,33 @@ impl Part {
 
     /// Whether it has no records, only because they are still on their way from the disk.
     pub fn is_loading(&self) -> bool {
-        self.expecting == Some(Expecting::ColdRead) && self.batches.is_empty()
+        self.expecting == Some(Expecting::ColdRead) && !self.has_records()
+    }
+
+    pub fn has_records(&self) -> bool {
+        self.bytes > 0
+    }
+
+    /// Some clients stumble over a batch without records, so none is sent that a later one makes needless.
+    fn extend(&mut self, mut batches: Vec<Batch>) {
+        self.batches.pop_if(|last| is_emptied(last));
+        let last = batches.pop();
+        batches.retain(|batch| !is_emptied(batch));
+        batches.extend(last);
+        match self.batches.is_empty() {
+            true => self.batches = batches,
+            false => self.batches.extend(batches),
+        }
     }
 
     fn fail(&mut self, error: ErrorCode, quota: &mut Quota) {
         quota.bytes -= self.bytes;
         *self = Self { error: Some(error), ..Self::new(self.cursor) };
     }
+}
+
+fn is_emptied(batch: &Batch) -> bool {
+    batch.header().record_count() == 0
 }
 
 /// The size of a whole response.
@@ -282,7 +304,7 @@ impl Cursor {
     ) -> Result<Progress, ErrorCode> {
         loop {
             let from = part.batches.last().map_or(self.offset, |last| last.header().end_offset());
-            if from >= high_watermark || (quota.bytes >= quota.min_bytes && !part.batches.is_empty()) {
+            if from >= high_watermark || (quota.bytes >= quota.min_bytes && part.has_records()) {
                 return Ok(Progress::Waiting);
             }
             let left = quota.max_bytes.saturating_sub(quota.bytes);
@@ -297,16 +319,13 @@ impl Cursor {
             };
             // So that no batch is too large ever to be read, a partition's first may pass the partition's
             // limit, and a response's first the response's.
-            let bytes = batches.iter().map(|batch| batch.len()).sum::<usize>();
-            if quota.bytes > 0 && bytes > if part.batches.is_empty() { left } else { room } {
+            let bytes = batches.iter().filter(|it| !is_emptied(it)).map(|it| it.len()).sum::<usize>();
+            if quota.bytes > 0 && bytes > if part.has_records() { room } else { left } {
                 return Ok(Progress::Crowded);
             }
             quota.bytes += bytes;
             part.bytes += bytes;
-            match part.batches.is_empty() {
-                true => part.batches = batches,
-                false => part.batches.extend(batches),
-            }
+            part.extend(batches);
         }
     }
 }

@@ -56,6 +56,6 @@ fn write_part(writer: &mut Writer, index: i32, part: &Part) {
     if writer.version() >= 11 {
         writer.i32(-1); // no other replica is better to read from
     }
-    writer.length(part.bytes);
+    writer.length(part.batches.iter().map(|batch| batch.len()).sum());
     part.batches.iter().for_each(|batch| writer.share(batch.bytes()));
 }

@@ -270,7 +270,7 @@ impl Session {
             poll.is_full |= progress == Progress::Crowded;
             poll.urgent |= progress != Progress::Waiting;
             // One that found no room keeps its place, and so goes first next time.
-            cursor.marked = held_until.is_some() || progress == Progress::Crowded && part.batches.is_empty();
+            cursor.marked = held_until.is_some() || progress == Progress::Crowded && !part.has_records();
             cursor.marked
         });
         poll.is_held_up = held_until.is_some();

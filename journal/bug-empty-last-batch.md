@@ -1,0 +1,21 @@
+# empty-last-batch
+
+**Status:** partly fixed. **Kind:** B.
+
+**What is left:** If the last write to a compacted partition was a tombstone, and that has gone, the partition ends in a batch without records until the next write. kafka-go (segmentio) then delivers old records again at each fetch. Write any record to that partition, or raise `delete.retention.ms`. `fetch::a_quiet_compacted_partition_never_ends_in_an_emptied_batch` is expected to fail.
+
+**Found by:** an independent check of the clients.
+
+**How it showed.** A compacted partition got three values and a tombstone, and was quiet until the tombstone had gone. Then writes resumed. KafkaJS made 23,828 fetches in 15 s and never got the new records. kafka-go got one old record 32,767 times.
+
+**The cause.** Compaction keeps a log's last batch even when it is empty, since that brings readers to the end. A fetch at that offset got this batch alone, and at once, even if records followed in the next segment.
+KafkaJS does not move on without a record. kafka-go goes back to offset 1.
+
+**The fix.** A batch without records no longer counts towards a fetch's minimum, and is left out if a later one follows (`api/src/data/fetch/cursor.rs`). So the fetch reads on, or waits for as long as it may.
+
+**The tests.** `fetch::an_emptied_batch_is_passed_over_when_records_follow` and `fetch::an_emptied_batch_at_the_end_does_not_cut_a_long_poll_short` were seen to fail without the fix. The case has this bug's name.
+
+**The cost.** A consumer that fetches just that last batch reaches the end later, by its own `fetch.max.wait.ms`.
+
+**Attempts that failed.** Kafka never compacts a log's last record. To do likewise takes one line, which holds the purge below the high watermark. But the last tombstone of a quiet partition then stays for good, and five tests of the store that demand that it goes failed.
+Not to send the batch at all would keep every other client from reaching the end.
