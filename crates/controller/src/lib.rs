@@ -226,7 +226,7 @@ impl Controller {
         names::hear(&mut draft, &deletions);
         self.creations.review(now.at, draft.image());
 
-        let (mut replies, mut deleted_acls) = (Vec::new(), BTreeMap::new());
+        let (mut replies, mut deleted_acls, mut reassigned) = (Vec::new(), BTreeMap::new(), Vec::new());
         let mut desk = Desk::new(&self.reports, &self.repair.samples, &mut self.rng);
         while draft.len() < RECORDS_WORTH_A_COMMIT.get()
             && desk.effort < EFFORT_A_DECISION
@@ -236,7 +236,10 @@ impl Controller {
             let admitted = warrant
                 .map_or(Ok(()), |warrant| self.warrants.check(now.at, image, &warrant, &admin))
                 .and_then(|()| self.size_limit.admit(now.at, draft.image(), &admin));
-            replies.push((token, admitted.and_then(|()| desk.answer(&mut draft, admin))));
+            let moved = if let Admin::Reassign { partition, .. } = admin { Some(partition) } else { None };
+            let answer = admitted.and_then(|()| desk.answer(&mut draft, admin));
+            reassigned.extend(moved.filter(|_| answer.is_ok()));
+            replies.push((token, answer));
             if !desk.deleted_acls.is_empty() {
                 deleted_acls.insert(token, std::mem::take(&mut desk.deleted_acls));
             }
@@ -246,6 +249,7 @@ impl Controller {
         }
         replies.extend(self.inbox.take_turned_away());
         desk.close(&mut draft);
+        reassigned.into_iter().for_each(|id| self.repair.handle_reassigned(id));
 
         for (from, proposal) in self.inbox.proposals.take(now.at, image) {
             in_sync::change(&mut draft, from, &proposal);

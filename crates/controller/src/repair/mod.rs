@@ -141,6 +141,10 @@ impl Repair {
         self.wake(now);
     }
 
+    pub fn handle_reassigned(&mut self, id: PartitionId) {
+        self.recall.handle_reassigned(id);
+    }
+
     pub fn is_swamped(&self, now: Moment, image: &Image, id: BrokerId) -> bool {
         load::is_swamped(now, image, &self.samples, id)
     }

@@ -6,6 +6,7 @@ use std::collections::BTreeSet;
 use shoal_base::{BrokerId, PartitionId, Threshold, threshold};
 use shoal_metadata::{Broker, Image, Motion, Partition, Task, Topic};
 
+use super::recall::is_pinned;
 use super::room::Room;
 use crate::budget::{self, Reaction};
 use crate::draft::Draft;
@@ -26,7 +27,7 @@ pub struct Rack {
 pub struct Mover<'a> {
     pub layout: Layout,
     pub room: Room<'a>,
-    /// The arrivals that it has begun in place of a replica that is out of service.
+    /// The arrivals that it has begun in place of a replica that is out of service, unless they join an operator's move.
     pub forced: BTreeSet<(PartitionId, BrokerId)>,
     /// The hosts that lately failed to reach a partition's leader, and so are the last choice for its copies.
     pub shunned: BTreeSet<(PartitionId, BrokerId)>,
@@ -167,7 +168,8 @@ impl<'a> Mover<'a> {
         let refuge = |from| self.refuge(id, &self.layout.seats(partition.destination()), from);
         if let Some((from, to)) = leavers.find_map(|from| Some((from, refuge(from)?))) {
             self.replace(draft, id, partition, from, to);
-            if reassignment::origin(partition).contains(&self.layout.hosts[from].id) {
+            let may_be_asked_for = partition.is_moving() && is_pinned(draft.image(), id);
+            if !may_be_asked_for && reassignment::origin(partition).contains(&self.layout.hosts[from].id) {
                 self.forced.insert((id, self.layout.hosts[to].id));
             }
         }

@@ -48,6 +48,11 @@ impl Recall {
         self.cut_off.insert((id, broker), now);
     }
 
+    /// The move is now the operator's, whatever began it.
+    pub fn handle_reassigned(&mut self, id: PartitionId) {
+        self.stand_ins.retain(|&(of, _)| of != id);
+    }
+
     pub fn shunned(&mut self, now: Moment) -> BTreeSet<(PartitionId, BrokerId)> {
         self.cut_off.retain(|_, at| now - *at < SHUNNED_FOR);
         self.cut_off.keys().copied().collect()
@@ -114,6 +119,6 @@ fn leavers(partition: &Partition) -> impl Iterator<Item = BrokerId> {
 }
 
 /// A person may have asked for such a partition's move, and wants it whatever becomes of the old replica.
-fn is_pinned(image: &Image, id: PartitionId) -> bool {
+pub fn is_pinned(image: &Image, id: PartitionId) -> bool {
     image.topic(id.topic).is_some_and(|topic| topic.pinned.contains(&id.index))
 }

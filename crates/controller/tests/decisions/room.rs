@@ -42,7 +42,7 @@ fn irreplaceable(world: &World) -> usize {
     world.image.brokers().filter(|broker| broker.is_irreplaceable).count()
 }
 
-fn reassign(world: &mut World, brokers: [i32; 3]) -> Result<(), RefusalKind> {
+fn reassign<const N: usize>(world: &mut World, brokers: [i32; N]) -> Result<(), RefusalKind> {
     world.admin(Admin::Reassign { partition: P, replicas: Some(ids(brokers)) })
 }
 
@@ -166,6 +166,26 @@ fn an_operators_move_from_a_lost_broker_goes_on_when_that_returns() {
     world.propose(2, [1, 2, 3]);
     world.wait(10_000);
     assert_eq!(world.show(), "4-+ 2* 3 1>");
+}
+
+#[test]
+fn so_does_one_that_a_rebuild_has_joined_or_that_has_taken_a_rebuild_over() {
+    for is_rebuild_first in [false, true] {
+        let mut world = with_one_partition();
+        if !is_rebuild_first {
+            reassign(&mut world, [1, 2, 3, 0]).unwrap();
+        }
+        world.fence([1]);
+        world.wait(2000);
+        if is_rebuild_first {
+            reassign(&mut world, [4, 2, 3, 0]).unwrap();
+        }
+        assert_eq!(world.show(), "4-+ 2* 3 0-+ 1->");
+        world.restart([1]);
+        world.propose(2, [1, 2, 3]);
+        world.wait(10_000);
+        assert_eq!(world.show(), "4-+ 2* 3 0-+ 1>");
+    }
 }
 
 #[test]

@@ -80,14 +80,24 @@ impl Member {
     }
 
     fn write_down(&mut self, now: Moment) {
+        let is_registered = self.state.image.is_current(self.me.id, self.me.incarnation);
         let Witness { knows, write_at, .. } = &mut self.witness;
         let is_in_our_log = self.consensus.is_voter() && knows.index <= self.state.index();
         let wanted = if is_in_our_log { Position::default() } else { *knows };
-        if self.consensus.writer.identity().witnessed == wanted {
+        let writer = &mut self.consensus.writer;
+        let is_identity_behind = writer.identity().witnessed != wanted;
+        // That an entry is committed goes into the log with the next one, and there may be no next one.
+        let is_log_behind = is_in_our_log && is_registered && writer.stored_commit() < knows.index;
+        if !is_identity_behind && !is_log_behind {
             *write_at = None;
         } else if *write_at.get_or_insert(now + WRITE_AFTER) <= now {
             *write_at = None;
-            self.consensus.writer.set_witnessed(wanted);
+            if is_identity_behind {
+                writer.set_witnessed(wanted);
+            }
+            if is_log_behind {
+                writer.note_change(None);
+            }
         }
     }
 

@@ -43,6 +43,8 @@ pub struct Writer {
     need: Need,
     /// Entries up to here are the same in memory as in the jobs handed out.
     unchanged_through: u64,
+    /// The commit index in the last step that this run handed out.
+    stored_commit: u64,
     file_bytes: u64,
     /// The file's length when it was last rewritten.
     snapshot_bytes: u64,
@@ -67,6 +69,7 @@ impl Writer {
             witnessed_changed: false,
             need: Need::Nothing,
             unchanged_through: u64::MAX,
+            stored_commit: 0,
             file_bytes: 0,
             snapshot_bytes: 0,
             reserved: 0,
@@ -96,6 +99,10 @@ impl Writer {
 
     pub fn set_witnessed(&mut self, witnessed: Position) {
         (self.identity.witnessed, self.witnessed_changed) = (witnessed, true);
+    }
+
+    pub fn stored_commit(&self) -> u64 {
+        self.stored_commit
     }
 
     /// Has the identity written again as it is, unless a job is running anyway.
@@ -217,6 +224,7 @@ impl Writer {
         let is_rewrite = matches!(place, Place::After(_));
         mark!("quorum: a long log is rewritten", if is_rewrite && self.file_bytes > self.rewrite_beyond());
         let run = log.run(after, end).expect("the log reaches back that far");
+        self.stored_commit = promise.committed;
         Some((place, Step { promise, run, origin: past.origin() }))
     }
 

@@ -135,6 +135,24 @@ fn a_voter_that_comes_too_late_raises_the_alarm_and_stops_no_decision() {
     }
 }
 
+#[test]
+fn so_does_one_that_knows_of_only_one_more_decision() {
+    for seed in 0..8 {
+        let mut world = World::formed(seed, 5, 5);
+        world.run(ms(1500));
+        let copies = Vec::from_iter(world.machines.iter().map(|machine| machine.disk.copy()));
+        world.commit(vec![]);
+        world.run(ms(1500));
+        (0..5).for_each(|n| world.cut_power(n));
+        world.may_fork = true;
+        restore(&mut world, 4, copies);
+        world.run(ms(5000));
+        world.start(4);
+        world.run(ms(15_000));
+        assert!(has_alarm(&world), "a decision has gone unseen");
+    }
+}
+
 /// Voters 0 and 3 were replaced in turn. Broker 5 joined with them, and has never had a vote.
 #[test]
 fn former_voters_and_empty_disks_wait_if_a_broker_without_a_vote_remembers_more() {

@@ -1,0 +1,15 @@
+# reassignment-undone
+
+**Status:** fixed. **Kind:** E.
+
+**Found by:** an independent check of the operator's tools.
+
+**How it showed.** A partition on brokers 1 and 2 was reassigned to 1, 2 and 3. While 3 copied, broker 2 was down for longer than `rebuild.after.ms`, and returned. The partition ended on 1 and 2, and the cluster was Healthy. A drain that was cancelled did the same.
+
+**The cause.** The controller added a stand-in for broker 2 to the move. When that was no longer needed it called off the whole move, with the operator's part of it.
+
+**The fix.** An arrival counts as a stand-in only if it does not join the move of a partition that a person has placed, and ceases to when a person reassigns the partition (`controller/src/repair/recall.rs`). Such a move goes on to its end.
+
+**The tests.** `room::so_does_one_that_a_rebuild_has_joined_or_that_has_taken_a_rebuild_over` was seen to fail without the fix. The cases are `reassignment-undone` and `reassignment-undone-by-cancel`.
+
+**The cost.** The copy of the broker that was away or draining then moves too, although that is no longer needed.
