@@ -56,21 +56,54 @@ pub(super) struct Part {
     pub cursor: usize,
     pub error: Option<ErrorCode>,
     pub bounds: Bounds,
+    /// Only the last can be one that compaction has emptied. It then brings the consumer to the end of a gap.
     pub batches: Vec<Batch>,
+    /// Of the batches that have records.
     pub bytes: usize,
-    /// A read from disk or a confirmation is under way.
-    pub expecting: bool,
+    pub expecting: Option<Expecting>,
+}
+
+/// What is under way for a part.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Expecting {
+    ColdRead,
+    Confirmation,
 }
 
 impl Part {
     pub fn new(cursor: usize) -> Self {
-        Self { cursor, error: None, bounds: Bounds::UNKNOWN, batches: Vec::new(), bytes: 0, expecting: false }
+        Self { cursor, error: None, bounds: Bounds::UNKNOWN, batches: Vec::new(), bytes: 0, expecting: None }
+    }
+
+    /// Whether it has no records, only because they are still on their way from the disk.
+    pub fn is_loading(&self) -> bool {
+        self.expecting == Some(Expecting::ColdRead) && !self.has_records()
+    }
+
+    pub fn has_records(&self) -> bool {
+        self.bytes > 0
+    }
+
+    /// Some clients stumble over a batch without records, so none is sent that a later one makes needless.
+    fn extend(&mut self, mut batches: Vec<Batch>) {
+        self.batches.pop_if(|last| is_emptied(last));
+        let last = batches.pop();
+        batches.retain(|batch| !is_emptied(batch));
+        batches.extend(last);
+        match self.batches.is_empty() {
+            true => self.batches = batches,
+            false => self.batches.extend(batches),
+        }
     }
 
     fn fail(&mut self, error: ErrorCode, quota: &mut Quota) {
         quota.bytes -= self.bytes;
         *self = Self { error: Some(error), ..Self::new(self.cursor) };
     }
+}
+
+fn is_emptied(batch: &Batch) -> bool {
+    batch.header().record_count() == 0
 }
 
 /// The size of a whole response.
@@ -159,7 +192,7 @@ impl Cursor {
         part: &mut Part,
         quota: &mut Quota,
     ) -> Progress {
-        (part.error, part.expecting) = (None, false);
+        (part.error, part.expecting) = (None, None);
         // Asked each time, since a session outlives any change to the ACLs.
         let allowed = rights.on_topic_key(replicas.image(), Operation::Read, &self.topic);
         allowed.and_then(|()| self.try_gather(now, replicas, watch, part, quota)).unwrap_or_else(|error| {
@@ -213,7 +246,7 @@ impl Cursor {
         };
         if self.offset > end {
             self.question_leadership(now, id, replicas, watch)?;
-            part.expecting = true;
+            part.expecting = Some(Expecting::Confirmation);
             return Ok(Progress::Waiting);
         }
         if self.offset < high_watermark && replicas.lease(now, id, quota.arrived) != Lease::Held {
@@ -271,7 +304,7 @@ impl Cursor {
     ) -> Result<Progress, ErrorCode> {
         loop {
             let from = part.batches.last().map_or(self.offset, |last| last.header().end_offset());
-            if from >= high_watermark || (quota.bytes >= quota.min_bytes && !part.batches.is_empty()) {
+            if from >= high_watermark || (quota.bytes >= quota.min_bytes && part.has_records()) {
                 return Ok(Progress::Waiting);
             }
             let left = quota.max_bytes.saturating_sub(quota.bytes);
@@ -280,22 +313,19 @@ impl Cursor {
             }
             let room = left.min(self.max_bytes.saturating_sub(part.bytes));
             let read = replicas.read(id, from, room).map_err(code_of)?;
-            part.expecting = read.is_none();
+            part.expecting = read.is_none().then_some(Expecting::ColdRead);
             let Some(batches) = read.filter(|batches| !batches.is_empty()) else {
                 return Ok(Progress::Waiting);
             };
             // So that no batch is too large ever to be read, a partition's first may pass the partition's
             // limit, and a response's first the response's.
-            let bytes = batches.iter().map(|batch| batch.len()).sum::<usize>();
-            if quota.bytes > 0 && bytes > if part.batches.is_empty() { left } else { room } {
+            let bytes = batches.iter().filter(|it| !is_emptied(it)).map(|it| it.len()).sum::<usize>();
+            if quota.bytes > 0 && bytes > if part.has_records() { room } else { left } {
                 return Ok(Progress::Crowded);
             }
             quota.bytes += bytes;
             part.bytes += bytes;
-            match part.batches.is_empty() {
-                true => part.batches = batches,
-                false => part.batches.extend(batches),
-            }
+            part.extend(batches);
         }
     }
 }
