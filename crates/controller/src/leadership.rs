@@ -78,6 +78,8 @@ pub fn complete_move(draft: &Draft, topic: TopicId, partition: &mut Partition) {
 fn elect(draft: &Draft, partition: &mut Partition) {
     let sitting = partition.leader.and_then(|leader| partition.replica(leader));
     let sitting = sitting.filter(|replica| draft.can_lead(replica)).map(|replica| replica.broker);
+    // A leader that has lost its standing counts among the replicas that could hold an election.
+    partition.leader = sitting;
     partition.leader = match sitting {
         Some(leader) if draft.is_serving(leader) => sitting,
         Some(leader) => {

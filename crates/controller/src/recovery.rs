@@ -31,7 +31,10 @@ use crate::{disks, floors, leadership, lineages, words};
 
 /// How long two reports wait for that of a third member that is up, or may be starting after a blackout. If both came
 /// from old disks, it saves a loss. Twice this is still within the time that is promised for a new leader.
-const WAIT_FOR_ALL: Duration = Duration::from_secs(5);
+///
+/// If earlier controllers have already listened for half of it, their successor listens for the other half. That half is
+/// never cut short, since the third member needs time to find the successor.
+const WAIT_FOR_ALL: Duration = LogReport::HALF_WAIT.saturating_mul(2);
 const EPOCH_LEAP: i32 = 10_000;
 
 #[derive(Default)]
@@ -47,6 +50,8 @@ struct Heard {
     report: LogReport,
     /// When this run first reported in this epoch.
     since: Moment,
+    /// Whether it had waited half by then.
+    had_waited_half: bool,
 }
 
 impl Reports {
@@ -54,9 +59,12 @@ impl Reports {
         for &report in reports.iter().filter(|report| counts(draft.image(), from, report)) {
             let heard = self.heard.entry(report.partition).or_default();
             let repeated = heard.iter().find(|it| it.from == from && it.report.epoch == report.epoch);
-            let since = repeated.map_or(draft.now(), |earlier| earlier.since);
+            let (since, had_waited_half) = repeated
+                .map_or((draft.now(), report.has_waited_half), |earlier| {
+                    (earlier.since, earlier.had_waited_half)
+                });
             heard.retain(|earlier| earlier.from.id != from.id);
-            heard.push(Heard { from, report, since });
+            heard.push(Heard { from, report, since, had_waited_half });
             self.stirred.push(report.partition);
         }
     }
@@ -179,6 +187,15 @@ impl Reports {
         })
     }
 
+    fn has_waited(&self, draft: &Draft, id: PartitionId, partition: &Partition) -> bool {
+        let heard = || self.current(draft.image(), id);
+        let of_replicas = || heard().filter(|it| partition.replica(it.from.id).is_some());
+        let has_lasted = |it: &Heard, wait| draft.now() - it.since >= wait;
+        heard().any(|it| has_lasted(it, WAIT_FOR_ALL))
+            || of_replicas().all(|it| it.had_waited_half)
+                && of_replicas().any(|it| has_lasted(it, LogReport::HALF_WAIT))
+    }
+
     fn current(&self, image: &Image, id: PartitionId) -> impl Iterator<Item = &Heard> {
         self.heard.get(&id).into_iter().flatten().filter(|heard| counts(image, heard.from, &heard.report))
     }
@@ -232,7 +249,7 @@ impl Reports {
 
         let covered = |member: &Replica| report(member).filter(|its| reach(its) <= reach(&furthest));
         let is_witness = |member: &&Replica| self.is_witness(image, id, member, &furthest);
-        let has_waited = self.current(image, id).any(|heard| draft.now() - heard.since >= WAIT_FOR_ALL);
+        let has_waited = self.has_waited(draft, id, partition);
         let mut outsiders = image.outsiders(id).filter(|&broker| draft.is_serving(broker));
         if !has_waited && outsiders.any(|broker| self.of(image, id, broker).is_none())
             || self.is_contradicted(image, id, &furthest)

@@ -7,6 +7,7 @@
 use std::collections::BTreeMap;
 use std::net::IpAddr;
 use std::num::NonZero;
+use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use shoal_auth::{Credential, Hash};
@@ -143,9 +144,13 @@ pub struct LogReport {
     /// The high watermark, as far as the log knows it.
     pub committed: Offset,
     pub end: Offset,
+    /// This run has made the report for [`Self::HALF_WAIT`], counting only time in which a controller answered it.
+    pub has_waited_half: bool,
 }
 
 impl LogReport {
+    /// Half of the time for which an election waits for the reports that it can do without.
+    pub const HALF_WAIT: Duration = Duration::from_millis(2500);
     /// The `end` of a damaged log that has seen another hold all it had committed, and wants to lose to it.
     pub const YIELDS: Offset = -1;
 

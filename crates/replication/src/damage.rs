@@ -9,7 +9,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use shoal_base::{BrokerId, Moment, Offset, PartitionId};
-use shoal_metadata::{Motion, Replica, Request, Standing, Unreadable};
+use shoal_metadata::{Fitness, Motion, Replica, Request, Standing, Unreadable};
 use shoal_storage::{Log, Lookup, Unfitting};
 
 use crate::Replicas;
@@ -158,8 +158,12 @@ impl Replicas {
             }
             let replicas = cx.image.partition(id).into_iter().flat_map(|partition| &partition.replicas);
             let trusted = replicas.filter(|r| r.standing == Standing::Trusted && cx.image.is_live(r.broker));
-            let (ours, others): (Vec<_>, Vec<_>) =
+            let (ours, mut others): (Vec<_>, Vec<_>) =
                 trusted.map(|r| r.broker).partition(|&broker| broker == cx.me.id);
+            if matches!(self.roles.get(&id), Some(Role::Leader(_))) {
+                // A broker that has been demoted for a stall cannot take over.
+                others.retain(|&it| cx.image.broker(it).is_some_and(|it| it.fitness() != Fitness::Stalled));
+            }
             if ours.is_empty() {
                 damage.report = Report::Unsent;
             } else if cx.needs_mending(id) && (damage.yields(cx.now.at) || !others.is_empty()) {

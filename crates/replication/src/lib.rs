@@ -20,6 +20,7 @@ mod echo;
 mod expiry;
 mod follower;
 mod frames;
+mod hearing;
 mod inbox;
 mod inheritance;
 mod isolation;

@@ -44,7 +44,16 @@ impl Asks {
 
 pub fn report_of(partition: PartitionId, epoch: LeaderEpoch, log: &Log) -> LogReport {
     let (stamp, start, committed, end) = (log.stamp(), log.start(), log.committed(), log.end());
-    LogReport { partition, epoch, stamp, start, promised: log.promised(), committed, end }
+    LogReport {
+        partition,
+        epoch,
+        stamp,
+        start,
+        promised: log.promised(),
+        committed,
+        end,
+        has_waited_half: false,
+    }
 }
 
 impl Replicas {
@@ -88,14 +97,16 @@ impl Replicas {
         let cx = &mut self.cx;
         match self.roles.get_mut(&id) {
             Some(Role::Leader(leader)) => leader.review(cx, asks),
-            Some(Role::Leaderless { epoch, written, asked }) => {
+            Some(Role::Leaderless { epoch, written, asked, hearing }) => {
                 if cx.store.synced() >= *written && asked.again(cx) {
                     let mut report = report_of(id, *epoch, cx.log(id));
+                    report.has_waited_half = hearing.note_report(cx);
                     if self.damaged.get(&id).is_some_and(|damage| damage.yields(cx.now.at)) {
                         (report.stamp, report.end) = (None, LogReport::YIELDS);
                     }
                     asks.reports.push(report);
                 }
+                asks.needs_echo |= hearing.awaits_echo(cx);
                 true
             }
             _ => false,

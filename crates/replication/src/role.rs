@@ -7,6 +7,7 @@ use shoal_storage::{Label, Ticket};
 use crate::Replicas;
 use crate::context::{Asked, Context};
 use crate::follower::Follower;
+use crate::hearing::Hearing;
 use crate::leader::Leader;
 use crate::message::Message;
 use crate::safekeeping::{delete_before, is_of_another_topic};
@@ -19,6 +20,7 @@ pub enum Role {
         epoch: LeaderEpoch,
         written: Ticket,
         asked: Asked,
+        hearing: Hearing,
     },
     /// We led, until a peer told us of an epoch that our own metadata has yet to reach.
     Superseded {
@@ -35,7 +37,12 @@ impl Role {
             Some(leader) => Self::Follower(Follower::new(cx, id, epoch, leader)),
             None => {
                 cx.watched.push(id);
-                Self::Leaderless { epoch, written: cx.store.written(), asked: Asked::default() }
+                Self::Leaderless {
+                    epoch,
+                    written: cx.store.written(),
+                    asked: Asked::default(),
+                    hearing: Hearing::default(),
+                }
             }
         }
     }

@@ -162,7 +162,16 @@ fn a_winner_is_bound_to_compact_as_far_as_any_other_had_promised() {
         world.restart([1, 2, 3]);
         for (broker, promised, end) in [(1, 0, first_end), (2, 7, 9), (3, 0, 9)] {
             let (epoch, stamp) = (world.p().epoch, Some(LeaderEpoch(0)));
-            let report = LogReport { partition: P, epoch, stamp, start: 0, promised, committed: 9, end };
+            let report = LogReport {
+                partition: P,
+                epoch,
+                stamp,
+                start: 0,
+                promised,
+                committed: 9,
+                end,
+                has_waited_half: false,
+            };
             world.send(broker, Request::ReportLogs(vec![report]));
         }
         assert_eq!(world.show(), shown);
@@ -182,6 +191,7 @@ fn a_report_dies_with_its_epoch_and_with_its_process() {
         promised: 0,
         committed: 0,
         end: 0,
+        has_waited_half: false,
     };
     world.send(3, Request::ReportLogs(vec![early]));
     world.report(1, 0, 5);
@@ -269,6 +279,7 @@ fn a_damaged_log_does_not_yield_to_a_blank_one() {
             promised: 0,
             committed: 0,
             end,
+            has_waited_half: false,
         };
         world.send(broker, Request::ReportLogs(vec![report]));
     }

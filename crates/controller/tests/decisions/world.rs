@@ -284,6 +284,7 @@ impl World {
             promised: 0,
             committed: 0,
             end,
+            has_waited_half: false,
         };
         self.send(from, Request::ReportLogs(vec![report]));
     }

@@ -194,8 +194,8 @@ impl Member {
             Body::Tail(run) => self.handle_tail(now, run),
             Body::Pull if news.applied == 0 && !self.may_seed_blank_voters() => {}
             Body::Pull => {
-                let answer =
-                    self.relay.answer_pull(now, from.id, news.applied, &self.state, self.consensus.log());
+                let (me, log) = (self.me.id, self.consensus.log());
+                let answer = self.relay.answer_pull(now, me, from.id, news.applied, &self.state, log);
                 self.outbox.extend(answer.map(|answer| (from.address, answer)));
             }
             Body::Committed(run) => {

@@ -58,9 +58,11 @@ impl Relay {
     /// `None` if others have pulled too much of late. The asker then looks for another source.
     ///
     /// A voter that lacks only entries is always answered. It may learn of its seat in no other way, and the quorum needs it.
+    /// So is a broker that has yet to give up our floating address, since we are not admitted until it has.
     pub fn answer_pull(
         &mut self,
         now: Moment,
+        me: BrokerId,
         from: BrokerId,
         applied: u64,
         state: &State,
@@ -69,7 +71,10 @@ impl Relay {
         if applied >= state.index() {
             return Some(Body::Beacon);
         }
-        let is_urgent = state.voters.iter().any(|seat| seat.id == from) && applied >= log.base().index;
+        let our_address = state.image.broker(me).and_then(|it| it.registration.floating_ip);
+        let our_address = our_address.and_then(|ip| state.image.floating_ip(ip));
+        let is_urgent = state.voters.iter().any(|seat| seat.id == from) && applied >= log.base().index
+            || our_address.is_some_and(|it| it.former_run_of(from).is_some());
         if self.answering_until > now + BURST && !is_urgent {
             mark!("quorum: a pull goes unanswered, as too many came");
             return None;
@@ -111,7 +116,7 @@ mod tests {
 
         let mut relay = Relay { answering_until: Moment::START + 10 * BURST, ..Relay::default() };
         let mut is_answered =
-            |from| relay.answer_pull(Moment::START, from, after.index, &state, &log).is_some();
+            |from| relay.answer_pull(Moment::START, BrokerId(2), from, after.index, &state, &log).is_some();
         assert!(is_answered(voter) && !is_answered(other));
     }
 }

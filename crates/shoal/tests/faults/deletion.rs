@@ -101,6 +101,8 @@ fn delete_records_and_forget(forget_and_start: fn(&mut Cluster, Broker)) {
 fn a_group_that_was_deleted_while_its_coordinator_was_away_stays_deleted() {
     without_load(3, |cluster| {
         OwnTopic::create(cluster, "t", 3, &[]).write(cluster, &[("key", Some("value"))]);
+        // A commit that came back would otherwise have expired, and take its group with it unseen.
+        cluster.run(0, "settings set offsets.retention.minutes=100000");
         // Brokers doubt a leap to a date that they have never seen, so the story begins ten days ago.
         let go_to = |cluster: &Cluster, day: i64| {
             cluster

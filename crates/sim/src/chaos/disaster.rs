@@ -20,6 +20,11 @@ enum Kind {
     CopiedLogs,
     /// Logs are put back from snapshots of their devices, which the metadata has had time to leave behind.
     LongOutdatedLogs,
+    /// The one sound copy stays away while a leader is forced and its replica is removed, so that nobody compares its log.
+    /// The other logs are blank, or else old or blank.
+    StrandedCopy {
+        are_blank: bool,
+    },
 }
 
 /// For brokers to report how far their disks have got, and for the controller to record that.
@@ -31,15 +36,13 @@ struct Disaster<'a> {
     kind: Kind,
     /// The old metadata is from before the topic was created, and another topic is likely to take its id.
     forgets_topic: bool,
-    /// The one sound copy stays away while a leader is forced and its replica is removed, so that nobody compares its log.
-    strands_a_copy: bool,
     topic: NewTopic,
     partitions: Vec<TopicPartition>,
 }
 
 pub async fn strike(sim: &Sim) {
     // Damage that nobody has found yet would be one more forgetful disk than the demands reckon with.
-    if sim.world().machines.iter().any(|machine| machine.devices.iter().any(|device| device.rotten)) {
+    if !sim.is_sound() {
         return;
     }
     let mut dice = sim.dice();
@@ -51,20 +54,35 @@ pub async fn strike(sim: &Sim) {
         true => dice.pick(&restored),
         false => dice.pick(&kinds),
     };
-    // Dice of its own leave every other disaster as it is.
-    let may_strand = matches!(kind, Kind::BlankLogs | Kind::OldOrBlankLogs) && sim.brokers().len() >= 4;
-    let strands_a_copy = may_strand && Dice::new(!sim.world().setup.seed).chance(0.5);
+    strike_with(sim, dice, kind, forgets_topic).await;
+}
+
+/// It needs an impatient operator, and so cannot demand that what survives is served. It therefore comes in seeds that
+/// have no other disaster, and takes nothing from those that can.
+pub async fn strand_a_copy(sim: &Sim) {
+    if sim.is_sound() && sim.brokers().len() >= 4 {
+        let mut dice = sim.dice();
+        let kind = Kind::StrandedCopy { are_blank: dice.chance(0.5) };
+        strike_with(sim, dice, kind, false).await;
+    }
+}
+
+async fn strike_with(sim: &Sim, mut dice: Dice, kind: Kind, forgets_topic: bool) {
     let config =
         vec![("retention.ms", "-1".to_owned()), ("segment.bytes", dice.scale(1024, 8192).to_string())];
     let (partitions, copies) = (dice.scale(1, 4) as i32, dice.pick(&[1, 2, 3, 3, 3, 3]));
     let topic = NewTopic { name: "precious".to_owned(), partitions, copies, config };
     info!("* a disaster is coming: {kind:?} for {topic:?}");
     sim.world().tally.add("fault: more disks forget than are allowed for", 1);
-    let disaster = Disaster { sim, dice, kind, forgets_topic, strands_a_copy, topic, partitions: Vec::new() };
+    let disaster = Disaster { sim, dice, kind, forgets_topic, topic, partitions: Vec::new() };
     sim.within(4 * TIME_TO_MEND, "the cluster gets over a disaster", disaster.unfold()).await;
 }
 
 impl Disaster<'_> {
+    fn strands_a_copy(&self) -> bool {
+        matches!(self.kind, Kind::StrandedCopy { .. })
+    }
+
     async fn unfold(mut self) {
         let sim = self.sim;
         let (crowd, mut old_disks) = self.write_and_back_up().await;
@@ -78,7 +96,7 @@ impl Disaster<'_> {
         sim.waive_all();
 
         let mut late = sim.any_broker();
-        if self.strands_a_copy || is_restored && self.dice.chance(0.7) {
+        if self.strands_a_copy() || is_restored && self.dice.chance(0.7) {
             // It is to be the one that knows better.
             let state = sim.state_of(&self.partitions[0]).expect("it was created");
             late = self.dice.pick(&Vec::from_iter(state.in_sync()));
@@ -86,7 +104,7 @@ impl Disaster<'_> {
         }
         let unmounted = self.forget(&old_disks);
         sim.brokers().into_iter().for_each(|broker| survivors.look_at(sim, broker));
-        let is_impatient = self.dice.chance(0.2) || self.strands_a_copy;
+        let is_impatient = self.dice.chance(0.2) || self.strands_a_copy();
         self.return_in_turn(late, is_impatient).await;
         for disk in unmounted {
             survivors.lose_disk_of(sim, disk.broker);
@@ -102,8 +120,10 @@ impl Disaster<'_> {
         // The logs of removed replicas are kept for a while, and files are reported with the next checkup.
         sim.sleep(secs(8)).await;
 
-        let knows_what_is_blank = matches!(self.kind, Kind::BlankLogs | Kind::OldMetadata);
+        let knows_what_is_blank =
+            matches!(self.kind, Kind::BlankLogs | Kind::OldMetadata | Kind::StrandedCopy { are_blank: true });
         let serves_survivors = (self.kind == Kind::BlankLogs || is_restored) && !is_impatient;
+        sim.world().tally.add("check: what survives a disaster must be served", u64::from(serves_survivors));
         survivors.check(sim, Demands { knows_what_is_blank, serves_survivors }).await;
     }
 
@@ -146,13 +166,15 @@ impl Disaster<'_> {
         }
         let share = self.dice.pick(&[0.5, 0.7, 1.0]);
         for old in old_disks {
-            if !self.dice.chance(share) && !self.strands_a_copy {
+            if !self.dice.chance(share) && !self.strands_a_copy() {
                 continue;
             }
             match self.kind {
                 Kind::CopiedLogs => sim.restore_files(old),
                 Kind::LongOutdatedLogs => sim.restore(old, &[Drive::Logs]),
-                Kind::OldOrBlankLogs if self.dice.chance(0.7) => sim.restore(old, &[Drive::Logs]),
+                Kind::OldOrBlankLogs | Kind::StrandedCopy { are_blank: false } if self.dice.chance(0.7) => {
+                    sim.restore(old, &[Drive::Logs])
+                }
                 _ => {
                     unmounted.extend(self.dice.chance(0.3).then(|| sim.copy_disks(old.broker)));
                     sim.wipe(old.broker, &[Drive::Logs]);
@@ -166,7 +188,7 @@ impl Disaster<'_> {
     async fn return_in_turn(&mut self, late: BrokerId, is_impatient: bool) {
         let sim = self.sim;
         sim.all_but(&[late]).into_iter().for_each(|broker| sim.start(broker));
-        sim.sleep(self.dice.span(if self.strands_a_copy { secs(10) } else { ms(10) }, secs(12))).await;
+        sim.sleep(self.dice.span(if self.strands_a_copy() { secs(10) } else { ms(10) }, secs(12))).await;
         if is_impatient {
             sim.force_leaders().await;
         }
@@ -179,7 +201,7 @@ impl Disaster<'_> {
             sim.scribble(partition, self.dice.scale(1, 200) as usize).await;
         }
         // Its log is then never compared with a leader's.
-        if self.kind != Kind::OldMetadata && self.dice.chance(0.5) || self.strands_a_copy {
+        if self.kind != Kind::OldMetadata && self.dice.chance(0.5) || self.strands_a_copy() {
             let others = sim.all_but(&[late]);
             for partition in self.partitions.iter().filter(|_| !others.is_empty()) {
                 let replicas = self.dice.several(self.topic.copies as usize, others.clone());

@@ -131,6 +131,8 @@ async fn storm(sim: Sim) {
         rot::strike(&sim).await;
     } else if sim.roll(|dice| dice.chance(0.2)) {
         bad_start::strike(&sim).await;
+    } else if sim.roll(|dice| dice.chance(0.1)) {
+        disaster::strand_a_copy(&sim).await;
     }
 }
 

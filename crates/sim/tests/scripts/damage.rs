@@ -636,3 +636,49 @@ fn a_passing_read_error_is_taken_back_although_readers_keep_that_log_busy() {
         readers.into_iter().for_each(|reader| sim.cancel(reader));
     });
 }
+
+/// Seed 97015435 of d6bdc8e.
+#[test]
+fn once_one_segment_can_be_read_again_the_others_are_tried_without_a_pause() {
+    apart(async |sim| {
+        let partition = sim.create_partition_with("t", &[A], &[("segment.bytes", "2048")]).await;
+        let mut producer = sim.producer(&partition).await;
+        producer.record_bytes = 100;
+        for _ in 0..300 {
+            producer.write().await;
+        }
+        sim.sleep(secs(5)).await;
+        sim.allow_alarms();
+        sim.fail_reads(A, EIO);
+        let damaged = || sim.damage_of(A, &partition).len();
+        sim.expect(3 * FOUND, "many segments count as damaged", || damaged() >= 12).await;
+        let most = damaged();
+        sim.stop_failing_reads(A);
+        sim.expect(secs(10), "one can be read again", || damaged() < most).await;
+        sim.expect(ms(400), "all can be read again", || damaged() == 0).await;
+    });
+}
+
+/// Seed 97002915 of d6bdc8e. Only A could mend B or feed C, and it hears no metadata.
+#[test]
+fn damage_in_the_winner_of_an_election_does_not_bring_back_a_demoted_leader() {
+    apart(async |sim| {
+        let (partition, mut producer) = written(sim, "t", &[A, B, C]).await;
+        let backup = sim.copy_disks(C);
+        producer.record_bytes = 100;
+        for _ in 0..100 {
+            producer.write().await;
+        }
+        sim.sleep(secs(5)).await;
+        sim.delay_metadata(A, secs(300));
+        sim.crash(B);
+        flip(sim, B, 1000);
+        sim.restore(&backup, &[Drive::Logs]);
+        [B, C].into_iter().for_each(|broker| sim.start(broker));
+        let leader = || sim.leader_of(&partition);
+        sim.expect(FAILOVER, "B is elected", || leader() == Some(B)).await;
+        await_finding(sim, &partition, B).await;
+        sim.expect_throughout(secs(3), "B serves what it can read", || leader() == Some(B)).await;
+        sim.expect_throughout(FOR_GOOD, "A does not lead", || leader() != Some(A)).await;
+    });
+}

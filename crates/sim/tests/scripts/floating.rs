@@ -418,3 +418,30 @@ fn an_heir_that_receives_no_metadata_does_not_keep_the_owner_from_an_election() 
         sim.expect(FAILOVER, what, || sim.leader_of(&partition).is_some_and(|it| it != heir)).await;
     });
 }
+
+/// Seed 98021578 of d6bdc8e. After a take-over every survivor needs a snapshot, and all ask the one voter.
+#[test]
+fn a_voter_that_takes_over_answers_the_heir_of_its_address_before_the_other_survivors() {
+    let lowered = [("quorum: bytes of answers to pulls, a second", 1)].into();
+    script(Setup { lowered, ..floating(14, Floating::Hook) }, async |sim| {
+        let voters = voters::<5>(sim).await;
+        let name = "a-long-name-that-makes-the-snapshot-large-".repeat(5);
+        for topic in 0..40 {
+            sim.create_partition(&format!("{name}{topic}"), &[voters[0]]).await;
+        }
+        sim.settle().await;
+        let owner = voters[1];
+        sim.cut_power(owner);
+        sim.expect(FAILOVER, "it is fenced", || !sim.image().is_live(owner)).await;
+        let heir = holder_for(sim, owner).expect("the fence names an heir");
+        sim.sleep(ms(500)).await;
+        let lost = Vec::from_iter(voters.into_iter().filter(|&it| it != owner && it != heir));
+        lost.iter().for_each(|&broker| sim.cut_power(broker));
+        sim.sleep(secs(5)).await;
+        sim.start(owner);
+        sim.sleep(secs(5)).await;
+        sim.restart_with_take_over(owner);
+        sim.expect(secs(5), "it takes over", || sim.controller() == Some(owner)).await;
+        sim.expect(secs(5), "it registers", || sim.belief_of(owner).is_trusted).await;
+    });
+}

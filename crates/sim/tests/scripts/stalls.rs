@@ -499,9 +499,8 @@ fn a_reassignment_does_not_bring_back_a_demoted_leader_that_has_made_way() {
     });
 }
 
-/// Seed 78094306 of eaaf552. A known bug: `journal/bug-election-waits-twice.md`.
+/// Seed 78094306 of eaaf552, and 98009818 of d6bdc8e.
 #[test]
-#[should_panic(expected = "not within 3s: the restarted replicas elect a leader")]
 fn a_new_controller_does_not_wait_all_over_for_the_report_of_a_demoted_leader() {
     apart(async |sim| {
         let partition = make_way(sim).await;
@@ -522,5 +521,22 @@ fn but_it_waits_in_full_if_a_replica_has_only_just_restarted() {
         sim.start(B);
         sim.terminate(sim.controller().unwrap());
         sim.expect_throughout(secs(3), "its report is awaited", || sim.leader_of(&partition).is_none()).await;
+    });
+}
+
+#[test]
+fn and_time_without_a_controller_does_not_count_as_waiting() {
+    apart(async |sim| {
+        let partition = make_way(sim).await;
+        sim.sleep(secs(1)).await;
+        let (voters, controller) = (sim.voters(), sim.controller().unwrap());
+        voters.iter().for_each(|&voter| sim.pause(voter));
+        sim.sleep(secs(10)).await;
+        sim.cut_power(controller);
+        voters.iter().filter(|&&it| it != controller).for_each(|&voter| sim.resume(voter));
+        let is_succeeded = || sim.controller().is_some_and(|it| it != controller);
+        sim.expect(FAILOVER, "there is another controller", is_succeeded).await;
+        let is_awaited = || sim.leader_of(&partition).is_none();
+        sim.expect_throughout(ms(4500), "its report is awaited", is_awaited).await;
     });
 }

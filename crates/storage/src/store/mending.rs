@@ -187,8 +187,11 @@ impl Store {
             self.forget_bad_reads(file.partition, offsets);
             tracing::info!("{} can be read again from offset {} on", file.log_name(), offsets.start);
             self.notices.push_back(Notice::Mended(file.partition));
-            // One read covers a megabyte or so, and the rest is likely to be sound too.
-            self.test_damage_at(file.partition, offsets.end);
+            // One read covers a megabyte or so of one segment, and the rest of the log is likely to be sound too.
+            let starts = self.logs[&file.partition].damage().map(|it| it.start);
+            if let Some(next) = starts.min_by_key(|&start| (start < offsets.end, start)) {
+                self.test_damage_at(file.partition, next);
+            }
             (self.mending.test_at, self.mending.pause) = (Some(now), Duration::ZERO);
         }
     }
