@@ -113,7 +113,7 @@ impl Inbox {
             | Request::EchoForAdmin(_)
             | Request::ReportClock(_)
             | Request::ReportFrames(_)
-            | Request::ReportUnreadable(_)
+            | Request::ReportUnreadable { .. }
             | Request::ReportSetAside(_) => 0,
         };
         self.deadline.get_or_insert(now + ROUTINE_WAIT);

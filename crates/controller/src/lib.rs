@@ -46,6 +46,7 @@ use crate::floating::Floating;
 use crate::history::History;
 use crate::in_sync::Distrusted;
 use crate::inbox::Inbox;
+use crate::losses::UnreadableReports;
 use crate::names::Creations;
 use crate::recovery::Reports;
 pub use crate::repair::LoadMoves;
@@ -71,6 +72,7 @@ pub struct Controller {
     history: History,
     reports: Reports,
     distrusted: Distrusted,
+    unreadable: UnreadableReports,
     frames: Frames,
     resignations: Resignations,
     repair: Repair,
@@ -92,6 +94,7 @@ impl Controller {
             history: History::new(me, now.at, clock),
             reports: Reports::default(),
             distrusted: Distrusted::default(),
+            unreadable: UnreadableReports::default(),
             frames: Frames::default(),
             resignations: Resignations::default(),
             repair: Repair::new(now.at),
@@ -204,7 +207,9 @@ impl Controller {
                     reassignment::hear_verified(&mut draft, from.id, &verified)
                 }
                 Request::GiveUp(lost) => losses::give_up(&mut draft, from.id, lost),
-                Request::ReportUnreadable(found) => losses::hear_unreadable(&mut draft, from.id, found),
+                Request::ReportUnreadable { found, as_of } => {
+                    self.unreadable.hear(&mut draft, from, found, as_of)
+                }
                 Request::ReportDeletions(report) => deletions.push((from.id, report)),
                 Request::ReportSetAside(files) => losses::hear_set_aside(&mut draft, from.id, files),
                 Request::ReportRefusals { is_refusing } => {

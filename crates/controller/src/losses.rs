@@ -1,6 +1,9 @@
 //! Alarms about records that brokers have set aside or cannot read, and an operator's acknowledgement of any loss.
 
-use shoal_base::{BrokerId, LeaderEpoch, PartitionId};
+use std::time::Duration;
+
+use rustc_hash::FxHashMap;
+use shoal_base::{BrokerId, Incarnation, LeaderEpoch, PartitionId, Sender};
 use shoal_metadata::{Record, SetAside, Skip, Unreadable};
 
 use crate::draft::Draft;
@@ -36,7 +39,22 @@ pub fn hear_set_aside(draft: &mut Draft, broker: BrokerId, files: SetAside) {
     draft.push(Record::SetAsideChanged(broker, Box::new(files)));
 }
 
-pub fn hear_unreadable(draft: &mut Draft, broker: BrokerId, found: Unreadable) {
+/// When each broker made its newest report. An older one that comes late would raise alarms for what can be read again.
+#[derive(Default)]
+pub struct UnreadableReports(FxHashMap<BrokerId, (Incarnation, Duration)>);
+
+impl UnreadableReports {
+    pub fn hear(&mut self, draft: &mut Draft, from: Sender, found: Unreadable, as_of: Duration) {
+        let is_overtaken =
+            self.0.get(&from.id).is_some_and(|&(run, newest)| run == from.incarnation && as_of < newest);
+        if !is_overtaken {
+            self.0.insert(from.id, (from.incarnation, as_of));
+            hear_unreadable(draft, from.id, found);
+        }
+    }
+}
+
+fn hear_unreadable(draft: &mut Draft, broker: BrokerId, found: Unreadable) {
     if draft.image().broker(broker).is_none_or(|before| before.unreadable == found) {
         return;
     }

@@ -56,7 +56,11 @@ pub enum Request {
     },
     /// The sender leads these in these epochs, and needs new ones in order to cut records that were never committed.
     RenewEpochs(Vec<(PartitionId, LeaderEpoch)>),
-    ReportUnreadable(Unreadable),
+    ReportUnreadable {
+        found: Unreadable,
+        /// By the sender's monotonic clock. It shows which of two reports has overtaken the other.
+        as_of: Duration,
+    },
     ReportDeletions(DeletionReport),
     /// Like `Echo`, but an operator waits for it, and the answer says when it was [issued](crate::Issued).
     EchoForAdmin(u64),

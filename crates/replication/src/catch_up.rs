@@ -1,7 +1,8 @@
 //! Feeding followers that are behind, without starving those that are not.
 //!
 //! Old records share a link, and the follower's journal, with live writes. So they go in small rounds, and
-//! a round starts only when the last has been synced: a live write never queues behind more than one.
+//! a round starts only when the last has been synced: a live write never queues behind more than one. Each round
+//! also carries as much as has been appended since the last, or a steady load could outrun the rounds for ever.
 //!
 //! Writes that found the link's window full are not old records: their producers are waiting. At one round for each sync,
 //! a burst would slow its own partition down to a sixteenth of the window, and be refused. So their rounds overlap.
@@ -18,6 +19,8 @@ const LARGEST_ROUND: usize = 1 << 20;
 /// At its lowest a round holds one batch, and then no follower would catch up with a few producers or a long log. So
 /// rounds that are smaller than the largest grow by this much whenever [`ROUNDS_OF_A_SIZE`] have not emptied the backlog.
 const ROUND_BYTES: Threshold<usize> = threshold!("replication: bytes of a round", LARGEST_ROUND, 2 << 10);
+/// With this a round is as large as the window of a follower that is in sync.
+const MOST_MADE_UP: usize = 15 << 20;
 const ROUNDS_OF_A_SIZE: usize = 16;
 const READS_IN_FLIGHT: Threshold<usize> = threshold!("replication: reads for one follower", 4, 1);
 
@@ -91,7 +94,9 @@ impl Replicas {
         let Some(link) = self.cx.links.peer(to).and_then(|peer| peer.link.as_mut()) else { return };
         let mut backlog = std::mem::take(&mut link.backlog);
         let size = ROUND_BYTES.get().saturating_mul(1 + backlog.rounds / ROUNDS_OF_A_SIZE).min(LARGEST_ROUND);
-        let (now, mut left) = (self.cx.now.at, size);
+        let now = self.cx.now.at;
+        let size = size + backlog.growth(now).min(MOST_MADE_UP);
+        let mut left = size;
         let rate = self.cx.image.settings().rebuild_bytes_per_second;
 
         for _ in 0..backlog.queue.len() {
@@ -116,9 +121,7 @@ impl Replicas {
         if let Some(link) = self.cx.links.peer(to).and_then(|peer| peer.link.as_mut()) {
             mark!("replication: a round of catching up is full", if left == 0);
             if left < size {
-                let is_emptied = backlog.is_empty() && backlog.loading.is_empty();
-                backlog.rounds = if is_emptied { 0 } else { backlog.rounds + 1 };
-                backlog.round_end = link.sent;
+                backlog.end_round(link.sent);
                 link.answer_times.excuse_a_round(now);
             }
             link.backlog = backlog;

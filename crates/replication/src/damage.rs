@@ -286,7 +286,7 @@ impl Replicas {
         }
         found.caught_up.truncate(Unreadable::MOST_LISTED);
         found.lost.truncate(Unreadable::MOST_LISTED);
-        (found != *reported).then_some(Request::ReportUnreadable(found))
+        (found != *reported).then_some(Request::ReportUnreadable { found, as_of: cx.now.at - Moment::START })
     }
 }
 

@@ -114,12 +114,19 @@ impl Background {
         self.unsynced.extend([file.log_name(), file.index_name()]);
     }
 
-    /// Goes ahead of all else, which may be waiting for the room.
-    pub fn remove(&mut self, file: Garbage) {
-        if let Garbage::Segment(file) = file {
-            self.steps.retain(|step| !matches!(step, Step::Write(piece) if piece.file == file));
+    /// These go ahead of all else, which may be waiting for the room, and the last goes first. Each call passes over every
+    /// step that waits, so a log's segments must come in one.
+    pub fn remove(&mut self, garbage: impl IntoIterator<Item = Garbage>) {
+        let mut segments = BTreeSet::new();
+        for file in garbage {
+            if let Garbage::Segment(file) = file {
+                segments.insert(file);
+            }
+            self.steps.push_front(Step::Remove(file));
         }
-        self.steps.push_front(Step::Remove(file));
+        if !segments.is_empty() {
+            self.steps.retain(|step| !matches!(step, Step::Write(piece) if segments.contains(&piece.file)));
+        }
     }
 
     /// The checkpoint must name no piece that has not been handed in.

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use shoal_base::{BrokerId, Incarnation, LeaderEpoch, Verdict};
-use shoal_metadata::{Admin, Delta, Duty, LogReport, NewPartitions, Partition, Record, Request};
+use shoal_metadata::{Admin, Delta, Duty, LogReport, NewPartitions, Partition, Record, Request, Unreadable};
 
 use crate::world::{P, World, ids};
 
@@ -374,4 +374,16 @@ fn an_override_waits_for_the_report_of_a_copy_that_is_up() {
     world.report(3, 0, 9);
     world.admin(Admin::ElectUnvouched(P)).unwrap();
     assert_eq!(world.p().leader, Some(BrokerId(3)));
+}
+
+/// Seed 97015435, once its segments were read again without a pause.
+#[test]
+fn a_report_of_unreadable_records_that_was_overtaken_raises_no_alarm() {
+    let mut world = world();
+    let damaged = Unreadable { copies: 1, caught_up: Vec::new(), lost: vec![(P, 3..5)] };
+    for (found, second) in [(damaged.clone(), 1), (Unreadable::default(), 2), (damaged, 1)] {
+        world.send(1, Request::ReportUnreadable { found, as_of: Duration::from_secs(second) });
+        world.wait(1000);
+    }
+    assert_eq!((world.image.losses().raised, world.image.lost_offsets(P).count()), (1, 0));
 }

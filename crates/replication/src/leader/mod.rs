@@ -232,10 +232,11 @@ impl Leader {
             follower.durability.records.owe(end, now);
             let is_awaited = follower.counts();
             if let Feed::Streaming { session, sent, told } = &mut follower.feed
-                && *sent == base_offset
                 && let Some(peer) = cx.links.peer(follower.broker)
             {
-                if peer.has_room() {
+                if *sent != base_offset {
+                    peer.fall_further_behind(now, batch.len() + BATCH_OVERHEAD);
+                } else if peer.has_room() {
                     peer.send_batch(now, *session, high_watermark, &batch);
                     (*sent, *told) = (end, high_watermark);
                 } else {

@@ -1,8 +1,13 @@
 //! The partitions of one link whose followers have not been sent all of the log.
 
 use std::collections::VecDeque;
+use std::time::Duration;
 
-use shoal_base::PartitionId;
+use shoal_base::{Moment, PartitionId};
+
+/// A round makes up for no more than the writes of this time. A follower whose rounds take longer is short of bandwidth or
+/// of disk, and larger rounds would only keep the live writes behind them waiting.
+const LONGEST_MADE_UP: Duration = Duration::from_millis(250);
 
 #[derive(Default)]
 pub struct Backlog {
@@ -17,9 +22,28 @@ pub struct Backlog {
     pub awaited_end: u64,
     /// How many rounds in a row have left something to send.
     pub rounds: usize,
+    /// What has been appended to these partitions since the last round, as a round counts it, and when that began.
+    growth: Option<(usize, Moment)>,
 }
 
 impl Backlog {
+    pub fn grow(&mut self, now: Moment, weight: usize) {
+        let (grown, _) = self.growth.get_or_insert((0, now));
+        *grown = grown.saturating_add(weight);
+    }
+
+    /// What the next round must carry merely to fall no further behind.
+    pub fn growth(&self, now: Moment) -> usize {
+        let Some((grown, since)) = self.growth else { return 0 };
+        (grown as f64 * LONGEST_MADE_UP.div_duration_f64(LONGEST_MADE_UP.max(now - since))) as usize
+    }
+
+    pub fn end_round(&mut self, sent: u64) {
+        let is_emptied = self.is_empty() && self.loading.is_empty();
+        self.rounds = if is_emptied { 0 } else { self.rounds + 1 };
+        (self.round_end, self.growth) = (sent, None);
+    }
+
     pub fn is_empty(&self) -> bool {
         self.queue.is_empty() && self.awaited.is_empty()
     }

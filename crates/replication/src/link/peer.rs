@@ -151,6 +151,10 @@ impl Peer {
         }
     }
 
+    pub fn fall_further_behind(&mut self, now: Moment, weight: usize) {
+        self.link.iter_mut().for_each(|link| link.backlog.grow(now, weight));
+    }
+
     /// A write that needs this follower has found the window full.
     pub fn overflow(&mut self, id: PartitionId) {
         if let Some(link) = &mut self.link {

@@ -3,7 +3,7 @@
 use kafka_protocol::messages::EnvelopeRequest;
 use shoal_base::BrokerId;
 use shoal_metadata::Standing;
-use shoal_sim::{Drive, Setup, Sim, TopicPartition, Weather, ms, script, secs};
+use shoal_sim::{Drive, JobKind, Setup, Sim, TopicPartition, Weather, ms, script, secs};
 use shoal_storage::Limits;
 
 use crate::cast::*;
@@ -277,5 +277,30 @@ fn a_replica_that_leads_alone_after_a_restart_serves_the_last_write() {
         let (what, mut consumer) =
             ("the forced leader serves the last acknowledged record", sim.consumer(&partition));
         sim.within(FOR_GOOD, what, consumer.read_to(last + 1)).await;
+    });
+}
+
+/// Rounds of a fixed size carried about 340 batches for each round trip and sync, and these writers make more.
+#[test]
+fn a_follower_catches_up_under_a_load_that_outruns_rounds_of_a_fixed_size() {
+    apart_on(Setup { storage: Limits::default(), disk_delay: ms(1), ..Setup::of(8) }, async |sim| {
+        let (partition, _) = written(sim, "t", &[A, B, C]).await;
+        sim.delay_jobs(C, JobKind::Journal, ms(150));
+        drop_follower(sim, &partition, C).await;
+        let writers = [(); 3].map(|()| {
+            let partition = partition.clone();
+            sim.spawn(async move |sim| {
+                let mut producer = sim.producer(&partition).await;
+                loop {
+                    producer.enqueue(1).await;
+                    producer.work_for(ms(1)).await;
+                }
+            })
+        });
+        sim.sleep(ms(300)).await;
+        sim.start(C);
+        let end = |broker| sim.log_of(broker, &partition).map_or(0, |log| log.end);
+        sim.expect(secs(4), "it catches up", || end(A) - end(C) < 50).await;
+        writers.into_iter().for_each(|writer| sim.cancel(writer));
     });
 }

@@ -677,3 +677,23 @@ fn no_broker_leaves_an_isr_while_the_links_of_a_slow_one_are_made_anew() {
         });
     }
 }
+
+/// A known bug: `journal/bug-slow-broker-fails-readiness.md`. A follower has 1 s to open a session, which is too short here.
+#[test]
+#[should_panic(expected = "slowness fails the readiness of no broker")]
+fn nor_while_those_of_a_much_slower_one_are() {
+    script(Setup { brokers: 3, ..nine() }, async move |sim| {
+        let (load, victim) = (Load::placed(sim).await, BrokerId(1));
+        sim.brokers().into_iter().for_each(|broker| sim.slow_disk(broker, Drive::Logs, ms(60)));
+        sim.sleep(secs(2)).await;
+        let fault = Illness::Delay(500).befall(sim, victim);
+        let are_ready = || sim.brokers().into_iter().all(|broker| sim.unready(broker).is_none());
+        for _ in 0..3 {
+            sim.sleep(secs(1)).await;
+            sim.reset_connections(victim, 1.0);
+            sim.expect_throughout(secs(5), "slowness fails the readiness of no broker", are_ready).await;
+        }
+        sim.cancel(fault);
+        load.stop(sim);
+    });
+}

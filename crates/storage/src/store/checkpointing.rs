@@ -75,7 +75,7 @@ impl Store {
         if let Some((covered, freed)) = self.checkpoints.running.take_if(|_| !has_steps) {
             self.journal.finish_checkpoint(covered);
             self.note_saved_mends(&freed);
-            freed.iter().for_each(|segment| self.background.remove(Garbage::of(segment)));
+            self.background.remove(freed.iter().map(Garbage::of));
             mem::take(&mut self.checkpoints.holes_next).into_iter().for_each(|it| self.remove_with_holes(it));
             self.sharing.replayed_from = self.sharing.open_from;
             self.sweep.touched |= !self.sharing.sizes.is_empty();

@@ -87,6 +87,6 @@ impl Store {
         let most = if self.background.is_stuck() { usize::MAX } else { REMOVALS_A_ROUND.get() };
         // Each goes ahead of the last, and a segment must outlast the making of its holes.
         let due: Vec<_> = garbage.take(most).collect();
-        due.into_iter().rev().for_each(|(_, file)| self.background.remove(file));
+        self.background.remove(due.into_iter().rev().map(|(_, file)| file));
     }
 }
