@@ -103,8 +103,10 @@ fn a_group_that_was_deleted_while_its_coordinator_was_away_stays_deleted() {
         OwnTopic::create(cluster, "t", 3, &[]).write(cluster, &[("key", Some("value"))]);
         // A commit that came back would otherwise have expired, and take its group with it unseen.
         cluster.run(0, "settings set offsets.retention.minutes=100000");
-        // Brokers doubt a leap to a date that they have never seen, so the story begins ten days ago.
+        // Brokers doubt a leap unless it is confirmed. The story begins ten days ago.
         let go_to = |cluster: &Cluster, day: i64| {
+            let date_ms = true_time_ms() + (day - 10) * 86_400_000;
+            cluster.run(cluster.running()[0], &format!("settings set confirmed.date.ms={date_ms}"));
             cluster
                 .everyone()
                 .into_iter()
