@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use shoal_base::{BrokerId, Incarnation, LeaderEpoch, Verdict};
-use shoal_metadata::{Admin, Delta, Duty, LogReport, NewPartitions, Partition, Record, Request};
+use shoal_metadata::{Admin, Delta, Duty, LogReport, NewPartitions, Partition, Record, Request, Unreadable};
 
 use crate::world::{P, World, ids};
 
@@ -162,7 +162,16 @@ fn a_winner_is_bound_to_compact_as_far_as_any_other_had_promised() {
         world.restart([1, 2, 3]);
         for (broker, promised, end) in [(1, 0, first_end), (2, 7, 9), (3, 0, 9)] {
             let (epoch, stamp) = (world.p().epoch, Some(LeaderEpoch(0)));
-            let report = LogReport { partition: P, epoch, stamp, start: 0, promised, committed: 9, end };
+            let report = LogReport {
+                partition: P,
+                epoch,
+                stamp,
+                start: 0,
+                promised,
+                committed: 9,
+                end,
+                has_waited_half: false,
+            };
             world.send(broker, Request::ReportLogs(vec![report]));
         }
         assert_eq!(world.show(), shown);
@@ -205,6 +214,7 @@ fn a_report_dies_with_its_epoch_and_with_its_process() {
         promised: 0,
         committed: 0,
         end: 0,
+        has_waited_half: false,
     };
     world.send(3, Request::ReportLogs(vec![early]));
     world.report(1, 0, 5);
@@ -302,6 +312,7 @@ fn a_damaged_log_does_not_yield_to_a_blank_one() {
             promised: 0,
             committed: 0,
             end,
+            has_waited_half: false,
         };
         world.send(broker, Request::ReportLogs(vec![report]));
     }
@@ -396,4 +407,16 @@ fn an_override_waits_for_the_report_of_a_copy_that_is_up() {
     world.report(3, 0, 9);
     world.admin(Admin::ElectUnvouched(P, Vec::new())).unwrap();
     assert_eq!(world.p().leader, Some(BrokerId(3)));
+}
+
+/// Seed 97015435, once its segments were read again without a pause.
+#[test]
+fn a_report_of_unreadable_records_that_was_overtaken_raises_no_alarm() {
+    let mut world = world();
+    let damaged = Unreadable { copies: 1, caught_up: Vec::new(), lost: vec![(P, 3..5)] };
+    for (found, second) in [(damaged.clone(), 1), (Unreadable::default(), 2), (damaged, 1)] {
+        world.send(1, Request::ReportUnreadable { found, as_of: Duration::from_secs(second) });
+        world.wait(1000);
+    }
+    assert_eq!((world.image.losses().raised, world.image.lost_offsets(P).count()), (1, 0));
 }
