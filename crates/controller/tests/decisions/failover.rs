@@ -190,8 +190,16 @@ fn a_promise_that_was_recalled_outlasts_later_elections() {
                 for &broker in if promised_by_2 > 0 { &[1, 2, 3] } else { reporters } {
                     let (epoch, stamp) = (world.p().epoch, Some(LeaderEpoch(0)));
                     let (promised, end) = [(0, 10), (promised_by_2, 9), (0, 9)][broker as usize - 1];
-                    let report =
-                        LogReport { partition: P, epoch, stamp, start: 0, promised, committed: 9, end };
+                    let report = LogReport {
+                        partition: P,
+                        epoch,
+                        stamp,
+                        start: 0,
+                        promised,
+                        committed: 9,
+                        end,
+                        has_waited_half: false,
+                    };
                     world.send(broker, Request::ReportLogs(vec![report]));
                 }
                 world.wait(wait);
