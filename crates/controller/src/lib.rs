@@ -46,6 +46,7 @@ use crate::floating::Floating;
 use crate::history::History;
 use crate::in_sync::Distrusted;
 use crate::inbox::Inbox;
+use crate::losses::UnreadableReports;
 use crate::names::Creations;
 use crate::recovery::Reports;
 pub use crate::repair::LoadMoves;
@@ -71,6 +72,7 @@ pub struct Controller {
     history: History,
     reports: Reports,
     distrusted: Distrusted,
+    unreadable: UnreadableReports,
     frames: Frames,
     resignations: Resignations,
     repair: Repair,
@@ -92,6 +94,7 @@ impl Controller {
             history: History::new(me, now.at, clock),
             reports: Reports::default(),
             distrusted: Distrusted::default(),
+            unreadable: UnreadableReports::default(),
             frames: Frames::default(),
             resignations: Resignations::default(),
             repair: Repair::new(now.at),
@@ -205,7 +208,9 @@ impl Controller {
                     reassignment::hear_verified(&mut draft, from.id, &verified)
                 }
                 Request::GiveUp(lost) => losses::give_up(&mut draft, from.id, lost),
-                Request::ReportUnreadable(found) => losses::hear_unreadable(&mut draft, from.id, found),
+                Request::ReportUnreadable { found, as_of } => {
+                    self.unreadable.hear(&mut draft, from, found, as_of)
+                }
                 Request::ReportDeletions(report) => deletions.push((from.id, report)),
                 Request::ReportSetAside(files) => losses::hear_set_aside(&mut draft, from.id, files),
                 Request::ReportRefusals { is_refusing } => {
@@ -227,7 +232,7 @@ impl Controller {
         names::hear(&mut draft, &deletions);
         self.creations.review(now.at, draft.image());
 
-        let (mut replies, mut deleted_acls) = (Vec::new(), BTreeMap::new());
+        let (mut replies, mut deleted_acls, mut reassigned) = (Vec::new(), BTreeMap::new(), Vec::new());
         let mut desk = Desk::new(&self.reports, &self.repair.samples, &mut self.rng);
         while draft.len() < RECORDS_WORTH_A_COMMIT.get()
             && desk.effort < EFFORT_A_DECISION
@@ -237,7 +242,10 @@ impl Controller {
             let admitted = warrant
                 .map_or(Ok(()), |warrant| self.warrants.check(now.at, image, &warrant, &admin))
                 .and_then(|()| self.size_limit.admit(now.at, draft.image(), &admin));
-            replies.push((token, admitted.and_then(|()| desk.answer(&mut draft, admin))));
+            let moved = if let Admin::Reassign { partition, .. } = admin { Some(partition) } else { None };
+            let answer = admitted.and_then(|()| desk.answer(&mut draft, admin));
+            reassigned.extend(moved.filter(|_| answer.is_ok()));
+            replies.push((token, answer));
             if !desk.deleted_acls.is_empty() {
                 deleted_acls.insert(token, std::mem::take(&mut desk.deleted_acls));
             }
@@ -247,6 +255,7 @@ impl Controller {
         }
         replies.extend(self.inbox.take_turned_away());
         desk.close(&mut draft);
+        reassigned.into_iter().for_each(|id| self.repair.handle_reassigned(id));
 
         for (from, proposal) in self.inbox.proposals.take(now.at, image) {
             in_sync::change(&mut draft, from, &proposal);

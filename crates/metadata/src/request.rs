@@ -7,6 +7,7 @@
 use std::collections::BTreeMap;
 use std::net::IpAddr;
 use std::num::NonZero;
+use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use shoal_auth::{Credential, Hash};
@@ -55,7 +56,11 @@ pub enum Request {
     },
     /// The sender leads these in these epochs, and needs new ones in order to cut records that were never committed.
     RenewEpochs(Vec<(PartitionId, LeaderEpoch)>),
-    ReportUnreadable(Unreadable),
+    ReportUnreadable {
+        found: Unreadable,
+        /// By the sender's monotonic clock. It shows which of two reports has overtaken the other.
+        as_of: Duration,
+    },
     ReportDeletions(DeletionReport),
     /// Like `Echo`, but an operator waits for it, and the answer says when it was [issued](crate::Issued).
     EchoForAdmin(u64),
@@ -149,9 +154,13 @@ pub struct LogReport {
     /// The high watermark, as far as the log knows it.
     pub committed: Offset,
     pub end: Offset,
+    /// This run has made the report for [`Self::HALF_WAIT`], counting only time in which a controller answered it.
+    pub has_waited_half: bool,
 }
 
 impl LogReport {
+    /// Half of the time for which an election waits for the reports that it can do without.
+    pub const HALF_WAIT: Duration = Duration::from_millis(2500);
     /// The `end` of a damaged log that has seen another hold all it had committed, and wants to lose to it.
     pub const YIELDS: Offset = -1;
 
@@ -213,7 +222,8 @@ pub enum Admin {
         cancel: bool,
     },
     /// The operator's override: lead with what is left, though acknowledged writes may be missing.
-    ElectUnvouched(PartitionId),
+    /// The brokers are those with copies that were up when the operator was told the risk, and must still be.
+    ElectUnvouched(PartitionId, Vec<BrokerId>),
     /// Answers as the request would, and changes nothing.
     Rehearse(Box<Admin>),
     /// `None` removes it.
