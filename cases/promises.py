@@ -21,7 +21,7 @@ from disks import FILLER, files_with, named
 from doors import NEW_KEY, call, produce
 from quorums import ONE, new_producer, place, put, start, voters
 from replicas import in_sync, reassign
-from rig import HERE, LIBC, about, ask, batch, case, connect, frame, host, hundred_records, lost, sh, string, until
+from rig import FAULT, HERE, LIBC, about, ask, batch, case, connect, frame, host, hundred_records, lost, sh, string, until
 
 
 def status(cluster):
@@ -376,3 +376,20 @@ def certificates_are_demanded(cluster):
         return "a broker joined without a certificate of the authority"
     issue("ours", "ours", "second"), time.sleep(3)
     return {subject(broker) for broker in (1, 2, 3)} != {"second"} and "3 s later the old certificate is still shown"
+
+
+@case
+def commit_arrives_late(cluster):
+    """P55. A commit's packets are lost for a second. Its client closes that connection, and has a later commit confirmed."""
+    cluster.segment(3), cluster.grow(3), cluster.create("t")
+    undone = 0
+    for offset in range(10, 110, 10):
+        assert commit(cluster, "g", offset)
+        with connect(coordinator := ask(1, 10, 0, string("g")).take("hi")[1]) as link:
+            FAULT and cluster.drop(coordinator, f"tcp sport {link.getsockname()[1]}")
+            link.sendall(frame(8, 2, string("g") + struct.pack(">ihq", -1, 0, -1) + about("t", struct.pack(">qh", offset + 1, 0))))
+            time.sleep(1)
+        assert commit(cluster, "g", offset + 2)
+        cluster.mend(), time.sleep(3)
+        undone += committed(cluster, "g") != offset + 2
+    return undone and f"{undone} of 10 confirmed commits were undone by an earlier one"
