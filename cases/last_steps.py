@@ -1,4 +1,4 @@
-"""The last steps of an operator's procedures: stopping a drained broker, and unsetting an override."""
+"""Small steps of an operator's procedures: unsetting an override, stopping a drained broker, and making a user."""
 
 import time
 
@@ -42,3 +42,20 @@ def drained_broker_reboots(cluster):
     cluster.stop(4), time.sleep(3)
     ran = cluster.cli("status")
     return ran.returncode and f"once it is stopped for good: {ran.stdout.splitlines()[0]}"
+
+
+@case
+def user_stops_restarts(cluster):
+    """A user is made in an open cluster, as one does before locking it. Later there is a power cut."""
+    hundred_records(cluster)
+    made = cluster.cli("user set billing", "a-long-password\n") if FAULT else None
+    time.sleep(3)
+    before = cluster.cli("status")
+    assert before.returncode == 0
+    has_warned = "sasl" in before.stdout + (made.stdout + made.stderr if made else "")
+    cluster.end(1, 2, 3)
+    for _ in range(5):  # as systemd does
+        [cluster.start(broker) for broker in (1, 2, 3) if broker not in cluster.running or cluster.running[broker].poll()]
+        time.sleep(4)
+    last = (cluster.folder / "1.log").read_text().splitlines()[-1]
+    return not has_warned and not cluster.healthy(5) and f"'{made.stdout.strip()}' Healthy. After the power cut: {last}"

@@ -106,8 +106,8 @@ impl Handler for DeleteAclsRequest {
     }
 }
 
-/// An ACL that nothing enforces would only give false comfort.
-fn enforced(api: &Api) -> Result<(), Failure> {
+/// An ACL or a password that nothing enforces would only give false comfort, and keep this broker from starting again.
+pub(super) fn enforced(api: &Api) -> Result<(), Failure> {
     let message = "This broker does not know who its clients are: start it with --sasl or --tls-client-ca.";
     api.logins.policy.authenticates().then_some(()).ok_or(Failure::new(ErrorCode::SecurityDisabled, message))
 }

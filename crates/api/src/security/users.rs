@@ -17,6 +17,7 @@ use shoal_wire::messages::{
 };
 use shoal_wire::{ErrorCode, StrBytes};
 
+use super::acls::enforced;
 use crate::Api;
 use crate::admin::EchoNeed;
 use crate::failure::{Failure, Outcome};
@@ -81,7 +82,8 @@ impl Handler for AlterUserScramCredentialsRequest {
                 if passwords.is_some_and(|passwords| passwords.is_fixed(user)) {
                     return Err(unacceptable("This user's password is the brokers' SHOAL_ADMIN_PASSWORD."));
                 }
-                change(user, mechanism, new)
+                let step = change(user, mechanism, new)?;
+                new.map_or(Ok(()), |_| enforced(api)).map(|()| step)
             });
         let steps = steps.collect();
         api.errands.run(call.now, call.to, steps, move |_, mut outcomes| {

@@ -207,6 +207,13 @@ fn a_broker_that_checks_nobody_among_brokers_that_do() {
 }
 
 #[test]
+fn an_open_cluster_makes_no_user_that_would_keep_it_from_starting() {
+    let cluster = Cluster::of(1);
+    let said = cluster.shell("echo marmot | shoal user set billing 2>&1 || echo failed");
+    assert!(said.contains("--sasl") && said.contains("failed"), "{said}");
+}
+
+#[test]
 fn a_lone_broker_that_has_acls_and_no_longer_checks_anybody() {
     let mut cluster = Cluster::locked(1, Folder::new(), with_passwords(Locks::default()));
     cluster.shell(&format!(
