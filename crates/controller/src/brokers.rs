@@ -3,7 +3,7 @@
 
 use rustc_hash::{FxHashMap, FxHashSet};
 use shoal_base::{BrokerId, DiskId, Incarnation, Sender, Verdict, mark};
-use shoal_metadata::{Broker, Duty, Image, Record, Registration, Replica, Request, Standing};
+use shoal_metadata::{Broker, Duty, Image, Record, Refusals, Registration, Replica, Request, Standing};
 
 use crate::draft::Draft;
 use crate::leadership::{self, Tally};
@@ -99,13 +99,19 @@ pub fn change_duties(draft: &mut Draft, requests: &[(Sender, Request)]) {
     }
 }
 
-pub fn note_refusals(draft: &mut Draft, broker: BrokerId, is_refusing: bool) {
-    if draft.image().broker(broker).is_some_and(|it| it.refuses_evicted != is_refusing) {
-        draft.push(Record::RefusalsReported(broker, is_refusing));
-        if is_refusing {
-            draft.note_trouble(format!("broker {broker} refuses some writes after evicting producers"));
-        } else {
-            draft.note(format!("broker {broker} no longer refuses writes after evicting producers"));
+pub fn note_refusals(draft: &mut Draft, broker: BrokerId, refusals: Refusals) {
+    let Some(before) = draft.image().broker(broker).map(|it| it.refusals).filter(|&it| it != refusals) else {
+        return;
+    };
+    draft.push(Record::RefusalsReported(broker, refusals));
+    for (did, does, why) in [
+        (before.evicted, refusals.evicted, "after evicting producers"),
+        (before.overdue, refusals.overdue, "for being overdue"),
+    ] {
+        if does && !did {
+            draft.note_trouble(format!("broker {broker} refuses some writes {why}"));
+        } else if did && !does {
+            draft.note(format!("broker {broker} no longer refuses writes {why}"));
         }
     }
 }

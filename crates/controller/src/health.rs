@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use rustc_hash::FxHashMap;
 use shoal_base::{BrokerId, Lag, Sender, Stall, Verdict, Work, mark};
-use shoal_metadata::{Broker, Duty, Fitness, Partition, Replica};
+use shoal_metadata::{Broker, BrokerHealth, Duty, Fitness, Partition, Record, Replica};
 
 use crate::brokers;
 use crate::budget::{self, Reaction};
@@ -44,6 +44,12 @@ pub fn judge(
             }
             Verdict::Lagging(who, lag) if duty_of(draft, who) == Some(Duty::Serving) => {
                 sideline(draft, who.id, lag)
+            }
+            Verdict::Lagging(who, lag)
+                if lag.is_alone()
+                    && matches!(duty_of(draft, who), Some(Duty::Lagging(it)) if !it.is_alone()) =>
+            {
+                note_lags_alone(draft, who.id, lag)
             }
             Verdict::Slow(who, lag) if matches!(duty_of(draft, who), Some(Duty::Lagging(_))) => {
                 let is_controller = who.id == draft.history.me;
@@ -101,6 +107,13 @@ fn sideline(draft: &mut Draft, id: BrokerId, lag: Lag) {
         draft.set_duty(id, Duty::Lagging(lag), lag.to_string());
         draft.note(format!("broker {id} lags: {lag}; writes do without it where they can"));
     }
+}
+
+/// Its peers were slow too when it was found to lag. Only the evidence changes, so none of its waits begins anew.
+fn note_lags_alone(draft: &mut Draft, id: BrokerId, lag: Lag) {
+    let before = draft.image().broker(id).expect("its duty is on record").health.clone();
+    let health = BrokerHealth { duty: Duty::Lagging(lag), cause: lag.to_string(), ..before };
+    draft.push(Record::HealthChanged(id, Box::new(health)));
 }
 
 /// Whether the broker is still held down after an earlier demotion, so that another would take nothing from it.

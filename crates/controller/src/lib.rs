@@ -207,9 +207,7 @@ impl Controller {
                 Request::ReportUnreadable(found) => losses::hear_unreadable(&mut draft, from.id, found),
                 Request::ReportDeletions(report) => deletions.push((from.id, report)),
                 Request::ReportSetAside(files) => losses::hear_set_aside(&mut draft, from.id, files),
-                Request::ReportRefusals { is_refusing } => {
-                    brokers::note_refusals(&mut draft, from.id, is_refusing)
-                }
+                Request::ReportRefusals(refusals) => brokers::note_refusals(&mut draft, from.id, refusals),
                 Request::ReportClock(_)
                 | Request::Register { .. }
                 | Request::Claim(_)

@@ -98,6 +98,8 @@ impl Case {
             self.spell.is_some_and(|(first, last)| last - first >= STAYS_SLOW && now - last < FRESH);
         match duty {
             Duty::Serving => Some(Verdict::Lagging(who, lag)),
+            // A leader goes by the record when it asks whether a drought is its own fault.
+            Duty::Lagging(known) if lag.is_alone() && !known.is_alone() => Some(Verdict::Lagging(who, lag)),
             Duty::Lagging(_) if stays_slow => Some(Verdict::Slow(who, lag)),
             _ => None,
         }

@@ -51,6 +51,29 @@ pub enum ClockState {
     Disputed,
 }
 
+/// The writes that a broker refuses although the rest of the image shows no reason. It is on record for operators, and
+/// decides nothing. Older formats have only the lowest bit.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(from = "u8", into = "u8")]
+pub struct Refusals {
+    /// It has lately refused a batch that may have been the retry of a producer that it had evicted.
+    pub evicted: bool,
+    /// It leads a partition that has long acknowledged no write, because all are overdue.
+    pub overdue: bool,
+}
+
+impl From<u8> for Refusals {
+    fn from(bits: u8) -> Self {
+        Self { evicted: bits & 1 != 0, overdue: bits & 2 != 0 }
+    }
+}
+
+impl From<Refusals> for u8 {
+    fn from(refusals: Refusals) -> Self {
+        u8::from(refusals.evicted) | u8::from(refusals.overdue) << 1
+    }
+}
+
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Broker {
     pub registration: Registration,
@@ -66,8 +89,7 @@ pub struct Broker {
     pub clock: ClockState,
     /// It has lately failed to add or remove a floating address.
     pub hook_fails: bool,
-    /// It has lately refused a batch that may have been the retry of a producer that it had evicted.
-    pub refuses_evicted: bool,
+    pub refusals: Refusals,
     /// The other brokers have no room for its replicas. This outlasts restarts.
     pub is_irreplaceable: bool,
 }

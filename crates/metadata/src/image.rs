@@ -16,7 +16,7 @@ use crate::packed::Packed;
 use crate::partitions::PAGE;
 use crate::{
     Access, Broker, BrokerHealth, Budget, ClockState, DeletedNames, Delta, Event, FloatingIp, Lineage,
-    LogDisk, Losses, Partition, Quotas, Record, Settings, Standing, Topic,
+    LogDisk, Losses, Partition, Quotas, Record, Refusals, Settings, Standing, Topic,
 };
 
 const DELETED_TOPICS_KEPT: usize = 1000;
@@ -239,7 +239,7 @@ impl Image {
                     unreadable: self.broker(id).map(|before| before.unreadable.clone()).unwrap_or_default(),
                     clock: ClockState::Right,
                     hook_fails: false,
-                    refuses_evicted: false,
+                    refusals: Refusals::default(),
                     is_irreplaceable: self.broker(id).is_some_and(|before| before.is_irreplaceable),
                 };
                 self.brokers.insert(id, Arc::new(broker));
@@ -260,7 +260,7 @@ impl Image {
             }
             Record::ClockCompared(id, clock) => self.edit_broker(id, |broker| broker.clock = clock),
             Record::HookReported(id, fails) => self.edit_broker(id, |broker| broker.hook_fails = fails),
-            Record::RefusalsReported(id, refuses) => self.edit_broker(id, |it| it.refuses_evicted = refuses),
+            Record::RefusalsReported(id, refusals) => self.edit_broker(id, |it| it.refusals = refusals),
             Record::RoomForecast(id, lacks) => self.edit_broker(id, |it| it.is_irreplaceable = lacks),
             Record::FloatingIpChanged(ip, Some(address)) => _ = self.floating_ips.insert(ip, *address),
             Record::FloatingIpChanged(ip, None) => _ = self.floating_ips.remove(&ip),

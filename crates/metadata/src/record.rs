@@ -12,7 +12,7 @@ use uuid::Uuid;
 
 use crate::{
     Acl, BrokerHealth, Budget, ClockState, Event, FloatingIp, Floor, Lineage, NameHold, Partition,
-    QuotaEntity, Rates, Registration, SetAside, Settings, TopicConfig, Unreadable,
+    QuotaEntity, Rates, Refusals, Registration, SetAside, Settings, TopicConfig, Unreadable,
 };
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -59,7 +59,7 @@ pub enum Record {
     BudgetChanged(Budget),
     QuotasChanged(Box<QuotaEntity>, Rates),
     /// Whether the broker refuses batches because it has evicted producers.
-    RefusalsReported(BrokerId, bool),
+    RefusalsReported(BrokerId, Refusals),
     /// Whether the other brokers have no room for this one's replicas.
     RoomForecast(BrokerId, bool),
     /// The broker, which is down, no longer owns a floating address.

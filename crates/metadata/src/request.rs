@@ -15,7 +15,7 @@ use smallvec::SmallVec;
 
 use crate::{
     Acl, AclFilter, Claim, ClockState, DeletionReport, Floor, Image, Inheritance, QuotaEntity, QuotaKey,
-    Registration, SetAside, Skip, Standing, Unreadable,
+    Refusals, Registration, SetAside, Skip, Standing, Unreadable,
 };
 
 /// All but `Register`, `Claim`, the echoes and `ReleaseIps` count only from the sender's current incarnation.
@@ -49,10 +49,7 @@ pub enum Request {
     ReportHook {
         is_failing: bool,
     },
-    /// Whether the sender has lately refused a batch because it had evicted producers.
-    ReportRefusals {
-        is_refusing: bool,
-    },
+    ReportRefusals(Refusals),
     /// The sender leads these in these epochs, and needs new ones in order to cut records that were never committed.
     RenewEpochs(Vec<(PartitionId, LeaderEpoch)>),
     ReportUnreadable(Unreadable),

@@ -11,8 +11,8 @@ use shoal_auth::{Credential, Hash};
 use shoal_base::{BrokerId, Incarnation, Lag, LeaderEpoch, PartitionId, TopicId, crc32c, decode, encode};
 use shoal_metadata::{
     Acl, BrokerHealth, Budget, ClockState, Delta, Duty, Endpoint, EntityName, Event, FloatingIp, Floor,
-    Image, Lineage, NameHold, Operation, Partition, QuotaEntity, Record, Registration, ResourceKind, Rule,
-    SetAside, Settings, Skip, TopicConfig, Unreadable,
+    Image, Lineage, NameHold, Operation, Partition, QuotaEntity, Record, Refusals, Registration,
+    ResourceKind, Rule, SetAside, Settings, Skip, TopicConfig, Unreadable,
 };
 use uuid::Uuid;
 
@@ -92,7 +92,7 @@ fn one_of_each_kind() -> Vec<Record> {
             QuotaEntity { user: EntityName::Named("ann".into()), client_id: EntityName::Default }.into(),
             [NonZero::new(20), None],
         ),
-        Record::RefusalsReported(broker, true),
+        Record::RefusalsReported(broker, Refusals { evicted: true, overdue: false }),
         Record::RoomForecast(broker, true),
         Record::AddressRetired(BrokerId(5)),
         Record::UnreadableChanged(

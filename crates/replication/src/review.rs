@@ -1,7 +1,7 @@
 //! The one timer of replication. While anything is outstanding it fires every few tens of milliseconds,
 //! looks at just those partitions, and gathers what they need from the controller into a few requests.
 
-use shoal_base::{LeaderEpoch, PartitionId};
+use shoal_base::{LeaderEpoch, Now, PartitionId};
 use shoal_metadata::{Floor, InSyncProposal, LogReport, Request, Skip};
 use shoal_storage::Log;
 
@@ -48,6 +48,12 @@ pub fn report_of(partition: PartitionId, epoch: LeaderEpoch, log: &Log) -> LogRe
 }
 
 impl Replicas {
+    /// Whether some partition that we lead has long acknowledged no write, because all are overdue.
+    pub fn has_long_drought(&self, now: Now) -> bool {
+        let mut watched = self.cx.watched.iter().filter_map(|id| self.roles.get(id));
+        watched.any(|role| matches!(role, Role::Leader(leader) if leader.has_long_drought(now.at)))
+    }
+
     pub(crate) fn needs_review(&self) -> bool {
         let cx = &self.cx;
         !cx.watched.is_empty()

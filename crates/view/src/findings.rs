@@ -21,6 +21,8 @@ pub fn verdict(from: Viewpoint<'_>, partitions: Counts, brokers: &[BrokerStatus]
     } else if refusing > 0 {
         let are = if refusing > partitions.unvouched { "are" } else { "may be" };
         (Health::Failing, format!("Writes {are} refused on {}.", share(refusing, partitions)))
+    } else if let overdue @ [_, ..] = &with_overdue_writes(from.image)[..] {
+        (Health::Failing, format!("Writes are refused on some partitions of {}.", words::brokers(overdue)))
     } else if undemoted_stall(from).is_some() {
         (Health::Degraded, format!("Broker {} does not keep up, and its clients may be waiting.", from.me))
     } else if from.image.losses().open() > 0 {
@@ -44,6 +46,10 @@ pub fn verdict(from: Viewpoint<'_>, partitions: Counts, brokers: &[BrokerStatus]
 fn undemoted_stall(from: Viewpoint<'_>) -> Option<Stall> {
     let is_demoted = matches!(from.image.duty(from.me), Some(Duty::Demoted(_)));
     from.stall.filter(|stall| stall.is_serious() && !is_demoted)
+}
+
+fn with_overdue_writes(image: &Image) -> Vec<BrokerId> {
+    image.brokers().filter(|broker| broker.is_live() && broker.refusals.overdue).map(Broker::id).collect()
 }
 
 /// A broker that is down may have mended its damage for all we know, and is reported as down.
@@ -173,6 +179,13 @@ pub fn list(from: Viewpoint<'_>, partitions: Counts, brokers: &[BrokerStatus]) -
             "They wait while it catches up. A damaged copy takes writes, and is mended from any copy that is up.",
         );
     }
+    let overdue = with_overdue_writes(from.image);
+    if !overdue.is_empty() && partitions.read_only == 0 {
+        found(
+            format!("every write is overdue on some partitions that are led by {}", words::brokers(&overdue)),
+            "Look at the disks and the network of the leaders and their followers. If one broker is to blame, stop it.",
+        );
+    }
     if let Some(name) = topic_with_too_high_a_minimum(from.image) {
         found(
             format!("topic {name} has fewer copies than its min.insync.replicas"),
@@ -293,7 +306,7 @@ pub fn list(from: Viewpoint<'_>, partitions: Counts, brokers: &[BrokerStatus]) -
             "Open the peer port for UDP. Meanwhile the brokers watch each other by TCP, where a lost packet delays more.",
         );
     }
-    let refuses = |id| from.image.broker(BrokerId(id)).is_some_and(|it| it.refuses_evicted && it.is_live());
+    let refuses = |id| from.image.broker(BrokerId(id)).is_some_and(|it| it.refusals.evicted && it.is_live());
     if let Some(who) = subject(brokers, |broker| refuses(broker.id)) {
         found(
             format!("{who} refusing some writes after evicting producers"),

@@ -53,6 +53,8 @@ pub struct Load {
     pub evicted_producers: u64,
     /// Batches that were refused because they may have been an evicted producer's retries.
     pub refused_after_eviction: u64,
+    /// It leads a partition that has long acknowledged no write, because all are overdue.
+    pub has_long_drought: bool,
     pub modes: Modes,
     pub shedding: Shedding,
     pub busiest: Option<Busiest>,

@@ -1,22 +1,23 @@
-//! Puts on record that this broker refuses batches after evicting producers, so that any broker can tell an operator.
+//! Puts on record that this broker refuses writes after evicting producers, or for being overdue, so that any broker can tell an operator.
 
 use std::time::Duration;
 
 use shoal_base::{Moment, Now};
-use shoal_metadata::Request;
+use shoal_metadata::{Refusals, Request};
 
 use super::ControlPlane;
 
-/// For how long a refusal is shown. This also bounds how often the record can change.
+/// For how long a refusal after an eviction is shown. This also bounds how often that can change the record.
 const SHOWN_FOR: Duration = Duration::from_secs(300);
 /// A report can be lost with its controller, and is then made again.
 const BETWEEN_REPORTS: Duration = Duration::from_secs(3);
 
 #[derive(Default)]
-pub struct Refusals {
+pub struct RefusalReports {
     count: u64,
     shown_until: Moment,
-    next_report: Moment,
+    last: Refusals,
+    repeat_at: Moment,
 }
 
 impl ControlPlane {
@@ -25,11 +26,14 @@ impl ControlPlane {
             self.refusals.count = self.vitals.load.refused_after_eviction;
             self.refusals.shown_until = now.at + SHOWN_FOR;
         }
-        let is_refusing = now.at < self.refusals.shown_until;
-        let is_news = self.image().broker(self.me.id).is_some_and(|me| me.refuses_evicted != is_refusing);
-        if self.serving && is_news && self.refusals.next_report <= now.at {
-            self.refusals.next_report = now.at + BETWEEN_REPORTS;
-            self.ask(now, Request::ReportRefusals { is_refusing });
+        let refusals = Refusals {
+            evicted: now.at < self.refusals.shown_until,
+            overdue: self.vitals.load.has_long_drought,
+        };
+        let is_news = self.image().broker(self.me.id).is_some_and(|me| me.refusals != refusals);
+        if self.serving && is_news && (self.refusals.last != refusals || self.refusals.repeat_at <= now.at) {
+            (self.refusals.last, self.refusals.repeat_at) = (refusals, now.at + BETWEEN_REPORTS);
+            self.ask(now, Request::ReportRefusals(refusals));
         }
     }
 }

@@ -61,10 +61,13 @@ impl Drought {
     }
 
     pub fn calls_for_another_leader(&self, now: Moment, has_bad_links: impl FnOnce() -> bool) -> bool {
+        let is_own_disks = self.0.as_ref().is_some_and(|it| it.was_own_disk_late && !it.was_a_follower_late);
+        self.is_long(now) && (is_own_disks || has_bad_links())
+    }
+
+    pub fn is_long(&self, now: Moment) -> bool {
         self.0.as_ref().is_some_and(|it| {
-            let is_ours = it.was_own_disk_late && !it.was_a_follower_late || has_bad_links();
-            is_ours
-                && it.is_still_late
+            it.is_still_late
                 && now - it.first_overdue >= LONGEST
                 && it.last_overdue - it.first_overdue >= LEAST_SPREAD
         })

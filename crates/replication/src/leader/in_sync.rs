@@ -3,7 +3,7 @@
 
 use std::time::Duration;
 
-use shoal_base::{Lag, mark};
+use shoal_base::{Lag, Moment, mark};
 use shoal_metadata::{Duty, InSyncProposal, Standing, Task};
 use smallvec::SmallVec;
 
@@ -76,6 +76,10 @@ impl Leader {
             cx.parked.push(self.id);
         }
         self.watched
+    }
+
+    pub fn has_long_drought(&self, now: Moment) -> bool {
+        self.drought.is_long(now)
     }
 
     fn pause_between_asks(&self, lags: &[Duration]) -> Duration {

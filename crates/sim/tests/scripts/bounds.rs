@@ -31,7 +31,7 @@ fn the_retry_of_an_evicted_producer_is_refused_and_that_of_a_steady_one_recognis
         assert_eq!(steady.try_write_at(A).await, Ok(21));
         assert_eq!(brief.try_write_at(A).await, Err(Trouble::Refused(ResponseError::UnknownServerError)));
 
-        let is_on_record = || sim.image().broker(A).unwrap().refuses_evicted;
+        let is_on_record = || sim.image().broker(A).unwrap().refusals.evicted;
         sim.expect(FAILOVER, "the refusal is on record", is_on_record).await;
         sim.expect(secs(310), "it is forgotten", || !is_on_record()).await;
     });

@@ -7,6 +7,7 @@ use std::time::Duration;
 use shoal_base::BrokerId;
 use shoal_sim::{BadLink, Cut, JobKind, Setup, Sim, TopicPartition, ms, script, secs};
 use shoal_storage::Limits;
+use shoal_view::Health;
 
 use crate::cast::*;
 use crate::slow_brokers::Load;
@@ -48,17 +49,42 @@ fn slow_leader_is_replaced(network: impl AsyncFn(&Sim, BrokerId) + Copy + 'stati
 }
 
 /// As TCP does when it loses many packets.
+async fn deliver_in_bursts(sim: &Sim, leader: BrokerId) {
+    let others = sim.all_but(&[leader]);
+    loop {
+        sim.filter(&[leader], &others, Cut::Tcp);
+        sim.filter(&others, &[leader], Cut::Tcp);
+        sim.sleep(secs(3)).await;
+        sim.mend(&[leader], &others);
+        sim.sleep(ms(300)).await;
+    }
+}
+
 #[test]
 fn a_slow_leader_whose_links_deliver_only_every_three_seconds_is_replaced() {
-    slow_leader_is_replaced(async |sim, leader| {
-        let others = sim.all_but(&[leader]);
-        loop {
-            sim.filter(&[leader], &others, Cut::Tcp);
-            sim.filter(&others, &[leader], Cut::Tcp);
-            sim.sleep(secs(3)).await;
-            sim.mend(&[leader], &others);
-            sim.sleep(ms(300)).await;
-        }
+    slow_leader_is_replaced(deliver_in_bursts);
+}
+
+/// Nothing is then held against it alone, until they recover.
+#[test]
+fn so_is_one_that_was_found_to_lag_while_its_peers_were_slow_too() {
+    script(Setup { storage: Limits::default(), ..Setup::of(3) }, async |sim| {
+        let [first, second, leader] = voters::<3>(sim).await;
+        let (partition, _) = written(sim, "t", &[leader, first, second]).await;
+        let load = Load::placed(sim).await;
+        let delay_peers =
+            |delay| [first, second].map(|it| sim.set_uplink(it, BadLink { delay, ..BadLink::default() }));
+        delay_peers(ms(140));
+        sim.sleep(secs(3)).await;
+        sim.set_uplink(leader, BadLink { bytes_per_second: Some(2500), ..BadLink::default() });
+        let lag = || sim.image().broker(leader).unwrap().health.duty.lag();
+        sim.expect(FAILOVER, "it lags beside slow peers", || lag().is_some_and(|it| !it.is_alone())).await;
+        delay_peers(Duration::ZERO);
+        sim.delay_jobs(leader, JobKind::Journal, ms(400));
+        let drought = longest_drought(sim, &partition, FOR_GOOD).await;
+        println!("FIGURES {drought:.1?}");
+        assert!(drought <= FAILOVER, "no write was acknowledged for {drought:?}");
+        load.stop(sim);
     });
 }
 
@@ -92,6 +118,21 @@ fn but_no_leader_moves_when_every_disk_crawls() {
         sim.brokers().into_iter().for_each(|broker| sim.delay_jobs(broker, JobKind::Journal, ms(2500)));
         assert!(longest_drought(sim, &partition, FOR_GOOD).await > FAILOVER);
         assert_eq!(sim.state_of(&partition).unwrap().epoch.0, 0);
+    });
+}
+
+#[test]
+fn any_broker_says_failing_for_as_long_as_a_leader_that_stays_takes_no_write() {
+    apart(async |sim| {
+        let (partition, _) = written(sim, "t", &[A, B]).await;
+        sim.configure_cluster(&[("slow.broker.detection.enable", false.to_string())]).await;
+        sim.set_uplink(A, BadLink { delay: ms(1600), ..BadLink::default() });
+        assert!(longest_drought(sim, &partition, FOR_GOOD).await > FAILOVER);
+        let status = sim.status_at(C).await.unwrap();
+        assert_eq!((status.health, status.partitions.read_only), (Health::Failing, 0), "{}", status.headline);
+        sim.set_uplink(A, BadLink::default());
+        longest_drought(sim, &partition, secs(5)).await;
+        assert_ne!(sim.status_at(C).await.unwrap().health, Health::Failing);
     });
 }
 

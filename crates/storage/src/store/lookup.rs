@@ -101,6 +101,7 @@ impl Store {
         }
         flaw.into_iter().for_each(|flaw| self.note_damage(file, flaw));
         sound.iter().for_each(|offsets| self.note_sound(now, file, offsets));
+        sound.iter().for_each(|offsets| self.scrub.note_sound(file.partition, offsets));
         self.notices.push_back(Notice::Loaded(file.partition));
     }
 }

@@ -2,6 +2,7 @@
 //! It is a reader like any other, which keeps nothing of what it reads. It sets no timer: a pass begins at
 //! the first poll after it is due.
 
+use std::ops::Range;
 use std::time::Duration;
 
 use shoal_base::{Moment, Now, Offset, PartitionId};
@@ -17,7 +18,19 @@ pub(super) struct Scrub {
     due: Option<Moment>,
     /// What is left of this pass. The last is being read.
     logs: Vec<PartitionId>,
-    from: Offset,
+    /// What is left of that one. Its end is fixed when its turn comes, since a log may grow faster than it is read.
+    rest: Option<Range<Offset>>,
+}
+
+impl Scrub {
+    /// Other readers may push a load out of memory before the next step, so it counts as soon as it is done.
+    pub fn note_sound(&mut self, id: PartitionId, offsets: &Range<Offset>) {
+        if self.logs.last() == Some(&id)
+            && let Some(rest) = self.rest.as_mut().filter(|rest| offsets.contains(&rest.start))
+        {
+            rest.start = offsets.end.min(rest.end);
+        }
+    }
 }
 
 impl Store {
@@ -39,13 +52,13 @@ impl Store {
             self.scrub.logs.rotate_left(turn);
         }
         while let Some(&id) = self.scrub.logs.last() {
-            let mut rest = self.scrub.from..Offset::MAX;
+            let whole = || self.logs.get(&id).map_or(0..0, |log| log.start()..log.end());
+            let mut rest = self.scrub.rest.take().unwrap_or_else(whole);
             if !self.read_through(id, &mut rest) {
-                (self.scrub.from, self.scrub.due) = (rest.start, Some(now.at + STEP));
+                (self.scrub.rest, self.scrub.due) = (Some(rest), Some(now.at + STEP));
                 return;
             }
             self.scrub.logs.pop();
-            self.scrub.from = 0;
         }
         self.plan_scrub(now.at);
     }

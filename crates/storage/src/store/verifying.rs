@@ -55,6 +55,7 @@ impl Store {
     pub(super) fn read_through(&mut self, id: PartitionId, rest: &mut Range<Offset>) -> bool {
         while let Some(log) = self.logs.get(&id) {
             let before = rest.end.min(log.tail.from());
+            rest.start = rest.start.max(log.start());
             rest.start = match self.read(id, rest.start, before, usize::MAX) {
                 Lookup::Loading => return false,
                 Lookup::Found(batches) => match batches.last() {

@@ -1,13 +1,15 @@
 //! Damage to synced bytes is found or harmless, and never served.
 
+use std::time::Duration;
+
 use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
-use shoal_base::LeaderEpoch;
+use shoal_base::{LeaderEpoch, NewBatch, PartitionId};
 use shoal_disk::Disk;
 use shoal_storage::{Notice, Ticket};
 
 use crate::faults::{for_seeds, scripted};
-use crate::rig::{P, Rig, keep_all};
+use crate::rig::{P, Rig, keep_all, partition};
 use crate::twin::observe;
 
 fn filled() -> (Rig, Vec<shoal_base::Batch>) {
@@ -89,6 +91,43 @@ fn damage_that_nobody_reads_is_found_by_the_scrub() {
     assert!(std::iter::from_fn(|| rig.next_notice()).any(|notice| notice == Notice::Damaged(P)));
     rig.store.discard_damage(P);
     assert_eq!(rig.read_all(P), batches[..3 * size as usize / (4 + batches[0].len()) - 1]);
+}
+
+/// Beside [`P`], which has damage that nobody reads, are logs that grow faster than the scrub reads.
+fn scrub_finds_damage_beside(busy: &[PartitionId], are_read: bool) -> bool {
+    let (rig, _) = filled();
+    let mut rig = rig.after_power_cut(0);
+    rig.store.open(P, keep_all());
+    let (name, size) = rig.segment_files().remove(2);
+    rig.disk.flip_bit(&name, size * 8 - 1);
+    busy.iter().for_each(|&id| rig.lead(id, keep_all()));
+    for step in 0..600 {
+        for &id in busy.iter().filter(|_| !are_read || step < 20) {
+            for _ in 0..10 {
+                let offset = rig.store.log(id).unwrap().end();
+                let batch = NewBatch::wrap(&[7; 100], 1, rig.now.unix_ms, None).place(offset, LeaderEpoch(0));
+                rig.store.append(rig.now, id, batch);
+            }
+            rig.settle();
+        }
+        busy.iter().filter(|_| are_read).for_each(|&id| _ = rig.read_all(id));
+        rig.tick(Duration::from_millis(250));
+        rig.settle();
+        if rig.log().is_damaged() {
+            return true;
+        }
+    }
+    false
+}
+
+#[test]
+fn the_scrub_gets_past_a_log_that_grows_faster_than_it_reads() {
+    assert!(scrub_finds_damage_beside(&[partition(1), partition(2)], false));
+}
+
+#[test]
+fn and_goes_on_while_other_readers_push_its_loads_out() {
+    assert!(scrub_finds_damage_beside(&[partition(1), partition(2)], true));
 }
 
 #[test]

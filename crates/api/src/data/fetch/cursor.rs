@@ -60,6 +60,8 @@ pub(super) struct Part {
     pub batches: Vec<Batch>,
     /// Of the batches that have records.
     pub bytes: usize,
+    /// Of those that have none, sent or not.
+    passed_bytes: usize,
     pub expecting: Option<Expecting>,
 }
 
@@ -72,7 +74,15 @@ pub(super) enum Expecting {
 
 impl Part {
     pub fn new(cursor: usize) -> Self {
-        Self { cursor, error: None, bounds: Bounds::UNKNOWN, batches: Vec::new(), bytes: 0, expecting: None }
+        Self {
+            cursor,
+            error: None,
+            bounds: Bounds::UNKNOWN,
+            batches: Vec::new(),
+            bytes: 0,
+            passed_bytes: 0,
+            expecting: None,
+        }
     }
 
     /// Whether it has no records, only because they are still on their way from the disk.
@@ -86,6 +96,7 @@ impl Part {
 
     /// Some clients stumble over a batch without records, so none is sent that a later one makes needless.
     fn extend(&mut self, mut batches: Vec<Batch>) {
+        self.passed_bytes += batches.iter().filter(|it| is_emptied(it)).map(|it| it.len()).sum::<usize>();
         self.batches.pop_if(|last| is_emptied(last));
         let last = batches.pop();
         batches.retain(|batch| !is_emptied(batch));
@@ -312,6 +323,10 @@ impl Cursor {
                 return Ok(Progress::Crowded);
             }
             let room = left.min(self.max_bytes.saturating_sub(part.bytes));
+            // Passing over batches is work too, and the client's limits bound it.
+            if part.passed_bytes > room {
+                return Ok(Progress::Crowded);
+            }
             let read = replicas.read(id, from, room).map_err(code_of)?;
             part.expecting = read.is_none().then_some(Expecting::ColdRead);
             let Some(batches) = read.filter(|batches| !batches.is_empty()) else {
