@@ -112,8 +112,9 @@ impl Inbox {
             | Request::Echo(_)
             | Request::EchoForAdmin(_)
             | Request::ReportClock(_)
+            | Request::RenewDate { .. }
             | Request::ReportFrames(_)
-            | Request::ReportUnreadable(_)
+            | Request::ReportUnreadable { .. }
             | Request::ReportSetAside(_) => 0,
         };
         self.deadline.get_or_insert(now + ROUTINE_WAIT);

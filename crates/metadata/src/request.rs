@@ -7,6 +7,7 @@
 use std::collections::BTreeMap;
 use std::net::IpAddr;
 use std::num::NonZero;
+use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use shoal_auth::{Credential, Hash};
@@ -52,7 +53,11 @@ pub enum Request {
     ReportRefusals(Refusals),
     /// The sender leads these in these epochs, and needs new ones in order to cut records that were never committed.
     RenewEpochs(Vec<(PartitionId, LeaderEpoch)>),
-    ReportUnreadable(Unreadable),
+    ReportUnreadable {
+        found: Unreadable,
+        /// By the sender's monotonic clock. It shows which of two reports has overtaken the other.
+        as_of: Duration,
+    },
     ReportDeletions(DeletionReport),
     /// Like `Echo`, but an operator waits for it, and the answer says when it was [issued](crate::Issued).
     EchoForAdmin(u64),
@@ -74,6 +79,11 @@ pub enum Request {
     ReportInheritance(Vec<(PartitionId, LeaderEpoch, Inheritance)>),
     /// The sender leads these in these epochs, and no copy can read these records.
     GiveUp(Vec<(PartitionId, LeaderEpoch, Skip)>),
+    /// It is this date, or later. `replaces` keeps a request that was delayed from setting the record back.
+    RenewDate {
+        unix_ms: i64,
+        replaces: Option<i64>,
+    },
 }
 
 impl Request {
@@ -90,6 +100,7 @@ impl Request {
         match self {
             Self::ChangeInSync(proposals) => proposals.iter().all(|proposal| proposal.is_routine(image)),
             Self::ReportClock(_)
+            | Self::RenewDate { .. }
             | Self::ReportRefusals { .. }
             | Self::ReportFrames(_)
             | Self::ReportDropped(_) => true,
@@ -140,9 +151,13 @@ pub struct LogReport {
     /// The high watermark, as far as the log knows it.
     pub committed: Offset,
     pub end: Offset,
+    /// This run has made the report for [`Self::HALF_WAIT`], counting only time in which a controller answered it.
+    pub has_waited_half: bool,
 }
 
 impl LogReport {
+    /// Half of the time for which an election waits for the reports that it can do without.
+    pub const HALF_WAIT: Duration = Duration::from_millis(2500);
     /// The `end` of a damaged log that has seen another hold all it had committed, and wants to lose to it.
     pub const YIELDS: Offset = -1;
 
@@ -204,7 +219,8 @@ pub enum Admin {
         cancel: bool,
     },
     /// The operator's override: lead with what is left, though acknowledged writes may be missing.
-    ElectUnvouched(PartitionId),
+    /// The brokers are those with copies that were up when the operator was told the risk, and must still be.
+    ElectUnvouched(PartitionId, Vec<BrokerId>),
     /// Answers as the request would, and changes nothing.
     Rehearse(Box<Admin>),
     /// `None` removes it.
