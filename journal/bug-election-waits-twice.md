@@ -1,8 +1,6 @@
 # election-waits-twice
 
-**Status:** open, tried. **Kind:** E.
-
-**What is left:** If a leader is demoted, both of its followers have restarted, and the controller changes during their election, the partition can wait some seconds more than 15 for a leader. Nothing is lost, and the wait ends by itself. `stalls::a_new_controller_does_not_wait_all_over_for_the_report_of_a_demoted_leader` is expected to fail.
+**Status:** fixed. **Kind:** E.
 
 **Found by:** the simulator's fresh seeds.
 
@@ -15,4 +13,14 @@ nothing of the wait, began it again.
 controller changed would then wait 1 s where nobody had waited before. `stalls::but_it_waits_in_full_if_a_replica_has_only_just_restarted` shows that.
 
 The second also demanded that no replica's broker had changed its state for 5 s, and both scripts passed. But those 5 s may have had no controller, so a demoted member that needs over a second to reach the new one would not be heard, and two
-old disks would outvote it. That is a rare loss of records in exchange for a rare wait, so we took it out. An exact fix would put on record for how long a controller has listened, which changes the metadata's format.
+old disks would outvote it. That is a rare loss of records in exchange for a rare wait, so we took it out.
+
+**The fix.** The replicas remember for how long a controller has listened, since they outlast it. Each asks for an echo with every report, and counts the 300 ms until the next report only if that echo came
+(`replication/src/hearing.rs`). So time without a controller does not count, and a restart begins the count anew. Once the count has reached 2.5 s, the report says so. A controller waits 2.5 s in place of 5 s only if the
+first report that it had from every reporting replica said so. Controllers have then listened for 5 s in all, and the last of them for 2.5 s on end.
+
+**The tests.** `stalls::a_new_controller_does_not_wait_all_over_for_the_report_of_a_demoted_leader` was expected to fail, and now passes unchanged. `but_it_waits_in_full_if_a_replica_has_only_just_restarted` and
+`and_time_without_a_controller_does_not_count_as_waiting` hold the fix to the objections above. Seed 98009818 of `d6bdc8e` passes with it.
+
+**The cost.** A report has one more field, and a broker with a leaderless partition asks for about nine echoes. The 5 s may now be in two pieces, so a member that needs over 2.5 s to find the new controller goes unheard, where it
+had 5 s. Each further change of controller within one election can still add 2.5 s.

@@ -2,16 +2,16 @@
 
 **Status:** partly fixed. **Kind:** E.
 
-**What is left:** Two of the last 65,000 fresh seeds failed, and more in earlier sweeps. Those that are not mended show a partition without a working leader for over 15 s, a late or declined take-over, or an alarm that closes late. None of them lost a record. Of the first four, [an election that waits twice](bug-election-waits-twice.md) is not fixed. `stalls::a_new_controller_does_not_wait_all_over_for_the_report_of_a_demoted_leader` is expected to fail.
+**What is left:** Fresh seeds of the simulator still fail now and then, and none of those below lost a record. Two that are not mended look like faults of the checks. In a third, which cannot be replayed, a take-over was declined because another survivor knew of a later term than the operator had given. No test is marked for these three.
 
 **Found by:** the simulator's fresh seeds.
 
-Four seeds of 100,000 failed at `806633e`, and again at `eaaf552`. Each had a cause of its own. The two that are fixed have scripts that were seen to fail without the fix.
+Four seeds of 100,000 failed at `806633e`, and again at `eaaf552`. Each had a cause of its own. The three faults of the system have scripts that were seen to fail without the fix.
 
 | Seed | What failed | The cause |
 |---|---|---|
 | 78067319 | No working leader for 15 s | [A link that hung one way passed its trial](bug-half-hung-link-passes-its-trial.md). |
-| 78094306 | No leader for 15 s | [A new controller waited all over for a report](bug-election-waits-twice.md). It is not fixed. |
+| 78094306 | No leader for 15 s | [A new controller waited all over for a report](bug-election-waits-twice.md). |
 | 78039099 | An address led to the wrong broker | [A broker was admitted after its address was retired](bug-retired-address-admitted.md). |
 | 78053579 | No registration within 5 s of a take-over | The check, as follows. |
 
@@ -19,10 +19,30 @@ The voter that took over had been fenced just before the others were lost, and o
 may be adding it at that moment. The fence took 6.3 s, because new voters were seated meanwhile and had to see the silence for themselves, and the broker registered 6 ms later.
 No promise gives 5 s for that. The check now allows up to 10 s for the fence, only where the metadata shows that a voter which the run cut off had that address, and counts the 5 s from there.
 
-Later sweeps found these, which are not mended, and have no tests of their own. We only read their traces.
+## Later sweeps
 
-| Seed | Commit | What failed |
-|---|---|---|
-| 97002915 | `7c0a39f4` | A demoted leader whose metadata was late got its partition back when the winner of an election found damage, and kept it for 15 s. |
-| 97015435 | `7c0a39f4` | An alarm for unreadable records was still open 2 s after the disk had recovered, since its segments were read again a few at a time. |
-| 98021578 | `0b536c85` | After a take-over, the survivor did not register within 5 s. It waited for another broker to give up its floating address. |
+Each fix here has a test that was seen to fail without it.
+
+**Damage brought back a demoted leader** (97002915 at `d6bdc8e`). A leader that heard no metadata had made way for its two restarted followers. The winner found damage, and gave up its standing because another trusted replica
+was live. That was the demoted one, which then led for 15 s. There were two causes. A damaged leader took a broker that is demoted for a stall for one that can take over, and no longer does. And the controller did not count the
+deposed leader among the replicas that could hold an election, so the rule that a demoted broker makes way did not apply. The script is `damage::damage_in_the_winner_of_an_election_does_not_bring_back_a_demoted_leader`.
+If only the demoted broker has the damaged records, the partition still cannot vouch for a follower that lacks them until that broker is well.
+
+**A voter that had taken over waited for the heir of its address** (98021578 at `d6bdc8e`). After a take-over every survivor needs a snapshot, and all ask the one voter, which limits its answers. The seed had lowered that limit
+to 2 KB a second. The heir's turn came last, so for 5 s it did not learn that it was to give the address up. A broker now always answers the pulls of a former holder of its own address. The script is
+`floating::a_voter_that_takes_over_answers_the_heir_of_its_address_before_the_other_survivors`. The other survivors still wait their turn.
+
+**An alarm for records that could be read again** (97015435 at `d6bdc8e`). **This seed still fails.** We had taken it for an alarm that closes late, but only an operator closes an alarm. The run made the reads of a single
+copy fail five times in 20 s, and made them crawl or hang in between. So the broker could not read some records for 17 s, and rightly said so. The run keeps each such fault under 4 s in order to raise no alarm, but does not
+keep them apart. We have not changed the check. The trace showed two faults of the system, which are mended:
+
+- Once a disk was well, a log's damaged segments were read again one for each half second. A read that succeeds is now followed at once by that of the log's next damage
+  (`damage::once_one_segment_can_be_read_again_the_others_are_tried_without_a_pause`).
+- An old report of unreadable records overtook a newer one, and raised seven alarms for records that could be read. Reports now bear their sender's clock, and a controller ignores one that is older than the last that it
+  heard (`failover::a_report_of_unreadable_records_that_was_overtaken_raises_no_alarm`). A controller that has only just been elected can still believe one.
+
+**An excuse ended a moment before the election** (110000703 at `d6bdc8e`, not mended). Both followers of a new partition restarted before they had reached its first epoch, so their reports were blank, and the election rightly
+waited for the third replica. That one returned after 18 s and led for 14 ms, which stamped their logs, but fell between two looks of the check. The check then found two witnesses, and counted from the start of the wait.
+We have not changed it.
+
+**A take-over was declined** (95002924, in a working tree that is gone). The seed passes at `d6bdc8e`, so we could not trace it. The refusal is by design, and names the term with which to try again.

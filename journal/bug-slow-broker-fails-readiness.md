@@ -2,7 +2,7 @@
 
 **Status:** partly fixed. **Kind:** E.
 
-**What is left:** In one run `/readyz` failed for tens of seconds on the two brokers beside a slow one, and the causes that we found explain only a second of that. Nothing is lost. Do not restart a broker for failing `/readyz`. No test is marked for this, since we could not make it happen again.
+**What is left:** If the connections of a broker with half a second of delay are made anew, `/readyz` fails on it, and for a second or two on the brokers beside it. In one run it failed on those for tens of seconds, which we could not make happen again. Nothing is lost. Do not restart a broker for failing `/readyz`. `slow_brokers::nor_while_those_of_a_much_slower_one_are` is expected to fail.
 
 **Found by:** the audit.
 
@@ -17,5 +17,8 @@
 
 **The tests.** `slow_brokers::a_slow_broker_stays_ready_while_it_rejoins` and `no_broker_leaves_an_isr_while_the_links_of_a_slow_one_are_made_anew`. We saw each fail without the fix.
 Twenty-four further seeds with random pauses and disk speeds, and six that gave the slow broker every leadership, never made another broker unready.
+
+With 400 ms of delay, slow disks and one reset of its connections, the slow broker was unready for 14 s and another for 1.6 s. One that ran for 20 ms in every 920 was unready for 3 s with no reset.
+[Rounds of catching up that a load outran](bug-never-catches-up.md) may be what made it last in the audit, but no run shows that.
 
 **The cost.** A write may wait 1 s, where it waited 250 ms, for a follower whose link has ended and whom the witnesses do not fence sooner.

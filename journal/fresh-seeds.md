@@ -181,5 +181,6 @@ last commit was not met. About one seed in 10,000 failed, each for a new reason,
 | `eaaf552` | 91000000..91037500 | Four. 91003366 is [a timestamp that stood still](bug-timestamps-stand-still.md), and 91036501 [a false alarm](bug-false-loss-alarms.md). 91021478 and 91032761 are [explained above](#the-rest-of-100000). |
 | Four working trees after `eaaf552`, with other changes merged in between | About 20,000 in all, from 92000000, 93000000, 94000000 and 95000000 | Five: 92003643, 93001456, 94001417, 95001393 and 95002924, [listed above](#the-rest-of-100000). No sweep of 100,000 has passed. |
 | `d8360cb` | 96000000..96027500 | 96003083, [an old disk that forgot its promise](bug-old-disk-forgets-its-promise.md), which is mended |
-| `7c0a39f4` | 97000000..97022500 | Six. Four were [a hung disk that counted as no stall](bug-metadata-goes-back.md#witnesses), which is mended. 97002915 and 97015435 are [not mended](bug-rare-seeds-stall.md). |
-| `0b536c85` | 98000000..98065000 | Two, neither mended: 98009818 is [an election that waits twice](bug-election-waits-twice.md), and 98021578 [a late registration](bug-rare-seeds-stall.md). |
+| `7c0a39f4` | 97000000..97022500 | Six. Four were [a hung disk that counted as no stall](bug-metadata-goes-back.md#witnesses), which is mended. 97002915 has [since been mended, and 97015435 has not](bug-rare-seeds-stall.md#later-sweeps). |
+| `0b536c85` | 98000000..98065000 | Two, both mended since: 98009818 is [an election that waits twice](bug-election-waits-twice.md), and 98021578 [a late registration](bug-rare-seeds-stall.md). |
+| `d6bdc8e` | From 110000000, stopped before 2,000 seeds | 110000703, [a fault of the check](bug-rare-seeds-stall.md#later-sweeps) |

@@ -709,8 +709,10 @@ The author listed these. No independent check has given a verdict yet.
 | `losses::the_last_copy_is_set_aside…` no longer follows an election that the controller held by itself. | `blank_disks::a_record_that_two_old_disks_have_outvoted_is_set_aside` does, and now also demands the file's range, and that it outlasts a restart with no second alarm. | It is a script. On real processes, whether such disks are noticed depends on the machine's speed. |
 | `deletion::an_old_delete_records_holds_for_a_restored_disk…` no longer tries a disk that nobody notices. | `cleanup::an_old_deletion_holds_for_a_restored_disk_that_nobody_notices…`, with no operator | The same |
 | `heal` sets right the clocks that are behind together (`check-heals-clocks`). | `open_bugs::clocks_behind_together` is expected to fail for what that hides. | The seeds still do not show it. |
+| The stranded copy took half of the disasters that demand that what survives is served. | It is a kind of disaster of its own, in seeds that had none, and about as frequent as it was. The other disasters are as they were before it. | Nobody else has checked this yet. |
+| `deletion::a_group_that_was_deleted…` no longer failed with `follower-skips-a-tombstone`. | Its ten days outlast `offsets.retention.minutes`, so the commit that came back expired at once. It now raises that setting, and no demand or limit has changed. | The same |
 
-The two excuses of `has_successor` stay as they were. One change is **weaker in what it covers,** says an independent check, by reading: some disasters now [force a leader on purpose](steady-tests.md#marks-and-scripts-when-the-dice-change). The checks are the same, but of the disasters with blank logs on four or more brokers, 40% demand that what survives is served, where 80% did.
+The two excuses of `has_successor` stay as they were. One change is **weaker in what it covers,** says an independent check, by reading: some disasters now [force a leader on purpose](steady-tests.md#marks-and-scripts-when-the-dice-change). The checks are the same, but of the disasters with blank logs on four or more brokers, 40% demanded that what survives is served, where 80% did. That has been given back, as the table says.
 
 ## Changes that an independent check found unlisted
 
