@@ -86,7 +86,7 @@ A DeleteRecords now names a leader epoch, and covers no record of a later one, n
 | Bug | Caught by |
 |---|---|
 | `date-is-the-brokers-own` | Seed 57, three scripts, and a test on real processes |
-| `follower-skips-a-tombstone` | Seed 725, a script, and two tests on real processes, one of them of the groups' topic |
+| `follower-skips-a-tombstone` | Seed 725, a test on real processes, and two scripts, one of them of the groups' topic |
 | `backfill-has-no-grace` | Seed 5, and a test of the store |
 | `uptime-counts-a-jump`, `age-goes-by-a-guessed-date` | Two scripts each |
 | `leader-deletes-first`, `election-forgets-a-deletion`, `purge-overtakes-a-rebuild` | One script each, and none of 2,000 seeds |

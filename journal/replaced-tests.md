@@ -710,7 +710,7 @@ The author listed these. No independent check has given a verdict yet.
 | `deletion::an_old_delete_records_holds_for_a_restored_disk…` no longer tries a disk that nobody notices. | `cleanup::an_old_deletion_holds_for_a_restored_disk_that_nobody_notices…`, with no operator | The same |
 | `heal` sets right the clocks that are behind together (`check-heals-clocks`). | `open_bugs::clocks_behind_together` is expected to fail for what that hides. | The seeds still do not show it. |
 | The stranded copy took half of the disasters that demand that what survives is served. | It is a kind of disaster of its own, in seeds that had none, and about as frequent as it was. The other disasters are as they were before it. | Nobody else has checked this yet. |
-| `deletion::a_group_that_was_deleted…` no longer failed with `follower-skips-a-tombstone`. | Its ten days outlast `offsets.retention.minutes`, so the commit that came back expired at once. It now raises that setting, and no demand or limit has changed. | The same |
+| `deletion::a_group_that_was_deleted…` no longer failed with `follower-skips-a-tombstone`. | A new leader purges nothing for ten minutes of uptime, which setting the clocks does not pass, and the groups' topic cannot be configured. `old_age::a_group_stays_deleted_whose_tombstone_was_purged…` tells the story in the simulator, demands that the tombstone is purged, and fails with that bug. | It is a script. The test on real processes is unchanged, and still purges nothing. |
 
 The two excuses of `has_successor` stay as they were. One change is **weaker in what it covers,** says an independent check, by reading: some disasters now [force a leader on purpose](steady-tests.md#marks-and-scripts-when-the-dice-change). The checks are the same, but of the disasters with blank logs on four or more brokers, 40% demanded that what survives is served, where 80% did. That has been given back, as the table says.
 

@@ -101,8 +101,6 @@ fn delete_records_and_forget(forget_and_start: fn(&mut Cluster, Broker)) {
 fn a_group_that_was_deleted_while_its_coordinator_was_away_stays_deleted() {
     without_load(3, |cluster| {
         OwnTopic::create(cluster, "t", 3, &[]).write(cluster, &[("key", Some("value"))]);
-        // A commit that came back would otherwise have expired, and take its group with it unseen.
-        cluster.run(0, "settings set offsets.retention.minutes=100000");
         // Brokers doubt a leap unless it is confirmed. The story begins ten days ago.
         let go_to = |cluster: &Cluster, day: i64| {
             let date_ms = true_time_ms() + (day - 10) * 86_400_000;
@@ -125,7 +123,7 @@ fn a_group_that_was_deleted_while_its_coordinator_was_away_stays_deleted() {
         cluster.stop(absent);
         let witness = cluster.running()[0];
         wait_for("it is deleted", || cluster.block_on(cluster.client_of(witness).delete_group("g")).ok());
-        // The segment is closed and compacted after a week, and the tombstone goes a day later.
+        // The segment is closed and compacted after a week. The tombstone stays, since its leader is new.
         [8, 10].into_iter().for_each(|day| go_to(cluster, day));
 
         cluster.start(&[absent]);

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use shoal_sim::{Bookmark, Drive, NewTopic, Setup, Sim, ms, script, secs};
+use shoal_sim::{Bookmark, Drive, NewTopic, Setup, Sim, TopicPartition, ms, script, secs};
 
 use crate::cast::*;
 
@@ -94,4 +94,38 @@ fn retries_are_recognised_while_a_producers_sequence_wraps() {
             assert_eq!(producer.write().await, 7);
         });
     }
+}
+
+/// A new leader purges nothing for its first ten minutes, which no test on real processes waits for.
+#[test]
+fn a_group_stays_deleted_whose_tombstone_was_purged_while_its_coordinator_was_away() {
+    script(Setup::of(3), async |sim| {
+        // A commit that came back would otherwise have expired, and take its group with it unseen.
+        sim.configure_cluster(&[("offsets.retention.minutes", "100000".into())]).await;
+        let (partition, _) = written(sim, "t", &sim.brokers()).await;
+        let bookmark = Bookmark { group: "g".into(), partition };
+        let home = TopicPartition { topic: "__consumer_offsets".into(), index: 3 };
+        let connect = async || sim.connect(sim.coordinator(&bookmark).await);
+        while sim.commit(&mut connect().await, &bookmark).await.is_err() {
+            sim.sleep(ms(100)).await;
+        }
+        sim.settle().await;
+        let absent = sim.leader_of(&home).unwrap();
+        assert_eq!(sim.coordinator(&bookmark).await, absent);
+        sim.terminate(absent);
+        sim.sleep(FAILOVER).await;
+        sim.delete_group(&mut connect().await, &bookmark).await.unwrap();
+        // The segment is closed and compacted after a week, and the tombstone goes a day later.
+        for days in [8, 2] {
+            sim.sleep(secs(10)).await;
+            sim.skip(days * DAY);
+        }
+        let is_purged = || sim.log_of(sim.leader_of(&home).unwrap(), &home).unwrap().purged > 0;
+        sim.expect(FAILOVER, "the tombstone is purged", is_purged).await;
+
+        sim.start(absent);
+        sim.expect(secs(90), "it leads again", || sim.leader_of(&home) == Some(absent)).await;
+        sim.sleep(secs(1)).await;
+        assert_eq!(sim.committed(&mut sim.connect(absent), &bookmark).await, Ok(None));
+    });
 }
