@@ -60,7 +60,6 @@ def retention_starves_compaction(cluster):
     readable = until(70, lambda: error_at(offset)[1] == 0)
     verdict = f"for {time.time() - began:.0f} s, fetches get error {error_at(offset)[1]}; status: {cluster.cli('status').stdout.splitlines()[0]}"
     done.set()
-    print(verdict, "; delayed writes:", cluster.writes_delayed(preferred))
     if not readable:
         began = time.time()
         return f"{verdict}; once writes stop, readable: {bool(until(60, lambda: error_at(offset)[1] == 0))} after {time.time() - began:.0f} s"
