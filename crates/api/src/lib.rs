@@ -142,7 +142,7 @@ impl Api {
         self.logins.forget(connection);
         self.fetches.forget(connection);
         self.lookups.forget(connection);
-        self.gate.leave(connection);
+        self.gate.forget(connection);
     }
 
     /// The client has hung up on a request that does not pipeline. Only writes that want no answer may follow.
@@ -161,7 +161,7 @@ impl Api {
         request: Request,
         replicas: &mut Replicas,
     ) {
-        let echo = request.awaits_echo().then(|| self.gate.leave(connection)).flatten();
+        let echo = request.awaits_echo().then(|| self.gate.leave(now.at, connection)).flatten();
         let Some(to) = self.connections.admit(connection, &request, echo) else { return };
         if request.memory() > LARGEST_WITHOUT_RIGHTS && to.rights.are_none(replicas.image()) {
             return self
@@ -277,7 +277,7 @@ impl Api {
             if let Output::Close(connection) = output {
                 self.logins.forget(connection);
                 self.fetches.forget(connection);
-                self.gate.leave(connection);
+                self.gate.forget(connection);
             }
             outputs.push(output);
         }

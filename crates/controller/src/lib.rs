@@ -100,7 +100,7 @@ impl Controller {
             repair: Repair::new(now.at),
             floating: Floating::default(),
             size_limit: SizeLimit::default(),
-            warrants: Warrants::default(),
+            warrants: Warrants::new(now.at),
             refill_at: None,
             wanted_voters: Vec::new(),
             voters_note: None,

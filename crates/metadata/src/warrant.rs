@@ -1,6 +1,7 @@
 //! What an admin request brings to the controller, so that it is neither obeyed too late nor for one who has lost the right.
 
 use std::net::IpAddr;
+use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use shoal_base::Moment;
@@ -12,6 +13,9 @@ use crate::{Admin, Image, Operation, ResourceKind};
 pub struct Issued {
     pub term: u64,
     pub at: Moment,
+    /// How long the request had then waited at its broker, if that was long enough for a client to give up. A broker that
+    /// is cut off from the controller may not have heard of that either.
+    pub held_for: Duration,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -15,6 +15,9 @@ use crate::{ConnectionId, Output};
 /// Long enough for an election.
 const PATIENCE: Duration = Duration::from_secs(8);
 const SHORT_PATIENCE: Duration = Duration::from_secs(2);
+/// A shorter wait is not told to the controller. Much of it may lie after the echo, and then a client's last change could
+/// pass for a later one.
+const LONG_WAIT: Duration = Duration::from_secs(1);
 const ASK_AGAIN: Duration = Duration::from_millis(200);
 /// The scheduler looks again after a quarter of the wait so far, within these bounds.
 const SHORTEST_DELAY: Duration = Duration::from_millis(1);
@@ -78,9 +81,14 @@ impl Gate {
     }
 
     /// Ends the connection's wait, and gives its echo if that has come.
-    pub fn leave(&mut self, connection: ConnectionId) -> Option<Issued> {
-        let (number, _) = self.waiting.remove(&connection)?;
-        self.echo_for(number)
+    pub fn leave(&mut self, now: Moment, connection: ConnectionId) -> Option<Issued> {
+        let (number, since) = self.waiting.remove(&connection)?;
+        let held_for = Some(now - since).filter(|&wait| wait >= LONG_WAIT).unwrap_or_default();
+        self.echo_for(number).map(|issued| Issued { held_for, ..issued })
+    }
+
+    pub fn forget(&mut self, connection: ConnectionId) {
+        self.waiting.remove(&connection);
     }
 
     pub fn handle_echo(&mut self, number: u64, index: u64, issued: Issued, own_index: u64) {

@@ -2,9 +2,10 @@
 //!
 //! A request can be held up anywhere on its way here, while its client gives up, asks elsewhere and changes its mind. So
 //! a warrant runs out, and until then it is a fencing token: a request is not obeyed after one that was issued later
-//! and that it would undo. Whatever a client sends after it has given up is issued later.
+//! and that it would undo. Whatever a client sends after it has given up is issued later, unless the first request was held
+//! at its broker for want of an echo. Names are then looked up late too, so such a request may undo anything at all.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::mem;
 use std::time::Duration;
 
@@ -33,18 +34,26 @@ enum Subject {
     Revoked(Option<String>),
 }
 
-#[derive(Default)]
 pub struct Warrants {
     /// The latest warrant that was obeyed for each subject, in this period of [`LIFE`] and in the one before.
     obeyed: [BTreeMap<Subject, Moment>; 2],
+    /// When each warrant was issued that was obeyed in those periods.
+    issued: [BTreeSet<Moment>; 2],
     period_began: Moment,
+    /// What was obeyed before this is not known.
+    term_began: Moment,
 }
 
 impl Warrants {
+    pub fn new(now: Moment) -> Self {
+        Self { obeyed: Default::default(), issued: Default::default(), period_began: now, term_began: now }
+    }
+
     /// `image` is the committed one, so that a request which takes its own caller's right away is still obeyed whole.
     pub fn check(&mut self, now: Moment, image: &Image, warrant: &Warrant, admin: &Admin) -> Answer {
         if now - self.period_began > LIFE {
             (self.obeyed, self.period_began) = ([BTreeMap::new(), mem::take(&mut self.obeyed[0])], now);
+            self.issued = [BTreeSet::new(), mem::take(&mut self.issued[0])];
         }
         let issued = warrant.issued.at;
         if now - issued >= LIFE {
@@ -61,20 +70,31 @@ impl Warrants {
             None => {}
         }
         let (decides, undoes) = subjects(image, admin);
-        let is_later =
-            |subject| self.obeyed.iter().any(|period| period.get(subject).is_some_and(|&at| at > issued));
-        if undoes.iter().any(is_later) {
+        let came_while_held = |at: Moment| at < issued && issued - at < warrant.issued.held_for;
+        let is_later = |subject| {
+            let mut latest = self.obeyed.iter().filter_map(|period| period.get(subject));
+            latest.any(|&at| at > issued || came_while_held(at))
+        };
+        let mut others = self.issued.iter().filter_map(|period| period.range(..issued).next_back());
+        let may_be_overtaken = came_while_held(self.term_began) || others.any(|&at| came_while_held(at));
+        if undoes.iter().any(is_later) || may_be_overtaken && !is_harmless_when_late(admin) {
             return refuse(
                 RefusalKind::NoController,
-                "A later request has overtaken this one, which did nothing; try again.",
+                "A later request may have overtaken this one, which did nothing; try again.",
             );
         }
+        self.issued[0].insert(issued);
         for subject in decides {
             let latest = self.obeyed[0].entry(subject).or_insert(issued);
             *latest = issued.max(*latest);
         }
         Ok(())
     }
+}
+
+/// These take nothing away, so they may wait through an election, or beside other requests.
+fn is_harmless_when_late(admin: &Admin) -> bool {
+    matches!(admin, Admin::CreateTopic { .. } | Admin::ElectPreferred(_) | Admin::Rehearse(_))
 }
 
 /// What it decides about, and which decisions it would undo.

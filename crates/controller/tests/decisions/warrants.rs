@@ -12,7 +12,11 @@ use crate::world::{P, World};
 
 fn ask(world: &mut World, at: Moment, user: Option<&str>, admin: Admin) -> Result<(), RefusalKind> {
     let caller = user.map(|user| Caller { principal: format!("User:{user}"), host: [10, 0, 0, 1].into() });
-    world.controller.handle_warranted(0, admin, Warrant { issued: Issued { term: 1, at }, caller });
+    world.controller.handle_warranted(
+        0,
+        admin,
+        Warrant { issued: Issued { term: 1, at, ..Issued::default() }, caller },
+    );
     world.commit().remove(0)
 }
 
@@ -38,6 +42,25 @@ fn revocation() -> Admin {
         operation,
         allow,
     })
+}
+
+/// It has looked up its topic's name only now, so the name may be that of another topic than its client meant.
+#[test]
+fn a_request_that_was_held_at_its_broker_is_obeyed_only_if_no_other_can_have_been_meanwhile() {
+    for (held_for, other_before, is_obeyed) in [(3, 2, false), (3, 4, true), (0, 1, true), (6, 7, false)] {
+        let mut world = World::with_one_partition(4);
+        world.replace_controller();
+        let began = world.now.at;
+        if other_before <= 5 {
+            world.now.at = began + Duration::from_secs(5 - other_before);
+            let at = world.now.at;
+            ask(&mut world, at, None, retention("1")).unwrap();
+        }
+        world.now.at = began + Duration::from_secs(5);
+        let issued = Issued { term: 1, at: world.now.at, held_for: Duration::from_secs(held_for) };
+        world.controller.handle_warranted(0, Admin::DeleteTopic(P.topic), Warrant { issued, caller: None });
+        assert_eq!(world.commit().remove(0).is_ok(), is_obeyed, "{held_for} {other_before}");
+    }
 }
 
 #[test]
@@ -114,7 +137,7 @@ fn a_list_is_edited_as_it_is_when_the_request_is_decided() {
 fn one_users_backlog_neither_delays_nor_crowds_out_the_request_of_another() {
     let mut world = World::with_one_partition(4);
     world.admin(Admin::CreateAcl(right(Operation::Create))).unwrap();
-    let issued = Issued { term: 1, at: world.now.at };
+    let issued = Issued { term: 1, at: world.now.at, ..Issued::default() };
     let ann = Caller { principal: "User:ann".into(), host: [10, 0, 0, 1].into() };
     let partitions = NewPartitions::Placed { count: Some(30_000), copies: Some(3) };
     let costly = Admin::CreateTopic { name: "large".into(), partitions, config: [].into() };
@@ -131,7 +154,7 @@ fn one_users_backlog_neither_delays_nor_crowds_out_the_request_of_another() {
 fn a_costly_request_of_one_user_does_not_come_between_any_two_cheap_ones_of_another() {
     let mut world = World::with_one_partition(4);
     world.admin(Admin::CreateAcl(right(Operation::Create))).unwrap();
-    let issued = Issued { term: 1, at: world.now.at };
+    let issued = Issued { term: 1, at: world.now.at, ..Issued::default() };
     let ann = Caller { principal: "User:ann".into(), host: [10, 0, 0, 1].into() };
     let partitions = NewPartitions::Placed { count: Some(60_000), copies: Some(3) };
     let costly = Admin::CreateTopic { name: "large".into(), partitions, config: [].into() };

@@ -433,7 +433,9 @@ impl ControlPlane {
             office.controller.expect_verdict(now);
         }
         let could_propose = self.quorum.can_propose();
-        let echoes = office.echoes.take_due(&self.quorum, Issued { term: office.term, at: now.at });
+        let echoes = office
+            .echoes
+            .take_due(&self.quorum, Issued { term: office.term, at: now.at, ..Issued::default() });
         let replies = office.poll(self.clock.correct(now), &mut self.quorum);
         self.stirred |= could_propose && !self.quorum.can_propose();
         for (via, echo) in echoes {

@@ -106,6 +106,22 @@ fn a_request_that_is_held_up_on_its_way_to_the_controller_does_not_undo_a_later_
     });
 }
 
+/// To its broker, a client whose close is lost looks like one that still waits.
+#[test]
+fn nor_does_one_that_is_held_at_a_broker_which_is_cut_off() {
+    apart(async |sim| {
+        sim.create_partition_with("t", &[B, C], &[("retention.ms", "-1")]).await;
+        sim.sleep(secs(3)).await;
+        let others = sim.all_but(&[A]);
+        sim.cut(&[A], &others);
+        sim.spawn(async |sim| _ = set_retention(&sim, A, "1000").await);
+        sim.sleep(ms(1100)).await;
+        set_retention(sim, B, "-1").await.unwrap();
+        sim.mend(&[A], &others);
+        sim.expect_throughout(FOR_GOOD, "the retention stays", || retention(sim) == "-1").await;
+    });
+}
+
 #[test]
 fn a_broker_that_has_not_heard_of_a_topic_does_not_say_that_there_is_none() {
     apart(async |sim| {
