@@ -100,7 +100,7 @@ impl Controller {
             repair: Repair::new(now.at),
             floating: Floating::default(),
             size_limit: SizeLimit::default(),
-            warrants: Warrants::default(),
+            warrants: Warrants::new(now.at),
             refill_at: None,
             wanted_voters: Vec::new(),
             voters_note: None,
@@ -213,9 +213,7 @@ impl Controller {
                 }
                 Request::ReportDeletions(report) => deletions.push((from.id, report)),
                 Request::ReportSetAside(files) => losses::hear_set_aside(&mut draft, from.id, files),
-                Request::ReportRefusals { is_refusing } => {
-                    brokers::note_refusals(&mut draft, from.id, is_refusing)
-                }
+                Request::ReportRefusals(refusals) => brokers::note_refusals(&mut draft, from.id, refusals),
                 Request::ReportClock(_)
                 | Request::Register { .. }
                 | Request::Claim(_)

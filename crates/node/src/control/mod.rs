@@ -86,7 +86,7 @@ pub struct ControlPlane {
     tickles: Tickles,
     vitals: Vitals,
     hang_ups: HangUps,
-    refusals: refusals::Refusals,
+    refusals: refusals::RefusalReports,
     errands: Errands,
     detour: Detour,
     clock: Clock,
@@ -122,7 +122,7 @@ impl ControlPlane {
             addresses: Addresses::new(&registration, config.leases_addresses),
             tickles: Tickles::new(me, config.client_port),
             life: Life::new(registration),
-            refusals: refusals::Refusals::default(),
+            refusals: refusals::RefusalReports::default(),
             vitals: Vitals::default(),
             hang_ups: HangUps::default(),
             errands: Errands::default(),
@@ -433,7 +433,9 @@ impl ControlPlane {
             office.controller.expect_verdict(now);
         }
         let could_propose = self.quorum.can_propose();
-        let echoes = office.echoes.take_due(&self.quorum, Issued { term: office.term, at: now.at });
+        let echoes = office
+            .echoes
+            .take_due(&self.quorum, Issued { term: office.term, at: now.at, ..Issued::default() });
         let replies = office.poll(self.clock.correct(now), &mut self.quorum);
         self.stirred |= could_propose && !self.quorum.can_propose();
         for (via, echo) in echoes {
