@@ -88,9 +88,14 @@ impl Log {
         any
     }
 
-    /// Where the damage began that the last run knew of. A checkpoint records no more, since a start reads there again.
+    /// Where the first damage began that the last run knew of. A checkpoint records no ends, since a start reads there again.
     pub(crate) fn take_suspicion(&mut self) -> Option<(FileId, Offset)> {
-        let from = self.state.first_damage.take()?.max(self.start());
+        let from = self.state.first_damage.take()?;
+        self.place_of(from)
+    }
+
+    pub(crate) fn place_of(&self, offset: Offset) -> Option<(FileId, Offset)> {
+        let from = offset.max(self.start());
         Some((self.segments().iter().find(|segment| segment.end > from)?.file, from))
     }
 }

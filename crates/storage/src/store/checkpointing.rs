@@ -3,7 +3,7 @@
 use std::mem;
 use std::time::Duration;
 
-use shoal_base::{Moment, mark};
+use shoal_base::{Moment, earliest, mark};
 
 use super::Store;
 use crate::background::Garbage;
@@ -13,6 +13,8 @@ use crate::limits::Limits;
 use crate::segment::Segment;
 
 const LONGEST_REST: Duration = Duration::from_millis(50);
+/// A start reads at each of these places before it goes on, and a failing disk may take long over each.
+const MOST_FURTHER_DAMAGE: usize = 256;
 
 #[derive(Default)]
 pub(super) struct Checkpoints {
@@ -46,8 +48,8 @@ impl Store {
         self.checkpoints.due.get_or_insert(now + self.limits.checkpoint_delay);
     }
 
-    pub(super) fn hasten_checkpoint(&mut self, now: Moment) {
-        self.checkpoints.due = Some(now);
+    pub(super) fn hasten_checkpoint(&mut self, by: Moment) {
+        self.checkpoints.due = earliest([self.checkpoints.due, Some(by)]);
     }
 
     /// Gives the next round its part of a checkpoint, if one is due or running.
@@ -148,6 +150,10 @@ impl Store {
             producer_budget: self.producers.limit,
             uptime_ms: self.timekeeper.uptime_ms(),
             logs: self.logs.iter().filter_map(|(&id, log)| Some((id, log.save()?))).collect(),
+            further_damage: (self.logs.iter())
+                .flat_map(|(&id, log)| log.damage().skip(1).map(move |it| (id, it.start)))
+                .take(MOST_FURTHER_DAMAGE)
+                .collect(),
         });
         if self.should_shrink_journal() {
             let (name, size) = self.journal.shrink_other_file();

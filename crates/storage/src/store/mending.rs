@@ -20,6 +20,8 @@ use crate::trouble::Trouble;
 /// Between two reads of what is damaged. It doubles while nothing changes, since a failing disk may take long to say so.
 const SHORTEST_PAUSE: Duration = Duration::from_millis(500);
 const LONGEST_PAUSE: Duration = Duration::from_secs(8);
+/// Only a checkpoint tells the next run of damage. One follows each find by this much, along with all that is found meanwhile.
+const SAVE_AFTER: Duration = Duration::from_secs(1);
 /// Each takes the room of a segment.
 const MOST_MENDS: usize = 4;
 /// A mend that has had no patch for so long gives its place to another.
@@ -39,6 +41,8 @@ pub(super) struct Mending {
     /// Zero after any change, which the next poll answers with the shortest pause.
     pause: Duration,
     tests: usize,
+    /// Damage has been found since the last poll.
+    has_news: bool,
 }
 
 struct Mend {
@@ -179,6 +183,7 @@ impl Store {
             tracing::error!("{} is damaged or missing from offset {start} until {end}{why}", file.log_name());
             self.notices.extend((!was_damaged).then_some(Notice::Damaged(file.partition)));
             (self.mending.test_at, self.mending.pause) = (Some(Moment::START), Duration::ZERO);
+            self.mending.has_news = true;
         }
     }
 
@@ -203,6 +208,9 @@ impl Store {
     }
 
     pub(super) fn test_damage_again(&mut self, now: Moment) {
+        if std::mem::take(&mut self.mending.has_news) {
+            self.hasten_checkpoint(now + SAVE_AFTER);
+        }
         let mending = &mut self.mending;
         if mending.test_at.take_if(|at| *at <= now).is_none() {
             return;

@@ -76,7 +76,7 @@ impl Store {
     fn try_to_recover(disk: &dyn Disk, limits: Limits) -> io::Result<Self> {
         let (checkpoint, first_copy) = Checkpoint::recover(disk)?;
         let has_checkpoint = checkpoint.is_some();
-        let Checkpoint { number, replay_from, next_file, producer_budget, uptime_ms, logs } =
+        let Checkpoint { number, replay_from, next_file, producer_budget, uptime_ms, logs, further_damage } =
             checkpoint.unwrap_or(Checkpoint::NONE);
         let shared_from = replay_from.shared_file();
         let room = Room::of(disk)?;
@@ -169,7 +169,8 @@ impl Store {
             store.sweep.touched = true;
         }
 
-        let suspected: Vec<_> = store.logs.values_mut().filter_map(|log| log.take_suspicion()).collect();
+        let mut suspected: Vec<_> = store.logs.values_mut().filter_map(|log| log.take_suspicion()).collect();
+        suspected.extend(further_damage.iter().filter_map(|(id, from)| store.logs.get(id)?.place_of(*from)));
         for (file, from) in suspected.into_iter().chain(short.into_iter().map(|file| (file, Offset::MAX))) {
             store.inspect(disk, file, from)?;
         }

@@ -93,6 +93,19 @@ fn damage_that_nobody_reads_is_found_by_the_scrub() {
     assert_eq!(rig.read_all(P), batches[..3 * size as usize / (4 + batches[0].len()) - 1]);
 }
 
+#[test]
+fn a_restart_still_knows_all_the_damage_that_reads_have_found() {
+    let (mut rig, _) = filled();
+    for (name, size) in rig.segment_files().into_iter().take(3) {
+        rig.disk.flip_bit(&name, size * 4);
+    }
+    (0..60).for_each(|from| _ = rig.ask(|store| store.read(P, from, 60, 1)));
+    let known = Vec::from_iter(rig.log().damage());
+    assert_eq!(known.len(), 3);
+    rig.wait(2);
+    assert_eq!(Vec::from_iter(rig.after_power_cut(0).log().damage()), known);
+}
+
 /// Beside [`P`], which has damage that nobody reads, are logs that grow faster than the scrub reads.
 fn scrub_finds_damage_beside(busy: &[PartitionId], are_read: bool) -> bool {
     let (rig, _) = filled();
