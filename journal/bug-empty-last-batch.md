@@ -12,10 +12,12 @@
 KafkaJS does not move on without a record. kafka-go goes back to offset 1.
 
 **The fix.** A batch without records no longer counts towards a fetch's minimum, and is left out if a later one follows (`api/src/data/fetch/cursor.rs`). So the fetch reads on, or waits for as long as it may.
+It passes over no more bytes than the client has asked for, so KafkaJS could still stop at a run of some 17,000 such batches.
 
 **The tests.** `fetch::an_emptied_batch_is_passed_over_when_records_follow` and `fetch::an_emptied_batch_at_the_end_does_not_cut_a_long_poll_short` were seen to fail without the fix. The case has this bug's name.
 
 **The cost.** A consumer that fetches just that last batch reaches the end later, by its own `fetch.max.wait.ms`.
 
 **Attempts that failed.** Kafka never compacts a log's last record. To do likewise takes one line, which holds the purge below the high watermark. But the last tombstone of a quiet partition then stays for good, and five tests of the store that demand that it goes failed.
+At first a fetch passed over any number of such batches. Three scripts of `deletion.rs`, which read one batch at a time, then got records that they had not asked for.
 Not to send the batch at all would keep every other client from reaching the end.

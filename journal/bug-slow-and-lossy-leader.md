@@ -2,7 +2,7 @@
 
 **Status:** partly fixed. **Kind:** E.
 
-**What is left:** A leader whose network is so slow that every write is overdue is replaced only if its peers have found it to lag. They do not if `slow.broker.detection.enable` is off, or the budget for such reactions is spent. Nor is it replaced for this if its peers were slow too when it was found to lag, or its own syncs are late. `shoal status` does not say Failing meanwhile. Nothing is lost. Stop that broker. `open_bugs::slow_and_lossy_leader` is expected to fail.
+**What is left:** A leader whose network is so slow that every write is overdue is replaced only if its peers have found it to lag. They do not if `slow.broker.detection.enable` is off, or the budget for such reactions is spent. Nor is it replaced for this while its peers are slow too, or its own syncs are late. `shoal status` says Failing meanwhile, and names it. Nothing is lost. Stop that broker. `open_bugs::slow_and_lossy_leader` is expected to fail.
 
 **Found by:** an independent check, in the storm.
 
@@ -18,6 +18,12 @@ That this was the storm's cause is inferred. Ten more such waves on real process
 it is on record as lagging beside prompt peers while its own disk is in time, or its own disk was late while no follower was. The controller does not wait for a lagging broker to repeat that, since its word may get through only now and then.
 
 **The tests.** The first three scripts of `droughts.rs` had no write for 19 to 20 s without the fix, which was all the time that they ran, and have none for 8 to 11 s with it. The fourth demands that no leader moves when every disk crawls.
+
+**Two later fixes.** The record kept the times with which a broker was first found to lag. If its peers were slow then, it never resigned. The record is now renewed, once, when they have become prompt (`membership/src/complaints.rs`).
+`droughts::so_is_one_that_was_found_to_lag_while_its_peers_were_slow_too` had no write for all of its 20 s without that.
+
+And a leader with such a drought now puts that on record, whoever is to blame, so that every broker says Failing (`node/src/control/refusals.rs`). That decides nothing. It costs a decision at each end of a drought, and a bit in a byte that was a boolean.
+`droughts::any_broker_says_failing_for_as_long_as_a_leader_that_stays_takes_no_write` holds it.
 
 **Attempts that failed.** The leader at first had to have known its controller for 4 s, as for other resignations. With links that deliver in bursts it kept losing that word, and with some dice never resigned.
 It was also at first enough to have lagged at some time. When all disks began to crawl together, the leader was then blamed for a moment, and resigned 6 s later.

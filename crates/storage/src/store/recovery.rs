@@ -14,7 +14,7 @@
 //! | Two bad copies | The store starts empty, as another disk; it refuses to start if one could not be read |
 //! | A short, missing or unreadable segment | The offsets that it lacks are marked damaged |
 //! | A short, missing or unreadable shared file | The same, for each log, once something reads there |
-//! | Damage that the last run knew of | Read again, and marked if it is still there |
+//! | Damage that the last run knew of at its last checkpoint | Read again, and marked if it is still there |
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::io;
