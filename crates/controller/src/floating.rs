@@ -44,18 +44,21 @@ impl Floating {
     /// Decides on the requests about addresses. A claim that is complete turns into the request that it stood for.
     pub fn hear(&mut self, draft: &mut Draft, requests: &mut Vec<(Sender, Request)>) {
         requests.retain(|(from, request)| !skips_its_claim(draft.image(), from.id, request));
-        for (from, request) in requests {
+        // A release begins an epoch, in which a claimant must add the address again. So it goes before any claim.
+        for (from, request) in requests.iter() {
             match request {
-                Request::Claim(claim) => {
-                    if let Some(admission) = self.hear_claim(draft, *from, claim) {
-                        *request = admission;
-                    }
-                }
                 Request::ReleaseIps(removed) => {
                     removed.iter().for_each(|&(ip, epoch)| release(draft, from.id, ip, epoch));
                 }
                 Request::ReportHook { is_failing } => record_hook(draft, *from, *is_failing),
                 _ => {}
+            }
+        }
+        for (from, request) in requests {
+            if let Request::Claim(claim) = request
+                && let Some(admission) = self.hear_claim(draft, *from, claim)
+            {
+                *request = admission;
             }
         }
     }

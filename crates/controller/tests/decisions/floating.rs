@@ -155,3 +155,20 @@ fn an_heir_that_is_removed_from_the_cluster_still_owes_the_address_if_it_rejoins
     assert!(world.admit(&run(1, 2, ip(1))));
     assert!(world.image.floating_ip(ip(1)).unwrap().former_run_of(heir).is_some());
 }
+
+/// The heir's `add` may have ended after the owner's, so the owner must add the address once more.
+#[test]
+fn a_claim_does_not_count_in_the_entry_in_which_a_former_holder_gives_the_address_up() {
+    let mut world = World::with_floating_ips(3);
+    world.fence([0]);
+    let (heir, _) = world.image.floating_ip(ip(0)).unwrap().holder.unwrap();
+    let owner = run(0, 2, ip(0));
+    world.claim(&owner, None);
+    let epoch = world.epoch(ip(0)).unwrap();
+    let claim = Claim { registration: owner.clone(), replaces: Some(Incarnation(1)), added_in: Some(epoch) };
+    world.controller.handle_request(world.now, owner.sender(), Request::Claim(claim.into()));
+    world.send(heir.0, Request::ReleaseIps(vec![(ip(0), epoch)]));
+    assert!(!world.image.is_live(BrokerId(0)), "it is admitted on an add that may have been overtaken");
+    world.claim(&owner, world.epoch(ip(0)));
+    assert!(world.image.is_live(BrokerId(0)));
+}
