@@ -274,6 +274,11 @@ impl Consensus {
         if self.leadership.is_some() || now < self.election.loyal_until && !is_our_leader {
             return;
         }
+        // A voter may give up on us while the votes are on their way. If we helped it, it would unseat us as we win.
+        let is_ballot_open = self.raft.state == StateRole::Candidate && now < self.election.quiet_until;
+        if is_ballot_open && !self.election.is_hurried(now) {
+            return;
+        }
         let merit = (self.log().end(), self.is_trusted(), Reverse(self.me.id));
         let are_we_better = self.is_willing(now) && merit > (log_end, trusted, Reverse(from));
         if self.election.is_hurried(now) && term > self.raft.term {
