@@ -29,6 +29,9 @@ started or has a new disk. Clocks that are over an hour beyond that, or over an 
 **The tests** are in `crates/sim/tests/scripts/deletion.rs`. `nor_do_they_if_every_broker_restarts` was the expected failure. `clocks_that_are_behind_together_refuse_no_right_timestamp_and_their_return_deletes_nothing` grew out of another.
 `nor_on_a_rebuilt_copy_until_an_operator_whom_the_status_tells_has_confirmed_them` has a new disk, the status and the setting.
 
+An independent check found that clocks which had leapt back were believed again once they had run up to the date on record, which stood still meanwhile. Their correction then deleted 100 records that were seconds old. The record now goes on
+during a doubt, and a doubt that has begun is measured from the carried date. The case is `leap-back-is-believed-later`, and `a_leap_either_way_is_doubted_until_the_clocks_come_back` now waits for longer than the leap.
+
 **The cost.** No broker can tell a leap from an outage. So after every broker has been down for about an hour, the date stays in doubt until an operator confirms it. Meanwhile deletion is late by the downtime, a backfill stays for the
 whole retention, a rebuilt copy begins its wait anew, and committed offsets age anew with each coordinator. The same follows when clocks that were wrong at the founding are corrected, and if they were ahead, LogAppendTime stays ahead until then.
 Even an idle cluster writes one entry of metadata every ten minutes. There is a new record, a new request and a new field at the end of a snapshot.

@@ -23,6 +23,8 @@ pub struct Leaps {
     /// That date, or else the first that was agreed in this run, and when we learnt of it.
     base: Option<(i64, Moment)>,
     confirmed_ms: Option<i64>,
+    /// The clocks were last found to have leapt back.
+    are_behind: bool,
 }
 
 /// What to make of the date on which the clocks agree.
@@ -49,13 +51,15 @@ impl Leaps {
         let expected_ms = base_ms.saturating_add(passed_ms);
         let latest_ms = expected_ms.saturating_add(passed_ms / GAIN);
 
-        // The way back is measured from the record, so that one monotonic clock that runs fast casts no doubt.
-        let has_leapt = agreed_ms.saturating_sub(latest_ms) > LEAP_MS
-            || self.on_record.is_some_and(|it| it.saturating_sub(agreed_ms) > LEAP_MS);
+        // A leap back is noticed by the record, so that one monotonic clock that runs fast casts no doubt. But clocks
+        // that merely run on towards the record have not come back.
+        let earliest_ms = if self.are_behind { Some(expected_ms) } else { self.on_record };
+        self.are_behind = earliest_ms.is_some_and(|it| it.saturating_sub(agreed_ms) > LEAP_MS);
+        let has_leapt = self.are_behind || agreed_ms.saturating_sub(latest_ms) > LEAP_MS;
         if has_leapt && self.confirmed_ms.is_some_and(|it| it.abs_diff(agreed_ms) <= LEAP_MS as u64) {
             return Belief { expected_ms: None, renewal_ms: Some(agreed_ms) };
         }
-        let sure_ms = agreed_ms.min(if has_leapt { expected_ms } else { latest_ms });
+        let sure_ms = if has_leapt { expected_ms } else { agreed_ms.min(latest_ms) };
         let is_due = match self.on_record {
             None => is_first_to_renew,
             Some(it) => sure_ms.saturating_sub(it) >= RENEW_MS * if is_first_to_renew { 1 } else { 2 },
@@ -99,11 +103,14 @@ mod tests {
 
     #[test]
     fn a_leap_either_way_is_doubted_until_the_clocks_come_back() {
-        for error_ms in [WEEK_MS, -2 * WEEK_MS] {
+        for error_ms in [WEEK_MS, -WEEK_MS, -75 * MINUTE_MS] {
             let mut story = Story::default();
             assert!(story.believes(30, 0));
             assert!(!story.believes(1, error_ms) && !story.believes(WEEK_MS / MINUTE_MS + 1, error_ms));
-            assert!(story.believes(1, 0));
+            // Every broker restarts.
+            story.leaps = Leaps::default();
+            story.leaps.handle_image(Moment::START + ms(story.passed_ms as u64), &story.image);
+            assert!(!story.believes(1, error_ms) && story.believes(1, 0));
         }
     }
 
