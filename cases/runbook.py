@@ -7,7 +7,7 @@ import time
 
 from disks import FILLER, fail_reads, files_with, flip, grow_with_bad_reads, named, push_out_of_memory, read_until
 from promises import copies, status
-from quorums import ONE, cli_at, place, put, return_empty, start, voters
+from quorums import ONE, cli_at, look_through, place, put, return_empty, start, voters
 from rig import FAULT, batch, case, hundred_records, lost, sh, until
 
 
@@ -253,3 +253,15 @@ def force_understates_loss(cluster):
     return_empty(cluster, 2, 3), cluster.healthy()
     is_understated = re.fullmatch(r"any acknowledged write that the disk of broker 1 has forgotten(, even if .*)?", risk)
     return is_understated and (missing := lost(cluster, "t", 200)) and f"it said that it may lose '{risk}', and {missing}"
+
+
+@case
+def force_understates_new_disk(cluster):
+    """No take-over. The only copy that is up is on a disk that was replaced after its broker had left the in-sync set."""
+    cluster.grow(7), until(20, lambda: len(voters(cluster, 1)) == 5), place(cluster, "t", [4, 5, 3]), look_through(cluster, 1)
+    assert put(cluster, "t", batch(b"k", b"v", 100))
+    time.sleep(2), cluster.stop(3), FAULT and cluster.wipe(3), time.sleep(14)  # Nothing is written from here on.
+    cluster.end(4), time.sleep(14), cluster.end(5), time.sleep(4), cluster.start(3), time.sleep(12)
+    risk = re.search("may lose (.*)", cluster.cli("force-leader --yes").stdout)[1]
+    return_empty(cluster, 4, 5), cluster.healthy()
+    return risk.rstrip(".").endswith("since broker 3 fell out of sync") and (missing := lost(cluster, "t", 100)) and f"it said '{risk}', and {missing}"

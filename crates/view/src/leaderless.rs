@@ -52,7 +52,10 @@ fn at_risk(image: &Image, id: PartitionId, partition: &Partition) -> Option<Stri
             false => format!("any acknowledged write that the disk of {up} has forgotten{spare}"),
         })
     } else if !behind.is_empty() {
-        Some(format!("every write acknowledged since {} fell out of sync", words::brokers(&behind)))
+        Some(format!(
+            "every write acknowledged since {} fell out of sync, and all before that too if the copy there is new or on a new disk",
+            words::brokers(&behind)
+        ))
     } else if !blank.is_empty() {
         Some(format!("every acknowledged write, since only the new disk of {} is up", words::brokers(&blank)))
     } else {
