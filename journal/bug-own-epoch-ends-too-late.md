@@ -12,4 +12,7 @@
 
 **The test.** `answers::nor_does_a_leader_end_its_own_epoch_after_a_record_that_its_successor_may_lack` failed without the fix.
 
-**The cost.** While writes are under way, such a question costs a round trip to the followers, as a latest offset does, and fails with a retriable error where that fails.
+**The cost.** While writes are under way, such a question costs a round trip to the followers, or to the controller. It fails where reads do.
+
+**What an independent check found.** The first fix confirmed as for a latest offset, which a leader that is left alone with an unacknowledged write refuses. Java's consumer, which asks before its first fetch, then read nothing
+for the whole outage. The confirmation is now a renewal of the lease for reads. `a_leader_that_is_left_alone_with_a_write_under_way_says_where_its_epoch_ends` and the case `lone-leader-stalls-java-consumer` hold that.

@@ -109,6 +109,11 @@ impl Replicas {
         self.leader(now, id).map_or(Lease::Lost, |(leader, cx)| leader.lease(cx, arrived))
     }
 
+    /// Whether no later epoch had begun when a question arrived. Unlike [`Self::confirm`], it works wherever reads do.
+    pub fn fresh_lease(&mut self, now: Now, id: PartitionId, arrived: Moment) -> Lease {
+        self.leader(now, id).map_or(Lease::Lost, |(leader, cx)| leader.fresh_lease(cx, arrived))
+    }
+
     /// Until then an earlier leader may still serve what we have deleted, and no client is to be told that it is gone.
     pub fn predecessors_serve_until(&self, id: PartitionId) -> Moment {
         match self.roles.get(&id) {

@@ -233,7 +233,9 @@ impl Lookups {
             let answer = match question.wanted {
                 Wanted::Start => question.start(now, replicas, lookup.arrived, &mut lookup.alarm),
                 Wanted::Time(time) => question.at_time(time, replicas, &mut self.searched_bytes),
-                Wanted::EndOfEpoch(asked) => question.end_of_epoch(asked, replicas),
+                Wanted::EndOfEpoch(asked) => {
+                    question.end_of_epoch(asked, now, replicas, lookup.arrived, &mut lookup.alarm)
+                }
             };
             match (answer.transpose(), question.id) {
                 (Some(answer), _) => lookup.answers.push(answer),
@@ -348,7 +350,26 @@ impl Question {
     }
 
     /// To hear that its epoch never was, or ended before what it has read, makes a consumer skip or repeat records.
-    fn end_of_epoch(&self, asked: i32, replicas: &Replicas) -> Result<Option<Found>, ErrorCode> {
+    fn end_of_epoch(
+        &self,
+        asked: i32,
+        now: Now,
+        replicas: &mut Replicas,
+        arrived: Moment,
+        alarm: &mut Moment,
+    ) -> Result<Option<Found>, ErrorCode> {
+        // A successor may commit more of our own epoch than we have.
+        let leading = leading_in(replicas, self.id?, self.epoch)?;
+        if asked == leading.epoch.0 && leading.high_watermark < leading.log.end() {
+            match replicas.fresh_lease(now, self.id?, arrived) {
+                Lease::Held => {}
+                Lease::Renewing { until } => {
+                    *alarm = until;
+                    return Ok(None);
+                }
+                Lease::Lost => return Err(ErrorCode::NotLeaderOrFollower),
+            }
+        }
         let Leading { epoch, epoch_start, high_watermark, log } = leading_in(replicas, self.id?, self.epoch)?;
         let (epoch, offset) = match asked {
             _ if self.unconfirmed.is_some() => return Ok(None),
@@ -408,10 +429,10 @@ impl Question {
 }
 
 /// Whether no successor can have more of that epoch than we do. Until a record of a later one is committed, a replica may
-/// hold more of it, be elected, and serve that. Likewise a successor may commit more of our own epoch than we have.
+/// hold more of it, be elected, and serve that.
 fn knows_end_of(leading: &Leading<'_>, epoch: i32) -> bool {
     epoch < 0
-        || epoch == leading.epoch.0 && leading.high_watermark == leading.log.end()
+        || epoch == leading.epoch.0
         || leading.log.first_batch_after(LeaderEpoch(epoch)) < leading.high_watermark
 }
 

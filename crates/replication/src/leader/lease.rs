@@ -76,6 +76,11 @@ impl Leader {
         }
     }
 
+    /// Is held only once a round that began no earlier than the question has confirmed us.
+    pub fn fresh_lease(&mut self, cx: &mut Context, arrived: Moment) -> Lease {
+        self.lease(cx, arrived + (TERM - Duration::from_micros(1)))
+    }
+
     /// Until then an earlier leader may still serve what we have deleted.
     pub fn predecessors_serve_until(&self) -> Moment {
         if self.epoch == LeaderEpoch(0) { Moment::START } else { self.elected_at + OUTLIVED_AFTER }

@@ -97,6 +97,21 @@ fn nor_does_a_leader_end_its_own_epoch_after_a_record_that_its_successor_may_lac
     });
 }
 
+/// Java's consumer asks this before its first fetch.
+#[test]
+fn a_leader_that_is_left_alone_with_a_write_under_way_says_where_its_epoch_ends() {
+    apart(async |sim| {
+        let (partition, mut producer) = written(sim, "t", &[A, B]).await;
+        sim.pause(B);
+        producer.enqueue(1).await;
+        producer.work_for(ms(50)).await;
+        sim.crash(B);
+        sim.sleep(secs(10)).await;
+        assert_eq!(sim.log_of(A, &partition).unwrap().end, 2);
+        assert_eq!(sim.end_of_epoch(A, &partition, 0).await, Ok(1));
+    });
+}
+
 #[test]
 fn no_client_may_write_to_delete_or_grow_the_topic_of_the_groups() {
     script(Setup::of(3), async |sim| {
