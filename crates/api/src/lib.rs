@@ -134,6 +134,7 @@ impl Api {
     pub fn handle_connected(&mut self, now: Now, connection: ConnectionId, origin: Origin) {
         let rights = self.logins.greet(now, connection, &origin);
         self.connections.open(connection, origin, rights);
+        self.groups.coordinator.handle_connected(connection.0);
     }
 
     pub fn handle_gone(&mut self, connection: ConnectionId) {
@@ -141,7 +142,7 @@ impl Api {
         self.logins.forget(connection);
         self.fetches.forget(connection);
         self.lookups.forget(connection);
-        self.gate.leave(connection);
+        self.gate.forget(connection);
     }
 
     /// The client has hung up on a request that does not pipeline. Only writes that want no answer may follow.
@@ -160,7 +161,7 @@ impl Api {
         request: Request,
         replicas: &mut Replicas,
     ) {
-        let echo = request.awaits_echo().then(|| self.gate.leave(connection)).flatten();
+        let echo = request.awaits_echo().then(|| self.gate.leave(now.at, connection)).flatten();
         let Some(to) = self.connections.admit(connection, &request, echo) else { return };
         if request.memory() > LARGEST_WITHOUT_RIGHTS && to.rights.are_none(replicas.image()) {
             return self
@@ -231,6 +232,7 @@ impl Api {
             producer_state_bytes: producers.bytes,
             evicted_producers: producers.evictions,
             refused_after_eviction: self.produces.refused_after_eviction,
+            has_long_drought: replicas.has_long_drought(now),
             modes: Modes { stretched_gatherings: self.pace.stretched_gatherings(), ..modes },
             shedding: Default::default(),
             busiest: None,
@@ -275,7 +277,7 @@ impl Api {
             if let Output::Close(connection) = output {
                 self.logins.forget(connection);
                 self.fetches.forget(connection);
-                self.gate.leave(connection);
+                self.gate.forget(connection);
             }
             outputs.push(output);
         }

@@ -114,7 +114,7 @@ impl Inbox {
             | Request::ReportClock(_)
             | Request::RenewDate { .. }
             | Request::ReportFrames(_)
-            | Request::ReportUnreadable(_)
+            | Request::ReportUnreadable { .. }
             | Request::ReportSetAside(_) => 0,
         };
         self.deadline.get_or_insert(now + ROUTINE_WAIT);

@@ -24,7 +24,6 @@ mod partitions;
 mod quotas;
 mod record;
 mod request;
-mod skip;
 mod topic;
 mod usage;
 mod waiting;
@@ -33,7 +32,7 @@ pub mod words;
 
 pub use access::{Access, Acl, AclFilter, NameFilter, Operation, ResourceKind, Rule};
 pub use age::AgeClock;
-pub use broker::{Broker, ClockState, Endpoint, Registration};
+pub use broker::{Broker, ClockState, Endpoint, Refusals, Registration};
 pub use config::{ConfigKey, ConfigKind, Settings, TopicConfig};
 pub use deleted_names::{DeletedNames, DeletionReport, NameHold};
 pub use delta::Delta;
@@ -52,7 +51,7 @@ pub use request::{
     Admin, Done, InSyncProposal, ListEdit, LogReport, NewPartitions, QuorumStatus, Refusal, RefusalKind,
     Reply, Request, VoterStatus,
 };
-pub use skip::Skip;
+pub use shoal_base::Skip;
 pub use topic::{Floor, Topic};
 pub use usage::{DiskUsage, Usage, UsageReport};
 pub use warrant::{Caller, Issued, Warrant};

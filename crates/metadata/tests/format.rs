@@ -11,8 +11,8 @@ use shoal_auth::{Credential, Hash};
 use shoal_base::{BrokerId, Incarnation, Lag, LeaderEpoch, PartitionId, TopicId, crc32c, decode, encode};
 use shoal_metadata::{
     Acl, BrokerHealth, Budget, ClockState, Delta, Duty, Endpoint, EntityName, Event, FloatingIp, Floor,
-    Image, Lineage, NameHold, Operation, Partition, QuotaEntity, Record, Registration, ResourceKind, Rule,
-    SetAside, Settings, Skip, TopicConfig, Unreadable,
+    Image, Lineage, NameHold, Operation, Partition, QuotaEntity, Record, Refusals, Registration,
+    ResourceKind, Rule, SetAside, Settings, Skip, TopicConfig, Unreadable,
 };
 use uuid::Uuid;
 
@@ -92,7 +92,7 @@ fn one_of_each_kind() -> Vec<Record> {
             QuotaEntity { user: EntityName::Named("ann".into()), client_id: EntityName::Default }.into(),
             [NonZero::new(20), None],
         ),
-        Record::RefusalsReported(broker, true),
+        Record::RefusalsReported(broker, Refusals { evicted: true, overdue: false }),
         Record::RoomForecast(broker, true),
         Record::AddressRetired(BrokerId(5)),
         Record::UnreadableChanged(
@@ -140,7 +140,7 @@ fn records_and_images_keep_their_bytes() {
         kind 14: 17ed6828
         kind 15: dfa27fca
         kind 16: 8eecfd8d
-        kind 17: bf6b667e
+        kind 17: ff3855e6
         kind 18: 1e6ff861
         kind 19: 8ce5ba37
         kind 20: 802ee78f
@@ -158,7 +158,7 @@ fn records_and_images_keep_their_bytes() {
         kind 32: 6fd1e427
         kind 33: 7c737c50
         kind 34: 2f4e2e9d
-        image: d1c9cc48
+        image: 2a849c25
     "#]]
     .assert_eq(&checksums);
 }

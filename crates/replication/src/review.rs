@@ -1,7 +1,7 @@
 //! The one timer of replication. While anything is outstanding it fires every few tens of milliseconds,
 //! looks at just those partitions, and gathers what they need from the controller into a few requests.
 
-use shoal_base::{LeaderEpoch, PartitionId};
+use shoal_base::{LeaderEpoch, Now, PartitionId};
 use shoal_metadata::{Floor, InSyncProposal, LogReport, Request, Skip};
 use shoal_storage::Log;
 
@@ -44,10 +44,25 @@ impl Asks {
 
 pub fn report_of(partition: PartitionId, epoch: LeaderEpoch, log: &Log) -> LogReport {
     let (stamp, start, committed, end) = (log.stamp(), log.start(), log.committed(), log.end());
-    LogReport { partition, epoch, stamp, start, promised: log.promised(), committed, end }
+    LogReport {
+        partition,
+        epoch,
+        stamp,
+        start,
+        promised: log.promised(),
+        committed,
+        end,
+        has_waited_half: false,
+    }
 }
 
 impl Replicas {
+    /// Whether some partition that we lead has long acknowledged no write, because all are overdue.
+    pub fn has_long_drought(&self, now: Now) -> bool {
+        let mut watched = self.cx.watched.iter().filter_map(|id| self.roles.get(id));
+        watched.any(|role| matches!(role, Role::Leader(leader) if leader.has_long_drought(now.at)))
+    }
+
     pub(crate) fn needs_review(&self) -> bool {
         let cx = &self.cx;
         !cx.watched.is_empty()
@@ -88,14 +103,16 @@ impl Replicas {
         let cx = &mut self.cx;
         match self.roles.get_mut(&id) {
             Some(Role::Leader(leader)) => leader.review(cx, asks),
-            Some(Role::Leaderless { epoch, written, asked }) => {
+            Some(Role::Leaderless { epoch, written, asked, hearing }) => {
                 if cx.store.synced() >= *written && asked.again(cx) {
                     let mut report = report_of(id, *epoch, cx.log(id));
+                    report.has_waited_half = hearing.note_report(cx);
                     if self.damaged.get(&id).is_some_and(|damage| damage.yields(cx.now.at)) {
                         (report.stamp, report.end) = (None, LogReport::YIELDS);
                     }
                     asks.reports.push(report);
                 }
+                asks.needs_echo |= hearing.awaits_echo(cx);
                 true
             }
             _ => false,

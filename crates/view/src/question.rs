@@ -1,5 +1,7 @@
 //! What Kafka's protocol has no request for.
 
+use std::collections::BTreeSet;
+
 use serde::{Deserialize, Serialize};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -30,6 +32,9 @@ pub enum Question {
     ForceLeaders {
         topic: String,
         partitions: Vec<u32>,
+        /// The brokers that were up when the risk was told. No partition is forced if one with a copy of it has gone.
+        #[serde(default)]
+        up: BTreeSet<i32>,
     },
     /// Ends the alarms up to [`Losses::raised`](crate::Losses::raised).
     AcknowledgeLosses {
@@ -40,3 +45,8 @@ pub enum Question {
     /// Gives whether this broker's metadata now has every decision from before the question. It needs no right either.
     IsCurrent,
 }
+
+/// A tagged field of ListGroups, by which Shoal's own tools learn whether the brokers' lists add up to the whole. In the
+/// request it is a group's name, or empty for all groups. In the response it is a big-endian `u64`, with a bit for each
+/// partition of `__consumer_offsets` that may hold such a group and that the list does not cover.
+pub const UNLISTED_TAG: i32 = 0x5368;

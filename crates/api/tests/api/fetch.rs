@@ -1,6 +1,6 @@
 use shoal_base::TopicId;
-use shoal_metadata::{Delta, Record};
-use shoal_records::Codec;
+use shoal_metadata::{Delta, Record, TopicConfig};
+use shoal_records::{BatchBuilder, Codec};
 use shoal_storage::Limits;
 use shoal_wire::ErrorCode;
 use shoal_wire::messages::FetchRequest;
@@ -175,6 +175,105 @@ fn old_records_come_from_disk_even_for_a_fetch_that_will_not_wait() {
         read.extend_from_slice(offsets);
     }
     assert_eq!(read, Vec::from_iter(0..300));
+}
+
+/// Partition 0 has left memory, and the others are new at each fetch. The consumer pauses for longer than a read is kept.
+/// Returns how many of eight fetches brought records of each partition.
+fn served_to_a_slow_consumer(order: &[i32], max_bytes: usize, in_session: bool) -> [usize; 3] {
+    let mut cluster = Cluster::with_limits(3, Limits::tiny);
+    (0..3000).for_each(|_| _ = cluster.write(0, &small()));
+    let (client, mut session) = (cluster.connect(0), 0);
+    let (mut offsets, mut served) = ([0; 3], [0; 3]);
+    for epoch in 0..8 {
+        cluster.wait(3000);
+        (1..3).for_each(|index| _ = cluster.write(index, &small()));
+        let positions = order.iter().map(|&index| (index, offsets.get(index as usize).copied().unwrap_or(0)));
+        let request = fetch(&Vec::from_iter(positions)).with_max_bytes(max_bytes as i32);
+        let request =
+            request.with_session_id(session).with_session_epoch(if in_session { epoch } else { -1 });
+        cluster.send(client, 17, &request);
+        cluster.wait(100);
+        let response = cluster.receive::<FetchRequest>(client, 17).unwrap();
+        session = response.session_id;
+        for (index, _, batches) in fetched(&response) {
+            if let Some(last) = batches.last() {
+                offsets[index as usize] = last + 1;
+                served[index as usize] += 1;
+            }
+        }
+    }
+    served
+}
+
+#[test]
+fn a_slow_consumer_gets_old_records_beside_new_ones_and_errors() {
+    for order in [[0, 1], [1, 0], [0, 7], [7, 0]] {
+        for in_session in [false, true] {
+            assert_eq!(served_to_a_slow_consumer(&order, 1 << 20, in_session)[0], 8, "{order:?}");
+        }
+    }
+}
+
+#[test]
+fn old_records_get_their_turn_when_new_ones_would_fill_the_response() {
+    assert_eq!(served_to_a_slow_consumer(&[0, 1, 2], 1, false), [8, 0, 0]);
+    for order in [[0, 1, 2], [1, 0, 2], [1, 2, 0]] {
+        for max_bytes in [1, small().len() + 1] {
+            let served = served_to_a_slow_consumer(&order, max_bytes, true);
+            assert!(served.iter().all(|&times| times >= 2), "{order:?}: {served:?}");
+        }
+    }
+}
+
+/// A compacted partition with values at offsets 0 and 2, whose last write, at 3, was a tombstone that has gone.
+fn ending_in_an_emptied_batch() -> Cluster {
+    let mut cluster = Cluster::with_limits(1, Limits::tiny);
+    let settings = [("cleanup.policy", "compact"), ("segment.ms", "5000"), ("delete.retention.ms", "1000")];
+    let config =
+        TopicConfig::parse(settings.map(|(name, value)| (name.into(), value.into())).into()).unwrap();
+    cluster.commit([Record::TopicConfigured(TopicId(0), Box::new(config))]);
+    for (key, value) in [(b"a", Some(&b"1"[..])), (b"b", Some(b"1")), (b"c", Some(b"1")), (b"b", None)] {
+        write_keyed(&mut cluster, key, value);
+    }
+    for _ in 0..60 {
+        cluster.now.unix_ms += 1000;
+        cluster.wait(1000);
+    }
+    cluster
+}
+
+fn write_keyed(cluster: &mut Cluster, key: &[u8], value: Option<&[u8]>) {
+    let mut builder = BatchBuilder::default();
+    builder.push(1, Some(key), value);
+    cluster.write(0, &builder.finish(Codec::None, None));
+}
+
+#[test]
+fn an_emptied_batch_is_passed_over_when_records_follow() {
+    let mut cluster = ending_in_an_emptied_batch();
+    write_keyed(&mut cluster, b"d", Some(b"1"));
+    assert_eq!(fetched(&cluster.ask(0, 17, &fetch(&[(0, 3)]))), [(0, 0, vec![4])]);
+    let all = fetch(&[(0, 0)]).with_min_bytes(3 * 65);
+    assert_eq!(fetched(&cluster.ask(0, 17, &all)), [(0, 0, vec![0, 2, 4])]);
+}
+
+#[test]
+fn an_emptied_batch_at_the_end_does_not_cut_a_long_poll_short() {
+    let mut cluster = ending_in_an_emptied_batch();
+    let client = cluster.connect(0);
+    cluster.send(client, 17, &fetch(&[(0, 3)]));
+    cluster.wait(490);
+    assert!(cluster.frame(client).is_none());
+    cluster.wait(10);
+    assert_eq!(fetched(&cluster.receive::<FetchRequest>(client, 17).unwrap()), [(0, 0, vec![3])]);
+}
+
+#[test]
+#[should_panic(expected = "no response is only a batch without records")]
+fn a_quiet_compacted_partition_never_ends_in_an_emptied_batch() {
+    let response = ending_in_an_emptied_batch().ask(0, 17, &fetch(&[(0, 3)]).with_max_wait_ms(0));
+    let bytes = response.responses[0].partitions[0].records.as_ref().unwrap().len();
+    assert_ne!(bytes, shoal_base::BatchHeader::SIZE, "no response is only a batch without records");
 }
 
 #[test]

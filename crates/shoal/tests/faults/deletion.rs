@@ -123,7 +123,7 @@ fn a_group_that_was_deleted_while_its_coordinator_was_away_stays_deleted() {
         cluster.stop(absent);
         let witness = cluster.running()[0];
         wait_for("it is deleted", || cluster.block_on(cluster.client_of(witness).delete_group("g")).ok());
-        // The segment is closed and compacted after a week, and the tombstone goes a day later.
+        // The segment is closed and compacted after a week. The tombstone stays, since its leader is new.
         [8, 10].into_iter().for_each(|day| go_to(cluster, day));
 
         cluster.start(&[absent]);
