@@ -1,7 +1,10 @@
 """Small steps of an operator's procedures: unsetting an override, stopping a drained broker, and making a user."""
 
+import re
+import signal
 import time
 
+from quorums import cli_at, start, voters
 from rig import FAULT, case, hundred_records, until
 
 
@@ -59,3 +62,20 @@ def user_stops_restarts(cluster):
         time.sleep(4)
     last = (cluster.folder / "1.log").read_text().splitlines()[-1]
     return not has_warned and not cluster.healthy(5) and f"'{made.stdout.strip()}' Healthy. After the power cut: {last}"
+
+
+@case
+def forgotten_broker_ends_as_drained(cluster):
+    """Broker 6 joins while 1 is down. The other voters are lost, and 1 takes over while 6 is out of touch. The control has 1 up all along."""
+    cluster.grow(5), until(20, lambda: len(voters(cluster, 1)) == 5), cluster.create("t")
+    FAULT and cluster.end(1)
+    cluster.harm(6), cluster.start(6)
+    assert until(10, lambda: "registered" in (cluster.folder / "6.log").read_text())
+    time.sleep(1.5), cluster.running[6].send_signal(signal.SIGSTOP)
+    cluster.end(2, 3, 4, 5), FAULT or cluster.end(1), cluster.start(1)
+    term = until(30, lambda: re.search(r"--take-over (\d+)", cli_at(cluster, 1, "status").stdout))
+    cluster.stop(1), start(cluster, 1, take_over=term[1])
+    time.sleep(5), cluster.running[6].send_signal(signal.SIGCONT)
+    if until(15, cluster.running[6].poll):  # Restart=on-failure
+        cluster.start(6), time.sleep(5)
+    return cluster.running[6].poll() == 0 and f"it ends with 0, and stays down: {(cluster.folder / '6.log').read_text().splitlines()[-1]}"

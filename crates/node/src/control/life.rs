@@ -39,6 +39,8 @@ pub struct Life {
     me: Registration,
     frames_told: Option<u64>,
     registered: bool,
+    /// When we last saw our entry.
+    was_draining: bool,
     handed_over: bool,
     twin: Option<Twin>,
     /// The latest that we exit, once we have been asked to.
@@ -61,6 +63,7 @@ impl Life {
             me,
             frames_told: None,
             registered: false,
+            was_draining: false,
             handed_over: false,
             twin: None,
             exit_at: None,
@@ -110,7 +113,7 @@ impl Life {
         if earliest([self.exit_at, self.linger_until]).is_some_and(|at| at <= now) {
             return Some(Step::Exit(Ok(())));
         }
-        if self.registered && world.image.broker(self.me.id).is_none() {
+        if self.was_draining && world.image.broker(self.me.id).is_none() {
             // That is no failure, or a supervisor would undo the drain by starting us again.
             tracing::warn!(
                 "broker {} was drained and has been forgotten; start it again to rejoin",
@@ -147,10 +150,14 @@ impl Life {
                     "another process at {} has taken over as broker {id}; give each broker its own --id",
                     other.registration.peer_address
                 )),
+                // A take-over can have lost our registration, and then a supervisor should start us again.
+                None if self.registered => {
+                    Err(format!("broker {id} has been removed from the cluster; start it again to rejoin"))
+                }
                 _ => self.register(world),
             };
         };
-        (self.registered, self.twin) = (true, None);
+        (self.registered, self.was_draining, self.twin) = (true, ours.draining, None);
         Ok(match ours.health.duty {
             Duty::Stopped if world.awaits_anchors => None,
             Duty::Stopped | Duty::Fenced if self.exit_at.is_some() => {
@@ -193,5 +200,41 @@ impl Life {
         }
         let replaces = world.image.broker(self.me.id).map(|before| before.incarnation());
         Ok(self.admission(replaces, world).filter(|_| !world.stalled))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use shoal_metadata::{Delta, Endpoint, Record};
+
+    use super::*;
+
+    /// A supervisor answers an error with a new start, which would undo a drain.
+    #[test]
+    fn a_forgotten_broker_ends_without_an_error_only_if_it_was_drained() {
+        for is_drained in [false, true] {
+            let me = Registration {
+                id: BrokerId(1),
+                incarnation: Incarnation(1),
+                rack: String::new(),
+                client_endpoint: Endpoint { host: "host".into(), port: 9092 },
+                peer_address: ([10, 0, 0, 1], 9093).into(),
+                disk: None,
+                floating_ip: None,
+            };
+            let (mut life, mut image) = (Life::new(me.clone()), Image::default());
+            let mut step_after = |record| {
+                image.apply(record, &mut Delta::default());
+                let (controller, stalled, late, disk_full, awaits_anchors) = Default::default();
+                let (image, address) = (&image, OwnAddress::Unwanted);
+                let world =
+                    Circumstances { image, controller, stalled, late, disk_full, awaits_anchors, address };
+                life.poll(Moment::START, &world)
+            };
+            step_after(Record::BrokerRegistered(me.into()));
+            step_after(Record::DrainingChanged(BrokerId(1), is_drained));
+            let step = step_after(Record::BrokerRemoved(BrokerId(1)));
+            assert!(matches!(step, Some(Step::Exit(outcome)) if outcome.is_ok() == is_drained));
+        }
     }
 }
