@@ -2,7 +2,7 @@
 
 **Status:** partly fixed. **Kind:** A.
 
-**What is left:** If half the voters come back empty while a broker that was cut off from their last decisions runs on, those decisions are lost, even if their disks were only not mounted. Every other broker that they know of must have missed them too. Start brokers with empty disks last. `two_empty_disks_wait_for_their_own_if_the_brokers_that_run_were_cut_off` is expected to fail.
+**What is left:** If two voters of three come back empty after a reboot, and two other brokers kept metadata from before the same later voter joined, they begin a second history while that voter is down and not on `--join`. Every other broker that they know of must have missed its joining too. Wipe a replaced voter's disk, and start brokers with empty disks last. `two_former_voters_and_two_empty_disks_wait_for_a_successor_that_they_never_knew` is expected to fail.
 
 **Found by:** the survey of `a6a1108`, from which the list of bugs was made.
 
@@ -33,15 +33,9 @@ which raises the alarm and gives out no epoch twice. Founders are blank too unti
 until a log reaches that far. So does the memo of a machine whose folder was emptied. Every broker that the old disks name must answer, so in a cluster of any size it takes only one that saw the successor join.
 `former_voters_and_empty_disks_wait_if_a_broker_without_a_vote_remembers_more` fails with the planted bug `witnesses-are-not-heard`.
 
-**Now no disks at all lead half a quorum of empty voters.** Two outdated disks were still enough. Had the good disk of the first story been replaced in its turn, by a broker that joined after it died, the four would have seen just the same.
-That was left open, because the case `old-voters-come-back` demanded that they go on by themselves. But no promise demands it, and P38 forbids the loss. So if half the voters or more have lost their disks, some broker that
-answers the roll call must have been registered all along. After a blackout none has, and the cluster waits for one of the lost disks or for `--take-over`.
+**Why the rest stays.** The whole rule is that two blank votes never elect. But the case `old-voters-come-back` demands that one good disk, one outdated disk and two empty ones go on by themselves. Had the good one been replaced in its turn,
+by a broker that joined after it died, those four would see just the same. That is the test that is expected to fail. So that case and a whole fix exclude each other.
 
-`two_former_voters_and_two_empty_disks_wait_for_a_successor_that_they_never_knew` was expected to fail, and passes.
-
-**The cost:** after a blackout that costs two disks of three voters, or three of five, a cluster of any size needs `--take-over`, even if a disk that is left is up to date. The case and three tests, which ended with such a cluster going on by itself,
-now [follow the status and take over](replaced-tests.md#half-the-voters-empty-and-leaps-of-the-clocks).
-
-**Why the rest cannot be closed.** Take three voters, and a fourth broker. In one run two voters lose their disks, while the other two brokers run on and hear nothing from them until they are back. In the other those two brokers are cut off for that time, and the two voters
-first decide something. All four see the same in both. The brief promises that wiped seeds rejoin their cluster (P63), which takes a controller in the first, and P20 forbids one in the second.
-`most_voters_are_wiped_while_the_others_run_and_need_no_take_over` holds the first. We did try the whole rule, by which half a quorum of empty voters always waits. It would close this too, but no wiped majority would then rejoin without an operator.
+**An attempt that was taken back.** In `7430ba3`, half a quorum of empty voters elected nobody unless some broker had run all along. That made the expected failure pass, and an independent check did not break it. But after a blackout that cost
+two disks, a cluster then stayed down even once its good disk was back, so the case and three tests passed only with a take-over added to them. They are not wrong, and those replacements were less strict. Nor did it close the
+whole: a broker that runs on while cut off from the last decisions still lets empty voters lose them. It sees just what it would if their disks had been wiped with nothing decided, and then P63 demands that they rejoin.

@@ -691,13 +691,12 @@ An independent check read both changes, and found every demand and limit as it w
 | `open_bugs::damaged_full_disk_stays_down`, an expected failure | The [fix](bug-damaged-full-disk-stays-down.md) is in the server's start, which the simulator does not run. A test on real processes replaces it. | It also demands that the broker comes back by itself, and has kept the frames. Stricter, says an independent check, but it needs root. |
 | `a_record_that_was_given_up_stays_so_when_a_move_is_cancelled` | It was expected to fail, and demanded as many records on both disks. The copy that returns now keeps the record, so it demands that each serves the same offsets when it leads. | As strict for the offsets that are served, and **weaker** for the disks, say two independent checks, by reading. In a compacted topic [clients can still see the difference](bug-given-up-record-returns.md). |
 
-## Half the voters empty, and leaps of the clocks
+## Leaps of the clocks
 
-The author listed these. No independent check has given a verdict yet.
+The author listed these. An independent check found the first justified, and gave no verdict on the others.
 
 | Test | Change, and why |
 |---|---|
-| The case `old-voters-come-back`, `a_former_voter_and_two_empty_disks_wait_for_every_broker_that_they_know_of`, `a_former_voter_and_two_empty_disks_wait_for_a_successor_that_they_never_knew` and `former_voters_and_empty_disks_wait_if_a_broker_without_a_vote_remembers_more` | They demanded that the cluster goes on by itself once the good disk is back, which [loses decisions in a story that looks the same](bug-old-voters-come-back.md). They now take over, as the status advises. They demand the same of the data, and **less of availability**. |
 | `a_group_that_was_deleted_while_its_coordinator_was_away_stays_deleted` | It passes days by setting all clocks, [which brokers now doubt](bug-clocks-wrong-together.md). It confirms each date, since nothing would be purged otherwise. |
 | `a_leap_is_believed_once_it_has_stood_for_as_long_and_a_way_back_is_no_leap` | That rule is gone. The tests in `leaps.rs` demand that the doubt lasts. |
 | `open_bugs::clocks_wrong_together` and `open_bugs::clocks_behind_together` | Their stories hold, and have moved to `deletion.rs`. The first name now has clocks that are wrong from the founding. |

@@ -40,17 +40,6 @@ pub struct Pulse {
     pub count: u64,
 }
 
-/// What a broker that answers a roll call has from before the trouble.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Memory {
-    #[default]
-    Nothing,
-    /// A log of its own, which may be of any age.
-    Disk,
-    /// It has been a registered member all along.
-    Run,
-}
-
 /// `dialed` is echoed in answers, because an address on a join list need not be the advertised one.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Body {
@@ -98,8 +87,9 @@ pub enum Body {
     Present {
         dialed: SocketAddr,
         to: Incarnation,
+        /// The sender has a log from before this trouble, or has been a registered member all along.
         #[serde(deserialize_with = "or_default")]
-        memory: Memory,
+        remembers: bool,
         /// As in a call.
         #[serde(deserialize_with = "or_default")]
         witnessed: Position,

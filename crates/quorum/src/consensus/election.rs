@@ -418,18 +418,9 @@ impl Consensus {
 
     /// Whether more than one voter is blank on a disk that is not its first.
     pub fn have_several_lost_their_disks(&self) -> bool {
-        self.lost_disks() > 1
-    }
-
-    /// Whether they are so many that they may have decided something without any of the rest, such as to replace those.
-    pub fn have_half_lost_their_disks(&self) -> bool {
-        self.have_several_lost_their_disks() && 2 * self.lost_disks() >= self.voters.len()
-    }
-
-    fn lost_disks(&self) -> usize {
         let has_lost =
             |id: &&BrokerId| self.vote_of(**id).blank && self.past_of(**id).is_some_and(|it| !it.is_first);
-        self.voters.iter().filter(has_lost).count()
+        self.voters.iter().filter(has_lost).count() > 1
     }
 
     pub fn has_several_blank_voters(&self) -> bool {

@@ -4,7 +4,7 @@ mod roll_call;
 mod take_over;
 mod witness;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::mem;
 use std::net::SocketAddr;
 use std::time::Duration;
@@ -17,7 +17,7 @@ use self::witness::Witness;
 use crate::consensus::Consensus;
 use crate::founding::LISTEN;
 use crate::log::{Position, Run};
-use crate::message::{Body, LARGEST_COUNT, Memory, Message, News};
+use crate::message::{Body, LARGEST_COUNT, Message, News};
 use crate::spread::{Calling, CatchUp, Pulses, Push, Relay};
 use crate::state::{State, Unreadable, is_readable, unpack};
 use crate::store::{Stored, Writer};
@@ -42,7 +42,7 @@ pub struct Member {
     /// The addresses that have answered our roll call.
     present: BTreeSet<SocketAddr>,
     /// The brokers among those that remember anything.
-    witnesses: BTreeMap<BrokerId, Memory>,
+    witnesses: BTreeSet<BrokerId>,
     /// The brokers that only the end of the log named at the start, until this run has registered.
     once_known: BTreeSet<SocketAddr>,
     /// The names of the join list that have no address yet.
@@ -72,7 +72,7 @@ impl Member {
             has_had_controller: false,
             is_restart,
             present: BTreeSet::new(),
-            witnesses: BTreeMap::new(),
+            witnesses: BTreeSet::new(),
             once_known: BTreeSet::new(),
             unresolved: Vec::new(),
             take_over: config.take_over.map(|term| TakeOver::new(now, term)),
@@ -140,7 +140,7 @@ impl Member {
     pub fn handle_namesake(&mut self, from: Sender, body: &Body) -> Result<(), String> {
         if from.address == self.me.address {
             if let Body::RollCall { dialed, .. } = body {
-                self.handle_present(from, *dialed, News::default(), Memory::Nothing);
+                self.handle_present(from, *dialed, News::default(), false);
             }
             return Ok(());
         }
@@ -181,13 +181,13 @@ impl Member {
                 self.call_roll(on_record.filter(|it| self.absent().contains(it)).map(|_| from.address));
             }
             Body::RollCall { dialed, by } => {
-                let (memory, witnessed) = (self.memory(), self.witness.knows);
-                self.outbox.push((from.address, Body::Present { dialed, to: by, memory, witnessed }))
+                let (remembers, witnessed) = (self.remembers(), self.witness.knows);
+                self.outbox.push((from.address, Body::Present { dialed, to: by, remembers, witnessed }))
             }
-            Body::Present { dialed, to, memory, witnessed } if to == self.me.incarnation => {
+            Body::Present { dialed, to, remembers, witnessed } if to == self.me.incarnation => {
                 self.hear_witness(from.id, witnessed);
                 self.note_answer(now, from, news);
-                self.handle_present(from, dialed, news, memory)
+                self.handle_present(from, dialed, news, remembers)
             }
             Body::Present { .. } => {}
             Body::AskTail { log_end } => self.offer_tail(from, log_end),

@@ -5,8 +5,7 @@
 //! that entry on disk, and so never answers that it knows of nothing newer.
 //!
 //! But a disk knows nothing of a voter that joined after it went down. So voters that have lost their disks are not led
-//! by one disk's word alone: a second broker must remember something, or an operator must take over. If half the voters
-//! have lost theirs, every disk that is left may be from before such a change. Some broker must then have run all along.
+//! by one disk's word alone: a second broker must remember something, or an operator must take over.
 
 use std::collections::BTreeSet;
 use std::net::SocketAddr;
@@ -16,7 +15,7 @@ use shoal_metadata::Delta;
 
 use super::Member;
 use crate::listed;
-use crate::message::{Body, Memory, News};
+use crate::message::{Body, News};
 
 impl Member {
     pub(super) fn is_only_voter(&self) -> bool {
@@ -71,24 +70,14 @@ impl Member {
             && !self.lacks_witness()
     }
 
-    pub(super) fn memory(&self) -> Memory {
-        if self.state.image.is_current(self.me.id, self.me.incarnation) {
-            Memory::Run
-        } else if self.consensus.is_blank() {
-            Memory::Nothing
-        } else {
-            Memory::Disk
-        }
+    pub(super) fn remembers(&self) -> bool {
+        !self.consensus.is_blank() || self.state.image.is_current(self.me.id, self.me.incarnation)
     }
 
     fn lacks_witness(&self) -> bool {
-        let memories = || self.witnesses.values().copied().chain([self.memory()]);
-        let are_too_few = memories().filter(|it| *it != Memory::Nothing).count() < 2;
-        let may_all_be_outdated =
-            self.consensus.have_half_lost_their_disks() && memories().all(|it| it != Memory::Run);
         self.is_in_doubt()
             && self.consensus.have_several_lost_their_disks()
-            && (are_too_few || may_all_be_outdated)
+            && self.witnesses.len() + usize::from(self.remembers()) < 2
     }
 
     /// Whom to ask again. One that has answered may yet come back with its own disk.
@@ -114,15 +103,13 @@ impl Member {
     }
 
     /// An answer counts only if its sender has nothing to tell us. It may have moved since our folder named it.
-    pub(super) fn handle_present(&mut self, from: Sender, dialed: SocketAddr, news: News, memory: Memory) {
+    pub(super) fn handle_present(&mut self, from: Sender, dialed: SocketAddr, news: News, remembers: bool) {
         let knows_more = news.applied > self.state.index()
             || news.pulse.is_some_and(|(pulse, _)| pulse.controller.address != self.me.address);
         mark!("quorum: a lone voter hears that its disk is old", if knows_more);
         if !knows_more {
             self.present.extend([dialed].into_iter().chain(self.state.address_of(from.id)));
-            if memory != Memory::Nothing {
-                self.witnesses.insert(from.id, memory);
-            }
+            self.witnesses.extend(remembers.then_some(from.id));
         }
     }
 
@@ -141,11 +128,10 @@ impl Member {
         }
         if self.absent().is_empty() && self.lacks_witness() {
             return Some(format!(
-                "a second broker with its own metadata, or one of the lost disks if half the voters have lost theirs, because \
-                 several voters came back with empty or damaged folders, and the other disks cannot tell what was decided \
-                 without them; mount their disks again, or start any broker that has replaced one of them. If there is \
-                 none, restart a voter that kept its disk with --take-over {term}, which loses any decision that no \
-                 running broker holds"
+                "a second broker with its own metadata, because several voters came back with empty or damaged folders, \
+                 and one disk cannot tell what was decided without it; mount their disks again, or start any broker that \
+                 has replaced one of them. If there is none, restart the broker that kept its disk with --take-over {term}, \
+                 which loses any decision that it has missed"
             ));
         }
         let absent = listed(self.absent().iter().map(SocketAddr::to_string).chain(self.unresolved.clone()));

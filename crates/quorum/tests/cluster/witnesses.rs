@@ -174,7 +174,8 @@ fn former_voters_and_empty_disks_wait_if_a_broker_without_a_vote_remembers_more(
     (1..3).for_each(|n| world.restart_with(n, MemoryDisk::new()));
     world.run(ms(20_000));
     assert_eq!(world.leader(), None, "the former voters have elected");
-    crate::own_word::go_on_by_a_take_over(&mut world, 4);
+    world.start(4);
+    world.settle();
     assert!(world.has_applied(0, decision));
 }
 
