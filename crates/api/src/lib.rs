@@ -139,6 +139,7 @@ impl Api {
 
     pub fn handle_gone(&mut self, connection: ConnectionId) {
         self.connections.forget(connection);
+        self.groups.coordinator.handle_given_up(connection.0);
         self.logins.forget(connection);
         self.fetches.forget(connection);
         self.lookups.forget(connection);
@@ -148,6 +149,7 @@ impl Api {
     /// The client has hung up on a request that does not pipeline. Only writes that want no answer may follow.
     pub fn handle_given_up(&mut self, connection: ConnectionId) {
         self.connections.give_up(connection);
+        self.groups.coordinator.handle_given_up(connection.0);
         self.fetches.forget(connection);
         self.lookups.forget(connection);
     }

@@ -100,9 +100,6 @@ pub enum Refusal {
     Full,
     #[error("The coordinator has no room for more offsets.")]
     NoRoomForOffsets,
-    /// Its connection must be closed, or its client might be refused for ever.
-    #[error("A later commit may have overtaken this one. Commit again over a new connection.")]
-    Overtaken,
     #[error("The group has no such member.")]
     UnknownMember,
     #[error("Another member has taken this instance id.")]

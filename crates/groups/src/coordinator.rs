@@ -15,7 +15,7 @@ use shoal_replication::{Replicas, Waiter};
 use crate::context::World;
 use crate::early_commits::EarlyCommits;
 use crate::held::Held;
-use crate::late_commits::Fence;
+use crate::late_commits::{Doubted, Fence};
 use crate::limits::{LONGEST_ID, Room};
 use crate::shard::Shard;
 use crate::topic::PARTITIONS;
@@ -69,6 +69,7 @@ pub struct Coordinator {
     seats: BTreeMap<u32, Seat>,
     former_terms: BTreeMap<PartitionId, FormerTerm>,
     next_connection: u64,
+    doubted: Doubted,
     answers: VecDeque<(Ticket, Outcome)>,
     topics_version: u64,
     rng: SmallRng,
@@ -87,6 +88,7 @@ impl Coordinator {
             seats,
             former_terms: BTreeMap::new(),
             next_connection: 0,
+            doubted: Doubted::default(),
             answers,
             topics_version: 0,
             rng,
@@ -125,6 +127,10 @@ impl Coordinator {
             &mut self.room,
         );
         match shard {
+            Ok(shard) if shard.doubts(&asked) => {
+                self.doubted.keep(now.at, asked);
+                0
+            }
             Ok(shard) => shard.handle(world, asked),
             Err(refusal) => {
                 self.answers.push_back((ticket, Err(refusal)));
@@ -158,6 +164,13 @@ impl Coordinator {
 
     pub fn handle_connected(&mut self, connection: u64) {
         self.next_connection = self.next_connection.max(connection + 1);
+    }
+
+    /// The connection's client has hung up. A commit of its that still waits is dropped.
+    pub fn handle_given_up(&mut self, connection: u64) {
+        let early = self.seats.values_mut().filter_map(|seat| seat.early_commits.give_up(connection));
+        let tickets = early.chain(self.doubted.give_up(connection));
+        self.answers.extend(tickets.map(|ticket| (ticket, Err(Refusal::NotCoordinator))));
     }
 
     pub fn handle_image(&mut self, image: &Image, delta: &Delta) {
@@ -211,6 +224,9 @@ impl Coordinator {
         if !self.busy && self.deadline.is_none_or(|at| at > now.at) {
             return;
         }
+        while let Some(Asked { ticket, account, group, question }) = self.doubted.take_due(now.at) {
+            self.ask(now, replicas, Asked { ticket, account, group: &group, question });
+        }
         let (image, mut allowance) = (&replicas.image().clone(), LOAD_BYTES.get());
         let world = &mut World::new(
             now,
@@ -229,7 +245,11 @@ impl Coordinator {
             if seat.stage == Stage::Serving {
                 for asked in seat.early_commits.take_all() {
                     mark!("groups: a commit has waited for its coordinator to load");
-                    seat.shard.handle(world, asked);
+                    if seat.shard.doubts(&asked) {
+                        self.doubted.keep(now.at, asked);
+                    } else {
+                        seat.shard.handle(world, asked);
+                    }
                 }
                 seat.shard.run_timers(world);
                 if seat.write(now, replicas, &mut self.serial).is_err() {
@@ -244,7 +264,7 @@ impl Coordinator {
         mark!("groups: loading takes several polls", if allowance == 0);
         self.deadline = match allowance {
             0 => Some(now.at),
-            _ => earliest(self.seats.values().map(Seat::deadline)),
+            _ => earliest(self.seats.values().map(Seat::deadline).chain([self.doubted.deadline()])),
         };
     }
 

@@ -55,6 +55,15 @@ impl EarlyCommits {
         Some(overdue.ticket)
     }
 
+    pub fn give_up(&mut self, connection: u64) -> Option<Ticket> {
+        let at = self.waiting.iter().position(|commit| commit.asked.question.is_commit_over(connection))?;
+        let asked = self.waiting.remove(at)?.asked;
+        if let Question::Commit(.., positions) = &asked.question {
+            self.partitions -= positions.len();
+        }
+        Some(asked.ticket)
+    }
+
     pub fn deadline(&self) -> Option<Moment> {
         self.waiting.front().map(|commit| commit.until)
     }

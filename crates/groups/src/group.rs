@@ -56,6 +56,11 @@ impl Group {
         if self.is_blank() { 0 } else { 2 * LONGEST_ID + self.member_bytes + self.offsets.bytes() }
     }
 
+    /// Whether it is a commit that a later one may have overtaken.
+    pub fn doubts(&self, question: &Question) -> bool {
+        matches!(question, Question::Commit(_, sender, positions) if self.offsets.doubts(*sender, positions))
+    }
+
     pub fn handle(&mut self, cx: &mut Context, ticket: Ticket, question: Question) {
         if let Some(outcome) = self.decide(cx, ticket, question).transpose() {
             cx.answer(ticket, outcome);

@@ -1,29 +1,66 @@
 //! A commit that its client has given up may still arrive, after the client has committed more over another connection.
 //!
 //! Commits bear no sequence number, so all that tells their order is when their connections were opened. Each offset
-//! therefore has a fence, which refuses the connections that may hold an earlier commit of the same client. Such a
-//! connection must then be closed. A client that is still there commits again over a new one, which no fence refuses yet.
+//! therefore has a fence, which doubts the connections that may hold an earlier commit of the same client. Most of those
+//! are innocent, so nothing is refused. But a client that gives up closes its connection, and the close follows the commit
+//! closely. So a doubted commit waits a moment, and is dropped if the close comes.
 
 use std::cmp::Ordering;
+use std::collections::VecDeque;
 use std::hash::{DefaultHasher, Hash, Hasher};
+use std::time::Duration;
 
-use crate::{Caller, Position};
+use shoal_base::{Moment, mark};
+
+use crate::{Asked, Caller, Position, Question, Ticket};
+
+/// A few round trips, and well under any client's time-out.
+const WAIT_FOR_CLOSE: Duration = Duration::from_millis(500);
+
+/// The commits that wait, oldest first. A connection has one at most.
+#[derive(Default)]
+pub struct Doubted(VecDeque<(Moment, Asked<String>)>);
+
+impl Doubted {
+    pub fn keep(&mut self, now: Moment, asked: Asked<impl Into<String>>) {
+        let Asked { ticket, account, group, mut question } = asked;
+        if let Question::Commit(_, sender, _) = &mut question {
+            sender.has_waited = true;
+        }
+        self.0.push_back((now + WAIT_FOR_CLOSE, Asked { ticket, account, group: group.into(), question }));
+    }
+
+    pub fn give_up(&mut self, connection: u64) -> Option<Ticket> {
+        let at = self.0.iter().position(|(_, asked)| asked.question.is_commit_over(connection))?;
+        mark!("groups: a late commit is dropped");
+        self.0.remove(at).map(|(_, asked)| asked.ticket)
+    }
+
+    pub fn take_due(&mut self, now: Moment) -> Option<Asked<String>> {
+        self.0.pop_front_if(|(until, _)| *until <= now).map(|(_, asked)| asked)
+    }
+
+    pub fn deadline(&self) -> Option<Moment> {
+        self.0.front().map(|&(until, _)| until)
+    }
+}
 
 /// Who sent a commit, and how.
 #[derive(Clone, Copy, Debug)]
 pub struct Sender {
     /// Connections are numbered in the order in which they were opened.
-    connection: u64,
+    pub(crate) connection: u64,
     /// A hash of a member's id, or else of the name that the client gives itself.
     who: u64,
     is_member: bool,
+    has_waited: bool,
 }
 
 impl Sender {
     pub fn new(connection: u64, caller: &Caller, client: &str) -> Self {
         let (is_member, mut hasher) = (!caller.member.is_empty(), DefaultHasher::new());
         (is_member, if is_member { &caller.member } else { client }).hash(&mut hasher);
-        Self { connection, who: hasher.finish(), is_member }
+        Self { connection, who: hasher.finish(), is_member, has_waited: false }
     }
 }
 
@@ -32,9 +69,9 @@ impl Sender {
 pub struct Fence {
     /// Of the last commit. If that was read from the log, the fence holds against everybody.
     last: Option<Sender>,
-    /// A connection before this one may not change the position.
+    /// A connection before this one is doubted if it changes the position.
     oldest_to_change: u64,
-    /// One before this was open at the last commit. It may not lower the offset, unless it made that commit.
+    /// One before this was open at the last commit. It is doubted if it lowers the offset.
     oldest_to_lower: u64,
 }
 
@@ -44,11 +81,14 @@ impl Fence {
         Self { last: None, oldest_to_change, oldest_to_lower }
     }
 
-    pub fn refuses(&self, sender: Sender, old: &Position, new: &Position) -> bool {
+    pub fn doubts(&self, sender: Sender, old: &Position, new: &Position) -> bool {
         let made_the_last = self.last.is_some_and(|last| last.connection == sender.connection);
         let may_change = sender.connection >= self.oldest_to_change;
-        let may_lower = sender.connection >= self.oldest_to_lower || made_the_last;
-        self.holds_against(sender) && (new != old && !may_change || new.offset < old.offset && !may_lower)
+        let may_lower = sender.connection >= self.oldest_to_lower;
+        !sender.has_waited
+            && !made_the_last
+            && self.holds_against(sender)
+            && (new != old && !may_change || new.offset < old.offset && !may_lower)
     }
 
     /// After a commit, whose offset compares so with the one before. No connection is yet as new as `next_connection`.

@@ -4,7 +4,7 @@ use std::cmp::Ordering;
 use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
-use shoal_base::{Account, PartitionId, mark, or_default};
+use shoal_base::{Account, PartitionId, or_default};
 
 use crate::context::Context;
 use crate::late_commits::Fence;
@@ -38,14 +38,14 @@ impl Offsets {
         self.bytes
     }
 
-    pub fn commit(&mut self, cx: &mut Context, sender: Sender, positions: Committed) -> Result<(), Refusal> {
-        let is_refused = |(id, new)| {
-            self.entries.get(id).is_some_and(|old: &Entry| old.fence.refuses(sender, &old.position, new))
+    pub fn doubts(&self, sender: Sender, positions: &Committed) -> bool {
+        let is_doubted = |(id, new)| {
+            self.entries.get(id).is_some_and(|old: &Entry| old.fence.doubts(sender, &old.position, new))
         };
-        if positions.iter().any(is_refused) {
-            mark!("groups: a late commit is refused");
-            return Err(Refusal::Overtaken);
-        }
+        positions.iter().any(is_doubted)
+    }
+
+    pub fn commit(&mut self, cx: &mut Context, sender: Sender, positions: Committed) -> Result<(), Refusal> {
         let growth = positions.iter().map(|(id, position)| {
             weight(position).saturating_sub(self.entries.get(id).map_or(0, |old| weight(&old.position)))
         });

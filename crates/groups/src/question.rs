@@ -44,6 +44,10 @@ pub enum Question {
 }
 
 impl Question {
+    pub(crate) fn is_commit_over(&self, connection: u64) -> bool {
+        matches!(self, Self::Commit(_, sender, _) if sender.connection == connection)
+    }
+
     /// Whether it is one of those with which a group begins.
     pub(crate) fn founds_groups(&self) -> bool {
         matches!(self, Self::Join(_) | Self::Beat(_) | Self::Commit(..))

@@ -73,6 +73,10 @@ impl Shard {
         bytes
     }
 
+    pub fn doubts(&self, asked: &Asked<impl AsRef<str>>) -> bool {
+        self.groups.get(asked.group.as_ref()).is_some_and(|group| group.doubts(&asked.question))
+    }
+
     pub fn bytes_of(&self, group: &str) -> usize {
         self.groups.get(group).map_or(0, Group::bytes)
     }

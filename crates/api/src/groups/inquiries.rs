@@ -40,8 +40,6 @@ struct Inquiry {
     bytes: usize,
     /// By position in the request.
     answers: BTreeMap<u32, Answered>,
-    /// See [`Refusal::Overtaken`].
-    is_overtaken: bool,
     finish: Finish,
 }
 
@@ -180,21 +178,17 @@ impl Inquiries {
         while let Some((Ticket(ticket), outcome)) = self.coordinator.next_answer() {
             let (key, position) = ((ticket >> 32) as usize, ticket as u32);
             let inquiry = &mut self.open[key];
-            inquiry.is_overtaken |= matches!(outcome, Err(Refusal::Overtaken));
             inquiry.answers.insert(position, outcome.map_err(Failure::from));
             self.complete.extend(inquiry.is_complete().then_some(key));
         }
     }
 
     fn finish(&mut self, key: usize, image: &Image, connections: &mut Connections) {
-        let Inquiry { connection, answers, is_overtaken, finish, bytes, .. } = self.open.remove(key);
+        let Inquiry { connection, answers, finish, bytes, .. } = self.open.remove(key);
         self.bytes -= bytes;
         // Nobody could be charged for an answer to a client that has gone.
         if connections.origin(connection).is_some() {
             finish(image, answers.into_values().collect(), connections);
-        }
-        if is_overtaken {
-            connections.hang_up(connection, "a later commit may have overtaken its commit");
         }
     }
 
@@ -206,8 +200,7 @@ impl Inquiries {
         let (connection, memory) = (to.connection, to.memory);
         let finish: Finish =
             Box::new(|image, answers, connections| connections.respond(to, &response(image, answers)));
-        let (parts, bytes, answers, is_overtaken) = Default::default();
-        self.open.insert(Inquiry { connection, memory, parts, bytes, answers, is_overtaken, finish })
+        self.open.insert(Inquiry { connection, memory, parts: 0, bytes: 0, answers: BTreeMap::new(), finish })
     }
 }
 

@@ -90,7 +90,7 @@ fn name_of_state(state: State) -> &'static str {
 impl From<Refusal> for Failure {
     fn from(refusal: Refusal) -> Self {
         let code = match refusal {
-            Refusal::NotCoordinator | Refusal::Overtaken => ErrorCode::NotCoordinator,
+            Refusal::NotCoordinator => ErrorCode::NotCoordinator,
             Refusal::Loading | Refusal::Busy => ErrorCode::CoordinatorLoadInProgress,
             Refusal::InvalidGroupId => ErrorCode::InvalidGroupId,
             Refusal::UnknownGroup | Refusal::OtherKind => ErrorCode::GroupIdNotFound,

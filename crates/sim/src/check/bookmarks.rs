@@ -20,8 +20,7 @@ struct History {
     sent_ms: BTreeMap<Offset, i64>,
     /// The highest that was acknowledged or read.
     known: Option<Offset>,
-    /// Those that got no answer, on a connection that had got none. The broker may take that for a new connection, when
-    /// it arrives at last, and so let its commit overwrite a later one.
+    /// Those that got no answer. Like any request, one may still be on its way, and overwrite a later one.
     unanswered: BTreeSet<Offset>,
     /// When a member last sent a request that showed it to be in the group. Nothing expires while a group has members.
     attended_ms: i64,
@@ -45,11 +44,11 @@ impl Bookmarks {
     }
 
     /// Returns the offset to commit.
-    pub fn send(&mut self, bookmark: &Bookmark, unix_ms: i64, is_connection_accepted: bool) -> Offset {
+    pub fn send(&mut self, bookmark: &Bookmark, unix_ms: i64) -> Offset {
         let history = self.0.entry(bookmark.clone()).or_default();
         history.last_sent += 1;
         history.sent_ms.insert(history.last_sent, unix_ms);
-        history.unanswered.extend((!is_connection_accepted).then_some(history.last_sent));
+        history.unanswered.insert(history.last_sent);
         history.last_sent
     }
 

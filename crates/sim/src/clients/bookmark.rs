@@ -16,7 +16,7 @@ use shoal_base::{BrokerId, Offset};
 use tracing::debug;
 
 use super::{Connection, TopicPartition, Trouble, outcome, text};
-use crate::{Sim, secs};
+use crate::{Sim, ms, secs};
 
 /// Long enough for most commits to get an answer, which is what orders them.
 const COMMIT_TIMEOUT: Duration = secs(4);
@@ -65,7 +65,7 @@ impl Sim {
         bookmark: &Bookmark,
         committer: Committer,
     ) -> Result<Offset, Trouble> {
-        let (offset, request) = self.next_commit(connection, bookmark, committer);
+        let (offset, request) = self.next_commit(bookmark, committer);
         let answer = connection.call(&request, 9, COMMIT_TIMEOUT).await?;
         let committed = outcome(answer.topics[0].partitions[0].error_code);
         debug!("{bookmark} to {offset} at b{}: {committed:?}", connection.broker);
@@ -75,24 +75,20 @@ impl Sim {
         committed.map(|()| offset)
     }
 
-    /// An outsider gives up a commit and its connection now, but the network delivers the commit only after a delay.
+    /// An outsider gives up a commit and its connection now, but the network delivers the commit only after a delay,
+    /// and the close a moment later.
     pub fn commit_late(&self, mut connection: Connection, bookmark: &Bookmark, delay: Duration) {
-        let (_, request) = self.next_commit(&connection, bookmark, Committer::outsider());
+        let (_, request) = self.next_commit(bookmark, Committer::outsider());
         self.spawn(async move |sim| {
             sim.sleep(delay).await;
-            let answer = connection.call(&request, 9, COMMIT_TIMEOUT).await;
-            sim.world().tally.add("clients: late commits answered", answer.is_ok().into());
+            connection.send(&request, 9);
+            sim.sleep(ms(50)).await;
         });
     }
 
-    fn next_commit(
-        &self,
-        connection: &Connection,
-        bookmark: &Bookmark,
-        committer: Committer,
-    ) -> (Offset, OffsetCommitRequest) {
+    fn next_commit(&self, bookmark: &Bookmark, committer: Committer) -> (Offset, OffsetCommitRequest) {
         let unix_ms = self.world().unix_ms();
-        let offset = self.world().checks.bookmarks.send(bookmark, unix_ms, connection.has_been_answered());
+        let offset = self.world().checks.bookmarks.send(bookmark, unix_ms);
         let partition = &bookmark.partition;
         let position = OffsetCommitRequestPartition::default()
             .with_partition_index(partition.index)

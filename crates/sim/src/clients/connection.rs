@@ -86,11 +86,6 @@ impl Connection {
         self.receive::<R>(timeout).await
     }
 
-    /// Whether the broker is known to have accepted it.
-    pub(super) fn has_been_answered(&self) -> bool {
-        self.sent as usize > self.unanswered.len()
-    }
-
     /// Whatever it has sent that has not arrived by now never will.
     pub fn abort(&mut self) {
         self.sim.world().abort(self.socket);

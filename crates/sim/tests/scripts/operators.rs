@@ -66,7 +66,7 @@ fn so_is_a_commit_of_offsets() {
     });
 }
 
-/// The network has kept the commit since before the later one was sent, and has yet to deliver the close.
+/// The network has kept the commit since before the later one was sent, and delivers the close a moment after it.
 #[test]
 fn so_is_a_commit_that_arrives_ahead_of_its_close() {
     apart(async |sim| {

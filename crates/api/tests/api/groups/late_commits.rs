@@ -17,21 +17,25 @@ fn with_member() -> (Cluster, impl Fn(i64) -> OffsetCommitRequest) {
     (cluster, move |offset| member.clone().with_topics(as_outsider(offset).topics))
 }
 
-/// Whether it is taken. If not, its client must be made to try again, over a new connection.
+/// Whether it is taken though its client hangs up 100 ms after it has arrived.
 fn takes(cluster: &mut Cluster, client: Client, request: &OffsetCommitRequest) -> bool {
-    let code = cluster.call(client, 9, request).topics[0].partitions[0].error_code;
-    let outcome = (code, cluster.closed.contains(&client.id));
-    assert!([(OK, false), (ErrorCode::NotCoordinator.code(), true)].contains(&outcome), "{outcome:?}");
-    code == OK
+    cluster.send(client, 9, request);
+    cluster.wait(100);
+    let answer = cluster.receive::<OffsetCommitRequest>(client, 9);
+    if answer.is_none() {
+        cluster.brokers[client.broker].api.handle_given_up(client.id);
+        cluster.wait(1000);
+    }
+    answer.inspect(|it| assert_eq!(it.topics[0].partitions[0].error_code, OK)).is_some()
 }
 
 fn commit_anew(cluster: &mut Cluster, broker: usize, request: &OffsetCommitRequest) {
     let client = cluster.connect(broker);
-    assert!(takes(cluster, client, request), "a new connection is refused");
+    assert!(takes(cluster, client, request), "a new connection is doubted");
 }
 
 #[test]
-fn a_member_is_refused_on_an_older_connection_whichever_way_it_commits() {
+fn a_member_is_doubted_on_an_older_connection_whichever_way_it_commits() {
     for late in [10, 30] {
         let (mut cluster, commit) = with_member();
         let old = cluster.connect(0);
@@ -57,7 +61,7 @@ fn so_it_is_if_the_coordinator_has_been_elsewhere_meanwhile() {
 }
 
 #[test]
-fn a_move_alone_refuses_nobody_who_goes_forward() {
+fn a_move_alone_delays_nobody_who_goes_forward() {
     let (mut cluster, commit) = with_member();
     let clients = [cluster.connect(0), cluster.connect(1)];
     assert!(takes(&mut cluster, clients[0], &commit(10)));
@@ -66,6 +70,18 @@ fn a_move_alone_refuses_nobody_who_goes_forward() {
     move_coordinator(&mut cluster, 0);
     move_coordinator(&mut cluster, 1);
     assert!(takes(&mut cluster, clients[1], &commit(30)));
+}
+
+#[test]
+fn a_doubted_client_that_waits_is_not_refused_and_waits_only_once() {
+    let (mut cluster, commit) = with_member();
+    let old = cluster.connect(0);
+    commit_anew(&mut cluster, 0, &commit(20));
+    cluster.send(old, 9, &commit(10));
+    cluster.wait(600);
+    let answer = cluster.receive::<OffsetCommitRequest>(old, 9).unwrap();
+    assert_eq!((answer.topics[0].partitions[0].error_code, committed(&mut cluster, 0)), (OK, Ok(vec![10])));
+    assert!(takes(&mut cluster, old, &commit(5)));
 }
 
 #[test]
