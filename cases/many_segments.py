@@ -36,5 +36,4 @@ def deletion_on_full_disk_hangs(cluster):
             alive &= bool(cluster.http(1, "/livez"))
     silence = max(b - a for a, b in zip(answers, [*answers[1:], time.time()]))
     verdict = f"{files} files; no answer to ApiVersions for {silence:.0f} s; data thread used {data_thread_seconds() - before:.0f} s of CPU; writes after {time.time() - began:.0f} s; /livez held: {alive}"
-    print(verdict)
     return silence > 10 and verdict
