@@ -96,3 +96,11 @@ def http_certificate_is_late(cluster):
     began = time.monotonic()
     until(20, lambda: issuer() == "new")
     return (took := time.monotonic() - began) > 3 and f"the old certificate was shown for {took:.1f} s"
+
+
+@case
+def advertised_http_port_yet_healthy(cluster):
+    """Broker 3 advertises its HTTP port."""
+    cluster.grow(3), cluster.create("t", "--partitions 6")
+    cluster.stop(3), start(cluster, 3, advertise=f"{host(3)}:{9094 if FAULT else 9092}")
+    return says_healthy_in_vain(cluster)

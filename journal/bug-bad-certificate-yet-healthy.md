@@ -15,3 +15,6 @@ each make it say Degraded, and why. A slow answer or a refused login does not. `
 
 **The cost.** A verdict of Healthy now takes a login and a status at every such broker, and up to 2.5 s more if one is slow. That was not measured on a large cluster.
 As before, the dashboard and the metrics do not knock, and the cluster moves no leader off such a broker.
+
+An independent check of the fix found Healthy still said of an address that answers with something other than Kafka's protocol. That now counts too, as the case `advertised-http-port-yet-healthy` shows.
+It also found a cost: while a cluster is being locked one restart at a time, a command without the new login is told Degraded, since the locked brokers do shut it out. The advice and the guide now say so.

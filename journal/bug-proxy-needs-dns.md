@@ -11,3 +11,6 @@
 **The fix.** `deploy/haproxy-config` keeps the last address for 20 days, which is near the most that HAProxy's timers hold. The case `proxy-needs-dns` failed before that, and holds with it. No other test shows it, and CI does not run that case.
 
 **The cost.** A name that is withdrawn no longer stops connections to its last address. The cluster's verdict on that broker still does. Configurations must be made anew to gain the fix.
+
+An independent check of the fix found that it only put off a second road: HAProxy's own resolver knows no search domains, so it never follows a short name. The script now refuses a name without a dot.
+It cannot see that a name with one is not whole.

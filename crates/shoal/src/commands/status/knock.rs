@@ -23,6 +23,7 @@ const AT_ONCE: usize = 200;
 enum Obstacle {
     Closed,
     HangsUp,
+    NotKafka,
     Tls(String),
     AnotherBroker(i32),
 }
@@ -57,7 +58,7 @@ pub async fn try_brokers(client: &Client, status: &mut Status) {
     }
 }
 
-/// A broker that is slow to answer is the cluster's to judge, and one that refuses this user may take others.
+/// A broker that is slow to answer is the cluster's to judge, and one that refuses this password may take others.
 async fn knock(client: &Client, id: i32, address: &str) -> Option<Obstacle> {
     if !matches!(timeout(PATIENCE, TcpStream::connect(address)).await, Ok(Ok(_))) {
         return Some(Obstacle::Closed);
@@ -66,6 +67,7 @@ async fn knock(client: &Client, id: i32, address: &str) -> Option<Obstacle> {
         Ok(status) => (status.seen_by != id).then_some(Obstacle::AnotherBroker(status.seen_by)),
         Err(Error::Tls(why)) => Some(Obstacle::Tls(why.to_string())),
         Err(Error::Disconnected(_)) => Some(Obstacle::HangsUp),
+        Err(Error::Protocol(_)) => Some(Obstacle::NotKafka),
         Err(_) => None,
     }
 }
@@ -74,7 +76,11 @@ impl Obstacle {
     fn finding(&self, brokers: &[BrokerId]) -> Finding {
         let (what, check) = match self {
             Self::Closed => ("accepts no connection from here".to_owned(), "firewalls and --advertise"),
-            Self::HangsUp => ("hangs up without an answer".to_owned(), "--tls-cert and any proxy"),
+            Self::HangsUp => (
+                "hangs up without an answer".to_owned(),
+                "whether it wants a login (--user) or TLS, and any proxy",
+            ),
+            Self::NotKafka => ("does not speak Kafka's protocol".to_owned(), "--advertise and any proxy"),
             Self::Tls(why) => (format!("fails at TLS from here ({why})"), "its certificate"),
             Self::AnotherBroker(other) => (format!("leads to broker {other}"), "--advertise and any proxy"),
         };
