@@ -36,3 +36,10 @@ def reassignment_undone(cluster):
 def reassignment_undone_by_cancel(cluster):
     """A copy is moved from broker 3 to 6. Meanwhile the drain of broker 2 is begun and cancelled."""
     return slow_move(cluster, [1, 2, 3], [1, 2, 6], lambda: (cluster.cli("drain 2 --no-wait"), time.sleep(2), cluster.cli("drain 2 --cancel")))
+
+
+@case
+def stand_in_undoes_reassignment(cluster):
+    """A partition is given a third copy on 3. Meanwhile broker 2 goes down, and later 5, its stand-in in the same rack. Both return."""
+    outage = lambda: (cluster.stop(2), time.sleep(6), cluster.stop(5), time.sleep(6), cluster.start(2), cluster.start(5))
+    return slow_move(cluster, [1, 2], [1, 2, 3], outage)

@@ -10,6 +10,9 @@
 
 **The fix.** An arrival counts as a stand-in only if it does not join the move of a partition that a person has placed, and ceases to when a person reassigns the partition (`controller/src/repair/recall.rs`). Such a move goes on to its end.
 
+An independent check of this fix found that the whole move was still called off if the stand-in's broker was then lost or drained. Now only the stand-in is taken back, as `room::only_the_rebuild_is_called_off_if_its_broker_is_full_or_lost` demands.
+The image does not say who asked for an arrival. So if the controller has changed meanwhile, such a loss still calls the whole move off, with a warning among the events.
+
 **The tests.** `room::so_does_one_that_a_rebuild_has_joined_or_that_has_taken_a_rebuild_over` was seen to fail without the fix. The cases are `reassignment-undone` and `reassignment-undone-by-cancel`.
 
 **The cost.** The copy of the broker that was away or draining then moves too, although that is no longer needed.

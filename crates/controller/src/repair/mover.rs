@@ -1,7 +1,7 @@
 //! Moving single copies: a bounded number at a time, only to a disk with room, and never to a worse rack than the
 //! cluster has.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use shoal_base::{BrokerId, PartitionId, Threshold, threshold};
 use shoal_metadata::{Broker, Image, Motion, Partition, Task, Topic};
@@ -29,6 +29,8 @@ pub struct Mover<'a> {
     pub room: Room<'a>,
     /// The arrivals that it has begun in place of a replica that is out of service, unless they join an operator's move.
     pub forced: BTreeSet<(PartitionId, BrokerId)>,
+    /// Those that do, each after the replica whose place it takes.
+    pub joined: Vec<(PartitionId, BrokerId, BrokerId)>,
     /// The hosts that lately failed to reach a partition's leader, and so are the last choice for its copies.
     pub shunned: BTreeSet<(PartitionId, BrokerId)>,
     pub racks: Vec<Rack>,
@@ -59,6 +61,7 @@ impl<'a> Mover<'a> {
             layout,
             room,
             forced: BTreeSet::new(),
+            joined: Vec::new(),
             shunned: BTreeSet::new(),
             racks,
             arrivals,
@@ -168,9 +171,11 @@ impl<'a> Mover<'a> {
         let refuge = |from| self.refuge(id, &self.layout.seats(partition.destination()), from);
         if let Some((from, to)) = leavers.find_map(|from| Some((from, refuge(from)?))) {
             self.replace(draft, id, partition, from, to);
-            let may_be_asked_for = partition.is_moving() && is_pinned(draft.image(), id);
-            if !may_be_asked_for && reassignment::origin(partition).contains(&self.layout.hosts[from].id) {
-                self.forced.insert((id, self.layout.hosts[to].id));
+            let [from, to] = [from, to].map(|seat| self.layout.hosts[seat].id);
+            if partition.is_moving() && is_pinned(draft.image(), id) {
+                self.joined.push((id, from, to));
+            } else if reassignment::origin(partition).contains(&from) {
+                self.forced.insert((id, to));
             }
         }
     }
@@ -254,6 +259,22 @@ impl<'a> Mover<'a> {
         self.layout.remove(&self.layout.seats(partition.destination()));
         self.layout.add(&self.layout.seats(origin.iter().copied()));
         reassignment::begin(draft, id, partition, &origin);
+    }
+
+    /// Gives each of these old replicas its place back from an arrival, and lets the rest of the move go on.
+    pub fn take_back(
+        &mut self,
+        draft: &mut Draft,
+        id: PartitionId,
+        partition: &Partition,
+        old_by_arrival: &BTreeMap<BrokerId, BrokerId>,
+    ) {
+        old_by_arrival.keys().for_each(|&arrival| self.room.release(id, arrival));
+        let destination =
+            Vec::from_iter(partition.destination().map(|it| *old_by_arrival.get(&it).unwrap_or(&it)));
+        self.layout.remove(&self.layout.seats(partition.destination()));
+        self.layout.add(&self.layout.seats(destination.iter().copied()));
+        reassignment::begin(draft, id, partition, &destination);
     }
 
     fn count_move(&mut self, id: PartitionId, partition: &Partition, to: Seat) {

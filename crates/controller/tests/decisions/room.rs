@@ -189,6 +189,21 @@ fn so_does_one_that_a_rebuild_has_joined_or_that_has_taken_a_rebuild_over() {
 }
 
 #[test]
+fn only_the_rebuild_is_called_off_if_its_broker_is_full_or_lost() {
+    for strike in [|world: &mut World| world.send(4, Request::DiskFull), |world: &mut World| world.fence([4])]
+    {
+        let mut world = with_one_partition();
+        reassign(&mut world, [1, 2, 3, 0]).unwrap();
+        world.fence([1]);
+        world.wait(2000);
+        assert_eq!(world.show(), "4-+ 2* 3 0-+ 1->");
+        strike(&mut world);
+        world.wait(2000);
+        assert_eq!(world.show(), "1- 2* 3 0-+");
+    }
+}
+
+#[test]
 fn sizes_that_no_disk_could_have_overflow_no_sum() {
     let mut world = with_disks_of(100 * GB);
     for broker in ids(0..4) {
