@@ -274,6 +274,11 @@ impl Consensus {
         if self.leadership.is_some() || now < self.election.loyal_until && !is_our_leader {
             return;
         }
+        // A voter may give up on us while the votes are on their way. If we helped it, it would unseat us as we win.
+        let is_ballot_open = self.raft.state == StateRole::Candidate && now < self.election.quiet_until;
+        if is_ballot_open && !self.election.is_hurried(now) {
+            return;
+        }
         let merit = (self.log().end(), self.is_trusted(), Reverse(self.me.id));
         let are_we_better = self.is_willing(now) && merit > (log_end, trusted, Reverse(from));
         if self.election.is_hurried(now) && term > self.raft.term {
@@ -413,18 +418,9 @@ impl Consensus {
 
     /// Whether more than one voter is blank on a disk that is not its first.
     pub fn have_several_lost_their_disks(&self) -> bool {
-        self.lost_disks() > 1
-    }
-
-    /// Whether they are so many that they may have decided something without any of the rest, such as to replace those.
-    pub fn have_half_lost_their_disks(&self) -> bool {
-        self.have_several_lost_their_disks() && 2 * self.lost_disks() >= self.voters.len()
-    }
-
-    fn lost_disks(&self) -> usize {
         let has_lost =
             |id: &&BrokerId| self.vote_of(**id).blank && self.past_of(**id).is_some_and(|it| !it.is_first);
-        self.voters.iter().filter(has_lost).count()
+        self.voters.iter().filter(has_lost).count() > 1
     }
 
     pub fn has_several_blank_voters(&self) -> bool {

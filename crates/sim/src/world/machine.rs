@@ -240,7 +240,9 @@ impl World {
         }
         let says = |words| outcome.as_ref().is_err_and(|why| why.contains(words));
         let is_forgotten = self.process(broker).expect("it runs").control.image().broker(broker).is_none();
-        if outcome.is_ok() && !terminating && is_forgotten && self.checks.order.was_drained(broker)
+        // One that never heard of its drain cannot tell it from a lost registration.
+        let ends_for_that = outcome.is_ok() && !terminating || says("has been removed from the cluster");
+        if is_forgotten && ends_for_that && self.checks.order.was_drained(broker)
             || says("put back to a snapshot") && self.machine_mut(broker).reverts_to.take().is_some()
             || says("has been retired") && self.checks.order.was_without_address(broker)
         {

@@ -66,7 +66,7 @@ fn so_is_a_commit_of_offsets() {
     });
 }
 
-/// The network has kept the commit since before the later one was sent, and has yet to deliver the close.
+/// The network has kept the commit since before the later one was sent, and delivers the close a moment after it.
 #[test]
 fn so_is_a_commit_that_arrives_ahead_of_its_close() {
     apart(async |sim| {
@@ -102,6 +102,22 @@ fn a_request_that_is_held_up_on_its_way_to_the_controller_does_not_undo_a_later_
 
         set_retention(sim, B, "-1").await.unwrap();
         assert_eq!(sim.controller(), Some(controller));
+        sim.expect_throughout(FOR_GOOD, "the retention stays", || retention(sim) == "-1").await;
+    });
+}
+
+/// To its broker, a client whose close is lost looks like one that still waits.
+#[test]
+fn nor_does_one_that_is_held_at_a_broker_which_is_cut_off() {
+    apart(async |sim| {
+        sim.create_partition_with("t", &[B, C], &[("retention.ms", "-1")]).await;
+        sim.sleep(secs(3)).await;
+        let others = sim.all_but(&[A]);
+        sim.cut(&[A], &others);
+        sim.spawn(async |sim| _ = set_retention(&sim, A, "1000").await);
+        sim.sleep(ms(1100)).await;
+        set_retention(sim, B, "-1").await.unwrap();
+        sim.mend(&[A], &others);
         sim.expect_throughout(FOR_GOOD, "the retention stays", || retention(sim) == "-1").await;
     });
 }
