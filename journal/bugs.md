@@ -3,31 +3,31 @@
 Each has a file that tells how it showed, what caused it, how it was fixed, which test shows it, and what the fix cost. A bug's kind is (A) lost data, (B) a wrong answer,
 (C) a crash or hang, (D) a security hole, or (E) another broken promise. What is left of each is under [Known issues](../README.md#known-issues).
 
-## Fixed (225)
+## Fixed (235)
 
 - **Lost data:** [abandoned-request](bug-abandoned-request.md), [backup-from-when-alone](bug-backup-from-when-alone.md),
   [commit-to-old-topic](bug-commit-to-old-topic.md), [crossed-list-changes](bug-crossed-list-changes.md), [cut-off-retention](bug-cut-off-retention.md),
   [damage-destroys-the-rest](bug-damage-destroys-the-rest.md), [damage-outlives-its-record](bug-damage-outlives-its-record.md),
   [damaged-single-copy](bug-damaged-single-copy.md), [deposed-controller-says-yes](bug-deposed-controller-says-yes.md),
   [election-while-widening](bug-election-while-widening.md), [file-system-reports-corruption](bug-file-system-reports-corruption.md),
-  [force-takes-the-shorter](bug-force-takes-the-shorter.md), [healthy-from-the-past](bug-healthy-from-the-past.md),
-  [killed-in-recovery](bug-killed-in-recovery.md), [last-decision-goes-unseen](bug-last-decision-goes-unseen.md),
-  [last-second-cut-without-alarm](bug-last-second-cut-without-alarm.md), [last-write-damaged](bug-last-write-damaged.md), [late-mount](bug-late-mount.md),
-  [lingering-candidate](bug-lingering-candidate.md), [live-copy-is-not-asked](bug-live-copy-is-not-asked.md), [lone-take-over](bug-lone-take-over.md),
-  [lone-voter-passes-damage](bug-lone-voter-passes-damage.md), [lost-segments-unreadable](bug-lost-segments-unreadable.md),
-  [mending-destroys-the-good-copy](bug-mending-destroys-the-good-copy.md), [missing-journal](bug-missing-journal.md),
-  [old-replica-after-take-over](bug-old-replica-after-take-over.md), [old-start-after-force](bug-old-start-after-force.md),
-  [one-logs-folder-for-two](bug-one-logs-folder-for-two.md), [one-machines-clock](bug-one-machines-clock.md),
-  [override-trusts-another-history](bug-override-trusts-another-history.md), [producer-id-after-take-over](bug-producer-id-after-take-over.md),
-  [read-error-while-setting-aside](bug-read-error-while-setting-aside.md), [read-errors-for-a-moment](bug-read-errors-for-a-moment.md),
-  [recreated-topic](bug-recreated-topic.md), [refused-bytes-expire-records](bug-refused-bytes-expire-records.md),
-  [set-aside-stops-at-damage](bug-set-aside-stops-at-damage.md), [short-disk-forgets-it](bug-short-disk-forgets-it.md),
-  [single-copy-unmounted](bug-single-copy-unmounted.md), [stale-compaction](bug-stale-compaction.md), [stale-compaction-lag](bug-stale-compaction-lag.md),
-  [stale-retention](bug-stale-retention.md), [start-drops-what-it-should-keep](bug-start-drops-what-it-should-keep.md),
-  [survivor-is-not-asked](bug-survivor-is-not-asked.md), [timestamps-stand-still](bug-timestamps-stand-still.md),
-  [tombstone-goes-within-the-lag](bug-tombstone-goes-within-the-lag.md), [twin-unseats-live-broker](bug-twin-unseats-live-broker.md),
-  [two-flipped-bits](bug-two-flipped-bits.md), [undated-beside-old](bug-undated-beside-old.md), [yield-to-a-blank-copy](bug-yield-to-a-blank-copy.md),
-  [zeroed-journal](bug-zeroed-journal.md).
+  [force-takes-the-shorter](bug-force-takes-the-shorter.md), [given-up-change-undoes-a-later-one](bug-given-up-change-undoes-a-later-one.md),
+  [healthy-from-the-past](bug-healthy-from-the-past.md), [killed-in-recovery](bug-killed-in-recovery.md),
+  [last-decision-goes-unseen](bug-last-decision-goes-unseen.md), [last-second-cut-without-alarm](bug-last-second-cut-without-alarm.md),
+  [last-write-damaged](bug-last-write-damaged.md), [late-mount](bug-late-mount.md), [lingering-candidate](bug-lingering-candidate.md),
+  [live-copy-is-not-asked](bug-live-copy-is-not-asked.md), [lone-take-over](bug-lone-take-over.md), [lone-voter-passes-damage](bug-lone-voter-passes-damage.md),
+  [lost-segments-unreadable](bug-lost-segments-unreadable.md), [mending-destroys-the-good-copy](bug-mending-destroys-the-good-copy.md),
+  [missing-journal](bug-missing-journal.md), [old-replica-after-take-over](bug-old-replica-after-take-over.md),
+  [old-start-after-force](bug-old-start-after-force.md), [one-logs-folder-for-two](bug-one-logs-folder-for-two.md),
+  [one-machines-clock](bug-one-machines-clock.md), [override-trusts-another-history](bug-override-trusts-another-history.md),
+  [producer-id-after-take-over](bug-producer-id-after-take-over.md), [read-error-while-setting-aside](bug-read-error-while-setting-aside.md),
+  [read-errors-for-a-moment](bug-read-errors-for-a-moment.md), [recreated-topic](bug-recreated-topic.md),
+  [refused-bytes-expire-records](bug-refused-bytes-expire-records.md), [set-aside-stops-at-damage](bug-set-aside-stops-at-damage.md),
+  [short-disk-forgets-it](bug-short-disk-forgets-it.md), [single-copy-unmounted](bug-single-copy-unmounted.md), [stale-compaction](bug-stale-compaction.md),
+  [stale-compaction-lag](bug-stale-compaction-lag.md), [stale-retention](bug-stale-retention.md),
+  [start-drops-what-it-should-keep](bug-start-drops-what-it-should-keep.md), [survivor-is-not-asked](bug-survivor-is-not-asked.md),
+  [timestamps-stand-still](bug-timestamps-stand-still.md), [tombstone-goes-within-the-lag](bug-tombstone-goes-within-the-lag.md),
+  [twin-unseats-live-broker](bug-twin-unseats-live-broker.md), [two-flipped-bits](bug-two-flipped-bits.md), [undated-beside-old](bug-undated-beside-old.md),
+  [yield-to-a-blank-copy](bug-yield-to-a-blank-copy.md), [zeroed-journal](bug-zeroed-journal.md).
 - **Wrong answers:** [bad-certificate-yet-healthy](bug-bad-certificate-yet-healthy.md), [cancel-keeps-a-copy](bug-cancel-keeps-a-copy.md),
   [compact-and-delete](bug-compact-and-delete.md), [compacted-value-returns](bug-compacted-value-returns.md),
   [compressible-backfill-refused](bug-compressible-backfill-refused.md), [consume-skips-partitions](bug-consume-skips-partitions.md),
@@ -45,8 +45,8 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [offset-of-old-topic](bug-offset-of-old-topic.md), [old-disk-forgets-its-promise](bug-old-disk-forgets-its-promise.md),
   [old-folder-restamped](bug-old-folder-restamped.md), [own-epoch-ends-too-late](bug-own-epoch-ends-too-late.md), [pattern-then-acl](bug-pattern-then-acl.md),
   [policy-change](bug-policy-change.md), [recreated-for-producer](bug-recreated-for-producer.md), [removed-file-raises-alarm](bug-removed-file-raises-alarm.md),
-  [right-password-called-wrong](bug-right-password-called-wrong.md), [shut-out-yet-healthy](bug-shut-out-yet-healthy.md),
-  [stale-delete-records](bug-stale-delete-records.md), [stale-descriptions](bug-stale-descriptions.md),
+  [restart-forgets-damage](bug-restart-forgets-damage.md), [right-password-called-wrong](bug-right-password-called-wrong.md),
+  [shut-out-yet-healthy](bug-shut-out-yet-healthy.md), [stale-delete-records](bug-stale-delete-records.md), [stale-descriptions](bug-stale-descriptions.md),
   [stale-leader-resets-consumer](bug-stale-leader-resets-consumer.md), [stale-losses](bug-stale-losses.md), [static-member-stays](bug-static-member-stays.md),
   [status-misjudges-damage](bug-status-misjudges-damage.md), [unawaited-write-dropped](bug-unawaited-write-dropped.md),
   [unreadable-batches](bug-unreadable-batches.md), [unset-unknown-name](bug-unset-unknown-name.md).
@@ -56,17 +56,18 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [consume-waits-for-ever](bug-consume-waits-for-ever.md), [corrupt-file-holds-scrub-and-start](bug-corrupt-file-holds-scrub-and-start.md),
   [costly-start](bug-costly-start.md), [damaged-full-disk-stays-down](bug-damaged-full-disk-stays-down.md),
   [damaged-leader-yields-in-vain](bug-damaged-leader-yields-in-vain.md), [dead-member-outlives-moves](bug-dead-member-outlives-moves.md),
-  [demoted-while-moving](bug-demoted-while-moving.md), [drain-waits-for-ever](bug-drain-waits-for-ever.md), [few-files](bug-few-files.md),
-  [follow-after-grow](bug-follow-after-grow.md), [follow-recreated](bug-follow-recreated.md), [full-reads](bug-full-reads.md),
-  [full-then-retention](bug-full-then-retention.md), [hung-leader-elected-again](bug-hung-leader-elected-again.md),
-  [idle-leader-stays](bug-idle-leader-stays.md), [interface-made-anew](bug-interface-made-anew.md), [lying-peer-panics](bug-lying-peer-panics.md),
-  [many-acls-slow-restart](bug-many-acls-slow-restart.md), [many-batches-of-one-producer](bug-many-batches-of-one-producer.md),
-  [move-to-full-disk](bug-move-to-full-disk.md), [moving-leader-stays](bug-moving-leader-stays.md),
-  [new-voter-is-not-answered](bug-new-voter-is-not-answered.md), [no-start-without-room](bug-no-start-without-room.md), [nobody-fences](bug-nobody-fences.md),
-  [nobody-freezes](bug-nobody-freezes.md), [own-name-is-loopback](bug-own-name-is-loopback.md), [pair-swaps-addresses](bug-pair-swaps-addresses.md),
-  [rebuild-fills-all](bug-rebuild-fills-all.md), [reset-handshake](bug-reset-handshake.md), [retention-starves-compaction](bug-retention-starves-compaction.md),
-  [routers-address](bug-routers-address.md), [slow-consumer-starves](bug-slow-consumer-starves.md), [stale-names](bug-stale-names.md),
-  [stop-during-change-of-voters](bug-stop-during-change-of-voters.md), [sync-while-loading](bug-sync-while-loading.md),
+  [deletion-on-full-disk-hangs](bug-deletion-on-full-disk-hangs.md), [demoted-while-moving](bug-demoted-while-moving.md),
+  [drain-waits-for-ever](bug-drain-waits-for-ever.md), [few-files](bug-few-files.md), [follow-after-grow](bug-follow-after-grow.md),
+  [follow-recreated](bug-follow-recreated.md), [full-reads](bug-full-reads.md), [full-then-retention](bug-full-then-retention.md),
+  [hung-leader-elected-again](bug-hung-leader-elected-again.md), [idle-leader-stays](bug-idle-leader-stays.md),
+  [interface-made-anew](bug-interface-made-anew.md), [lying-peer-panics](bug-lying-peer-panics.md), [many-acls-slow-restart](bug-many-acls-slow-restart.md),
+  [many-batches-of-one-producer](bug-many-batches-of-one-producer.md), [move-to-full-disk](bug-move-to-full-disk.md),
+  [moving-leader-stays](bug-moving-leader-stays.md), [new-voter-is-not-answered](bug-new-voter-is-not-answered.md),
+  [no-start-without-room](bug-no-start-without-room.md), [nobody-fences](bug-nobody-fences.md), [nobody-freezes](bug-nobody-freezes.md),
+  [own-name-is-loopback](bug-own-name-is-loopback.md), [pair-swaps-addresses](bug-pair-swaps-addresses.md), [rebuild-fills-all](bug-rebuild-fills-all.md),
+  [reset-handshake](bug-reset-handshake.md), [retention-starves-compaction](bug-retention-starves-compaction.md), [routers-address](bug-routers-address.md),
+  [slow-consumer-starves](bug-slow-consumer-starves.md), [stale-names](bug-stale-names.md), [stop-during-change-of-voters](bug-stop-during-change-of-voters.md),
+  [sync-while-loading](bug-sync-while-loading.md), [unheard-partition-stays-taken](bug-unheard-partition-stays-taken.md),
   [unreadable-checkpoint-copy](bug-unreadable-checkpoint-copy.md), [unreadable-unused-block](bug-unreadable-unused-block.md),
   [unvouched-leader-stays](bug-unvouched-leader-stays.md).
 - **Security holes:** [acl-remove-takes-both](bug-acl-remove-takes-both.md), [admin-answers-uncharged](bug-admin-answers-uncharged.md),
@@ -78,31 +79,32 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [quota-of-another](bug-quota-of-another.md), [reader-demotes](bug-reader-demotes.md), [revoked-admin](bug-revoked-admin.md),
   [stranger-demotes](bug-stranger-demotes.md).
 - **Other broken promises:** [anchors-window](bug-anchors-window.md), [blind-witness](bug-blind-witness.md),
-  [busy-controller-is-deposed](bug-busy-controller-is-deposed.md), [crash-beside-silent-voter](bug-crash-beside-silent-voter.md),
+  [busy-controller-is-deposed](bug-busy-controller-is-deposed.md), [busy-log-starves-scrub](bug-busy-log-starves-scrub.md),
+  [candidate-helps-its-rival](bug-candidate-helps-its-rival.md), [crash-beside-silent-voter](bug-crash-beside-silent-voter.md),
   [damage-not-read-again](bug-damage-not-read-again.md), [damaged-copy-cannot-lead](bug-damaged-copy-cannot-lead.md),
   [dashboard-keeps-old-authority](bug-dashboard-keeps-old-authority.md), [deleted-value-never-compacted](bug-deleted-value-never-compacted.md),
-  [demoted-leader-comes-back](bug-demoted-leader-comes-back.md), [far-zone](bug-far-zone.md),
+  [demoted-leader-comes-back](bug-demoted-leader-comes-back.md), [election-waits-twice](bug-election-waits-twice.md), [far-zone](bug-far-zone.md),
   [former-controller-bars-take-over](bug-former-controller-bars-take-over.md), [franz-go-waits](bug-franz-go-waits.md),
   [frozen-machine-loses-leaders](bug-frozen-machine-loses-leaders.md), [half-hung-link-passes-its-trial](bug-half-hung-link-passes-its-trial.md),
   [hangs-up-without-controller](bug-hangs-up-without-controller.md), [hung-voter-of-bare-majority](bug-hung-voter-of-bare-majority.md),
-  [large-packets-lost](bug-large-packets-lost.md), [limping-leader](bug-limping-leader.md), [login-test-is-weaker](bug-login-test-is-weaker.md),
-  [lone-replica-hides-the-tail](bug-lone-replica-hides-the-tail.md), [long-probation](bug-long-probation.md),
-  [long-silent-voter-cannot-stand-in](bug-long-silent-voter-cannot-stand-in.md), [long-visits-in-a-row](bug-long-visits-in-a-row.md),
-  [mended-damage-is-not-shown](bug-mended-damage-is-not-shown.md), [move-ends-below-minimum](bug-move-ends-below-minimum.md),
-  [needed-follower-yet-healthy](bug-needed-follower-yet-healthy.md), [pattern-dialect](bug-pattern-dialect.md),
-  [pauses-put-off-the-rebuild](bug-pauses-put-off-the-rebuild.md), [pinned-id-dead-end](bug-pinned-id-dead-end.md),
-  [promise-beyond-the-end](bug-promise-beyond-the-end.md), [proxy-needs-dns](bug-proxy-needs-dns.md), [proxy-reload](bug-proxy-reload.md),
-  [quick-guessing](bug-quick-guessing.md), [rare-hiccups](bug-rare-hiccups.md), [reassignment-undone](bug-reassignment-undone.md),
-  [removed-copy-is-only-set-aside](bug-removed-copy-is-only-set-aside.md), [repeated-damage-voids-election](bug-repeated-damage-voids-election.md),
-  [restarted-lone-leader-hides-more](bug-restarted-lone-leader-hides-more.md), [retired-address-admitted](bug-retired-address-admitted.md),
-  [revoked-fetch](bug-revoked-fetch.md), [runbook-waits-for-ever](bug-runbook-waits-for-ever.md), [seed-name-is-gone](bug-seed-name-is-gone.md),
-  [shedding-never-begins](bug-shedding-never-begins.md), [short-lines-too-large](bug-short-lines-too-large.md),
+  [large-packets-lost](bug-large-packets-lost.md), [late-add-of-fenced-heir](bug-late-add-of-fenced-heir.md), [limping-leader](bug-limping-leader.md),
+  [login-test-is-weaker](bug-login-test-is-weaker.md), [lone-replica-hides-the-tail](bug-lone-replica-hides-the-tail.md),
+  [long-probation](bug-long-probation.md), [long-silent-voter-cannot-stand-in](bug-long-silent-voter-cannot-stand-in.md),
+  [long-visits-in-a-row](bug-long-visits-in-a-row.md), [mended-damage-is-not-shown](bug-mended-damage-is-not-shown.md),
+  [move-ends-below-minimum](bug-move-ends-below-minimum.md), [needed-follower-yet-healthy](bug-needed-follower-yet-healthy.md),
+  [never-catches-up](bug-never-catches-up.md), [pattern-dialect](bug-pattern-dialect.md), [pauses-put-off-the-rebuild](bug-pauses-put-off-the-rebuild.md),
+  [pinned-id-dead-end](bug-pinned-id-dead-end.md), [promise-beyond-the-end](bug-promise-beyond-the-end.md), [proxy-needs-dns](bug-proxy-needs-dns.md),
+  [proxy-reload](bug-proxy-reload.md), [quick-guessing](bug-quick-guessing.md), [rare-hiccups](bug-rare-hiccups.md),
+  [reassignment-undone](bug-reassignment-undone.md), [removed-copy-is-only-set-aside](bug-removed-copy-is-only-set-aside.md),
+  [repeated-damage-voids-election](bug-repeated-damage-voids-election.md), [restarted-lone-leader-hides-more](bug-restarted-lone-leader-hides-more.md),
+  [retired-address-admitted](bug-retired-address-admitted.md), [revoked-fetch](bug-revoked-fetch.md), [runbook-waits-for-ever](bug-runbook-waits-for-ever.md),
+  [seed-name-is-gone](bug-seed-name-is-gone.md), [shedding-never-begins](bug-shedding-never-begins.md), [short-lines-too-large](bug-short-lines-too-large.md),
   [slow-network-drops-followers](bug-slow-network-drops-followers.md), [slower-disk-carousel](bug-slower-disk-carousel.md),
   [slower-disk-then-blackout](bug-slower-disk-then-blackout.md), [start-blames-the-write](bug-start-blames-the-write.md),
   [starved-controller](bug-starved-controller.md), [take-over-declined](bug-take-over-declined.md), [tcp-blocked](bug-tcp-blocked.md),
   [throttle-debt](bug-throttle-debt.md), [tickles-starve](bug-tickles-starve.md), [two-clean-stops](bug-two-clean-stops.md),
   [two-waits-add-up](bug-two-waits-add-up.md), [udp-blocked](bug-udp-blocked.md), [upgrade-never-run](bug-upgrade-never-run.md),
-  [woken-broker-says-ready](bug-woken-broker-says-ready.md), [young-gap](bug-young-gap.md).
+  [user-stops-restarts](bug-user-stops-restarts.md), [woken-broker-says-ready](bug-woken-broker-says-ready.md), [young-gap](bug-young-gap.md).
 
 ## Partly fixed (32)
 
@@ -123,10 +125,10 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [slow-broker-fails-readiness](bug-slow-broker-fails-readiness.md), [sometimes-in-time](bug-sometimes-in-time.md),
   [starved-failover-is-late](bug-starved-failover-is-late.md), [unlisted-client-waits](bug-unlisted-client-waits.md).
 
-## Tried without success (3)
+## Tried without success (2)
 
 - **Crashes and hangs:** [librdkafka-deadlock](bug-librdkafka-deadlock.md).
-- **Other broken promises:** [coarsened-ids-refuse-newcomers](bug-coarsened-ids-refuse-newcomers.md), [election-waits-twice](bug-election-waits-twice.md).
+- **Other broken promises:** [coarsened-ids-refuse-newcomers](bug-coarsened-ids-refuse-newcomers.md).
 
 ## No fix is possible (14)
 
