@@ -57,7 +57,6 @@ def busy_log_starves_scrub(cluster):
     done.set()
     until(70, lambda: len(found()) == len(files))
     verdict = f"after {took:.0f} s the scrub has found {count} of {len(files)} damaged logs ({status}); with the busy one quiet, {len(found())}"
-    print(verdict)
     return count < len(files) and verdict
 
 
