@@ -14,3 +14,6 @@ so the entry that ended the epoch also admitted the owner on an `add` from that 
 **The test.** `floating::a_claim_does_not_count_in_the_entry_in_which_a_former_holder_gives_the_address_up`, among the controller's tests, was seen to fail without the fix. We did not replay the seed with it.
 
 **The cost.** One more `add` before such an admission.
+
+Seed 1629 of another working tree failed at the same check, for a fault of the check. The late `add` was that of an heir that had been demoted for receiving no metadata. [The guarantees](../docs/guarantees.md) say that such a broker is not
+waited for, but the check excused only one that was not live. It now [excuses that too](replaced-tests.md#the-heir-that-hears-no-metadata). We did not replay that seed either.

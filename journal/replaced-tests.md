@@ -725,6 +725,11 @@ The two excuses of `has_successor` stay as they were. One change is **weaker in 
 | The pinned seed 78067319 | A script replaces it. | **Slightly weaker:** it accepts a new epoch in either partition, and demands no write afterwards. |
 | `has_successor` | Its excuse reads the log of any registered broker. | That is wider than the removed replicas which an election waits for. |
 
+## The heir that hears no metadata
+
+The check of admissions now excuses a late `add` by a former holder that is on record as demoted for receiving no metadata. It had [demanded more than the guarantees do](bug-late-add-of-fenced-heir.md).
+It is **weaker by that one case,** and nobody else has checked the change yet.
+
 ## What we learnt
 
 Four of the nine tests that were restored had not been touched. A new mechanism, the reserve, had quietly taken their fault away. So when the

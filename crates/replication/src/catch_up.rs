@@ -13,6 +13,7 @@ use shoal_base::{BrokerId, Moment, Threshold, mark, threshold};
 
 use crate::Replicas;
 use crate::leader::{BATCH_OVERHEAD, Fed};
+use crate::link::backlog::Backlog;
 use crate::role::Role;
 
 const LARGEST_ROUND: usize = 1 << 20;
@@ -92,13 +93,34 @@ impl Replicas {
 
     fn feed_round(&mut self, to: BrokerId) {
         let Some(link) = self.cx.links.peer(to).and_then(|peer| peer.link.as_mut()) else { return };
-        let mut backlog = std::mem::take(&mut link.backlog);
-        let size = ROUND_BYTES.get().saturating_mul(1 + backlog.rounds / ROUNDS_OF_A_SIZE).min(LARGEST_ROUND);
-        let now = self.cx.now.at;
-        let size = size + backlog.growth(now).min(MOST_MADE_UP);
+        let (mut backlog, now) = (std::mem::take(&mut link.backlog), self.cx.now.at);
+        let is_new = link.credited >= backlog.round_end;
+        let least =
+            ROUND_BYTES.get().saturating_mul(1 + backlog.rounds / ROUNDS_OF_A_SIZE).min(LARGEST_ROUND);
+        let size = if is_new { least + backlog.growth(now).min(MOST_MADE_UP) } else { backlog.unspent };
         let mut left = size;
-        let rate = self.cx.image.settings().rebuild_bytes_per_second;
+        loop {
+            let before = left;
+            left = self.feed_each_once(to, &mut backlog, left);
+            if left == before {
+                break;
+            }
+        }
+        backlog.unspent = if backlog.loading.is_empty() { 0 } else { left };
 
+        if let Some(link) = self.cx.links.peer(to).and_then(|peer| peer.link.as_mut()) {
+            mark!("replication: a round of catching up is full", if left == 0);
+            if left < size {
+                backlog.note_round(link.sent, is_new);
+                link.answer_times.excuse_a_round(now);
+            }
+            link.backlog = backlog;
+        }
+    }
+
+    /// Sends each partition in the queue one piece, which is no more than one read brings. Returns what is left of the round.
+    fn feed_each_once(&mut self, to: BrokerId, backlog: &mut Backlog, mut left: usize) -> usize {
+        let (now, rate) = (self.cx.now.at, self.cx.image.settings().rebuild_bytes_per_second);
         for _ in 0..backlog.queue.len() {
             let has_room = left > 0 && backlog.loading.len() < READS_IN_FLIGHT.get();
             let Some(id) = backlog.queue.pop_front_if(|_| has_room) else { break };
@@ -117,14 +139,6 @@ impl Replicas {
                 Fed::Nothing => {}
             }
         }
-
-        if let Some(link) = self.cx.links.peer(to).and_then(|peer| peer.link.as_mut()) {
-            mark!("replication: a round of catching up is full", if left == 0);
-            if left < size {
-                backlog.end_round(link.sent);
-                link.answer_times.excuse_a_round(now);
-            }
-            link.backlog = backlog;
-        }
+        left
     }
 }

@@ -20,6 +20,8 @@ pub struct Backlog {
     pub round_end: u64,
     /// The same, of the last round of `awaited`.
     pub awaited_end: u64,
+    /// What is left of a round that waits for reads. It goes on when they end, without waiting for the follower.
+    pub unspent: usize,
     /// How many rounds in a row have left something to send.
     pub rounds: usize,
     /// What has been appended to these partitions since the last round, as a round counts it, and when that began.
@@ -38,10 +40,12 @@ impl Backlog {
         (grown as f64 * LONGEST_MADE_UP.div_duration_f64(LONGEST_MADE_UP.max(now - since))) as usize
     }
 
-    pub fn end_round(&mut self, sent: u64) {
+    /// A round has begun, or has gone on after a read.
+    pub fn note_round(&mut self, sent: u64, is_new: bool) {
         let is_emptied = self.is_empty() && self.loading.is_empty();
-        self.rounds = if is_emptied { 0 } else { self.rounds + 1 };
-        (self.round_end, self.growth) = (sent, None);
+        self.rounds = if is_emptied { 0 } else { self.rounds + usize::from(is_new) };
+        self.round_end = sent;
+        self.growth.take_if(|_| is_new);
     }
 
     pub fn is_empty(&self) -> bool {

@@ -1,7 +1,7 @@
 //! One link to each broker that shares a partition with this one.
 
 mod answer_times;
-mod backlog;
+pub mod backlog;
 mod frames;
 mod peer;
 

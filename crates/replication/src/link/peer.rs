@@ -169,9 +169,10 @@ impl Peer {
     }
 
     pub fn is_ready_for_round(&self) -> bool {
-        self.link
-            .as_ref()
-            .is_some_and(|link| !link.backlog.queue.is_empty() && link.credited >= link.backlog.round_end)
+        self.link.as_ref().is_some_and(|link| {
+            !link.backlog.queue.is_empty()
+                && (link.credited >= link.backlog.round_end || link.backlog.unspent > 0)
+        })
     }
 
     /// Half of the window is left to the partitions that are not behind. They can delay a round, but not prevent it.

@@ -2,8 +2,8 @@
 
 use std::time::Duration;
 
-use shoal_base::{BrokerId, Incarnation};
-use shoal_metadata::Broker;
+use shoal_base::{BrokerId, Incarnation, Work};
+use shoal_metadata::{Broker, Duty};
 use shoal_node::ADDRESS_JOB_LIMIT;
 
 use crate::promise::broken;
@@ -92,8 +92,9 @@ impl World {
             // Nobody can wait for a job whose broker is dead or out of touch.
             Some(Route { to, by }) => {
                 let other = seen[to.0 as usize];
-                let was_away =
-                    other.live_run != by || other.left_at.is_some_and(|at| self.now - at < RECENTLY);
+                let was_away = other.live_run != by
+                    || other.left_at.is_some_and(|at| self.now - at < RECENTLY)
+                    || self.checks.order.newest.duty(to) == Some(Duty::Demoted(Work::Metadata));
                 let is_dead = self.process(to).map(|process| process.incarnation) != by;
                 let is_former =
                     self.checks.order.newest.floating_ip(ip).is_some_and(|it| it.former_run_of(to).is_some());

@@ -304,3 +304,25 @@ fn a_follower_catches_up_under_a_load_that_outruns_rounds_of_a_fixed_size() {
         writers.into_iter().for_each(|writer| sim.cancel(writer));
     });
 }
+
+/// A round once took only what one read had brought of each partition.
+#[test]
+fn a_follower_catches_up_with_one_busy_partition_whose_records_have_left_memory() {
+    apart(async |sim| {
+        let (partition, mut producer) = written(sim, "t", &[A, B, C]).await;
+        sim.delay_jobs(C, JobKind::Journal, ms(150));
+        drop_follower(sim, &partition, C).await;
+        producer.record_bytes = 100;
+        let writer = sim.spawn(async move |_| {
+            loop {
+                producer.enqueue(1).await;
+                producer.work_for(ms(5)).await;
+            }
+        });
+        sim.sleep(secs(5)).await;
+        sim.start(C);
+        let end = |broker| sim.log_of(broker, &partition).map_or(0, |log| log.end);
+        sim.expect(secs(8), "it catches up", || end(A) - end(C) < 10).await;
+        sim.cancel(writer);
+    });
+}
