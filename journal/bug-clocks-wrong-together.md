@@ -32,6 +32,11 @@ started or has a new disk. Clocks that are over an hour beyond that, or over an 
 An independent check found that clocks which had leapt back were believed again once they had run up to the date on record, which stood still meanwhile. Their correction then deleted 100 records that were seconds old. The record now goes on
 during a doubt, and a doubt that has begun is measured from the carried date. The case is `leap-back-is-believed-later`, and `a_leap_either_way_is_doubted_until_the_clocks_come_back` now waits for longer than the leap.
 
+It also found, by reading, that each restart of all brokers lost the time since the last renewal, so that a series of them could begin a doubt about right clocks. A run now allows ten minutes more for a date that was recorded before it registered.
+`restarts_in_quick_succession_cast_no_doubt` holds that. Clocks that are ahead by less than the hour so gain up to ten minutes with each start.
+
+`confirmed.date.ms` does not expire, but it counts only while the clocks are within an hour of it. Clocks that later leap back to just that hour are believed, unless it has been unset.
+
 **The cost.** No broker can tell a leap from an outage. So after every broker has been down for about an hour, the date stays in doubt until an operator confirms it. Meanwhile deletion is late by the downtime, a backfill stays for the
 whole retention, a rebuilt copy begins its wait anew, and committed offsets age anew with each coordinator. The same follows when clocks that were wrong at the founding are corrected, and if they were ahead, LogAppendTime stays ahead until then.
 Even an idle cluster writes one entry of metadata every ten minutes. There is a new record, a new request and a new field at the end of a snapshot.

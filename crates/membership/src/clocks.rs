@@ -85,7 +85,7 @@ impl Clocks {
     }
 
     pub fn handle_roster(&mut self, now: Moment, image: &Image, voters: &[BrokerId]) {
-        self.leaps.handle_image(now, image);
+        self.leaps.handle_image(now, image, image.is_current(self.me.id, self.me.incarnation));
         let others = image.brokers().filter(|broker| !voters.contains(&broker.id()));
         let voting = voters.iter().filter_map(|&id| image.broker(id));
         let candidates = voting.chain(others).map(|broker| broker.registration.sender());

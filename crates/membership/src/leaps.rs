@@ -12,7 +12,7 @@ use shoal_metadata::Image;
 /// A smaller step passes for a correction. A producer's clock may be an hour ahead, and a step of just an hour, as
 /// for summer time, must not be believed or doubted by the chance of our readings.
 const LEAP_MS: i64 = 3_605_000;
-/// The date on record is renewed this often. After a blackout, the time since then counts as part of the outage.
+/// The date on record is renewed this often.
 const RENEW_MS: i64 = 600_000;
 /// A date that is believed may gain one part in so many on the monotonic clock, which makes up for drift and short outages.
 const GAIN: i64 = 100;
@@ -22,6 +22,9 @@ pub struct Leaps {
     on_record: Option<i64>,
     /// That date, or else the first that was agreed in this run, and when we learnt of it.
     base: Option<(i64, Moment)>,
+    /// How old that date may have been by then, which a run cannot know of one from before its registration.
+    unseen_ms: i64,
+    has_registered: bool,
     confirmed_ms: Option<i64>,
     /// The clocks were last found to have leapt back.
     are_behind: bool,
@@ -37,10 +40,12 @@ pub struct Belief {
 }
 
 impl Leaps {
-    pub fn handle_image(&mut self, now: Moment, image: &Image) {
+    pub fn handle_image(&mut self, now: Moment, image: &Image, is_registered: bool) {
         if image.date_ms != self.on_record {
             (self.on_record, self.base) = (image.date_ms, image.date_ms.map(|unix_ms| (unix_ms, now)));
+            self.unseen_ms = if self.has_registered { 0 } else { RENEW_MS };
         }
+        self.has_registered |= is_registered;
         self.confirmed_ms = image.settings().confirmed_date_ms;
     }
 
@@ -49,7 +54,7 @@ impl Leaps {
         let (base_ms, since) = *self.base.get_or_insert((agreed_ms, now));
         let passed_ms = (now - since).as_millis() as i64;
         let expected_ms = base_ms.saturating_add(passed_ms);
-        let latest_ms = expected_ms.saturating_add(passed_ms / GAIN);
+        let latest_ms = expected_ms.saturating_add(self.unseen_ms + passed_ms / GAIN);
 
         // A leap back is noticed by the record, so that one monotonic clock that runs fast casts no doubt. But clocks
         // that merely run on towards the record have not come back.
@@ -86,6 +91,11 @@ mod tests {
     }
 
     impl Story {
+        fn restart(&mut self) {
+            self.leaps = Leaps::default();
+            self.leaps.handle_image(Moment::START + ms(self.passed_ms as u64), &self.image, true);
+        }
+
         /// Lets the minutes pass with this error on all clocks, and returns whether those are then believed.
         fn believes(&mut self, minutes: i64, error_ms: i64) -> bool {
             let mut is_believed = false;
@@ -94,7 +104,7 @@ mod tests {
                 let now = Moment::START + ms(self.passed_ms as u64);
                 let belief = self.leaps.judge(now, TRUE_MS + self.passed_ms + error_ms, true);
                 self.image.date_ms = belief.renewal_ms.or(self.image.date_ms);
-                self.leaps.handle_image(now, &self.image);
+                self.leaps.handle_image(now, &self.image, true);
                 is_believed = belief.expected_ms.is_none();
             }
             is_believed
@@ -107,9 +117,7 @@ mod tests {
             let mut story = Story::default();
             assert!(story.believes(30, 0));
             assert!(!story.believes(1, error_ms) && !story.believes(WEEK_MS / MINUTE_MS + 1, error_ms));
-            // Every broker restarts.
-            story.leaps = Leaps::default();
-            story.leaps.handle_image(Moment::START + ms(story.passed_ms as u64), &story.image);
+            story.restart();
             assert!(!story.believes(1, error_ms) && story.believes(1, 0));
         }
     }
@@ -120,6 +128,17 @@ mod tests {
             let mut story = Story::default();
             assert!(story.believes(1, 0) && story.believes(minutes_apart, 50 * MINUTE_MS));
             assert_eq!(story.believes(1, 100 * MINUTE_MS), is_believed);
+        }
+    }
+
+    #[test]
+    fn restarts_in_quick_succession_cast_no_doubt() {
+        for minutes_apart in 1..25 {
+            let mut story = Story::default();
+            for _ in 0..200 {
+                assert!(story.believes(minutes_apart, 0));
+                story.restart();
+            }
         }
     }
 
