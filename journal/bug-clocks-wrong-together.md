@@ -35,6 +35,9 @@ during a doubt, and a doubt that has begun is measured from the carried date. Th
 It also found, by reading, that each restart of all brokers lost the time since the last renewal, so that a series of them could begin a doubt about right clocks. A run now allows ten minutes more for a date that was recorded before it registered.
 `restarts_in_quick_succession_cast_no_doubt` holds that. Clocks that are ahead by less than the hour so gain up to ten minutes with each start.
 
+A second check found that a restart ended the doubt about clocks that were behind by up to two hours, since only memory said that it had begun. A run now learns that from what brokers have reported, and the doubt then lasts until
+the clocks are within ten minutes of the carried date. The case is `restart-ends-doubt-of-leap-back`. An outage that is about as long as the clocks are behind still hides the leap.
+
 `confirmed.date.ms` does not expire, but it counts only while the clocks are within an hour of it. Clocks that later leap back to just that hour are believed, unless it has been unset.
 
 **The cost.** No broker can tell a leap from an outage. So after every broker has been down for about an hour, the date stays in doubt until an operator confirms it. Meanwhile deletion is late by the downtime, a backfill stays for the

@@ -7,7 +7,7 @@
 //! This only ever vetoes a date, so whatever is on record makes nothing older than the clocks say.
 
 use shoal_base::Moment;
-use shoal_metadata::Image;
+use shoal_metadata::{ClockState, Image};
 
 /// A smaller step passes for a correction. A producer's clock may be an hour ahead, and a step of just an hour, as
 /// for summer time, must not be believed or doubted by the chance of our readings.
@@ -45,6 +45,9 @@ impl Leaps {
             (self.on_record, self.base) = (image.date_ms, image.date_ms.map(|unix_ms| (unix_ms, now)));
             self.unseen_ms = if self.has_registered { 0 } else { RENEW_MS };
         }
+        // What brokers have reported carries a doubt over a restart.
+        let mut counted = image.brokers().filter(|it| it.is_live() || !self.has_registered);
+        self.are_behind |= counted.any(|it| matches!(it.clock, ClockState::Leapt { ahead_ms: ..0 }));
         self.has_registered |= is_registered;
         self.confirmed_ms = image.settings().confirmed_date_ms;
     }
@@ -58,8 +61,10 @@ impl Leaps {
 
         // A leap back is noticed by the record, so that one monotonic clock that runs fast casts no doubt. But clocks
         // that merely run on towards the record have not come back.
-        let earliest_ms = if self.are_behind { Some(expected_ms) } else { self.on_record };
-        self.are_behind = earliest_ms.is_some_and(|it| it.saturating_sub(agreed_ms) > LEAP_MS);
+        self.are_behind = match self.are_behind {
+            true => expected_ms.saturating_sub(agreed_ms) > RENEW_MS,
+            false => self.on_record.is_some_and(|it| it.saturating_sub(agreed_ms) > LEAP_MS),
+        };
         let has_leapt = self.are_behind || agreed_ms.saturating_sub(latest_ms) > LEAP_MS;
         if has_leapt && self.confirmed_ms.is_some_and(|it| it.abs_diff(agreed_ms) <= LEAP_MS as u64) {
             return Belief { expected_ms: None, renewal_ms: Some(agreed_ms) };

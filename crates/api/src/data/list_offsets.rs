@@ -136,6 +136,12 @@ impl Lookups {
             let Ok(id) = question.id else { continue };
             match question.wanted {
                 Wanted::Start => _ = replicas.lease(now, id, now.at),
+                // All renewals begin now, or each would wait for the one before.
+                Wanted::EndOfEpoch(asked)
+                    if replicas.leading(id).is_ok_and(|it| is_under_way(&it, asked)) =>
+                {
+                    _ = replicas.fresh_lease(now, id, now.at)
+                }
                 Wanted::EndOfEpoch(asked)
                     if replicas.leading(id).is_ok_and(|it| knows_end_of(&it, asked)) => {}
                 // Each costs a message to every follower.
@@ -358,9 +364,7 @@ impl Question {
         arrived: Moment,
         alarm: &mut Moment,
     ) -> Result<Option<Found>, ErrorCode> {
-        // A successor may commit more of our own epoch than we have.
-        let leading = leading_in(replicas, self.id?, self.epoch)?;
-        if asked == leading.epoch.0 && leading.high_watermark < leading.log.end() {
+        if is_under_way(&leading_in(replicas, self.id?, self.epoch)?, asked) {
             match replicas.fresh_lease(now, self.id?, arrived) {
                 Lease::Held => {}
                 Lease::Renewing { until } => {
@@ -426,6 +430,11 @@ impl Question {
             search.greatest = Some(NOTHING);
         }
     }
+}
+
+/// Whether that is our own epoch, and a successor may commit more of it than we have.
+fn is_under_way(leading: &Leading<'_>, epoch: i32) -> bool {
+    epoch == leading.epoch.0 && leading.high_watermark < leading.log.end()
 }
 
 /// Whether no successor can have more of that epoch than we do. Until a record of a later one is committed, a replica may
