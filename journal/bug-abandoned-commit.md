@@ -35,4 +35,5 @@ excuses an offset that goes back to an unanswered commit. `operators::so_is_a_co
 - A client that closes before the answer may lose that commit. So may one that closes only its own half. It never got an answer to a commit, but the commit used to take effect.
 - An innocent commit that is doubted takes 500 ms longer, and so does what follows it on its connection. That befalls a client once when its coordinator has moved away and back, or when it rewinds first thing after a move.
   Outsiders of one client id that commit different positions of the same partition in turn wait each time.
+- The wait can itself put a commit behind one that was sent later over another connection, while both were unanswered. An independent check saw that once, with raw requests. It also saw a close go unnoticed behind 300 KB of requests.
 - An offset takes 40 bytes more memory, which the limits on groups do not count.

@@ -1,6 +1,9 @@
 # given-up-change-undoes-a-later-one
 
-**Status:** fixed. **Kind:** A.
+**Status:** partly fixed. **Kind:** A.
+
+**What is left:** A change of settings, rights or topics that its client has given up can still undo a later one, or delete a new topic of the same name, if the connection's close is lost or late, and the broker cannot tell that the request is old.
+That takes a request that the client's own network delivers late, that lay behind a slow request of another kind, or that was given up within a second. After a change has timed out, look again a minute later. The case `late-change-undoes-a-later-one` is expected to fail.
 
 **Found by:** an independent check of the promises, at `d6bdc8e`.
 
@@ -15,4 +18,9 @@ and `warrants::a_request_that_was_held_at_its_broker_…` shows the controller's
 
 **The cost.** Any other change that waits for a second through an election, or beside another change, gets REQUEST_TIMED_OUT and must be sent again. Shoal's own commands do that. The warrant has one more field.
 
-**Its limit.** A client that gives up within a second, and whose close is lost, is still obeyed as one that waits. Without some such margin, a client's own last change could pass for a later one.
+**What an independent check of the fix found.** A second request on the same connection began its wait only when the first had left, and so was obeyed. With stock librdkafka that deleted a new topic, with its record.
+Requests that lay unread behind a long wait now count as held since that began. The test is `gate::tests::a_request_that_lay_behind_a_held_one_was_held_as_long`, which needs the new argument and so could not be run without the fix.
+The two cases of `cases/given_up.py` whose names begin with `second` failed without it.
+
+**Why the rest stays.** A request that arrives late, on a connection that looks open, differs in nothing from one that has just been sent. It could be made to [wait for its close](bug-abandoned-commit.md), as a doubted commit does, which was not tried.
+Without the margin of a second, a client's own last change could pass for a later one.

@@ -18,4 +18,4 @@
 for the whole outage. The confirmation is now a renewal of the lease for reads. `a_leader_that_is_left_alone_with_a_write_under_way_says_where_its_epoch_ends` and the case `lone-leader-stalls-java-consumer` hold that.
 
 A second check found that those renewals began one after another, so that 200 lone partitions took over 10 s. They now all begin with the request. The case is `lone-leader-answers-one-by-one`.
-It also saw that a lone leader still refuses to say where an *earlier* epoch ended, while it has committed nothing in its own. That comes from [the earlier fix](bug-epoch-ends-too-early.md), and was not changed.
+It also saw that a lone leader refused to say where an *earlier* epoch ended, which was [a bug of its own](bug-lone-successor-stalls-java-consumer.md).

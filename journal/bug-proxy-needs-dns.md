@@ -12,5 +12,5 @@
 
 **The cost.** A name that is withdrawn no longer stops connections to its last address. The cluster's verdict on that broker still does. Configurations must be made anew to gain the fix.
 
-An independent check of the fix found that it only put off a second road: HAProxy's own resolver knows no search domains, so it never follows a short name. The script now refuses a name without a dot.
-It cannot see that a name with one is not whole.
+An independent check of the fix found that it only put off a second road: HAProxy's own resolver knows no search domains, so it never follows a name that needs one. The script now refuses a name without a dot.
+It cannot see that a name with one is not whole. A whole name of one label, as in Compose, must now end with a dot.

@@ -163,7 +163,7 @@ impl Api {
         request: Request,
         replicas: &mut Replicas,
     ) {
-        let echo = request.awaits_echo().then(|| self.gate.leave(now.at, connection)).flatten();
+        let echo = self.gate.leave(now.at, connection, request.is_followed);
         let Some(to) = self.connections.admit(connection, &request, echo) else { return };
         if request.memory() > LARGEST_WITHOUT_RIGHTS && to.rights.are_none(replicas.image()) {
             return self

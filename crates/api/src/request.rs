@@ -22,6 +22,8 @@ pub struct Request {
     /// Kept in place if it is of an ordinary length, since nearly every request only drops it again.
     pub(crate) client_id: SmallVec<[u8; 32]>,
     pub(crate) echo_need: EchoNeed,
+    /// Whether its connection may have more to read behind it. The scheduler sets this.
+    pub is_followed: bool,
     memory: usize,
     decoded_memory: usize,
 }
@@ -59,6 +61,7 @@ impl Request {
                 echo_need: EchoNeed::None,
                 memory: OVERHEAD_BYTES,
                 decoded_memory: 0,
+                is_followed: false,
             });
         };
         let unparsed = Unparsed { header, body, frame: &frame, longest_field: api.longest_field, is_overdue };
@@ -71,6 +74,7 @@ impl Request {
             echo_need,
             memory: OVERHEAD_BYTES + frame.len() + memory,
             decoded_memory: memory,
+            is_followed: false,
         })
     }
 

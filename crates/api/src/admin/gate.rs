@@ -44,6 +44,8 @@ struct Echo {
 pub(crate) struct Gate {
     /// The first number that will do for each connection's next request, and since when it waits.
     waiting: FxHashMap<ConnectionId, (u64, Moment)>,
+    /// For a connection with requests that lay behind a long wait: when that began, and when the last before them left.
+    held_up: FxHashMap<ConnectionId, (Moment, Moment)>,
     asked: u64,
     /// When the last number was sent, until it is back.
     asked_at: Option<Moment>,
@@ -80,15 +82,23 @@ impl Gate {
         ((now - since) / 4).clamp(SHORTEST_DELAY, LONGEST_DELAY)
     }
 
-    /// Ends the connection's wait, and gives its echo if that has come.
-    pub fn leave(&mut self, now: Moment, connection: ConnectionId) -> Option<Issued> {
-        let (number, since) = self.waiting.remove(&connection)?;
+    /// For every request, as it goes to its handler. Ends its wait, and gives its echo if that has come.
+    pub fn leave(&mut self, now: Moment, connection: ConnectionId, is_followed: bool) -> Option<Issued> {
+        let (waited, before) = (self.waiting.remove(&connection), self.held_up.remove(&connection));
+        let began = waited.map_or(now, |(_, since)| since);
+        // What lay behind a request comes up as soon as that is answered, so anything much later is new.
+        let since =
+            before.filter(|&(_, left)| began - left <= 2 * PATIENCE).map_or(began, |(since, _)| since);
         let held_for = Some(now - since).filter(|&wait| wait >= LONG_WAIT).unwrap_or_default();
-        self.echo_for(number).map(|issued| Issued { held_for, ..issued })
+        if is_followed && !held_for.is_zero() {
+            self.held_up.insert(connection, (since, now));
+        }
+        self.echo_for(waited?.0).map(|issued| Issued { held_for, ..issued })
     }
 
     pub fn forget(&mut self, connection: ConnectionId) {
         self.waiting.remove(&connection);
+        self.held_up.remove(&connection);
     }
 
     pub fn handle_echo(&mut self, number: u64, index: u64, issued: Issued, own_index: u64) {
@@ -108,5 +118,23 @@ impl Gate {
 
     fn echo_for(&self, number: u64) -> Option<Issued> {
         self.reached.filter(|echo| echo.number >= number).map(|echo| echo.issued)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_request_that_lay_behind_a_held_one_was_held_as_long() {
+        let (mut gate, connection) = (Gate::default(), ConnectionId(1));
+        let mut held_for = |from, to, is_followed| {
+            let [from, to] = [from, to].map(|it| Moment::START + Duration::from_secs(it));
+            gate.delay(from, connection, EchoNeed::Required, true);
+            gate.handle_echo(gate.asked, 0, Issued::default(), 0);
+            gate.leave(to, connection, is_followed).unwrap().held_for.as_secs()
+        };
+        assert_eq!([held_for(0, 3, true), held_for(3, 3, true), held_for(4, 4, false)], [3, 3, 4]);
+        assert_eq!(held_for(4, 4, true), 0, "its client has sent this one since it had an answer");
     }
 }

@@ -137,13 +137,11 @@ impl Lookups {
             match question.wanted {
                 Wanted::Start => _ = replicas.lease(now, id, now.at),
                 // All renewals begin now, or each would wait for the one before.
-                Wanted::EndOfEpoch(asked)
-                    if replicas.leading(id).is_ok_and(|it| is_under_way(&it, asked)) =>
-                {
-                    _ = replicas.fresh_lease(now, id, now.at)
+                Wanted::EndOfEpoch(asked) => {
+                    if replicas.leading(id).is_ok_and(|it| !knows_end_of(&it, asked)) {
+                        replicas.fresh_lease(now, id, now.at);
+                    }
                 }
-                Wanted::EndOfEpoch(asked)
-                    if replicas.leading(id).is_ok_and(|it| knows_end_of(&it, asked)) => {}
                 // Each costs a message to every follower.
                 _ if replicas.leading(id).is_ok() && !doubted.insert(id) => {
                     question.id = Err(ErrorCode::InvalidRequest)
@@ -364,7 +362,7 @@ impl Question {
         arrived: Moment,
         alarm: &mut Moment,
     ) -> Result<Option<Found>, ErrorCode> {
-        if is_under_way(&leading_in(replicas, self.id?, self.epoch)?, asked) {
+        if !knows_end_of(&leading_in(replicas, self.id?, self.epoch)?, asked) {
             match replicas.fresh_lease(now, self.id?, arrived) {
                 Lease::Held => {}
                 Lease::Renewing { until } => {
@@ -376,7 +374,6 @@ impl Question {
         }
         let Leading { epoch, epoch_start, high_watermark, log } = leading_in(replicas, self.id?, self.epoch)?;
         let (epoch, offset) = match asked {
-            _ if self.unconfirmed.is_some() => return Ok(None),
             // A successor may lack what is not committed, and no consumer has read that.
             _ if asked == epoch.0 => (asked, high_watermark.max(epoch_start)),
             _ if !(0..epoch.0).contains(&asked) => return Ok(Some(NOTHING)),
@@ -432,16 +429,11 @@ impl Question {
     }
 }
 
-/// Whether that is our own epoch, and a successor may commit more of it than we have.
-fn is_under_way(leading: &Leading<'_>, epoch: i32) -> bool {
-    epoch == leading.epoch.0 && leading.high_watermark < leading.log.end()
-}
-
 /// Whether no successor can have more of that epoch than we do. Until a record of a later one is committed, a replica may
-/// hold more of it, be elected, and serve that.
+/// hold more of it, be elected, and serve that. Likewise a successor may commit more of our own epoch than we have.
 fn knows_end_of(leading: &Leading<'_>, epoch: i32) -> bool {
     epoch < 0
-        || epoch == leading.epoch.0
+        || epoch == leading.epoch.0 && leading.high_watermark == leading.log.end()
         || leading.log.first_batch_after(LeaderEpoch(epoch)) < leading.high_watermark
 }
 

@@ -76,7 +76,8 @@ impl Warrants {
             latest.any(|&at| at > issued || came_while_held(at))
         };
         let mut others = self.issued.iter().filter_map(|period| period.range(..issued).next_back());
-        let may_be_overtaken = came_while_held(self.term_began) || others.any(|&at| came_while_held(at));
+        let is_forgotten = came_while_held(self.term_began) || warrant.issued.held_for >= LIFE;
+        let may_be_overtaken = is_forgotten || others.any(|&at| came_while_held(at));
         if undoes.iter().any(is_later) || may_be_overtaken && !is_harmless_when_late(admin) {
             return refuse(
                 RefusalKind::NoController,

@@ -118,7 +118,8 @@ impl<S: Socket> Scheduler<S> {
                 .transpose()
                 .map_err(|why| io::Error::new(ErrorKind::InvalidData, why))?
             {
-                Some(Incoming::Request(request)) => {
+                Some(Incoming::Request(mut request)) => {
+                    request.is_followed = connection.socket.has_input() || connection.socket.is_lent();
                     let is_dear = request.decoded_memory() >= MANY_FIELDS;
                     let debt = if is_dear { self.wait_of_long_list(now, key.tenant) } else { Duration::ZERO };
                     let connection = &mut self.connections[key.slot];

@@ -9,7 +9,7 @@ use kafka_protocol::messages::{
 };
 use shoal_base::{BrokerId, Offset};
 use shoal_metadata::Topic;
-use shoal_sim::{Bookmark, Drive, Setup, Sim, TopicPartition, Trouble, ms, script, secs};
+use shoal_sim::{Bookmark, Drive, JobKind, Setup, Sim, TopicPartition, Trouble, ms, script, secs};
 
 use crate::cast::*;
 
@@ -109,6 +109,20 @@ fn a_leader_that_is_left_alone_with_a_write_under_way_says_where_its_epoch_ends(
         sim.sleep(secs(10)).await;
         assert_eq!(sim.log_of(A, &partition).unwrap().end, 2);
         assert_eq!(sim.end_of_epoch(A, &partition, 0).await, Ok(1));
+    });
+}
+
+#[test]
+fn so_does_a_successor_that_is_alone_of_the_epoch_before() {
+    apart(async |sim| {
+        let (partition, mut producer) = written(sim, "t", &[A, B]).await;
+        sim.delay_jobs(A, JobKind::Journal, secs(1));
+        producer.enqueue(1).await;
+        producer.work_for(ms(50)).await;
+        sim.crash(A);
+        sim.sleep(secs(10)).await;
+        assert_eq!(sim.log_of(B, &partition).unwrap().end, 2);
+        assert_eq!(sim.end_of_epoch(B, &partition, 0).await, Ok(2));
     });
 }
 
