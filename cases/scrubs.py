@@ -23,7 +23,7 @@ def write(partition, topic, records):
 
 @case
 def busy_log_starves_scrub(cluster):
-    # The first scrub is due an hour after the start. So harm's clock is made the monotonic one, and is put forward.
+    # The first scrub is due minutes after the start. So harm's clock is made the monotonic one, and is put forward.
     source = (HERE / "harm.c").read_text().replace("clock == CLOCK_REALTIME || clock == CLOCK_REALTIME_COARSE", "clock == CLOCK_MONOTONIC")
     (cluster.folder / "harm.c").write_text(source)
     sh(f"cc -shared -fPIC -o {cluster.folder}/harm.so {cluster.folder}/harm.c -ldl")

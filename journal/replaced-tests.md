@@ -727,7 +727,16 @@ The two excuses of `has_successor` stay as they were. One change is **weaker in 
 ## The heir that hears no metadata
 
 The check of admissions now excuses a late `add` by a former holder that is on record as demoted for receiving no metadata. It had [demanded more than the guarantees do](bug-late-add-of-fenced-heir.md).
-It is **weaker by that one case,** and nobody else has checked the change yet.
+It is **weaker by that one case, and rightly,** says an independent check, by reading. The guarantees at `d6bdc8e` already said that a broker does not wait "for one that is demoted because it receives no metadata", and that such a broker's `add` "can still draw clients away".
+The excuse holds only for a former holder. It goes by the controller's record, and does not ask whether the run gave cause for that demotion.
+
+## Late commits, and what a take-over's leader has
+
+| Test | Change, and why | Verdict |
+|---|---|---|
+| `operators::so_is_a_commit_that_arrives_ahead_of_its_close` | It was expected to fail. It demanded that a commit be dropped whose client still waited and had committed nothing since, which no broker can tell from any other. Now a commit arrives a second late, after a later one, and its close 50 ms behind it. | The old test was wrong, and the new one has the same demand for the story of [the bug](bug-abandoned-commit.md), says an independent check, by reading. It is **narrower than the bug:** the old story had no close at all, and this one's comes well within the 500 ms that the fix waits. Its passing says nothing of a close that is later, or lost. |
+| `a_take_over_casts_doubt_on_what_its_leader_is_not_known_to_have` | A log with epoch 1 up to offset 10, and then epoch 4, was doubted from 0. It is now doubted from 10, since [every epoch of the leader is on record](bug-false-loss-alarms.md). | As strict, says an independent check, by reading. Both logs have epoch 1 up to 10, and one leader wrote all of that. The demand is still an exact offset, and all of epoch 4 is still doubted. |
+| The simulator's check of committed offsets (`check/bookmarks.rs`) | It is the same as at `d6bdc8e`. The seeds' committers now leave a late commit behind after 5% of their commits. | As strict, says an independent check, by reading. But it excuses a return to any commit that got no answer, as it always did, and every late commit is one. So the seeds cannot show that the fix of late commits works, and more offsets fall under that excuse. |
 
 ## What we learnt
 

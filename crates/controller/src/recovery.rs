@@ -261,7 +261,7 @@ impl Reports {
         } else {
             let may_report = |member: &Replica| match image.is_live(member.broker) {
                 true => allowed(member.broker),
-                false => draft.history.is_after_blackout(draft.now()),
+                false => draft.history.may_be_after_blackout(draft.now(), image),
             };
             let has_sound_disk = members().filter(is_witness).any(|member| !image.may_be_old(member.broker));
             mark!("controller: an election waits because two disks may be old", if !has_sound_disk && members().filter(is_witness).count() > 1);

@@ -43,6 +43,8 @@ pub struct Limits {
     pub(crate) producers_of_a_log: u64,
     /// How long a segment that lies mostly before its log's start is left, before the rest of it is copied.
     pub(crate) trim_delay: Duration,
+    /// From a start to the first scrub. It is short, since the broker may soon restart again.
+    pub(crate) first_scrub_pause: Duration,
     /// From the end of one scrub to the start of the next.
     pub(crate) scrub_pause: Duration,
     /// Free space, beyond what the store has reserved or may yet write, below which the disk counts as full.
@@ -70,6 +72,7 @@ impl Default for Limits {
             slice: MB,
             producers_of_a_log: 16 * MB,
             trim_delay: Duration::from_secs(60),
+            first_scrub_pause: Duration::from_secs(300),
             scrub_pause: Duration::from_secs(3600),
             margin: 8 * MB,
         }
@@ -98,6 +101,7 @@ impl Limits {
             slice: 512,
             producers_of_a_log: 64 * KB,
             trim_delay: Duration::from_secs(3),
+            first_scrub_pause: Duration::from_secs(8),
             scrub_pause: Duration::from_secs(8),
             margin: 32 * KB,
         }

@@ -272,6 +272,26 @@ fn any_two_replicas_that_outlive_a_blackout_recover() {
 }
 
 #[test]
+fn a_change_of_controller_after_a_blackout_does_not_end_the_wait_for_the_third() {
+    let mut world = world();
+    world.wait(60_000);
+    world.restart([0, 1, 2]);
+    world.fence([3]);
+    for is_replaced in [false, true] {
+        if is_replaced {
+            world.wait(1000);
+            world.replace_controller();
+        }
+        world.report(1, 0, 5);
+        world.report(2, 0, 5);
+        assert_eq!(world.show(), "1? 2? 3", "the third may be starting");
+    }
+    world.wait(5000);
+    world.report(2, 0, 5);
+    assert_eq!(world.show(), "1* 2? 3");
+}
+
+#[test]
 fn a_verdict_that_comes_before_the_registrations_after_a_blackout_drops_no_copy() {
     let mut world = world();
     world.controller.handle_own_restart(world.now);

@@ -40,6 +40,8 @@ struct State {
     failing_syncs: bool,
     /// By inode: the bytes that cannot be read, and the error's number.
     failing_reads: BTreeMap<u64, (Range<u64>, i32)>,
+    /// By name: the error's number.
+    failing_opens: BTreeMap<String, i32>,
     memo: Vec<u8>,
     /// How often its files have been copied one by one.
     copies: u64,
@@ -120,6 +122,11 @@ impl MemoryDisk {
         state.failing_reads.insert(state.names[name], (bytes, error));
     }
 
+    /// Fails every opening of this file, with the operating system's error of this number.
+    pub fn fail_opens(&self, name: &str, error: i32) {
+        self.state().failing_opens.insert(name.to_owned(), error);
+    }
+
     pub fn stop_failing_reads(&self) {
         self.state().failing_reads.clear();
     }
@@ -195,6 +202,9 @@ impl MemoryDisk {
     }
 
     fn handle(&self, state: &mut State, name: &str) -> io::Result<Arc<dyn File>> {
+        if let Some(&error) = state.failing_opens.get(name) {
+            return Err(io::Error::from_raw_os_error(error));
+        }
         let inode = state.find(name)?;
         state.handles.push(inode);
         Ok(Arc::new(MemoryFile { disk: self.clone(), inode }))

@@ -20,6 +20,8 @@ pub(super) struct Scrub {
     logs: Vec<PartitionId>,
     /// What is left of that one. Its end is fixed when its turn comes, since a log may grow faster than it is read.
     rest: Option<Range<Offset>>,
+    /// Whether this run has finished a pass.
+    has_passed: bool,
 }
 
 impl Scrub {
@@ -37,7 +39,9 @@ impl Store {
     /// Schedules a pass, unless there is one already or nothing to read.
     pub(super) fn plan_scrub(&mut self, now: Moment) {
         if self.scrub.due.is_none() && self.segments().next().is_some() {
-            self.scrub.due = Some(now + self.limits.scrub_pause);
+            let pause =
+                if self.scrub.has_passed { self.limits.scrub_pause } else { self.limits.first_scrub_pause };
+            self.scrub.due = Some(now + pause);
         }
     }
 
@@ -60,6 +64,7 @@ impl Store {
             }
             self.scrub.logs.pop();
         }
+        self.scrub.has_passed = true;
         self.plan_scrub(now.at);
     }
 }

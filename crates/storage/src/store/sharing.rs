@@ -46,7 +46,11 @@ impl Store {
         let dead: Vec<_> = sizes.extract_if(..*replayed_from, |file, _| !needed.contains_key(file)).collect();
         self.remove_when_synced(dead.into_iter().map(|(file, _)| Garbage::File(file.name())));
 
-        let live = self.live_bytes(self.segments());
+        // A damaged log is not copied, so no copy can free a file that it points into.
+        let damaged = self.logs.values().filter(|log| log.is_damaged());
+        let held = self.live_bytes(damaged.flat_map(|log| log.segments()));
+        let mut live = self.live_bytes(self.segments());
+        live.retain(|file, _| !held.contains_key(file));
         let files = live.iter().map(|(file, &live)| (*file, live, self.sharing.sizes[file].max(1)));
         let waste: u64 = files.clone().map(|(_, live, size)| size.saturating_sub(live)).sum();
         if waste <= self.logs.values().map(|log| log.bytes()).sum::<u64>() / 4 + 2 * self.limits.shared_file {

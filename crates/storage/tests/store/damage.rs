@@ -6,7 +6,7 @@ use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
 use shoal_base::{LeaderEpoch, NewBatch, PartitionId};
 use shoal_disk::Disk;
-use shoal_storage::{Notice, Ticket};
+use shoal_storage::{Limits, Notice, Store, Ticket};
 
 use crate::faults::{for_seeds, scripted};
 use crate::rig::{P, Rig, keep_all, partition};
@@ -91,6 +91,33 @@ fn damage_that_nobody_reads_is_found_by_the_scrub() {
     assert!(std::iter::from_fn(|| rig.next_notice()).any(|notice| notice == Notice::Damaged(P)));
     rig.store.discard_damage(P);
     assert_eq!(rig.read_all(P), batches[..3 * size as usize / (4 + batches[0].len()) - 1]);
+}
+
+/// Whether ten runs of so many seconds find damage in the last sealed segment, which nobody reads.
+fn short_runs_find_damage(limits: Limits, seconds: u64) -> bool {
+    let (mut rig, _) = filled();
+    let (name, size) = rig.segment_files().remove(3);
+    rig.disk.flip_bit(&name, size * 4);
+    (0..10).any(|_| {
+        let disk = rig.disk.copy();
+        rig = Rig::with(Store::recover_with(&disk, limits).unwrap(), disk);
+        rig.lead(P, keep_all());
+        (0..seconds).for_each(|_| rig.wait(1));
+        rig.log().is_damaged()
+    })
+}
+
+#[test]
+fn a_broker_that_restarts_every_half_hour_is_scrubbed() {
+    assert!(short_runs_find_damage(Limits::default(), 1800));
+}
+
+/// A known bug: `journal/bug-restarts-starve-scrub.md`.
+#[test]
+#[should_panic(expected = "each run has read the same")]
+fn so_is_one_whose_runs_are_shorter_than_a_pass() {
+    assert!(short_runs_find_damage(Limits::tiny(), 60));
+    assert!(short_runs_find_damage(Limits::tiny(), 12), "each run has read the same");
 }
 
 #[test]

@@ -114,6 +114,19 @@ fn the_scrub_goes_on_behind_damage_of_any_kind() {
     assert_eq!(Vec::from_iter(rig.log().damage()), [0..12, 24..25]);
 }
 
+/// A known bug: `journal/bug-unopenable-segment-counts-as-full.md`.
+#[test]
+#[should_panic(expected = "a disk with room counts as full")]
+fn a_segment_that_cannot_be_opened_does_not_make_the_disk_full() {
+    let mut rig = Rig::new(keep_all());
+    rig.fill(30);
+    rig.wait(5);
+    rig.segment_files().iter().for_each(|(name, _)| rig.disk.fail_opens(name, EUCLEAN));
+    rig.fill(30);
+    rig.wait(600);
+    assert!(!rig.store.health(rig.now).full, "a disk with room counts as full");
+}
+
 #[test]
 fn a_short_segment_that_cannot_be_read_does_not_stop_a_start() {
     let (rig, _, batches) = twins();

@@ -89,6 +89,31 @@ fn what_outlives_its_neighbours_is_copied_out_though_power_fails_at_any_disk_cal
 }
 
 #[test]
+fn a_damaged_log_keeps_only_its_own_shared_files() {
+    const SOUND: PartitionId = partition(2);
+    let retention = Retention { segment_bytes: 5 * SIZE, ..keep_all() };
+    let mut rig = Rig::new(retention);
+    [OTHER, SOUND].into_iter().for_each(|id| rig.lead(id, retention));
+    for (id, batches) in [(P, 6), (SOUND, 20)] {
+        for _ in 0..batches {
+            append(&mut rig, id);
+            (0..4).for_each(|_| drop(append(&mut rig, OTHER)));
+        }
+        rig.wait(5);
+    }
+    let mut rig = rig.after_power_cut(0);
+    [P, SOUND].into_iter().for_each(|id| rig.lead(id, retention));
+    rig.disk.flip_bit("journal-shared-1", 2000 * 8);
+    rig.read_all(P);
+    assert!(rig.log().is_damaged());
+    rig.store.remove(OTHER);
+    rig.wait(60);
+    let left = size(shared_files(&rig));
+    assert!(left <= 60 * SIZE, "{left} bytes of shared files are left");
+    assert_eq!(rig.read_all(SOUND).len(), 20);
+}
+
+#[test]
 fn damage_to_a_pointer_or_to_what_it_leads_to_is_found_by_reading() {
     let (rig, batches) = interleaved();
     let (segment, size) = rig.segment_files().remove(0);
