@@ -3,31 +3,31 @@
 Each has a file that tells how it showed, what caused it, how it was fixed, which test shows it, and what the fix cost. A bug's kind is (A) lost data, (B) a wrong answer,
 (C) a crash or hang, (D) a security hole, or (E) another broken promise. What is left of each is under [Known issues](../README.md#known-issues).
 
-## Fixed (235)
+## Fixed (236)
 
 - **Lost data:** [abandoned-request](bug-abandoned-request.md), [backup-from-when-alone](bug-backup-from-when-alone.md),
   [commit-to-old-topic](bug-commit-to-old-topic.md), [crossed-list-changes](bug-crossed-list-changes.md), [cut-off-retention](bug-cut-off-retention.md),
   [damage-destroys-the-rest](bug-damage-destroys-the-rest.md), [damage-outlives-its-record](bug-damage-outlives-its-record.md),
   [damaged-single-copy](bug-damaged-single-copy.md), [deposed-controller-says-yes](bug-deposed-controller-says-yes.md),
   [election-while-widening](bug-election-while-widening.md), [file-system-reports-corruption](bug-file-system-reports-corruption.md),
-  [force-takes-the-shorter](bug-force-takes-the-shorter.md), [given-up-change-undoes-a-later-one](bug-given-up-change-undoes-a-later-one.md),
-  [healthy-from-the-past](bug-healthy-from-the-past.md), [killed-in-recovery](bug-killed-in-recovery.md),
-  [last-decision-goes-unseen](bug-last-decision-goes-unseen.md), [last-second-cut-without-alarm](bug-last-second-cut-without-alarm.md),
-  [last-write-damaged](bug-last-write-damaged.md), [late-mount](bug-late-mount.md), [lingering-candidate](bug-lingering-candidate.md),
-  [live-copy-is-not-asked](bug-live-copy-is-not-asked.md), [lone-take-over](bug-lone-take-over.md), [lone-voter-passes-damage](bug-lone-voter-passes-damage.md),
-  [lost-segments-unreadable](bug-lost-segments-unreadable.md), [mending-destroys-the-good-copy](bug-mending-destroys-the-good-copy.md),
-  [missing-journal](bug-missing-journal.md), [old-replica-after-take-over](bug-old-replica-after-take-over.md),
-  [old-start-after-force](bug-old-start-after-force.md), [one-logs-folder-for-two](bug-one-logs-folder-for-two.md),
-  [one-machines-clock](bug-one-machines-clock.md), [override-trusts-another-history](bug-override-trusts-another-history.md),
-  [producer-id-after-take-over](bug-producer-id-after-take-over.md), [read-error-while-setting-aside](bug-read-error-while-setting-aside.md),
-  [read-errors-for-a-moment](bug-read-errors-for-a-moment.md), [recreated-topic](bug-recreated-topic.md),
-  [refused-bytes-expire-records](bug-refused-bytes-expire-records.md), [set-aside-stops-at-damage](bug-set-aside-stops-at-damage.md),
-  [short-disk-forgets-it](bug-short-disk-forgets-it.md), [single-copy-unmounted](bug-single-copy-unmounted.md), [stale-compaction](bug-stale-compaction.md),
-  [stale-compaction-lag](bug-stale-compaction-lag.md), [stale-retention](bug-stale-retention.md),
-  [start-drops-what-it-should-keep](bug-start-drops-what-it-should-keep.md), [survivor-is-not-asked](bug-survivor-is-not-asked.md),
-  [timestamps-stand-still](bug-timestamps-stand-still.md), [tombstone-goes-within-the-lag](bug-tombstone-goes-within-the-lag.md),
-  [twin-unseats-live-broker](bug-twin-unseats-live-broker.md), [two-flipped-bits](bug-two-flipped-bits.md), [undated-beside-old](bug-undated-beside-old.md),
-  [yield-to-a-blank-copy](bug-yield-to-a-blank-copy.md), [zeroed-journal](bug-zeroed-journal.md).
+  [force-takes-the-shorter](bug-force-takes-the-shorter.md), [healthy-from-the-past](bug-healthy-from-the-past.md),
+  [killed-in-recovery](bug-killed-in-recovery.md), [last-decision-goes-unseen](bug-last-decision-goes-unseen.md),
+  [last-second-cut-without-alarm](bug-last-second-cut-without-alarm.md), [last-write-damaged](bug-last-write-damaged.md), [late-mount](bug-late-mount.md),
+  [lingering-candidate](bug-lingering-candidate.md), [live-copy-is-not-asked](bug-live-copy-is-not-asked.md), [lone-take-over](bug-lone-take-over.md),
+  [lone-voter-passes-damage](bug-lone-voter-passes-damage.md), [lost-segments-unreadable](bug-lost-segments-unreadable.md),
+  [mending-destroys-the-good-copy](bug-mending-destroys-the-good-copy.md), [missing-journal](bug-missing-journal.md),
+  [old-replica-after-take-over](bug-old-replica-after-take-over.md), [old-start-after-force](bug-old-start-after-force.md),
+  [one-logs-folder-for-two](bug-one-logs-folder-for-two.md), [one-machines-clock](bug-one-machines-clock.md),
+  [override-trusts-another-history](bug-override-trusts-another-history.md), [producer-id-after-take-over](bug-producer-id-after-take-over.md),
+  [read-error-while-setting-aside](bug-read-error-while-setting-aside.md), [read-errors-for-a-moment](bug-read-errors-for-a-moment.md),
+  [recreated-topic](bug-recreated-topic.md), [refused-bytes-expire-records](bug-refused-bytes-expire-records.md),
+  [set-aside-stops-at-damage](bug-set-aside-stops-at-damage.md), [short-disk-forgets-it](bug-short-disk-forgets-it.md),
+  [single-copy-unmounted](bug-single-copy-unmounted.md), [stale-compaction](bug-stale-compaction.md), [stale-compaction-lag](bug-stale-compaction-lag.md),
+  [stale-retention](bug-stale-retention.md), [start-drops-what-it-should-keep](bug-start-drops-what-it-should-keep.md),
+  [survivor-is-not-asked](bug-survivor-is-not-asked.md), [timestamps-stand-still](bug-timestamps-stand-still.md),
+  [tombstone-goes-within-the-lag](bug-tombstone-goes-within-the-lag.md), [twin-unseats-live-broker](bug-twin-unseats-live-broker.md),
+  [two-flipped-bits](bug-two-flipped-bits.md), [undated-beside-old](bug-undated-beside-old.md), [yield-to-a-blank-copy](bug-yield-to-a-blank-copy.md),
+  [zeroed-journal](bug-zeroed-journal.md).
 - **Wrong answers:** [bad-certificate-yet-healthy](bug-bad-certificate-yet-healthy.md), [cancel-keeps-a-copy](bug-cancel-keeps-a-copy.md),
   [compact-and-delete](bug-compact-and-delete.md), [compacted-value-returns](bug-compacted-value-returns.md),
   [compressible-backfill-refused](bug-compressible-backfill-refused.md), [consume-skips-partitions](bug-consume-skips-partitions.md),
@@ -60,7 +60,8 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [drain-waits-for-ever](bug-drain-waits-for-ever.md), [few-files](bug-few-files.md), [follow-after-grow](bug-follow-after-grow.md),
   [follow-recreated](bug-follow-recreated.md), [full-reads](bug-full-reads.md), [full-then-retention](bug-full-then-retention.md),
   [hung-leader-elected-again](bug-hung-leader-elected-again.md), [idle-leader-stays](bug-idle-leader-stays.md),
-  [interface-made-anew](bug-interface-made-anew.md), [lying-peer-panics](bug-lying-peer-panics.md), [many-acls-slow-restart](bug-many-acls-slow-restart.md),
+  [interface-made-anew](bug-interface-made-anew.md), [lone-successor-stalls-java-consumer](bug-lone-successor-stalls-java-consumer.md),
+  [lying-peer-panics](bug-lying-peer-panics.md), [many-acls-slow-restart](bug-many-acls-slow-restart.md),
   [many-batches-of-one-producer](bug-many-batches-of-one-producer.md), [move-to-full-disk](bug-move-to-full-disk.md),
   [moving-leader-stays](bug-moving-leader-stays.md), [new-voter-is-not-answered](bug-new-voter-is-not-answered.md),
   [no-start-without-room](bug-no-start-without-room.md), [nobody-fences](bug-nobody-fences.md), [nobody-freezes](bug-nobody-freezes.md),
@@ -82,23 +83,24 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [busy-controller-is-deposed](bug-busy-controller-is-deposed.md), [busy-log-starves-scrub](bug-busy-log-starves-scrub.md),
   [candidate-helps-its-rival](bug-candidate-helps-its-rival.md), [crash-beside-silent-voter](bug-crash-beside-silent-voter.md),
   [damage-not-read-again](bug-damage-not-read-again.md), [damaged-copy-cannot-lead](bug-damaged-copy-cannot-lead.md),
-  [dashboard-keeps-old-authority](bug-dashboard-keeps-old-authority.md), [deleted-value-never-compacted](bug-deleted-value-never-compacted.md),
-  [demoted-leader-comes-back](bug-demoted-leader-comes-back.md), [election-waits-twice](bug-election-waits-twice.md), [far-zone](bug-far-zone.md),
-  [former-controller-bars-take-over](bug-former-controller-bars-take-over.md), [franz-go-waits](bug-franz-go-waits.md),
-  [frozen-machine-loses-leaders](bug-frozen-machine-loses-leaders.md), [half-hung-link-passes-its-trial](bug-half-hung-link-passes-its-trial.md),
-  [hangs-up-without-controller](bug-hangs-up-without-controller.md), [hung-voter-of-bare-majority](bug-hung-voter-of-bare-majority.md),
-  [large-packets-lost](bug-large-packets-lost.md), [late-add-of-fenced-heir](bug-late-add-of-fenced-heir.md), [limping-leader](bug-limping-leader.md),
-  [login-test-is-weaker](bug-login-test-is-weaker.md), [lone-replica-hides-the-tail](bug-lone-replica-hides-the-tail.md),
-  [long-probation](bug-long-probation.md), [long-silent-voter-cannot-stand-in](bug-long-silent-voter-cannot-stand-in.md),
-  [long-visits-in-a-row](bug-long-visits-in-a-row.md), [mended-damage-is-not-shown](bug-mended-damage-is-not-shown.md),
-  [move-ends-below-minimum](bug-move-ends-below-minimum.md), [needed-follower-yet-healthy](bug-needed-follower-yet-healthy.md),
-  [never-catches-up](bug-never-catches-up.md), [pattern-dialect](bug-pattern-dialect.md), [pauses-put-off-the-rebuild](bug-pauses-put-off-the-rebuild.md),
-  [pinned-id-dead-end](bug-pinned-id-dead-end.md), [promise-beyond-the-end](bug-promise-beyond-the-end.md), [proxy-needs-dns](bug-proxy-needs-dns.md),
-  [proxy-reload](bug-proxy-reload.md), [quick-guessing](bug-quick-guessing.md), [rare-hiccups](bug-rare-hiccups.md),
-  [reassignment-undone](bug-reassignment-undone.md), [removed-copy-is-only-set-aside](bug-removed-copy-is-only-set-aside.md),
-  [repeated-damage-voids-election](bug-repeated-damage-voids-election.md), [restarted-lone-leader-hides-more](bug-restarted-lone-leader-hides-more.md),
-  [retired-address-admitted](bug-retired-address-admitted.md), [revoked-fetch](bug-revoked-fetch.md), [runbook-waits-for-ever](bug-runbook-waits-for-ever.md),
-  [seed-name-is-gone](bug-seed-name-is-gone.md), [shedding-never-begins](bug-shedding-never-begins.md), [short-lines-too-large](bug-short-lines-too-large.md),
+  [damaged-log-holds-shared-files](bug-damaged-log-holds-shared-files.md), [dashboard-keeps-old-authority](bug-dashboard-keeps-old-authority.md),
+  [deleted-value-never-compacted](bug-deleted-value-never-compacted.md), [demoted-leader-comes-back](bug-demoted-leader-comes-back.md),
+  [election-waits-twice](bug-election-waits-twice.md), [far-zone](bug-far-zone.md), [former-controller-bars-take-over](bug-former-controller-bars-take-over.md),
+  [franz-go-waits](bug-franz-go-waits.md), [frozen-machine-loses-leaders](bug-frozen-machine-loses-leaders.md),
+  [half-hung-link-passes-its-trial](bug-half-hung-link-passes-its-trial.md), [hangs-up-without-controller](bug-hangs-up-without-controller.md),
+  [hung-voter-of-bare-majority](bug-hung-voter-of-bare-majority.md), [large-packets-lost](bug-large-packets-lost.md),
+  [late-add-of-fenced-heir](bug-late-add-of-fenced-heir.md), [limping-leader](bug-limping-leader.md), [login-test-is-weaker](bug-login-test-is-weaker.md),
+  [lone-replica-hides-the-tail](bug-lone-replica-hides-the-tail.md), [long-probation](bug-long-probation.md),
+  [long-silent-voter-cannot-stand-in](bug-long-silent-voter-cannot-stand-in.md), [long-visits-in-a-row](bug-long-visits-in-a-row.md),
+  [mended-damage-is-not-shown](bug-mended-damage-is-not-shown.md), [move-ends-below-minimum](bug-move-ends-below-minimum.md),
+  [needed-follower-yet-healthy](bug-needed-follower-yet-healthy.md), [never-catches-up](bug-never-catches-up.md), [pattern-dialect](bug-pattern-dialect.md),
+  [pauses-put-off-the-rebuild](bug-pauses-put-off-the-rebuild.md), [pinned-id-dead-end](bug-pinned-id-dead-end.md),
+  [promise-beyond-the-end](bug-promise-beyond-the-end.md), [proxy-needs-dns](bug-proxy-needs-dns.md), [proxy-reload](bug-proxy-reload.md),
+  [quick-guessing](bug-quick-guessing.md), [rare-hiccups](bug-rare-hiccups.md), [reassignment-undone](bug-reassignment-undone.md),
+  [removed-copy-is-only-set-aside](bug-removed-copy-is-only-set-aside.md), [repeated-damage-voids-election](bug-repeated-damage-voids-election.md),
+  [restarted-lone-leader-hides-more](bug-restarted-lone-leader-hides-more.md), [retired-address-admitted](bug-retired-address-admitted.md),
+  [revoked-fetch](bug-revoked-fetch.md), [runbook-waits-for-ever](bug-runbook-waits-for-ever.md), [seed-name-is-gone](bug-seed-name-is-gone.md),
+  [shedding-never-begins](bug-shedding-never-begins.md), [short-lines-too-large](bug-short-lines-too-large.md),
   [slow-network-drops-followers](bug-slow-network-drops-followers.md), [slower-disk-carousel](bug-slower-disk-carousel.md),
   [slower-disk-then-blackout](bug-slower-disk-then-blackout.md), [start-blames-the-write](bug-start-blames-the-write.md),
   [starved-controller](bug-starved-controller.md), [take-over-declined](bug-take-over-declined.md), [tcp-blocked](bug-tcp-blocked.md),
@@ -106,10 +108,11 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [two-waits-add-up](bug-two-waits-add-up.md), [udp-blocked](bug-udp-blocked.md), [upgrade-never-run](bug-upgrade-never-run.md),
   [user-stops-restarts](bug-user-stops-restarts.md), [woken-broker-says-ready](bug-woken-broker-says-ready.md), [young-gap](bug-young-gap.md).
 
-## Partly fixed (32)
+## Partly fixed (36)
 
-- **Lost data:** [clocks-wrong-together](bug-clocks-wrong-together.md), [metadata-goes-back](bug-metadata-goes-back.md),
-  [old-voters-come-back](bug-old-voters-come-back.md), [reverted-machine-stays-trusted](bug-reverted-machine-stays-trusted.md),
+- **Lost data:** [clocks-wrong-together](bug-clocks-wrong-together.md), [given-up-change-undoes-a-later-one](bug-given-up-change-undoes-a-later-one.md),
+  [metadata-goes-back](bug-metadata-goes-back.md), [old-voters-come-back](bug-old-voters-come-back.md),
+  [reverted-machine-stays-trusted](bug-reverted-machine-stays-trusted.md), [successor-forgets-the-blackout](bug-successor-forgets-the-blackout.md),
   [two-old-disks-outvote](bug-two-old-disks-outvote.md), [unseen-damage-is-a-second-disk](bug-unseen-damage-is-a-second-disk.md).
 - **Wrong answers:** [abandoned-commit](bug-abandoned-commit.md), [empty-last-batch](bug-empty-last-batch.md), [false-loss-alarms](bug-false-loss-alarms.md),
   [given-up-record-returns](bug-given-up-record-returns.md), [lease-outlasts-a-suspension](bug-lease-outlasts-a-suspension.md).
@@ -119,9 +122,10 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
 - **Security holes:** [forged-producers](bug-forged-producers.md), [guessing-not-slowed](bug-guessing-not-slowed.md),
   [many-users-stop-writes](bug-many-users-stop-writes.md), [nobody-locks-out](bug-nobody-locks-out.md),
   [peer-flood-replaces-controller](bug-peer-flood-replaces-controller.md), [shared-limits-used-up](bug-shared-limits-used-up.md).
-- **Other broken promises:** [drained-broker-rejoins](bug-drained-broker-rejoins.md), [flood-refuses-writes](bug-flood-refuses-writes.md),
-  [placement-leaves-a-gap](bug-placement-leaves-a-gap.md), [proposed-without-controller](bug-proposed-without-controller.md),
-  [rare-seeds-stall](bug-rare-seeds-stall.md), [slow-and-lossy-leader](bug-slow-and-lossy-leader.md),
+- **Other broken promises:** [busy-partition-never-catches-up](bug-busy-partition-never-catches-up.md), [drained-broker-rejoins](bug-drained-broker-rejoins.md),
+  [flood-refuses-writes](bug-flood-refuses-writes.md), [placement-leaves-a-gap](bug-placement-leaves-a-gap.md),
+  [proposed-without-controller](bug-proposed-without-controller.md), [rare-seeds-stall](bug-rare-seeds-stall.md),
+  [restarts-starve-scrub](bug-restarts-starve-scrub.md), [slow-and-lossy-leader](bug-slow-and-lossy-leader.md),
   [slow-broker-fails-readiness](bug-slow-broker-fails-readiness.md), [sometimes-in-time](bug-sometimes-in-time.md),
   [starved-failover-is-late](bug-starved-failover-is-late.md), [unlisted-client-waits](bug-unlisted-client-waits.md).
 
@@ -141,12 +145,12 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [stock-clients-wait-a-minute](bug-stock-clients-wait-a-minute.md), [two-of-three-return-in-vain](bug-two-of-three-return-in-vain.md),
   [wiped-plus-dead-stops](bug-wiped-plus-dead-stops.md).
 
-## There was no time for these (5)
+## There was no time for these (6)
 
 - **Crashes and hangs:** [no-controller-unexplained](bug-no-controller-unexplained.md).
 - **Security holes:** [bounds-can-be-passed](bug-bounds-can-be-passed.md).
 - **Other broken promises:** [broken-hook-stops-brokers](bug-broken-hook-stops-brokers.md), [demoted-leader-keeps-it](bug-demoted-leader-keeps-it.md),
-  [other-clients-wait](bug-other-clients-wait.md).
+  [other-clients-wait](bug-other-clients-wait.md), [unopenable-segment-counts-as-full](bug-unopenable-segment-counts-as-full.md).
 
 ## Not bugs (2)
 
