@@ -17,3 +17,6 @@ The cases are `slow-consumer-starves` and `slow-java-consumer-starves`.
 
 **The cost.** A consumer that is behind on one partition gets the news and the errors of its others later, by the time of a cold read. That wait ends after a second, so that a disk that hangs cannot hold them up for good.
 A slow consumer can therefore still go without old records for as long as its reads take over a second. The speed of a replay was not measured again.
+
+An independent check did not break the fix, but saw a cost. With reads that took 10 ms each, librdkafka's longest delay for live records rose from 0.06 s to 1.76 s. In single runs on a busy machine, a replay took Java 15.4 s instead of 12.8,
+and librdkafka 4.9 s instead of 2.3.

@@ -69,3 +69,10 @@ A leader now [resigns if its writes stay overdue](bug-slow-and-lossy-leader.md),
 |---|--:|--:|--:|
 | `stalls` | 17.4, 22.0, 17.3 | 2,048, 2,017, 1,962 | 103, 103, 99 |
 | `hiccups` | 15.8, 17.1, 15.6 | 65, 74, 58 | 112, 112, 109 |
+
+The evidence against a lagging broker is now renewed, so they were run once more in the same way, at `43b6a15`. Again no leader moved, no write failed, and in `hiccups` no copy left an in-sync set. The host was short of CPU in the first run.
+
+| | The writes' median, in ms | The writes' p99, in ms | CPU a message, in µs |
+|---|--:|--:|--:|
+| `stalls` | 26.8, 16.7, 20.2 | 2,093, 1,983, 2,044 | 104, 98, 107 |
+| `hiccups` | 20.8, 16.6, 16.5 | 80, 71, 72 | 113, 114, 121 |

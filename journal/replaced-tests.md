@@ -707,8 +707,8 @@ The author listed these. An independent check found the first justified, and gav
 |---|---|---|
 | `losses::the_last_copy_is_set_aside…` no longer follows an election that the controller held by itself. | `blank_disks::a_record_that_two_old_disks_have_outvoted_is_set_aside` does, and now also demands the file's range, and that it outlasts a restart with no second alarm. | It is a script. On real processes, whether such disks are noticed depends on the machine's speed. |
 | `deletion::an_old_delete_records_holds_for_a_restored_disk…` no longer tries a disk that nobody notices. | `cleanup::an_old_deletion_holds_for_a_restored_disk_that_nobody_notices…`, with no operator | The same |
-| `heal` sets right the clocks that are behind together (`check-heals-clocks`). | `open_bugs::clocks_behind_together` is expected to fail for what that hides. | The seeds still do not show it. |
-| The stranded copy took half of the disasters that demand that what survives is served. | It is a kind of disaster of its own, in seeds that had none, and about as frequent as it was. The other disasters are as they were before it. | Nobody else has checked this yet. |
+| `heal` sets right the clocks that are behind together (`check-heals-clocks`). | A script in `deletion.rs` demands what that hides. | The seeds still do not show it. |
+| The stranded copy took half of the disasters that demand that what survives is served. | It is a kind of disaster of its own, in seeds that had none, and about as frequent as it was. The other disasters are as they were before it. | An independent check, by reading, found it as strict, and in about 4.2% of the seeds where it was in 3.8%. |
 | `deletion::a_group_that_was_deleted…` no longer failed with `follower-skips-a-tombstone`. | A new leader purges nothing for ten minutes of uptime, which setting the clocks does not pass, and the groups' topic cannot be configured. `old_age::a_group_stays_deleted_whose_tombstone_was_purged…` tells the story in the simulator, demands that the tombstone is purged, and fails with that bug. | It is a script. The test on real processes is unchanged, and still purges nothing. |
 
 The two excuses of `has_successor` stay as they were. One change is **weaker in what it covers,** says an independent check, by reading: some disasters now [force a leader on purpose](steady-tests.md#marks-and-scripts-when-the-dice-change). The checks are the same, but of the disasters with blank logs on four or more brokers, 40% demanded that what survives is served, where 80% did. That has been given back, as the table says.
@@ -737,6 +737,15 @@ The excuse holds only for a former holder. It goes by the controller's record, a
 | `operators::so_is_a_commit_that_arrives_ahead_of_its_close` | It was expected to fail. It demanded that a commit be dropped whose client still waited and had committed nothing since, which no broker can tell from any other. Now a commit arrives a second late, after a later one, and its close 50 ms behind it. | The old test was wrong, and the new one has the same demand for the story of [the bug](bug-abandoned-commit.md), says an independent check, by reading. It is **narrower than the bug:** the old story had no close at all, and this one's comes well within the 500 ms that the fix waits. Its passing says nothing of a close that is later, or lost. |
 | `a_take_over_casts_doubt_on_what_its_leader_is_not_known_to_have` | A log with epoch 1 up to offset 10, and then epoch 4, was doubted from 0. It is now doubted from 10, since [every epoch of the leader is on record](bug-false-loss-alarms.md). | As strict, says an independent check, by reading. Both logs have epoch 1 up to 10, and one leader wrote all of that. The demand is still an exact offset, and all of epoch 4 is still doubted. |
 | The simulator's check of committed offsets (`check/bookmarks.rs`) | It is the same as at `d6bdc8e`. The seeds' committers now leave a late commit behind after 5% of their commits. | As strict, says an independent check, by reading. But it excuses a return to any commit that got no answer, as it always did, and every late commit is one. So the seeds cannot show that the fix of late commits works, and more offsets fall under that excuse. |
+
+## Cases that were changed after they were written
+
+| Case | Change, and why |
+|---|---|
+| `abandoned-commit` | It is new with the fix, and first kept its connection open. When [the refusal gave way to a wait](bug-abandoned-commit.md), it was made to close after 100 ms. That is **weaker,** says an independent check, and what it no longer shows is listed as left. |
+| `lone-leader-answers-one-by-one` | It accepts that Java reads more records than were counted. Nobody else has checked that. |
+| `force-understates-new-disk` | It matches the end of the warning's sentence, which the fix has changed. Nobody else has checked that. |
+| `busy-log-starves-scrub`, `retention-starves-compaction` and `deletion-on-full-disk-hangs` | They print only their verdict, since any other word counts as a failure. |
 
 ## What we learnt
 

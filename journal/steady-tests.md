@@ -57,6 +57,10 @@ These are the runs of `.ci/run` itself, each from a fresh clone:
 | `eaaf552` | Beside one storm | Passed, in 784 s |
 | `eaaf552` | Quiet | Passed, in 768 s |
 | `7c0a39f4` | Beside two storms, two audits and 16 threads of seeds | Passed, in 1,026 s |
+| `0b536c85` and `d6bdc8e` | | One run of each was cut off, with no verdict. |
+| `d6bdc8e` | Beside builds and checks, at a load of up to 226 | Passed, in 1,388 s |
+| `057bc06` | The same, at a load of up to 186 | **Failed:** two tests of the format, three scripts of `deletion` and a planted bug that no longer applied, all since mended. Three tests of `slow` and `load::a_broker_that_leads_all…` also failed, while turns of the control threads waited up to 0.4 s for a core. Nothing was changed for those four. |
+| `0cdb847` | The same, at a load of over 125 | **Failed:** `load::a_broker_that_leads_all…`, whose busy broker was found to lag when its peers waited 513 ms for it. Nothing was changed. |
 
 So the suite has passed beside other work, but not yet five times out of five. More runs were made while fixes were being merged, most of them in a kept checkout:
 
@@ -154,6 +158,7 @@ They are now boxed, and it takes 105 MB. That costs one more pointer to follow f
   They also fail if all three brokers are starved so that the victim does not stand out.
 - **The deaf broker** must be replaced in 6 s. That takes 3.3 s, and [longer where control threads wait for a core](bug-starved-failover-is-late.md).
 - **The two tests that were restored,** of the dead clients and of the broker that leads all traffic, are among the first to fail when the suite is starved.
+- **`voters_that_answer_in_bursts_elect…`** gives one verdict at each commit, but [failed with 2 of 24 other dice](bug-candidate-helps-its-rival.md). Any change to the brokers may deal it such dice.
 - **librdkafka read a record twice** in two of about 700 runs of the consumer group's test, [on a very busy machine](bug-librdkafka-rereads.md).
 - **The flood of the peer port** once had the controller replaced in one of 16 runs. It passed all of these.
 

@@ -131,9 +131,10 @@ impl Settings {
             doc: "How long a record with an old timestamp is kept after it arrives, or retention.ms if that is less.",
             set: |settings, value| millis(value, 0).map(|grace| settings.retention_grace = grace),
         },
-        // It ends the doubt about clocks that have all leapt, so that things age by the date again. It is unset because
-        // only a person can tell a long outage from a bad time server, and believing the latter deletes records early.
-        // Set it when `shoal status` asks, and the clocks are right. See journal/bug-clocks-wrong-together.md.
+        // Gains an end to the doubt about clocks that have all leapt, so that things age by the date again; no
+        // gain was measured. It is unset because only a person can tell a long outage from a bad time server,
+        // and believing the latter deletes records early. Set it when `shoal status` asks, and the clocks are
+        // right. See journal/bug-clocks-wrong-together.md.
         ConfigKey {
             name: "confirmed.date.ms",
             kind: Long,
