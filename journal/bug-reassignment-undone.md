@@ -1,6 +1,8 @@
 # reassignment-undone
 
-**Status:** fixed. **Kind:** E.
+**Status:** partly fixed. **Kind:** E.
+
+**What is left:** A reassignment is still called off, with a warning among the events, if one of its brokers is lost, the controller then changes, and the broker that stood in is lost too. Nothing is lost. Ask for it again. `room::so_it_is_under_a_new_controller` is expected to fail.
 
 **Found by:** an independent check of the operator's tools.
 

@@ -3,7 +3,7 @@
 Each has a file that tells how it showed, what caused it, how it was fixed, which test shows it, and what the fix cost. A bug's kind is (A) lost data, (B) a wrong answer,
 (C) a crash or hang, (D) a security hole, or (E) another broken promise. What is left of each is under [Known issues](../README.md#known-issues).
 
-## Fixed (236)
+## Fixed (235)
 
 - **Lost data:** [abandoned-request](bug-abandoned-request.md), [backup-from-when-alone](bug-backup-from-when-alone.md),
   [commit-to-old-topic](bug-commit-to-old-topic.md), [crossed-list-changes](bug-crossed-list-changes.md), [cut-off-retention](bug-cut-off-retention.md),
@@ -96,11 +96,10 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [needed-follower-yet-healthy](bug-needed-follower-yet-healthy.md), [never-catches-up](bug-never-catches-up.md), [pattern-dialect](bug-pattern-dialect.md),
   [pauses-put-off-the-rebuild](bug-pauses-put-off-the-rebuild.md), [pinned-id-dead-end](bug-pinned-id-dead-end.md),
   [promise-beyond-the-end](bug-promise-beyond-the-end.md), [proxy-needs-dns](bug-proxy-needs-dns.md), [proxy-reload](bug-proxy-reload.md),
-  [quick-guessing](bug-quick-guessing.md), [rare-hiccups](bug-rare-hiccups.md), [reassignment-undone](bug-reassignment-undone.md),
-  [removed-copy-is-only-set-aside](bug-removed-copy-is-only-set-aside.md), [repeated-damage-voids-election](bug-repeated-damage-voids-election.md),
-  [restarted-lone-leader-hides-more](bug-restarted-lone-leader-hides-more.md), [retired-address-admitted](bug-retired-address-admitted.md),
-  [revoked-fetch](bug-revoked-fetch.md), [runbook-waits-for-ever](bug-runbook-waits-for-ever.md), [seed-name-is-gone](bug-seed-name-is-gone.md),
-  [shedding-never-begins](bug-shedding-never-begins.md), [short-lines-too-large](bug-short-lines-too-large.md),
+  [quick-guessing](bug-quick-guessing.md), [rare-hiccups](bug-rare-hiccups.md), [removed-copy-is-only-set-aside](bug-removed-copy-is-only-set-aside.md),
+  [repeated-damage-voids-election](bug-repeated-damage-voids-election.md), [restarted-lone-leader-hides-more](bug-restarted-lone-leader-hides-more.md),
+  [retired-address-admitted](bug-retired-address-admitted.md), [revoked-fetch](bug-revoked-fetch.md), [runbook-waits-for-ever](bug-runbook-waits-for-ever.md),
+  [seed-name-is-gone](bug-seed-name-is-gone.md), [shedding-never-begins](bug-shedding-never-begins.md), [short-lines-too-large](bug-short-lines-too-large.md),
   [slow-network-drops-followers](bug-slow-network-drops-followers.md), [slower-disk-carousel](bug-slower-disk-carousel.md),
   [slower-disk-then-blackout](bug-slower-disk-then-blackout.md), [start-blames-the-write](bug-start-blames-the-write.md),
   [starved-controller](bug-starved-controller.md), [take-over-declined](bug-take-over-declined.md), [tcp-blocked](bug-tcp-blocked.md),
@@ -108,7 +107,7 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [two-waits-add-up](bug-two-waits-add-up.md), [udp-blocked](bug-udp-blocked.md), [upgrade-never-run](bug-upgrade-never-run.md),
   [user-stops-restarts](bug-user-stops-restarts.md), [woken-broker-says-ready](bug-woken-broker-says-ready.md), [young-gap](bug-young-gap.md).
 
-## Partly fixed (36)
+## Partly fixed (37)
 
 - **Lost data:** [clocks-wrong-together](bug-clocks-wrong-together.md), [given-up-change-undoes-a-later-one](bug-given-up-change-undoes-a-later-one.md),
   [metadata-goes-back](bug-metadata-goes-back.md), [old-voters-come-back](bug-old-voters-come-back.md),
@@ -125,9 +124,10 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
 - **Other broken promises:** [busy-partition-never-catches-up](bug-busy-partition-never-catches-up.md), [drained-broker-rejoins](bug-drained-broker-rejoins.md),
   [flood-refuses-writes](bug-flood-refuses-writes.md), [placement-leaves-a-gap](bug-placement-leaves-a-gap.md),
   [proposed-without-controller](bug-proposed-without-controller.md), [rare-seeds-stall](bug-rare-seeds-stall.md),
-  [restarts-starve-scrub](bug-restarts-starve-scrub.md), [slow-and-lossy-leader](bug-slow-and-lossy-leader.md),
-  [slow-broker-fails-readiness](bug-slow-broker-fails-readiness.md), [sometimes-in-time](bug-sometimes-in-time.md),
-  [starved-failover-is-late](bug-starved-failover-is-late.md), [unlisted-client-waits](bug-unlisted-client-waits.md).
+  [reassignment-undone](bug-reassignment-undone.md), [restarts-starve-scrub](bug-restarts-starve-scrub.md),
+  [slow-and-lossy-leader](bug-slow-and-lossy-leader.md), [slow-broker-fails-readiness](bug-slow-broker-fails-readiness.md),
+  [sometimes-in-time](bug-sometimes-in-time.md), [starved-failover-is-late](bug-starved-failover-is-late.md),
+  [unlisted-client-waits](bug-unlisted-client-waits.md).
 
 ## Tried without success (2)
 

@@ -203,6 +203,20 @@ fn only_the_rebuild_is_called_off_if_its_broker_is_full_or_lost() {
     }
 }
 
+/// A known bug: `journal/bug-reassignment-undone.md`.
+#[test]
+#[should_panic(expected = "the operator's move is called off")]
+fn so_it_is_under_a_new_controller() {
+    let mut world = with_one_partition();
+    reassign(&mut world, [1, 2, 3, 0]).unwrap();
+    world.fence([1]);
+    world.wait(2000);
+    world.replace_controller();
+    world.fence([4]);
+    world.wait(10_000);
+    assert!(world.show().contains("0-+"), "the operator's move is called off");
+}
+
 #[test]
 fn sizes_that_no_disk_could_have_overflow_no_sum() {
     let mut world = with_disks_of(100 * GB);
