@@ -138,7 +138,7 @@ mod tests {
     #[test]
     fn a_restart_does_not_end_the_doubt_about_a_leap_of_little_over_an_hour() {
         let (mut story, id, ahead_ms) = (Story::default(), BrokerId(1), 65 * MINUTE_MS);
-        assert!(story.believes(1, 0) && !story.believes(1, ahead_ms));
+        assert!(story.believes(21, 0) && !story.believes(1, ahead_ms));
         let registration = Registration {
             id,
             incarnation: Incarnation(1),
