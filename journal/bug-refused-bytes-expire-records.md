@@ -14,3 +14,5 @@ The followers elected one of themselves, and the 10 MB were cut. The partition w
 **The tests.** `behaviour::nor_do_batches_that_may_yet_be_cut_off` was seen to fail without the fix. The case has this bug's name. The simulator's seeds cannot show the bug, since their check counts every byte that was sent.
 
 **The cost.** While its high watermark stands still, a log may keep a segment more than before. No `retention.bytes` but zero now lets a full follower skip an [overhang](room.md#the-overhang). `retention.ms` still does.
+
+In 2 of 18 runs at `5be5a9b` the case did not reach its verdict, and nothing was lost. The one that was traced met [two-of-three-return-in-vain](bug-two-of-three-return-in-vain.md), since its paused followers were fenced 21 ms apart.
