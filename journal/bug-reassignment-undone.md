@@ -18,3 +18,5 @@ The image does not say who asked for an arrival. So if the controller has change
 **The tests.** `room::so_does_one_that_a_rebuild_has_joined_or_that_has_taken_a_rebuild_over` was seen to fail without the fix. The cases are `reassignment-undone` and `reassignment-undone-by-cancel`.
 
 **The cost.** The copy of the broker that was away or draining then moves too, although that is no longer needed.
+
+The event says that the move is called off even where only the stand-in is.

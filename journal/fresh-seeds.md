@@ -185,3 +185,4 @@ last commit was not met. About one seed in 10,000 failed, each for a new reason,
 | `0b536c85` | 98000000..98065000 | Two, both mended since: 98009818 is [an election that waits twice](bug-election-waits-twice.md), and 98021578 [a late registration](bug-rare-seeds-stall.md). |
 | `d6bdc8e` | From 110000000, stopped before 2,000 seeds | 110000703, [a fault of the check](bug-rare-seeds-stall.md#later-sweeps) |
 | `43b6a15` | 120000000..120027500 | None |
+| `5be5a9b` | 121000000..121010000 | None |

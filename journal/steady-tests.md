@@ -61,6 +61,7 @@ These are the runs of `.ci/run` itself, each from a fresh clone:
 | `d6bdc8e` | Beside builds and checks, at a load of up to 226 | Passed, in 1,388 s |
 | `057bc06` | The same, at a load of up to 186 | **Failed:** two tests of the format, three scripts of `deletion` and a planted bug that no longer applied, all since mended. Three tests of `slow` and `load::a_broker_that_leads_all…` also failed, while turns of the control threads waited up to 0.4 s for a core. Nothing was changed for those four. |
 | `0cdb847` | The same, at a load of over 125 | **Failed:** `load::a_broker_that_leads_all…`, whose busy broker was found to lag when its peers waited 513 ms for it. Nothing was changed. |
+| `5be5a9b` | Beside two storms, two audits, a squall, cases and 8 threads of seeds | Passed, in 1,092 s |
 
 So the suite has passed beside other work, but not yet five times out of five. More runs were made while fixes were being merged, most of them in a kept checkout:
 
