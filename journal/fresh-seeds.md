@@ -186,3 +186,4 @@ last commit was not met. About one seed in 10,000 failed, each for a new reason,
 | `d6bdc8e` | From 110000000, stopped before 2,000 seeds | 110000703, [a fault of the check](bug-rare-seeds-stall.md#later-sweeps) |
 | `43b6a15` | 120000000..120027500 | None |
 | `5be5a9b` | 121000000..121010000 | None |
+| `4cce615` | 122000000..122005000 | None |
