@@ -129,9 +129,10 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [sometimes-in-time](bug-sometimes-in-time.md), [starved-failover-is-late](bug-starved-failover-is-late.md),
   [unlisted-client-waits](bug-unlisted-client-waits.md).
 
-## Tried without success (2)
+## Tried without success (4)
 
-- **Crashes and hangs:** [librdkafka-deadlock](bug-librdkafka-deadlock.md).
+- **Lost data:** [restart-ends-doubt-of-leap-forward](bug-restart-ends-doubt-of-leap-forward.md).
+- **Crashes and hangs:** [librdkafka-deadlock](bug-librdkafka-deadlock.md), [pipelined-admin-refused-for-good](bug-pipelined-admin-refused-for-good.md).
 - **Other broken promises:** [coarsened-ids-refuse-newcomers](bug-coarsened-ids-refuse-newcomers.md).
 
 ## No fix is possible (14)
