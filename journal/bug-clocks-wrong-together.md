@@ -51,4 +51,5 @@ Retention by timestamp, as Kafka has it, demands that the records go in the firs
 
 The hour and the 1% are choices. Some margin is needed, since a time service corrects right clocks too, and every blackout looks like a step. With a smaller one, shorter outages would need the operator.
 
-A last independent check found that [a restart ends the doubt about a small leap ahead](bug-restart-ends-doubt-of-leap-forward.md).
+A last independent check found that the ten minutes which a start allows for the record's age ended the doubt about a leap of 60 to 70 minutes ahead, at a rolling restart. They are no longer allowed while a broker is on record as having leapt.
+`a_restart_does_not_end_the_doubt_about_a_leap_of_little_over_an_hour` and the case `restart-ends-doubt-of-leap-forward` were seen to fail without that. That repair has had no independent check.

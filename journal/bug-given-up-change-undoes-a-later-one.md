@@ -22,7 +22,8 @@ and `warrants::a_request_that_was_held_at_its_broker_…` shows the controller's
 Requests that lay unread behind a long wait now count as held since that began. The test is `gate::tests::a_request_that_lay_behind_a_held_one_was_held_as_long`, which needs the new argument and so could not be run without the fix.
 The two cases of `cases/given_up.py` whose names begin with `second` failed without it.
 
-A second check found that this [refuses the changes of a live client](bug-pipelined-admin-refused-for-good.md). It is kept, since the bug that it mends lost records.
+A second check found that this refused a live client's changes for as long as its connection was never empty, and 19 of a batch of 20 that had been held together. The hold is now handed on for 2 s only,
+and held requests count against each other only by their subjects. The cases are `raw-window-refused` and `batch-of-deletions-refused`. That last repair has had no independent check.
 The same check deleted a new topic by a request that lay behind one which had passed the gate and waited for the controller. That is not fixed.
 
 **Why the rest stays.** A request that arrives late, on a connection that looks open, differs in nothing from one that has just been sent. It could be made to [wait for its close](bug-abandoned-commit.md), as a doubted commit does, and a request could be dated from when its bytes were first seen. Neither was tried.

@@ -46,8 +46,13 @@ impl Leaps {
             self.unseen_ms = if self.has_registered { 0 } else { RENEW_MS };
         }
         // What brokers have reported carries a doubt over a restart.
-        let mut counted = image.brokers().filter(|it| it.is_live() || !self.has_registered);
-        self.are_behind |= counted.any(|it| matches!(it.clock, ClockState::Leapt { ahead_ms: ..0 }));
+        for broker in image.brokers().filter(|it| it.is_live() || !self.has_registered) {
+            match broker.clock {
+                ClockState::Leapt { ahead_ms: ..0 } => self.are_behind = true,
+                ClockState::Leapt { .. } => self.unseen_ms = 0,
+                _ => {}
+            }
+        }
         self.has_registered |= is_registered;
         self.confirmed_ms = image.settings().confirmed_date_ms;
     }
@@ -80,6 +85,9 @@ impl Leaps {
 
 #[cfg(test)]
 mod tests {
+    use shoal_base::{BrokerId, Incarnation};
+    use shoal_metadata::{Delta, Endpoint, Record, Registration};
+
     use super::*;
     use crate::timing::ms;
 
@@ -125,6 +133,27 @@ mod tests {
             story.restart();
             assert!(!story.believes(1, error_ms) && story.believes(1, 0));
         }
+    }
+
+    #[test]
+    fn a_restart_does_not_end_the_doubt_about_a_leap_of_little_over_an_hour() {
+        let (mut story, id, ahead_ms) = (Story::default(), BrokerId(1), 65 * MINUTE_MS);
+        assert!(story.believes(21, 0) && !story.believes(1, ahead_ms));
+        let registration = Registration {
+            id,
+            incarnation: Incarnation(1),
+            rack: String::new(),
+            client_endpoint: Endpoint { host: "host".into(), port: 9092 },
+            peer_address: ([10, 0, 0, 1], 9093).into(),
+            disk: None,
+            floating_ip: None,
+        };
+        let leapt = Record::ClockCompared(id, ClockState::Leapt { ahead_ms });
+        for record in [Record::BrokerRegistered(registration.into()), leapt] {
+            story.image.apply(record, &mut Delta::default());
+        }
+        story.restart();
+        assert!(!story.believes(1, ahead_ms));
     }
 
     #[test]

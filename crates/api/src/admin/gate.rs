@@ -18,6 +18,8 @@ const SHORT_PATIENCE: Duration = Duration::from_secs(2);
 /// A shorter wait is not told to the controller. Much of it may lie after the echo, and then a client's last change could
 /// pass for a later one.
 const LONG_WAIT: Duration = Duration::from_secs(1);
+/// What lay behind a long wait has come up within this. Without a limit, a connection that is never empty would stay held.
+const BACKLOG_LASTS: Duration = Duration::from_secs(2);
 const ASK_AGAIN: Duration = Duration::from_millis(200);
 /// The scheduler looks again after a quarter of the wait so far, within these bounds.
 const SHORTEST_DELAY: Duration = Duration::from_millis(1);
@@ -44,7 +46,7 @@ struct Echo {
 pub(crate) struct Gate {
     /// The first number that will do for each connection's next request, and since when it waits.
     waiting: FxHashMap<ConnectionId, (u64, Moment)>,
-    /// For a connection with requests that lay behind a long wait: when that began, and when the last before them left.
+    /// For a connection with requests that lay behind a long wait: when that began, and when it ended.
     held_up: FxHashMap<ConnectionId, (Moment, Moment)>,
     asked: u64,
     /// When the last number was sent, until it is back.
@@ -86,13 +88,11 @@ impl Gate {
     pub fn leave(&mut self, now: Moment, connection: ConnectionId, is_followed: bool) -> Option<Issued> {
         let (waited, before) = (self.waiting.remove(&connection), self.held_up.remove(&connection));
         let began = waited.map_or(now, |(_, since)| since);
-        // What lay behind a request comes up as soon as that is answered, so anything much later is new.
-        let since =
-            before.filter(|&(_, left)| began - left <= 2 * PATIENCE).map_or(began, |(since, _)| since);
+        let before = before.filter(|&(_, ended)| began - ended <= BACKLOG_LASTS);
+        let since = before.map_or(began, |(since, _)| since);
         let held_for = Some(now - since).filter(|&wait| wait >= LONG_WAIT).unwrap_or_default();
-        if is_followed && !held_for.is_zero() {
-            self.held_up.insert(connection, (since, now));
-        }
+        let behind = if now - began >= LONG_WAIT { Some((since, now)) } else { before };
+        self.held_up.extend(behind.filter(|_| is_followed).map(|it| (connection, it)));
         self.echo_for(waited?.0).map(|issued| Issued { held_for, ..issued })
     }
 
@@ -136,5 +136,6 @@ mod tests {
         };
         assert_eq!([held_for(0, 3, true), held_for(3, 3, true), held_for(4, 4, false)], [3, 3, 4]);
         assert_eq!(held_for(4, 4, true), 0, "its client has sent this one since it had an answer");
+        assert_eq!([held_for(10, 13, true), held_for(15, 15, true), held_for(16, 16, true)], [3, 5, 0]);
     }
 }

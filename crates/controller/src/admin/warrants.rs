@@ -37,7 +37,7 @@ enum Subject {
 pub struct Warrants {
     /// The latest warrant that was obeyed for each subject, in this period of [`LIFE`] and in the one before.
     obeyed: [BTreeMap<Subject, Moment>; 2],
-    /// When each warrant was issued that was obeyed in those periods.
+    /// When each warrant was issued that was obeyed in those periods, and had not been held.
     issued: [BTreeSet<Moment>; 2],
     period_began: Moment,
     /// What was obeyed before this is not known.
@@ -84,7 +84,8 @@ impl Warrants {
                 "A later request may have overtaken this one, which did nothing; try again.",
             );
         }
-        self.issued[0].insert(issued);
+        // Requests that were held together do not overtake each other, unless they have a subject in common.
+        self.issued[0].extend(warrant.issued.held_for.is_zero().then_some(issued));
         for subject in decides {
             let latest = self.obeyed[0].entry(subject).or_insert(issued);
             *latest = issued.max(*latest);
