@@ -12,6 +12,7 @@ use kafka_protocol::messages::{
     InitProducerIdRequest, ListOffsetsRequest, ProducerId, TopicName,
 };
 use kafka_protocol::protocol::StrBytes;
+use uuid::Uuid;
 
 use crate::{Client, Error, Result, Target, Topic, check};
 
@@ -41,7 +42,7 @@ impl Client {
             .with_configs(topic.settings.iter().map(setting).collect());
         let request =
             CreateTopicsRequest::default().with_topics(vec![topic]).with_timeout_ms(self.timeout_ms());
-        self.call(Target::Controller, &request, |response| {
+        self.change(Target::Controller, &request, |response| {
             let topic = only(&response.topics)?;
             check(topic.error_code, topic.error_message.as_deref())
         })
@@ -55,30 +56,30 @@ impl Client {
             .with_assignments(None);
         let request =
             CreatePartitionsRequest::default().with_topics(vec![topic]).with_timeout_ms(self.timeout_ms());
-        self.call(Target::Controller, &request, |response| {
+        self.change(Target::Controller, &request, |response| {
             let topic = only(&response.results)?;
             check(topic.error_code, topic.error_message.as_deref())
         })
         .await
     }
 
+    /// Only for a name that nobody else will take: a repeat would delete the new topic.
     pub async fn delete_topic(&self, name: &str) -> Result<()> {
-        let request = DeleteTopicsRequest::default()
-            .with_topics(vec![DeleteTopicState::default().with_name(Some(topic_name(name)))])
-            .with_timeout_ms(self.timeout_ms());
-        self.call(Target::Controller, &request, |response| {
+        self.delete(DeleteTopicState::default().with_name(Some(topic_name(name)))).await
+    }
+
+    pub async fn delete_topic_with_id(&self, id: Uuid) -> Result<()> {
+        self.delete(DeleteTopicState::default().with_name(None).with_topic_id(id)).await
+    }
+
+    async fn delete(&self, topic: DeleteTopicState) -> Result<()> {
+        let request =
+            DeleteTopicsRequest::default().with_topics(vec![topic]).with_timeout_ms(self.timeout_ms());
+        self.change(Target::Controller, &request, |response| {
             let topic = only(&response.responses)?;
-            match check(topic.error_code, topic.error_message.as_deref()) {
-                // Retriable by the protocol's table, but from the controller it is final.
-                Err(error)
-                    if error.code() == Some(kafka_protocol::ResponseError::UnknownTopicOrPartition) =>
-                {
-                    Ok(Err(error))
-                }
-                outcome => outcome.map(Ok),
-            }
+            check(topic.error_code, topic.error_message.as_deref())
         })
-        .await?
+        .await
     }
 
     /// The offset after a partition's last committed record.

@@ -66,6 +66,16 @@ impl Client {
         request: &R,
         read: impl Fn(R::Response) -> Result<T>,
     ) -> Result<T> {
+        self.call_while(target, request, read, Error::is_retriable).await
+    }
+
+    pub(crate) async fn call_while<R: Request, T>(
+        &self,
+        target: Target<'_>,
+        request: &R,
+        read: impl Fn(R::Response) -> Result<T>,
+        may_repeat: impl Fn(&Error) -> bool,
+    ) -> Result<T> {
         let give_up = Instant::now() + self.config().patience;
         let mut doubt = !matches!(target, Target::Any) && self.address(target).is_none();
         loop {
@@ -76,7 +86,7 @@ impl Client {
                 read(self.call_once(target, request).await?)
             };
             match attempt.await {
-                Err(error) if error.is_retriable() && Instant::now() < give_up => doubt = true,
+                Err(error) if may_repeat(&error) && Instant::now() < give_up => doubt = true,
                 outcome => return outcome,
             }
             sleep(self.config().retry_backoff).await;

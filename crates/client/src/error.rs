@@ -26,6 +26,8 @@ pub enum Error {
     Protocol(anyhow::Error),
     #[error("{}", message.clone().unwrap_or_else(|| format!("the broker answered {code}")))]
     Refused { code: ResponseError, message: Option<String> },
+    #[error("an attempt got no clear answer and may have taken effect, so look before you try again: {0}")]
+    Unsure(Box<Error>),
 }
 
 impl Error {
@@ -34,6 +36,7 @@ impl Error {
             Self::Unreachable { .. } | Self::Disconnected(_) | Self::TimedOut | Self::NoRoute => true,
             Self::Tls(_) | Self::Login(_) | Self::Unsupported(_) | Self::Protocol(_) => false,
             Self::Refused { code, .. } => code.is_retriable(),
+            Self::Unsure(_) => false,
         }
     }
 
@@ -41,6 +44,7 @@ impl Error {
     pub fn code(&self) -> Option<ResponseError> {
         match self {
             Self::Refused { code, .. } => Some(*code),
+            Self::Unsure(last) => last.code(),
             _ => None,
         }
     }

@@ -230,8 +230,10 @@ impl Client {
 
     pub async fn delete_group(&self, group: &str) -> Result<()> {
         let request = DeleteGroupsRequest::default().with_groups_names(vec![group_id(group)]);
-        self.call(self.coordinator(group).await?, &request, |it| check(only(&it.results)?.error_code, None))
-            .await
+        self.change_at_most_once(self.coordinator(group).await?, &request, |it| {
+            check(only(&it.results)?.error_code, None)
+        })
+        .await
     }
 
     async fn coordinator(&self, group: &str) -> Result<Target<'static>> {

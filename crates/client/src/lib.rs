@@ -5,6 +5,7 @@
 //! All but `operator.rs` works as well against Apache Kafka.
 
 mod admin;
+mod changes;
 mod client;
 mod configs;
 mod connection;

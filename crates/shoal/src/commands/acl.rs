@@ -4,12 +4,13 @@ use std::collections::BTreeSet;
 
 use anyhow::{Result, ensure};
 use clap::ValueEnum;
+use kafka_protocol::ResponseError;
 use kafka_protocol::messages::create_acls_request::AclCreation;
 use kafka_protocol::messages::delete_acls_request::DeleteAclsFilter;
 use kafka_protocol::messages::describe_acls_response::DescribeAclsResource;
 use kafka_protocol::messages::{CreateAclsRequest, DeleteAclsRequest, DescribeAclsRequest};
 use serde::Serialize;
-use shoal_client::{Client, Target, check};
+use shoal_client::{Client, Error, Target, check};
 use shoal_metadata::words::count;
 use shoal_metadata::{Operation, ResourceKind};
 
@@ -202,15 +203,19 @@ async fn remove(client: &Client, acls: Vec<AclCreation>) -> Result<String> {
             .with_pattern_type_filter(acl.resource_pattern_type)
     });
     let request = DeleteAclsRequest::default().with_filters(filters.collect());
-    let removing = client.call(Target::Any, &request, |response| {
+    let removing = client.change(Target::Any, &request, |response| {
         let results = response.filter_results.iter();
-        results
-            .map(|it| check(it.error_code, it.error_message.as_deref()).map(|()| it.matching_acls.len()))
-            .sum()
+        let removed = results
+            .map(|it| check(it.error_code, it.error_message.as_deref()).map(|()| it.matching_acls.len()));
+        match removed.sum::<shoal_client::Result<usize>>()? {
+            0 => Err(Error::Refused {
+                code: ResponseError::ResourceNotFound,
+                message: Some("there is no ACL written just so; see `shoal acl list`".into()),
+            }),
+            removed => Ok(removed),
+        }
     });
-    let removed = removing.await?;
-    ensure!(removed > 0, "there is no ACL written just so; see `shoal acl list`");
-    Ok(format!("Removed {}.", count(removed, "ACL")))
+    Ok(format!("Removed {}.", count(removing.await?, "ACL")))
 }
 
 async fn list(client: &Client, user: Option<String>) -> Result<Vec<Entry>> {

@@ -11,7 +11,7 @@ use kafka_protocol::messages::alter_user_scram_credentials_request::{
 use kafka_protocol::messages::{AlterUserScramCredentialsRequest, DescribeUserScramCredentialsRequest};
 use serde::Serialize;
 use shoal_auth::{Credential, Hash, Password};
-use shoal_client::{Client, Mechanism, Target, check};
+use shoal_client::{Client, Error, Mechanism, Target, check};
 
 use crate::print::{self, Table};
 
@@ -95,12 +95,14 @@ async fn set(client: &Client, name: &str, hash: Hash, password: &Password) -> sh
     alter(client, AlterUserScramCredentialsRequest::default().with_upsertions(vec![new])).await
 }
 
-/// Whether the user had such a password. Only the controller knows, so it is always asked.
+/// Whether the user had such a password, or may have had it before an attempt whose answer was lost. Only the controller knows, so it is always asked.
 async fn delete(client: &Client, name: &str, hash: Hash) -> shoal_client::Result<bool> {
     let old =
         ScramCredentialDeletion::default().with_name(name.to_owned().into()).with_mechanism(hash.number());
     match alter(client, AlterUserScramCredentialsRequest::default().with_deletions(vec![old])).await {
-        Err(error) if error.code() == Some(ResponseError::ResourceNotFound) => Ok(false),
+        Err(error) if error.code() == Some(ResponseError::ResourceNotFound) => {
+            Ok(matches!(error, Error::Unsure(_)))
+        }
         outcome => outcome.map(|()| true),
     }
 }
@@ -126,7 +128,7 @@ async fn users(client: &Client) -> shoal_client::Result<Vec<User>> {
 }
 
 async fn alter(client: &Client, request: AlterUserScramCredentialsRequest) -> shoal_client::Result<()> {
-    let altering = client.call(Target::Any, &request, |response| {
+    let altering = client.change(Target::Any, &request, |response| {
         response.results.iter().try_for_each(|it| check(it.error_code, it.error_message.as_deref()))
     });
     altering.await

@@ -24,6 +24,7 @@ mod java;
 mod kcat;
 mod liveness;
 mod logins;
+mod lost_answers;
 mod missing_metadata;
 mod quotas;
 mod retention;

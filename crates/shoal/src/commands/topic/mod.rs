@@ -2,8 +2,9 @@
 
 mod describe;
 
-use anyhow::Result;
-use shoal_client::{Client, NewTopic, Scope};
+use anyhow::{Result, bail};
+use kafka_protocol::ResponseError;
+use shoal_client::{Client, Error, NewTopic, Scope};
 use shoal_metadata::words::count;
 
 use super::settings::{self, Changes, assignment};
@@ -90,12 +91,22 @@ pub fn run(Args { action, format, connect }: Args) -> Result<()> {
             format.done(format!("{topic} now has {}.", count(partitions as usize, "partition")))
         }
         Action::Delete { topic, yes } => {
-            let partitions = count(find_topic(&client, &topic).await?.partitions.len(), "partition");
+            let found = find_topic(&client, &topic).await?;
+            let partitions = count(found.partitions.len(), "partition");
             if !yes {
                 eprintln!("This deletes {topic} and every record in its {partitions}, for good.");
                 print::confirm(&topic)?;
             }
-            client.delete_topic(&topic).await?;
+            match client.delete_topic_with_id(found.topic_id).await {
+                Err(error) if error.code() == Some(ResponseError::UnknownTopicId) => {
+                    let by = match error {
+                        Error::Unsure(_) => "; an attempt got no clear answer, and may have taken effect",
+                        _ => "",
+                    };
+                    bail!("the topic {topic} that this command found is already gone{by}. Any new one of that name was left alone")
+                }
+                outcome => outcome?,
+            }
             format.done(format!("Deleted {topic}."))
         }
     })
