@@ -127,7 +127,8 @@ pub fn unreachable(address: &str, error: Error) -> anyhow::Error {
             anyhow!("{error}; name a running broker with --bootstrap, or start a cluster with `shoal up`")
         }
         Error::Disconnected(_) | Error::TimedOut | Error::Protocol(_) => anyhow!(
-            "{address}: {error}; check that it is a Shoal broker's --listen address, and whether it needs --tls or --user"
+            "{address}: {error}; check that it is a Shoal broker's --listen address, and whether it needs --tls or --user. \
+             Until a broker has registered, it hangs up on every user but admin"
         ),
         _ => error.into(),
     }

@@ -95,8 +95,12 @@ impl Handler for HeartbeatRequest {
     fn handle(self: Box<Self>, api: &mut Api, call: Call<'_>) {
         let question =
             Question::Heartbeat(caller(&self.member_id, &self.group_instance_id, self.generation_id));
-        api.groups.ask_one(call, Ok((&self.group_id, question)), |_, answer| {
-            HeartbeatResponse::default().with_error_code(answer.code())
+        api.groups.ask_one(call, Ok((&self.group_id, question)), |_, answer| match answer {
+            // Kafka never gives that code here, and aiokafka stops for good on it. On this one clients ask again.
+            Err(failure) if failure.code == ErrorCode::CoordinatorLoadInProgress => {
+                HeartbeatResponse::default().with_error_code(ErrorCode::CoordinatorNotAvailable.code())
+            }
+            answer => HeartbeatResponse::default().with_error_code(answer.code()),
         });
     }
 }

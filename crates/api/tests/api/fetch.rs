@@ -177,6 +177,22 @@ fn old_records_come_from_disk_even_for_a_fetch_that_will_not_wait() {
     assert_eq!(read, Vec::from_iter(0..300));
 }
 
+#[test]
+fn old_records_come_from_disk_even_after_a_slow_renewal_of_the_lease() {
+    let mut cluster = Cluster::with_limits(1, Limits::tiny);
+    (0..3000).for_each(|_| _ = cluster.write(0, &small()));
+    cluster.wait(3000);
+    cluster.silent = true;
+    let client = cluster.connect(0);
+    cluster.send(client, 17, &fetch(&[(0, 0)]));
+    cluster.wait(1800);
+    assert!(cluster.frame(client).is_none());
+    cluster.silent = false;
+    cluster.wait(100);
+    let response = cluster.receive::<FetchRequest>(client, 17).unwrap();
+    assert!(matches!(&fetched(&response)[..], [(0, 0, offsets)] if offsets.first() == Some(&0)));
+}
+
 /// Partition 0 has left memory, and the others are new at each fetch. The consumer pauses for longer than a read is kept.
 /// Returns how many of eight fetches brought records of each partition.
 fn served_to_a_slow_consumer(order: &[i32], max_bytes: usize, in_session: bool) -> [usize; 3] {

@@ -112,10 +112,10 @@ impl Poll {
         mark!("api: a fetch waits for its quota", if !debt.is_zero());
     }
 
-    /// Until when it waits for a cold read, unless that time has passed.
+    /// Until when it waits for a cold read, unless that time has passed. A wait for a lease takes nothing from it.
     fn awaits_reads(&mut self, now: Moment) -> Option<Moment> {
         let until = *self.reads_due.get_or_insert(now + COLD_READ_WAIT);
-        Some(until.min(self.due + GRACE)).filter(|&until| now < until && !self.is_full)
+        Some(until).filter(|&until| now < until && !self.is_full)
     }
 
     fn set_alarm(&mut self, alarm: Option<Moment>, alarms: &mut Alarms) {

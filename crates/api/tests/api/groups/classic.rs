@@ -259,7 +259,7 @@ fn a_coordinator_that_is_loading_sends_a_syncing_member_back_to_join() {
     cluster.commit_and_fall_silent(0, 9, &commit(&[(0, 5)]));
     move_coordinator(&mut cluster, 1);
     let beat = cluster.ask(1, 4, &HeartbeatRequest::default().with_group_id(group()));
-    assert_eq!(beat.error_code, ErrorCode::CoordinatorLoadInProgress.code());
+    assert_eq!(beat.error_code, ErrorCode::CoordinatorNotAvailable.code());
     let sync = cluster.ask(1, 5, &SyncGroupRequest::default().with_group_id(group()));
     assert_eq!(sync.error_code, ErrorCode::RebalanceInProgress.code());
 }
