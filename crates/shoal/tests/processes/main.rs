@@ -34,5 +34,6 @@ mod tls;
 mod tools;
 mod topics;
 mod transcripts;
+mod turns;
 mod up;
 mod upgrade;
