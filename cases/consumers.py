@@ -82,14 +82,18 @@ consumer.on(consumer.events.FETCH, () => console.log("fetch"));
 """
 
 
-@case
-def empty_last_batch(cluster):
-    """The last write deletes a key, and the topic is then quiet until that tombstone has gone. A consumer starts, and writes resume."""
+def end_with_a_purged_tombstone(cluster):
     cluster.grow(3)
     cluster.create("t", "--partitions 1 --set cleanup.policy=compact --set segment.ms=40000 --set delete.retention.ms=1000")
     for key, value in ((b"a", b"1"), (b"b", b"1"), (b"c", b"1"), (b"b", None if FAULT else b"2")):
         assert cluster.write("t", batch(key, value))
     assert until(90, lambda: len(cluster.read("t")) == (2 if FAULT else 3))
+
+
+@case
+def empty_last_batch(cluster):
+    """The last write deletes a key, and the topic is then quiet until that tombstone has gone. A consumer starts, and writes resume."""
+    end_with_a_purged_tombstone(cluster)
     said = cluster.folder / "said"
     modules = {"NODE_PATH": str(HERE.parent / "target/node-client/node_modules"), **os.environ}
     with open(said, "w") as out:
@@ -99,3 +103,37 @@ def empty_last_batch(cluster):
     has_read = until(25, lambda: "new" in said.read_text().split())
     reader.kill()
     return not has_read and f"after 25 s and {said.read_text().count('fetch')} fetches it has not got the new record"
+
+
+KAFKA_GO = """
+package main
+
+import ("context"; "fmt"; "os"; "time"; "github.com/segmentio/kafka-go")
+
+func main() {
+	reader := kafka.NewReader(kafka.ReaderConfig{Brokers: os.Args[1:], Topic: "t", MaxWait: time.Second, Dialer: &kafka.Dialer{ClientID: "own"}})
+	for {
+		if record, err := reader.ReadMessage(context.Background()); err == nil {
+			fmt.Println(string(record.Key))
+		}
+	}
+}
+"""
+
+
+@case
+def empty_last_batch_rewinds_kafka_go(cluster):
+    """The same for kafka-go, which reads while the topic stays quiet for 5 s. It needs Go, with the modules of the clients' tests."""
+    (cluster.folder / "main.go").write_text(KAFKA_GO)
+    build = ["go", "build", "-o", cluster.folder / "reader", cluster.folder / "main.go"]
+    subprocess.run(build, cwd=HERE.parent / "crates/shoal/tests/clients/go", check=True)
+    end_with_a_purged_tombstone(cluster)
+    said = cluster.folder / "said"
+    with open(said, "w") as out:
+        reader = subprocess.Popen([cluster.folder / "reader", f"{host(1)}:9092"], stdout=out)
+    assert until(30, lambda: "c" in said.read_text().split())
+    time.sleep(5)
+    assert cluster.write("t", batch(b"new", b"1"))
+    until(25, lambda: "new" in said.read_text().split()), reader.kill()
+    keys = said.read_text().split()
+    return keys != ["a", "c", *["b"] * (not FAULT), "new"] and f"it has delivered {len(keys)} records: {keys[:8]}"

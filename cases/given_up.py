@@ -1,11 +1,14 @@
-"""Admin requests that lay behind another when their client gave up."""
+"""Admin requests that lay behind another, or in the network, when their client gave up."""
 
+import fcntl
 import struct
 import subprocess
 import sys
+import termios
+import threading
 import time
 
-from quorums import cli_at, look_through, set_retention
+from quorums import cli_at, look_through, place, set_retention
 from rig import FAULT, ask, batch, case, connect, frame, host, sh, string, until
 
 CLIENTS = "ip saddr 10.9.0.254"
@@ -64,6 +67,91 @@ def second_given_up_deletion_of_librdkafka(cluster):
     assert until(5, lambda: cluster.write("t", batch(b"k", b"x"), timeout=1))
     mend_for_peers_first(cluster, asked)
     return not cluster.read("t") and f"the new topic's acknowledged record is gone: {cli_at(cluster, other, 'topic describe t').stderr.strip()}"
+
+
+def deletion(topic):
+    return frame(20, 1, struct.pack(">i", 1) + string(topic) + struct.pack(">i", 30_000))
+
+
+def creation(name):
+    return frame(19, 2, struct.pack(">i", 1) + string(name) + struct.pack(">ihiiib", 1, 3, 0, 0, 30000, 0))
+
+
+def make_anew_and_write(cluster, broker):
+    assert until(10, lambda: cli_at(cluster, broker, "topic delete t --yes").returncode == 0)
+    assert until(10, lambda: cli_at(cluster, broker, "topic create t --partitions 1").returncode == 0)
+    look_through(cluster, broker)
+    assert until(5, lambda: cluster.write("t", batch(b"k", b"x"), timeout=1))
+
+
+def give_up_behind(cluster, asked, request):
+    """A deletion lies behind the request when its client gives up, and the close is lost. The topic is made anew."""
+    with connect(asked) as link:
+        link.sendall(request + deletion("t")), time.sleep(0.2)
+        chain = "add table ip cases; add chain ip cases in { type filter hook input priority 0; }"
+        FAULT and sh(f"nft '{chain}; add rule ip cases in tcp sport {link.getsockname()[1]} drop'")
+    make_anew_and_write(cluster, asked)
+    time.sleep(10), sh("nft flush ruleset"), time.sleep(8)
+    return not cluster.read("t") and "the new topic's acknowledged record is gone"
+
+
+@case
+def given_up_deletion_behind_a_long_poll(cluster):
+    """The request before it is a fetch that waits for 6 s."""
+    cluster.grow(3), cluster.create("t"), cluster.create("quiet")
+    fetch = struct.pack(">iiiibi", -1, 6000, 1, 1 << 20, 0, 1) + string("quiet") + struct.pack(">iiqi", 1, 0, 0, 1 << 20)
+    return give_up_behind(cluster, cluster.leader("quiet"), frame(1, 4, fetch))
+
+
+@case
+def given_up_deletion_behind_a_forwarded_request(cluster):
+    """The request before it is a creation, which waits at the controller for a name that a dead broker holds."""
+    cluster.grow(4), cluster.create("t")
+    asked = cluster.controller()
+    holder = asked % 4 + 1
+    place(cluster, "held", [holder]), time.sleep(1), cluster.end(holder), time.sleep(5)
+    assert cluster.cli("topic delete held --yes").returncode == 0
+    return give_up_behind(cluster, asked, creation("held"))
+
+
+@case
+def given_up_deletion_beside_a_held_creation(cluster):
+    """A client makes sure that `t` is not there, at a broker that is just then unplugged, and gives up. It creates `t` at another
+    broker while the controller stalls for 1.2 s, and writes to it. CONTROL=1 leaves out that stall."""
+    cluster.segment(3), cluster.grow(3), time.sleep(2)
+    controller = cluster.controller()
+    asked, other = [broker for broker in cluster.running if broker != controller]
+    with connect(asked) as link:
+        cluster.cut([asked]), link.sendall(deletion("t")), time.sleep(0.1)
+        cluster.drop(asked, CLIENTS), time.sleep(1.2)
+    with connect(other) as link, link.makefile("rb") as answers:
+        FAULT and threading.Thread(target=cluster.pause, args=(controller, 1200)).start()
+        time.sleep(0.05), link.sendall(creation("t"))
+        answer = answers.read(struct.unpack(">i", answers.read(4))[0])
+    assert answer[15:17] == b"\0\0", answer
+    look_through(cluster, other)
+    assert until(4, lambda: cluster.write("t", batch(b"k", b"x"), timeout=1)), "not written"
+    for peer in (controller, other):
+        sh(f"{cluster.inside(peer)} nft flush ruleset")
+    chain = "flush ruleset; add table ip cases; add chain ip cases in { type filter hook input priority 0; }"
+    sh(f"{cluster.inside(asked)} nft '{chain}; add rule ip cases in {CLIENTS} drop'")
+    time.sleep(4), cluster.mend(), time.sleep(4)
+    return not cluster.read("t") and f"the acknowledged record is gone: {cluster.cli('topic describe t').stderr.strip()}"
+
+
+@case
+def deletion_arrives_ahead_of_its_close(cluster):
+    """The packets of a deletion are lost while the topic is made anew. Then TCP delivers it, and the close comes 100 ms later."""
+    cluster.segment(3), cluster.grow(3), cluster.create("t")
+    with connect(1) as link:
+        cluster.drop(1, f"tcp sport {link.getsockname()[1]}")
+        FAULT and link.sendall(deletion("t"))
+        time.sleep(1), make_anew_and_write(cluster, 2), cluster.mend()
+        while fcntl.ioctl(link, termios.TIOCOUTQ, bytes(4)) != bytes(4):
+            time.sleep(0.005)
+        time.sleep(0.1)
+    time.sleep(2)
+    return not cluster.read("t") and "the new topic's acknowledged record is gone"
 
 
 @case

@@ -3,7 +3,7 @@
 **Status:** partly fixed. **Kind:** A.
 
 **What is left:** A change of settings, rights or topics that its client has given up can still undo a later one, or delete a new topic of the same name, if the connection's close is lost or late, and the broker cannot tell that the request is old.
-That takes a request that the client's own network delivers late, that lay behind another which was slow for any other reason than a wait for its echo, or that was given up within a second. After a change has timed out, look again a minute later. The case `late-change-undoes-a-later-one` is expected to fail.
+That takes a request that the client's own network delivers late and over 200 ms ahead of its close, one that lay unread at a frozen or throttling broker or behind another at a proxy, or one that was given up within a second. After a change has timed out, look again a minute later. The case `late-change-undoes-a-later-one` is expected to fail.
 
 **Found by:** an independent check of the promises, at `d6bdc8e`.
 
@@ -23,8 +23,21 @@ Requests that lay unread behind a long wait now count as held since that began. 
 The two cases of `cases/given_up.py` whose names begin with `second` failed without it.
 
 A second check found that this refused a live client's changes for as long as its connection was never empty, and 19 of a batch of 20 that had been held together. The hold is now handed on for 2 s only,
-and held requests count against each other only by their subjects. The cases are `raw-window-refused` and `batch-of-deletions-refused`. That last repair has had no independent check.
-The same check deleted a new topic by a request that lay behind one which had passed the gate and waited for the controller. That is not fixed.
+and held requests count against each other only by their subjects. The cases are `raw-window-refused` and `batch-of-deletions-refused`. That repair brought [a bug of its own](bug-given-up-deletion-beside-a-held-creation.md).
+The second check also deleted a new topic by a request that lay behind one which had passed the gate and waited for the controller.
 
-**Why the rest stays.** A request that arrives late, on a connection that looks open, differs in nothing from one that has just been sent. It could be made to [wait for its close](bug-abandoned-commit.md), as a doubted commit does, and a request could be dated from when its bytes were first seen. Neither was tried.
+**The third fix** (`node/src/scheduler/presence.rs`) looks for a sign that the client is still there, and asks for the echo only after that.
+
+- A change waits until the client's kernel has acknowledged the answers before it, unless that has been seen for an answer of the last 500 ms. A closed socket answers with a reset instead, and the change is dropped.
+- A change that comes after a second of silence on its connection waits for 200 ms, and is dropped if the close comes, [as a doubted commit is](bug-abandoned-commit.md).
+
+Both waits count as held, so a long one is judged as above. We chose not to date a request from when its bytes were first seen. The controller would then refuse a live client whose own requests had kept it waiting for a second.
+
+The cases `given-up-deletion-behind-a-forwarded-request`, `given-up-deletion-behind-a-long-poll` and `deletion-arrives-ahead-of-its-close` each lost a new topic's record on `4cce615`, and hold now.
+The two tests `hang_ups::a_change_that_…` were seen to fail without the rules. The simulator's sockets acknowledge everything, so no seed tries the first rule.
+
+**Its cost.** The first change on a connection that has been idle takes 200 ms longer, and so does a list of reassignments. A row of requests that were sent together waits twice a second for an acknowledgement, which takes a round trip and up to 40 ms.
+A client that leaves so many answers unread that its kernel takes no more gets REQUEST_TIMED_OUT after 8 s.
+
+**Why the rest stays.** A request that arrives late, on a connection that stays open, differs in nothing from one that has just been sent. A proxy acknowledges what its client never gets. A request with no answer before it has nothing to be acknowledged.
 Without the margin of a second, a client's own last change could pass for a later one.

@@ -738,6 +738,12 @@ The excuse holds only for a former holder. It goes by the controller's record, a
 | `a_take_over_casts_doubt_on_what_its_leader_is_not_known_to_have` | A log with epoch 1 up to offset 10, and then epoch 4, was doubted from 0. It is now doubted from 10, since [every epoch of the leader is on record](bug-false-loss-alarms.md). | As strict, says an independent check, by reading. Both logs have epoch 1 up to 10, and one leader wrote all of that. The demand is still an exact offset, and all of epoch 4 is still doubted. |
 | The simulator's check of committed offsets (`check/bookmarks.rs`) | It is the same as at `d6bdc8e`. The seeds' committers now leave a late commit behind after 5% of their commits. | As strict, says an independent check, by reading. But it excuses a return to any commit that got no answer, as it always did, and every late commit is one. So the seeds cannot show that the fix of late commits works, and more offsets fall under that excuse. |
 
+## The emptied batch at a partition's end
+
+`fetch::a_quiet_compacted_partition_never_ends_in_an_emptied_batch` was expected to fail. It demanded that no client ever get only a batch without records, but that batch is what brings most clients to the end.
+[The bug](bug-empty-last-batch.md) was that kafka-go got it. `fetch::kafka_go_never_gets_only_an_emptied_batch_and_other_clients_still_reach_the_end` makes the same demand for kafka-go's fetch, and the opposite one for others.
+So it is **narrower.** Nobody else has checked that.
+
 ## Cases that were changed after they were written
 
 | Case | Change, and why |

@@ -194,7 +194,8 @@ impl Api {
         if request.pipelines() && !request.is_awaited_write() {
             self.connections.producer_debt(now, connection, request)
         } else if self.registered {
-            self.gate.delay(now, connection, request.echo_need, self.quorum.controller.is_some())
+            let has_controller = self.quorum.controller.is_some();
+            self.gate.delay(now, connection, request.echo_need, has_controller, request.may_be_given_up)
         } else {
             Duration::ZERO
         }

@@ -24,6 +24,8 @@ pub struct Request {
     pub(crate) echo_need: EchoNeed,
     /// Whether its connection may have more to read behind it. The scheduler sets this.
     pub is_followed: bool,
+    /// Whether its client may have closed the connection unnoticed. The scheduler sets this too.
+    pub may_be_given_up: bool,
     memory: usize,
     decoded_memory: usize,
 }
@@ -62,6 +64,7 @@ impl Request {
                 memory: OVERHEAD_BYTES,
                 decoded_memory: 0,
                 is_followed: false,
+                may_be_given_up: false,
             });
         };
         let unparsed = Unparsed { header, body, frame: &frame, longest_field: api.longest_field, is_overdue };
@@ -75,6 +78,7 @@ impl Request {
             memory: OVERHEAD_BYTES + frame.len() + memory,
             decoded_memory: memory,
             is_followed: false,
+            may_be_given_up: false,
         })
     }
 
@@ -130,6 +134,11 @@ impl Request {
     /// Whether it is an operator's request that waits for the controller. If its client has gone, it must be dropped.
     pub fn awaits_echo(&self) -> bool {
         self.echo_need != EchoNeed::None
+    }
+
+    /// Whether it does nothing without an echo, as is so of every change to the cluster.
+    pub fn requires_echo(&self) -> bool {
+        self.echo_need == EchoNeed::Required
     }
 }
 

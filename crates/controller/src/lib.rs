@@ -237,6 +237,9 @@ impl Controller {
             && let Some((token, admin, warrant)) =
                 self.creations.next_admin(now.at, draft.image(), &mut self.inbox)
         {
+            if warrant.is_none() {
+                self.warrants.note_unasked(now.at, image, &admin);
+            }
             let admitted = warrant
                 .map_or(Ok(()), |warrant| self.warrants.check(now.at, image, &warrant, &admin))
                 .and_then(|()| self.size_limit.admit(now.at, draft.image(), &admin));

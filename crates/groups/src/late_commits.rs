@@ -73,17 +73,20 @@ pub struct Fence {
     oldest_to_change: u64,
     /// One before this was open at the last commit. It is doubted if it lowers the offset.
     oldest_to_lower: u64,
+    /// The last to be opened between two commits and to bring the second. Its client may have left the older ones, so each
+    /// is doubted if it changes the position, until it or a still older one has shown that it is in use.
+    successor: u64,
 }
 
 impl Fence {
     /// For an offset that was read from the log.
     pub fn new(oldest_to_change: u64, oldest_to_lower: u64) -> Self {
-        Self { last: None, oldest_to_change, oldest_to_lower }
+        Self { last: None, oldest_to_change, oldest_to_lower, successor: 0 }
     }
 
     pub fn doubts(&self, sender: Sender, old: &Position, new: &Position) -> bool {
         let made_the_last = self.last.is_some_and(|last| last.connection == sender.connection);
-        let may_change = sender.connection >= self.oldest_to_change;
+        let may_change = sender.connection >= self.oldest_to_change.max(self.successor);
         let may_lower = sender.connection >= self.oldest_to_lower;
         !sender.has_waited
             && !made_the_last
@@ -98,7 +101,13 @@ impl Fence {
         // connections, so they are free to take turns while they only go forward.
         let ends_older = sender.is_member || step == Ordering::Less;
         let oldest_to_change = if ends_older { before.max(sender.connection) } else { before };
-        Self { last: Some(sender), oldest_to_change, oldest_to_lower: next_connection }
+        let successor = match self.last {
+            Some(last) if last.who != sender.who => 0,
+            Some(_) if sender.connection >= self.oldest_to_lower => sender.connection,
+            _ if sender.has_waited => self.successor.min(sender.connection),
+            _ => self.successor,
+        };
+        Self { last: Some(sender), oldest_to_change, oldest_to_lower: next_connection, successor }
     }
 
     /// The commits of two members are ordered by their generations, and those of two outsiders have no order.

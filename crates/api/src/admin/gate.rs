@@ -58,13 +58,14 @@ pub(crate) struct Gate {
 }
 
 impl Gate {
-    /// Zero once the request has its echo, or has waited long enough.
+    /// Zero once the request has its echo, or has waited long enough. While it may have been given up, no echo will do.
     pub fn delay(
         &mut self,
         now: Moment,
         connection: ConnectionId,
         need: EchoNeed,
         has_controller: bool,
+        may_be_given_up: bool,
     ) -> Duration {
         let patience = match need {
             EchoNeed::Required => PATIENCE,
@@ -72,12 +73,16 @@ impl Gate {
             EchoNeed::Preferred if has_controller => SHORT_PATIENCE,
             _ => return Duration::ZERO,
         };
-        let (number, since) = *self.waiting.entry(connection).or_insert((self.asked + 1, now));
+        let waiting = self.waiting.entry(connection).or_insert((self.asked + 1, now));
+        if may_be_given_up {
+            waiting.0 = self.asked + 1;
+        }
+        let (number, since) = *waiting;
         if self.echo_for(number).is_some() || now - since >= patience {
             return Duration::ZERO;
         }
         let is_on_its_way = self.early.is_some_and(|echo| echo.number >= number);
-        if !is_on_its_way && self.asked_at.is_none_or(|at| now - at >= ASK_AGAIN) {
+        if !may_be_given_up && !is_on_its_way && self.asked_at.is_none_or(|at| now - at >= ASK_AGAIN) {
             self.asked += 1;
             (self.asked_at, self.unsent) = (Some(now), Some(self.asked));
         }
@@ -130,12 +135,30 @@ mod tests {
         let (mut gate, connection) = (Gate::default(), ConnectionId(1));
         let mut held_for = |from, to, is_followed| {
             let [from, to] = [from, to].map(|it| Moment::START + Duration::from_secs(it));
-            gate.delay(from, connection, EchoNeed::Required, true);
+            gate.delay(from, connection, EchoNeed::Required, true, false);
             gate.handle_echo(gate.asked, 0, Issued::default(), 0);
             gate.leave(to, connection, is_followed).unwrap().held_for.as_secs()
         };
         assert_eq!([held_for(0, 3, true), held_for(3, 3, true), held_for(4, 4, false)], [3, 3, 4]);
         assert_eq!(held_for(4, 4, true), 0, "its client has sent this one since it had an answer");
         assert_eq!([held_for(10, 13, true), held_for(15, 15, true), held_for(16, 16, true)], [3, 5, 0]);
+    }
+
+    #[test]
+    fn a_request_that_may_have_been_given_up_takes_no_echo_from_that_time_and_counts_as_held() {
+        let (mut gate, [doubted, other]) = (Gate::default(), [1, 2].map(ConnectionId));
+        let at = |seconds| Moment::START + Duration::from_secs(seconds);
+        let waits = |gate: &mut Gate, now, connection, may_be_given_up| {
+            let delay = gate.delay(at(now), connection, EchoNeed::Required, true, may_be_given_up);
+            gate.handle_echo(gate.asked, 0, Issued::default(), 0);
+            !delay.is_zero()
+        };
+        assert!(waits(&mut gate, 0, doubted, true) && waits(&mut gate, 0, other, false));
+        assert!(waits(&mut gate, 1, doubted, true) && waits(&mut gate, 2, doubted, false));
+        assert!(!waits(&mut gate, 2, doubted, false));
+        assert_eq!(gate.leave(at(2), doubted, false).unwrap().held_for.as_secs(), 2);
+
+        assert!(waits(&mut gate, 3, doubted, true) && !waits(&mut gate, 11, doubted, true));
+        assert_eq!(gate.leave(at(11), doubted, false), None);
     }
 }

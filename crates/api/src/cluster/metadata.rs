@@ -26,6 +26,10 @@ impl Handler for MetadataRequest {
             return api.connections.close(to, "this broker's peers are silent, so another may know better");
         }
         let (image, header) = (replicas.image(), to.header);
+        // librdkafka forgets every broker that is not listed, and may then never find the cluster again.
+        if !image.is_live(api.me) && !image.brokers().any(Broker::is_live) {
+            return api.connections.close(to, "no broker is in service");
+        }
         let mut writer = Writer::responding(header, 256);
         if header.version >= 3 {
             writer.i32(0); // throttle time

@@ -268,12 +268,18 @@ fn an_emptied_batch_at_the_end_does_not_cut_a_long_poll_short() {
     assert_eq!(fetched(&cluster.receive::<FetchRequest>(client, 17).unwrap()), [(0, 0, vec![3])]);
 }
 
+/// It would go back to offset 1.
 #[test]
-#[should_panic(expected = "no response is only a batch without records")]
-fn a_quiet_compacted_partition_never_ends_in_an_emptied_batch() {
-    let response = ending_in_an_emptied_batch().ask(0, 17, &fetch(&[(0, 3)]).with_max_wait_ms(0));
-    let bytes = response.responses[0].partitions[0].records.as_ref().unwrap().len();
-    assert_ne!(bytes, shoal_base::BatchHeader::SIZE, "no response is only a batch without records");
+fn kafka_go_never_gets_only_an_emptied_batch_and_other_clients_still_reach_the_end() {
+    let mut cluster = ending_in_an_emptied_batch();
+    let like_sarama = |offset| fetch(&[(0, offset)]).with_max_wait_ms(0).with_max_bytes(100 << 20);
+    let like_kafka_go = |offset| like_sarama(offset).with_max_bytes(1 << 20);
+    assert_eq!(fetched(&cluster.ask(0, 10, &like_kafka_go(3))), [(0, 0, vec![])]);
+    assert_eq!(fetched(&cluster.ask(0, 10, &like_sarama(3))), [(0, 0, vec![3])]);
+    assert_eq!(fetched(&cluster.ask(0, 11, &like_kafka_go(3))), [(0, 0, vec![3])]);
+    assert_eq!(fetched(&cluster.ask(0, 10, &like_kafka_go(3).with_session_epoch(0))), [(0, 0, vec![3])]);
+    write_keyed(&mut cluster, b"d", Some(b"1"));
+    assert_eq!(fetched(&cluster.ask(0, 10, &like_kafka_go(3))), [(0, 0, vec![4])]);
 }
 
 #[test]

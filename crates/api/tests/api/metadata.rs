@@ -76,6 +76,16 @@ fn clients_share_one_encoding_of_a_large_topic() {
 }
 
 #[test]
+fn no_client_is_told_that_there_are_no_brokers() {
+    let mut cluster = Cluster::new(1);
+    let client = cluster.connect(0);
+    let brokers = Vec::from_iter(cluster.brokers[0].replicas.image().brokers().map(|broker| broker.id()));
+    cluster.commit(brokers.into_iter().map(|broker| Record::HealthChanged(broker, Duty::Stopped.into())));
+    cluster.send(client, 12, &about_all());
+    assert_eq!(cluster.closed, [client.id]);
+}
+
+#[test]
 fn a_broker_that_is_cut_off_sends_clients_away() {
     let mut cluster = Cluster::new(1);
     let (known, new) = (cluster.connect(0), cluster.connect(0));

@@ -24,6 +24,7 @@ const LIFE: Duration = Duration::from_secs(8);
 enum Subject {
     Setting(&'static str),
     Config(TopicId, &'static str),
+    CreatedTopic(String),
     DeletedTopic(String),
     Replicas(PartitionId),
     Draining(BrokerId),
@@ -51,10 +52,7 @@ impl Warrants {
 
     /// `image` is the committed one, so that a request which takes its own caller's right away is still obeyed whole.
     pub fn check(&mut self, now: Moment, image: &Image, warrant: &Warrant, admin: &Admin) -> Answer {
-        if now - self.period_began > LIFE {
-            (self.obeyed, self.period_began) = ([BTreeMap::new(), mem::take(&mut self.obeyed[0])], now);
-            self.issued = [BTreeSet::new(), mem::take(&mut self.issued[0])];
-        }
+        self.advance(now);
         let issued = warrant.issued.at;
         if now - issued >= LIFE {
             return refuse(
@@ -69,7 +67,10 @@ impl Warrants {
             Some(_) => return refuse(RefusalKind::ForbiddenOnCluster, "The right has been taken away."),
             None => {}
         }
-        let (decides, undoes) = subjects(image, admin);
+        let (decides, mut undoes) = subjects(image, admin);
+        // Its broker may have looked the name up long after the echo, and found a topic that its client never knew.
+        let topic = topic_of(admin).and_then(|id| image.topic(id));
+        undoes.extend(topic.map(|topic| Subject::CreatedTopic(topic.name.clone())));
         let came_while_held = |at: Moment| at < issued && issued - at < warrant.issued.held_for;
         let is_later = |subject| {
             let mut latest = self.obeyed.iter().filter_map(|period| period.get(subject));
@@ -92,11 +93,38 @@ impl Warrants {
         }
         Ok(())
     }
+
+    /// A topic that is created on first use has no warrant, and is as new as any other.
+    pub fn note_unasked(&mut self, now: Moment, image: &Image, admin: &Admin) {
+        if matches!(admin, Admin::CreateTopic { .. }) {
+            self.advance(now);
+            self.obeyed[0].extend(subjects(image, admin).0.into_iter().map(|subject| (subject, now)));
+        }
+    }
+
+    fn advance(&mut self, now: Moment) {
+        if now - self.period_began > LIFE {
+            (self.obeyed, self.period_began) = ([BTreeMap::new(), mem::take(&mut self.obeyed[0])], now);
+            self.issued = [BTreeSet::new(), mem::take(&mut self.issued[0])];
+        }
+    }
 }
 
 /// These take nothing away, so they may wait through an election, or beside other requests.
 fn is_harmless_when_late(admin: &Admin) -> bool {
     matches!(admin, Admin::CreateTopic { .. } | Admin::ElectPreferred(_) | Admin::Rehearse(_))
+}
+
+/// The topic from which it may take something away.
+fn topic_of(admin: &Admin) -> Option<TopicId> {
+    match admin {
+        Admin::DeleteTopic(topic)
+        | Admin::AddPartitions { topic, .. }
+        | Admin::ConfigureTopic { topic, .. }
+        | Admin::EditTopicLists { topic, .. } => Some(*topic),
+        Admin::DeleteRecords { partition, .. } | Admin::Reassign { partition, .. } => Some(partition.topic),
+        _ => None,
+    }
 }
 
 /// What it decides about, and which decisions it would undo.
@@ -120,7 +148,10 @@ fn subjects(image: &Image, admin: &Admin) -> (Vec<Subject>, Vec<Subject>) {
         Admin::Drain { broker, .. } => both(vec![Draining(*broker)]),
         Admin::SetCredential { user, .. } => both(vec![User(user.clone())]),
         Admin::ChangeQuotas { entity, .. } => both(vec![Quota(entity.clone())]),
-        Admin::CreateTopic { name, .. } => (vec![], vec![DeletedTopic(name.clone())]),
+        Admin::CreateTopic { name, .. } => {
+            let created = image.topic_named(name).is_none().then(|| CreatedTopic(name.clone()));
+            (Vec::from_iter(created), vec![DeletedTopic(name.clone())])
+        }
         Admin::DeleteTopic(id) => {
             (Vec::from_iter(image.topic(*id).map(|it| DeletedTopic(it.name.clone()))), vec![])
         }

@@ -63,6 +63,44 @@ fn a_request_that_was_held_at_its_broker_is_obeyed_only_if_no_other_can_have_bee
     }
 }
 
+/// Its broker's image reached the echo late, and by then had the new topic.
+#[test]
+fn a_request_does_not_delete_a_topic_that_was_created_after_its_echo() {
+    let mut world = World::with_one_partition(4);
+    let [early, late, last] = [0, 1, 2].map(|seconds| world.now.at + Duration::from_secs(seconds));
+    world.now.at = last;
+    let partitions = NewPartitions::Placed { count: Some(1), copies: None };
+    let creation = Admin::CreateTopic { name: "new".into(), partitions, config: [].into() };
+    ask(&mut world, late, None, creation.clone()).unwrap();
+    let deletion = Admin::DeleteTopic(world.image.topic_named("new").unwrap().id);
+    assert_eq!(ask(&mut world, early, None, deletion.clone()), Err(RefusalKind::NoController));
+    assert!(ask(&mut world, last, None, creation).is_err());
+    assert_eq!(ask(&mut world, late, None, deletion), Ok(()), "a creation that failed bars nothing");
+}
+
+#[test]
+fn nor_one_that_was_created_while_it_was_held_by_a_request_that_was_held_too_or_on_first_use() {
+    for is_first_use in [false, true] {
+        let mut world = World::with_one_partition(4);
+        let held = |at, seconds| Warrant {
+            issued: Issued { term: 1, at, held_for: Duration::from_secs(seconds) },
+            caller: None,
+        };
+        let partitions = NewPartitions::Placed { count: Some(1), copies: None };
+        let creation = Admin::CreateTopic { name: "new".into(), partitions, config: [].into() };
+        world.now.at = world.now.at + Duration::from_secs(5);
+        match is_first_use {
+            true => world.controller.handle_admin(0, creation),
+            false => world.controller.handle_warranted(0, creation, held(world.now.at, 1)),
+        }
+        world.commit().remove(0).unwrap();
+        world.now.at = world.now.at + Duration::from_secs(2);
+        let deletion = Admin::DeleteTopic(world.image.topic_named("new").unwrap().id);
+        world.controller.handle_warranted(0, deletion, held(world.now.at, 4));
+        assert_eq!(world.commit().remove(0), Err(RefusalKind::NoController));
+    }
+}
+
 #[test]
 fn a_warrant_runs_out() {
     let mut world = World::with_one_partition(4);

@@ -13,6 +13,7 @@ use shoal_base::Moment;
 
 use super::driver::{Incoming, Socket};
 use super::light::Allowance;
+use super::presence::Presence;
 use super::tenants::TenantId;
 
 const MAX_UNWRITTEN_BYTES: usize = 64 << 10;
@@ -74,6 +75,7 @@ pub struct Connection<S> {
     pub lingers: bool,
     /// Nobody is left to hear the answers.
     pub is_abandoned: bool,
+    pub presence: Presence,
     /// How many of its requests have gone in. One that is larger than any step of a login counts as several.
     pub requests: u64,
     /// Its last request was a write that wanted an answer, so what is unread probably is too. An admin request
@@ -102,6 +104,7 @@ impl<S: Socket> Connection<S> {
             last_cost: super::SMALL_REQUEST,
             lingers: false,
             is_abandoned: false,
+            presence: Presence::new(now),
             requests: 0,
             awaits_writes: false,
             muted_until: now,
@@ -160,7 +163,8 @@ impl<S: Socket> Connection<S> {
     }
 
     /// Takes over what was next in the socket.
-    pub fn hold(&mut self, incoming: Incoming) {
+    pub fn hold(&mut self, now: Moment, incoming: Incoming) {
+        self.presence.note_request(now);
         if let Incoming::Request(request) = &incoming {
             (self.last_cost, self.awaits_writes) =
                 (request.memory(), request.is_awaited_write() || request.awaits_echo());
@@ -179,7 +183,8 @@ impl<S: Socket> Connection<S> {
     }
 
     /// Ends the oldest unanswered request. If that is a produce request, gives its cost and when it went in.
-    pub fn end(&mut self) -> Option<(usize, Moment)> {
+    pub fn end(&mut self, now: Moment) -> Option<(usize, Moment)> {
+        self.presence.note_answer(now);
         self.lingers = false;
         if self.alone.take().is_some() {
             return None;

@@ -19,6 +19,8 @@ pub trait Socket {
     fn has_hung_up(&self) -> bool;
     /// Nothing can be sent to the client any more.
     fn is_broken(&self) -> bool;
+    /// The client's kernel is known to have taken every answer. This may cost a system call.
+    fn is_acknowledged(&self) -> bool;
     fn unwritten_bytes(&self) -> usize;
     /// All that its buffers hold, in either direction.
     fn held_bytes(&self) -> usize;

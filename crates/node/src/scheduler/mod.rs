@@ -19,6 +19,7 @@ mod eviction;
 mod fair_queue;
 mod light;
 mod parsing;
+mod presence;
 mod room;
 mod tenants;
 #[cfg(test)]
@@ -213,7 +214,7 @@ impl<S: Socket> Scheduler<S> {
     /// The connection's oldest request has its answer, which `send` gives to the socket.
     pub fn handle_reply(&mut self, now: Moment, id: ConnectionId, send: impl FnOnce(&mut S)) {
         let Some(&slot) = self.slots.get(&id) else { return };
-        if let Some((cost, since)) = self.connections[slot].end() {
+        if let Some((cost, since)) = self.connections[slot].end(now) {
             self.room.handle_answer(now, cost, now - since);
         }
         send(&mut self.connections[slot].socket);

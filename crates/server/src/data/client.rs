@@ -90,6 +90,11 @@ impl Socket for Client {
         self.connection.get().is_some_and(|here| here.framed.stream.is_broken())
     }
 
+    fn is_acknowledged(&self) -> bool {
+        self.unwritten_bytes() == 0
+            && self.connection.get().is_some_and(|here| here.framed.stream.is_acknowledged())
+    }
+
     fn unwritten_bytes(&self) -> usize {
         let sent =
             self.connection.get().map_or(self.lent_unwritten_bytes, |here| here.framed.unwritten_bytes());

@@ -81,6 +81,10 @@ impl shoal_node::Socket for Port {
         false
     }
 
+    fn is_acknowledged(&self) -> bool {
+        !self.is_lent
+    }
+
     fn unwritten_bytes(&self) -> usize {
         0
     }

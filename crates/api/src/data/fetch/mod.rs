@@ -7,6 +7,7 @@
 //! one that lasts until it is answered.
 
 mod cursor;
+mod kafka_go;
 mod nudge;
 mod response;
 mod session;
@@ -88,8 +89,10 @@ impl Handler for FetchRequest {
                 let due = now.at + Duration::from_millis(wait as u64);
                 let max_bytes = MAX_BYTES.get().min(self.max_bytes.max(0) as usize);
                 let incremental = self.session_epoch > 0;
+                let is_kafka_go = kafka_go::has_sent(&self, to.header.version);
                 let mut poll =
                     Poll::new(to, incremental, now.at, due, self.min_bytes.max(1) as usize, max_bytes);
+                poll.wants_only_records = is_kafka_go;
                 if let Some(throttle) = api.connections.throttle(connection, QuotaKey::ConsumerByteRate) {
                     let debt = api.connections.throttles.debt(now.at, &throttle);
                     poll.throttle(now.at, debt, throttle.bytes_a_second());

@@ -77,6 +77,8 @@ pub(super) struct Poll {
     reads_due: Option<Moment>,
     /// It has not gathered from its marked cursors, so news of any of them must wake it.
     is_held_up: bool,
+    /// Its client must not get a batch without records and nothing else.
+    pub wants_only_records: bool,
 }
 
 impl Poll {
@@ -100,6 +102,7 @@ impl Poll {
             is_full: false,
             reads_due: None,
             is_held_up: false,
+            wants_only_records: false,
         }
     }
 
@@ -345,9 +348,12 @@ impl Session {
         // Those that are left without their records go first next time, in the order that they had.
         parts.iter().filter(|part| part.is_loading()).for_each(|part| _ = self.mark(part.cursor));
         self.marked.sort_by_key(|&key| self.cursors[key].part);
-        parts.retain(|part| {
+        parts.retain_mut(|part| {
             let cursor = &mut self.cursors[part.cursor];
             cursor.part = None;
+            if poll.wants_only_records && !part.has_records() {
+                part.batches.clear();
+            }
             let moved = mem::replace(&mut cursor.told, part.bounds) != part.bounds;
             // Unless the client moves on, it is owed the same records or error again.
             let spoke = part.error.is_some() || !part.batches.is_empty();

@@ -114,14 +114,40 @@ fn a_member_may_rewind_what_another_has_committed() {
     assert!(takes(&mut cluster, old, &rewind.with_generation_id_or_member_epoch(joined.member_epoch)));
 }
 
-/// A known bug: `journal/bug-abandoned-commit.md`. The client has gone back from 30 to 20, which the coordinator takes for
-/// a step forward.
+/// The client has gone back from 30 to 20, which looks like a step forward.
 #[test]
-#[should_panic(expected = "a late commit has undone a rewind")]
 fn an_outsiders_late_commit_undoes_no_rewind_that_stays_above_the_last_commit() {
     let mut cluster = cluster(1);
     let old = cluster.connect(0);
     assert!(takes(&mut cluster, old, &as_outsider(10)));
     commit_anew(&mut cluster, 0, &as_outsider(20));
     assert!(!takes(&mut cluster, old, &as_outsider(30)), "a late commit has undone a rewind");
+}
+
+/// A known bug: `journal/bug-abandoned-commit.md`. It looks just like two outsiders that take turns.
+#[test]
+#[should_panic(expected = "a late commit has undone a rewind")]
+fn nor_if_the_rewind_came_over_a_connection_that_was_open_before() {
+    let mut cluster = cluster(1);
+    let [old, spare] = [(); 2].map(|()| cluster.connect(0));
+    assert!(takes(&mut cluster, old, &as_outsider(10)) && takes(&mut cluster, spare, &as_outsider(20)));
+    assert!(!takes(&mut cluster, old, &as_outsider(30)), "a late commit has undone a rewind");
+}
+
+#[test]
+fn an_outsider_whose_pool_has_grown_waits_only_once() {
+    let mut cluster = cluster(1);
+    let old = cluster.connect(0);
+    assert!(takes(&mut cluster, old, &as_outsider(10)));
+    let new = cluster.connect(0);
+    assert!(takes(&mut cluster, new, &as_outsider(20)));
+    cluster.send(old, 9, &as_outsider(30));
+    cluster.wait(600);
+    assert_eq!(
+        cluster.receive::<OffsetCommitRequest>(old, 9).unwrap().topics[0].partitions[0].error_code,
+        OK
+    );
+    for (client, offset) in [(new, 40), (old, 50), (new, 60), (old, 70)] {
+        assert!(takes(&mut cluster, client, &as_outsider(offset)));
+    }
 }

@@ -83,3 +83,41 @@ fn a_commit_goes_in_only_once_its_socket_is_back_and_shows_that_its_client_still
         assert_eq!(Turn::of(&mut scheduler, now).handled.len(), usize::from(!has_hung_up));
     }
 }
+
+/// A DeleteTopics that names no topic.
+const CHANGE: Bytes = Bytes::from_static(&[0, 20, 0, 1, 0, 0, 0, 1, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0]);
+
+/// How many requests go in at this time. The last is left unanswered.
+fn go_in(scheduler: &mut Scheduler<Pipe>, millis: u64) -> usize {
+    Turn::of(scheduler, Moment::START + ms(millis)).handled.len()
+}
+
+#[test]
+fn a_change_that_lay_behind_a_slow_request_waits_until_the_client_has_acknowledged_that_answer() {
+    let (mut scheduler, id) = (Scheduler::new(ClientLimits::default()), ConnectionId(1));
+    let pipe = Pipe { frames: [CHANGE; 4].into(), is_deaf: true, ..Pipe::default() };
+    scheduler.open(Moment::START, id, user("ann"), pipe);
+    assert_eq!(go_in(&mut scheduler, 0), 1);
+    scheduler.handle_reply(Moment::START + ms(10), id, |_| {});
+    assert_eq!(go_in(&mut scheduler, 10), 1, "one that follows a quick request does not wait");
+    scheduler.handle_reply(Moment::START + ms(3000), id, |_| {});
+    assert_eq!([3000, 3010, 3020].map(|at| go_in(&mut scheduler, at)), [0; 3]);
+    scheduler.update(Moment::START + ms(3030), id, |pipe| pipe.is_deaf = false);
+    assert_eq!(go_in(&mut scheduler, 3040), 1);
+    scheduler.handle_reply(Moment::START + ms(3050), id, |pipe| pipe.is_deaf = true);
+    assert_eq!(go_in(&mut scheduler, 3050), 1, "the next needs no proof of its own");
+}
+
+#[test]
+fn a_change_that_ends_a_silence_waits_for_a_close_and_no_other_request_does() {
+    for has_hung_up in [false, true] {
+        let (mut scheduler, id) = (Scheduler::new(ClientLimits::default()), ConnectionId(1));
+        scheduler.open(Moment::START, id, user("ann"), Pipe::default());
+        scheduler.update(Moment::START + ms(5000), id, |pipe| pipe.frames = [API_VERSIONS, CHANGE].into());
+        assert_eq!(go_in(&mut scheduler, 5000), 1);
+        scheduler.handle_reply(Moment::START + ms(5000), id, |_| {});
+        assert_eq!([5000, 5100].map(|at| go_in(&mut scheduler, at)), [0; 2]);
+        scheduler.update(Moment::START + ms(5150), id, |pipe| pipe.has_hung_up = has_hung_up);
+        assert_eq!(go_in(&mut scheduler, 5200), usize::from(!has_hung_up));
+    }
+}

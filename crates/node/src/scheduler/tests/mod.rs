@@ -41,6 +41,8 @@ struct Pipe {
     is_lent: bool,
     has_hung_up: bool,
     is_broken: bool,
+    /// Its client acknowledges no answer.
+    is_deaf: bool,
     held_bytes: usize,
     unpaid: Duration,
 }
@@ -64,6 +66,10 @@ impl Socket for Pipe {
 
     fn is_broken(&self) -> bool {
         self.is_broken
+    }
+
+    fn is_acknowledged(&self) -> bool {
+        !self.is_deaf
     }
 
     fn unwritten_bytes(&self) -> usize {
@@ -116,8 +122,8 @@ impl Driver<Pipe> for Turn {
         }))
     }
 
-    fn delay(&mut self, _: ConnectionId, _: &Request) -> Duration {
-        Duration::ZERO
+    fn delay(&mut self, _: ConnectionId, request: &Request) -> Duration {
+        ms(request.may_be_given_up.into())
     }
 
     fn handle(&mut self, id: ConnectionId, request: Request) {
