@@ -23,7 +23,7 @@ Requests that lay unread behind a long wait now count as held since that began. 
 The two cases of `cases/given_up.py` whose names begin with `second` failed without it.
 
 A second check found that this refused a live client's changes for as long as its connection was never empty, and 19 of a batch of 20 that had been held together. The hold is now handed on for 2 s only,
-and held requests count against each other only by their subjects. The cases are `raw-window-refused` and `batch-of-deletions-refused`. That repair brought [a bug of its own](bug-given-up-deletion-beside-a-held-creation.md).
+and held requests count against each other only by their subjects. The cases are `raw-window-refused` and `batch-of-deletions-refused`. That repair brought two bugs of its own, [beside a held creation](bug-given-up-deletion-beside-a-held-creation.md) and [behind a backlog](bug-given-up-change-behind-a-backlog.md).
 The second check also deleted a new topic by a request that lay behind one which had passed the gate and waited for the controller.
 
 **The third fix** (`node/src/scheduler/presence.rs`) looks for a sign that the client is still there, and asks for the echo only after that.

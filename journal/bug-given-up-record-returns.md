@@ -27,7 +27,7 @@ and `records_are_not_given_up_if_their_file_has_just_been_put_back` failed witho
 **A hidden record still replaced the older values of its key,** as an independent check pointed out. Compaction now notes no key of a batch that a skip hides. It waits for an echo anyway, so it knows every skip
 from before that. `a_record_that_was_given_up_replaces_no_value_in_any_copy` failed without this. It does not help a copy that was compacted earlier. That copy no longer has the older value, and the others cannot drop it, since they cannot read which key was given up.
 Only copying the whole log again would make them agree, and that was not built. It would destroy the only sound copy of the record that was given up, and the later value of that key with it.
-Nor would it be enough: if the copy that was compacted returns when no other is left, it can only serve the key without a value or serve nothing at all.
+Nor would it be enough: if the copy that was compacted returns when no other is left, it can only serve the key without a value or serve nothing at all. These are reasons, and not the outcome of an attempt.
 
 We chose not to make the returning copy cut its log. It may be in sync on record, and be elected before it has followed anybody.
 
