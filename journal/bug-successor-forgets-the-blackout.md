@@ -1,8 +1,6 @@
 # successor-forgets-the-blackout
 
-**Status:** partly fixed. **Kind:** A.
-
-**What is left:** A new controller still does not wait for a third copy that is fenced if its own broker has been up and well for over 10 s. Two old disks can then outvote the third, as in [two-old-disks-outvote](bug-two-old-disks-outvote.md), whose test is expected to fail.
+**Status:** fixed. **Kind:** A.
 
 **Found by:** an independent check, as a lead that a unit test then confirmed.
 
@@ -10,8 +8,12 @@
 
 **The cause.** Only a controller that was elected before it had registered its restart knew of the blackout. Its successor had registered already, and so saw no reason to wait for a member that was fenced.
 
-**The fix.** An election also waits if the controller's own broker registered, or changed its health, before the term began and within the last 10 s (`controller/src/history.rs`).
+**The first fix** had an election wait if the controller's own broker had registered within the last 10 s. A controller whose broker had stayed up, while the three copies lost their power, still did not wait.
 
-**The test.** `failover::a_change_of_controller_after_a_blackout_does_not_end_the_wait_for_the_third`, among the controller's tests, was seen to fail without the fix. It was not tried again on real processes.
+**The fix.** No controller can know that a member which is down is not starting. So two copies always wait 5 s for it, and the guess is gone (`controller/src/recovery.rs`).
+A third copy that is later than that can still be outvoted, which is [two-old-disks-outvote](bug-two-old-disks-outvote.md).
 
-**The cost.** Under such a controller, an election among two restarted copies may take up to 5 s longer although there was no blackout.
+**The tests.** `failover::a_change_of_controller_after_a_blackout_does_not_end_the_wait_for_the_third`, among the controller's tests, was seen to fail without the first fix, and
+`a_controller_whose_own_broker_stayed_up_waits_for_the_third_too` without the second. Neither was tried on real processes.
+
+**The cost.** An election among two restarted copies, whose third is in sync and down, takes up to 5 s longer although there was no blackout.

@@ -27,7 +27,7 @@ A disk is no longer believed about its own age. The metadata keeps a mark of eac
 Two copies now elect without the third only if one of their disks continues its mark. If every in-sync copy is known to have gone back, nobody is elected: the partition waits for a newer
 disk or for `shoal force-leader`, as it does when all are blank. The status says so. The doubt ends when the broker's replicas have been vouched for, or when the disk that was expected is back.
 
-Two reports also wait 5 s for a third member that is up, and in the 10 s after a blackout for one that is fenced. That covers some of the rest.
+Two reports also wait 5 s for a third member, whether it is up or fenced. That covers some of the rest.
 
 ## Why the rest cannot be closed
 

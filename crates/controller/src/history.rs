@@ -41,11 +41,4 @@ impl History {
     pub fn is_after_blackout(&self, now: Moment) -> bool {
         self.blackout_ended.is_some_and(|at| now - at < BLACKOUT_LASTS)
     }
-
-    /// The same, or an earlier controller may have come out of one: our own broker registered with it just now.
-    pub fn may_be_after_blackout(&self, now: Moment, image: &Image) -> bool {
-        let ends = image.broker(self.me).map(|me| self.unchanged_for(me, BLACKOUT_LASTS));
-        self.is_after_blackout(now)
-            || ends.is_some_and(|at| now < at && at < self.term_began + BLACKOUT_LASTS)
-    }
 }

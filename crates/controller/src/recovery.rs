@@ -29,7 +29,7 @@ use crate::draft::Draft;
 use crate::resignation::Resignations;
 use crate::{disks, floors, leadership, lineages, words};
 
-/// How long two reports wait for that of a third member that is up, or may be starting after a blackout. If both came
+/// How long two reports wait for that of a third member, even if it is down. If both came
 /// from old disks, it saves a loss. Twice this is still within the time that is promised for a new leader.
 ///
 /// If earlier controllers have already listened for half of it, their successor listens for the other half. That half is
@@ -259,10 +259,8 @@ impl Reports {
         let wins = if members().all(|member| covered(member).is_some()) {
             !image.has_only_forgetful_disks(partition)
         } else {
-            let may_report = |member: &Replica| match image.is_live(member.broker) {
-                true => allowed(member.broker),
-                false => draft.history.may_be_after_blackout(draft.now(), image),
-            };
+            // No controller can know that one which is down did not lose its power with the others, and is not starting.
+            let may_report = |member: &Replica| !image.is_live(member.broker) || allowed(member.broker);
             let has_sound_disk = members().filter(is_witness).any(|member| !image.may_be_old(member.broker));
             mark!("controller: an election waits because two disks may be old", if !has_sound_disk && members().filter(is_witness).count() > 1);
             members().filter(is_witness).count() >= Partition::WITNESSES

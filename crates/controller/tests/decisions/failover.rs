@@ -292,6 +292,26 @@ fn a_change_of_controller_after_a_blackout_does_not_end_the_wait_for_the_third()
 }
 
 #[test]
+fn a_controller_whose_own_broker_stayed_up_waits_for_the_third_too() {
+    for is_replaced in [false, true] {
+        let mut world = world();
+        world.wait(60_000);
+        world.fence([1, 2, 3]);
+        world.restart([1, 2]);
+        if is_replaced {
+            world.replace_controller();
+        }
+        world.report(1, 0, 5);
+        world.report(2, 0, 5);
+        assert_eq!(world.p().leader, None, "the third may be starting");
+        world.wait(4000);
+        world.restart([3]);
+        world.report(3, 0, 9);
+        assert_eq!(world.show(), "1? 2? 3*");
+    }
+}
+
+#[test]
 fn a_verdict_that_comes_before_the_registrations_after_a_blackout_drops_no_copy() {
     let mut world = world();
     world.controller.handle_own_restart(world.now);
